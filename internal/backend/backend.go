@@ -1,0 +1,49 @@
+// Package backend defines the four calls that the metadata backends offer.
+//
+// The only guarantee: a put that returned success is durable, and every get or
+// list that starts later sees it, unless that key was ever deleted. A failed
+// put may land at any later time, or appear and disappear. A deleted key may
+// return. A list is not a snapshot.
+package backend
+
+// MaxValueBytes limits the size of one value.
+const MaxValueBytes = 16 << 20
+
+// Class is the scheduling priority of a Partition. It has no effect on the guarantee.
+type Class uint8
+
+// The classes, in the order in which a recovering replica catches up.
+const (
+	ClassControl Class = iota // Ballots, proposals and maps.
+	ClassLog                  // Commit logs and their fences.
+	ClassIndex                // Sorted runs and manifests.
+)
+
+// Partition names a set of keys that can be listed together.
+type Partition struct {
+	Class Class
+	Name  string
+}
+
+// Backend is safe for concurrent use. Every call blocks for a bounded time.
+// Neither side modifies a value after it is passed or returned.
+type Backend interface {
+	// Put stores value under key.
+	Put(partition Partition, key string, value []byte) error
+	// Get returns the value of key, or found == false.
+	Get(partition Partition, key string, options GetOptions) (value []byte, found bool, err error)
+	// Delete removes keys, in no particular order and not atomically.
+	Delete(partition Partition, keys ...string) error
+	// List returns, in ascending order, the first limit keys that start with
+	// prefix and are greater than after. It returns fewer only if no more exist.
+	List(partition Partition, prefix, after string, limit int) (keys []string, err error)
+}
+
+// GetOptions adjusts how a get is executed.
+type GetOptions struct {
+	// KnownToExist states that key is written once and that its put has succeeded,
+	// so the first replica that has it may answer alone.
+	KnownToExist bool
+	// Background states that no client waits for the value.
+	Background bool
+}

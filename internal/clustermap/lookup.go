@@ -1,0 +1,73 @@
+package clustermap
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+func (id IncarnationID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Add returns t advanced by duration.
+func (t ClusterTime) Add(duration time.Duration) ClusterTime {
+	return t + ClusterTime(duration.Milliseconds())
+}
+
+// HashKey returns the hash that places key of bucket. It is part of the stored format.
+func HashKey(bucket BucketID, key string) uint64 { return xxh3.HashStringSeed(key, uint64(bucket)) }
+
+// GetShardID returns the shard of key in bucket.
+func (m *Map) GetShardID(bucket BucketID, key string) ShardID {
+	return ShardID(HashKey(bucket, key) % uint64(len(m.Shards)))
+}
+
+// FindMember returns the member with the given incarnation, or nil.
+func (m *Map) FindMember(incarnation IncarnationID) *Member {
+	for index := range m.Members {
+		if m.Members[index].Incarnation == incarnation {
+			return &m.Members[index]
+		}
+	}
+	return nil
+}
+
+// FindVolume returns the volume with the given ID, or nil.
+func (m *Map) FindVolume(id VolumeID) *Volume {
+	return findSorted(m.Volumes, id, func(volume Volume) VolumeID { return volume.ID })
+}
+
+// FindStorageServer returns the storage server with the given name, or nil.
+func (m *Map) FindStorageServer(name string) *StorageServer {
+	return findSorted(m.StorageServers, name, func(server StorageServer) string { return server.Name })
+}
+
+// FindBucket returns the bucket with the given ID, or nil.
+func (m *Map) FindBucket(id BucketID) *Bucket {
+	return findSorted(m.Buckets, id, func(bucket Bucket) BucketID { return bucket.ID })
+}
+
+// FindBucketByName returns the bucket with the given name, or nil.
+func (m *Map) FindBucketByName(name string) *Bucket {
+	for index := range m.Buckets {
+		if m.Buckets[index].Name == name {
+			return &m.Buckets[index]
+		}
+	}
+	return nil
+}
+
+// FindAccessKey returns the access key with the given ID, or nil.
+func (m *Map) FindAccessKey(id string) *AccessKey {
+	return findSorted(m.AccessKeys, id, func(key AccessKey) string { return key.ID })
+}
+
+func findSorted[Item any, Key cmp.Ordered](items []Item, key Key, getKey func(Item) Key) *Item {
+	index, found := slices.BinarySearchFunc(items, key, func(item Item, key Key) int { return cmp.Compare(getKey(item), key) })
+	if !found {
+		return nil
+	}
+	return &items[index]
+}

@@ -1,0 +1,191 @@
+// Package clustermap defines the cluster map and its transitions. It performs no I/O.
+package clustermap
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:16777216 maps:65536
+
+// Version numbers published maps. Versions increase, and may have gaps.
+type Version uint64
+
+// ClusterTime counts milliseconds that controllers have observed since the
+// cluster was created. It never advances faster than real time.
+type ClusterTime int64
+
+// IncarnationID identifies one run of a metadata server. It is random and never 0.
+type IncarnationID uint64
+
+// ShardID is an index into Map.Shards.
+type ShardID uint16
+
+// VolumeID identifies a volume. It is never 0, and never reused.
+type VolumeID uint32
+
+// BucketID identifies one lifetime of a bucket name. It is never 0, and never reused.
+type BucketID uint32
+
+// Map is the cluster's configuration at one Version. A published Map is immutable.
+type Map struct {
+	Version        Version
+	ClusterTime    ClusterTime
+	Controller     IncarnationID
+	Members        []Member
+	Shards         []Shard
+	StorageServers []StorageServer // Sorted by Name.
+	Volumes        []Volume        // Sorted by ID.
+	NextVolumeID   VolumeID
+	Buckets        []Bucket // Sorted by ID.
+	NextBucketID   BucketID
+	AccessKeys     []AccessKey // Sorted by ID.
+}
+
+// Node is the configured identity of a process.
+type Node struct {
+	Name    string
+	Address string
+	Host    string
+	Zone    string
+}
+
+// Member is a metadata server incarnation that has joined and is not sealed.
+type Member struct {
+	Node
+	Incarnation IncarnationID
+	Draining    bool
+}
+
+// Shard is the assignment of one shard.
+type Shard struct {
+	// Owner is 0 while no member can take the shard.
+	Owner IncarnationID
+	// Epoch is the version of the map that assigned the shard to Owner.
+	Epoch  Version
+	Source Source
+	// Releasing asks Owner to release the shard. It stays set until Epoch changes.
+	Releasing bool
+}
+
+// SourceKind selects where an owner finds a shard's state.
+type SourceKind uint8
+
+// The source kinds.
+const (
+	SourceEmpty    SourceKind = iota // No owner has ever opened the shard.
+	SourceLog                        // The sealed log of Incarnation, through End.
+	SourceManifest                   // Manifest, from a release.
+	SourceOpened                     // The owner's own log.
+)
+
+// Source locates the state that a shard's owner starts from.
+type Source struct {
+	Kind        SourceKind
+	Incarnation IncarnationID
+	End         uint64
+	Manifest    string
+}
+
+// StorageServer is a storage server that has joined.
+type StorageServer struct {
+	Node
+	Draining bool
+}
+
+// VolumeState is a stage in a volume's life. It only increases.
+type VolumeState uint8
+
+// The volume states.
+const (
+	VolumeOpen      VolumeState = iota // Accepts appends.
+	VolumeSealed                       // Accepts no appends; owners still accept new pointers into it.
+	VolumeCondemned                    // Owners accept no new pointers into it.
+)
+
+// VolumeClass separates data by expected lifetime, so that garbage dies together.
+type VolumeClass uint8
+
+// The volume classes.
+const (
+	ClassStable   VolumeClass = iota // Created once.
+	ClassVolatile                    // Written by replace-if-match.
+)
+
+// Volume is a set of extents that is stored on two storage servers.
+type Volume struct {
+	ID    VolumeID
+	State VolumeState
+	Class VolumeClass
+	// Servers holds the names of the two replicas.
+	Servers       [2]string
+	CapacityBytes int64
+	// ChangedAt is the version of the map that last changed State or Servers.
+	ChangedAt Version
+}
+
+// Bucket is one bucket and its settings.
+type Bucket struct {
+	ID   BucketID
+	Name string
+	// CreatedAt is in Unix milliseconds.
+	CreatedAt int64
+	// Condemned is set while a deletion checks that the bucket is empty. Owners
+	// answer no client request for the bucket meanwhile.
+	Condemned      bool
+	WriteRules     []WriteRule
+	LifecycleRules []LifecycleRule
+}
+
+// WriteRuleKind selects what a WriteRule forbids.
+type WriteRuleKind uint8
+
+// The write rule kinds.
+const (
+	RuleCreateOnly      WriteRuleKind = iota + 1 // No overwrite; only an administrator or expiry deletes.
+	RuleConditionalOnly                          // Every write and delete carries a condition.
+)
+
+// WriteRule restricts writes to the keys that start with Prefix.
+type WriteRule struct {
+	Prefix string
+	Kind   WriteRuleKind
+}
+
+// LifecycleRule expires the objects and uploads whose keys start with Prefix. A count of 0 days means never.
+type LifecycleRule struct {
+	ID              string
+	Enabled         bool
+	Prefix          string
+	ExpirationDays  int32
+	AbortUploadDays int32
+}
+
+// AccessKey is an S3 credential. Its secret is derived from the cluster secret,
+// ID and Salt, so the map holds no secret.
+type AccessKey struct {
+	ID            string
+	Salt          []byte
+	Administrator bool
+	Grants        []Grant
+}
+
+// Grant permits access to the keys that start with Prefix in Bucket. The bucket "*" matches every bucket.
+type Grant struct {
+	Bucket   string
+	Prefix   string
+	Writable bool
+}
+
+// Checkpoint states that Manifest holds the state of Shard at Epoch, apart from later logged decisions.
+type Checkpoint struct {
+	Shard    ShardID
+	Epoch    Version
+	Manifest string
+}
+
+// OwnerReport is what an incarnation tells the controller. Every Checkpoint in it is committed.
+type OwnerReport struct {
+	Incarnation IncarnationID
+	MapVersion  Version
+	// Opened lists the shards that are being served.
+	Opened []Checkpoint
+	// Released lists final checkpoints, until a map moves their shards.
+	Released []Checkpoint
+}

@@ -1,0 +1,111 @@
+// Package object defines the values that describe objects, from the S3 front end to the index.
+package object
+
+import "tenure/internal/clustermap"
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Piece ETag Header Checksum Attributes Request Object Conditions Upload Part CompletedPart ListEntry
+//msgp:replace clustermap.VolumeID with:uint32
+//msgp:replace clustermap.ClusterTime with:int64
+//msgp:limit arrays:1048576
+
+// Piece points to Length consecutive bytes of an object in an extent.
+type Piece struct {
+	Volume clustermap.VolumeID
+	Extent uint64
+	Offset int64
+	Length int64
+	// Checksum binds the pointer to the stored bytes.
+	Checksum uint32
+}
+
+// ETag is an entity tag: 32 hex digits, followed by "-<Suffix>" unless Suffix is 0.
+type ETag struct {
+	Digest [16]byte
+	Suffix uint16
+}
+
+// Header is a stored content header or item of user metadata.
+type Header struct {
+	Name  string
+	Value string
+}
+
+// Checksum is an S3 additional checksum.
+type Checksum struct {
+	// Algorithm is the S3 name, such as "CRC32", or empty if there is no checksum.
+	Algorithm string
+	// Value is the binary, big-endian checksum.
+	Value []byte
+	// Composite is set if Value is a checksum of part checksums.
+	Composite bool
+}
+
+// Attributes is the client-supplied metadata of an object.
+type Attributes struct {
+	// Headers is sorted by Name.
+	Headers  []Header
+	Checksum Checksum
+}
+
+// RequestID identifies a write and its retries, within one key.
+type RequestID [16]byte
+
+// Request identifies a write and summarizes its parameters.
+type Request struct {
+	ID          RequestID
+	Fingerprint uint64
+}
+
+// Object is one version of a key.
+type Object struct {
+	Size int64
+	ETag ETag
+	// ModifiedAt is in Unix milliseconds, by a wall clock. It is only displayed and compared with clients' dates.
+	ModifiedAt int64
+	// WrittenAt dates the version for expiry.
+	WrittenAt clustermap.ClusterTime
+	// Creator is the request that wrote the version.
+	Creator    Request
+	Attributes Attributes
+	Pieces     []Piece
+}
+
+// Conditions holds the unparsed If-Match and If-None-Match values. An empty value means no condition.
+type Conditions struct {
+	IfMatch     string
+	IfNoneMatch string
+}
+
+// Upload is an unfinished multipart upload.
+type Upload struct {
+	// InitiatedAt is in Unix milliseconds.
+	InitiatedAt int64
+	WrittenAt   clustermap.ClusterTime
+	// Attributes.Checksum has the requested algorithm and type, and no value.
+	Attributes Attributes
+}
+
+// Part is one stored part of an Upload. Object.Attributes holds only its checksum.
+type Part struct {
+	Number int32
+	Object Object
+}
+
+// CompletedPart is a client's reference to a Part.
+type CompletedPart struct {
+	Number int32
+	ETag   string
+	// Checksum is compared with the part's if its Algorithm is set.
+	Checksum Checksum
+}
+
+// ListEntry is an object, an upload or a common prefix in a listing.
+type ListEntry struct {
+	Key        string
+	IsPrefix   bool
+	UploadID   string
+	Size       int64
+	ETag       ETag
+	ModifiedAt int64
+}

@@ -1,0 +1,124 @@
+package object
+
+import "io"
+
+// Limits of S3 that both the front end and the owners enforce.
+const (
+	MinPartBytes   = 5 << 20
+	MaxPutBytes    = 5 << 30
+	MaxObjectBytes = 5 << 40
+	MaxPartNumber  = 10000
+)
+
+// Caller describes who sent a write.
+type Caller struct {
+	AccessKeyID   string
+	Administrator bool
+	// IdempotencyKey is the client's request ID, or empty if it sent none.
+	IdempotencyKey string
+}
+
+// Name identifies a key.
+type Name struct {
+	Bucket string
+	Key    string
+}
+
+// Body is a request body that verifies itself: Read returns io.EOF only after
+// the declared length and every declared digest have matched.
+type Body interface {
+	io.Reader
+	// GetDigests is valid after Read has returned io.EOF.
+	GetDigests() (md5 [16]byte, checksum Checksum)
+}
+
+// CopySource selects the bytes that a copy reads.
+type CopySource struct {
+	Name
+	// Conditions are evaluated by ReadConditions.AllowsCopy.
+	Conditions ReadConditions
+	// Offset and Length select a range for a part. A Length of 0 selects the whole object.
+	Offset, Length int64
+}
+
+// ReadConditions holds the conditions of a read. A time is in Unix seconds, and 0 means no condition.
+type ReadConditions struct {
+	Conditions
+	IfModifiedSince, IfUnmodifiedSince int64
+}
+
+// IsMatched evaluates If-Match, or else If-Unmodified-Since.
+func (c ReadConditions) IsMatched(version *Object) bool {
+	if c.IfMatch != "" {
+		return version.ETag.Matches(c.IfMatch)
+	}
+	return c.IfUnmodifiedSince == 0 || version.ModifiedAt/1000 <= c.IfUnmodifiedSince
+}
+
+// IsModified evaluates If-None-Match, or else If-Modified-Since.
+func (c ReadConditions) IsModified(version *Object) bool {
+	if c.IfNoneMatch != "" {
+		return !version.ETag.Matches(c.IfNoneMatch)
+	}
+	return c.IfModifiedSince == 0 || version.ModifiedAt/1000 > c.IfModifiedSince
+}
+
+// AllowsCopy reports whether version satisfies the conditions of a copy source.
+func (c ReadConditions) AllowsCopy(version *Object) bool {
+	return c.IsMatched(version) && c.IsModified(version)
+}
+
+// Write holds the parameters that all writes share.
+type Write struct {
+	Caller
+	Name
+	Conditions Conditions
+}
+
+// PutInput writes an object, or a part if UploadID is set. Its content is Body, or else Source.
+type PutInput struct {
+	Write
+	UploadID   string
+	PartNumber int32
+	Headers    []Header
+	Body       Body
+	// Size is the declared length of Body.
+	Size   int64
+	Source *CopySource
+	// KeepSourceHeaders makes a copy use the source's headers instead of Headers.
+	KeepSourceHeaders bool
+	// ChecksumAlgorithm makes a copy compute this checksum instead of using the source's algorithm.
+	ChecksumAlgorithm string
+}
+
+// CompleteInput finishes a multipart upload.
+type CompleteInput struct {
+	Write
+	UploadID string
+	// Parts is not empty, and is in ascending order of Number.
+	Parts []CompletedPart
+	// ExpectedChecksum and ExpectedSize are verified unless they are zero.
+	ExpectedChecksum Checksum
+	ExpectedSize     int64
+}
+
+// WriteResult is the outcome of a successful write.
+type WriteResult struct {
+	ETag       ETag
+	ModifiedAt int64
+	Checksum   Checksum
+}
+
+// ListInput selects one page of objects or uploads.
+type ListInput struct {
+	Bucket    string
+	Prefix    string
+	Delimiter string
+	// After excludes keys and common prefixes up to and including it.
+	After string
+	// AfterUploadID, if set, includes the uploads of key After with greater IDs.
+	AfterUploadID string
+	// Uploads selects multipart uploads instead of objects.
+	Uploads bool
+	Limit   int
+}

@@ -1,0 +1,106 @@
+// Package sched is the only source of time, randomness, goroutines and blocking
+// for protocol code. The simulator replaces it with a seeded cooperative
+// scheduler, which is deterministic if protocol code follows these rules:
+//
+//   - Start goroutines with Runtime.Go, and block only through this package, an
+//     RPC or an injected disk. Do not use channels, select, sync.Cond,
+//     sync.WaitGroup, timers or math/rand.
+//   - Do not hold a sync.Mutex across a blocking call. Use Semaphore for that.
+//   - Do not let Go's map iteration order affect behavior.
+//   - A context.Context only signals shutdown, through Err. Every wait in a
+//     background loop has a timeout, so the loop observes it.
+package sched
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// Forever is the timeout of a wait that ends only by notification.
+const Forever = time.Duration(math.MaxInt64)
+
+// Runtime provides one process's clock, randomness and goroutines.
+type Runtime interface {
+	// Now returns monotonic time since an arbitrary origin.
+	Now() time.Duration
+	// GetWallTime returns the calendar time, which may jump. No promise depends on it.
+	GetWallTime() time.Time
+	// Go runs task in a new goroutine.
+	Go(task func())
+	// Sleep blocks the calling goroutine for duration.
+	Sleep(duration time.Duration)
+	// NewSignal returns a Signal with no pending notification.
+	NewSignal() Signal
+	// Random returns 64 uniformly random bits. Do not use them for secrets.
+	Random() uint64
+}
+
+// Signal wakes one goroutine. It stores at most one pending notification.
+type Signal interface {
+	// Notify never blocks, and may be called while holding a mutex.
+	Notify()
+	// Wait consumes a notification, or returns false after timeout. Only one
+	// goroutine may wait at a time.
+	Wait(timeout time.Duration) bool
+}
+
+// System is the Runtime of a real process.
+type System struct{ origin time.Time }
+
+// NewSystem returns a Runtime backed by the Go runtime and the system clocks.
+func NewSystem() *System { return &System{origin: time.Now()} }
+
+// Now implements Runtime.
+func (s *System) Now() time.Duration { return time.Since(s.origin) }
+
+// GetWallTime implements Runtime.
+func (*System) GetWallTime() time.Time { return time.Now() }
+
+// Go implements Runtime.
+func (*System) Go(task func()) { go task() }
+
+// Sleep implements Runtime.
+func (*System) Sleep(duration time.Duration) { time.Sleep(duration) }
+
+// Random implements Runtime.
+func (*System) Random() uint64 { return rand.Uint64() }
+
+// NewSignal implements Runtime.
+func (*System) NewSignal() Signal { return &systemSignal{pending: make(chan struct{}, 1)} }
+
+type systemSignal struct {
+	pending chan struct{}
+	timer   *time.Timer
+}
+
+func (s *systemSignal) Notify() {
+	select {
+	case s.pending <- struct{}{}:
+	default:
+	}
+}
+
+func (s *systemSignal) Wait(timeout time.Duration) bool {
+	if timeout == Forever {
+		<-s.pending
+		return true
+	}
+	select {
+	case <-s.pending:
+		return true
+	default:
+	}
+	if s.timer == nil {
+		s.timer = time.NewTimer(timeout)
+	} else {
+		s.timer.Reset(timeout)
+	}
+	select {
+	case <-s.pending:
+		s.timer.Stop()
+		return true
+	case <-s.timer.C:
+		return false
+	}
+}
