@@ -1,0 +1,234 @@
+package simulator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/buffer"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+)
+
+// poisonByte overwrites a message after its receiver returns, which exposes a receiver that retains it.
+const poisonByte = 0xdb
+
+type network struct {
+	listeners    map[string]*Process
+	blockedLinks map[link]*blockedLink
+	observer     func(Message)
+}
+
+type link struct{ source, destination string }
+
+type blockedLink struct {
+	// blockCount is the number of BlockLink calls without a matching UnblockLink.
+	blockCount int
+	// retransmissions deliver messages when the link is unblocked, as TCP would.
+	retransmissions []func()
+}
+
+// Message describes a request that is about to be sent.
+type Message struct {
+	Source      *Process
+	Destination string
+	Method      rpc.MethodID
+}
+
+// SetRequestObserver registers a function that sees each request, so that a
+// fault can be injected at a chosen protocol step. observer must not block.
+func (s *Simulator) SetRequestObserver(observer func(Message)) { s.network.observer = observer }
+
+// BlockLink stops the messages from the address source to the address
+// destination, in that direction only. Each is either dropped or delivered after
+// UnblockLink. Calls nest.
+func (s *Simulator) BlockLink(source, destination string) {
+	key := link{source, destination}
+	if s.network.blockedLinks[key] == nil {
+		s.network.blockedLinks[key] = &blockedLink{}
+	}
+	s.network.blockedLinks[key].blockCount++
+}
+
+// UnblockLink undoes one BlockLink call.
+func (s *Simulator) UnblockLink(source, destination string) {
+	key := link{source, destination}
+	blocked := s.network.blockedLinks[key]
+	if blocked == nil {
+		return
+	}
+	if blocked.blockCount--; blocked.blockCount > 0 {
+		return
+	}
+	delete(s.network.blockedLinks, key)
+	for _, deliver := range blocked.retransmissions {
+		s.Schedule(s.drawLatency(), deliver)
+	}
+}
+
+func (s *Simulator) drawLatency() time.Duration {
+	conditions := &s.options.Conditions
+	latency := s.DrawDuration(conditions.MinLatency, conditions.MaxLatency)
+	if s.DrawChance(conditions.DelayProbability) {
+		s.CountFault("message delayed")
+		latency += s.DrawSkewedDuration(conditions.MaxDelay)
+	}
+	return latency
+}
+
+// transmit calls deliver when a message of e crosses route, unless it is lost.
+func (s *Simulator) transmit(e *exchange, route link, deliver func()) {
+	if len(s.network.blockedLinks) > 0 {
+		if blocked := s.network.blockedLinks[route]; blocked != nil {
+			s.CountFault("message blocked by a partition")
+			if s.DrawChance(0.5) {
+				blocked.retransmissions = append(blocked.retransmissions, deliver)
+			}
+			return
+		}
+	}
+	if s.DrawChance(s.options.Conditions.LossProbability) {
+		s.CountFault("message lost")
+		if s.DrawChance(0.5) {
+			s.startTimer(&timer{step: step{process: e.caller, callback: func() { e.finish(nil, nil, rpc.ErrDisconnected) }}}, s.drawLatency())
+		}
+		return
+	}
+	s.Schedule(s.drawLatency(), deliver)
+}
+
+// exchange is one call and its reply. It implements rpc.Responder.
+type exchange struct {
+	caller, callee *Process
+	call           rpc.Call
+	request        []byte
+	timeout        timer
+	// index is the exchange's index in callee.openRequests.
+	index                  int
+	isFinished, isAnswered bool
+}
+
+// Handle implements rpc.Transport.
+func (p *Process) Handle(method rpc.MethodID, handler rpc.Handler) {
+	if p.isCrashed {
+		return
+	}
+	if p.handlers[method] != nil {
+		panic(fmt.Sprintf("simulator: process %q already has a handler for method %d", p.name, method))
+	}
+	p.handlers[method] = handler
+}
+
+// Send implements rpc.Transport.
+func (p *Process) Send(call rpc.Call) {
+	s := p.simulator
+	if s.network.observer != nil && !p.isCrashed {
+		s.network.observer(Message{Source: p, Destination: call.Address, Method: call.Method})
+	}
+	e := &exchange{caller: p, call: call, request: encodeMessage(call.Message)}
+	e.call.Message = nil
+	e.timeout.step = step{process: p, callback: func() { e.finish(nil, nil, rpc.ErrTimeout) }}
+	if call.Timeout != sched.Forever {
+		s.startTimer(&e.timeout, p.convertToVirtual(call.Timeout))
+	}
+	if p.isCrashed {
+		return
+	}
+	call.Attachment.Retain()
+	s.MixTrace(uint64(call.Method)<<32 | uint64(len(e.request)))
+	s.transmit(e, link{p.name, call.Address}, e.deliverRequest)
+}
+
+func (e *exchange) deliverRequest() {
+	s := e.caller.simulator
+	callee := s.network.listeners[e.call.Address]
+	switch {
+	case callee != nil && callee.isPowerLost:
+	case callee == nil || callee.isCrashed:
+		e.sendReply(nil, nil, rpc.ErrRefused)
+	default:
+		e.callee, e.index = callee, len(callee.openRequests)
+		callee.openRequests = append(callee.openRequests, e)
+		s.runStep(step{process: callee, callback: e.callHandler})
+	}
+}
+
+func (e *exchange) callHandler() {
+	handler := e.callee.handlers[e.call.Method]
+	if handler == nil {
+		e.Respond(nil, nil, rpc.ErrUnknownMethod)
+		return
+	}
+	handler(e.request, copyAttachment(e.call.Attachment), e)
+	poisonMessage(e.request)
+}
+
+// Respond implements rpc.Responder.
+func (e *exchange) Respond(message msgp.Marshaler, attachment *buffer.Buffer, err error) {
+	callee := e.callee
+	if callee.isCrashed {
+		return
+	}
+	if e.isAnswered {
+		panic(fmt.Sprintf("simulator: process %q responded twice to method %d", callee.name, e.call.Method))
+	}
+	e.isAnswered = true
+	last := len(callee.openRequests) - 1
+	callee.openRequests[e.index] = callee.openRequests[last]
+	callee.openRequests[e.index].index = e.index
+	callee.openRequests = callee.openRequests[:last]
+	if err != nil {
+		e.sendReply(nil, nil, rpc.ConvertError(err))
+		return
+	}
+	attachment.Retain()
+	e.sendReply(encodeMessage(message), attachment, nil)
+}
+
+func (e *exchange) sendReply(reply []byte, attachment *buffer.Buffer, err error) {
+	s := e.caller.simulator
+	s.MixTrace(uint64(len(reply)))
+	s.transmit(e, link{e.call.Address, e.caller.name}, func() {
+		s.runStep(step{process: e.caller, callback: func() { e.finish(reply, attachment, err) }})
+	})
+}
+
+func (e *exchange) finish(reply []byte, attachment *buffer.Buffer, err error) {
+	if e.isFinished {
+		return
+	}
+	e.isFinished = true
+	e.caller.simulator.timers.remove(&e.timeout)
+	e.call.Done(reply, copyAttachment(attachment), err)
+	poisonMessage(reply)
+}
+
+func encodeMessage(message msgp.Marshaler) []byte {
+	if message == nil {
+		return nil
+	}
+	encoded, err := message.MarshalMsg(nil)
+	if err != nil {
+		panic(fmt.Sprintf("simulator: encode %T: %v", message, err))
+	}
+	return encoded
+}
+
+// copyAttachment consumes the transport's reference to sent. It copies at
+// delivery, which exposes a sender that modifies a buffer after sending it.
+func copyAttachment(sent *buffer.Buffer) *buffer.Buffer {
+	defer sent.Release()
+	if len(sent.GetBytes()) == 0 {
+		return nil
+	}
+	received := buffer.Allocate(len(sent.Bytes))
+	copy(received.Bytes, sent.Bytes)
+	return received
+}
+
+func poisonMessage(message []byte) {
+	for index := range message[:min(len(message), 256)] {
+		message[index] = poisonByte
+	}
+}

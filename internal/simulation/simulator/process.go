@@ -1,0 +1,142 @@
+package simulator
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+)
+
+// wallTimeOrigin is the Unix time, in seconds, at which every run starts.
+const wallTimeOrigin = 1_800_000_000
+
+// Process is one run of a program. It implements sched.Runtime and
+// rpc.Transport. Its name is its network address.
+type Process struct {
+	simulator *Simulator
+	name      string
+	id        uint64
+
+	tasks       []*task
+	parkedSteps []step
+	isPaused    bool
+	isCrashed   bool
+	isPowerLost bool
+
+	// The monotonic clock read clockBase at virtual time clockBaseTime, and advances at clockRate.
+	clockBase, clockBaseTime time.Duration
+	clockRate                float64
+	wallClockOffset          time.Duration
+
+	handlers map[rpc.MethodID]rpc.Handler
+	// openRequests holds the received requests that have no response yet.
+	openRequests []*exchange
+}
+
+// StartProcess returns a process that listens at the address name. It panics if
+// the previous process with that name has not crashed.
+func (s *Simulator) StartProcess(name string) *Process {
+	if previous := s.network.listeners[name]; previous != nil && !previous.isCrashed {
+		panic(fmt.Sprintf("simulator: process %q is already running", name))
+	}
+	process := &Process{
+		simulator: s, name: name, id: uint64(len(s.processes)),
+		clockBaseTime: s.now, clockRate: 1, handlers: map[rpc.MethodID]rpc.Handler{},
+	}
+	s.processes = append(s.processes, process)
+	s.network.listeners[name] = process
+	return process
+}
+
+// GetName returns the process's name, or "" for a nil Process.
+func (p *Process) GetName() string {
+	if p == nil {
+		return ""
+	}
+	return p.name
+}
+
+// GetEndpoint returns the process's runtime and transport.
+func (p *Process) GetEndpoint() rpc.Endpoint { return rpc.Endpoint{Runtime: p, Transport: p} }
+
+// Now implements sched.Runtime.
+func (p *Process) Now() time.Duration {
+	return p.clockBase + time.Duration(float64(p.simulator.now-p.clockBaseTime)*p.clockRate)
+}
+
+// GetWallTime implements sched.Runtime.
+func (p *Process) GetWallTime() time.Time {
+	return time.Unix(wallTimeOrigin, 0).UTC().Add(p.simulator.now + p.wallClockOffset)
+}
+
+// Go implements sched.Runtime.
+func (p *Process) Go(function func()) {
+	if !p.isCrashed {
+		p.simulator.startTask(p, function)
+	}
+}
+
+// Sleep implements sched.Runtime.
+func (p *Process) Sleep(duration time.Duration) {
+	p.simulator.suspend(p.simulator.getBlockingTask(), p.convertToVirtual(duration))
+}
+
+// NewSignal implements sched.Runtime.
+func (p *Process) NewSignal() sched.Signal { return &signal{process: p} }
+
+// Random implements sched.Runtime.
+func (p *Process) Random() uint64 { return p.simulator.random.Uint64() }
+
+// convertToVirtual returns the virtual time in which the process's clock advances by duration.
+func (p *Process) convertToVirtual(duration time.Duration) time.Duration {
+	if p.clockRate == 1 {
+		return duration
+	}
+	return time.Duration(math.Ceil(float64(min(duration, p.simulator.options.TimeLimit*4))/p.clockRate)) + 1
+}
+
+// SetClockRate makes the monotonic clock advance rate times as fast as virtual time.
+func (p *Process) SetClockRate(rate float64) {
+	p.clockBase, p.clockBaseTime, p.clockRate = p.Now(), p.simulator.now, rate
+}
+
+// SetWallClockOffset steps the calendar clock to the true time plus offset.
+func (p *Process) SetWallClockOffset(offset time.Duration) { p.wallClockOffset = offset }
+
+// Pause suspends every task and callback of the process, like SIGSTOP. Its clocks keep advancing.
+func (p *Process) Pause() { p.isPaused = true }
+
+// Resume ends a pause.
+func (p *Process) Resume() {
+	p.simulator.runnable = append(p.simulator.runnable, p.parkedSteps...)
+	p.isPaused, p.parkedSteps = false, nil
+}
+
+// Crash ends the process, like SIGKILL: its open requests fail with
+// rpc.ErrDisconnected, and later ones with rpc.ErrRefused.
+func (p *Process) Crash() {
+	if p.isCrashed {
+		return
+	}
+	p.isCrashed, p.parkedSteps, p.handlers = true, nil, nil
+	for _, request := range p.openRequests {
+		request.sendReply(nil, nil, rpc.ErrDisconnected)
+	}
+	p.openRequests = nil
+	s := p.simulator
+	s.runnable = append(s.runnable, step{callback: func() { s.unwindTasks(p) }})
+}
+
+// LosePower ends the process without closing its connections: calls to it time out.
+func (p *Process) LosePower() {
+	p.isPowerLost, p.openRequests = true, nil
+	p.Crash()
+}
+
+// IsCrashed reports whether Crash or LosePower was called.
+func (p *Process) IsCrashed() bool { return p.isCrashed }
+
+// IsPaused reports whether the process is paused.
+func (p *Process) IsPaused() bool { return p.isPaused }
