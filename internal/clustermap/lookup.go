@@ -36,17 +36,17 @@ func (m *Map) FindMember(incarnation IncarnationID) *Member {
 
 // FindVolume returns the volume with the given ID, or nil.
 func (m *Map) FindVolume(id VolumeID) *Volume {
-	return findSorted(m.Volumes, id, func(volume Volume) VolumeID { return volume.ID })
+	return findSorted(m.Volumes, id, getVolumeKey)
 }
 
 // FindStorageServer returns the storage server with the given name, or nil.
 func (m *Map) FindStorageServer(name string) *StorageServer {
-	return findSorted(m.StorageServers, name, func(server StorageServer) string { return server.Name })
+	return findSorted(m.StorageServers, name, getStorageServerKey)
 }
 
 // FindBucket returns the bucket with the given ID, or nil.
 func (m *Map) FindBucket(id BucketID) *Bucket {
-	return findSorted(m.Buckets, id, func(bucket Bucket) BucketID { return bucket.ID })
+	return findSorted(m.Buckets, id, getBucketKey)
 }
 
 // FindBucketByName returns the bucket with the given name, or nil.
@@ -61,11 +61,57 @@ func (m *Map) FindBucketByName(name string) *Bucket {
 
 // FindAccessKey returns the access key with the given ID, or nil.
 func (m *Map) FindAccessKey(id string) *AccessKey {
-	return findSorted(m.AccessKeys, id, func(key AccessKey) string { return key.ID })
+	return findSorted(m.AccessKeys, id, getAccessKeyKey)
+}
+
+// FindOutcome returns the outcome of the request with the given ID, or nil.
+func (m *Map) FindOutcome(requestID string) *Outcome {
+	return findSorted(m.Outcomes, requestID, getOutcomeKey)
+}
+
+// FindMemberByName returns a member with the given name, or nil.
+func (m *Map) FindMemberByName(name string) *Member {
+	for index := range m.Members {
+		if m.Members[index].Name == name {
+			return &m.Members[index]
+		}
+	}
+	return nil
+}
+
+// CountShards returns the number of shards of each owner.
+func (m *Map) CountShards() map[IncarnationID]int {
+	counts := make(map[IncarnationID]int, len(m.Members))
+	for _, shard := range m.Shards {
+		counts[shard.Owner]++
+	}
+	return counts
+}
+
+// IsLogReferenced reports whether the log of incarnation is the source of a shard.
+func (m *Map) IsLogReferenced(incarnation IncarnationID) bool {
+	return slices.ContainsFunc(m.Shards, func(shard Shard) bool {
+		return shard.Source.Kind == SourceLog && shard.Source.Incarnation == incarnation
+	})
+}
+
+// IsEligible reports whether the member should own shards and may be the controller.
+func (m *Member) IsEligible() bool { return !m.Draining && !m.Isolated }
+
+func getMemberKey(member Member) IncarnationID        { return member.Incarnation }
+func getVolumeKey(volume Volume) VolumeID             { return volume.ID }
+func getStorageServerKey(server StorageServer) string { return server.Name }
+func getBucketKey(bucket Bucket) BucketID             { return bucket.ID }
+func getAccessKeyKey(key AccessKey) string            { return key.ID }
+func getOutcomeKey(outcome Outcome) string            { return outcome.Request.ID }
+func getIdentityKey[Key any](key Key) Key             { return key }
+
+func searchSorted[Item any, Key cmp.Ordered](items []Item, key Key, getKey func(Item) Key) (int, bool) {
+	return slices.BinarySearchFunc(items, key, func(item Item, key Key) int { return cmp.Compare(getKey(item), key) })
 }
 
 func findSorted[Item any, Key cmp.Ordered](items []Item, key Key, getKey func(Item) Key) *Item {
-	index, found := slices.BinarySearchFunc(items, key, func(item Item, key Key) int { return cmp.Compare(getKey(item), key) })
+	index, found := searchSorted(items, key, getKey)
 	if !found {
 		return nil
 	}

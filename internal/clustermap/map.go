@@ -2,7 +2,8 @@
 package clustermap
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:limit arrays:16777216 maps:65536
+//msgp:vartuple Request Volume Outcome Shard Source
+//msgp:limit arrays:1048576 maps:65536
 
 // Version numbers published maps. Versions increase, and may have gaps.
 type Version uint64
@@ -25,10 +26,11 @@ type BucketID uint32
 
 // Map is the cluster's configuration at one Version. A published Map is immutable.
 type Map struct {
-	Version        Version
-	ClusterTime    ClusterTime
+	Version     Version
+	ClusterTime ClusterTime
+	// Controller is the member that committed this map, or 0 if it resigned.
 	Controller     IncarnationID
-	Members        []Member
+	Members        []Member // Sorted by Incarnation.
 	Shards         []Shard
 	StorageServers []StorageServer // Sorted by Name.
 	Volumes        []Volume        // Sorted by ID.
@@ -36,6 +38,11 @@ type Map struct {
 	Buckets        []Bucket // Sorted by ID.
 	NextBucketID   BucketID
 	AccessKeys     []AccessKey // Sorted by ID.
+	// SealedLogs lists, in ascending order, the sealed incarnations whose logs are not deleted yet.
+	SealedLogs []IncarnationID
+	// DrainedNames lists, in ascending order, the servers that an operator has drained.
+	DrainedNames []string
+	Outcomes     []Outcome // Sorted by Request.ID.
 }
 
 // Node is the configured identity of a process.
@@ -50,7 +57,12 @@ type Node struct {
 type Member struct {
 	Node
 	Incarnation IncarnationID
-	Draining    bool
+	// Draining is set if Stopping is set, or Name is in Map.DrainedNames.
+	Draining bool
+	// Stopping is set once the process has asked to hand over its shards and exit.
+	Stopping bool
+	// Isolated is set while most gateways cannot reach the member.
+	Isolated bool
 }
 
 // Shard is the assignment of one shard.
@@ -128,9 +140,25 @@ type Bucket struct {
 	CreatedAt int64
 	// Condemned is set while a deletion checks that the bucket is empty. Owners
 	// answer no client request for the bucket meanwhile.
-	Condemned      bool
+	Condemned bool
+	// Deletion is the request that set Condemned.
+	Deletion       Request
 	WriteRules     []WriteRule
 	LifecycleRules []LifecycleRule
+}
+
+// Request identifies a change of configuration and its retries, and summarizes its parameters.
+type Request struct {
+	ID          string
+	Fingerprint uint64
+}
+
+// Outcome is the recorded result of a Request (P4).
+type Outcome struct {
+	Request   Request
+	DecidedAt ClusterTime
+	// ErrorCode is the rpc.Error code of a refusal, or empty for a success.
+	ErrorCode string
 }
 
 // WriteRuleKind selects what a WriteRule forbids.
@@ -189,3 +217,40 @@ type OwnerReport struct {
 	// Released lists final checkpoints, until a map moves their shards.
 	Released []Checkpoint
 }
+
+// Delta is the difference between the map at Version-1 and the map at Version.
+// A list holds the added and changed items, and its Removed list the keys of the removed ones.
+type Delta struct {
+	Version               Version
+	ClusterTime           ClusterTime
+	Controller            IncarnationID
+	NextVolumeID          VolumeID
+	NextBucketID          BucketID
+	ShardCount            uint16
+	Shards                []ShardChange   `msg:",omitempty"`
+	Members               []Member        `msg:",omitempty"`
+	RemovedMembers        []IncarnationID `msg:",omitempty"`
+	StorageServers        []StorageServer `msg:",omitempty"`
+	RemovedStorageServers []string        `msg:",omitempty"`
+	Volumes               []Volume        `msg:",omitempty"`
+	RemovedVolumes        []VolumeID      `msg:",omitempty"`
+	Buckets               []Bucket        `msg:",omitempty"`
+	RemovedBuckets        []BucketID      `msg:",omitempty"`
+	AccessKeys            []AccessKey     `msg:",omitempty"`
+	RemovedAccessKeys     []string        `msg:",omitempty"`
+	SealedLogs            []IncarnationID `msg:",omitempty"`
+	RemovedSealedLogs     []IncarnationID `msg:",omitempty"`
+	DrainedNames          []string        `msg:",omitempty"`
+	RemovedDrainedNames   []string        `msg:",omitempty"`
+	Outcomes              []Outcome       `msg:",omitempty"`
+	RemovedOutcomes       []string        `msg:",omitempty"`
+}
+
+// ShardChange is the new assignment of one shard.
+type ShardChange struct {
+	ID    ShardID
+	Shard Shard
+}
+
+// Deltas is a sequence of deltas with consecutive versions.
+type Deltas []Delta

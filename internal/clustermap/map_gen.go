@@ -8,7 +8,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	zaffed733limitArrays = 16777216
+	zaffed733limitArrays = 1048576
 	zaffed733limitMaps   = 65536
 )
 
@@ -185,9 +185,9 @@ func (z *AccessKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
+	o = append(o, 0x87, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -198,6 +198,12 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Condemned"
 	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x65, 0x6d, 0x6e, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Condemned)
+	// string "Deletion"
+	o = append(o, 0xa8, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x69, 0x6f, 0x6e)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Deletion.ID)
+	o = msgp.AppendUint64(o, z.Deletion.Fingerprint)
 	// string "WriteRules"
 	o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x65, 0x52, 0x75, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.WriteRules)))
@@ -273,35 +279,67 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Condemned")
 				return
 			}
-		case "WriteRules":
+		case "Deletion":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deletion")
+				return
+			}
+			for zb0003 > 0 {
+				z.Deletion.ID, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletion", "ID")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Deletion.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletion", "Fingerprint")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		case "WriteRules":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WriteRules")
 				return
 			}
-			if zb0003 > zaffed733limitArrays {
+			if zb0004 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.WriteRules) >= int(zb0003) {
-				z.WriteRules = (z.WriteRules)[:zb0003]
+			if cap(z.WriteRules) >= int(zb0004) {
+				z.WriteRules = (z.WriteRules)[:zb0004]
 			} else {
-				z.WriteRules = make([]WriteRule, zb0003)
+				z.WriteRules = make([]WriteRule, zb0004)
 			}
 			for za0001 := range z.WriteRules {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "WriteRules", za0001)
 					return
 				}
-				if zb0004 > zaffed733limitMaps {
+				if zb0005 > zaffed733limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "WriteRules", za0001)
@@ -316,13 +354,13 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "Kind":
 						{
-							var zb0005 uint8
-							zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0006 uint8
+							zb0006, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "WriteRules", za0001, "Kind")
 								return
 							}
-							z.WriteRules[za0001].Kind = WriteRuleKind(zb0005)
+							z.WriteRules[za0001].Kind = WriteRuleKind(zb0006)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -334,20 +372,20 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "LifecycleRules":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LifecycleRules")
 				return
 			}
-			if zb0006 > zaffed733limitArrays {
+			if zb0007 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LifecycleRules) >= int(zb0006) {
-				z.LifecycleRules = (z.LifecycleRules)[:zb0006]
+			if cap(z.LifecycleRules) >= int(zb0007) {
+				z.LifecycleRules = (z.LifecycleRules)[:zb0007]
 			} else {
-				z.LifecycleRules = make([]LifecycleRule, zb0006)
+				z.LifecycleRules = make([]LifecycleRule, zb0007)
 			}
 			for za0002 := range z.LifecycleRules {
 				bts, err = z.LifecycleRules[za0002].UnmarshalMsg(bts)
@@ -370,7 +408,7 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bucket) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 10 + msgp.Int64Size + 10 + msgp.BoolSize + 11 + msgp.ArrayHeaderSize
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 10 + msgp.Int64Size + 10 + msgp.BoolSize + 9 + 1 + msgp.StringPrefixSize + len(z.Deletion.ID) + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
 	for za0001 := range z.WriteRules {
 		s += 1 + 7 + msgp.StringPrefixSize + len(z.WriteRules[za0001].Prefix) + 5 + msgp.Uint8Size
 	}
@@ -516,6 +554,959 @@ func (z *ClusterTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ClusterTime) Msgsize() (s int) {
 	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
+	_ = zb0001Mask
+	if z.Shards == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Members == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.RemovedMembers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.StorageServers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.RemovedStorageServers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	if z.Volumes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.RemovedVolumes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.Buckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	if z.RemovedBuckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
+	if z.AccessKeys == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.RemovedAccessKeys == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
+	if z.SealedLogs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
+	if z.RemovedSealedLogs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
+	if z.DrainedNames == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
+	}
+	if z.RemovedDrainedNames == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.Outcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
+	}
+	if z.RemovedOutcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
+	}
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Version))
+		// string "ClusterTime"
+		o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, int64(z.ClusterTime))
+		// string "Controller"
+		o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
+		o = msgp.AppendUint64(o, uint64(z.Controller))
+		// string "NextVolumeID"
+		o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.NextVolumeID))
+		// string "NextBucketID"
+		o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.NextBucketID))
+		// string "ShardCount"
+		o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint16(o, z.ShardCount)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Shards"
+			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+			for za0001 := range z.Shards {
+				// map header, size 2
+				// string "ID"
+				o = append(o, 0x82, 0xa2, 0x49, 0x44)
+				o = msgp.AppendUint16(o, uint16(z.Shards[za0001].ID))
+				// string "Shard"
+				o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+				o, err = z.Shards[za0001].Shard.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001, "Shard")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Members"
+			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+			for za0002 := range z.Members {
+				o, err = z.Members[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Members", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "RemovedMembers"
+			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedMembers)))
+			for za0003 := range z.RemovedMembers {
+				o = msgp.AppendUint64(o, uint64(z.RemovedMembers[za0003]))
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "StorageServers"
+			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
+			for za0004 := range z.StorageServers {
+				// map header, size 2
+				// string "Node"
+				o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o, err = z.StorageServers[za0004].Node.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "StorageServers", za0004, "Node")
+					return
+				}
+				// string "Draining"
+				o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
+				o = msgp.AppendBool(o, z.StorageServers[za0004].Draining)
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "RemovedStorageServers"
+			o = append(o, 0xb5, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedStorageServers)))
+			for za0005 := range z.RemovedStorageServers {
+				o = msgp.AppendString(o, z.RemovedStorageServers[za0005])
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Volumes"
+			o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
+			for za0006 := range z.Volumes {
+				o, err = z.Volumes[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Volumes", za0006)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "RemovedVolumes"
+			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
+			for za0007 := range z.RemovedVolumes {
+				o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0007]))
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Buckets"
+			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+			for za0008 := range z.Buckets {
+				o, err = z.Buckets[za0008].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0008)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "RemovedBuckets"
+			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedBuckets)))
+			for za0009 := range z.RemovedBuckets {
+				o = msgp.AppendUint32(o, uint32(z.RemovedBuckets[za0009]))
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "AccessKeys"
+			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
+			for za0010 := range z.AccessKeys {
+				o, err = z.AccessKeys[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "AccessKeys", za0010)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "RemovedAccessKeys"
+			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedAccessKeys)))
+			for za0011 := range z.RemovedAccessKeys {
+				o = msgp.AppendString(o, z.RemovedAccessKeys[za0011])
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "SealedLogs"
+			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
+			for za0012 := range z.SealedLogs {
+				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0012]))
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "RemovedSealedLogs"
+			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
+			for za0013 := range z.RemovedSealedLogs {
+				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0013]))
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "DrainedNames"
+			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
+			for za0014 := range z.DrainedNames {
+				o = msgp.AppendString(o, z.DrainedNames[za0014])
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "RemovedDrainedNames"
+			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
+			for za0015 := range z.RemovedDrainedNames {
+				o = msgp.AppendString(o, z.RemovedDrainedNames[za0015])
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Outcomes"
+			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
+			for za0016 := range z.Outcomes {
+				o, err = z.Outcomes[za0016].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Outcomes", za0016)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "RemovedOutcomes"
+			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
+			for za0017 := range z.RemovedOutcomes {
+				o = msgp.AppendString(o, z.RemovedOutcomes[za0017])
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zaffed733limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Version")
+					return
+				}
+				z.Version = Version(zb0002)
+			}
+		case "ClusterTime":
+			{
+				var zb0003 int64
+				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClusterTime")
+					return
+				}
+				z.ClusterTime = ClusterTime(zb0003)
+			}
+		case "Controller":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Controller")
+					return
+				}
+				z.Controller = IncarnationID(zb0004)
+			}
+		case "NextVolumeID":
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NextVolumeID")
+					return
+				}
+				z.NextVolumeID = VolumeID(zb0005)
+			}
+		case "NextBucketID":
+			{
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NextBucketID")
+					return
+				}
+				z.NextBucketID = BucketID(zb0006)
+			}
+		case "ShardCount":
+			z.ShardCount, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShardCount")
+				return
+			}
+		case "Shards":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards")
+				return
+			}
+			if zb0007 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Shards) >= int(zb0007) {
+				z.Shards = (z.Shards)[:zb0007]
+			} else {
+				z.Shards = make([]ShardChange, zb0007)
+			}
+			for za0001 := range z.Shards {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001)
+					return
+				}
+				if zb0008 > zaffed733limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shards", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						{
+							var zb0009 uint16
+							zb0009, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Shards", za0001, "ID")
+								return
+							}
+							z.Shards[za0001].ID = ShardID(zb0009)
+						}
+					case "Shard":
+						bts, err = z.Shards[za0001].Shard.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001, "Shard")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Members":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members")
+				return
+			}
+			if zb0010 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Members) >= int(zb0010) {
+				z.Members = (z.Members)[:zb0010]
+			} else {
+				z.Members = make([]Member, zb0010)
+			}
+			for za0002 := range z.Members {
+				bts, err = z.Members[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Members", za0002)
+					return
+				}
+			}
+		case "RemovedMembers":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedMembers")
+				return
+			}
+			if zb0011 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedMembers) >= int(zb0011) {
+				z.RemovedMembers = (z.RemovedMembers)[:zb0011]
+			} else {
+				z.RemovedMembers = make([]IncarnationID, zb0011)
+			}
+			for za0003 := range z.RemovedMembers {
+				{
+					var zb0012 uint64
+					zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedMembers", za0003)
+						return
+					}
+					z.RemovedMembers[za0003] = IncarnationID(zb0012)
+				}
+			}
+		case "StorageServers":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StorageServers")
+				return
+			}
+			if zb0013 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.StorageServers) >= int(zb0013) {
+				z.StorageServers = (z.StorageServers)[:zb0013]
+			} else {
+				z.StorageServers = make([]StorageServer, zb0013)
+			}
+			for za0004 := range z.StorageServers {
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StorageServers", za0004)
+					return
+				}
+				if zb0014 > zaffed733limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0014 > 0 {
+					zb0014--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "StorageServers", za0004)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						bts, err = z.StorageServers[za0004].Node.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "StorageServers", za0004, "Node")
+							return
+						}
+					case "Draining":
+						z.StorageServers[za0004].Draining, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "StorageServers", za0004, "Draining")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "StorageServers", za0004)
+							return
+						}
+					}
+				}
+			}
+		case "RemovedStorageServers":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedStorageServers")
+				return
+			}
+			if zb0015 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedStorageServers) >= int(zb0015) {
+				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0015]
+			} else {
+				z.RemovedStorageServers = make([]string, zb0015)
+			}
+			for za0005 := range z.RemovedStorageServers {
+				z.RemovedStorageServers[za0005], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedStorageServers", za0005)
+					return
+				}
+			}
+		case "Volumes":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Volumes")
+				return
+			}
+			if zb0016 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Volumes) >= int(zb0016) {
+				z.Volumes = (z.Volumes)[:zb0016]
+			} else {
+				z.Volumes = make([]Volume, zb0016)
+			}
+			for za0006 := range z.Volumes {
+				bts, err = z.Volumes[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Volumes", za0006)
+					return
+				}
+			}
+		case "RemovedVolumes":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedVolumes")
+				return
+			}
+			if zb0017 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedVolumes) >= int(zb0017) {
+				z.RemovedVolumes = (z.RemovedVolumes)[:zb0017]
+			} else {
+				z.RemovedVolumes = make([]VolumeID, zb0017)
+			}
+			for za0007 := range z.RemovedVolumes {
+				{
+					var zb0018 uint32
+					zb0018, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedVolumes", za0007)
+						return
+					}
+					z.RemovedVolumes[za0007] = VolumeID(zb0018)
+				}
+			}
+		case "Buckets":
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if zb0019 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Buckets) >= int(zb0019) {
+				z.Buckets = (z.Buckets)[:zb0019]
+			} else {
+				z.Buckets = make([]Bucket, zb0019)
+			}
+			for za0008 := range z.Buckets {
+				bts, err = z.Buckets[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0008)
+					return
+				}
+			}
+		case "RemovedBuckets":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedBuckets")
+				return
+			}
+			if zb0020 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedBuckets) >= int(zb0020) {
+				z.RemovedBuckets = (z.RemovedBuckets)[:zb0020]
+			} else {
+				z.RemovedBuckets = make([]BucketID, zb0020)
+			}
+			for za0009 := range z.RemovedBuckets {
+				{
+					var zb0021 uint32
+					zb0021, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedBuckets", za0009)
+						return
+					}
+					z.RemovedBuckets[za0009] = BucketID(zb0021)
+				}
+			}
+		case "AccessKeys":
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessKeys")
+				return
+			}
+			if zb0022 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.AccessKeys) >= int(zb0022) {
+				z.AccessKeys = (z.AccessKeys)[:zb0022]
+			} else {
+				z.AccessKeys = make([]AccessKey, zb0022)
+			}
+			for za0010 := range z.AccessKeys {
+				bts, err = z.AccessKeys[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AccessKeys", za0010)
+					return
+				}
+			}
+		case "RemovedAccessKeys":
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedAccessKeys")
+				return
+			}
+			if zb0023 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedAccessKeys) >= int(zb0023) {
+				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0023]
+			} else {
+				z.RemovedAccessKeys = make([]string, zb0023)
+			}
+			for za0011 := range z.RemovedAccessKeys {
+				z.RemovedAccessKeys[za0011], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedAccessKeys", za0011)
+					return
+				}
+			}
+		case "SealedLogs":
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SealedLogs")
+				return
+			}
+			if zb0024 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.SealedLogs) >= int(zb0024) {
+				z.SealedLogs = (z.SealedLogs)[:zb0024]
+			} else {
+				z.SealedLogs = make([]IncarnationID, zb0024)
+			}
+			for za0012 := range z.SealedLogs {
+				{
+					var zb0025 uint64
+					zb0025, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SealedLogs", za0012)
+						return
+					}
+					z.SealedLogs[za0012] = IncarnationID(zb0025)
+				}
+			}
+		case "RemovedSealedLogs":
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedSealedLogs")
+				return
+			}
+			if zb0026 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedSealedLogs) >= int(zb0026) {
+				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0026]
+			} else {
+				z.RemovedSealedLogs = make([]IncarnationID, zb0026)
+			}
+			for za0013 := range z.RemovedSealedLogs {
+				{
+					var zb0027 uint64
+					zb0027, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedSealedLogs", za0013)
+						return
+					}
+					z.RemovedSealedLogs[za0013] = IncarnationID(zb0027)
+				}
+			}
+		case "DrainedNames":
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrainedNames")
+				return
+			}
+			if zb0028 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DrainedNames) >= int(zb0028) {
+				z.DrainedNames = (z.DrainedNames)[:zb0028]
+			} else {
+				z.DrainedNames = make([]string, zb0028)
+			}
+			for za0014 := range z.DrainedNames {
+				z.DrainedNames[za0014], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DrainedNames", za0014)
+					return
+				}
+			}
+		case "RemovedDrainedNames":
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedDrainedNames")
+				return
+			}
+			if zb0029 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedDrainedNames) >= int(zb0029) {
+				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0029]
+			} else {
+				z.RemovedDrainedNames = make([]string, zb0029)
+			}
+			for za0015 := range z.RemovedDrainedNames {
+				z.RemovedDrainedNames[za0015], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedDrainedNames", za0015)
+					return
+				}
+			}
+		case "Outcomes":
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcomes")
+				return
+			}
+			if zb0030 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Outcomes) >= int(zb0030) {
+				z.Outcomes = (z.Outcomes)[:zb0030]
+			} else {
+				z.Outcomes = make([]Outcome, zb0030)
+			}
+			for za0016 := range z.Outcomes {
+				bts, err = z.Outcomes[za0016].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outcomes", za0016)
+					return
+				}
+			}
+		case "RemovedOutcomes":
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedOutcomes")
+				return
+			}
+			if zb0031 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedOutcomes) >= int(zb0031) {
+				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0031]
+			} else {
+				z.RemovedOutcomes = make([]string, zb0031)
+			}
+			for za0017 := range z.RemovedOutcomes {
+				z.RemovedOutcomes[za0017], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedOutcomes", za0017)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Delta) Msgsize() (s int) {
+	s = 3 + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Shards {
+		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].Shard.Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Members {
+		s += z.Members[za0002].Msgsize()
+	}
+	s += 15 + msgp.ArrayHeaderSize + (len(z.RemovedMembers) * (msgp.Uint64Size)) + 15 + msgp.ArrayHeaderSize
+	for za0004 := range z.StorageServers {
+		s += 1 + 5 + z.StorageServers[za0004].Node.Msgsize() + 9 + msgp.BoolSize
+	}
+	s += 22 + msgp.ArrayHeaderSize
+	for za0005 := range z.RemovedStorageServers {
+		s += msgp.StringPrefixSize + len(z.RemovedStorageServers[za0005])
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0006 := range z.Volumes {
+		s += z.Volumes[za0006].Msgsize()
+	}
+	s += 15 + msgp.ArrayHeaderSize + (len(z.RemovedVolumes) * (msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize
+	for za0008 := range z.Buckets {
+		s += z.Buckets[za0008].Msgsize()
+	}
+	s += 15 + msgp.ArrayHeaderSize + (len(z.RemovedBuckets) * (msgp.Uint32Size)) + 11 + msgp.ArrayHeaderSize
+	for za0010 := range z.AccessKeys {
+		s += z.AccessKeys[za0010].Msgsize()
+	}
+	s += 18 + msgp.ArrayHeaderSize
+	for za0011 := range z.RemovedAccessKeys {
+		s += msgp.StringPrefixSize + len(z.RemovedAccessKeys[za0011])
+	}
+	s += 11 + msgp.ArrayHeaderSize + (len(z.SealedLogs) * (msgp.Uint64Size)) + 18 + msgp.ArrayHeaderSize + (len(z.RemovedSealedLogs) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
+	for za0014 := range z.DrainedNames {
+		s += msgp.StringPrefixSize + len(z.DrainedNames[za0014])
+	}
+	s += 20 + msgp.ArrayHeaderSize
+	for za0015 := range z.RemovedDrainedNames {
+		s += msgp.StringPrefixSize + len(z.RemovedDrainedNames[za0015])
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0016 := range z.Outcomes {
+		s += z.Outcomes[za0016].Msgsize()
+	}
+	s += 16 + msgp.ArrayHeaderSize
+	for za0017 := range z.RemovedOutcomes {
+		s += msgp.StringPrefixSize + len(z.RemovedOutcomes[za0017])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Deltas) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Deltas) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > zaffed733limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Deltas, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Deltas) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
 	return
 }
 
@@ -716,9 +1707,9 @@ func (z *LifecycleRule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 14
 	// string "Version"
-	o = append(o, 0x8b, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8e, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "ClusterTime"
 	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
@@ -795,6 +1786,28 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.AccessKeys[za0006].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "AccessKeys", za0006)
+			return
+		}
+	}
+	// string "SealedLogs"
+	o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
+	for za0007 := range z.SealedLogs {
+		o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0007]))
+	}
+	// string "DrainedNames"
+	o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
+	for za0008 := range z.DrainedNames {
+		o = msgp.AppendString(o, z.DrainedNames[za0008])
+	}
+	// string "Outcomes"
+	o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
+	for za0009 := range z.Outcomes {
+		o, err = z.Outcomes[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcomes", za0009)
 			return
 		}
 	}
@@ -1044,6 +2057,79 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "SealedLogs":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SealedLogs")
+				return
+			}
+			if zb0014 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.SealedLogs) >= int(zb0014) {
+				z.SealedLogs = (z.SealedLogs)[:zb0014]
+			} else {
+				z.SealedLogs = make([]IncarnationID, zb0014)
+			}
+			for za0007 := range z.SealedLogs {
+				{
+					var zb0015 uint64
+					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SealedLogs", za0007)
+						return
+					}
+					z.SealedLogs[za0007] = IncarnationID(zb0015)
+				}
+			}
+		case "DrainedNames":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrainedNames")
+				return
+			}
+			if zb0016 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DrainedNames) >= int(zb0016) {
+				z.DrainedNames = (z.DrainedNames)[:zb0016]
+			} else {
+				z.DrainedNames = make([]string, zb0016)
+			}
+			for za0008 := range z.DrainedNames {
+				z.DrainedNames[za0008], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DrainedNames", za0008)
+					return
+				}
+			}
+		case "Outcomes":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcomes")
+				return
+			}
+			if zb0017 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Outcomes) >= int(zb0017) {
+				z.Outcomes = (z.Outcomes)[:zb0017]
+			} else {
+				z.Outcomes = make([]Outcome, zb0017)
+			}
+			for za0009 := range z.Outcomes {
+				bts, err = z.Outcomes[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outcomes", za0009)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1082,15 +2168,23 @@ func (z *Map) Msgsize() (s int) {
 	for za0006 := range z.AccessKeys {
 		s += z.AccessKeys[za0006].Msgsize()
 	}
+	s += 11 + msgp.ArrayHeaderSize + (len(z.SealedLogs) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
+	for za0008 := range z.DrainedNames {
+		s += msgp.StringPrefixSize + len(z.DrainedNames[za0008])
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0009 := range z.Outcomes {
+		s += z.Outcomes[za0009].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "Node"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x85, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -1102,6 +2196,12 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Draining"
 	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Draining)
+	// string "Stopping"
+	o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Stopping)
+	// string "Isolated"
+	o = append(o, 0xa8, 0x49, 0x73, 0x6f, 0x6c, 0x61, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Isolated)
 	return
 }
 
@@ -1149,6 +2249,18 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Draining")
 				return
 			}
+		case "Stopping":
+			z.Stopping, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stopping")
+				return
+			}
+		case "Isolated":
+			z.Isolated, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Isolated")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1163,7 +2275,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 9 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 
@@ -1247,6 +2359,101 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Address) + 5 + msgp.StringPrefixSize + len(z.Host) + 5 + msgp.StringPrefixSize + len(z.Zone)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Request.ID)
+	o = msgp.AppendUint64(o, z.Request.Fingerprint)
+	o = msgp.AppendInt64(o, int64(z.DecidedAt))
+	o = msgp.AppendString(o, z.ErrorCode)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Request")
+			return
+		}
+		for zb0002 > 0 {
+			z.Request.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Request", "ID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Request.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Request", "Fingerprint")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DecidedAt")
+				return
+			}
+			z.DecidedAt = ClusterTime(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ErrorCode, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ErrorCode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Outcome) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Request.ID) + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ErrorCode)
 	return
 }
 
@@ -1397,30 +2604,160 @@ func (z *OwnerReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Request) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.ID)
+	o = msgp.AppendUint64(o, z.Fingerprint)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Request) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Owner"
-	o = append(o, 0x84, 0xa5, 0x4f, 0x77, 0x6e, 0x65, 0x72)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Owner))
-	// string "Epoch"
-	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
-	// string "Source"
-	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
 	o, err = z.Source.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Source")
 		return
 	}
-	// string "Releasing"
-	o = append(o, 0xa9, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Releasing)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+			z.Owner = IncarnationID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Source.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Releasing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Releasing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Shard) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Source.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ShardChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint16(o, uint16(z.ID))
+	// string "Shard"
+	o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -1441,36 +2778,20 @@ func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Owner":
+		case "ID":
 			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Owner")
+					err = msgp.WrapError(err, "ID")
 					return
 				}
-				z.Owner = IncarnationID(zb0002)
+				z.ID = ShardID(zb0002)
 			}
-		case "Epoch":
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Epoch")
-					return
-				}
-				z.Epoch = Version(zb0003)
-			}
-		case "Source":
-			bts, err = z.Source.UnmarshalMsg(bts)
+		case "Shard":
+			bts, err = z.Shard.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Source")
-				return
-			}
-		case "Releasing":
-			z.Releasing, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Releasing")
+				err = msgp.WrapError(err, "Shard")
 				return
 			}
 		default:
@@ -1486,8 +2807,8 @@ func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Shard) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 7 + z.Source.Msgsize() + 10 + msgp.BoolSize
+func (z *ShardChange) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint16Size + 6 + z.Shard.Msgsize()
 	return
 }
 
@@ -1522,77 +2843,65 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Source) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Kind"
-	o = append(o, 0x84, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
-	// string "Incarnation"
-	o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
-	// string "End"
-	o = append(o, 0xa3, 0x45, 0x6e, 0x64)
 	o = msgp.AppendUint64(o, z.End)
-	// string "Manifest"
-	o = append(o, 0xa8, 0x4d, 0x61, 0x6e, 0x69, 0x66, 0x65, 0x73, 0x74)
 	o = msgp.AppendString(o, z.Manifest)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > zaffed733limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = SourceKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = IncarnationID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "End")
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "Kind":
-			{
-				var zb0002 uint8
-				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Kind")
-					return
-				}
-				z.Kind = SourceKind(zb0002)
-			}
-		case "Incarnation":
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Incarnation")
-					return
-				}
-				z.Incarnation = IncarnationID(zb0003)
-			}
-		case "End":
-			z.End, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "End")
-				return
-			}
-		case "Manifest":
-			z.Manifest, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Manifest")
-				return
-			}
-		default:
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Manifest, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -1606,7 +2915,7 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Source) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Uint8Size + 12 + msgp.Uint64Size + 4 + msgp.Uint64Size + 9 + msgp.StringPrefixSize + len(z.Manifest)
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Manifest)
 	return
 }
 
@@ -1738,118 +3047,106 @@ func (z Version) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Volume) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.ID))
-	// string "State"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
 	o = msgp.AppendUint8(o, uint8(z.State))
-	// string "Class"
-	o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
 	o = msgp.AppendUint8(o, uint8(z.Class))
-	// string "Servers"
-	o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(2))
 	for za0001 := range z.Servers {
 		o = msgp.AppendString(o, z.Servers[za0001])
 	}
-	// string "CapacityBytes"
-	o = append(o, 0xad, 0x43, 0x61, 0x70, 0x61, 0x63, 0x69, 0x74, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.CapacityBytes)
-	// string "ChangedAt"
-	o = append(o, 0xa9, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.ChangedAt))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Volume) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > zaffed733limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = VolumeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+			z.State = VolumeState(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Class")
+				return
+			}
+			z.Class = VolumeClass(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "Servers")
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "ID":
-			{
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ID")
-					return
-				}
-				z.ID = VolumeID(zb0002)
-			}
-		case "State":
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "State")
-					return
-				}
-				z.State = VolumeState(zb0003)
-			}
-		case "Class":
-			{
-				var zb0004 uint8
-				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Class")
-					return
-				}
-				z.Class = VolumeClass(zb0004)
-			}
-		case "Servers":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if zb0005 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0005}
+			return
+		}
+		for za0001 := range z.Servers {
+			z.Servers[za0001], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Servers")
+				err = msgp.WrapError(err, "Servers", za0001)
 				return
 			}
-			if zb0005 != uint32(2) {
-				err = msgp.ArrayError{Wanted: uint32(2), Got: zb0005}
-				return
-			}
-			for za0001 := range z.Servers {
-				z.Servers[za0001], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Servers", za0001)
-					return
-				}
-			}
-		case "CapacityBytes":
-			z.CapacityBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CapacityBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CapacityBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CapacityBytes")
+				err = msgp.WrapError(err, "ChangedAt")
 				return
 			}
-		case "ChangedAt":
-			{
-				var zb0006 uint64
-				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ChangedAt")
-					return
-				}
-				z.ChangedAt = Version(zb0006)
-			}
-		default:
+			z.ChangedAt = Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -1863,11 +3160,11 @@ func (z *Volume) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Volume) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 6 + msgp.Uint8Size + 6 + msgp.Uint8Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Servers {
 		s += msgp.StringPrefixSize + len(z.Servers[za0001])
 	}
-	s += 14 + msgp.Int64Size + 10 + msgp.Uint64Size
+	s += msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -1,0 +1,145 @@
+package clustermap
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// ComputeDelta returns the delta that turns previous into next. Lists that the two maps share are not scanned.
+func ComputeDelta(previous, next *Map) Delta {
+	delta := Delta{
+		Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
+		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)),
+	}
+	for index, shard := range next.Shards {
+		if index >= len(previous.Shards) || previous.Shards[index] != shard {
+			delta.Shards = append(delta.Shards, ShardChange{ID: ShardID(index), Shard: shard})
+		}
+	}
+	delta.Members, delta.RemovedMembers = diffSorted(previous.Members, next.Members, getMemberKey, isEqual)
+	delta.StorageServers, delta.RemovedStorageServers = diffSorted(previous.StorageServers, next.StorageServers, getStorageServerKey, isEqual)
+	delta.Volumes, delta.RemovedVolumes = diffSorted(previous.Volumes, next.Volumes, getVolumeKey, isEqual)
+	delta.Buckets, delta.RemovedBuckets = diffSorted(previous.Buckets, next.Buckets, getBucketKey, isEqualBucket)
+	delta.AccessKeys, delta.RemovedAccessKeys = diffSorted(previous.AccessKeys, next.AccessKeys, getAccessKeyKey, isEqualAccessKey)
+	delta.SealedLogs, delta.RemovedSealedLogs = diffSorted(previous.SealedLogs, next.SealedLogs, getIdentityKey, isEqual)
+	delta.DrainedNames, delta.RemovedDrainedNames = diffSorted(previous.DrainedNames, next.DrainedNames, getIdentityKey, isEqual)
+	delta.Outcomes, delta.RemovedOutcomes = diffSorted(previous.Outcomes, next.Outcomes, getOutcomeKey, isEqual)
+	return delta
+}
+
+// ApplyDeltas returns the map that results from deltas, skipping those that m
+// already includes. It copies each changed list once, and shares the others with m.
+func (m *Map) ApplyDeltas(deltas Deltas) (*Map, error) {
+	for len(deltas) > 0 && deltas[0].Version <= m.Version {
+		deltas = deltas[1:]
+	}
+	next := *m
+	for index := range deltas {
+		if err := next.applyScalarsAndShards(m, &deltas[index]); err != nil {
+			return nil, err
+		}
+	}
+	next.Members = patchSorted(m.Members, deltas, getMemberKey, func(d *Delta) ([]Member, []IncarnationID) { return d.Members, d.RemovedMembers })
+	next.StorageServers = patchSorted(m.StorageServers, deltas, getStorageServerKey, func(d *Delta) ([]StorageServer, []string) { return d.StorageServers, d.RemovedStorageServers })
+	next.Volumes = patchSorted(m.Volumes, deltas, getVolumeKey, func(d *Delta) ([]Volume, []VolumeID) { return d.Volumes, d.RemovedVolumes })
+	next.Buckets = patchSorted(m.Buckets, deltas, getBucketKey, func(d *Delta) ([]Bucket, []BucketID) { return d.Buckets, d.RemovedBuckets })
+	next.AccessKeys = patchSorted(m.AccessKeys, deltas, getAccessKeyKey, func(d *Delta) ([]AccessKey, []string) { return d.AccessKeys, d.RemovedAccessKeys })
+	next.SealedLogs = patchSorted(m.SealedLogs, deltas, getIdentityKey, func(d *Delta) ([]IncarnationID, []IncarnationID) { return d.SealedLogs, d.RemovedSealedLogs })
+	next.DrainedNames = patchSorted(m.DrainedNames, deltas, getIdentityKey, func(d *Delta) ([]string, []string) { return d.DrainedNames, d.RemovedDrainedNames })
+	next.Outcomes = patchSorted(m.Outcomes, deltas, getOutcomeKey, func(d *Delta) ([]Outcome, []string) { return d.Outcomes, d.RemovedOutcomes })
+	return &next, nil
+}
+
+func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
+	if delta.Version != m.Version+1 {
+		return fmt.Errorf("delta version=%d does not follow map version=%d", delta.Version, m.Version)
+	}
+	if m.Version == 0 {
+		m.Shards = make([]Shard, delta.ShardCount)
+	}
+	if delta.ShardCount == 0 || int(delta.ShardCount) != len(m.Shards) {
+		return fmt.Errorf("delta version=%d has shard_count=%d, and the map has %d", delta.Version, delta.ShardCount, len(m.Shards))
+	}
+	m.Version, m.ClusterTime, m.Controller = delta.Version, delta.ClusterTime, delta.Controller
+	m.NextVolumeID, m.NextBucketID = delta.NextVolumeID, delta.NextBucketID
+	for _, change := range delta.Shards {
+		if int(change.ID) >= len(m.Shards) {
+			return fmt.Errorf("delta version=%d changes shard=%d, and shard_count=%d", delta.Version, change.ID, len(m.Shards))
+		}
+		unshareList(&m.Shards, base.Shards)[change.ID] = change.Shard
+	}
+	return nil
+}
+
+func isEqual[Item comparable](left, right *Item) bool { return *left == *right }
+
+func isEqualBucket(left, right *Bucket) bool {
+	return left.Name == right.Name && left.CreatedAt == right.CreatedAt && left.Condemned == right.Condemned && left.Deletion == right.Deletion &&
+		slices.Equal(left.WriteRules, right.WriteRules) && slices.Equal(left.LifecycleRules, right.LifecycleRules)
+}
+
+func isEqualAccessKey(left, right *AccessKey) bool {
+	return left.Administrator == right.Administrator && slices.Equal(left.Salt, right.Salt) && slices.Equal(left.Grants, right.Grants)
+}
+
+func isSameList[Item any](left, right []Item) bool {
+	return len(left) == len(right) && (len(left) == 0 || &left[0] == &right[0])
+}
+
+// unshareList replaces *list by a copy if it still aliases base, and returns it.
+func unshareList[Item any](list *[]Item, base []Item) []Item {
+	if isSameList(*list, base) {
+		*list = append(make([]Item, 0, len(base)+len(base)/32), base...)
+	}
+	return *list
+}
+
+func diffSorted[Item any, Key cmp.Ordered](previous, next []Item, getKey func(Item) Key, isEqualItem func(left, right *Item) bool) (changed []Item, removed []Key) {
+	if isSameList(previous, next) {
+		return nil, nil
+	}
+	for len(previous) > 0 || len(next) > 0 {
+		switch {
+		case len(next) == 0 || len(previous) > 0 && getKey(previous[0]) < getKey(next[0]):
+			removed, previous = append(removed, getKey(previous[0])), previous[1:]
+		case len(previous) == 0 || getKey(next[0]) < getKey(previous[0]):
+			changed, next = append(changed, next[0]), next[1:]
+		default:
+			if !isEqualItem(&previous[0], &next[0]) {
+				changed = append(changed, next[0])
+			}
+			previous, next = previous[1:], next[1:]
+		}
+	}
+	return changed, removed
+}
+
+func patchSorted[Item any, Key cmp.Ordered](items []Item, deltas Deltas, getKey func(Item) Key, getChanges func(*Delta) ([]Item, []Key)) []Item {
+	latest := map[Key]*Item{} // A nil item is a removal.
+	for index := range deltas {
+		changed, removed := getChanges(&deltas[index])
+		for _, key := range removed {
+			latest[key] = nil
+		}
+		for itemIndex := range changed {
+			latest[getKey(changed[itemIndex])] = &changed[itemIndex]
+		}
+	}
+	if len(latest) == 0 {
+		return items
+	}
+	patched := make([]Item, 0, len(items)+len(latest))
+	for _, key := range slices.Sorted(maps.Keys(latest)) {
+		index, found := searchSorted(items, key, getKey)
+		patched, items = append(patched, items[:index]...), items[index:]
+		if found {
+			items = items[1:]
+		}
+		if item := latest[key]; item != nil {
+			patched = append(patched, *item)
+		}
+	}
+	return append(patched, items...)
+}
