@@ -1,0 +1,130 @@
+package tcp
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// keepAliveIdleTime lets the kernel close a connection whose peer's machine has vanished.
+const keepAliveIdleTime = 2 * time.Minute
+
+// stream is an authenticated connection.
+type stream struct {
+	net.Conn
+	// buffered lies below the TLS layer, and is nil without TLS.
+	buffered *bufferedSocket
+}
+
+// openStream configures socket and performs the handshakes.
+func (t *Transport) openStream(socket *net.TCPConn, local side) (*stream, error) {
+	connection := &stream{Conn: socket}
+	err := configureSocket(socket, t.options.AcknowledgementTimeout)
+	if err == nil {
+		err = socket.SetDeadline(time.Now().Add(t.options.HandshakeTimeout))
+	}
+	if err == nil && t.options.TLS != nil {
+		err = connection.startTLS(t.options.TLS, local)
+	}
+	if err == nil {
+		err = authenticate(connection, t.options.Secret, local)
+	}
+	if err != nil {
+		t.counters.failedHandshakes.Add(1)
+		if errors.Is(err, ErrRejected) {
+			t.logWarning("handshake failed", socket.RemoteAddr().String(), err)
+		}
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return connection, socket.SetDeadline(time.Time{})
+}
+
+func configureSocket(socket *net.TCPConn, acknowledgementTimeout time.Duration) error {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var optionErr error
+	err = raw.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+	})
+	return errors.Join(err, optionErr, socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}))
+}
+
+func (s *stream) startTLS(config *tls.Config, local side) error {
+	s.buffered = &bufferedSocket{Conn: s.Conn, reader: bufio.NewReaderSize(s.Conn, readBufferBytes)}
+	encrypted := tls.Server(s.buffered, config)
+	if local == sideClient {
+		encrypted = tls.Client(s.buffered, config)
+	}
+	s.Conn = encrypted
+	err := encrypted.Handshake()
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	networkErr, isNetworkError := errors.AsType[net.Error](err)
+	if err == nil || isSystemError || errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || (isNetworkError && networkErr.Timeout()) {
+		return err
+	}
+	return fmt.Errorf("%w: TLS failed; both nodes need the same TLS settings and certificate authority: %w", ErrRejected, err)
+}
+
+// writeSegments consumes segments with as few system calls as possible.
+func (s *stream) writeSegments(segments *net.Buffers) (int64, error) {
+	if s.buffered == nil {
+		return segments.WriteTo(s.Conn)
+	}
+	s.buffered.startBatch()
+	byteCount, err := segments.WriteTo(s.Conn)
+	return byteCount, errors.Join(err, s.buffered.finishBatch())
+}
+
+// maxRecordBatchBytes limits the TLS records that are collected for one system call.
+const maxRecordBatchBytes = 256 << 10
+
+// bufferedSocket lets one system call carry many TLS records.
+type bufferedSocket struct {
+	net.Conn
+	reader *bufio.Reader
+	// mutex is needed because the reading goroutine may write a TLS alert.
+	mutex    sync.Mutex
+	batching bool
+	records  []byte
+}
+
+func (b *bufferedSocket) Read(data []byte) (int, error) { return b.reader.Read(data) }
+
+func (b *bufferedSocket) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.records = append(b.records, data...)
+	if b.batching && len(b.records) < maxRecordBatchBytes {
+		return len(data), nil
+	}
+	return len(data), b.flushLocked()
+}
+
+func (b *bufferedSocket) startBatch() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.batching = true
+}
+
+func (b *bufferedSocket) finishBatch() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.batching = false
+	return b.flushLocked()
+}
+
+func (b *bufferedSocket) flushLocked() error {
+	_, err := b.Conn.Write(b.records)
+	b.records = b.records[:0]
+	return err
+}
