@@ -4,7 +4,7 @@ package object
 import "tenure/internal/clustermap"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Piece ETag Header Checksum Attributes Request Object Conditions Upload Part CompletedPart ListEntry
+//msgp:vartuple Piece ETag Header Checksum Attributes Request Object Conditions Upload Part CompletedPart ListEntry ReadConditions WriteResult
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:limit arrays:1048576
@@ -108,4 +108,17 @@ type ListEntry struct {
 	Size       int64
 	ETag       ETag
 	ModifiedAt int64
+}
+
+// ReadConditions holds the conditions of a read. A time is in Unix seconds, and 0 means no condition.
+type ReadConditions struct {
+	Conditions
+	IfModifiedSince, IfUnmodifiedSince int64
+}
+
+// WriteResult is the outcome of a successful write.
+type WriteResult struct {
+	ETag       ETag
+	ModifiedAt int64
+	Checksum   Checksum
 }

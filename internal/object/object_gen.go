@@ -977,6 +977,97 @@ func (z *Piece) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ReadConditions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Conditions.IfMatch)
+	o = msgp.AppendString(o, z.Conditions.IfNoneMatch)
+	o = msgp.AppendInt64(o, z.IfModifiedSince)
+	o = msgp.AppendInt64(o, z.IfUnmodifiedSince)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadConditions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Conditions")
+			return
+		}
+		for zb0002 > 0 {
+			z.Conditions.IfMatch, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Conditions", "IfMatch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Conditions.IfNoneMatch, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Conditions", "IfNoneMatch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IfModifiedSince, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfModifiedSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IfUnmodifiedSince, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfUnmodifiedSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReadConditions) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Conditions.IfMatch) + msgp.StringPrefixSize + len(z.Conditions.IfNoneMatch) + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1120,5 +1211,150 @@ func (z *Upload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Upload) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size + z.Attributes.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.ETag.Digest)[:])
+	o = msgp.AppendUint16(o, z.ETag.Suffix)
+	o = msgp.AppendInt64(o, z.ModifiedAt)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Checksum.Algorithm)
+	o = msgp.AppendBytes(o, z.Checksum.Value)
+	o = msgp.AppendBool(o, z.Checksum.Composite)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ETag")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = msgp.ReadExactBytes(bts, (z.ETag.Digest)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ETag", "Digest")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.ETag.Suffix, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ETag", "Suffix")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		for zb0003 > 0 {
+			z.Checksum.Algorithm, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checksum", "Algorithm")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checksum", "Value")
+				return
+			}
+			if zb0004 > za5faac0flimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Checksum.Value == nil || uint32(cap(z.Checksum.Value)) < zb0004 {
+				z.Checksum.Value = make([]byte, zb0004)
+			} else {
+				z.Checksum.Value = z.Checksum.Value[:zb0004]
+			}
+			if uint32(len(bts)) < zb0004 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.Checksum.Value, bts[:zb0004])
+			bts = bts[zb0004:]
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Checksum.Composite, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checksum", "Composite")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WriteResult) Msgsize() (s int) {
+	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint16Size + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.Checksum.Algorithm) + msgp.BytesPrefixSize + len(z.Checksum.Value) + msgp.BoolSize
 	return
 }

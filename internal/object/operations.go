@@ -41,12 +41,6 @@ type CopySource struct {
 	Offset, Length int64
 }
 
-// ReadConditions holds the conditions of a read. A time is in Unix seconds, and 0 means no condition.
-type ReadConditions struct {
-	Conditions
-	IfModifiedSince, IfUnmodifiedSince int64
-}
-
 // IsMatched evaluates If-Match, or else If-Unmodified-Since.
 func (c ReadConditions) IsMatched(version *Object) bool {
 	if c.IfMatch != "" {
@@ -100,13 +94,6 @@ type CompleteInput struct {
 	// ExpectedChecksum and ExpectedSize are verified unless they are zero.
 	ExpectedChecksum Checksum
 	ExpectedSize     int64
-}
-
-// WriteResult is the outcome of a successful write.
-type WriteResult struct {
-	ETag       ETag
-	ModifiedAt int64
-	Checksum   Checksum
 }
 
 // ListInput selects one page of objects or uploads.
