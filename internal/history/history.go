@@ -1,0 +1,111 @@
+// Package history records what S3 clients send and receive, and checks the
+// record against the promises P1 to P5.
+//
+// A workload must meet three conditions. Every key starts absent and is written
+// only by recorded operations. No two requests write the same content to one
+// key. Every key is read once after the last fault, which tests durability.
+package history
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+// Kind is the S3 operation. A copy and a multipart completion are puts.
+type Kind string
+
+// The kinds.
+const (
+	KindPut           Kind = "put"
+	KindPutIfAbsent   Kind = "put-if-absent"
+	KindPutIfMatch    Kind = "put-if-match"
+	KindDelete        Kind = "delete"
+	KindDeleteIfMatch Kind = "delete-if-match"
+	KindGet           Kind = "get"
+	KindHead          Kind = "head"
+	KindList          Kind = "list"
+)
+
+// IsWrite reports whether the operation can change a key.
+func (k Kind) IsWrite() bool { return k != KindGet && k != KindHead && k != KindList }
+
+// Outcome is what the client learned from one attempt.
+type Outcome string
+
+// The outcomes.
+const (
+	// OutcomeUnknown is a timeout, a broken connection or a retryable status. A
+	// write with this outcome may take effect at any later time, or never.
+	OutcomeUnknown            Outcome = "unknown"
+	OutcomeSuccess            Outcome = "success"
+	OutcomePreconditionFailed Outcome = "precondition-failed"
+	OutcomeNotFound           Outcome = "not-found"
+)
+
+// Operation is one attempt of a request. ETags have no quotes.
+type Operation struct {
+	Client int  `json:"client"`
+	Kind   Kind `json:"kind"`
+	// Key is the key, or the prefix of a listing.
+	Key string `json:"key"`
+	// RequestID is equal in all attempts of one write. Leave it empty for reads,
+	// and for a store without request IDs, where each attempt is its own request.
+	RequestID string `json:"request_id,omitempty"`
+	// IfMatch is the single ETag that a conditional put or delete requires.
+	IfMatch string `json:"if_match,omitempty"`
+	// Content is the hex MD5 of the body that a put sent or a get received.
+	Content string `json:"content,omitempty"`
+	// Start and End are read from one monotonic clock, before the request is sent
+	// and after the response has arrived.
+	Start   time.Duration `json:"start"`
+	End     time.Duration `json:"end"`
+	Outcome Outcome       `json:"outcome"`
+	// ETag is the tag that a successful put, get or head returned. A put with an
+	// unknown outcome must set it only if the tag would not derive from Content.
+	ETag string `json:"etag,omitempty"`
+	// Entries is a complete listing of the prefix. Start and End span all of its pages.
+	Entries []Entry `json:"entries,omitempty"`
+}
+
+// Entry is one object in a listing.
+type Entry struct {
+	Key  string `json:"key"`
+	ETag string `json:"etag"`
+}
+
+// String returns one line for a violation report.
+func (o *Operation) String() string {
+	text := fmt.Sprintf("[%v, %v] client=%d %s %q", o.Start, o.End, o.Client, o.Kind, o.Key)
+	appendField := func(name, value string) {
+		if value != "" {
+			text += " " + name + "=" + value
+		}
+	}
+	appendField("request_id", o.RequestID)
+	appendField("if_match", o.IfMatch)
+	appendField("content", o.Content)
+	text += " -> " + string(o.Outcome)
+	appendField("etag", o.ETag)
+	return text
+}
+
+// Recorder collects operations from concurrent clients. Its zero value is ready to use.
+type Recorder struct {
+	mutex      sync.Mutex
+	operations []Operation
+}
+
+// Record appends a finished attempt.
+func (r *Recorder) Record(operation Operation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.operations = append(r.operations, operation)
+}
+
+// GetOperations returns the attempts recorded so far. The caller must not modify them.
+func (r *Recorder) GetOperations() []Operation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.operations[:len(r.operations):len(r.operations)]
+}
