@@ -1,0 +1,56 @@
+package index
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple manifestRecord runRecord summaryRecord separatorTable
+//msgp:limit arrays:1048576
+
+// formatVersion is the envelope version of blocks, summaries and manifests.
+const formatVersion = 1
+
+// manifestRecord is the stored form of a manifest.
+type manifestRecord struct {
+	// Runs is ordered newest first.
+	Runs []runRecord
+}
+
+// runRecord describes a run in a manifest. A run's backend values are numbered
+// from 0: each segment's chunks, followed by that segment's summary.
+type runRecord struct {
+	Name string
+	// Segments has the lower bound of each segment. The first is the run's first key.
+	Segments separatorTable
+	LastKey  []byte
+	// SummaryNumbers has the value number of each segment's summary.
+	SummaryNumbers []uint32
+	ByteCount      int64
+	EntryCount     int64
+	TombstoneCount int64
+	// ShadowingCount estimates the entries whose key is also in an older run.
+	ShadowingCount int64
+	// ExpiringCount entries have dates from OldestDate through NewestDate.
+	ExpiringCount int64
+	OldestDate    int64
+	NewestDate    int64
+}
+
+// summaryRecord is the stored form of a segment's filter and block index.
+type summaryRecord struct {
+	FilterSeed          uint64
+	FilterSegmentLength uint32
+	FilterSegmentCount  uint32
+	// Fingerprints holds the binary fuse filter's 16-bit little-endian fingerprints.
+	Fingerprints []byte
+	// Blocks has the lower bound of each block.
+	Blocks separatorTable
+	// BlockOffsets has the offset of each block in the concatenation of the segment's chunks, and then the total length.
+	BlockOffsets []uint32
+	// ChunkEnds has, for each chunk, the index of the first block after it.
+	ChunkEnds []uint32
+}
+
+// separatorTable is a non-empty ascending list of keys. Key i is Prefix followed by Suffixes[Ends[i-1]:Ends[i]].
+type separatorTable struct {
+	Prefix   []byte
+	Suffixes []byte
+	Ends     []uint32
+}

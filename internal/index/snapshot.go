@@ -1,0 +1,95 @@
+package index
+
+import "bytes"
+
+// Snapshot is a point-in-time view of an Index. CollectGarbage keeps its runs
+// until Close. Its iterators may be used concurrently with each other.
+type Snapshot struct {
+	index *Index
+	state *state
+	// activeView holds the records that state.active had when the Snapshot was taken.
+	activeView arena
+	closed     bool
+}
+
+// NewSnapshot returns a view that contains exactly the mutations applied before the call. It never blocks.
+func (x *Index) NewSnapshot() *Snapshot {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.pinCounts[x.state]++
+	return &Snapshot{index: x, state: x.state, activeView: x.state.active.arena}
+}
+
+// Close releases the Snapshot, after which its iterators must not be used. Further calls have no effect.
+func (s *Snapshot) Close() {
+	if !s.closed {
+		s.closed = true
+		s.index.unpinState(s.state)
+	}
+}
+
+// NewIterator returns an unpositioned Iterator over the keys below upper, or all
+// keys if upper is nil. A background Iterator reads ahead and bypasses the cache.
+func (s *Snapshot) NewIterator(upper []byte, background bool) *Iterator {
+	sources := append(make([]cursor, 0, 1+len(s.state.frozen)+len(s.state.runs)), newMemtableCursor(s.state.active, s.activeView))
+	sources = appendMemtableCursors(sources, s.state.frozen)
+	for _, source := range s.state.runs {
+		if upper == nil || source.Segments.findRange(upper) >= 0 {
+			sources = append(sources, &runCursor{run: source, background: background})
+		}
+	}
+	return &Iterator{merged: mergingCursor{runtime: s.index.store.runtime, sources: sources}, upper: bytes.Clone(upper)}
+}
+
+func appendMemtableCursors(sources []cursor, frozen []*memtable) []cursor {
+	for _, table := range frozen {
+		sources = append(sources, newMemtableCursor(table, table.arena))
+	}
+	return sources
+}
+
+// Iterator reads the keys of a Snapshot in ascending order. SeekGE and Next may
+// block. An Iterator is not safe for concurrent use.
+type Iterator struct {
+	merged  mergingCursor
+	upper   []byte
+	current *entry
+	err     error
+}
+
+// SeekGE moves to the first key that is at least key. It returns false if there is none, or after an error.
+func (i *Iterator) SeekGE(key []byte) bool {
+	if i.err != nil || i.upper != nil && bytes.Compare(key, i.upper) >= 0 {
+		i.current = nil
+		return false
+	}
+	return i.skipTombstones(i.merged.seekEntry(key))
+}
+
+// Next moves to the next key. It returns false if there is none, or after an error.
+func (i *Iterator) Next() bool {
+	return i.current != nil && i.skipTombstones(i.merged.readEntry())
+}
+
+func (i *Iterator) skipTombstones(item *entry, err error) bool {
+	for ; item != nil && (i.upper == nil || bytes.Compare(item.key, i.upper) < 0); item, err = i.merged.readEntry() {
+		if item.kind != KindDelete {
+			i.current = item
+			return true
+		}
+	}
+	i.current, i.err = nil, err
+	return false
+}
+
+// Key returns the current key, which is valid until the Iterator moves.
+func (i *Iterator) Key() []byte { return i.current.key }
+
+// Value returns the current value, which is immutable and stays valid.
+func (i *Iterator) Value() []byte { return i.current.value }
+
+// Err returns the error that ended the iteration, or nil.
+func (i *Iterator) Err() error { return i.err }
+
+// Close releases the Iterator's buffers.
+func (i *Iterator) Close() { i.merged, i.current = mergingCursor{}, nil }
