@@ -1,0 +1,175 @@
+// Package datadir binds a data directory to one node of one cluster, and to one running process.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// FormatVersion is the newest layout of a data directory that this program can open.
+const FormatVersion = 1
+
+const (
+	identityFileName = "identity.json"
+	lockFileName     = "lock"
+	contentName      = "data"
+	temporarySuffix  = ".tmp"
+)
+
+// Errors that Open and Lock report.
+var (
+	ErrInUse       = errors.New("directory is in use")
+	ErrForeign     = errors.New("data directory does not belong to this node")
+	ErrNewerFormat = errors.New("data directory has a newer format")
+)
+
+// Identity is what a data directory records about its owner.
+type Identity struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	Node          string `json:"node"`
+	Role          string `json:"role"`
+	// Layout summarizes the settings that decide which keys a backend server holds. It is empty for other roles.
+	Layout string `json:"layout,omitempty"`
+}
+
+// Directory is a locked data directory.
+type Directory struct {
+	// ContentPath is the subdirectory for the role's own files.
+	ContentPath string
+	lock        *os.File
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+// Open locks the directory at path and verifies that it belongs to expected. It claims a missing or empty directory.
+func Open(path string, expected Identity) (*Directory, error) {
+	expected.FormatVersion = FormatVersion
+	lock, err := Lock(path)
+	if err != nil {
+		return nil, err
+	}
+	directory := &Directory{ContentPath: filepath.Join(path, contentName), lock: lock}
+	err = verifyIdentity(path, expected)
+	if err == nil {
+		err = os.MkdirAll(directory.ContentPath, 0o700)
+	}
+	if err == nil {
+		err = errors.Join(syncPath(path), syncPath(filepath.Dir(path)))
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), directory.Close())
+	}
+	return directory, nil
+}
+
+func verifyIdentity(path string, expected Identity) error {
+	encoded, err := os.ReadFile(filepath.Join(path, identityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return claimDirectory(path, expected)
+	} else if err != nil {
+		return err
+	}
+	var found Identity
+	switch err := json.Unmarshal(encoded, &found); {
+	case found.FormatVersion > FormatVersion:
+		return fmt.Errorf("%w: found version %d, and this program supports up to %d; run the newer release", ErrNewerFormat, found.FormatVersion, FormatVersion)
+	case err != nil || found.FormatVersion < 1:
+		return fmt.Errorf("%s is corrupt; restore it, or empty the directory so that the node copies its data from its peers", identityFileName)
+	case found.ClusterID != expected.ClusterID || found.Node != expected.Node || found.Role != expected.Role:
+		return fmt.Errorf("%w: it belongs to %s node %q of cluster %q, not to %s node %q of cluster %q; correct data_dir or --name",
+			ErrForeign, found.Role, found.Node, found.ClusterID, expected.Role, expected.Node, expected.ClusterID)
+	case found.Layout != expected.Layout:
+		return fmt.Errorf("%w: it was created for backend layout %q, and the configuration has %q; restore cluster.backend and the list of backend nodes", ErrForeign, found.Layout, expected.Layout)
+	}
+	return nil
+}
+
+func claimDirectory(path string, identity Identity) error {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); name != lockFileName && name != "lost+found" && !strings.HasPrefix(name, identityFileName) {
+			return fmt.Errorf("%w: it holds %q and no %s; set data_dir to an empty directory", ErrForeign, name, identityFileName)
+		}
+	}
+	return WriteJSON(filepath.Join(path, identityFileName), identity)
+}
+
+// Lock creates the directory at path if necessary, and excludes other processes
+// from it until the returned file is closed or this process exits.
+func Lock(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(path, lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	if errors.Is(err, unix.EAGAIN) {
+		err = fmt.Errorf("%w by process %d; stop that process or use another directory", ErrInUse, FindLockHolder(path))
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
+	}
+	return file, nil
+}
+
+// FindLockHolder returns the ID of the process that has locked the directory at path, or 0.
+// The holder itself must not call it: closing any descriptor of the file releases a POSIX lock.
+func FindLockHolder(path string) int {
+	file, err := os.Open(filepath.Join(path, lockFileName))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
+		return 0
+	}
+	return max(int(lock.Pid), 0)
+}
+
+// WriteFile atomically and durably replaces the file at path, with mode 0600.
+func WriteFile(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+temporarySuffix)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+// WriteJSON is WriteFile for the indented JSON encoding of value.
+func WriteJSON(path string, value any) error {
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(encoded, '\n'))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
