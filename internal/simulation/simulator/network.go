@@ -67,6 +67,11 @@ func (s *Simulator) UnblockLink(source, destination string) {
 	}
 }
 
+// IsLinkBlocked reports whether BlockLink stops the messages from source to destination.
+func (s *Simulator) IsLinkBlocked(source, destination string) bool {
+	return len(s.network.blockedLinks) > 0 && s.network.blockedLinks[link{source, destination}] != nil
+}
+
 func (s *Simulator) drawLatency() time.Duration {
 	conditions := &s.options.Conditions
 	latency := s.DrawDuration(conditions.MinLatency, conditions.MaxLatency)

@@ -1,0 +1,172 @@
+// Package backendmodel is the backend contract in executable form. Hostile does
+// everything that the contract allows. Monitor verifies that another backend
+// does nothing else. Both fail the simulation if a caller breaks R1.
+package backendmodel
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"tenure/internal/backend"
+	"tenure/internal/simulation/simulator"
+)
+
+// Call describes a backend call that is about to start.
+type Call struct {
+	Process   *simulator.Process
+	Operation Operation
+	Partition backend.Partition
+	// Key is the key, the first of the deleted keys, or the prefix of a list.
+	Key string
+}
+
+// Operation names one of the four calls.
+type Operation string
+
+// The operations.
+const (
+	OperationPut    Operation = "put"
+	OperationGet    Operation = "get"
+	OperationDelete Operation = "delete"
+	OperationList   Operation = "list"
+)
+
+// entry is the history of one key since its first put started.
+type entry struct {
+	key   string
+	value []byte
+	// durableAt is the logical time at which a put first succeeded, or 0.
+	durableAt uint64
+	// isDeleted is set when the first delete starts.
+	isDeleted bool
+	// visibility is used only by Hostile.
+	visibility visibility
+}
+
+// isGuaranteed reports whether a read that started at logical time start must see the key.
+func (e *entry) isGuaranteed(start uint64) bool {
+	return e.durableAt != 0 && e.durableAt < start && !e.isDeleted
+}
+
+type partitionState struct {
+	byKey map[string]*entry
+	// listed holds the entries that a list may have to return, in descending order
+	// of key, because new keys usually sort first.
+	listed []*entry
+}
+
+func (p *partitionState) findListed(key string) (int, bool) {
+	return slices.BinarySearchFunc(p.listed, key, func(e *entry, key string) int { return cmp.Compare(key, e.key) })
+}
+
+func (p *partitionState) removeListed(key string) {
+	if index, found := p.findListed(key); found {
+		p.listed = slices.Delete(p.listed, index, index+1)
+	}
+}
+
+// scanListed yields, in ascending order, the entries with prefix that are greater than after.
+func (p *partitionState) scanListed(prefix, after string) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		index, found := p.findListed(max(prefix, after))
+		if found && prefix > after {
+			index++
+		}
+		for _, e := range slices.Backward(p.listed[:index]) {
+			if !strings.HasPrefix(e.key, prefix) || !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// ledger records every put and delete of every process.
+type ledger struct {
+	simulator   *simulator.Simulator
+	partitions  map[backend.Partition]*partitionState
+	logicalTime uint64
+	observer    func(Call)
+}
+
+func newLedger(s *simulator.Simulator) ledger {
+	return ledger{simulator: s, partitions: map[backend.Partition]*partitionState{}}
+}
+
+// SetCallObserver registers a function that sees each call, so that a fault can
+// be injected at a chosen protocol step. observer runs in the caller's task.
+func (l *ledger) SetCallObserver(observer func(Call)) { l.observer = observer }
+
+// startCall returns the call's partition and its logical start time.
+func (l *ledger) startCall(call Call) (*partitionState, uint64) {
+	if l.observer != nil {
+		l.observer(call)
+	}
+	if call.Process.IsCrashed() || call.Process.IsPaused() {
+		call.Process.Sleep(0)
+	}
+	if l.partitions[call.Partition] == nil {
+		l.partitions[call.Partition] = &partitionState{byKey: map[string]*entry{}}
+	}
+	l.logicalTime++
+	return l.partitions[call.Partition], l.logicalTime
+}
+
+// startPut checks R1, and reports whether this is the key's first put.
+func (l *ledger) startPut(call Call, value []byte) (e *entry, isFirst bool) {
+	state, _ := l.startCall(call)
+	if e = state.byKey[call.Key]; e != nil {
+		if !bytes.Equal(e.value, value) {
+			l.simulator.Fail(fmt.Errorf("R1: process %q put a second value to partition=%q key=%q", call.Process.GetName(), call.Partition.Name, call.Key))
+		}
+		return e, false
+	}
+	if len(value) > backend.MaxValueBytes {
+		l.simulator.Fail(fmt.Errorf("the value of key=%q has %d bytes, more than MaxValueBytes", call.Key, len(value)))
+	}
+	e = &entry{key: call.Key, value: bytes.Clone(value)}
+	state.byKey[call.Key] = e
+	index, _ := state.findListed(call.Key)
+	state.listed = slices.Insert(state.listed, index, e)
+	return e, true
+}
+
+func (l *ledger) markDurable(e *entry) {
+	if e.durableAt == 0 {
+		l.logicalTime++
+		e.durableAt = l.logicalTime
+	}
+}
+
+// startDelete returns the entries that no earlier delete has named.
+func (l *ledger) startDelete(process *simulator.Process, partition backend.Partition, keys []string) (state *partitionState, deleted []*entry) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	state, _ = l.startCall(Call{process, OperationDelete, partition, keys[0]})
+	for _, key := range keys {
+		if key == "fence" || strings.HasPrefix(key, "ballot/") {
+			l.simulator.Fail(fmt.Errorf("R6, R12: process %q deleted the permanent key=%q in partition=%q", process.GetName(), key, partition.Name))
+		}
+		if e := state.byKey[key]; e != nil && !e.isDeleted {
+			e.isDeleted = true
+			deleted = append(deleted, e)
+		}
+	}
+	return state, deleted
+}
+
+// CountLiveKeys returns the number of keys of class that were put successfully and never deleted.
+func (l *ledger) CountLiveKeys(class backend.Class) (count int) {
+	for partition, state := range l.partitions {
+		for _, e := range state.listed {
+			if partition.Class == class && e.durableAt != 0 && !e.isDeleted {
+				count++
+			}
+		}
+	}
+	return count
+}
