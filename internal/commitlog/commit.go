@@ -3,7 +3,6 @@ package commitlog
 import (
 	"time"
 
-	"tenure/internal/backend"
 	"tenure/internal/sched"
 )
 
@@ -132,7 +131,7 @@ func (l *Log) runFenceChecks() {
 func (l *Log) checkFenceAbsent() bool {
 	var fenced bool
 	succeeded := l.retryUntilStopped("get fence", func() (err error) {
-		_, fenced, err = l.store.Get(l.partition, fenceKey, backend.GetOptions{})
+		fenced, err = isFenced(l.store, l.partition)
 		return err
 	})
 	return succeeded && !fenced

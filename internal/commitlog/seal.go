@@ -98,6 +98,16 @@ func GetHighestSequence(store backend.Backend, incarnation clustermap.Incarnatio
 	return backend.DecodeDescending(strings.TrimPrefix(keys[0], batchPrefix))
 }
 
+// IsFenced reports whether a seal of incarnation has put its fence.
+func IsFenced(store backend.Backend, incarnation clustermap.IncarnationID) (bool, error) {
+	return isFenced(store, getPartition(incarnation))
+}
+
+func isFenced(store backend.Backend, partition backend.Partition) (bool, error) {
+	_, fenced, err := store.Get(partition, fenceKey, backend.GetOptions{})
+	return fenced, err
+}
+
 // DeleteLog deletes the batches of a sealed log that no published map names as a source. The fence stays (R6).
 func DeleteLog(store backend.Backend, incarnation clustermap.IncarnationID) error {
 	partition := getPartition(incarnation)

@@ -12,7 +12,6 @@ import (
 var (
 	Execute       = rpc.NewMethod[Request, Reply]("metadata.execute", rpc.LaneInteractive)
 	Relay         = rpc.NewMethod[RelayRequest, Reply]("metadata.relay", rpc.LaneInteractive)
-	Ping          = rpc.NewMethod[rpc.Empty, rpc.Empty]("metadata.ping", rpc.LaneInteractive)
 	GetStatistics = rpc.NewMethod[rpc.Empty, Statistics]("metadata.get_statistics", rpc.LaneInteractive)
 )
 
@@ -31,7 +30,7 @@ const (
 	StatusTooLarge
 	StatusInvalidRange
 	StatusChecksumMismatch
-	StatusNoSuchSourceBucket
+	StatusNoSuchCopyBucket
 )
 
 // Statuses that record nothing.
@@ -61,7 +60,7 @@ var refusalErrors = [...]error{
 	StatusTooLarge:           object.ErrTooLarge,
 	StatusInvalidRange:       object.ErrInvalidRange,
 	StatusChecksumMismatch:   object.ErrChecksumMismatch,
-	StatusNoSuchSourceBucket: object.ErrNoSuchBucket,
+	StatusNoSuchCopyBucket:   object.ErrNoSuchBucket,
 }
 
 // GetError returns nil for StatusOK, the sentinel of a refusal, or else object.ErrUnavailable.

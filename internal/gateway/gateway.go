@@ -1,0 +1,175 @@
+// Package gateway executes S3 operations: it writes bodies to storage servers,
+// and sends each request to the owner of its key.
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/metadata/wire"
+	"tenure/internal/object"
+	"tenure/internal/rpc"
+)
+
+const bucketRetryDelay = 20 * time.Millisecond
+
+// Options tunes a Gateway.
+type Options struct {
+	// HoldTimeout is how long a request is held and re-routed while its key is
+	// unavailable. It exceeds the 10 s of P5, and is below clients' 30 s timeouts.
+	HoldTimeout time.Duration
+}
+
+// GetDefaultOptions returns the production options.
+func GetDefaultOptions() Options { return Options{HoldTimeout: 12 * time.Second} }
+
+// DataStore stores bodies on storage servers.
+type DataStore interface {
+	// Write reads body to io.EOF, and returns once it has two synced copies.
+	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
+	// Open reads the first bytes of the range before it returns.
+	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
+}
+
+// BucketAdministrator changes buckets through the controller.
+type BucketAdministrator interface {
+	CreateBucket(caller object.Caller, name string) error
+	DeleteBucket(caller object.Caller, name string) error
+	SetLifecycleRules(caller object.Caller, bucket string, rules []clustermap.LifecycleRule) error
+}
+
+// Dependencies is a Gateway's access to the cluster.
+type Dependencies struct {
+	Endpoint rpc.Endpoint
+	Watcher  clustermap.Watcher
+	Data     DataStore
+	Buckets  BucketAdministrator
+}
+
+// Statistics is a snapshot of a Gateway's counters.
+type Statistics struct {
+	// HeldRequests counts the requests that wait for an owner now.
+	HeldRequests int64
+	RetryCount   uint64
+}
+
+// Gateway implements s3.Store. It keeps no state that outlives a request.
+type Gateway struct {
+	BucketAdministrator
+	endpoint rpc.Endpoint
+	watcher  clustermap.Watcher
+	data     DataStore
+	router   *wire.Router
+	options  Options
+}
+
+// New returns a Gateway.
+func New(dependencies Dependencies, options Options) *Gateway {
+	return &Gateway{
+		BucketAdministrator: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
+		data: dependencies.Data, router: wire.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
+	}
+}
+
+// GetUnreachableOwners returns the owners whose direct calls keep failing.
+func (g *Gateway) GetUnreachableOwners() []clustermap.IncarnationID {
+	return g.router.GetUnreachableOwners()
+}
+
+// GetStatistics returns the gateway's counters.
+func (g *Gateway) GetStatistics() Statistics {
+	heldCount, retryCount := g.router.GetCounts()
+	return Statistics{HeldRequests: heldCount, RetryCount: retryCount}
+}
+
+// FindAccessKey returns nil if the latest map has no key with the given ID.
+func (g *Gateway) FindAccessKey(id string) (*clustermap.AccessKey, error) {
+	if current := g.watcher.GetMap(); current != nil {
+		if key := current.FindAccessKey(id); key != nil {
+			return key, nil
+		}
+	}
+	latest, err := g.refreshMap()
+	if err != nil {
+		return nil, err
+	}
+	return latest.FindAccessKey(id), nil
+}
+
+// GetBucket returns the bucket's settings from the latest map (R13).
+func (g *Gateway) GetBucket(name string) (*clustermap.Bucket, error) {
+	latest, err := g.refreshMap()
+	if err != nil {
+		return nil, err
+	}
+	bucket := latest.FindBucketByName(name)
+	if bucket == nil {
+		return nil, object.ErrNoSuchBucket
+	}
+	return bucket, nil
+}
+
+// ListBuckets returns the buckets of the latest map, in order of name.
+func (g *Gateway) ListBuckets() ([]clustermap.Bucket, error) {
+	latest, err := g.refreshMap()
+	if err != nil {
+		return nil, err
+	}
+	return slices.SortedFunc(slices.Values(latest.Buckets), func(a, b clustermap.Bucket) int { return strings.Compare(a.Name, b.Name) }), nil
+}
+
+func (g *Gateway) refreshMap() (*clustermap.Map, error) {
+	latest, err := g.watcher.Refresh()
+	if err != nil {
+		return nil, fmt.Errorf("%w: read the cluster map: %w", object.ErrUnavailable, err)
+	}
+	return latest, nil
+}
+
+// resolveBucket trusts a stale map for a bucket's ID, since owners verify it, but never for its absence (R13).
+func (g *Gateway) resolveBucket(name string) (clustermap.BucketID, error) {
+	if current := g.watcher.GetMap(); current != nil {
+		if bucket := current.FindBucketByName(name); bucket != nil {
+			return bucket.ID, nil
+		}
+	}
+	bucket, err := g.GetBucket(name)
+	if err != nil {
+		return 0, err
+	}
+	return bucket.ID, nil
+}
+
+// runInBucket calls attempt until the owners accept the bucket ID that it is given.
+func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error)) error {
+	runtime := g.endpoint.Runtime
+	deadline := runtime.Now() + g.options.HoldTimeout
+	for {
+		bucket, err := g.resolveBucket(name)
+		if err != nil {
+			return err
+		}
+		if accepted, err := attempt(bucket, deadline); accepted || err != nil {
+			return err
+		}
+		if runtime.Now() >= deadline {
+			return fmt.Errorf("%w: bucket %q is being deleted", object.ErrUnavailable, name)
+		}
+		g.watcher.RequestRefresh()
+		runtime.Sleep(bucketRetryDelay)
+	}
+}
+
+// callOwner sends request to the owner of name.
+func (g *Gateway) callOwner(name object.Name, request *wire.Request) (reply *wire.Reply, err error) {
+	err = g.runInBucket(name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
+		request.Bucket, request.Key = bucket, name.Key
+		reply, err = g.router.Call(g.watcher.GetMap().GetShardID(bucket, name.Key), request, deadline)
+		return err == nil && reply.Status != wire.StatusBucketUnavailable, err
+	})
+	return reply, err
+}

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"tenure/internal/metadata/wire"
+	"tenure/internal/object"
+)
+
+// HeadObject returns the current version of name, as confirmed by its owner (P3).
+func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
+	reply, err := g.callOwner(name, &wire.Request{Lookup: &wire.Lookup{}})
+	if err == nil {
+		err = reply.Status.GetError()
+	}
+	if err != nil {
+		return nil, err
+	}
+	version := new(object.Object)
+	if _, err := version.UnmarshalMsg(reply.Object); err != nil {
+		return nil, fmt.Errorf("decode the entry of bucket=%q key=%q: %w", name.Bucket, name.Key, err)
+	}
+	return version, nil
+}
+
+// OpenObject returns length bytes of version from offset. The reader follows
+// the bytes if collection relocates them.
+func (g *Gateway) OpenObject(name object.Name, version *object.Object, offset, length int64) (io.ReadCloser, error) {
+	reader := &objectReader{gateway: g, name: name, version: version, offset: offset, end: offset + length}
+	if err := reader.open(); err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
+
+type objectReader struct {
+	gateway     *Gateway
+	name        object.Name
+	version     *object.Object
+	offset, end int64
+	source      io.ReadCloser
+}
+
+func (r *objectReader) open() (err error) {
+	for {
+		if r.source, err = r.gateway.data.Open(r.version.Pieces, r.offset, r.end-r.offset); err == nil {
+			return nil
+		}
+		r.source = nil
+		if err = r.reloadPointer(err); err != nil {
+			return err
+		}
+	}
+}
+
+// reloadPointer asks the owner again after a failed read (R19). It returns nil if the bytes have moved.
+func (r *objectReader) reloadPointer(readErr error) error {
+	current, err := r.gateway.HeadObject(r.name)
+	switch {
+	case errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrNoSuchBucket):
+		return object.ErrSuperseded
+	case err != nil:
+		return err
+	case current.ETag != r.version.ETag || current.Size != r.version.Size:
+		return object.ErrSuperseded
+	case slices.Equal(current.Pieces, r.version.Pieces):
+		return fmt.Errorf("%w: read bucket=%q key=%q: %w", object.ErrUnavailable, r.name.Bucket, r.name.Key, readErr)
+	}
+	r.version = current
+	return nil
+}
+
+func (r *objectReader) Read(destination []byte) (int, error) {
+	for r.source != nil {
+		count, err := r.source.Read(destination)
+		r.offset += int64(count)
+		if err == nil || errors.Is(err, io.EOF) {
+			return count, err
+		}
+		_ = r.Close()
+		if err = r.reloadPointer(err); err == nil {
+			err = r.open()
+		}
+		if count > 0 || err != nil {
+			return count, err
+		}
+	}
+	return 0, io.ErrClosedPipe
+}
+
+func (r *objectReader) Close() error {
+	source := r.source
+	if r.source = nil; source == nil {
+		return nil
+	}
+	return source.Close()
+}

@@ -1,0 +1,144 @@
+package metadata
+
+import (
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/commitlog"
+	"tenure/internal/index"
+	"tenure/internal/sched"
+)
+
+const (
+	flushConcurrency = 2
+	// garbageIntervalFactor is the multiple of MaintenanceInterval between collections of index garbage.
+	garbageIntervalFactor = 30
+)
+
+// commitCheckpoint flushes shardIndex, and commits its manifest in the log. The
+// caller holds checkpointLock, or the shard is not yet serving.
+func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool) error {
+	log := s.owner.log
+	s.mutex.Lock()
+	replayStart, hasChanges := log.GetOpenSequence(), shardIndex.Freeze()
+	s.mutex.Unlock()
+	if final {
+		replayStart = commitlog.NoReplay
+	}
+	if hasChanges {
+		// Outcomes are dated by a map that was read after their decisions (R16).
+		latest, err := s.owner.Watcher.Refresh()
+		if err != nil {
+			return err
+		}
+		if err := shardIndex.Flush(latest.ClusterTime); err != nil {
+			return err
+		}
+	}
+	manifest, err := shardIndex.WriteManifest()
+	if err != nil {
+		return err
+	}
+	checkpoint := clustermap.Checkpoint{Shard: s.id, Epoch: s.epoch, Manifest: manifest}
+	if err := log.WaitForCommit(log.SetCheckpoint(commitlog.Checkpoint{Checkpoint: checkpoint, ReplayStart: replayStart})); err != nil {
+		return err
+	}
+	shardIndex.MarkCommitted(manifest)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.manifest = manifest
+	return nil
+}
+
+// checkpointIfServing does nothing to a shard whose final checkpoint has begun.
+func (s *shard) checkpointIfServing() error {
+	s.checkpointLock.Acquire(1, sched.Forever)
+	defer s.checkpointLock.Release(1)
+	if s.getState() != stateServing {
+		return nil
+	}
+	return s.commitCheckpoint(s.index, false)
+}
+
+// startMaintenance runs flushes, merges and garbage collection in separate
+// loops, so that a long merge never delays the truncation of the log.
+func (o *owner) startMaintenance() {
+	runtime, interval := o.Endpoint.Runtime, o.options.MaintenanceInterval
+	flushes := &flushSchedule{owner: o, startedAt: runtime.Now()}
+	sched.RunPeriodically(o.ctx, runtime, interval, flushes.flushIfDue)
+	sched.RunPeriodically(o.ctx, runtime, interval, func() { o.unflushedBytes.Store(flushes.getUnflushedBytes()) })
+	o.startShardTask(interval, (*shard).preloadIndex)
+	o.startShardTask(interval, (*shard).startMerge)
+	o.startShardTask(garbageIntervalFactor*interval, func(target *shard) {
+		target.logTaskFailure("collecting index garbage failed", target.index.CollectGarbage())
+	})
+}
+
+// startShardTask periodically runs task on each serving shard in turn.
+func (o *owner) startShardTask(interval time.Duration, task func(*shard)) {
+	sched.RunPeriodically(o.ctx, o.Endpoint.Runtime, interval, func() {
+		for _, target := range o.listServingShards() {
+			task(target)
+		}
+	})
+}
+
+func (s *shard) preloadIndex() {
+	if !s.preloaded {
+		err := s.index.Preload()
+		s.preloaded = err == nil
+		s.logTaskFailure("loading filters failed", err)
+	}
+}
+
+// startMerge starts one merge step if the shard needs one. The next checkpoint commits its result.
+func (s *shard) startMerge() {
+	o := s.owner
+	expireBefore := o.Watcher.GetMap().ClusterTime.Add(-o.options.RetryWindow - o.options.RequestAgeLimit)
+	if !s.index.NeedsMerge(expireBefore) || s.merging.Swap(true) {
+		return
+	}
+	o.Endpoint.Runtime.Go(func() {
+		defer s.merging.Store(false)
+		s.logTaskFailure("merging runs failed", s.index.Merge(o.ctx, expireBefore))
+	})
+}
+
+func (s *shard) logTaskFailure(message string, err error) {
+	if err != nil && s.owner.ctx.Err() == nil && s.getState() == stateServing {
+		s.owner.logFailure(message, err)
+	}
+}
+
+// flushSchedule tracks the log since the start of the last complete flush of all shards.
+type flushSchedule struct {
+	owner        *owner
+	startedAt    time.Duration
+	sequence     uint64
+	flushedBytes atomic.Uint64
+}
+
+func (f *flushSchedule) getUnflushedBytes() uint64 {
+	flushedBytes := f.flushedBytes.Load()
+	return f.owner.log.GetStatistics().AppendedBytes - flushedBytes
+}
+
+func (f *flushSchedule) flushIfDue() {
+	o := f.owner
+	now, statistics := o.Endpoint.Runtime.Now(), o.log.GetStatistics()
+	if f.getUnflushedBytes() < o.options.FlushBytes && statistics.CommittedSequence-f.sequence < o.options.FlushBatches &&
+		now-f.startedAt < o.options.FlushInterval {
+		return
+	}
+	shards := o.listServingShards()
+	err := sched.RunParallel(o.Endpoint.Runtime, len(shards), max(flushConcurrency, len(shards)/8), func(position int) error {
+		return shards[position].checkpointIfServing()
+	})
+	if err == nil {
+		f.startedAt, f.sequence = now, statistics.CommittedSequence
+		f.flushedBytes.Store(statistics.AppendedBytes)
+	} else if o.ctx.Err() == nil {
+		o.logFailure("flushing a shard failed", err)
+	}
+}

@@ -1,0 +1,204 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/commitlog"
+	"tenure/internal/metadata/wire"
+	"tenure/internal/rpc"
+)
+
+const mapWaitTimeout = time.Second
+
+var errMalformedRequest = errors.New("request names no valid operation or shard")
+
+// exchange is one request on its way through an owner.
+type exchange struct {
+	owner   *owner
+	request *wire.Request
+	respond func(*wire.Reply, error)
+	// mapVersion is no newer than the map that the answer was computed from.
+	mapVersion clustermap.Version
+	// waitedForMap is set once the owner has tried to reach the sender's map version.
+	waitedForMap bool
+	reply        wire.Reply
+}
+
+// handleRequest runs on a transport goroutine, and never blocks.
+func (s *Server) handleRequest(request *wire.Request, respond func(*wire.Reply, error)) {
+	current := s.owner.Load()
+	if current == nil {
+		s.Watcher.RequestRefresh()
+		respond(newStatusReply(wire.StatusRetry), nil)
+		return
+	}
+	(&exchange{owner: current, request: request, respond: respond}).dispatch()
+}
+
+// handleRelay passes a request on for a gateway that cannot reach its owner.
+func (s *Server) handleRelay(relay *wire.RelayRequest, respond func(*wire.Reply, error)) {
+	var target *clustermap.Member
+	if current := s.Watcher.GetMap(); current != nil {
+		target = current.FindMember(relay.Owner)
+	}
+	if target == nil {
+		respond(nil, fmt.Errorf("relay to incarnation %s: %w", relay.Owner, rpc.ErrDisconnected))
+		return
+	}
+	s.counters.relayed.Add(1)
+	wire.Execute.WithLane(rpc.LaneData).Send(s.Endpoint, target.Address, wire.LaterAttemptTimeout, &relay.Request, respond)
+}
+
+func (e *exchange) dispatch() {
+	request := e.request
+	e.mapVersion = e.owner.Watcher.GetMap().Version
+	switch {
+	case e.owner.isOverloaded(request.Write != nil):
+		e.owner.counters.refused.Add(1)
+		e.finishWithOutcome(wire.Outcome{Status: wire.StatusOverloaded}, nil)
+	case request.Write != nil:
+		e.dispatchWrite()
+	case request.Lookup != nil:
+		e.dispatchLookup()
+	case request.List != nil || request.PartList != nil || request.Scan != nil:
+		e.runBlocking(e.executePageRead)
+	default:
+		e.respond(nil, errMalformedRequest)
+	}
+}
+
+func (e *exchange) runBlocking(task func()) {
+	e.owner.blockedCount.Add(1)
+	e.owner.Endpoint.Runtime.Go(func() {
+		defer e.owner.blockedCount.Add(-1)
+		task()
+	})
+}
+
+// findKeyShard returns nil if the key's shard is not assigned to the owner.
+func (e *exchange) findKeyShard() (*shard, uint64) {
+	keyHash := clustermap.HashKey(e.request.Bucket, e.request.Key)
+	return e.owner.findShardByHash(keyHash), keyHash
+}
+
+func (e *exchange) dispatchWrite() {
+	write := e.request.Write
+	if write.Operation < wire.OperationPut || write.Operation > wire.OperationAbortUpload ||
+		write.Operation > wire.OperationDelete && write.Details == nil {
+		e.respond(nil, errMalformedRequest)
+		return
+	}
+	target, keyHash := e.findKeyShard()
+	if target == nil {
+		e.finish(errNotServing)
+		return
+	}
+	e.owner.countRequest(&e.owner.counters.writes, e.request)
+	target.submit(keyHash, submission{decide: e.decideWrite, finish: e.finishWithOutcome})
+}
+
+func (e *exchange) decideWrite(t *transaction) (wire.Outcome, error) {
+	return decideWrite(t, e.request)
+}
+
+func (e *exchange) dispatchLookup() {
+	target, keyHash := e.findKeyShard()
+	if target == nil || target.getState() != stateServing {
+		e.finish(errNotServing)
+		return
+	}
+	e.owner.countRequest(&e.owner.counters.reads, e.request)
+	indexKey := appendObjectKey(make([]byte, 0, bucketPrefixBytes+len(e.request.Key)), e.request.Bucket, e.request.Key)
+	if value, found, ready := target.index.TryGet(indexKey); ready {
+		e.confirmLookup(target, keyHash, value, found)
+		return
+	}
+	e.runBlocking(func() {
+		value, found, err := target.index.Get(indexKey)
+		if err != nil {
+			e.finish(err)
+			return
+		}
+		e.confirmLookup(target, keyHash, value, found)
+	})
+}
+
+func (e *exchange) confirmLookup(target *shard, keyHash uint64, value []byte, found bool) {
+	// The bucket is checked after the read, since collection deletes the entries of a deleted bucket.
+	switch {
+	case findServableBucket(e.owner.Watcher.GetMap(), e.request.Bucket) == nil:
+		e.reply.Status = wire.StatusBucketUnavailable
+	case found:
+		e.reply.Status, e.reply.Object = wire.StatusOK, value
+	default:
+		e.reply.Status = wire.StatusNoSuchKey
+	}
+	target.confirmRead(keyHash, e.finish)
+}
+
+func (e *exchange) executePageRead() {
+	e.owner.counters.reads.Add(1)
+	shards := e.request.Shards
+	if e.request.PartList != nil {
+		shards = []clustermap.ShardID{e.owner.Watcher.GetMap().GetShardID(e.request.Bucket, e.request.Key)}
+	}
+	if len(shards) == 0 {
+		e.respond(nil, errMalformedRequest)
+		return
+	}
+	e.finish(e.owner.readViews(shards, func(views []shardView) error {
+		reply, err := e.readPage(views)
+		if err == nil {
+			e.reply = *reply
+		}
+		return err
+	}))
+}
+
+func (e *exchange) readPage(views []shardView) (*wire.Reply, error) {
+	request := e.request
+	administrative := request.List != nil && request.List.Administrative
+	switch {
+	case request.Scan != nil:
+		return readScanPage(views[0], request.Scan)
+	case administrative && views[0].clusterMap.Version < request.MapVersion:
+		return nil, errNotServing
+	case !administrative && findServableBucket(views[len(views)-1].clusterMap, request.Bucket) == nil:
+		return newStatusReply(wire.StatusBucketUnavailable), nil
+	case request.PartList != nil:
+		return readPartPage(views[0], request)
+	default:
+		return readListPage(e.owner.Endpoint.Runtime, views, request)
+	}
+}
+
+func (e *exchange) finishWithOutcome(outcome wire.Outcome, err error) {
+	e.reply.Outcome = outcome
+	e.finish(err)
+}
+
+// finish sends the reply, or StatusRetry if err is set. If the sender has a
+// newer map that might change the answer, it waits for that map and starts again.
+func (e *exchange) finish(err error) {
+	if err != nil {
+		if !errors.Is(err, errNotServing) && !errors.Is(err, commitlog.ErrFenced) {
+			e.owner.logFailure("request failed", err)
+		}
+		e.reply = wire.Reply{Outcome: wire.Outcome{Status: wire.StatusRetry}}
+	}
+	status := e.reply.Status
+	dependsOnMap := errors.Is(err, errNotServing) || status == wire.StatusBucketUnavailable || status == wire.StatusVolumeRejected
+	if dependsOnMap && !e.waitedForMap && e.mapVersion < e.request.MapVersion {
+		e.waitedForMap = true
+		e.runBlocking(func() {
+			e.owner.Watcher.WaitForVersion(e.request.MapVersion, mapWaitTimeout)
+			e.dispatch()
+		})
+		return
+	}
+	e.reply.MapVersion = e.mapVersion
+	e.respond(&e.reply, nil)
+}

@@ -1,0 +1,114 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/commitlog"
+	"tenure/internal/index"
+	"tenure/internal/sched"
+)
+
+const openConcurrency = 64
+
+// openShards opens shards in the background (R10). Shards with the same sealed log share one read of it.
+func (o *owner) openShards(current *clustermap.Map, shards []*shard) {
+	for len(shards) > 0 {
+		source := current.Shards[shards[0].id].Source
+		var group []*shard
+		shards = slices.DeleteFunc(shards, func(candidate *shard) bool {
+			sameSource := current.Shards[candidate.id].Source == source
+			if sameSource {
+				group = append(group, candidate)
+			}
+			return sameSource
+		})
+		o.Endpoint.Runtime.Go(func() { o.openFromSource(source, group) })
+	}
+}
+
+func (o *owner) openFromSource(source clustermap.Source, group []*shard) {
+	runtime := o.Endpoint.Runtime
+	var states map[clustermap.ShardID]*commitlog.ShardState
+	var sourceErr error
+	switch source.Kind {
+	case clustermap.SourceLog:
+		ids := make([]clustermap.ShardID, len(group))
+		for position, target := range group {
+			ids[position] = target.id
+		}
+		states, sourceErr = commitlog.ReadSealedLog(runtime, o.Backend, source.Incarnation, source.End, ids)
+	case clustermap.SourceEmpty, clustermap.SourceManifest:
+	default:
+		sourceErr = fmt.Errorf("shard %d is not open here, and the map gives it source kind %d", group[0].id, source.Kind)
+	}
+	_ = sched.RunParallel(runtime, len(group), openConcurrency, func(position int) error {
+		target, err := group[position], sourceErr
+		if state := states[target.id]; state != nil {
+			err = target.open(state.Manifest, state.Payloads)
+		} else if err == nil {
+			err = target.open(source.Manifest, nil)
+		}
+		o.finishTransition(target, err)
+		return nil
+	})
+}
+
+// open loads manifest, replays records, and serves once its own checkpoint is committed.
+func (s *shard) open(manifest string, records [][]byte) error {
+	opened, err := s.owner.indexStore.Open(s.id, s.epoch, manifest)
+	if err != nil {
+		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
+	}
+	for _, record := range records {
+		if err == nil {
+			err = applyRecord(record, opened.Apply)
+		}
+	}
+	if err == nil {
+		err = s.commitCheckpoint(opened, false)
+	}
+	if err != nil {
+		opened.Close()
+		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
+	}
+	s.mutex.Lock()
+	s.index, s.state = opened, stateServing
+	s.mutex.Unlock()
+	if s.owner.ctx.Err() != nil {
+		s.closeIndex()
+	}
+	return nil
+}
+
+// release commits the shard's final checkpoint (R11).
+func (s *shard) release() error {
+	s.checkpointLock.Acquire(1, sched.Forever)
+	defer s.checkpointLock.Release(1)
+	// A first flush while the shard still serves keeps the pause short.
+	err := s.commitCheckpoint(s.index, false)
+	if err == nil {
+		s.setState(stateReleasing)
+		err = s.commitCheckpoint(s.index, true)
+	}
+	if err != nil {
+		return fmt.Errorf("release shard=%d epoch=%d: %w", s.id, s.epoch, err)
+	}
+	s.closeIndex()
+	s.setState(stateReleased)
+	return nil
+}
+
+// closeIndex stops the shard's garbage collection (R14), and frees its cache.
+func (s *shard) closeIndex() {
+	s.mutex.Lock()
+	var opened *index.Index
+	if s.state == stateServing || s.state == stateReleasing {
+		opened, s.state = s.index, stateReleasing
+	}
+	s.mutex.Unlock()
+	if opened != nil {
+		opened.Close()
+	}
+}

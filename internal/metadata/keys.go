@@ -1,0 +1,75 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/object"
+)
+
+// The first byte of an index key selects its range. Objects, parts and uploads
+// are adjacent, so that one scan covers them.
+const (
+	rangeCompletion = 'c' // Upload ID. Value: storedOutcome.
+	rangeObject     = 'o' // Bucket ID, key. Value: object.Object.
+	rangePart       = 'p' // Upload ID, part number. Value: wire.Entry.
+	rangeUpload     = 'q' // Bucket ID, escaped key, terminator, upload ID. Value: wire.Entry.
+	rangeOutcome    = 'r' // Request ID. Value: storedOutcome.
+
+	bucketPrefixBytes = 5
+	// keyTerminator sorts before every escaped byte, so uploads sort by key first.
+	keyTerminator = "\x00\x00"
+	escapedNUL    = "\x00\x01"
+)
+
+var errMalformedKey = errors.New("index key is malformed")
+
+func appendBucketPrefix(indexKey []byte, keyRange byte, bucket clustermap.BucketID) []byte {
+	return binary.BigEndian.AppendUint32(append(indexKey, keyRange), uint32(bucket))
+}
+
+func appendObjectKey(indexKey []byte, bucket clustermap.BucketID, key string) []byte {
+	return append(appendBucketPrefix(indexKey, rangeObject, bucket), key...)
+}
+
+func parseObjectKey(indexKey []byte) (clustermap.BucketID, string, error) {
+	if len(indexKey) < bucketPrefixBytes {
+		return 0, "", errMalformedKey
+	}
+	return clustermap.BucketID(binary.BigEndian.Uint32(indexKey[1:])), string(indexKey[bucketPrefixBytes:]), nil
+}
+
+// appendUploadPrefix appends the common prefix of the uploads of all keys that start with keyPrefix.
+func appendUploadPrefix(indexKey []byte, bucket clustermap.BucketID, keyPrefix string) []byte {
+	return append(appendBucketPrefix(indexKey, rangeUpload, bucket), strings.ReplaceAll(keyPrefix, "\x00", escapedNUL)...)
+}
+
+func getUploadKey(bucket clustermap.BucketID, key, uploadID string) []byte {
+	return append(append(appendUploadPrefix(nil, bucket, key), keyTerminator...), uploadID...)
+}
+
+func getPartPrefix(uploadID string) []byte { return append([]byte{rangePart}, uploadID...) }
+
+func getPartKey(uploadID string, number int32) []byte {
+	return binary.BigEndian.AppendUint32(getPartPrefix(uploadID), uint32(number))
+}
+
+func getCompletionKey(uploadID string) []byte { return append([]byte{rangeCompletion}, uploadID...) }
+
+func appendOutcomeKey(indexKey []byte, id object.RequestID) []byte {
+	return append(append(indexKey, rangeOutcome), id[:]...)
+}
+
+// getPrefixEnd returns the lowest key above all keys that start with prefix,
+// whose first byte is a range.
+func getPrefixEnd(prefix []byte) []byte {
+	last := len(prefix) - 1
+	for prefix[last] == 0xff {
+		last--
+	}
+	end := append([]byte(nil), prefix[:last+1]...)
+	end[last]++
+	return end
+}

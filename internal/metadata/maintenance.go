@@ -1,0 +1,157 @@
+package metadata
+
+import (
+	"errors"
+	"slices"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/index"
+	"tenure/internal/metadata/wire"
+	"tenure/internal/object"
+	"tenure/internal/sched"
+)
+
+// Errors of the maintenance calls.
+var (
+	// ErrEntryChanged means that the entry is gone or differs from the expected one. Nothing was changed.
+	ErrEntryChanged = errors.New("entry changed since it was scanned")
+	// ErrVolumeRejected means that a replacement piece is in a volume that the map lacks or has condemned.
+	ErrVolumeRejected = errors.New("replacement piece is in an unknown or condemned volume")
+	errOverloaded     = errors.New("the owner's queues are full")
+)
+
+// ShardStatus describes a shard that is being served.
+type ShardStatus struct {
+	ID    clustermap.ShardID
+	Epoch clustermap.Version
+	// MutationCount changes with every logged decision at this epoch.
+	MutationCount uint64
+}
+
+// ScanResult identifies the state that ScanShard visited.
+type ScanResult struct {
+	ShardStatus
+	// Map is no newer than the map of any decision that the scan did not see. So
+	// no pointer is added later into a volume that Map has condemned (R19).
+	Map *clustermap.Map
+}
+
+// ListShards returns the shards that are being served, in order of ID.
+func (s *Server) ListShards() []ShardStatus {
+	current := s.owner.Load()
+	if current == nil {
+		return nil
+	}
+	var statuses []ShardStatus
+	for _, serving := range current.listServingShards() {
+		serving.mutex.Lock()
+		statuses = append(statuses, ShardStatus{serving.id, serving.epoch, serving.mutationCount})
+		serving.mutex.Unlock()
+	}
+	return statuses
+}
+
+// ScanShard visits every object, part and upload in one snapshot of a shard,
+// and then confirms the snapshot under R5. visit may block, and may keep a copy of *entry.
+func (s *Server) ScanShard(id clustermap.ShardID, visit func(entry *wire.Entry) error) (result ScanResult, err error) {
+	current := s.owner.Load()
+	if current == nil {
+		return result, errNotServing
+	}
+	err = current.readViews([]clustermap.ShardID{id}, func(views []shardView) error {
+		result = ScanResult{views[0].status, views[0].clusterMap}
+		return visitShard(views[0].snapshot, nil, func(_ []byte, entry *wire.Entry) error { return visit(entry) })
+	})
+	return result, err
+}
+
+// Relocate replaces the piece old of entry's object or part by replacement,
+// which holds the same bytes. The ETag and the version stay. It returns after the commit.
+func (s *Server) Relocate(entry *wire.Entry, old object.Piece, replacement []object.Piece) error {
+	return s.modifyEntry(entry, func(t *transaction, indexKey []byte, current *wire.Entry) error {
+		position := slices.Index(current.Object.Pieces, old)
+		if position < 0 {
+			return ErrEntryChanged
+		}
+		if !t.acceptsPieces(replacement) {
+			return ErrVolumeRejected
+		}
+		current.Object.Pieces = slices.Replace(current.Object.Pieces, position, position+1, replacement...)
+		if current.UploadID == "" {
+			t.stageValue(index.KindSet, indexKey, &current.Object)
+		} else {
+			t.stageValue(index.KindSet, indexKey, current)
+		}
+		return nil
+	})
+}
+
+// Expire deletes entry's object, or its upload with all parts, if that version
+// is still current. It ignores write rules, and returns after the commit.
+func (s *Server) Expire(entry *wire.Entry) error {
+	return s.modifyEntry(entry, func(t *transaction, _ []byte, current *wire.Entry) error {
+		if entry.PartNumber != 0 || current.Object.Creator != entry.Object.Creator || current.Object.WrittenAt != entry.Object.WrittenAt {
+			return ErrEntryChanged
+		}
+		if current.UploadID == "" {
+			t.stageRemoval(current.Bucket, current.Key, &current.Object)
+			return nil
+		}
+		parts, err := t.loadParts(current.UploadID)
+		if err == nil {
+			t.stageUploadRemoval(current, parts)
+		}
+		return err
+	})
+}
+
+// modifyEntry runs modify on the current state of entry, in its key's order.
+func (s *Server) modifyEntry(entry *wire.Entry, modify func(t *transaction, indexKey []byte, current *wire.Entry) error) (result error) {
+	active := s.owner.Load()
+	if active == nil {
+		return errNotServing
+	}
+	if active.isOverloaded(true) {
+		return errOverloaded
+	}
+	keyHash := clustermap.HashKey(entry.Bucket, entry.Key)
+	target := active.findShardByHash(keyHash)
+	if target == nil {
+		return errNotServing
+	}
+	indexKey := getEntryKey(entry)
+	done := s.Endpoint.Runtime.NewSignal()
+	target.submit(keyHash, submission{
+		decide: func(t *transaction) (wire.Outcome, error) {
+			value, err := t.getValue(indexKey)
+			if err == nil && value == nil {
+				err = ErrEntryChanged
+			}
+			if err != nil {
+				return wire.Outcome{}, err
+			}
+			current, err := decodeEntry(indexKey, value)
+			if err != nil {
+				return wire.Outcome{}, err
+			}
+			return wire.Outcome{}, modify(t, indexKey, &current)
+		},
+		finish: func(_ wire.Outcome, err error) {
+			result = err
+			done.Notify()
+		},
+	})
+	done.Wait(sched.Forever)
+	return result
+}
+
+func getEntryKey(entry *wire.Entry) []byte {
+	switch {
+	case entry.UploadID == "":
+		return appendObjectKey(nil, entry.Bucket, entry.Key)
+	case entry.PartNumber == 0:
+		return getUploadKey(entry.Bucket, entry.Key, entry.UploadID)
+	default:
+		return getPartKey(entry.UploadID, entry.PartNumber)
+	}
+}

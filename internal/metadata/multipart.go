@@ -1,0 +1,165 @@
+package metadata
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/md5"
+	"slices"
+
+	"tenure/internal/checksum"
+	"tenure/internal/index"
+	"tenure/internal/metadata/wire"
+	"tenure/internal/object"
+)
+
+// maxPieceCount keeps the log record of a completed upload below backend.MaxValueBytes.
+const maxPieceCount = 1 << 17
+
+func (w *clientWrite) decideCreateUpload() wire.Outcome {
+	upload := wire.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, Object: w.Object}
+	w.stampVersion(&upload.Object)
+	w.stageValue(index.KindSet, getUploadKey(upload.Bucket, upload.Key, upload.UploadID), &upload)
+	return w.recordOutcome(wire.Outcome{Status: wire.StatusOK, UploadID: upload.UploadID})
+}
+
+// decideUploadOperation decides the operations that name an existing upload.
+func (w *clientWrite) decideUploadOperation() (wire.Outcome, error) {
+	var upload wire.Entry
+	found, err := w.load(getUploadKey(w.bucket.ID, w.key, w.Details.UploadID), &upload)
+	switch {
+	case err != nil:
+		return wire.Outcome{}, err
+	case !found && w.Operation == wire.OperationCompleteUpload:
+		return w.decideRepeatedCompletion()
+	case !found:
+		return w.recordStatus(wire.StatusNoSuchUpload), nil
+	case w.Operation == wire.OperationPutPart:
+		return w.decidePutPart(), nil
+	}
+	parts, err := w.loadParts(upload.UploadID)
+	if err != nil {
+		return wire.Outcome{}, err
+	}
+	if w.Operation == wire.OperationCompleteUpload {
+		return w.decideCompletion(&upload, parts), nil
+	}
+	w.stageUploadRemoval(&upload, parts)
+	return w.recordStatus(wire.StatusOK), nil
+}
+
+func (w *clientWrite) decidePutPart() wire.Outcome {
+	if !w.acceptsPieces(w.Object.Pieces) {
+		return wire.Outcome{Status: wire.StatusVolumeRejected}
+	}
+	part := wire.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, PartNumber: w.Details.PartNumber, Object: w.Object}
+	w.stampVersion(&part.Object)
+	w.stageValue(index.KindSet, getPartKey(part.UploadID, part.PartNumber), &part)
+	return w.recordOutcome(getCreatorOutcome(&part.Object).Outcome)
+}
+
+// decideCompletion is one decision on the parts' current pointers.
+func (w *clientWrite) decideCompletion(upload *wire.Entry, stored []wire.Entry) wire.Outcome {
+	parts, status := selectParts(stored, w.Details.Parts)
+	var version object.Object
+	if status == wire.StatusOK {
+		version, status = assembleVersion(upload.Object.Attributes, parts, &w.Object)
+	}
+	if status == wire.StatusOK {
+		status = w.checkConditions()
+	}
+	if status != wire.StatusOK {
+		return w.recordStatus(status)
+	}
+	w.stageUploadRemoval(upload, stored)
+	outcome := w.stageVersion(version)
+	w.stageValue(index.KindSetExpiring, getCompletionKey(upload.UploadID), &storedOutcome{Fingerprint: w.Object.Creator.Fingerprint, Outcome: outcome})
+	return outcome
+}
+
+// decideRepeatedCompletion answers a client that repeats a successful Complete
+// without its request ID. The fingerprint covers the bucket, key and parts.
+func (w *clientWrite) decideRepeatedCompletion() (wire.Outcome, error) {
+	recorded, err := w.loadOutcome(getCompletionKey(w.Details.UploadID))
+	if err != nil {
+		return wire.Outcome{}, err
+	}
+	if recorded == nil || recorded.Fingerprint != w.Object.Creator.Fingerprint {
+		return w.recordStatus(wire.StatusNoSuchUpload), nil
+	}
+	return w.recordOutcome(recorded.Outcome), nil
+}
+
+func (t *transaction) stageUploadRemoval(upload *wire.Entry, parts []wire.Entry) {
+	t.stageDelete(getUploadKey(upload.Bucket, upload.Key, upload.UploadID))
+	for index := range parts {
+		t.stageDelete(getPartKey(upload.UploadID, parts[index].PartNumber))
+	}
+}
+
+// selectParts returns the stored parts that the client listed.
+func selectParts(stored []wire.Entry, listed []object.CompletedPart) ([]object.Part, wire.Status) {
+	parts := make([]object.Part, len(listed))
+	for position, reference := range listed {
+		storedIndex, found := slices.BinarySearchFunc(stored, reference.Number, func(part wire.Entry, number int32) int {
+			return cmp.Compare(part.PartNumber, number)
+		})
+		if !found {
+			return nil, wire.StatusInvalidPart
+		}
+		part := stored[storedIndex].Object
+		if reference.ETag == "*" || !part.ETag.Matches(reference.ETag) || !satisfiesChecksum(part.Attributes.Checksum, reference.Checksum) {
+			return nil, wire.StatusInvalidPart
+		}
+		parts[position] = object.Part{Number: reference.Number, Object: part}
+	}
+	for position := range len(parts) - 1 {
+		if parts[position].Object.Size < object.MinPartBytes {
+			return nil, wire.StatusPartTooSmall
+		}
+	}
+	return parts, wire.StatusOK
+}
+
+func satisfiesChecksum(actual, expected object.Checksum) bool {
+	return expected.Algorithm == "" || expected.Algorithm == actual.Algorithm && bytes.Equal(expected.Value, actual.Value)
+}
+
+// assembleVersion joins parts, and verifies the size and checksum that expected declares.
+func assembleVersion(attributes object.Attributes, parts []object.Part, expected *object.Object) (object.Object, wire.Status) {
+	version := object.Object{Attributes: attributes}
+	digests := make([]byte, 0, md5.Size*len(parts))
+	for index := range parts {
+		part := &parts[index].Object
+		version.Size += part.Size
+		version.Pieces = append(version.Pieces, part.Pieces...)
+		digests = append(digests, part.ETag.Digest[:]...)
+	}
+	version.ETag = object.ETag{Digest: md5.Sum(digests), Suffix: uint16(len(parts))}
+	if version.Size > object.MaxObjectBytes || len(version.Pieces) > maxPieceCount {
+		return version, wire.StatusTooLarge
+	}
+	requested := attributes.Checksum
+	if requested.Algorithm == "" {
+		requested = expected.Attributes.Checksum
+	}
+	var err error
+	version.Attributes.Checksum, err = checksum.CombineParts(requested.Algorithm, requested.Composite, parts)
+	if err != nil || !satisfiesChecksum(version.Attributes.Checksum, expected.Attributes.Checksum) ||
+		expected.Size != 0 && expected.Size != version.Size {
+		return version, wire.StatusChecksumMismatch
+	}
+	return version, wire.StatusOK
+}
+
+// readParts returns the first limit parts after afterNumber, or all of them if limit is negative.
+func readParts(snapshot *index.Snapshot, uploadID string, afterNumber int32, limit int) (parts []wire.Entry, truncated bool, err error) {
+	lower := append(getPartKey(uploadID, afterNumber), 0)
+	err = visitEntries(snapshot, lower, getPrefixEnd(getPartPrefix(uploadID)), false, func(_ []byte, part *wire.Entry) error {
+		if truncated = len(parts) == limit; truncated {
+			return errStopVisit
+		}
+		parts = append(parts, *part)
+		return nil
+	})
+	return parts, truncated, err
+}

@@ -1,0 +1,68 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/index"
+	"tenure/internal/metadata/wire"
+	"tenure/internal/object"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:vartuple storedOutcome
+
+// storedOutcome is the index value that answers the retries of a request (R15).
+type storedOutcome struct {
+	Fingerprint uint64
+	Outcome     wire.Outcome
+}
+
+// getCreatorOutcome returns the outcome of the request that wrote version. The
+// current version needs no outcome entry, since it holds all of this (R16).
+func getCreatorOutcome(version *object.Object) storedOutcome {
+	return storedOutcome{Fingerprint: version.Creator.Fingerprint, Outcome: wire.Outcome{
+		Status: wire.StatusOK,
+		Result: object.WriteResult{ETag: version.ETag, ModifiedAt: version.ModifiedAt, Checksum: version.Attributes.Checksum},
+	}}
+}
+
+// appendMutation adds one index change to a log record, which is a sequence of
+// (kind, key, value). Applying a record again in log order is harmless.
+func appendMutation(record []byte, kind index.Kind, key, value []byte) []byte {
+	return msgp.AppendBytes(msgp.AppendBytes(msgp.AppendUint8(record, uint8(kind)), key), value)
+}
+
+// applyRecord passes each change in record to apply.
+func applyRecord(record []byte, apply func(key, value []byte, kind index.Kind)) error {
+	for len(record) > 0 {
+		var key, value []byte
+		kind, remaining, err := msgp.ReadUint8Bytes(record)
+		if err == nil {
+			key, remaining, err = msgp.ReadBytesZC(remaining)
+		}
+		if err == nil {
+			value, remaining, err = msgp.ReadBytesZC(remaining)
+		}
+		if err != nil {
+			return fmt.Errorf("decode log record: %w", err)
+		}
+		apply(key, value, index.Kind(kind))
+		record = remaining
+	}
+	return nil
+}
+
+// decodeEntry returns the object, part or upload that an index entry holds.
+func decodeEntry(indexKey, value []byte) (entry wire.Entry, err error) {
+	if indexKey[0] != rangeObject {
+		_, err = entry.UnmarshalMsg(value)
+	} else if entry.Bucket, entry.Key, err = parseObjectKey(indexKey); err == nil {
+		_, err = entry.Object.UnmarshalMsg(value)
+	}
+	if err != nil {
+		return entry, fmt.Errorf("decode index entry %q: %w", indexKey, err)
+	}
+	return entry, nil
+}

@@ -1,0 +1,181 @@
+// Package metadata implements the metadata server. Each run is an incarnation
+// that owns shards, decides their requests in memory, and answers once the
+// commit log has confirmed the decision.
+package metadata
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/clustermap"
+	"tenure/internal/commitlog"
+	"tenure/internal/index"
+	"tenure/internal/metadata/wire"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+)
+
+const (
+	reconcileInterval  = 200 * time.Millisecond
+	failureLogInterval = time.Second
+)
+
+// Options tunes a Server.
+type Options struct {
+	// RetryWindow is how long after a decision its retries get the same outcome (P4).
+	RetryWindow time.Duration
+	// RequestAgeLimit is the longest time from a request's arrival at a gateway to
+	// its decision. Outcomes are kept for RetryWindow plus this margin (R16).
+	RequestAgeLimit time.Duration
+	// All shards are flushed after FlushBytes of log, FlushBatches batches or
+	// FlushInterval. The first two bound the replay time of a takeover.
+	FlushBytes    uint64
+	FlushBatches  uint64
+	FlushInterval time.Duration
+	// MaintenanceInterval is the time between checks for due flushes and merges.
+	MaintenanceInterval time.Duration
+	// MaxBlockedRequests limits the requests that wait for backend reads or for a map.
+	MaxBlockedRequests int64
+	Log                commitlog.Options
+	Index              index.Options
+}
+
+// GetDefaultOptions returns the production options.
+func GetDefaultOptions() Options {
+	return Options{
+		RetryWindow: time.Hour, RequestAgeLimit: time.Hour,
+		FlushBytes: 16 << 20, FlushBatches: 4000, FlushInterval: 30 * time.Second,
+		MaintenanceInterval: 100 * time.Millisecond, MaxBlockedRequests: 16384,
+		Log: commitlog.GetDefaultOptions(), Index: index.GetDefaultOptions(),
+	}
+}
+
+// Dependencies is a Server's access to the outside.
+type Dependencies struct {
+	Endpoint rpc.Endpoint
+	Backend  backend.Backend
+	Watcher  clustermap.Watcher
+	Logger   *slog.Logger
+}
+
+// Server runs one incarnation after another, until its context ends.
+type Server struct {
+	Dependencies
+	ctx        context.Context
+	options    Options
+	indexStore *index.Store
+	counters   counters
+	hotKeys    hotKeySampler
+
+	// incarnation is the current ID. owner is nil until a map lists that ID as a member.
+	incarnation    atomic.Uint64
+	owner          atomic.Pointer[owner]
+	reportListener atomic.Pointer[func()]
+	lastFailureLog atomic.Int64
+	// retired holds earlier incarnations whose late batches may still need deletion.
+	retired []clustermap.IncarnationID
+}
+
+// Start registers the server's methods and follows the published maps.
+func Start(ctx context.Context, dependencies Dependencies, options Options) *Server {
+	endpoint := dependencies.Endpoint
+	server := &Server{
+		Dependencies: dependencies, ctx: ctx, options: options,
+		indexStore: index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger),
+	}
+	server.chooseIncarnation()
+	wire.Execute.HandleInline(endpoint, server.handleRequest)
+	wire.Relay.HandleInline(endpoint, server.handleRelay)
+	wire.GetStatistics.Handle(endpoint, func(*rpc.Empty) (*wire.Statistics, error) {
+		statistics := server.GetStatistics()
+		return &statistics, nil
+	})
+	dependencies.Watcher.Subscribe(sched.RunPeriodically(ctx, endpoint.Runtime, reconcileInterval, server.followMap).Notify)
+	return server
+}
+
+// GetReport returns the current incarnation, and the shards that it has opened and released.
+func (s *Server) GetReport() clustermap.OwnerReport {
+	if current := s.owner.Load(); current != nil {
+		return current.getReport()
+	}
+	report := clustermap.OwnerReport{Incarnation: clustermap.IncarnationID(s.incarnation.Load())}
+	if current := s.Watcher.GetMap(); current != nil {
+		report.MapVersion = current.Version
+	}
+	return report
+}
+
+// SetReportListener makes the server call listener, which must not block, when
+// the incarnation changes or a shard is opened or released.
+func (s *Server) SetReportListener(listener func()) { s.reportListener.Store(&listener) }
+
+func (s *Server) notifyReportListener() {
+	if listener := s.reportListener.Load(); listener != nil {
+		(*listener)()
+	}
+}
+
+func (s *Server) chooseIncarnation() { s.incarnation.Store(max(s.Endpoint.Runtime.Random(), 1)) }
+
+// followMap starts, updates or replaces the incarnation. Only one goroutine calls it.
+func (s *Server) followMap() {
+	current := s.Watcher.GetMap()
+	if current == nil {
+		return
+	}
+	incarnation := clustermap.IncarnationID(s.incarnation.Load())
+	isMember := current.FindMember(incarnation) != nil
+	active := s.owner.Load()
+	if active == nil && isMember {
+		active = startOwner(s, incarnation)
+		s.owner.Store(active)
+	}
+	if active != nil && (!isMember || active.ctx.Err() != nil || !active.applyMap(current)) {
+		s.retireOwner(active)
+	}
+	s.deleteRetiredLogs(current)
+}
+
+// retireOwner drops all state of a fenced incarnation, and chooses a new one (R6).
+func (s *Server) retireOwner(fenced *owner) {
+	s.chooseIncarnation()
+	s.owner.Store(nil)
+	fenced.stop()
+	if s.ctx.Err() == nil {
+		s.counters.fences.Add(1)
+		s.Logger.Warn("incarnation ended; joining as a new one", "incarnation", fenced.incarnation)
+	}
+	s.retired = append(s.retired, fenced.incarnation)
+	s.Watcher.RequestRefresh()
+	s.notifyReportListener()
+}
+
+// deleteRetiredLogs removes the batches that a paused incarnation may have written after its log was deleted.
+func (s *Server) deleteRetiredLogs(current *clustermap.Map) {
+	s.retired = slices.DeleteFunc(s.retired, func(incarnation clustermap.IncarnationID) bool {
+		if current.FindMember(incarnation) != nil || slices.ContainsFunc(current.Shards, func(assignment clustermap.Shard) bool {
+			return assignment.Source.Kind == clustermap.SourceLog && assignment.Source.Incarnation == incarnation
+		}) {
+			return false
+		}
+		s.Endpoint.Runtime.Go(func() {
+			if err := commitlog.DeleteLog(s.Backend, incarnation); err != nil {
+				s.logFailure("deleting a retired log failed", err)
+			}
+		})
+		return true
+	})
+}
+
+// logFailure logs at most one retryable failure per failureLogInterval.
+func (s *Server) logFailure(message string, err error) {
+	now, previous := int64(s.Endpoint.Runtime.Now()+failureLogInterval), s.lastFailureLog.Load()
+	if now-previous >= int64(failureLogInterval) && s.lastFailureLog.CompareAndSwap(previous, now) {
+		s.Logger.Warn(message, "error", err)
+	}
+}

@@ -1,0 +1,245 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/commitlog"
+	"tenure/internal/index"
+	"tenure/internal/metadata/wire"
+	"tenure/internal/sched"
+)
+
+const sequenceSlotCount = 256
+
+// errNotServing means that the shard is being opened or released, or belongs to another owner.
+var errNotServing = errors.New("this server is not serving the shard")
+
+type shardState uint8
+
+const (
+	stateOpening shardState = iota
+	stateServing
+	stateReleasing // Admits no requests.
+	stateReleased  // The final checkpoint is committed.
+)
+
+// submission is a decision that waits for its turn on a key.
+type submission struct {
+	decide decision
+	// finish runs once. Without an error, the outcome is confirmed under R4 and R5.
+	finish func(wire.Outcome, error)
+}
+
+// shard is one shard at one epoch. It orders the decisions on each key.
+type shard struct {
+	owner *owner
+	id    clustermap.ShardID
+	epoch clustermap.Version
+	// checkpointLock keeps the shard's manifests in log order.
+	checkpointLock *sched.Semaphore
+	// busy is set while an open or a release is running.
+	busy atomic.Bool
+	// merging is set while a merge is running.
+	merging atomic.Bool
+	// preloaded belongs to the goroutine that loads filters.
+	preloaded bool
+
+	mutex sync.Mutex
+	state shardState
+	// index is set before state leaves stateOpening.
+	index *index.Index
+	// manifest is from the last committed checkpoint.
+	manifest string
+	// lastSequence is the batch of the latest decision. sequenceSlots has the same
+	// by key hash, so that a read does not wait for writes to other keys.
+	lastSequence  uint64
+	sequenceSlots [sequenceSlotCount]uint64
+	mutationCount uint64
+	// keyQueues has an element for each key hash whose first submission is reading from the backend.
+	keyQueues   map[uint64][]submission
+	transaction transaction
+}
+
+func newShard(owner *owner, id clustermap.ShardID, epoch clustermap.Version) *shard {
+	created := &shard{
+		owner: owner, id: id, epoch: epoch,
+		checkpointLock: sched.NewSemaphore(owner.Endpoint.Runtime, 1), keyQueues: map[uint64][]submission{},
+	}
+	created.transaction.shard = created
+	return created
+}
+
+func (s *shard) getState() shardState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}
+
+func (s *shard) setState(state shardState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state = state
+}
+
+// getSequenceSlot uses the hash's high bits, since its low bits select the shard.
+func (s *shard) getSequenceSlot(keyHash uint64) *uint64 {
+	return &s.sequenceSlots[(keyHash>>32)%sequenceSlotCount]
+}
+
+// submit decides request in its key's order. It never blocks: a decision that
+// needs a backend read continues in a goroutine, and delays only its own key.
+func (s *shard) submit(keyHash uint64, request submission) {
+	s.mutex.Lock()
+	if queue, busy := s.keyQueues[keyHash]; busy {
+		s.keyQueues[keyHash] = append(queue, request)
+		s.owner.blockedCount.Add(1)
+		s.mutex.Unlock()
+		return
+	}
+	continuation, err := s.tryDecision(keyHash, request, nil)
+	if errors.Is(err, errNeedsRead) {
+		s.keyQueues[keyHash] = []submission{request}
+		s.owner.blockedCount.Add(1)
+		continuation = func() { s.owner.Endpoint.Runtime.Go(func() { s.drainKeyQueue(keyHash) }) }
+	}
+	s.mutex.Unlock()
+	if continuation != nil {
+		continuation()
+	}
+}
+
+// tryDecision runs under the mutex. Unless it returns errNeedsRead, request is
+// finished by the log or by the continuation, which must run without the mutex.
+func (s *shard) tryDecision(keyHash uint64, request submission, values *prefetched) (continuation func(), err error) {
+	var outcome wire.Outcome
+	err = errNotServing
+	if s.state == stateServing {
+		// The map is read under the mutex, so that a snapshot orders decisions against map versions (R19).
+		s.transaction.reset(s.owner.Watcher.GetMap(), values)
+		outcome, err = request.decide(&s.transaction)
+	}
+	if errors.Is(err, errNeedsRead) {
+		return nil, err
+	}
+	waiter := bindOutcome(request.finish, outcome)
+	if err == nil && len(s.transaction.record) == 0 {
+		sequence := *s.getSequenceSlot(keyHash)
+		return func() { s.owner.log.Confirm(sequence, waiter) }, nil
+	}
+	if err == nil {
+		err = s.appendRecord(keyHash, s.transaction.record, waiter)
+	}
+	if failure := err; failure != nil {
+		return func() { waiter(failure) }, nil
+	}
+	return nil, nil
+}
+
+func bindOutcome(finish func(wire.Outcome, error), outcome wire.Outcome) commitlog.Waiter {
+	return func(err error) { finish(outcome, err) }
+}
+
+func (s *shard) appendRecord(keyHash uint64, record []byte, waiter commitlog.Waiter) error {
+	sequence, err := s.owner.log.Append(s.id, record, waiter)
+	if err != nil {
+		return err
+	}
+	if err := applyRecord(record, s.index.Apply); err != nil {
+		panic(fmt.Sprintf("apply a record that shard %d staged: %v", s.id, err))
+	}
+	s.lastSequence, *s.getSequenceSlot(keyHash) = sequence, sequence
+	s.mutationCount++
+	return nil
+}
+
+// drainKeyQueue decides a key's submissions in order, reading what each needs.
+func (s *shard) drainKeyQueue(keyHash uint64) {
+	values := &prefetched{values: map[string][]byte{}}
+	for {
+		s.mutex.Lock()
+		request := s.keyQueues[keyHash][0]
+		continuation, err := s.tryDecision(keyHash, request, values)
+		missingKey, missingParts := s.transaction.missingKey, s.transaction.missingParts
+		s.mutex.Unlock()
+		if err != nil {
+			if err = s.prefetch(values, missingKey, missingParts); err == nil {
+				continue
+			}
+			request.finish(wire.Outcome{}, err)
+		}
+		if continuation != nil {
+			continuation()
+		}
+		if !s.advanceKeyQueue(keyHash) {
+			return
+		}
+		values = &prefetched{values: map[string][]byte{}}
+	}
+}
+
+// advanceKeyQueue removes the first submission, and reports whether another waits.
+func (s *shard) advanceKeyQueue(keyHash uint64) bool {
+	s.owner.blockedCount.Add(-1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if queue := s.keyQueues[keyHash]; len(queue) > 1 {
+		s.keyQueues[keyHash] = queue[1:]
+		return true
+	}
+	delete(s.keyQueues, keyHash)
+	return false
+}
+
+func (s *shard) prefetch(values *prefetched, indexKey []byte, uploadID string) error {
+	if indexKey != nil {
+		value, found, err := s.index.Get(indexKey)
+		if !found {
+			value = nil
+		}
+		values.values[string(indexKey)] = value
+		return err
+	}
+	view, err := s.takeView()
+	if err != nil {
+		return err
+	}
+	defer view.snapshot.Close()
+	values.parts, _, err = readParts(view.snapshot, uploadID, 0, -1)
+	values.partsLoaded = true
+	return err
+}
+
+// confirmRead passes nil to waiter once a value of the key that was just read may be sent (R5).
+// The state is checked after the read, since a released shard has no fence to reveal a new owner.
+func (s *shard) confirmRead(keyHash uint64, waiter commitlog.Waiter) {
+	s.mutex.Lock()
+	state, sequence := s.state, *s.getSequenceSlot(keyHash)
+	s.mutex.Unlock()
+	if state != stateServing {
+		waiter(errNotServing)
+		return
+	}
+	s.owner.log.Confirm(sequence, waiter)
+}
+
+// shardView is a point-in-time state. It may be reported once sequence is confirmed.
+type shardView struct {
+	snapshot *index.Snapshot
+	sequence uint64
+	// clusterMap is no newer than the map of any decision that snapshot lacks.
+	clusterMap *clustermap.Map
+	status     ShardStatus
+}
+
+func (s *shard) takeView() (shardView, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state != stateServing {
+		return shardView{}, errNotServing
+	}
+	return shardView{s.index.NewSnapshot(), s.lastSequence, s.owner.Watcher.GetMap(), ShardStatus{s.id, s.epoch, s.mutationCount}}, nil
+}

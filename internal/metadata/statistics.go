@@ -1,0 +1,100 @@
+package metadata
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/metadata/wire"
+)
+
+const (
+	// One request in samplingInterval is sampled for hot keys.
+	samplingInterval = 31
+	sampleCount      = 1024
+	sampleRetention  = 10 * time.Second
+	hotKeyCount      = 10
+	// minHotKeySamples excludes the keys that were sampled by chance.
+	minHotKeySamples = 3
+)
+
+type counters struct {
+	fences, writes, reads, refused, replayed, relayed atomic.Uint64
+}
+
+type sampledKey struct {
+	bucket clustermap.BucketID
+	key    string
+}
+
+// hotKeySampler keeps the latest sampled requests in a ring.
+type hotKeySampler struct {
+	mutex sync.Mutex
+	keys  [sampleCount]sampledKey
+	times [sampleCount]time.Duration
+	next  int
+}
+
+func (s *Server) countRequest(counter *atomic.Uint64, request *wire.Request) {
+	if counter.Add(1)%samplingInterval != 0 {
+		return
+	}
+	sampler := &s.hotKeys
+	sampler.mutex.Lock()
+	defer sampler.mutex.Unlock()
+	sampler.keys[sampler.next], sampler.times[sampler.next] = sampledKey{request.Bucket, request.Key}, s.Endpoint.Runtime.Now()
+	sampler.next = (sampler.next + 1) % sampleCount
+}
+
+func (h *hotKeySampler) listHotKeys(now time.Duration) []wire.HotKey {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	counts := map[sampledKey]int{}
+	window := time.Millisecond
+	for position, key := range h.keys {
+		if age := now - h.times[position]; key.bucket != 0 && age < sampleRetention {
+			counts[key]++
+			window = max(window, age)
+		}
+	}
+	var hotKeys []wire.HotKey
+	for key, count := range counts {
+		if count >= minHotKeySamples {
+			hotKeys = append(hotKeys, wire.HotKey{Bucket: key.bucket, Key: key.key, RequestsPerSecond: float64(count*samplingInterval) / window.Seconds()})
+		}
+	}
+	slices.SortFunc(hotKeys, func(a, b wire.HotKey) int {
+		return cmp.Or(cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Bucket, b.Bucket))
+	})
+	return hotKeys[:min(len(hotKeys), hotKeyCount)]
+}
+
+// GetStatistics returns the server's counters and gauges.
+func (s *Server) GetStatistics() wire.Statistics {
+	report := s.GetReport()
+	statistics := wire.Statistics{
+		Incarnation: report.Incarnation, MapVersion: report.MapVersion,
+		FenceCount: s.counters.fences.Load(), WriteCount: s.counters.writes.Load(), ReadCount: s.counters.reads.Load(),
+		RefusedCount: s.counters.refused.Load(), ReplayedCount: s.counters.replayed.Load(), RelayedCount: s.counters.relayed.Load(),
+		HotKeys: s.hotKeys.listHotKeys(s.Endpoint.Runtime.Now()),
+	}
+	current := s.owner.Load()
+	if current == nil {
+		return statistics
+	}
+	log := current.log.GetStatistics()
+	statistics.BatchCount, statistics.LogBytes, statistics.FenceCheckCount = log.CommittedSequence, log.AppendedBytes, log.FenceCheckCount
+	statistics.WaitingRequests = log.WaiterCount + int(current.blockedCount.Load())
+	statistics.UnflushedBytes = current.unflushedBytes.Load()
+	for _, serving := range current.listServingShards() {
+		indexStatistics := serving.index.GetStatistics()
+		statistics.ServingShards++
+		statistics.IndexEntries += int64(indexStatistics.EntryCount)
+		statistics.IndexRuns += int64(indexStatistics.RunCount)
+		statistics.IndexBytes += int64(indexStatistics.RunBytes)
+	}
+	return statistics
+}

@@ -1,0 +1,115 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/index"
+	"tenure/internal/metadata/wire"
+)
+
+// errNeedsRead aborts a decision that needs a backend read. It runs again after the read.
+var errNeedsRead = errors.New("decision needs a backend read")
+
+// decision computes a request's outcome, and stages its changes in the
+// transaction. It runs under the shard's mutex, must not block, and may run
+// several times.
+type decision func(*transaction) (wire.Outcome, error)
+
+// prefetched holds what was read from the backend for one request. It stays
+// current, because the request holds its key's queue.
+type prefetched struct {
+	// values maps an index key to its value, or to nil if it is absent.
+	values map[string][]byte
+	// parts holds all parts of the request's upload, once partsLoaded is set.
+	parts       []wire.Entry
+	partsLoaded bool
+}
+
+// transaction is a decision's view of a shard. Each shard reuses one under its mutex.
+type transaction struct {
+	shard      *shard
+	clusterMap *clustermap.Map
+	prefetched *prefetched
+	// missingKey or missingParts names what errNeedsRead asks for.
+	missingKey   []byte
+	missingParts string
+	// record holds the staged changes.
+	record []byte
+	// keyScratch and valueScratch are valid until the next call that builds a key or value.
+	keyScratch, valueScratch []byte
+}
+
+func (t *transaction) reset(clusterMap *clustermap.Map, values *prefetched) {
+	t.clusterMap, t.prefetched = clusterMap, values
+	t.missingKey, t.missingParts = nil, ""
+	t.record = t.record[:0]
+	if cap(t.record) > 1<<16 {
+		t.record, t.valueScratch = nil, nil
+	}
+}
+
+// load decodes the value of indexKey into target, and reports whether it exists.
+func (t *transaction) load(indexKey []byte, target msgp.Unmarshaler) (bool, error) {
+	value, err := t.getValue(indexKey)
+	if value == nil {
+		return false, err
+	}
+	return true, decodeValue(indexKey, value, target)
+}
+
+// getValue returns nil if indexKey is absent.
+func (t *transaction) getValue(indexKey []byte) ([]byte, error) {
+	if t.prefetched != nil {
+		if value, cached := t.prefetched.values[string(indexKey)]; cached {
+			return value, nil
+		}
+	}
+	value, found, ready := t.shard.index.TryGet(indexKey)
+	if !ready {
+		t.missingKey = append([]byte(nil), indexKey...)
+		return nil, errNeedsRead
+	}
+	if !found {
+		return nil, nil
+	}
+	return value, nil
+}
+
+func decodeValue(indexKey, value []byte, target msgp.Unmarshaler) error {
+	if _, err := target.UnmarshalMsg(value); err != nil {
+		return fmt.Errorf("decode index entry %q: %w", indexKey, err)
+	}
+	return nil
+}
+
+// loadParts returns all parts of an upload, in ascending order of number.
+func (t *transaction) loadParts(uploadID string) ([]wire.Entry, error) {
+	if t.prefetched == nil || !t.prefetched.partsLoaded {
+		t.missingParts = uploadID
+		return nil, errNeedsRead
+	}
+	return t.prefetched.parts, nil
+}
+
+func (t *transaction) stageValue(kind index.Kind, indexKey []byte, value msgp.Marshaler) {
+	encoded, err := value.MarshalMsg(t.valueScratch[:0])
+	if err != nil {
+		panic(fmt.Sprintf("encode %T for index key %q: %v", value, indexKey, err))
+	}
+	t.valueScratch = encoded
+	t.record = appendMutation(t.record, kind, indexKey, encoded)
+}
+
+func (t *transaction) stageDelete(indexKey []byte) {
+	t.record = appendMutation(t.record, index.KindDelete, indexKey, nil)
+}
+
+// getObjectKey returns a key that is valid until the next use of keyScratch.
+func (t *transaction) getObjectKey(bucket clustermap.BucketID, key string) []byte {
+	t.keyScratch = appendObjectKey(t.keyScratch[:0], bucket, key)
+	return t.keyScratch
+}
