@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+
+	"tenure/internal/clustermap"
 )
 
 // Set is a set of one volume's records, as sorted ranges that neither overlap nor touch.
@@ -27,14 +29,21 @@ func (r Range) IsValid() bool { return 0 <= r.Start && r.Start < r.End && r.End 
 // GetCount returns the number of records in r.
 func (r Range) GetCount() int64 { return r.End - r.Start }
 
-// Add inserts the records of added, which must be valid.
-func (s *Set) Add(added Range) {
+// GetAddress returns the address of the first record of r in volume.
+func (r Range) GetAddress(volume clustermap.VolumeID) Address {
+	return Address{Volume: volume, Extent: r.Extent, Index: r.Start}
+}
+
+// Add inserts the records of added, which must be valid. It returns how many of them are new.
+func (s *Set) Add(added Range) int64 {
 	first := s.findFirstEndingAfter(added.Extent, added.Start-1)
 	last := first
 	for ; last < len(*s) && (*s)[last].Extent == added.Extent && (*s)[last].Start <= added.End; last++ {
 		added.Start, added.End = min(added.Start, (*s)[last].Start), max(added.End, (*s)[last].End)
 	}
+	newCount := added.GetCount() - (*s)[first:last].GetCount()
 	*s = slices.Replace(*s, first, last, added)
+	return newCount
 }
 
 // AddAll inserts the records of other.

@@ -1,0 +1,70 @@
+package extent
+
+import "time"
+
+// Options holds the tunables of a Client.
+type Options struct {
+	// PipelineDepth is the number of batches of each class that are sent without
+	// delay. While that many are in flight, bodies accumulate until one
+	// finishes or they reach TargetBatchBytes. See journal/extent-batching.md.
+	PipelineDepth    int
+	TargetBatchBytes int
+	// MaxBatchedBytes limits the memory of small bodies that are being written.
+	MaxBatchedBytes int64
+	// MaxStreamedBytes limits the memory of large bodies that are being written, and separately that of read-ahead.
+	MaxStreamedBytes int64
+	// StreamDepth is the number of 1 MiB appends or reads that one large body keeps in flight.
+	StreamDepth int
+	// MaxPieceBytes is how much of a large body goes to one volume.
+	MaxPieceBytes int64
+	// AdmissionTimeout limits the wait for memory, after which a write fails with rpc.ErrOverloaded.
+	AdmissionTimeout time.Duration
+	// OperationTimeout limits one append or read, with its retries and the wait for an open volume.
+	OperationTimeout time.Duration
+	// CallTimeout limits one call to a storage server.
+	CallTimeout time.Duration
+	// An append or read is repeated elsewhere after a multiple of the recent mean
+	// latency, but no sooner than its minimum and no later than MaxHedgeDelay.
+	MinAppendHedgeDelay time.Duration
+	MinReadHedgeDelay   time.Duration
+	MaxHedgeDelay       time.Duration
+	// CacheBytes limits the cache of small bodies. 0 disables it. See journal/body-cache.md.
+	CacheBytes int64
+}
+
+// GetDefaultOptions returns the options for production.
+func GetDefaultOptions() Options {
+	return Options{
+		PipelineDepth:       2,
+		TargetBatchBytes:    256 << 10,
+		MaxBatchedBytes:     256 << 20,
+		MaxStreamedBytes:    128 << 20,
+		StreamDepth:         6,
+		MaxPieceBytes:       64 << 20,
+		AdmissionTimeout:    2 * time.Second,
+		OperationTimeout:    10 * time.Second,
+		CallTimeout:         3 * time.Second,
+		MinAppendHedgeDelay: 50 * time.Millisecond,
+		MinReadHedgeDelay:   10 * time.Millisecond,
+		MaxHedgeDelay:       400 * time.Millisecond,
+		CacheBytes:          256 << 20,
+	}
+}
+
+// Statistics is a snapshot of a Client's counters and gauges.
+type Statistics struct {
+	// Counters.
+	WriteCount       uint64 // Bodies.
+	WriteBytes       uint64
+	AppendCount      uint64 // Batches and chunks, each sent to two servers.
+	AppendBytes      uint64 // Includes checksums and padding.
+	AppendRetryCount uint64
+	ReadCount        uint64 // Calls to storage servers.
+	ReadRetryCount   uint64
+	CacheHitCount    uint64
+	CacheMissCount   uint64
+
+	// Gauges.
+	CacheBytes     int64
+	AvoidedServers int64
+}

@@ -1,0 +1,145 @@
+package extent
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"tenure/internal/buffer"
+	"tenure/internal/clustermap"
+	"tenure/internal/envelope"
+	"tenure/internal/object"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+	"tenure/internal/storage/record"
+)
+
+// Write reads body, which must hold exactly size bytes, to io.EOF. It returns
+// once two storage servers have synced each byte (P1). An empty body has no
+// pieces. An error of body is returned wrapped.
+func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
+	switch {
+	case size < 0 || int(class) >= classCount:
+		return nil, fmt.Errorf("write a body: size=%d or class=%d is out of range", size, class)
+	case size == 0:
+		return nil, readEnd(body, make([]byte, 1))
+	case size > smallBodyBytes:
+		return c.writeStream(body, size, class)
+	}
+	weight := max(size, record.Size)
+	if !c.batchMemory.Acquire(weight, c.options.AdmissionTimeout) {
+		return nil, fmt.Errorf("%w: MaxBatchedBytes=%d", rpc.ErrOverloaded, c.options.MaxBatchedBytes)
+	}
+	defer c.batchMemory.Release(weight)
+	data := buffer.Allocate(int(size))
+	defer data.Release()
+	write := c.writePool.Get().(*batchedWrite)
+	defer c.writePool.Put(write)
+	if err := readFull(body, data.Bytes); err != nil {
+		return nil, err
+	}
+	if err := readEnd(body, write.scratch[:]); err != nil {
+		return nil, err
+	}
+	write.data = data.Bytes
+	piece := object.Piece{Length: size, Checksum: envelope.ComputeChecksum(data.Bytes)}
+	c.batchers[class].addWrite(write)
+	write.done.Wait(sched.Forever)
+	if write.data = nil; write.err != nil {
+		return nil, write.err
+	}
+	piece.Volume, piece.Extent, piece.Offset = write.address.Volume, write.address.Extent, write.address.Index*record.PayloadSize+int64(write.offset)
+	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) { // The next writer of a manifest reads it first.
+		c.cache.addBody(piece, append([]byte(nil), data.Bytes...))
+	}
+	return []object.Piece{piece}, nil
+}
+
+// readFull differs from io.ReadFull in keeping an error that arrives with the last bytes.
+func readFull(body io.Reader, data []byte) error {
+	for len(data) > 0 {
+		count, err := body.Read(data)
+		if data = data[count:]; errors.Is(err, io.EOF) && len(data) > 0 {
+			return fmt.Errorf("read the body: %w", io.ErrUnexpectedEOF)
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return fmt.Errorf("read the body: %w", err)
+		}
+	}
+	return nil
+}
+
+// readEnd returns nil if body is at io.EOF, which is when a request body has verified its digests.
+func readEnd(body io.Reader, scratch []byte) error {
+	count, err := io.ReadAtLeast(body, scratch, 1)
+	switch {
+	case count > 0:
+		return errors.New("read the body: it is longer than its declared size")
+	case errors.Is(err, io.EOF):
+		return nil
+	}
+	return fmt.Errorf("read the body: %w", err)
+}
+
+// batchedWrite is a small body that waits for its batch.
+type batchedWrite struct {
+	data    []byte
+	scratch [1]byte
+	done    sched.Signal
+	// offset counts payload bytes from address, the first record of the batch.
+	address record.Address
+	offset  int
+	err     error
+}
+
+// batcher packs the small bodies of one class into appends. It has no timer and
+// no goroutine: a batch is sent by the write that fills it or finds the
+// pipeline free, or by the reply that frees the pipeline.
+type batcher struct {
+	client *Client
+	class  clustermap.VolumeClass
+
+	mutex         sync.Mutex
+	pending       []*batchedWrite
+	pendingBytes  int
+	inFlightCount int
+}
+
+func (b *batcher) addWrite(write *batchedWrite) {
+	b.mutex.Lock()
+	write.offset = b.pendingBytes
+	b.pending = append(b.pending, write)
+	b.pendingBytes += len(write.data)
+	b.sendAndUnlock()
+}
+
+// sendAndUnlock sends the pending writes if the batching policy permits it. It releases b.mutex.
+func (b *batcher) sendAndUnlock() {
+	writes, size, options := b.pending, b.pendingBytes, &b.client.options
+	if size == 0 || b.inFlightCount >= options.PipelineDepth && size < min(options.TargetBatchBytes, chunkPayloadBytes-smallBodyBytes) {
+		b.mutex.Unlock()
+		return
+	}
+	b.pending, b.pendingBytes = make([]*batchedWrite, 0, len(writes)), 0
+	b.inFlightCount++
+	b.mutex.Unlock()
+
+	records := allocateRecords(size)
+	for _, write := range writes {
+		record.PutPayload(records.Bytes, write.offset, write.data)
+	}
+	b.client.startUpload(&upload{class: b.class, records: records, done: func(address record.Address, err error) {
+		for _, write := range writes {
+			write.address, write.err = address, err
+			write.done.Notify()
+		}
+		b.mutex.Lock()
+		b.inFlightCount--
+		b.sendAndUnlock()
+	}}, len(writes), size)
+}
+
+func allocateRecords(payloadBytes int) *buffer.Buffer {
+	return buffer.Allocate(int(record.GetCount(int64(payloadBytes))) * record.Size)
+}

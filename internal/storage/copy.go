@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+	"tenure/internal/storage/record"
+	"tenure/internal/storage/wire"
+)
+
+// copyProgress is the state of the copy of a volume to this server.
+type copyProgress struct {
+	totalBytes int64
+	// doneAt is the ChangedAt for which the copy has finished.
+	doneAt clustermap.Version
+	// err is the failure of the last attempt, until a call has reported it.
+	err error
+}
+
+func (s *Server) handleCopy(request *wire.CopyRequest) (*wire.CopyReply, error) {
+	if err := s.waitForMap(request.MapVersion); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.clusterMap.FindVolume(request.Volume)
+	if entry == nil || entry.State == clustermap.VolumeOpen || entry.ChangedAt != request.ChangedAt || slices.Contains(entry.Servers[:], s.dependencies.Name) {
+		return nil, fmt.Errorf("%w: volume=%d changed_at=%d map_version=%d", wire.ErrStaleCopy, request.Volume, request.ChangedAt, s.clusterMap.Version)
+	}
+	v := s.findVolume(request.Volume)
+	if (v == nil || !v.taskRunning && v.copyProgress.doneAt != request.ChangedAt) && s.taskCounts[copyPool] >= s.options.MaxConcurrentCopies {
+		return nil, fmt.Errorf("%w: MaxConcurrentCopies=%d", rpc.ErrOverloaded, s.options.MaxConcurrentCopies)
+	}
+	if v = s.addVolume(request.Volume); v.removed {
+		return nil, fmt.Errorf("%w: an earlier replica of volume %d is being deleted", wire.ErrNotReady, v.id)
+	}
+	v.entry, v.assignedAt = entry, request.ChangedAt
+	progress := &v.copyProgress
+	if err := progress.err; err != nil {
+		progress.err = nil
+		return nil, err
+	}
+	done := v.caughtUp && progress.doneAt == request.ChangedAt && len(v.damaged) == 0
+	if !done && !v.taskRunning && v.loadState == loaded {
+		s.startTask(v, task{"copy", copyPool, func(s *Server, v *volume) error { return s.runCopy(v, request) }})
+	}
+	return &wire.CopyReply{Done: done, CopiedBytes: v.usedBytes, TotalBytes: max(progress.totalBytes, v.usedBytes)}, nil
+}
+
+func (s *Server) runCopy(v *volume, request *wire.CopyRequest) error {
+	err := s.copyVolume(v, request)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if v.copyProgress.err = err; err == nil {
+		v.copyProgress.doneAt = request.ChangedAt
+	}
+	return err
+}
+
+// copyVolume seals a caught-up replica, and copies its records (R18).
+func (s *Server) copyVolume(v *volume, request *wire.CopyRequest) error {
+	s.mutex.Lock()
+	addresses := s.getPeerAddresses(v)
+	s.mutex.Unlock()
+	sourceIndex, source, err := s.sealSource(addresses, request)
+	if err != nil {
+		return err
+	}
+	lacking, err := s.findLackingRecords(v, source)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	v.copyProgress.totalBytes = v.usedBytes + lacking.GetCount()*record.Size
+	s.mutex.Unlock()
+	if lacking, err = s.fetchRecords(v, addresses[sourceIndex], lacking); err != nil {
+		return err
+	}
+	if len(lacking) > 0 && len(addresses) > 1 {
+		// The other replica is about to be deleted, and may hold the only valid copy.
+		if lacking, err = s.fetchRecords(v, addresses[1-sourceIndex], lacking); err != nil && !request.AcceptLoss {
+			return fmt.Errorf("%w: volume=%d record_count=%d on %s, and the other replica failed: %s", wire.ErrDamaged, v.id, lacking.GetCount(), addresses[sourceIndex], err.Error())
+		}
+	}
+	s.mutex.Lock()
+	s.reportLostRecords(v, lacking)
+	v.caughtUp, v.manifestSaved = true, false
+	s.mutex.Unlock()
+	return s.saveManifest(v)
+}
+
+// sealSource seals the replicas at addresses in parallel, and returns the first that is a valid source.
+func (s *Server) sealSource(addresses []string, request *wire.CopyRequest) (sourceIndex int, source *wire.SealReply, err error) {
+	var mutex sync.Mutex
+	replies, errs := make([]*wire.SealReply, len(addresses)), make([]error, len(addresses))
+	pendingCount, answered := len(addresses), s.runtime.NewSignal()
+	sealRequest := &wire.SealRequest{Volume: request.Volume, MapVersion: request.MapVersion}
+	for index, address := range addresses {
+		wire.Seal.Send(s.dependencies.Endpoint, address, s.options.PeerTimeout, sealRequest, func(reply *wire.SealReply, err error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			replies[index], errs[index] = reply, err
+			pendingCount--
+			answered.Notify()
+		})
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	for {
+		if index := slices.IndexFunc(replies, func(reply *wire.SealReply) bool { return reply != nil && reply.CaughtUp }); index >= 0 {
+			return index, replies[index], nil
+		}
+		if pendingCount == 0 {
+			break
+		}
+		mutex.Unlock()
+		answered.Wait(sched.Forever)
+		mutex.Lock()
+	}
+	// If both replicas answered, they are about to catch up from each other, so nothing need be lost.
+	if index := slices.Index(errs, nil); request.AcceptLoss && index >= 0 && !slices.Contains(errs[index+1:], nil) {
+		return index, replies[index], nil
+	}
+	return 0, nil, fmt.Errorf("%w: volume=%d errors=%q", wire.ErrNoSource, request.Volume, fmt.Sprint(errors.Join(errs...)))
+}

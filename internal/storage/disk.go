@@ -1,0 +1,40 @@
+package storage
+
+import "tenure/internal/clustermap"
+
+// Disk holds one server's volumes. Its methods may block, and may be called
+// concurrently. An absent extent or manifest is reported as fs.ErrNotExist.
+type Disk interface {
+	// ListVolumes returns the IDs of the stored volumes in ascending order.
+	ListVolumes() ([]clustermap.VolumeID, error)
+	// ListExtents returns a volume's extents in ascending order of ID, and none for an absent volume.
+	ListExtents(volume clustermap.VolumeID) ([]ExtentInfo, error)
+	// OpenExtent opens an extent for reading and writing.
+	OpenExtent(volume clustermap.VolumeID, extent uint64, create bool) (File, error)
+	// ReadManifest returns the last manifest that was written for volume.
+	ReadManifest(volume clustermap.VolumeID) ([]byte, error)
+	// WriteManifest replaces a volume's manifest atomically and durably.
+	WriteManifest(volume clustermap.VolumeID, manifest []byte) error
+	// RemoveVolume deletes a volume's files. A crash may leave any of them.
+	RemoveVolume(volume clustermap.VolumeID) error
+	// GetSpace returns the size of the disk, and the part of it that is free.
+	GetSpace() (capacityBytes, freeBytes int64, err error)
+}
+
+// ExtentInfo describes an extent's file.
+type ExtentInfo struct {
+	ID        uint64
+	SizeBytes int64
+}
+
+// File is an open extent. Offsets, lengths and buffer addresses are multiples of record.Size.
+type File interface {
+	// Read fills data, with zeros where the file has a hole or has ended.
+	Read(data []byte, offset int64) error
+	// Write stores data, which a crash may lose in whole or in part until Sync has succeeded.
+	Write(data []byte, offset int64) error
+	// Sync makes the file's name and all completed writes durable. After an
+	// error those writes may be lost, even if a later call succeeds.
+	Sync() error
+	Close() error
+}

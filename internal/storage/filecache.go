@@ -1,0 +1,90 @@
+package storage
+
+import (
+	"container/list"
+	"sync"
+
+	"tenure/internal/clustermap"
+)
+
+type fileKey struct {
+	volume clustermap.VolumeID
+	extent uint64
+}
+
+type cachedFile struct {
+	File
+	key       fileKey
+	userCount int
+	element   *list.Element
+}
+
+// fileCache keeps the most recently used extents open. It exceeds capacity
+// only by the number of files that are in use.
+type fileCache struct {
+	disk     Disk
+	capacity int
+
+	mutex   sync.Mutex
+	files   map[fileKey]*cachedFile
+	recency list.List // Of *cachedFile, least recently used first.
+}
+
+// useFile calls operation with the open extent.
+func (c *fileCache) useFile(key fileKey, create bool, operation func(File) error) error {
+	file := c.acquireFile(key, nil)
+	if file == nil {
+		opened, err := c.disk.OpenExtent(key.volume, key.extent, create)
+		if err != nil {
+			return err
+		}
+		if file = c.acquireFile(key, opened); file.File != opened {
+			_ = opened.Close() // A concurrent call opened the file first.
+		}
+		c.closeFiles(func(*cachedFile) bool { return len(c.files) > c.capacity }, true)
+	}
+	err := operation(file.File)
+	c.mutex.Lock()
+	file.userCount--
+	c.mutex.Unlock()
+	return err
+}
+
+// acquireFile returns the cached file of key. If there is none, it caches opened unless that is nil.
+func (c *fileCache) acquireFile(key fileKey, opened File) *cachedFile {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	file := c.files[key]
+	if file == nil {
+		if opened == nil {
+			return nil
+		}
+		file = &cachedFile{File: opened, key: key}
+		file.element = c.recency.PushBack(file)
+		c.files[key] = file
+	}
+	file.userCount++
+	c.recency.MoveToBack(file.element)
+	return file
+}
+
+// closeFiles closes the unused files that isSelected accepts, least recently used first.
+func (c *fileCache) closeFiles(isSelected func(*cachedFile) bool, stopAtFirstRejected bool) {
+	var closing []File
+	c.mutex.Lock()
+	for element := c.recency.Front(); element != nil; {
+		file := element.Value.(*cachedFile)
+		element = element.Next()
+		if selected := isSelected(file); selected && file.userCount == 0 {
+			c.recency.Remove(file.element)
+			delete(c.files, file.key)
+			closing = append(closing, file.File)
+		} else if !selected && stopAtFirstRejected {
+			break
+		}
+	}
+	c.mutex.Unlock()
+	for _, file := range closing {
+		_ = file.Close() // Every acknowledged write was synced, so an error loses nothing.
+	}
+}

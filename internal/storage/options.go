@@ -1,0 +1,73 @@
+package storage
+
+import "time"
+
+// Options holds the tunables of a Server.
+type Options struct {
+	// ReserveBytes is the disk space that the server leaves free.
+	ReserveBytes int64
+	// MaxUsedBytes limits the space that the server's replicas take. 0 means the whole disk.
+	MaxUsedBytes int64
+	// MaxQueuedAppendBytes and MaxQueuedReadBytes limit the requests that wait for the disk.
+	MaxQueuedAppendBytes int64
+	MaxQueuedReadBytes   int64
+	// MaxConcurrentReads limits the reads that are issued to the disk at once.
+	MaxConcurrentReads int
+	// MaxOpenFiles limits the extents that stay open.
+	MaxOpenFiles int
+	// SealDelay is how long a replica accepts appends after a map has sealed its
+	// volume, so that gateways learn of the replacement first. Safety does not depend on it.
+	SealDelay time.Duration
+	// MaxConcurrentCopies limits the volumes that are being copied to the server.
+	MaxConcurrentCopies int
+	// TransferBytesPerSecond limits copies, catch-up and repair to the server, together.
+	TransferBytesPerSecond int64
+	// PeerTimeout limits one call to another storage server.
+	PeerTimeout time.Duration
+	// ScrubDelay precedes the first scrub of all replicas, and ScrubInterval each later one.
+	ScrubDelay    time.Duration
+	ScrubInterval time.Duration
+	// ScrubBytesPerSecond limits the reads of the scrub.
+	ScrubBytesPerSecond int64
+}
+
+// GetDefaultOptions returns the options for production.
+func GetDefaultOptions() Options {
+	return Options{
+		ReserveBytes:           256 << 20,
+		MaxQueuedAppendBytes:   256 << 20,
+		MaxQueuedReadBytes:     256 << 20,
+		MaxConcurrentReads:     64,
+		MaxOpenFiles:           4096,
+		SealDelay:              2 * time.Second,
+		MaxConcurrentCopies:    4,
+		TransferBytesPerSecond: 64 << 20,
+		PeerTimeout:            3 * time.Second,
+		ScrubDelay:             30 * time.Second,
+		ScrubInterval:          time.Hour,
+		ScrubBytesPerSecond:    8 << 20,
+	}
+}
+
+// Statistics is a snapshot of a Server's counters and gauges.
+type Statistics struct {
+	// Counters.
+	AppendCount         uint64
+	AppendBytes         uint64
+	SyncCount           uint64
+	ReadCount           uint64
+	ReadBytes           uint64
+	OverloadCount       uint64
+	DiskErrorCount      uint64
+	TransferredBytes    uint64 // Received by copies, catch-up and repair.
+	ScrubbedBytes       uint64
+	RepairedRecordCount uint64
+	LostRecordCount     uint64 // Records found invalid on both replicas, once for each discovery.
+
+	// Gauges.
+	Volumes           int64
+	CatchingUpVolumes int64
+	DamagedVolumes    int64
+	UsedBytes         int64
+	FreeBytes         int64
+}

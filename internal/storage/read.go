@@ -1,0 +1,93 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"tenure/internal/buffer"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+	"tenure/internal/storage/record"
+	"tenure/internal/storage/wire"
+)
+
+func (s *Server) handleRead(request *wire.ReadRequest, respond func(*wire.ReadReply, error)) {
+	v, err := s.admitRead(request)
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	s.runtime.Go(func() {
+		records, err := s.serveRead(v, request)
+		respond(&wire.ReadReply{Attachment: rpc.Attachment{Data: records}}, err)
+		records.Release()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.queuedReadBytes -= request.RecordCount * record.Size
+		s.releaseVolume(v)
+	})
+}
+
+func (s *Server) admitRead(request *wire.ReadRequest) (*volume, error) {
+	if !isValidRequest(request.Address, request.RecordCount) {
+		return nil, fmt.Errorf("%w: read of %d records at %v", wire.ErrBadRequest, request.RecordCount, request.Address)
+	}
+	size := request.RecordCount * record.Size
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	v := s.findVolume(request.Address.Volume)
+	if v == nil {
+		return nil, fmt.Errorf("%w: volume=%d", wire.ErrUnknownVolume, request.Address.Volume)
+	}
+	if s.queuedReadBytes+size > s.options.MaxQueuedReadBytes {
+		s.statistics.OverloadCount++
+		return nil, fmt.Errorf("%w: MaxQueuedReadBytes=%d", rpc.ErrOverloaded, s.options.MaxQueuedReadBytes)
+	}
+	s.queuedReadBytes += size
+	s.statistics.ReadCount++
+	s.statistics.ReadBytes += uint64(size)
+	v.userCount++
+	return v, nil
+}
+
+func (s *Server) serveRead(v *volume, request *wire.ReadRequest) (*buffer.Buffer, error) {
+	s.readSlots.Acquire(1, sched.Forever)
+	defer s.readSlots.Release(1)
+	records, invalid, err := s.readRecords(v, request.Address.GetRange(request.RecordCount))
+	if len(invalid) == 0 {
+		return records, nil
+	}
+	s.mutex.Lock()
+	s.markDamaged(v, invalid)
+	s.mutex.Unlock()
+	if err != nil || request.Unverified {
+		return records, err
+	}
+	records.Release()
+	return nil, fmt.Errorf("%w: volume=%d ranges=%+v", wire.ErrDamaged, v.id, invalid[:1])
+}
+
+// readRecords returns the bytes of selected, and the records among them that
+// are invalid. After an error, all of them count as invalid. The caller must
+// hold a use of v, or be its task.
+func (s *Server) readRecords(v *volume, selected record.Range) (records *buffer.Buffer, invalid record.Set, err error) {
+	records = buffer.Allocate(int(selected.GetCount() * record.Size))
+	err = s.files.useFile(fileKey{v.id, selected.Extent}, false, func(file File) error {
+		return file.Read(records.Bytes, selected.Start*record.Size)
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		clear(records.Bytes)
+	} else if err != nil {
+		records.Release()
+		s.mutex.Lock()
+		s.statistics.DiskErrorCount++
+		s.mutex.Unlock()
+		return nil, record.Set{selected}, fmt.Errorf("read %v: %w", selected.GetAddress(v.id), err)
+	}
+	address := selected.GetAddress(v.id)
+	if record.AreValid(records.Bytes, address, selected.GetCount()) {
+		return records, nil, nil
+	}
+	return records, record.Set{selected}.Subtract(record.FindValid(records.Bytes, address)), nil
+}

@@ -1,0 +1,178 @@
+// Package storagetest provides an in-memory storage.Disk with injectable faults.
+package storagetest
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/storage"
+	"tenure/internal/storage/record"
+)
+
+// ErrUnmounted is the error of every operation on a Disk whose Device has been mounted again or has lost power.
+var ErrUnmounted = errors.New("the device is no longer mounted by this process")
+
+// Operation is a kind of disk call.
+type Operation uint8
+
+// The operations that a Hook observes.
+const (
+	OperationRead Operation = iota
+	OperationWrite
+	OperationSync
+	OperationMetadata // Every call on the Disk itself.
+)
+
+// Hook runs before each operation, with no lock held. It may block to model
+// latency, and its error fails the operation.
+type Hook func(Operation) error
+
+// Device is the persistent state of a disk, which outlives processes. It is
+// deterministic: all randomness comes from the caller.
+type Device struct {
+	mutex         sync.Mutex
+	capacityBytes int64
+	mountCount    int
+	volumes       map[clustermap.VolumeID]*volumeState
+}
+
+type volumeState struct {
+	manifest []byte
+	extents  map[uint64]*extentState
+}
+
+// extentState maps record indexes to immutable byte slices.
+type extentState struct{ synced, unsynced map[int64][]byte }
+
+// Snapshot is the synced contents of a Device at one time.
+type Snapshot struct {
+	volumes map[clustermap.VolumeID]*volumeState
+}
+
+// NewDevice returns an empty Device.
+func NewDevice(capacityBytes int64) *Device {
+	return &Device{capacityBytes: capacityBytes, volumes: map[clustermap.VolumeID]*volumeState{}}
+}
+
+// Mount returns the Disk for a new process, and invalidates earlier ones. Unsynced writes remain. hook may be nil.
+func (d *Device) Mount(hook Hook) storage.Disk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.mountCount++
+	return &disk{device: d, mountIndex: d.mountCount, hook: hook}
+}
+
+// LosePower unmounts the device, and keeps, drops or tears each unsynced record as random decides.
+func (d *Device) LosePower(random func() uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.mountCount++
+	d.visitExtents(func(extent *extentState) {
+		for _, index := range slices.Sorted(maps.Keys(extent.unsynced)) {
+			switch random() % 3 {
+			case 0:
+				extent.synced[index] = extent.unsynced[index]
+			case 1:
+				torn := make([]byte, record.Size)
+				copy(torn, extent.synced[index])
+				copy(torn, extent.unsynced[index][:record.Size/2])
+				extent.synced[index] = torn
+			}
+		}
+		clear(extent.unsynced)
+	})
+}
+
+// TakeSnapshot returns the synced contents.
+func (d *Device) TakeSnapshot() Snapshot {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return Snapshot{volumes: cloneSynced(d.volumes)}
+}
+
+// RollBack unmounts the device, and replaces its contents with snapshot.
+func (d *Device) RollBack(snapshot Snapshot) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.mountCount++
+	d.volumes = cloneSynced(snapshot.volumes)
+}
+
+// Wipe unmounts the device, and erases it.
+func (d *Device) Wipe() { d.RollBack(Snapshot{}) }
+
+// CorruptRecord flips one bit of a synced record that random selects. It returns false if there is none.
+func (d *Device) CorruptRecord(random func() uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var extents []*extentState
+	d.visitExtents(func(extent *extentState) {
+		if len(extent.synced) > 0 {
+			extents = append(extents, extent)
+		}
+	})
+	if len(extents) == 0 {
+		return false
+	}
+	records := extents[random()%uint64(len(extents))].synced
+	index := slices.Sorted(maps.Keys(records))[random()%uint64(len(records))]
+	records[index] = bytes.Clone(records[index])
+	records[index][random()%record.Size] ^= 1 << (random() % 8)
+	return true
+}
+
+// HasRecord reports whether a valid record is synced at address.
+func (d *Device) HasRecord(address record.Address) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	volume := d.volumes[address.Volume]
+	return volume != nil && volume.extents[address.Extent] != nil && record.AreValid(volume.extents[address.Extent].synced[address.Index], address, 1)
+}
+
+// SetCapacity changes the size of the device. Writes fail while its contents exceed it.
+func (d *Device) SetCapacity(capacityBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.capacityBytes = capacityBytes
+}
+
+func (d *Device) visitExtents(visit func(*extentState)) {
+	for _, volumeID := range slices.Sorted(maps.Keys(d.volumes)) {
+		extents := d.volumes[volumeID].extents
+		for _, extentID := range slices.Sorted(maps.Keys(extents)) {
+			visit(extents[extentID])
+		}
+	}
+}
+
+func (d *Device) getFreeBytes() int64 {
+	freeBytes := d.capacityBytes
+	for _, volume := range d.volumes {
+		for _, extent := range volume.extents {
+			freeBytes -= int64(len(extent.synced)+len(extent.unsynced)) * record.Size
+		}
+	}
+	return max(freeBytes, 0)
+}
+
+func (d *Device) addVolume(id clustermap.VolumeID) *volumeState {
+	if d.volumes[id] == nil {
+		d.volumes[id] = &volumeState{extents: map[uint64]*extentState{}}
+	}
+	return d.volumes[id]
+}
+
+func cloneSynced(volumes map[clustermap.VolumeID]*volumeState) map[clustermap.VolumeID]*volumeState {
+	cloned := map[clustermap.VolumeID]*volumeState{}
+	for volumeID, volume := range volumes {
+		cloned[volumeID] = &volumeState{manifest: volume.manifest, extents: map[uint64]*extentState{}}
+		for extentID, extent := range volume.extents {
+			cloned[volumeID].extents[extentID] = &extentState{synced: maps.Clone(extent.synced), unsynced: map[int64][]byte{}}
+		}
+	}
+	return cloned
+}

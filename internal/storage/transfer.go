@@ -1,0 +1,115 @@
+package storage
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+	"tenure/internal/storage/record"
+	"tenure/internal/storage/wire"
+)
+
+const transferConcurrency = 2
+
+// throttle spaces out operations to a mean rate.
+type throttle struct {
+	runtime        sched.Runtime
+	bytesPerSecond int64
+
+	mutex  sync.Mutex
+	nextAt time.Duration
+}
+
+func (t *throttle) waitForBytes(size int64) {
+	now := t.runtime.Now()
+	t.mutex.Lock()
+	startAt := max(t.nextAt, now)
+	t.nextAt = startAt + time.Duration(size)*time.Second/time.Duration(t.bytesPerSecond)
+	t.mutex.Unlock()
+	if startAt > now {
+		t.runtime.Sleep(startAt - now)
+	}
+}
+
+// findLackingRecords returns the records that peer lists and v does not hold intact.
+func (s *Server) findLackingRecords(v *volume, peer *wire.SealReply) (record.Set, error) {
+	listed, err := record.NewSet(peer.Ranges)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return listed.Subtract(v.stored.Subtract(v.damaged)), err
+}
+
+// fetchRecords copies the selected records from the server at address, and
+// syncs them. It returns those that are invalid there.
+func (s *Server) fetchRecords(v *volume, address string, selected record.Set) (invalid record.Set, err error) {
+	chunks := selected.Split(chunkRecordCount)
+	var mutex sync.Mutex
+	var fetched record.Set
+	var firstErr error
+	_ = sched.RunParallel(s.runtime, len(chunks), transferConcurrency, func(index int) error {
+		mutex.Lock()
+		failed := firstErr != nil
+		mutex.Unlock()
+		if failed {
+			return nil
+		}
+		valid, err := s.fetchChunk(v, address, chunks[index])
+		mutex.Lock()
+		defer mutex.Unlock()
+		fetched.AddAll(valid)
+		if firstErr == nil {
+			firstErr = err
+		}
+		return nil
+	})
+	return selected.Subtract(fetched), firstErr
+}
+
+func (s *Server) fetchChunk(v *volume, address string, chunk record.Range) (record.Set, error) {
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
+	}
+	s.transferThrottle.waitForBytes(chunk.GetCount() * record.Size)
+	request := &wire.ReadRequest{Address: chunk.GetAddress(v.id), RecordCount: chunk.GetCount(), Unverified: true}
+	reply, err := wire.Read.WithLane(rpc.LaneBackground).Call(s.dependencies.Endpoint, address, s.options.PeerTimeout, request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Data.Release()
+	records := reply.Data.GetBytes()
+	if expectedSize := chunk.GetCount() * record.Size; int64(len(records)) != expectedSize {
+		return nil, fmt.Errorf("read %v at %s: reply has %d bytes, expected %d", request.Address, address, len(records), expectedSize)
+	}
+	valid := record.FindValid(records, request.Address)
+	for _, run := range valid {
+		if err := s.storeFetchedRecords(v, run, records[(run.Start-chunk.Start)*record.Size:(run.End-chunk.Start)*record.Size]); err != nil {
+			return nil, err
+		}
+	}
+	return valid, nil
+}
+
+func (s *Server) storeFetchedRecords(v *volume, run record.Range, records []byte) error {
+	var writeErr error
+	written := s.runtime.NewSignal()
+	s.mutex.Lock()
+	err := s.enqueueWrite(v, write{address: run.GetAddress(v.id), records: records, done: func(err error) {
+		writeErr = err
+		written.Notify()
+	}})
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	written.Wait(sched.Forever)
+	if writeErr != nil {
+		return writeErr
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.statistics.TransferredBytes += uint64(len(records))
+	v.damaged = v.damaged.Subtract(record.Set{run})
+	return nil
+}

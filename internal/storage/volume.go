@@ -1,0 +1,148 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/storage/record"
+)
+
+type loadState uint8
+
+const (
+	loaded         loadState = iota // stored is complete.
+	manifestUnread                  // The volume was found on disk at start.
+	scanRequired                    // The volume has no valid manifest.
+)
+
+// volume is the state of one replica. Server.mutex guards its fields.
+type volume struct {
+	id clustermap.VolumeID
+	// entry is the volume in the current map, or nil.
+	entry *clustermap.Volume
+	// listed is set if entry names this server.
+	listed bool
+	// assignedAt is the highest ChangedAt under which this server was listed or was asked to copy.
+	assignedAt clustermap.Version
+	// openAt is when the replica last saw the volume open in its map.
+	openAt time.Duration
+
+	loadState     loadState
+	sealed        bool
+	caughtUp      bool
+	manifestSaved bool
+	// removed is set once deletion has begun. No disk operation starts afterwards.
+	removed bool
+
+	// stored holds the records that were synced, and damaged those of them that have since failed to verify.
+	stored    record.Set
+	damaged   record.Set
+	usedBytes int64
+
+	writeQueues        map[uint64]*writeQueue
+	pendingAppendCount int
+	// userCount counts the reads and write queues that may have a file open.
+	userCount int
+
+	// taskRunning is set while a maintenance task or a copy runs. They exclude each other.
+	taskRunning  bool
+	retryAt      time.Duration
+	failureCount int
+	copyProgress copyProgress
+}
+
+func (v *volume) isOpenInMap() bool { return v.listed && v.entry.State == clustermap.VolumeOpen }
+
+func (v *volume) setStored(stored record.Set) {
+	v.stored, v.usedBytes = stored, stored.GetCount()*record.Size
+}
+
+// The methods below require Server.mutex.
+
+func (s *Server) searchVolumes(id clustermap.VolumeID) (int, bool) {
+	return slices.BinarySearchFunc(s.volumes, id, func(v *volume, id clustermap.VolumeID) int { return cmp.Compare(v.id, id) })
+}
+
+// findVolume returns nil if the server has no replica of the volume, or is deleting it.
+func (s *Server) findVolume(id clustermap.VolumeID) *volume {
+	if index, found := s.searchVolumes(id); found && !s.volumes[index].removed {
+		return s.volumes[index]
+	}
+	return nil
+}
+
+// addVolume returns the replica of the volume. A new one is empty, sealed and not caught up.
+func (s *Server) addVolume(id clustermap.VolumeID) *volume {
+	index, found := s.searchVolumes(id)
+	if !found {
+		s.volumes = slices.Insert(s.volumes, index, &volume{id: id, sealed: true})
+	}
+	return s.volumes[index]
+}
+
+// updateVolumes makes next the current map. The volumes with IDs from
+// firstNewID were allocated after this process started, so no earlier process
+// can have acknowledged an append to them or sealed them.
+func (s *Server) updateVolumes(next *clustermap.Map, firstNewID clustermap.VolumeID) {
+	now := s.runtime.Now()
+	for _, v := range s.volumes {
+		if v.isOpenInMap() {
+			v.openAt = now
+		}
+		v.entry, v.listed = next.FindVolume(v.id), false
+	}
+	for index := range next.Volumes {
+		entry := &next.Volumes[index]
+		if entry.Servers[0] != s.dependencies.Name && entry.Servers[1] != s.dependencies.Name {
+			continue
+		}
+		v := s.addVolume(entry.ID)
+		v.entry, v.listed, v.assignedAt = entry, true, max(v.assignedAt, entry.ChangedAt)
+		if entry.ID >= firstNewID && v.loadState == loaded {
+			v.caughtUp, v.sealed, v.openAt = true, entry.State != clustermap.VolumeOpen, now
+		}
+	}
+	s.clusterMap = next
+	s.maintenanceWake.Notify()
+}
+
+// isObsolete reports whether the current map permits deleting the replica.
+func (s *Server) isObsolete(v *volume) bool {
+	if v.entry == nil {
+		// An ID that the map has not allocated yet belongs to another cluster's data, which is kept.
+		return v.id < s.clusterMap.NextVolumeID
+	}
+	return !v.listed && v.loadState != manifestUnread && v.entry.ChangedAt > v.assignedAt
+}
+
+// getPeerAddresses returns the addresses of the volume's replicas on other servers.
+func (s *Server) getPeerAddresses(v *volume) []string {
+	if v.entry == nil {
+		return nil
+	}
+	var addresses []string
+	for _, name := range v.entry.Servers {
+		if server := s.clusterMap.FindStorageServer(name); server != nil && name != s.dependencies.Name {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	return addresses
+}
+
+// releaseVolume ends one use of the replica's files.
+func (s *Server) releaseVolume(v *volume) {
+	if v.userCount--; v.userCount == 0 && v.removed {
+		s.maintenanceWake.Notify()
+	}
+}
+
+// markDamaged schedules the repair of those of the invalid records that the replica should hold.
+func (s *Server) markDamaged(v *volume, invalid record.Set) {
+	if added := invalid.Subtract(invalid.Subtract(v.stored)).Subtract(v.damaged); len(added) > 0 {
+		s.dependencies.Logger.Warn("stored records are missing or corrupt", "volume", v.id, "record_count", added.GetCount())
+		v.damaged.AddAll(added)
+		s.maintenanceWake.Notify()
+	}
+}
