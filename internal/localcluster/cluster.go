@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -97,6 +98,23 @@ func Open(options Options) (*Cluster, error) {
 		cluster.Processes = append(cluster.Processes, &Process{Node: node, Command: command, LogPath: logPath, onExit: options.OnExit})
 	}
 	return cluster, nil
+}
+
+// CheckPorts returns an error if another program listens on a port of the cluster.
+func (c *Cluster) CheckPorts() error {
+	for _, process := range c.Processes {
+		for _, address := range []string{process.S3Address, process.GetListenAddress(), process.MonitoringAddress} {
+			if address == "" {
+				continue
+			}
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return fmt.Errorf("%s: %w", process.Name, err)
+			}
+			_ = listener.Close()
+		}
+	}
+	return nil
 }
 
 // Start starts every process that is not running, waits until writes succeed, and writes DescriptionFileName.

@@ -144,6 +144,9 @@ func (c *clientConnection) run(dialTime time.Duration) {
 	time.Sleep(dialTime - transport.getTime())
 	transport.counters.dials.Add(1)
 	dialer := net.Dialer{Timeout: transport.options.DialTimeout, KeepAlive: -1}
+	if transport.options.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
+	}
 	socket, err := dialer.DialContext(transport.ctx, "tcp", c.address)
 	if err != nil {
 		c.fail(err)

@@ -26,6 +26,8 @@ type Options struct {
 	Secret []byte
 	// TLS, if not nil, encrypts every connection. It is used for both the client and the server side.
 	TLS *tls.Config
+	// SourceIP, if set, is the local address of outgoing connections.
+	SourceIP net.IP
 	// DialTimeout limits the TCP handshake. It is short so that a new attempt replaces the kernel's exponential SYN back-off.
 	DialTimeout time.Duration
 	// HandshakeTimeout limits the TLS and authentication handshakes.

@@ -1,0 +1,42 @@
+# Run `make help` for the list of targets.
+GOLANGCI_LINT_VERSION := v2.16.0
+GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
+FUZZ_TIME ?= 10s
+
+.PHONY: build test test-race lint format generate check-generated fuzz clean help
+
+build: ## Build bin/tenure
+	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
+
+test: ## Run every test, including those that start real clusters
+	go test ./...
+
+test-race: ## Run the short tests with the race detector
+	go test -race -short ./...
+
+lint: $(GOLANGCI_LINT) ## Check formatting and run the linters
+	$(GOLANGCI_LINT) run
+
+format: $(GOLANGCI_LINT) ## Format the source
+	$(GOLANGCI_LINT) fmt
+
+generate: ## Regenerate the MessagePack codecs
+	go generate ./...
+
+check-generated: generate ## Fail if a committed codec is out of date
+	git diff --exit-code --stat -- '*_gen.go'
+
+fuzz: ## Run each fuzz target for FUZZ_TIME
+	@set -e; grep -r --include='*_test.go' -o '^func Fuzz[A-Za-z0-9_]*' internal | while IFS=': ' read -r file _ target; do \
+		go test ./$$(dirname $$file) -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME); \
+	done
+
+clean: ## Delete build output
+	rm -rf bin dist
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-16s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+
+$(GOLANGCI_LINT):
+	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	mv .tools/golangci-lint $@

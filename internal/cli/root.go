@@ -1,0 +1,64 @@
+// Package cli implements the commands of the tenure binary.
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"tenure/internal/config"
+)
+
+// defaultDirectory is where `tenure up` keeps its cluster, and where other commands look for a configuration.
+const defaultDirectory = "tenure-data"
+
+// Run executes the command that arguments select, and returns the exit status.
+func Run(arguments []string, stdout, stderr io.Writer) int {
+	root := &cobra.Command{
+		Use:           "tenure",
+		Short:         "An S3-compatible object store with atomic conditional writes",
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
+	})
+	root.AddCommand(
+		newUpCommand(),
+		newInitCommand(),
+	)
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	if err := root.Execute(); err != nil {
+		fmt.Fprintln(stderr, "tenure:", err)
+		return 1
+	}
+	return 0
+}
+
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+// addConfigFlag adds --config to command and its subcommands, and returns a function that loads the selected file.
+func addConfigFlag(command *cobra.Command) func() (*config.Config, error) {
+	path := command.PersistentFlags().StringP("config", "c", "", "configuration file, or its directory (default $TENURE_CONFIG, or else "+defaultDirectory+")")
+	return func() (*config.Config, error) {
+		settings, err := config.Load(cmp.Or(*path, os.Getenv("TENURE_CONFIG"), defaultDirectory))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w; pass --config with the file that 'tenure init' or 'tenure up' wrote", err)
+		}
+		return settings, err
+	}
+}
