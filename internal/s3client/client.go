@@ -1,0 +1,224 @@
+// Package s3client is a small S3 client for load generation and verification.
+// It sends path-style requests to one bucket, gives each write a request ID,
+// and retries with the same ID on the next endpoint.
+package s3client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"tenure/internal/sigv4"
+)
+
+const (
+	connectionBufferSize = 32 << 10
+	initialRetryDelay    = 5 * time.Millisecond
+	maximumRetryDelay    = 200 * time.Millisecond
+	maximumResponseSize  = 1 << 30
+)
+
+// ErrNoAnswer means that no attempt received a final response. A write may or may not take effect.
+var ErrNoAnswer = errors.New("no final response")
+
+// Options configures a Client.
+type Options struct {
+	// Endpoints are HOST:PORT pairs, or http:// or https:// URLs.
+	Endpoints []string
+	Bucket    string
+	AccessKey string
+	SecretKey string
+	Region    string
+	// TLS configures https endpoints. Nil selects the system's roots.
+	TLS *tls.Config
+	// UnsignedPayload omits the body's SHA-256 from the signature.
+	UnsignedPayload bool
+	// AttemptTimeout bounds one HTTP exchange, and Timeout a request with its retries.
+	AttemptTimeout time.Duration
+	Timeout        time.Duration
+}
+
+// GetDefaultOptions returns options that lack only endpoints, a bucket and credentials.
+func GetDefaultOptions() Options {
+	return Options{Region: "us-east-1", AttemptTimeout: 20 * time.Second, Timeout: 30 * time.Second}
+}
+
+// Request is an operation on the client's bucket, or on Key in it.
+type Request struct {
+	Method string
+	Key    string
+	Query  url.Values
+	// IfAbsent sends "If-None-Match: *".
+	IfAbsent bool
+	// IfMatch is an ETag without quotes.
+	IfMatch string
+	// ID is the Idempotency-Key. Do generates one for a write that has none.
+	ID   string
+	Body []byte
+	// EndpointIndex, modulo the endpoint count, selects the first attempt's endpoint.
+	EndpointIndex int
+	// SingleAttempt disables retries.
+	SingleAttempt bool
+}
+
+// Response is a final response. Do reuses the capacity of Body.
+type Response struct {
+	Status int
+	// ETag has no quotes.
+	ETag          string
+	ContentLength int
+	Body          []byte
+	// AttemptCount is set even when Do fails. Above 1, an earlier attempt may have taken effect.
+	AttemptCount int
+}
+
+// GetError describes the response as an error, for a status that the caller did not expect.
+func (r *Response) GetError() error {
+	return fmt.Errorf("status %d %s: %s", r.Status, findElement(r.Body, "<Code>"), findElement(r.Body, "<Message>"))
+}
+
+// Client is safe for concurrent use. It opens one connection for each request in flight.
+type Client struct {
+	options     Options
+	hosts       []*fasthttp.HostClient
+	signingKeys sigv4.KeyCache
+}
+
+// New validates options. It opens no connection.
+func New(options Options) (*Client, error) {
+	switch {
+	case len(options.Endpoints) == 0:
+		return nil, errors.New("at least one endpoint is required")
+	case options.Bucket == "":
+		return nil, errors.New("a bucket name is required")
+	case options.AccessKey == "" || options.SecretKey == "":
+		return nil, errors.New("an access key and a secret key are required")
+	case options.Timeout <= 0 || options.AttemptTimeout <= 0:
+		return nil, fmt.Errorf("timeout %v and attempt timeout %v must be positive", options.Timeout, options.AttemptTimeout)
+	}
+	client := &Client{options: options}
+	for _, endpoint := range options.Endpoints {
+		host, err := newHostClient(endpoint, options.TLS)
+		if err != nil {
+			return nil, err
+		}
+		client.hosts = append(client.hosts, host)
+	}
+	return client, nil
+}
+
+func newHostClient(endpoint string, tlsConfig *tls.Config) (*fasthttp.HostClient, error) {
+	if !strings.Contains(endpoint, "://") {
+		endpoint = "http://" + endpoint
+	}
+	parsed, err := url.Parse(endpoint)
+	if err != nil || parsed.Hostname() == "" || strings.Trim(parsed.Path, "/") != "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, fmt.Errorf("endpoint %q must have the form [http://|https://]HOST[:PORT]", endpoint)
+	}
+	return &fasthttp.HostClient{
+		Addr:      parsed.Host,
+		IsTLS:     parsed.Scheme == "https",
+		TLSConfig: tlsConfig,
+		DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
+			return net.DialTimeout("tcp", fasthttp.AddMissingPort(address, parsed.Scheme == "https"), timeout)
+		},
+		MaxConns:                  math.MaxInt32,
+		MaxIdemponentCallAttempts: 1,
+		MaxResponseBodySize:       maximumResponseSize,
+		ConnPoolStrategy:          fasthttp.LIFO,
+		ReadBufferSize:            connectionBufferSize,
+		WriteBufferSize:           connectionBufferSize,
+		NoDefaultUserAgentHeader:  true,
+		DisablePathNormalizing:    true,
+	}, nil
+}
+
+// GetBucket returns the name of the client's bucket.
+func (c *Client) GetBucket() string { return c.options.Bucket }
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	for _, host := range c.hosts {
+		host.CloseIdleConnections()
+	}
+}
+
+// Do sends request until it has a final response. It retries connection errors and
+// the statuses 408, 409, 429 and 5xx except 501. Every error wraps ErrNoAnswer.
+// Cancelling ctx prevents retries but does not interrupt an attempt.
+func (c *Client) Do(ctx context.Context, request *Request, response *Response) error {
+	if request.ID == "" && request.Method != http.MethodGet && request.Method != http.MethodHead {
+		request.ID = rand.Text()
+	}
+	deadline := time.Now().Add(c.options.Timeout)
+	payloadHash := c.getPayloadHash(request.Body)
+	delay := initialRetryDelay
+	for attempt := 0; ; attempt++ {
+		response.AttemptCount = attempt + 1
+		host := c.hosts[(request.EndpointIndex+attempt)%len(c.hosts)]
+		err := c.sendAttempt(host, request, payloadHash, min(c.options.AttemptTimeout, time.Until(deadline)), response)
+		if err == nil && !isRetryable(response.Status) {
+			return nil
+		}
+		if err == nil {
+			err = response.GetError()
+		}
+		if request.SingleAttempt || time.Until(deadline) < delay || ctx.Err() != nil {
+			return fmt.Errorf("%s %q: %w after %d attempts, the last to %s: %w", request.Method, request.Key, ErrNoAnswer, attempt+1, host.Addr, err)
+		}
+		if attempt > 0 {
+			time.Sleep(delay/2 + mathrand.N(delay/2))
+			delay = min(2*delay, maximumRetryDelay)
+		}
+	}
+}
+
+func isRetryable(status int) bool {
+	return status >= 500 && status != http.StatusNotImplemented ||
+		status == http.StatusRequestTimeout || status == http.StatusConflict || status == http.StatusTooManyRequests
+}
+
+func (c *Client) sendAttempt(host *fasthttp.HostClient, request *Request, payloadHash []byte, timeout time.Duration, response *Response) error {
+	httpRequest, httpResponse := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(httpRequest)
+	defer fasthttp.ReleaseResponse(httpResponse)
+	c.buildRequest(httpRequest, host, request, payloadHash)
+	httpResponse.SwapBody(response.Body[:0])
+	err := host.DoTimeout(httpRequest, httpResponse, timeout)
+	response.Body = httpResponse.SwapBody(nil)
+	if err != nil {
+		return err
+	}
+	response.Status = httpResponse.StatusCode()
+	response.ETag = strings.Trim(string(httpResponse.Header.Peek(fasthttp.HeaderETag)), `"`)
+	response.ContentLength = httpResponse.Header.ContentLength()
+	return nil
+}
+
+// EnsureBucket creates the client's bucket unless it exists. Several processes may call it at once.
+func (c *Client) EnsureBucket(ctx context.Context) error {
+	var response, creation Response
+	if err := c.Do(ctx, &Request{Method: http.MethodHead}, &response); err != nil || response.Status == http.StatusOK {
+		return err
+	}
+	// A concurrent creation may be answered with 409, so the second HEAD decides.
+	createError := c.Do(ctx, &Request{Method: http.MethodPut, SingleAttempt: true}, &creation)
+	if err := c.Do(ctx, &Request{Method: http.MethodHead}, &response); err != nil || response.Status == http.StatusOK {
+		return err
+	}
+	if createError == nil {
+		createError = creation.GetError()
+	}
+	return fmt.Errorf("create bucket %q: %w", c.options.Bucket, createError)
+}
