@@ -1,0 +1,134 @@
+#!/usr/bin/env bash
+# Usage: check.sh [quick|full] [log|map|quorum|shard]...   (default: quick, all models)
+#
+# quick checks small bounds in under two minutes; full adds the large bounds.
+# Prints one line per case. Exits with 1 if any result differs from the expected
+# result. Requires spin and a C compiler. Generated files go to a temporary directory.
+set -euo pipefail
+
+model_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
+build_directory=$(mktemp -d)
+trap 'rm -rf "$build_directory"' EXIT
+memory_limit_mb=${MEMORY_LIMIT_MB:-11000}
+exit_code=0
+scope=quick
+if [[ ${1:-} == quick || ${1:-} == full ]]; then
+	scope=$1
+	shift
+fi
+
+# Usage: check_case MODEL EXPECTED [MACRO]...
+# EXPECTED is "pass", or a substring of the assertion that must be violated.
+check_case() {
+	local model=$1 expected=$2
+	shift 2
+	local output violated_assertion state_count result verdict=UNEXPECTED
+	# A counterexample is found in less time than the optimizer takes.
+	local optimization_flag=-O0
+	[[ $expected != pass ]] || optimization_flag=-O1
+
+	cp "$model_directory/$model.pml" "$build_directory"
+	output=$(
+		cd "$build_directory" &&
+			spin "${@/#/-D}" -a "$model.pml" 2>&1 &&
+			cc "$optimization_flag" -w -DSAFETY -DMEMLIM="$memory_limit_mb" -o pan pan.c 2>&1 &&
+			./pan -E -n -m100000 -w22 2>&1
+	) || true
+	violated_assertion=$(sed -n 's/^pan:1: assertion violated *\(.*\) (at depth.*/\1/p' <<<"$output")
+	state_count=$(awk '/states, stored/ { print $1 }' <<<"$output")
+
+	if [[ -n $violated_assertion ]]; then
+		result="counterexample: $violated_assertion"
+		if [[ $expected != pass && $violated_assertion == *"$expected"* ]]; then verdict=ok; fi
+	elif [[ $output != *"errors: 0"* ]]; then
+		result="error: $(head -n 1 <<<"$output")"
+	elif grep -qE 'Search not completed|search depth too small|MEMLIM bound|out of memory' <<<"$output"; then
+		result="incomplete search"
+	else
+		result="pass, exhaustive"
+		if [[ $expected == pass ]]; then verdict=ok; fi
+	fi
+
+	[[ $verdict == ok ]] || exit_code=1
+	printf '%-10s %-6s %-68s %10s states  %s\n' "$verdict" "$model" "${*:-default}" "${state_count:-0}" "$result"
+}
+
+check_large_case() {
+	[[ $scope == quick ]] || check_case "$@"
+}
+
+check_log() {
+	check_case log pass BATCH_COUNT=3
+	check_large_case log pass
+	check_large_case log pass BATCH_COUNT=3 FENCE_GET_COUNT=2
+	check_case log 'committed<=recorded_end' MUTANT_FENCE_CHECK_BEFORE_PUT BATCH_COUNT=3
+	check_case log read_after_successor_commit MUTANT_NO_READ_FENCE_CHECK BATCH_COUNT=3
+	check_case log batch_readable MUTANT_NO_TAIL_REPUT BATCH_COUNT=3
+	check_case log 'committed<=recorded_end' MUTANT_WALK_FROM_START BATCH_COUNT=3
+	check_case log 'read_sequence<=recorded_end' MUTANT_READ_UNCOMMITTED BATCH_COUNT=3
+	check_case log 'committed<=recorded_end' MUTANT_REPLAY_START_ABOVE_COMMITTED BATCH_COUNT=3
+	check_case log batch_readable MUTANT_DELETE_BEFORE_COMMIT BATCH_COUNT=3
+	check_case log 'committed<=recorded_end' MUTANT_LIST_BEFORE_FENCE_RETURNS BATCH_COUNT=3
+}
+
+check_map() {
+	check_case map pass
+	check_large_case map pass MAPS_PER_BALLOT=3
+	check_large_case map pass CANDIDATE_COUNT=4
+	check_case map chain_valid MUTANT_NO_BALLOT_RECHECK
+	check_case map version_unused MUTANT_NO_BALLOT_RECHECK CHECK_VERSIONS_ONLY
+	check_case map chain_valid MUTANT_LIST_BEFORE_BALLOT_RETURNS
+	check_case map chain_valid MUTANT_CHECK_BEFORE_PROPOSAL_RETURNS
+	check_case map chain_valid MUTANT_ADOPT_BY_VERSION_ONLY
+	check_case map chain_valid MUTANT_DELETE_BELOW_UNCOMMITTED
+	# Properties that R12 and R13 do not provide.
+	check_case map commit_in_version_order PROBE_COMMIT_ORDER
+	check_case map ancestors_durable PROBE_VERSION_GAP
+}
+
+check_quorum() {
+	# Trusting announcements holds only if they and their replies are never delayed.
+	check_case quorum pass
+	check_case quorum get_returned_absent DELAYED_ANNOUNCEMENTS RESTART_LIMIT=1
+	check_case quorum get_returned_absent DELAYED_REPLIES RESTART_LIMIT=2
+	# R3, and mutants of it.
+	local rule_macros=(FETCH_BOOT_ID RESTART_LIMIT=2)
+	check_case quorum pass FETCH_BOOT_ID RESTART_LIMIT=1 ANY_REPLICA_LOSES_DISK
+	check_large_case quorum pass "${rule_macros[@]}"
+	check_large_case quorum pass "${rule_macros[@]}" ANY_REPLICA_LOSES_DISK
+	check_case quorum get_returned_absent FETCH_BOOT_ID RESTART_LIMIT=1 MUTANT_NO_BOOT_ID_AGREEMENT
+	check_case quorum get_returned_absent FETCH_BOOT_ID RESTART_LIMIT=1 MUTANT_CATCH_UP_FROM_ONE_PEER
+	check_case quorum get_returned_absent FETCH_BOOT_ID RESTART_LIMIT=1 MUTANT_MERGE_BEFORE_ANNOUNCEMENT
+	check_case quorum get_returned_absent FETCH_BOOT_ID RESTART_LIMIT=1 MUTANT_BOOT_IDS_READ_BEFORE_WRITE
+	# Includes a restart of all three replicas. Takes about 7 minutes and 8 GB.
+	check_large_case quorum pass FETCH_BOOT_ID RESTART_LIMIT=3
+}
+
+check_shard() {
+	check_case shard pass BATCH_COUNT=3
+	check_large_case shard pass
+	check_case shard pass OWNER_COUNT=3 BATCH_COUNT=2 RUN_COUNT=2
+	check_large_case shard pass OWNER_COUNT=3 BATCH_COUNT=3 RUN_COUNT=2
+	check_case shard acknowledged_preserved MUTANT_REPLAY_START_AT_FLUSH_END
+	check_case shard batches_readable MUTANT_TRUNCATE_BY_UNCOMMITTED_CHECKPOINT
+	check_case shard acknowledged_preserved MUTANT_REPORT_OPEN_BEFORE_COMMIT BATCH_COUNT=2
+	check_case shard acknowledged_preserved MUTANT_SOURCE_WITHOUT_CHECKPOINT OWNER_COUNT=3 BATCH_COUNT=2 RUN_COUNT=2
+	check_case shard acknowledged_preserved MUTANT_DECIDE_DURING_RELEASE BATCH_COUNT=3
+	check_case shard acknowledged_preserved MUTANT_STALE_RELEASE_REPORT OWNER_COUNT=3 BATCH_COUNT=2
+	check_case shard runs_readable MUTANT_COLLECT_BEFORE_FIRST_COMMIT BATCH_COUNT=3
+	check_case shard runs_readable MUTANT_COLLECT_HIGHER_EPOCH BATCH_COUNT=3
+	check_case shard runs_readable MUTANT_IGNORE_COMMITTED_CHECKPOINT BATCH_COUNT=3
+	check_case shard runs_readable MUTANT_REFERENCES_BEFORE_LIST BATCH_COUNT=3
+}
+
+(($# > 0)) || set -- log map quorum shard
+for model in "$@"; do
+	case $model in
+	log | map | quorum | shard) "check_$model" ;;
+	*)
+		echo "unknown model '$model': expected log, map, quorum or shard" >&2
+		exit 2
+		;;
+	esac
+done
+exit "$exit_code"
