@@ -103,10 +103,10 @@ func (c *creator) raceCreates(w *worker, number uint64) string {
 	var group sync.WaitGroup
 	firstEndpointIndex := 1 + w.random.IntN(1<<30)
 	for variant := range racerCount {
-		racer := w.workers.Get().(*worker)
+		racer := w.racers.Get().(*worker)
 		racer.scheduledTime = w.scheduledTime
 		group.Go(func() {
-			defer w.workers.Put(racer)
+			defer w.racers.Put(racer)
 			request := c.buildRequest(racer, number, uint64(variant))
 			request.EndpointIndex = firstEndpointIndex + variant
 			if !racer.sendRequest(operationCreate, request) {

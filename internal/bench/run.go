@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +34,8 @@ type run struct {
 	manifests *manifestTable
 	churn     *churnTable
 	lister    *lister
-	workers   sync.Pool
+	// racers holds the workers that send racing creates.
+	racers sync.Pool
 }
 
 // Run executes a workload. Cancelling ctx ends the load early, and still yields a report.
@@ -48,7 +48,7 @@ func Run(ctx context.Context, client *s3client.Client, options Options) (*Report
 		return nil, err
 	}
 	r := &run{ctx: context.WithoutCancel(ctx), options: options, client: client, recorder: newRecorder(options)}
-	r.workers.New = func() any { return newWorker(r) }
+	r.racers.New = func() any { return newWorker(r) }
 	defer context.AfterFunc(ctx, func() { r.stopped.Store(true) })()
 	if err := r.prepareWorkload(); err != nil {
 		return nil, err
@@ -180,35 +180,6 @@ func (r *run) runClosedLoop(endTime time.Time) {
 		})
 	}
 	group.Wait()
-}
-
-// runOpenLoop starts operations at the times of a Poisson process. The schedule never
-// slips: a late operation keeps its scheduled time, from which its latency is measured.
-func (r *run) runOpenLoop(scheduledTime, endTime time.Time) {
-	meanGap := float64(time.Second) * float64(r.options.ClientCount) / r.options.Rate
-	inFlight := make(chan struct{}, r.options.MaximumInFlight)
-	var group sync.WaitGroup
-	defer group.Wait()
-	for !r.stopped.Load() {
-		if scheduledTime = scheduledTime.Add(time.Duration(rand.ExpFloat64() * meanGap)); scheduledTime.After(endTime) {
-			return
-		}
-		time.Sleep(time.Until(scheduledTime))
-		inFlight <- struct{}{}
-		if time.Since(scheduledTime) > r.options.MaximumSendDelay {
-			<-inFlight
-			r.recorder.recordSample(sample{outcome: outcomeUnsent, scheduledTime: scheduledTime, endTime: time.Now()})
-			continue
-		}
-		operationTime := scheduledTime
-		group.Go(func() {
-			w := r.workers.Get().(*worker)
-			w.scheduledTime = operationTime
-			w.runOperation()
-			r.workers.Put(w)
-			<-inFlight
-		})
-	}
 }
 
 // sleepUntil returns at deadline, or when ctx is cancelled.

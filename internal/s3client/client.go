@@ -9,24 +9,16 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	mathrand "math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
-	"strings"
+	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
-
-	"tenure/internal/sigv4"
 )
 
 const (
-	connectionBufferSize = 32 << 10
-	initialRetryDelay    = 5 * time.Millisecond
-	maximumRetryDelay    = 200 * time.Millisecond
-	maximumResponseSize  = 1 << 30
+	initialRetryDelay = 5 * time.Millisecond
+	maximumRetryDelay = 200 * time.Millisecond
 )
 
 // ErrNoAnswer means that no attempt received a final response. A write may or may not take effect.
@@ -90,9 +82,9 @@ func (r *Response) GetError() error {
 
 // Client is safe for concurrent use. It opens one connection for each request in flight.
 type Client struct {
-	options     Options
-	hosts       []*fasthttp.HostClient
-	signingKeys sigv4.KeyCache
+	options      Options
+	endpoints    []*endpoint
+	signingState atomic.Pointer[signingState]
 }
 
 // New validates options. It opens no connection.
@@ -108,40 +100,14 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("timeout %v and attempt timeout %v must be positive", options.Timeout, options.AttemptTimeout)
 	}
 	client := &Client{options: options}
-	for _, endpoint := range options.Endpoints {
-		host, err := newHostClient(endpoint, options.TLS)
+	for _, address := range options.Endpoints {
+		target, err := newEndpoint(address, options.TLS)
 		if err != nil {
 			return nil, err
 		}
-		client.hosts = append(client.hosts, host)
+		client.endpoints = append(client.endpoints, target)
 	}
 	return client, nil
-}
-
-func newHostClient(endpoint string, tlsConfig *tls.Config) (*fasthttp.HostClient, error) {
-	if !strings.Contains(endpoint, "://") {
-		endpoint = "http://" + endpoint
-	}
-	parsed, err := url.Parse(endpoint)
-	if err != nil || parsed.Hostname() == "" || strings.Trim(parsed.Path, "/") != "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return nil, fmt.Errorf("endpoint %q must have the form [http://|https://]HOST[:PORT]", endpoint)
-	}
-	return &fasthttp.HostClient{
-		Addr:      parsed.Host,
-		IsTLS:     parsed.Scheme == "https",
-		TLSConfig: tlsConfig,
-		DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
-			return net.DialTimeout("tcp", fasthttp.AddMissingPort(address, parsed.Scheme == "https"), timeout)
-		},
-		MaxConns:                  math.MaxInt32,
-		MaxIdemponentCallAttempts: 1,
-		MaxResponseBodySize:       maximumResponseSize,
-		ConnPoolStrategy:          fasthttp.LIFO,
-		ReadBufferSize:            connectionBufferSize,
-		WriteBufferSize:           connectionBufferSize,
-		NoDefaultUserAgentHeader:  true,
-		DisablePathNormalizing:    true,
-	}, nil
 }
 
 // GetBucket returns the name of the client's bucket.
@@ -149,8 +115,8 @@ func (c *Client) GetBucket() string { return c.options.Bucket }
 
 // Close closes the idle connections.
 func (c *Client) Close() {
-	for _, host := range c.hosts {
-		host.CloseIdleConnections()
+	for _, target := range c.endpoints {
+		target.closeIdleConnections()
 	}
 }
 
@@ -166,8 +132,8 @@ func (c *Client) Do(ctx context.Context, request *Request, response *Response) e
 	delay := initialRetryDelay
 	for attempt := 0; ; attempt++ {
 		response.AttemptCount = attempt + 1
-		host := c.hosts[(request.EndpointIndex+attempt)%len(c.hosts)]
-		err := c.sendAttempt(host, request, payloadHash, min(c.options.AttemptTimeout, time.Until(deadline)), response)
+		target := c.endpoints[(request.EndpointIndex+attempt)%len(c.endpoints)]
+		err := c.sendAttempt(target, request, payloadHash, deadline, response)
 		if err == nil && !isRetryable(response.Status) {
 			return nil
 		}
@@ -175,7 +141,7 @@ func (c *Client) Do(ctx context.Context, request *Request, response *Response) e
 			err = response.GetError()
 		}
 		if request.SingleAttempt || time.Until(deadline) < delay || ctx.Err() != nil {
-			return fmt.Errorf("%s %q: %w after %d attempts, the last to %s: %w", request.Method, request.Key, ErrNoAnswer, attempt+1, host.Addr, err)
+			return fmt.Errorf("%s %q: %w after %d attempts, the last to %s: %w", request.Method, request.Key, ErrNoAnswer, attempt+1, target.host, err)
 		}
 		if attempt > 0 {
 			time.Sleep(delay/2 + mathrand.N(delay/2))
@@ -189,21 +155,23 @@ func isRetryable(status int) bool {
 		status == http.StatusRequestTimeout || status == http.StatusConflict || status == http.StatusTooManyRequests
 }
 
-func (c *Client) sendAttempt(host *fasthttp.HostClient, request *Request, payloadHash []byte, timeout time.Duration, response *Response) error {
-	httpRequest, httpResponse := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
-	defer fasthttp.ReleaseRequest(httpRequest)
-	defer fasthttp.ReleaseResponse(httpResponse)
-	c.buildRequest(httpRequest, host, request, payloadHash)
-	httpResponse.SwapBody(response.Body[:0])
-	err := host.DoTimeout(httpRequest, httpResponse, timeout)
-	response.Body = httpResponse.SwapBody(nil)
+func (c *Client) sendAttempt(target *endpoint, request *Request, payloadHash []byte, deadline time.Time, response *Response) error {
+	now := time.Now()
+	if attemptDeadline := now.Add(c.options.AttemptTimeout); attemptDeadline.Before(deadline) {
+		deadline = attemptDeadline
+	}
+	connection, err := target.acquireConnection(now, deadline)
 	if err != nil {
 		return err
 	}
-	response.Status = httpResponse.StatusCode()
-	response.ETag = strings.Trim(string(httpResponse.Header.Peek(fasthttp.HeaderETag)), `"`)
-	response.ContentLength = httpResponse.Header.ContentLength()
-	return nil
+	connection.head = c.appendHead(connection.head[:0], target.host, request, payloadHash, now)
+	isReusable, err := connection.exchangeMessages(request.Body, request.Method == http.MethodHead, deadline, response)
+	if isReusable {
+		target.releaseConnection(connection, now)
+	} else {
+		_ = connection.socket.Close()
+	}
+	return err
 }
 
 // EnsureBucket creates the client's bucket unless it exists. Several processes may call it at once.

@@ -3,10 +3,10 @@ package s3client
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"net/http"
+	"strconv"
 	"strings"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"tenure/internal/sigv4"
 )
@@ -24,50 +24,61 @@ func (c *Client) getPayloadHash(body []byte) []byte {
 	return hex.AppendEncode(nil, digest[:])
 }
 
-// buildRequest fills target with request, signed for host at the current time.
-func (c *Client) buildRequest(target *fasthttp.Request, host *fasthttp.HostClient, request *Request, payloadHash []byte) {
-	// One allocation holds the timestamp, the URL and the canonical request.
-	storage := time.Now().UTC().AppendFormat(make([]byte, 0, 1024), sigv4.TimeFormat)
-	timestamp := storage
-	storage = append(storage, "http"...)
-	if host.IsTLS {
-		storage = append(storage, 's')
-	}
-	storage = append(append(storage, "://"...), host.Addr...)
-	pathOffset := len(storage)
-	storage = sigv4.AppendEncodedPath(append(storage, '/'), c.options.Bucket)
+// appendHead appends the request line and the headers of request, signed for host at the time now.
+func (c *Client) appendHead(head []byte, host string, request *Request, payloadHash []byte, now time.Time) []byte {
+	head = append(head, request.Method...)
+	signed := sigv4.Request{Method: head[len(head)-len(request.Method):], PayloadHash: payloadHash, Headers: make([]sigv4.Header, 0, 6)}
+	pathOffset := len(head) + 1
+	head = sigv4.AppendEncodedPath(append(head, " /"...), c.options.Bucket)
 	if request.Key != "" {
-		storage = sigv4.AppendEncodedPath(append(storage, '/'), request.Key)
+		head = sigv4.AppendEncodedPath(append(head, '/'), request.Key)
 	}
-	signed := sigv4.Request{Method: []byte(request.Method), Path: storage[pathOffset:], PayloadHash: payloadHash}
+	signed.Path = head[pathOffset:]
 	if len(request.Query) > 0 {
 		signed.Query = []byte(strings.ReplaceAll(request.Query.Encode(), "+", "%20"))
-		storage = append(append(storage, '?'), signed.Query...)
+		head = append(append(head, '?'), signed.Query...)
 	}
-	target.SetRequestURIBytes(storage[len(timestamp):])
-	target.Header.SetMethod(request.Method)
-	target.Header.SetNoDefaultContentType(true)
-	target.SetBodyRaw(request.Body)
+	head = append(head, " HTTP/1.1\r\n"...)
 
-	signed.Headers = make([]sigv4.Header, 0, 6)
-	addHeader := func(name, value string) {
-		storage = append(append(storage, name...), value...)
-		text := storage[len(storage)-len(name)-len(value):]
-		signed.Headers = append(signed.Headers, sigv4.Header{Name: text[:len(name)], Value: text[len(name):]})
-		target.Header.Set(name, value)
+	appendSignedHeader := func(name, value string) {
+		head = append(append(append(head, name...), ": "...), value...)
+		line := head[len(head)-len(name)-len(": ")-len(value):]
+		signed.Headers = append(signed.Headers, sigv4.Header{Name: line[:len(name)], Value: line[len(line)-len(value):]})
+		head = append(head, "\r\n"...)
 	}
-	addHeader("host", host.Addr)
+	appendSignedHeader("host", host)
 	if request.ID != "" {
-		addHeader("idempotency-key", request.ID)
+		appendSignedHeader("idempotency-key", request.ID)
 	}
 	if request.IfMatch != "" {
-		addHeader("if-match", `"`+request.IfMatch+`"`)
+		appendSignedHeader("if-match", `"`+request.IfMatch+`"`)
 	}
 	if request.IfAbsent {
-		addHeader("if-none-match", "*")
+		appendSignedHeader("if-none-match", "*")
 	}
-	addHeader("x-amz-content-sha256", string(payloadHash))
-	addHeader("x-amz-date", string(timestamp))
-	key := c.signingKeys.GetKey(nil, timestamp[:dateLength], []byte(c.options.Region), func() string { return c.options.SecretKey })
-	target.Header.SetBytesV(fasthttp.HeaderAuthorization, signed.AppendAuthorization(storage[len(storage):], c.options.AccessKey, key, timestamp))
+	state := c.getSigningState(now)
+	appendSignedHeader("x-amz-content-sha256", string(payloadHash))
+	appendSignedHeader("x-amz-date", string(state.timestamp))
+	if request.Method == http.MethodPut {
+		head = append(strconv.AppendInt(append(head, "content-length: "...), int64(len(request.Body)), 10), "\r\n"...)
+	}
+	head = signed.AppendAuthorization(append(head, "authorization: "...), c.options.AccessKey, state.key, state.timestamp)
+	return append(head, "\r\n\r\n"...)
+}
+
+// signingState is what all requests of one second share.
+type signingState struct {
+	unixSeconds int64
+	timestamp   []byte
+	key         *sigv4.Key
+}
+
+func (c *Client) getSigningState(now time.Time) *signingState {
+	state := c.signingState.Load()
+	if state == nil || state.unixSeconds != now.Unix() {
+		timestamp := now.UTC().Format(sigv4.TimeFormat)
+		state = &signingState{unixSeconds: now.Unix(), timestamp: []byte(timestamp), key: sigv4.NewKey(c.options.SecretKey, timestamp[:dateLength], c.options.Region)}
+		c.signingState.Store(state)
+	}
+	return state
 }

@@ -1,0 +1,117 @@
+package s3client
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	readBufferSize      = 16 << 10
+	maximumResponseSize = 1 << 30
+	// maximumIdleTime is below the idle timeouts of common servers, so that a request rarely meets a closed connection.
+	maximumIdleTime = 15 * time.Second
+)
+
+// endpoint is a server with its idle connections. Requests are written directly and
+// only responses go through fasthttp, whose client costs more CPU (journal/load-generator.md).
+type endpoint struct {
+	// host is the value of the Host header.
+	host string
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig *tls.Config
+	mutex     sync.Mutex
+	idle      []*connection
+}
+
+type connection struct {
+	socket   net.Conn
+	reader   *bufio.Reader
+	response fasthttp.Response
+	// head holds the request line and the headers.
+	head         []byte
+	lastUsedTime time.Time
+}
+
+func newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, error) {
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	parsed, err := url.Parse(address)
+	switch {
+	case err != nil, parsed.Hostname() == "", strings.Trim(parsed.Path, "/") != "", parsed.Scheme != "http" && parsed.Scheme != "https":
+		return nil, fmt.Errorf("endpoint %q must have the form [http://|https://]HOST[:PORT]", address)
+	case parsed.Scheme == "http":
+		tlsConfig = nil
+	case tlsConfig == nil:
+		tlsConfig = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	return &endpoint{host: parsed.Host, tlsConfig: tlsConfig}, nil
+}
+
+// acquireConnection returns the most recently used idle connection, or a new one.
+func (e *endpoint) acquireConnection(now, deadline time.Time) (*connection, error) {
+	e.mutex.Lock()
+	if last := len(e.idle) - 1; last >= 0 && now.Sub(e.idle[last].lastUsedTime) < maximumIdleTime {
+		c := e.idle[last]
+		e.idle = e.idle[:last]
+		e.mutex.Unlock()
+		return c, nil
+	}
+	e.mutex.Unlock()
+	e.closeIdleConnections()
+	dialer := &net.Dialer{Deadline: deadline, KeepAlive: -1}
+	dial := dialer.Dial
+	if e.tlsConfig != nil {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: e.tlsConfig}).Dial
+	}
+	socket, err := dial("tcp", fasthttp.AddMissingPort(e.host, e.tlsConfig != nil))
+	if err != nil {
+		return nil, err
+	}
+	return &connection{socket: socket, reader: bufio.NewReaderSize(socket, readBufferSize)}, nil
+}
+
+func (e *endpoint) releaseConnection(c *connection, now time.Time) {
+	c.lastUsedTime = now
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.idle = append(e.idle, c)
+}
+
+func (e *endpoint) closeIdleConnections() {
+	e.mutex.Lock()
+	idle := e.idle
+	e.idle = nil
+	e.mutex.Unlock()
+	for _, c := range idle {
+		_ = c.socket.Close()
+	}
+}
+
+// exchangeMessages sends c.head and body with one system call, and reads the response.
+func (c *connection) exchangeMessages(body []byte, isHead bool, deadline time.Time, response *Response) (isReusable bool, err error) {
+	if err := c.socket.SetDeadline(deadline); err != nil {
+		return false, err
+	}
+	// A server may answer and close before it has read the body, so a write error is not final.
+	_, writeError := (&net.Buffers{c.head, body}).WriteTo(c.socket)
+	c.response.SkipBody, c.response.KeepBodyBuffer = isHead, true
+	c.response.SwapBody(response.Body[:0])
+	err = c.response.ReadLimitBody(c.reader, maximumResponseSize)
+	response.Body = c.response.SwapBody(nil)
+	if err != nil {
+		return false, err
+	}
+	response.Status = c.response.StatusCode()
+	response.ETag = strings.Trim(string(c.response.Header.Peek(fasthttp.HeaderETag)), `"`)
+	response.ContentLength = c.response.Header.ContentLength()
+	return writeError == nil && !c.response.ConnectionClose(), nil
+}
