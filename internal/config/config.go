@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -60,17 +61,19 @@ type Cluster struct {
 	LeaseDuration Duration `toml:"lease_duration" comment:"A metadata server that is silent for this long loses its shards."`
 	RetryWindow   Duration `toml:"retry_window" comment:"A retry within this time returns the original outcome."`
 	RepairDelay   Duration `toml:"repair_delay" comment:"A storage server that is unreachable for this long has its volumes copied elsewhere."`
+	RepairRate    ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage server receives for repair, drain and catch-up."`
 	VolumeSize    ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation."`
 }
 
 // S3 holds the settings of the gateways.
 type S3 struct {
-	AccessKey       string `toml:"access_key" comment:"The administrator's credentials. Create keys for clients with 'tenure key create'."`
-	SecretKey       string `toml:"secret_key"`
-	Region          string `toml:"region"`
-	Domain          string `toml:"domain" comment:"If set, BUCKET.DOMAIN addresses a bucket (virtual-host style)."`
-	CertificateFile string `toml:"certificate_file" comment:"If both are set, gateways serve HTTPS."`
-	KeyFile         string `toml:"key_file"`
+	AccessKey       string   `toml:"access_key" comment:"The administrator's credentials. Create keys for clients with 'tenure key create'."`
+	SecretKey       string   `toml:"secret_key"`
+	Region          string   `toml:"region"`
+	CacheSize       ByteSize `toml:"cache_size" comment:"Memory of each gateway's cache of small bodies."`
+	Domain          string   `toml:"domain" comment:"If set, BUCKET.DOMAIN addresses a bucket (virtual-host style)."`
+	CertificateFile string   `toml:"certificate_file" comment:"If both are set, gateways serve HTTPS."`
+	KeyFile         string   `toml:"key_file"`
 }
 
 // Monitoring holds the settings of logs and of every node's HTTP endpoints.
@@ -101,6 +104,8 @@ type Node struct {
 	MonitoringAddress string `toml:"monitoring_address,omitempty"`
 	S3Address         string `toml:"s3_address,omitempty"`
 	DataDirectory     string `toml:"data_dir,omitempty"`
+	// DiskQuota, if set, limits a storage server's data.
+	DiskQuota ByteSize `toml:"disk_quota,omitempty"`
 	// MaxProcs sets GOMAXPROCS, unless it is 0.
 	MaxProcs int `toml:"max_procs,omitempty"`
 }
@@ -120,9 +125,12 @@ func (d Duration) GetValue() time.Duration {
 // ByteSize is a string such as "256MiB".
 type ByteSize string
 
-// GetValue returns the byte count of a validated Config.
+// GetValue returns the byte count, or -1 if s is not a size.
 func (s ByteSize) GetValue() int64 {
-	value, _ := humanize.ParseBytes(string(s))
+	value, err := humanize.ParseBytes(string(s))
+	if err != nil || value > math.MaxInt64 || strings.Contains(string(s), ",") { // The parser would read "1,5GiB" as 15 GiB.
+		return -1
+	}
 	return int64(value)
 }
 
@@ -143,8 +151,8 @@ func (t TLS) NewConfig() (config *tls.Config, err error) {
 // getDefaults returns the values of the keys that a file omits.
 func getDefaults() *Config {
 	return &Config{
-		Cluster:    Cluster{Backend: BackendOrdered, ShardCount: 256, LeaseDuration: "2s", RetryWindow: "1h", RepairDelay: "1m", VolumeSize: "256MiB"},
-		S3:         S3{Region: "us-east-1"},
+		Cluster:    Cluster{Backend: BackendOrdered, ShardCount: 256, LeaseDuration: "2s", RetryWindow: "1h", RepairDelay: "1m", RepairRate: "64MiB", VolumeSize: "256MiB"},
+		S3:         S3{Region: "us-east-1", CacheSize: "256MiB"},
 		Monitoring: Monitoring{LogLevel: "info"},
 		TLS:        TLS{Enabled: true},
 	}

@@ -52,6 +52,11 @@ func (v *validator) requireDuration(path string, value Duration, minimum, maximu
 		"%q is invalid; use a duration with a unit (ms, s, m or h) from %q to %q", value, minimum, maximum)
 }
 
+func (v *validator) requireSize(path string, value ByteSize, minimum, maximum ByteSize) {
+	v.require(value.GetValue() >= minimum.GetValue() && value.GetValue() <= maximum.GetValue(), path,
+		"%q is invalid; use a size with a unit (MiB, GiB or TiB) from %q to %q", value, minimum, maximum)
+}
+
 func (v *validator) requireSecret(path, value string, minLength int) {
 	v.require(len(value) >= minLength && labelPattern.MatchString(value), path,
 		"expected at least %d printable ASCII characters and no spaces; copy the value that 'tenure init' generated", minLength)
@@ -71,11 +76,13 @@ func (c *Config) findProblems() []problem {
 	v.requireDuration("cluster.lease_duration", cluster.LeaseDuration, "500ms", "3s") // P5 needs at most 3 s.
 	v.requireDuration("cluster.retry_window", cluster.RetryWindow, "10s", "168h")
 	v.requireDuration("cluster.repair_delay", cluster.RepairDelay, "1s", "168h")
-	v.require(cluster.VolumeSize.GetValue() >= 1<<20 && cluster.VolumeSize.GetValue() <= 64<<30, "cluster.volume_size", `%q is invalid; use a size from "1MiB" to "64GiB"`, cluster.VolumeSize)
+	v.requireSize("cluster.repair_rate", cluster.RepairRate, "1MiB", "64GiB")
+	v.requireSize("cluster.volume_size", cluster.VolumeSize, "1MiB", "64GiB")
 
 	v.requireName("s3.access_key", c.S3.AccessKey)
 	v.requireSecret("s3.secret_key", c.S3.SecretKey, 16)
 	v.requireName("s3.region", c.S3.Region)
+	v.requireSize("s3.cache_size", c.S3.CacheSize, "0MiB", "1TiB")
 	v.require(c.S3.Domain == "" || hostNamePattern.MatchString(c.S3.Domain), "s3.domain", `%q is invalid; use a DNS name without scheme or port, such as "s3.example.com"`, c.S3.Domain)
 	v.require((c.S3.CertificateFile == "") == (c.S3.KeyFile == ""), "s3.key_file", "set both certificate_file and key_file, or neither")
 
@@ -122,6 +129,9 @@ func (v *validator) checkNodes(nodes []Node) {
 		v.require((node.Role == RoleGateway) == (node.S3Address != ""), prefix+"s3_address", "set it for every gateway and for no other role; node %q has role %q", node.Name, node.Role)
 		v.require(node.DataDirectory != "" || !node.Role.IsStateful(), prefix+"data_dir", "is missing; set it to a directory that only node %q uses", node.Name)
 		v.require(strings.TrimSpace(node.DataDirectory) == node.DataDirectory, prefix+"data_dir", "%q starts or ends with white space; remove it", node.DataDirectory)
+		if node.DiskQuota != "" && v.require(node.Role == RoleStorage, prefix+"disk_quota", "applies only to storage nodes; remove it from node %q", node.Name) {
+			v.requireSize(prefix+"disk_quota", node.DiskQuota, "16MiB", "4096TiB")
+		}
 		if node.DataDirectory != "" {
 			requireUnique("data_dir", "directory "+node.Host, filepath.Clean(node.DataDirectory))
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"tenure/internal/config"
@@ -23,7 +24,7 @@ const (
 )
 
 // prepareConfig writes the configuration at path. It keeps an existing file's
-// secrets and settings, and generates its nodes anew.
+// secrets and settings, and generates its nodes anew apart from their zones and quotas.
 func prepareConfig(path string, options Options) (*config.Config, error) {
 	settings, err := config.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -42,7 +43,13 @@ func prepareConfig(path string, options Options) (*config.Config, error) {
 	if err := checkCompatibility(settings, options.Backend, counts); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	previousNodes := settings.Nodes
 	settings.Nodes = buildNodes(counts, cmp.Or(options.BasePort, getBasePort(settings)))
+	for _, previous := range previousNodes {
+		if index := slices.IndexFunc(settings.Nodes, func(node config.Node) bool { return node.Name == previous.Name }); index >= 0 {
+			settings.Nodes[index].DiskQuota, settings.Nodes[index].Zone = previous.DiskQuota, previous.Zone
+		}
+	}
 	if options.Configure != nil {
 		options.Configure(settings)
 	}
@@ -64,8 +71,8 @@ func getBasePort(settings *config.Config) int {
 
 // checkCompatibility refuses changes that would make stored data unreachable.
 func checkCompatibility(existing *config.Config, backend string, counts map[config.Role]int) error {
-	if !existing.IsLoopbackOnly() {
-		return errors.New("it describes a cluster on other machines; pass another --dir")
+	if slices.ContainsFunc(existing.Nodes, func(node config.Node) bool { return node.Host != node.Name }) {
+		return errors.New("it was not written by 'tenure up', which would replace its nodes; pass another --dir")
 	}
 	if backend != "" && backend != existing.Cluster.Backend {
 		return fmt.Errorf("the cluster was created with --backend %s, which cannot change; omit the flag or pass another --dir", existing.Cluster.Backend)

@@ -1,0 +1,57 @@
+package datadir
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The lock excludes only other processes, so test/operations tests it.
+
+var testIdentity = Identity{ClusterID: "alpha", Node: "backend-1", Role: "backend", Layout: "ordered-3"}
+
+func TestOpenAcceptsOnlyTheRecordedIdentity(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "new", "directory")
+	for range 2 {
+		directory, err := Open(path, testIdentity)
+		require.NoError(t, err)
+		require.DirExists(t, directory.ContentPath)
+		require.NoError(t, directory.Close())
+	}
+	for _, change := range []func(*Identity){
+		func(identity *Identity) { identity.ClusterID = "beta" },
+		func(identity *Identity) { identity.Node = "backend-2" },
+		func(identity *Identity) { identity.Role = "storage" },
+		func(identity *Identity) { identity.Layout = "widecolumn-3" },
+	} {
+		other := testIdentity
+		change(&other)
+		_, err := Open(path, other)
+		require.ErrorIs(t, err, ErrForeign)
+	}
+}
+
+func TestOpenRefusesUnknownContent(t *testing.T) {
+	for _, test := range []struct{ fileName, content, expected string }{
+		{"photo.jpg", "", `holds "photo.jpg"`},
+		{identityFileName, `{"format_version": 2, "node": 7}`, "newer format: found version 2"},
+		{identityFileName, `{"format_ver`, "is corrupt"},
+	} {
+		path := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(path, test.fileName), []byte(test.content), 0o600))
+		_, err := Open(path, testIdentity)
+		require.ErrorContains(t, err, test.expected)
+		require.NoDirExists(t, filepath.Join(path, contentName))
+	}
+}
+
+func TestOpenAcceptsNewFileSystemAndInterruptedClaim(t *testing.T) {
+	path := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(path, "lost+found"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(path, identityFileName+".123"+temporarySuffix), nil, 0o600))
+	directory, err := Open(path, testIdentity)
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
+}
