@@ -13,7 +13,7 @@ import (
 //msgp:replace clustermap.ShardID with:uint16
 //msgp:replace clustermap.BucketID with:uint32
 //msgp:replace clustermap.IncarnationID with:uint64
-//msgp:limit arrays:67108864
+//msgp:limit arrays:65536
 
 // Request is one operation at an owner. Exactly one of its pointers is set.
 type Request struct {
@@ -37,7 +37,7 @@ type Reply struct {
 	// MapVersion is the owner's.
 	MapVersion clustermap.Version
 	// Object is the encoded object.Object that a Lookup found.
-	Object []byte
+	Object []byte `msg:",limit=67108864"`
 	Page   *Page
 }
 

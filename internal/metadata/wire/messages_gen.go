@@ -11,7 +11,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z2c18a699limitArrays = 67108864
+	z2c18a699limitArrays = 65536
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -782,7 +782,7 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Object")
 			return
 		}
-		if zb0003 > z2c18a699limitArrays {
+		if zb0003 > 67108864 {
 			err = msgp.ErrLimitExceeded
 			return
 		}

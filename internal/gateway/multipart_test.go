@@ -1,0 +1,64 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/object"
+)
+
+func (f *fixture) uploadParts(key string, contents ...string) *object.CompleteInput {
+	uploadID, err := f.CreateUpload(newWrite(key, "", unconditional), object.Attributes{})
+	require.NoError(f.t, err)
+	completion := &object.CompleteInput{Write: *newWrite(key, "", ifAbsent), UploadID: uploadID}
+	for position, content := range contents {
+		part := newPut(key, content, "", unconditional)
+		part.UploadID, part.PartNumber = uploadID, int32(position+1)
+		completion.Parts = append(completion.Parts, object.CompletedPart{Number: part.PartNumber, ETag: f.requirePut(part).ETag.String()})
+	}
+	return completion
+}
+
+func TestCompletionIsConditionalAndRepeatable(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		large := strings.Repeat("x", object.MinPartBytes)
+		winner, loser := f.uploadParts("key", large, "tail", "unlisted"), f.uploadParts("key", "other")
+		_, parts, truncated, err := f.ListParts(getName("key"), winner.UploadID, 1, 1)
+		require.NoError(t, err)
+		require.True(t, truncated)
+		require.EqualValues(t, 2, parts[0].Number)
+
+		_, err = f.CompleteUpload(winner)
+		require.ErrorIs(t, err, object.ErrPartTooSmall)
+		winner.Parts = winner.Parts[:2]
+		result, err := f.CompleteUpload(winner)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, result.ETag.Suffix)
+		_, err = f.CompleteUpload(loser)
+		require.ErrorIs(t, err, object.ErrPreconditionFailed)
+		require.NoError(t, f.AbortUpload(newWrite("key", "", unconditional), loser.UploadID))
+		_, err = f.CompleteUpload(loser)
+		require.ErrorIs(t, err, object.ErrNoSuchUpload)
+
+		f.takeOver("key")
+		repeated, err := f.CompleteUpload(winner)
+		require.NoError(t, err)
+		require.Equal(t, result, repeated)
+		f.requireContent("key", large+"tail")
+		require.Len(t, f.scanEntries("key"), 1, "no upload or part remains")
+	})
+}
+
+func TestCompletionRejectsWrongPart(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		completion := f.uploadParts("key", "content")
+		completion.Parts[0].ETag = strings.Repeat("0", 32)
+		_, err := f.CompleteUpload(completion)
+		require.ErrorIs(t, err, object.ErrInvalidPart)
+		completion.Key = "another key"
+		_, err = f.CompleteUpload(completion)
+		require.ErrorIs(t, err, object.ErrNoSuchUpload)
+	})
+}
