@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -97,8 +96,9 @@ func (s *Server) copyVolume(v *volume, request *wire.CopyRequest) error {
 // sealSource seals the replicas at addresses in parallel, and returns the first that is a valid source.
 func (s *Server) sealSource(addresses []string, request *wire.CopyRequest) (sourceIndex int, source *wire.SealReply, err error) {
 	var mutex sync.Mutex
+	var answered sched.Condition
 	replies, errs := make([]*wire.SealReply, len(addresses)), make([]error, len(addresses))
-	pendingCount, answered := len(addresses), s.runtime.NewSignal()
+	pendingCount := len(addresses)
 	sealRequest := &wire.SealRequest{Volume: request.Volume, MapVersion: request.MapVersion}
 	for index, address := range addresses {
 		wire.Seal.Send(s.dependencies.Endpoint, address, s.options.PeerTimeout, sealRequest, func(reply *wire.SealReply, err error) {
@@ -106,25 +106,21 @@ func (s *Server) sealSource(addresses []string, request *wire.CopyRequest) (sour
 			defer mutex.Unlock()
 			replies[index], errs[index] = reply, err
 			pendingCount--
-			answered.Notify()
+			answered.Broadcast()
 		})
 	}
-	mutex.Lock()
-	defer mutex.Unlock()
-	for {
-		if index := slices.IndexFunc(replies, func(reply *wire.SealReply) bool { return reply != nil && reply.CaughtUp }); index >= 0 {
-			return index, replies[index], nil
-		}
-		if pendingCount == 0 {
-			break
-		}
-		mutex.Unlock()
-		answered.Wait(sched.Forever)
+	answered.WaitUntil(s.runtime, sched.Forever, func() bool {
 		mutex.Lock()
+		defer mutex.Unlock()
+		sourceIndex = slices.IndexFunc(replies, func(reply *wire.SealReply) bool { return reply != nil && reply.CaughtUp })
+		return sourceIndex >= 0 || pendingCount == 0
+	})
+	if sourceIndex >= 0 {
+		return sourceIndex, replies[sourceIndex], nil
 	}
 	// If both replicas answered, they are about to catch up from each other, so nothing need be lost.
 	if index := slices.Index(errs, nil); request.AcceptLoss && index >= 0 && !slices.Contains(errs[index+1:], nil) {
 		return index, replies[index], nil
 	}
-	return 0, nil, fmt.Errorf("%w: volume=%d errors=%q", wire.ErrNoSource, request.Volume, fmt.Sprint(errors.Join(errs...)))
+	return 0, nil, fmt.Errorf("%w: volume=%d errors=%q", wire.ErrNoSource, request.Volume, errs)
 }

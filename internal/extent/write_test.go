@@ -1,0 +1,174 @@
+package extent_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/extent"
+	"tenure/internal/extent/extenttest"
+	"tenure/internal/object"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+	"tenure/internal/storage/record"
+	"tenure/internal/storage/storagetest"
+)
+
+func addAllPairs(c *extenttest.Cluster) {
+	c.AddVolume(0, 1)
+	c.AddVolume(1, 2)
+	c.AddVolume(0, 2)
+}
+
+func TestWriteReturnsAfterTwoSyncedCopies(t *testing.T) {
+	extenttest.Run(t, 1, 3, func(c *extenttest.Cluster) {
+		addAllPairs(c)
+		for _, size := range []int{0, 1, record.PayloadSize - 1, record.PayloadSize, record.PayloadSize + 1, 256 << 10, 256<<10 + 1, 256 * record.PayloadSize, 3<<20 + 5} {
+			body := c.Write(size)
+			require.True(t, c.HasTwoCopies(body), "size=%d", size)
+			require.Len(t, body.Pieces, min(size, 1))
+		}
+		c.RequireReadable()
+	})
+}
+
+func TestConcurrentWritesShareAppends(t *testing.T) {
+	extenttest.Run(t, 2, 3, func(c *extenttest.Cluster) {
+		addAllPairs(c)
+		require.NoError(t, sched.RunParallel(c.Gateway, 1000, 100, func(index int) error {
+			body, err := c.TryWrite(1 + index*16)
+			if err == nil && !c.HasTwoCopies(body) {
+				return fmt.Errorf("pieces %+v were acknowledged before they were synced", body.Pieces)
+			}
+			return err
+		}))
+		statistics := c.Client.GetStatistics()
+		require.Less(t, statistics.AppendCount, uint64(100))
+		require.Less(t, statistics.AppendBytes, statistics.WriteBytes*103/100)
+		c.RequireReadable()
+	})
+}
+
+func TestLargeBodyYieldsOnePiecePerMaxPieceBytes(t *testing.T) {
+	extenttest.Run(t, 3, 3, func(c *extenttest.Cluster) {
+		addAllPairs(c)
+		c.ConfigureClient(func(options *extent.Options) { options.MaxPieceBytes, options.MaxStreamedBytes = 4<<20, 2<<20 })
+		require.LessOrEqual(t, len(c.Write(11<<20).Pieces), 3)
+		c.RequireReadable()
+	})
+}
+
+func TestWriteRejectsBadBodies(t *testing.T) {
+	errDigest := errors.New("digest mismatch")
+	extenttest.Run(t, 4, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		for _, size := range []int64{0, 100, 2 << 20} {
+			data := c.GenerateData(int(size) + 1)
+			failing := io.MultiReader(bytes.NewReader(data[:size]), iotest.ErrReader(errDigest))
+			_, err := c.Client.Write(iotest.DataErrReader(failing), size, clustermap.ClassStable)
+			require.ErrorIs(t, err, errDigest)
+			_, err = c.Client.Write(bytes.NewReader(data[:size]), size+1, clustermap.ClassStable)
+			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+			_, err = c.Client.Write(bytes.NewReader(data), size, clustermap.ClassStable)
+			require.ErrorContains(t, err, "longer than its declared size")
+		}
+	})
+}
+
+func TestWriteWaitsForOpenVolume(t *testing.T) {
+	extenttest.Run(t, 5, 2, func(c *extenttest.Cluster) {
+		_, err := c.TryWrite(100)
+		require.ErrorIs(t, err, object.ErrUnavailable)
+		c.Schedule(5*time.Second, func() { c.AddVolume(0, 1) })
+		require.True(t, c.HasTwoCopies(c.Write(100)))
+	})
+}
+
+func TestWritePrefersItsClass(t *testing.T) {
+	extenttest.Run(t, 6, 2, func(c *extenttest.Cluster) {
+		stable, volatile := c.AddVolume(0, 1), c.AddVolume(0, 1)
+		c.ChangeVolume(volatile, func(volume *clustermap.Volume) { volume.Class = clustermap.ClassVolatile })
+		for range 10 {
+			require.Equal(t, stable, c.Write(10).Pieces[0].Volume)
+		}
+		c.SealVolume(stable)
+		require.Equal(t, volatile, c.Write(10).Pieces[0].Volume)
+	})
+}
+
+// The durations in this test are virtual, so they are the same on every machine.
+func TestWritesAvoidFailedServer(t *testing.T) {
+	faults := map[string]func(*extenttest.Cluster, *extenttest.Server){
+		"crash":      func(_ *extenttest.Cluster, server *extenttest.Server) { server.Process.Crash() },
+		"power loss": func(_ *extenttest.Cluster, server *extenttest.Server) { server.Process.LosePower() },
+		"pause":      func(_ *extenttest.Cluster, server *extenttest.Server) { server.Process.Pause() },
+		"lost reply": func(c *extenttest.Cluster, server *extenttest.Server) { c.BlockLink(server.Name, "gateway") },
+		"slow disk": func(_ *extenttest.Cluster, server *extenttest.Server) {
+			server.Hook = func(storagetest.Operation) error { server.Process.Sleep(time.Second); return nil }
+		},
+	}
+	for name, inject := range faults {
+		for _, size := range []int{2000, 1200 << 10} {
+			t.Run(fmt.Sprint(name, " ", size), func(t *testing.T) {
+				extenttest.Run(t, 7, 3, func(c *extenttest.Cluster) {
+					addAllPairs(c)
+					c.Schedule(time.Millisecond, func() { inject(c, c.Servers[0]) })
+					slowCount := 0
+					require.NoError(t, sched.RunParallel(c.Gateway, 40, 4, func(int) error {
+						startedAt := c.Now()
+						c.Write(size)
+						require.Less(t, c.Now()-startedAt, time.Second)
+						if c.Now()-startedAt > 40*time.Millisecond {
+							slowCount++
+						}
+						c.Sleep(100 * time.Millisecond)
+						return nil
+					}))
+					require.LessOrEqual(t, slowCount, 8)
+					require.True(t, c.HasTwoCopies(c.Bodies...))
+					c.RequireReadable()
+				})
+			})
+		}
+	}
+}
+
+func TestWritesReturnToRecoveredServer(t *testing.T) {
+	extenttest.Run(t, 8, 3, func(c *extenttest.Cluster) {
+		addAllPairs(c)
+		c.Servers[0].Process.Pause()
+		for c.Client.GetStatistics().AvoidedServers == 0 {
+			c.Write(10)
+		}
+		c.Sleep(5 * time.Second)
+		c.Servers[0].Process.Resume()
+		c.RequireSoon("no server is avoided", func() bool { return c.Client.GetStatistics().AvoidedServers == 0 })
+		before := c.Servers[0].GetStatistics().AppendCount
+		for range 20 {
+			c.Write(10)
+		}
+		require.Greater(t, c.Servers[0].GetStatistics().AppendCount, before)
+	})
+}
+
+func TestWriteMemoryIsBounded(t *testing.T) {
+	extenttest.Run(t, 9, 2, func(c *extenttest.Cluster) {
+		c.ConfigureClient(func(options *extent.Options) { options.MaxBatchedBytes, options.MaxStreamedBytes = 256<<10, 1<<20 })
+		for _, size := range []int{200 << 10, 1000 << 10} {
+			c.Gateway.Go(func() { _, _ = c.TryWrite(size) }) // It holds the memory while no volume is open.
+			c.Sleep(time.Millisecond)
+			_, err := c.TryWrite(size)
+			require.ErrorIs(t, err, rpc.ErrOverloaded)
+		}
+		c.AddVolume(0, 1)
+		c.Write(200 << 10)
+		c.Write(1000 << 10)
+	})
+}

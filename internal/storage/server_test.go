@@ -1,0 +1,157 @@
+package storage_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/buffer"
+	"tenure/internal/clustermap"
+	"tenure/internal/extent/extenttest"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+	"tenure/internal/storage/record"
+	"tenure/internal/storage/storagetest"
+	"tenure/internal/storage/wire"
+)
+
+func createAppend(c *extenttest.Cluster, volume clustermap.VolumeID, index int64) *wire.AppendRequest {
+	address := record.Address{Volume: volume, Extent: 7, Index: index}
+	records := c.GenerateData(record.Size)
+	record.PutChecksums(records, address)
+	return &wire.AppendRequest{Attachment: rpc.Attachment{Data: buffer.Wrap(records)}, Address: address, MapVersion: c.Maps.GetMap().Version}
+}
+
+func sendAppend(c *extenttest.Cluster, server *extenttest.Server, request *wire.AppendRequest) error {
+	_, err := wire.Append.Call(c.Gateway.GetEndpoint(), server.Name, 5*time.Second, request)
+	return err
+}
+
+func setSyncHook(server *extenttest.Server, hook func() error) {
+	server.Hook = func(operation storagetest.Operation) error {
+		if operation == storagetest.OperationSync {
+			return hook()
+		}
+		return nil
+	}
+}
+
+func TestServerRejectsMalformedRequests(t *testing.T) {
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		volume, server := c.AddVolume(0, 1), c.Servers[0]
+		for _, edit := range []func(*wire.AppendRequest){
+			func(request *wire.AppendRequest) { request.Data.Bytes[9] ^= 1 },
+			func(request *wire.AppendRequest) { request.Data.Bytes = append(request.Data.Bytes, 0) },
+			func(request *wire.AppendRequest) { request.Data = nil },
+			func(request *wire.AppendRequest) { request.Address.Index++ },
+		} {
+			request := createAppend(c, volume, 0)
+			edit(request)
+			require.ErrorIs(t, sendAppend(c, server, request), wire.ErrBadRequest)
+		}
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, -1)), wire.ErrBadRequest)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, record.MaxIndex)), wire.ErrBadRequest)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume+1, 0)), wire.ErrUnknownVolume)
+		for _, count := range []int64{-1, 0, wire.MaxRecordCount + 1} {
+			_, err := wire.Read.Call(c.Gateway.GetEndpoint(), server.Name, time.Second, &wire.ReadRequest{Address: record.Address{Volume: volume}, RecordCount: count})
+			require.ErrorIs(t, err, wire.ErrBadRequest)
+		}
+	})
+}
+
+func TestFailedSyncSealsReplica(t *testing.T) {
+	extenttest.Run(t, 2, 2, func(c *extenttest.Cluster) {
+		volume, server := c.AddVolume(0, 1), c.Servers[0]
+		setSyncHook(server, func() error {
+			server.Process.Sleep(100 * time.Millisecond)
+			server.Hook = nil
+			return syscall.EIO
+		})
+		require.NoError(t, sched.RunParallel(c.Gateway, 3, 3, func(index int) error {
+			c.Sleep(time.Duration(index) * 10 * time.Millisecond)
+			require.Error(t, sendAppend(c, server, createAppend(c, volume, int64(index))))
+			return nil
+		}))
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 0)), wire.ErrSealed)
+		require.Equal(t, wire.VolumeStatus{ID: volume, Sealed: true, CaughtUp: true}, server.GetVolumeStatus(volume))
+	})
+}
+
+func TestSealWaitsForAppendsInProgress(t *testing.T) {
+	extenttest.Run(t, 3, 2, func(c *extenttest.Cluster) {
+		volume, server := c.AddVolume(0, 1), c.Servers[0]
+		setSyncHook(server, func() error { server.Process.Sleep(200 * time.Millisecond); return nil })
+		c.Gateway.Go(func() { require.NoError(t, sendAppend(c, server, createAppend(c, volume, 5))) })
+		c.Sleep(50 * time.Millisecond)
+		reply, err := wire.Seal.Call(c.Gateway.GetEndpoint(), server.Name, time.Second, &wire.SealRequest{Volume: volume})
+		require.NoError(t, err)
+		require.Equal(t, &wire.SealReply{CaughtUp: true, Ranges: []record.Range{{Extent: 7, Start: 5, End: 6}}}, reply)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 6)), wire.ErrSealed)
+	})
+}
+
+func TestFullVolumeAcceptsBoundedExcess(t *testing.T) {
+	extenttest.Run(t, 4, 2, func(c *extenttest.Cluster) {
+		volume, server := c.AddVolume(0, 1), c.Servers[0]
+		c.ChangeVolume(volume, func(entry *clustermap.Volume) { entry.CapacityBytes = 2 * record.Size })
+		for index := range int64(8) {
+			require.NoError(t, sendAppend(c, server, createAppend(c, volume, index)))
+			require.Equal(t, index >= 1, server.GetVolumeStatus(volume).Full)
+		}
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 8)), wire.ErrSealed)
+	})
+}
+
+func TestFullDiskRefusesAppendsUntilSpaceIsFreed(t *testing.T) {
+	extenttest.Run(t, 5, 2, func(c *extenttest.Cluster) {
+		server := c.Servers[0]
+		c.ServerOptions.MaxUsedBytes = 3 * record.Size
+		c.StartServer(server)
+		first, second := c.AddVolume(0, 1), c.AddVolume(0, 1)
+		for range 3 {
+			require.NoError(t, sendAppend(c, server, createAppend(c, first, int64(server.GetStatistics().AppendCount))))
+		}
+		c.Sleep(2 * time.Second)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, second, 0)), wire.ErrDiskFull)
+		require.Zero(t, server.GetStatus(false).FreeBytes)
+		c.RemoveVolume(first)
+		c.RequireSoon("space is free", func() bool { return server.GetStatus(false).FreeBytes == 3*record.Size })
+		require.NoError(t, sendAppend(c, server, createAppend(c, second, 0)))
+	})
+}
+
+func TestAppendQueueIsBounded(t *testing.T) {
+	extenttest.Run(t, 6, 2, func(c *extenttest.Cluster) {
+		server := c.Servers[0]
+		c.ServerOptions.MaxQueuedAppendBytes = record.Size
+		c.StartServer(server)
+		volume := c.AddVolume(0, 1)
+		setSyncHook(server, func() error { server.Process.Sleep(time.Second); return nil })
+		c.Gateway.Go(func() { require.NoError(t, sendAppend(c, server, createAppend(c, volume, 0))) })
+		c.Sleep(50 * time.Millisecond)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 1)), rpc.ErrOverloaded)
+		c.Sleep(time.Second)
+		require.NoError(t, sendAppend(c, server, createAppend(c, volume, 1)))
+	})
+}
+
+func TestScrubRepairsUnreadRecords(t *testing.T) {
+	extenttest.Run(t, 7, 2, func(c *extenttest.Cluster) {
+		c.ServerOptions.MaxOpenFiles = 1
+		c.StartServer(c.Servers[1])
+		c.AddVolume(0, 1)
+		c.AddVolume(0, 1)
+		for range 10 {
+			c.Write(300 << 10)
+		}
+		for range 5 {
+			c.Servers[1].Device.CorruptRecord(c.Gateway.Random)
+		}
+		require.False(t, c.HasTwoCopies(c.Bodies...))
+		c.Sleep(c.ServerOptions.ScrubDelay + 5*time.Second)
+		require.True(t, c.HasTwoCopies(c.Bodies...))
+		require.Zero(t, c.Servers[1].GetStatistics().DamagedVolumes)
+	})
+}
