@@ -3,7 +3,7 @@ GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
 FUZZ_TIME ?= 10s
 
-.PHONY: build test test-race lint format generate check-generated fuzz clean help
+.PHONY: bench build test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
@@ -30,6 +30,9 @@ fuzz: ## Run each fuzz target for FUZZ_TIME
 	@set -e; grep -r --include='*_test.go' -o '^func Fuzz[A-Za-z0-9_]*' internal | while IFS=': ' read -r file _ target; do \
 		go test ./$$(dirname $$file) -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME); \
 	done
+
+bench: ## Run the main job beside SeaweedFS and MinIO (needs jq and micromamba)
+	scripts/bench-peers
 
 clean: ## Delete build output
 	rm -rf bin dist

@@ -17,8 +17,8 @@ const (
 
 // Process is a local process whose resource use is measured.
 type Process struct {
-	Role string `json:"role"`
-	PID  int    `json:"pid"`
+	Role string
+	PID  int
 }
 
 // ProcessUsage is the resource use of the processes of one role during a window.

@@ -28,8 +28,8 @@ type benchFlags struct {
 	isQuiet       bool
 }
 
-// NewBenchCommand returns the command "tenure bench" with its subcommands.
-func NewBenchCommand() *cobra.Command {
+// newBenchCommand returns the command "tenure bench" with its subcommands.
+func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure any S3 store under load, and check every answer",

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tenure/internal/bench"
+	"tenure/internal/localcluster"
 	"tenure/internal/s3client"
 )
 
@@ -20,14 +21,6 @@ type targetFlags struct {
 	options     s3client.Options
 	clusterPath string
 	caPath      string
-}
-
-// clusterFile is the part of cluster.json that a client needs.
-type clusterFile struct {
-	Endpoints []string        `json:"endpoints"`
-	AccessKey string          `json:"access_key"`
-	SecretKey string          `json:"secret_key"`
-	Processes []bench.Process `json:"processes"`
 }
 
 func addTargetFlags(command *cobra.Command, defaultBucket string) *targetFlags {
@@ -45,7 +38,7 @@ func addTargetFlags(command *cobra.Command, defaultBucket string) *targetFlags {
 	return target
 }
 
-func readClusterFile(path string) (cluster clusterFile, err error) {
+func readClusterFile(path string) (cluster localcluster.Description, err error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(content, &cluster)
@@ -58,7 +51,7 @@ func readClusterFile(path string) (cluster clusterFile, err error) {
 
 // createClient also returns the server processes of --cluster.
 func (t *targetFlags) createClient() (*s3client.Client, []bench.Process, error) {
-	cluster := clusterFile{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
+	cluster := localcluster.Description{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
 	if t.clusterPath != "" {
 		var err error
 		if cluster, err = readClusterFile(t.clusterPath); err != nil {
@@ -79,8 +72,12 @@ func (t *targetFlags) createClient() (*s3client.Client, []bench.Process, error) 
 			return nil, nil, cmp.Or(err, fmt.Errorf("--ca-file %s has no PEM certificate", t.caPath))
 		}
 	}
+	var servers []bench.Process
+	for _, process := range cluster.Processes {
+		servers = append(servers, bench.Process{Role: string(process.Role), PID: process.PID})
+	}
 	client, err := s3client.New(options)
-	return client, cluster.Processes, err
+	return client, servers, err
 }
 
 // resultFlags selects how bench and verify print a result.

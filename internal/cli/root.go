@@ -33,6 +33,7 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	root.AddCommand(
 		newUpCommand(),
 		newInitCommand(),
+		newBenchCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

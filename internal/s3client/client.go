@@ -4,6 +4,7 @@
 package s3client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -62,6 +63,8 @@ type Request struct {
 	EndpointIndex int
 	// SingleAttempt disables retries.
 	SingleAttempt bool
+	// Timeout, if positive, replaces Options.Timeout.
+	Timeout time.Duration
 }
 
 // Response is a final response. Do reuses the capacity of Body.
@@ -127,7 +130,7 @@ func (c *Client) Do(ctx context.Context, request *Request, response *Response) e
 	if request.ID == "" && request.Method != http.MethodGet && request.Method != http.MethodHead {
 		request.ID = rand.Text()
 	}
-	deadline := time.Now().Add(c.options.Timeout)
+	deadline := time.Now().Add(cmp.Or(request.Timeout, c.options.Timeout))
 	payloadHash := c.getPayloadHash(request.Body)
 	delay := initialRetryDelay
 	for attempt := 0; ; attempt++ {
