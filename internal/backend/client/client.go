@@ -1,0 +1,213 @@
+// Package client implements backend.Backend over the replicas of either model.
+//
+// A write goes to all three replicas and returns after two. A read goes to the
+// two that have recently been fastest, and to the third after a failure or a
+// short delay. Each call retries until its timeout.
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/placement"
+	"tenure/internal/backend/wire"
+	"tenure/internal/buffer"
+	"tenure/internal/rpc"
+)
+
+// Options tunes a Client.
+type Options struct {
+	// Timeout limits one quorum call with its retries. IndexTimeout replaces it for ClassIndex.
+	Timeout      time.Duration
+	IndexTimeout time.Duration
+	// RetryInterval is the delay before a call asks a failed replica again.
+	RetryInterval time.Duration
+	// HedgeDelays holds, by lane, the delay before a read asks one more replica.
+	HedgeDelays [rpc.LaneCount]time.Duration
+	// ProbeInterval is the period between reads that only measure a replica's latency.
+	ProbeInterval time.Duration
+	// MaxInteractiveBytes is the size above which a put leaves the lane of the fence gets.
+	MaxInteractiveBytes int
+}
+
+// GetDefaultOptions returns the production Options.
+func GetDefaultOptions() Options {
+	return Options{
+		Timeout:       2 * time.Second,
+		IndexTimeout:  10 * time.Second,
+		RetryInterval: 20 * time.Millisecond,
+		HedgeDelays: [...]time.Duration{
+			rpc.LaneInteractive: 4 * time.Millisecond,
+			rpc.LaneData:        20 * time.Millisecond,
+			rpc.LaneBackground:  250 * time.Millisecond,
+		},
+		ProbeInterval:       250 * time.Millisecond,
+		MaxInteractiveBytes: 32 << 10,
+	}
+}
+
+// Statistics holds totals since the Client was created.
+type Statistics struct {
+	PutCount        int64
+	PutBytes        int64
+	GetCount        int64
+	ListCount       int64
+	DeletedKeyCount int64
+	HedgeCount      int64
+	FailedCallCount int64
+}
+
+// Client implements backend.Backend. It starts no goroutine.
+type Client struct {
+	endpoint  rpc.Endpoint
+	placement *placement.Placement
+	options   Options
+	// estimates is indexed by server and lane.
+	estimates [][rpc.LaneCount]latencyEstimate
+
+	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
+}
+
+// New validates topology and returns a Client. It sends nothing.
+func New(endpoint rpc.Endpoint, topology backend.Topology, options Options) (*Client, error) {
+	layout, err := placement.New(topology)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{
+		endpoint: endpoint, placement: layout, options: options,
+		estimates: make([][rpc.LaneCount]latencyEstimate, len(layout.Servers)),
+	}, nil
+}
+
+// GetStatistics returns a snapshot of the counters.
+func (c *Client) GetStatistics() Statistics {
+	return Statistics{
+		PutCount: c.putCount.Load(), PutBytes: c.putBytes.Load(), GetCount: c.getCount.Load(), ListCount: c.listCount.Load(),
+		DeletedKeyCount: c.deletedKeyCount.Load(), HedgeCount: c.hedgeCount.Load(), FailedCallCount: c.failedCallCount.Load(),
+	}
+}
+
+// GetServerStatus asks the server with name for its status.
+func (c *Client) GetServerStatus(name string) (*wire.Status, error) {
+	index, err := c.placement.FindServer(name)
+	if err != nil {
+		return nil, err
+	}
+	return wire.GetStatus.Call(c.endpoint, c.placement.Servers[index].Address, c.options.Timeout, &rpc.Empty{})
+}
+
+// Put implements backend.Backend.
+func (c *Client) Put(partition backend.Partition, key string, value []byte) error {
+	encodedKey, err := wire.EncodeKey(partition, key)
+	if err == nil && len(value) > backend.MaxValueBytes {
+		err = fmt.Errorf("%w: value has %d bytes, limit is %d", wire.ErrInvalidRequest, len(value), backend.MaxValueBytes)
+	}
+	if err != nil {
+		return err
+	}
+	c.putCount.Add(1)
+	c.putBytes.Add(int64(len(value)))
+	lane := rpc.LaneInteractive
+	if partition.Class == backend.ClassIndex {
+		lane = rpc.LaneBackground
+	} else if len(value) > c.options.MaxInteractiveBytes {
+		lane = rpc.LaneData
+	}
+	request := &wire.PutRequest{
+		Entry:      wire.Entry{Key: encodedKey, Stamp: wire.Stamp{Checksum: wire.ComputeChecksum(value)}},
+		Attachment: rpc.Attachment{Data: buffer.Wrap(value)},
+	}
+	return c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[wire.PutRequest, wire.WriteReply]{
+		method: wire.Put, lane: lane, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
+		getBootIDs: getWriteBootIDs, initialCount: wire.ReplicaCount,
+	})
+}
+
+// Delete implements backend.Backend.
+func (c *Client) Delete(partition backend.Partition, keys ...string) error {
+	for chunk := range slices.Chunk(keys, wire.MaxDeleteKeys) {
+		request := &wire.DeleteRequest{Keys: make([]string, len(chunk))}
+		for index, key := range chunk {
+			var err error
+			if request.Keys[index], err = wire.EncodeKey(partition, key); err != nil {
+				return err
+			}
+		}
+		err := c.writeVersion(&request.Version, true, &quorumCall[wire.DeleteRequest, wire.WriteReply]{
+			method: wire.Delete, lane: rpc.LaneBackground, group: c.placement.LocateGroup(request.Keys[0]), request: request, route: &request.Route,
+			getBootIDs: getWriteBootIDs, initialCount: wire.ReplicaCount,
+		})
+		if err != nil {
+			return err
+		}
+		c.deletedKeyCount.Add(int64(len(chunk)))
+	}
+	return nil
+}
+
+func getWriteBootIDs(reply *wire.WriteReply) wire.BootIDs { return reply.BootIDs }
+
+type quorumWrite interface {
+	waitForQuorum(client *Client) (first, second *wire.WriteReply, err error)
+}
+
+// writeVersion sets the request's version and runs call. One repetition above a
+// conflict suffices: every write that finished earlier is on a replica of the first quorum.
+func (c *Client) writeVersion(version *uint64, deleted bool, call quorumWrite) error {
+	*version = c.placement.Model.ChooseVersion(c.endpoint.Runtime.GetWallTime(), deleted)
+	first, second, err := call.waitForQuorum(c)
+	if err != nil {
+		return err
+	}
+	if conflict := max(first.ConflictVersion, second.ConflictVersion); conflict != 0 && c.placement.Model.MustSupersede(deleted) {
+		*version = conflict + 1
+		_, _, err = call.waitForQuorum(c)
+	}
+	return err
+}
+
+// Get implements backend.Backend.
+func (c *Client) Get(partition backend.Partition, key string, options backend.GetOptions) ([]byte, bool, error) {
+	encodedKey, err := wire.EncodeKey(partition, key)
+	if err != nil {
+		return nil, false, err
+	}
+	c.getCount.Add(1)
+	request := &wire.GetRequest{Key: encodedKey}
+	call := quorumCall[wire.GetRequest, wire.GetReply]{
+		method: wire.Get, lane: rpc.LaneInteractive, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
+		getBootIDs: func(reply *wire.GetReply) wire.BootIDs { return reply.BootIDs }, initialCount: quorumSize,
+	}
+	if options.Background {
+		call.lane = rpc.LaneBackground
+	} else if options.KnownToExist || partition.Class == backend.ClassIndex {
+		call.lane = rpc.LaneData
+	}
+	if options.KnownToExist {
+		call.initialCount = 1
+		call.isSufficient = func(reply *wire.GetReply) bool { return reply.Stamp.HasValue() }
+	}
+	winner, other, err := call.waitForQuorum(c)
+	if err != nil {
+		return nil, false, err
+	}
+	if other != nil {
+		if wire.CompareRecords(other.Stamp, other.Data.GetBytes(), winner.Stamp, winner.Data.GetBytes()) > 0 {
+			winner, other = other, winner
+		}
+		other.Data.Release()
+	}
+	defer winner.Data.Release()
+	if !winner.Stamp.HasValue() {
+		return nil, false, nil
+	}
+	if wire.ComputeChecksum(winner.Data.GetBytes()) != winner.Stamp.Checksum {
+		return nil, false, fmt.Errorf("%w: received value of key %q fails its checksum", wire.ErrCorrupt, key)
+	}
+	return bytes.Clone(winner.Data.GetBytes()), true, nil
+}

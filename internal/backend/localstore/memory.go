@@ -1,0 +1,161 @@
+package localstore
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/wire"
+	"tenure/internal/buffer"
+	"tenure/internal/sched"
+)
+
+// memoryAvailableBytes is what a MemoryDisk reports unless it is full.
+const memoryAvailableBytes = 1 << 40
+
+// MemoryDisk is a deterministic disk for tests and simulation. It outlives the
+// Stores that are opened on it.
+type MemoryDisk struct {
+	mutex      sync.Mutex
+	classes    [wire.ClassCount]map[string][]byte
+	generation int
+	isFull     bool
+}
+
+// NewMemoryDisk returns an empty disk.
+func NewMemoryDisk() *MemoryDisk {
+	disk := &MemoryDisk{}
+	for class := range disk.classes {
+		disk.classes[class] = map[string][]byte{}
+	}
+	return disk
+}
+
+// Open calls Crash and returns a Store whose commits take syncDuration. A commit
+// becomes durable halfway, so a crash may lose it or leave it unacknowledged.
+func (d *MemoryDisk) Open(runtime sched.Runtime, syncDuration time.Duration) Store {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.generation++
+	return &memoryStore{disk: d, generation: d.generation, runtime: runtime, syncDuration: syncDuration}
+}
+
+// Crash closes the open Store and loses its unsynced commits.
+func (d *MemoryDisk) Crash() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.generation++
+}
+
+// Clone returns a new disk with the current durable contents.
+func (d *MemoryDisk) Clone() *MemoryDisk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clone := &MemoryDisk{}
+	for class, values := range d.classes {
+		clone.classes[class] = maps.Clone(values)
+	}
+	return clone
+}
+
+// SetFull sets whether CheckSpace fails.
+func (d *MemoryDisk) SetFull(isFull bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isFull = isFull
+}
+
+// CorruptValues inverts one bit in every non-empty value of class.
+func (d *MemoryDisk) CorruptValues(class backend.Class) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key, value := range d.classes[class] {
+		if len(value) > 0 {
+			d.classes[class][key] = append([]byte{value[0] ^ 1}, value[1:]...)
+		}
+	}
+}
+
+type memoryStore struct {
+	disk         *MemoryDisk
+	generation   int
+	runtime      sched.Runtime
+	syncDuration time.Duration
+}
+
+func (s *memoryStore) accessClass(class backend.Class, access func(values map[string][]byte)) error {
+	s.disk.mutex.Lock()
+	defer s.disk.mutex.Unlock()
+	if s.generation != s.disk.generation {
+		return ErrClosed
+	}
+	access(s.disk.classes[class])
+	return nil
+}
+
+func (s *memoryStore) ScanKeys(class backend.Class, visit func(key []byte) error) error {
+	var keys []string
+	if err := s.accessClass(class, func(values map[string][]byte) { keys = slices.Sorted(maps.Keys(values)) }); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if err := visit([]byte(key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *memoryStore) Read(class backend.Class, key []byte) (*buffer.Buffer, error) {
+	var value []byte
+	var found bool
+	if err := s.accessClass(class, func(values map[string][]byte) { value, found = values[string(key)] }); err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, ErrNotFound
+	}
+	return buffer.Wrap(value), nil
+}
+
+func (s *memoryStore) Commit(class backend.Class, mutations []Mutation) error {
+	s.runtime.Sleep(s.syncDuration / 2)
+	err := s.accessClass(class, func(values map[string][]byte) {
+		for _, mutation := range mutations {
+			if mutation.Remove {
+				delete(values, string(mutation.Key))
+			} else {
+				values[string(mutation.Key)] = bytes.Clone(mutation.Value)
+			}
+		}
+	})
+	s.runtime.Sleep(s.syncDuration / 2)
+	return err
+}
+
+func (s *memoryStore) CheckSpace(backend.Class) error {
+	s.disk.mutex.Lock()
+	defer s.disk.mutex.Unlock()
+	if s.disk.isFull {
+		return wire.ErrDiskFull
+	}
+	return nil
+}
+
+func (s *memoryStore) GetUsage() Usage {
+	s.disk.mutex.Lock()
+	defer s.disk.mutex.Unlock()
+	var usage Usage
+	for _, values := range s.disk.classes {
+		for key, value := range values {
+			usage.UsedBytes += int64(len(key) + len(value))
+		}
+	}
+	if !s.disk.isFull {
+		usage.AvailableBytes = memoryAvailableBytes
+	}
+	return usage
+}

@@ -1,0 +1,43 @@
+// Package localstore defines one backend server's disk, and simulates it in memory.
+package localstore
+
+import (
+	"errors"
+
+	"tenure/internal/backend"
+	"tenure/internal/buffer"
+)
+
+// Errors that a Store reports, besides wire.ErrDiskFull and wire.ErrCorrupt.
+var (
+	ErrNotFound = errors.New("local store has no such key")
+	ErrClosed   = errors.New("local store is closed")
+)
+
+// Mutation stores Value under Key, or removes Key.
+type Mutation struct {
+	Key    []byte
+	Value  []byte
+	Remove bool
+}
+
+// Usage describes disk space.
+type Usage struct {
+	UsedBytes      int64
+	AvailableBytes int64
+}
+
+// Store holds one key space per class. A call on one class never waits for
+// another class. It is safe for concurrent use, and retains no argument.
+type Store interface {
+	// ScanKeys calls visit for every key. key is valid only until visit returns.
+	ScanKeys(class backend.Class, visit func(key []byte) error) error
+	// Read returns the value of key, or ErrNotFound. The caller owns the Buffer.
+	Read(class backend.Class, key []byte) (*buffer.Buffer, error)
+	// Commit applies mutations in order and atomically, and returns after they are synced.
+	Commit(class backend.Class, mutations []Mutation) error
+	// CheckSpace returns wire.ErrDiskFull if class may store no more values. It never blocks.
+	CheckSpace(class backend.Class) error
+	// GetUsage returns a recent measurement. It never blocks.
+	GetUsage() Usage
+}

@@ -1,0 +1,78 @@
+package pebblestore
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/wire"
+)
+
+// CheckSpace implements localstore.Store.
+func (s *Store) CheckSpace(class backend.Class) error {
+	availableBytes, reservedBytes := s.availableBytes.Load(), s.options.ReservedBytes/getClassSettings(class).reserveDivisor
+	if availableBytes < reservedBytes {
+		return fmt.Errorf("%w: %d bytes are available, and %d are reserved", wire.ErrDiskFull, availableBytes, reservedBytes)
+	}
+	return nil
+}
+
+// GetUsage implements localstore.Store.
+func (s *Store) GetUsage() localstore.Usage {
+	return localstore.Usage{UsedBytes: s.usedBytes.Load(), AvailableBytes: s.availableBytes.Load()}
+}
+
+func (s *Store) measureAvailableBytes() error {
+	usage, err := s.options.FileSystem.GetDiskUsage(s.directory)
+	if err != nil {
+		return fmt.Errorf("measure free space of %s: %w", s.directory, err)
+	}
+	s.availableBytes.Store(int64(usage.AvailBytes))
+	return nil
+}
+
+func (s *Store) measureUsage() error {
+	var usedBytes int64
+	for class := range wire.ClassCount {
+		// A closed database uses no space.
+		_ = s.useDatabase(backend.Class(class), func(database *pebble.DB) error {
+			usedBytes += int64(database.Metrics().DiskSpaceUsage())
+			return nil
+		})
+	}
+	s.usedBytes.Store(usedBytes)
+	return s.measureAvailableBytes()
+}
+
+// waitForInterval returns false if the Store is closing.
+func (s *Store) waitForInterval() bool {
+	select {
+	case <-s.closing:
+		return false
+	case <-time.After(s.options.UsageInterval):
+		return true
+	}
+}
+
+func (s *Store) monitorUsage() {
+	for s.waitForInterval() {
+		if err := s.measureUsage(); err != nil {
+			s.logger.Warn("disk usage is unknown", "error", err)
+		}
+	}
+}
+
+// waitForSpace runs when a write fails with ENOSPC despite the reserve. Pebble
+// would exit on that error, so all writes block here and are then retried.
+func (s *Store) waitForSpace() {
+	s.availableBytes.Store(0)
+	s.logger.Error("backend disk is full; writes resume when space is available", "directory", s.directory)
+	for s.waitForInterval() {
+		if s.measureAvailableBytes() == nil && s.CheckSpace(backend.ClassControl) == nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package replication
+
+import (
+	"encoding/binary"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/RaduBerinde/btreemap"
+	"github.com/zeebo/xxh3"
+
+	"tenure/internal/backend/placement"
+	"tenure/internal/backend/wire"
+	"tenure/internal/sched"
+)
+
+const treeDegree = 16
+
+// keyState is what a replica keeps in memory for a key. Times are Runtime.Now.
+type keyState struct {
+	stamp wire.Stamp
+	// valueTime is when this replica stored the value, or the value that the tombstone replaced.
+	valueTime time.Duration
+	// deleteTime is when this replica stored the tombstone.
+	deleteTime time.Duration
+	// bucket is set by group.setState.
+	bucket uint8
+	// isCorrupt means that the value failed a read. It changes the digest, so the next merge repairs it.
+	isCorrupt bool
+}
+
+// group is the local replica of one placement group. It indexes every synced
+// key in memory, so absence, lists and digests never touch the disk, and a
+// damaged file cannot make a key look absent. Only the class's writer changes a stamp.
+type group struct {
+	id       placement.GroupID
+	replicas placement.Replicas
+	// unmergedPeerCount is 0 once the replica counts toward quorums (R3).
+	unmergedPeerCount atomic.Int32
+	// mergeLock prevents fetching the same values from both peers.
+	mergeLock *sched.Semaphore
+
+	mutex  sync.Mutex
+	states *btreemap.BTreeMap[string, keyState]
+	// buckets holds, per bucket, the sum of the hashes of the entries that have a value.
+	buckets [wire.BucketCount]uint64
+	counts  keyCounts
+}
+
+type keyCounts struct{ values, tombstones, corruptValues int64 }
+
+func newGroup(runtime sched.Runtime, id placement.GroupID, replicas placement.Replicas) *group {
+	g := &group{
+		id: id, replicas: replicas, mergeLock: sched.NewSemaphore(runtime, 1),
+		states: btreemap.New[string, keyState](treeDegree, strings.Compare),
+	}
+	g.unmergedPeerCount.Store(wire.ReplicaCount - 1)
+	return g
+}
+
+func (g *group) isCaughtUp() bool { return g.unmergedPeerCount.Load() == 0 }
+
+func (g *group) getState(key string) keyState {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	_, state, _ := g.states.Get(key)
+	return state
+}
+
+// setState stores state, or removes key if state has the zero stamp.
+func (g *group) setState(key string, state keyState) {
+	keyHash := xxh3.HashString(key)
+	state.bucket = uint8(keyHash % wire.BucketCount)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	var previous keyState
+	if state.stamp == (wire.Stamp{}) {
+		_, previous, _ = g.states.Delete(key)
+	} else {
+		_, previous, _ = g.states.ReplaceOrInsert(key, state)
+	}
+	g.updateTotals(keyHash, previous, -1)
+	g.updateTotals(keyHash, state, 1)
+}
+
+// markCorrupt returns false if key no longer has stamp.
+func (g *group) markCorrupt(key string, stamp wire.Stamp) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	_, state, _ := g.states.Get(key)
+	if state.stamp != stamp {
+		return false
+	}
+	keyHash := xxh3.HashString(key)
+	g.updateTotals(keyHash, state, -1)
+	state.isCorrupt = true
+	g.updateTotals(keyHash, state, 1)
+	g.states.ReplaceOrInsert(key, state)
+	return true
+}
+
+func (g *group) updateTotals(keyHash uint64, state keyState, sign int64) {
+	switch {
+	case state.stamp.Deleted:
+		g.counts.tombstones += sign
+	case state.stamp.HasValue():
+		g.counts.values += sign
+		var fields [25]byte
+		binary.LittleEndian.PutUint64(fields[0:], keyHash)
+		binary.LittleEndian.PutUint64(fields[8:], state.stamp.Version)
+		binary.LittleEndian.PutUint64(fields[16:], state.stamp.Checksum)
+		if state.isCorrupt {
+			g.counts.corruptValues += sign
+			fields[24] = 1
+		}
+		g.buckets[state.bucket] += uint64(sign) * xxh3.Hash(fields[:])
+	}
+}
+
+func (g *group) getCounts() keyCounts {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.counts
+}
+
+func (g *group) getBuckets() [wire.BucketCount]uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.buckets
+}
+
+func (g *group) computeDigest() uint64 {
+	var digest uint64
+	for _, bucket := range g.getBuckets() {
+		digest += bucket
+	}
+	return digest
+}
+
+// scanPage calls visit, under the mutex, for the keys from start on. It stops
+// after wire.MaxPageEntries keys or when visit returns false, and returns the
+// key at which it stopped, or "" after the last key.
+func (g *group) scanPage(start string, visit func(key string, state keyState) bool) (nextStart string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	visitCount := 0
+	g.states.AscendFunc(btreemap.GE(start), btreemap.Max[string](), func(key string, state keyState) bool {
+		if visitCount++; visitCount > wire.MaxPageEntries || !visit(key, state) {
+			nextStart = key
+		}
+		return nextStart == ""
+	})
+	return nextStart
+}
+
+// listEntries implements wire.List.
+func (g *group) listEntries(start, end string, limit int) (entries []wire.Entry, isTruncated bool) {
+	nextStart := g.scanPage(start, func(key string, state keyState) bool {
+		if limit == 0 || key >= end {
+			return false
+		}
+		entries = append(entries, wire.Entry{Key: key, Stamp: state.stamp})
+		if state.stamp.HasValue() {
+			limit--
+		}
+		return true
+	})
+	return entries, nextStart != "" && nextStart < end
+}
+
+// listDifferences implements wire.Diff.
+func (g *group) listDifferences(start string, peerBuckets *[wire.BucketCount]uint64) *wire.DiffReply {
+	reply := &wire.DiffReply{}
+	reply.NextStart = g.scanPage(start, func(key string, state keyState) bool {
+		if state.stamp.HasValue() && g.buckets[state.bucket] != peerBuckets[state.bucket] {
+			reply.Entries = append(reply.Entries, wire.Entry{Key: key, Stamp: state.stamp})
+		}
+		return true
+	})
+	return reply
+}

@@ -1,0 +1,161 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/wire"
+	"tenure/internal/buffer"
+	"tenure/internal/rpc"
+)
+
+// maxReadAttempts bounds the retries of a read that races with overwrites.
+const maxReadAttempts = 4
+
+func (s *Server) registerClientHandlers() {
+	wire.Put.HandleInline(s.endpoint, s.handlePut)
+	wire.Delete.HandleInline(s.endpoint, s.handleDelete)
+	wire.Get.HandleInline(s.endpoint, s.handleGet)
+	wire.List.HandleInline(s.endpoint, func(request *wire.ListRequest, respond func(*wire.ListReply, error)) {
+		respond(s.handleList(request))
+	})
+	wire.GetStatus.HandleInline(s.endpoint, func(_ *rpc.Empty, respond func(*wire.Status, error)) {
+		respond(new(s.GetStatus()), nil)
+	})
+}
+
+// validateRecords returns the one group to which all records belong.
+func (s *Server) validateRecords(records []wire.Record) (*group, error) {
+	if len(records) == 0 {
+		return nil, fmt.Errorf("%w: the write has no keys", wire.ErrInvalidRequest)
+	}
+	var common *group
+	for _, record := range records {
+		key, stamp := record.Entry.Key, record.Entry.Stamp
+		replica, err := s.locateGroup(key)
+		switch {
+		case err != nil:
+			return nil, err
+		case common != nil && replica != common:
+			return nil, fmt.Errorf("%w: the write spans groups %d and %d", wire.ErrInvalidRequest, common.id, replica.id)
+		case stamp.Version == 0 || len(record.Value) > backend.MaxValueBytes || (stamp.Deleted && stamp.Checksum != 0):
+			return nil, fmt.Errorf("%w: key=%q stamp=%+v value_bytes=%d", wire.ErrInvalidRequest, key, stamp, len(record.Value))
+		case !stamp.Deleted && wire.ComputeChecksum(record.Value) != stamp.Checksum:
+			return nil, fmt.Errorf("%w: received value of key %q fails its checksum", wire.ErrCorrupt, key)
+		}
+		common = replica
+	}
+	return common, nil
+}
+
+// submitClientWrite stores records even while the group catches up, which
+// shortens the next merge, but it acknowledges them only if it had caught up.
+func (s *Server) submitClientWrite(route wire.Route, records []wire.Record, value *buffer.Buffer, respond func(*wire.WriteReply, error)) {
+	if err := s.checkRoute(route); err != nil {
+		respond(nil, err)
+		return
+	}
+	replica, err := s.validateRecords(records)
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	wasCaughtUp := replica.isCaughtUp()
+	s.submitWrite(write{group: replica, records: records, done: func(conflictVersion uint64, err error) {
+		value.Release()
+		if err == nil && !wasCaughtUp {
+			err = wire.ErrCatchingUp
+		}
+		respond(&wire.WriteReply{BootIDs: s.getBootIDs(replica), ConflictVersion: conflictVersion}, err)
+	}})
+}
+
+func (s *Server) handlePut(request *wire.PutRequest, respond func(*wire.WriteReply, error)) {
+	s.counters.putCount.Add(1)
+	s.counters.putBytes.Add(int64(len(request.Data.GetBytes())))
+	s.submitClientWrite(request.Route, []wire.Record{{Entry: request.Entry, Value: request.Data.GetBytes()}}, request.Data, respond)
+}
+
+func (s *Server) handleDelete(request *wire.DeleteRequest, respond func(*wire.WriteReply, error)) {
+	s.counters.deletedKeyCount.Add(int64(len(request.Keys)))
+	records := make([]wire.Record, len(request.Keys))
+	for index, key := range request.Keys {
+		records[index].Entry = wire.Entry{Key: key, Stamp: wire.Stamp{Version: request.Version, Deleted: true}}
+	}
+	s.submitClientWrite(request.Route, records, nil, respond)
+}
+
+func (s *Server) locateCaughtUpGroup(route wire.Route, key string) (*group, error) {
+	if err := s.checkRoute(route); err != nil {
+		return nil, err
+	}
+	replica, err := s.locateGroup(key)
+	if err == nil && !replica.isCaughtUp() {
+		err = wire.ErrCatchingUp
+	}
+	return replica, err
+}
+
+// handleGet answers for a key with no value, such as a fence, without leaving the transport's goroutine.
+func (s *Server) handleGet(request *wire.GetRequest, respond func(*wire.GetReply, error)) {
+	s.counters.getCount.Add(1)
+	replica, err := s.locateCaughtUpGroup(request.Route, request.Key)
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	if stamp := replica.getState(request.Key).stamp; !stamp.HasValue() {
+		respond(&wire.GetReply{BootIDs: s.getBootIDs(replica), Stamp: stamp}, nil)
+		return
+	}
+	slots := s.readSlots[replica.id.GetClass()]
+	if !slots.Acquire(1, 0) {
+		respond(nil, fmt.Errorf("%w: %d reads are in progress", rpc.ErrOverloaded, s.options.MaxPendingReads))
+		return
+	}
+	s.endpoint.Runtime.Go(func() {
+		defer slots.Release(1)
+		stamp, value, err := s.readRecord(replica, request.Key)
+		respond(&wire.GetReply{BootIDs: s.getBootIDs(replica), Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
+		value.Release()
+	})
+}
+
+func (s *Server) handleList(request *wire.ListRequest) (*wire.ListReply, error) {
+	s.counters.listCount.Add(1)
+	replica, err := s.locateCaughtUpGroup(request.Route, request.Start)
+	if err != nil {
+		return nil, err
+	}
+	if request.Limit < 1 {
+		return nil, fmt.Errorf("%w: list limit is %d, expected at least 1", wire.ErrInvalidRequest, request.Limit)
+	}
+	entries, isTruncated := replica.listEntries(request.Start, request.End, request.Limit)
+	return &wire.ListReply{BootIDs: s.getBootIDs(replica), Entries: entries, Truncated: isTruncated}, nil
+}
+
+// readRecord returns the current state of key, with its verified value if it has
+// one. A value that is missing or damaged is an error, never an absent key (R2).
+func (s *Server) readRecord(replica *group, key string) (wire.Stamp, *buffer.Buffer, error) {
+	for range maxReadAttempts {
+		stamp := replica.getState(key).stamp
+		if !stamp.HasValue() {
+			return stamp, nil, nil
+		}
+		value, err := s.store.Read(replica.id.GetClass(), appendStoredKey(nil, wire.Entry{Key: key, Stamp: stamp}))
+		if err == nil && wire.ComputeChecksum(value.Bytes) == stamp.Checksum {
+			return stamp, value, nil
+		}
+		value.Release()
+		if errors.Is(err, localstore.ErrClosed) {
+			return wire.Stamp{}, nil, wire.ErrStopped
+		}
+		// A commit that is removing the value may not have published its state yet. It then clears the mark.
+		if replica.markCorrupt(key, stamp) {
+			return wire.Stamp{}, nil, errors.Join(fmt.Errorf("%w: server=%s key=%q", wire.ErrCorrupt, s.getName(), key), err)
+		}
+	}
+	return wire.Stamp{}, nil, fmt.Errorf("%w: key %q changed during %d reads", rpc.ErrOverloaded, key, maxReadAttempts)
+}

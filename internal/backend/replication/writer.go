@@ -1,0 +1,229 @@
+package replication
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/wire"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+)
+
+const (
+	// shutdownPollInterval bounds the time that an idle writer takes to observe cancellation.
+	shutdownPollInterval = time.Second
+	// recordOverheadBytes approximates the memory of a queued record without its key and value.
+	recordOverheadBytes = 128
+)
+
+// write is a request to merge records into a group.
+type write struct {
+	group   *group
+	records []wire.Record
+	// isPurge removes the records, which are tombstones, instead.
+	isPurge bool
+	// done runs once, on the writer's goroutine or inside submitWrite, and must not block.
+	done func(conflictVersion uint64, err error)
+
+	conflictVersion uint64
+	err             error
+}
+
+// change is a key's state once the commit in preparation succeeds.
+type change struct {
+	group *group
+	key   string
+	state keyState
+	value []byte
+}
+
+// writer commits the writes of one class. All that arrive during one commit share the next.
+type writer struct {
+	server *Server
+	class  backend.Class
+	wake   sched.Signal
+
+	mutex       sync.Mutex
+	queue       []write
+	queuedBytes int
+	isStopped   bool
+
+	// The commit in preparation. The memory is reused.
+	changes       []change
+	changeIndexes map[string]int
+	mutations     []localstore.Mutation
+	storedKeys    []byte
+}
+
+func startWriter(server *Server, class backend.Class) *writer {
+	w := &writer{server: server, class: class, wake: server.endpoint.Runtime.NewSignal(), changeIndexes: map[string]int{}}
+	server.endpoint.Runtime.Go(w.runCommits)
+	return w
+}
+
+// submitWrite never blocks.
+func (s *Server) submitWrite(request write) {
+	if err := s.writers[request.group.id.GetClass()].enqueueWrite(request); err != nil {
+		s.counters.refusedWriteCount.Add(1)
+		request.done(0, err)
+	}
+}
+
+// applyWrite submits request and waits for its commit.
+func (s *Server) applyWrite(request write) (err error) {
+	done := s.endpoint.Runtime.NewSignal()
+	request.done = func(_ uint64, writeErr error) {
+		err = writeErr
+		done.Notify()
+	}
+	s.submitWrite(request)
+	done.Wait(sched.Forever)
+	return err
+}
+
+func (w *writer) enqueueWrite(request write) error {
+	size, hasValue := 0, false
+	for _, record := range request.records {
+		size += recordOverheadBytes + len(record.Entry.Key) + len(record.Value)
+		hasValue = hasValue || record.Entry.Stamp.HasValue()
+	}
+	if hasValue {
+		if err := w.server.store.CheckSpace(w.class); err != nil {
+			return err
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isStopped {
+		return wire.ErrStopped
+	}
+	if len(w.queue) > 0 && w.queuedBytes+size > w.server.options.MaxQueuedBytes {
+		return fmt.Errorf("%w: %d bytes of class %d wait for a commit", rpc.ErrOverloaded, w.queuedBytes, w.class)
+	}
+	w.queue = append(w.queue, request)
+	w.queuedBytes += size
+	if len(w.queue) == 1 {
+		w.wake.Notify()
+	}
+	return nil
+}
+
+func (w *writer) runCommits() {
+	var writes []write
+	for isStopped := false; !isStopped; {
+		w.wake.Wait(shutdownPollInterval)
+		isStopped = w.server.ctx.Err() != nil
+		w.mutex.Lock()
+		writes, w.queue = w.queue, writes[:0]
+		w.queuedBytes, w.isStopped = 0, isStopped
+		w.mutex.Unlock()
+		var err error = wire.ErrStopped
+		if !isStopped {
+			err = w.commitWrites(writes)
+		}
+		for _, request := range writes {
+			if err != nil {
+				request.err = err
+			}
+			request.done(request.conflictVersion, request.err)
+		}
+		clear(writes)
+	}
+}
+
+// commitWrites publishes the new states only after the sync, so whatever a group shows is durable.
+func (w *writer) commitWrites(writes []write) error {
+	defer w.resetCommit()
+	now := w.server.endpoint.Runtime.Now()
+	for index := range writes {
+		request := &writes[index]
+		for _, record := range request.records {
+			if request.err = w.prepareRecord(request, record, now); request.err != nil {
+				break
+			}
+		}
+	}
+	if len(w.mutations) == 0 {
+		return nil
+	}
+	w.server.counters.commitCount.Add(1)
+	if err := w.server.store.Commit(w.class, w.mutations); err != nil {
+		return fmt.Errorf("commit class %d: %w", w.class, err)
+	}
+	for _, committed := range w.changes {
+		committed.group.setState(committed.key, committed.state)
+	}
+	return nil
+}
+
+func (w *writer) resetCommit() {
+	for _, committed := range w.changes {
+		delete(w.changeIndexes, committed.key)
+	}
+	clear(w.changes)
+	clear(w.mutations)
+	w.changes, w.mutations, w.storedKeys = w.changes[:0], w.mutations[:0], w.storedKeys[:0]
+}
+
+// prepareRecord adds record to the commit, unless the key already has the same or a greater state.
+func (w *writer) prepareRecord(request *write, record wire.Record, now time.Duration) error {
+	key, stamp := record.Entry.Key, record.Entry.Stamp
+	changeIndex, isChanged := w.changeIndexes[key]
+	var current change
+	if isChanged {
+		current = w.changes[changeIndex]
+	} else {
+		current = change{group: request.group, key: key, state: request.group.getState(key)}
+	}
+	held := current.state.stamp
+	if request.isPurge {
+		if held == stamp {
+			w.addChange(current, keyState{}, nil)
+		}
+		return nil
+	}
+	if held == stamp && !current.state.isCorrupt {
+		return nil
+	}
+	if held != stamp && held.Version >= stamp.Version {
+		request.conflictVersion = max(request.conflictVersion, held.Version)
+		if !isChanged && wire.ComparePrecedence(held, stamp) == 0 {
+			_, value, err := w.server.readRecord(request.group, key)
+			if err != nil {
+				return err
+			}
+			defer value.Release()
+			current.value = value.GetBytes()
+		}
+		if wire.CompareRecords(stamp, record.Value, held, current.value) <= 0 {
+			return nil
+		}
+	}
+	next := keyState{stamp: stamp, valueTime: now}
+	if stamp.Deleted {
+		next.valueTime, next.deleteTime = current.state.valueTime, now
+	}
+	w.addChange(current, next, record.Value)
+	return nil
+}
+
+func (w *writer) addChange(current change, next keyState, value []byte) {
+	if current.state.stamp != (wire.Stamp{}) {
+		w.mutations = append(w.mutations, localstore.Mutation{Key: w.encodeStoredKey(current.key, current.state.stamp), Remove: true})
+	}
+	if next.stamp != (wire.Stamp{}) {
+		w.mutations = append(w.mutations, localstore.Mutation{Key: w.encodeStoredKey(current.key, next.stamp), Value: value})
+	}
+	current.state, current.value = next, value
+	w.changeIndexes[current.key] = len(w.changes)
+	w.changes = append(w.changes, current)
+}
+
+func (w *writer) encodeStoredKey(key string, stamp wire.Stamp) []byte {
+	start := len(w.storedKeys)
+	w.storedKeys = appendStoredKey(w.storedKeys, wire.Entry{Key: key, Stamp: stamp})
+	return w.storedKeys[start:]
+}
