@@ -92,6 +92,8 @@ type Report struct {
 	Counts         Counts `json:"counts"`
 	// LongestOutage is the longest of all keys' outages.
 	LongestOutage Outage `json:"longest_outage"`
+	// Outages holds the longest outage of each key, longest first.
+	Outages []Outage `json:"-"`
 	// Violations is in order of key. The history passes only if it is empty.
 	Violations []Violation `json:"violations"`
 }
@@ -138,9 +140,13 @@ func Check(operations []Operation, options Options) *Report {
 		report.Counts.UnknownWrites += key.counts.UnknownWrites
 		report.Counts.ReplayedWrites += key.counts.ReplayedWrites
 		report.Counts.Reads += key.counts.Reads
-		if key.outage.Duration > report.LongestOutage.Duration {
-			report.LongestOutage = key.outage
+		if key.outage.Duration > 0 {
+			report.Outages = append(report.Outages, key.outage)
 		}
+	}
+	slices.SortStableFunc(report.Outages, func(left, right Outage) int { return cmp.Compare(right.Duration, left.Duration) })
+	if len(report.Outages) > 0 {
+		report.LongestOutage = report.Outages[0]
 	}
 	if actual, minimum := report.Counts, options.Minimum; actual.AcknowledgedWrites < minimum.AcknowledgedWrites ||
 		actual.RefusedWrites < minimum.RefusedWrites || actual.UnknownWrites < minimum.UnknownWrites ||
