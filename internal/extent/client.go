@@ -59,6 +59,7 @@ type Client struct {
 	targets        [classCount][]*target
 	peers          map[string]*peer // By address.
 	failedPeers    []*peer          // Those that await a successful ping.
+	reservations   []*reservation   // One for each large Write that has not returned.
 	uploads        []*upload
 	monitorIdle    bool
 	monitorStopped bool

@@ -24,6 +24,8 @@ type reservation struct {
 	end    int64
 	// unplacedCount is the number of the body's records that have no address yet.
 	unplacedCount int64
+	// volumes lists every volume that the body has had a reservation in.
+	volumes []clustermap.VolumeID
 }
 
 func (t *target) getHealth(now time.Duration) health {
@@ -117,6 +119,7 @@ func (c *Client) placeUpload(u *upload, worst health, now time.Duration) (*targe
 		count := min(requiredCount, pieceRecordCount)
 		reserved.target, reserved.next = selected, c.allocateAddresses(selected, &selected.streamExtent, count)
 		reserved.end = reserved.next.Index + count
+		reserved.volumes = append(reserved.volumes, selected.volume)
 	}
 	address := reserved.next
 	reserved.next = address.Add(u.recordCount)

@@ -3,6 +3,7 @@ package extent
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"tenure/internal/buffer"
 	"tenure/internal/clustermap"
@@ -20,11 +21,31 @@ type chunkWrite struct {
 	done  sched.Signal
 }
 
+// GetStreamingVolumes returns, sorted and without duplicates, the volumes that may hold bytes of a large Write that has not returned.
+func (c *Client) GetStreamingVolumes() []clustermap.VolumeID {
+	var volumes []clustermap.VolumeID
+	c.mutex.Lock()
+	for _, reserved := range c.reservations {
+		volumes = append(volumes, reserved.volumes...)
+	}
+	c.mutex.Unlock()
+	slices.Sort(volumes)
+	return slices.Compact(volumes)
+}
+
 // writeStream stores a large body as pipelined chunks, and merges adjacent chunks into pieces.
 func (c *Client) writeStream(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
 	var pieces []object.Piece
 	var inFlight []*chunkWrite
 	reserved := &reservation{unplacedCount: record.GetCount(size)}
+	c.mutex.Lock()
+	c.reservations = append(c.reservations, reserved)
+	c.mutex.Unlock()
+	defer func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.reservations = slices.DeleteFunc(c.reservations, func(other *reservation) bool { return other == reserved })
+	}()
 	for remaining := size; remaining > 0 || len(inFlight) > 0; {
 		if remaining > 0 && len(inFlight) < c.options.StreamDepth {
 			length := min(remaining, chunkPayloadBytes)

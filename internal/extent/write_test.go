@@ -172,3 +172,16 @@ func TestWriteMemoryIsBounded(t *testing.T) {
 		c.Write(1000 << 10)
 	})
 }
+
+func TestStreamingVolumesListUnfinishedWrites(t *testing.T) {
+	extenttest.Run(t, 10, 2, func(c *extenttest.Cluster) {
+		volume := c.AddVolume(0, 1)
+		c.Servers[0].Process.Pause()
+		c.Schedule(100*time.Millisecond, func() {
+			require.Equal(t, []clustermap.VolumeID{volume}, c.Client.GetStreamingVolumes())
+			c.Servers[0].Process.Resume()
+		})
+		c.Write(2 << 20)
+		require.Empty(t, c.Client.GetStreamingVolumes())
+	})
+}

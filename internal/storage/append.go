@@ -90,6 +90,9 @@ func (s *Server) admitAppend(appended write) error {
 	if err := s.enqueueWrite(v, appended); err != nil {
 		return err
 	}
+	if extent := appended.address.Extent; v.tails[extent] == nil {
+		v.tails[extent] = newExtentTail()
+	}
 	v.pendingAppendCount++
 	s.statistics.AppendCount++
 	s.statistics.AppendBytes += uint64(len(appended.records))
@@ -126,7 +129,7 @@ func (s *Server) drainWriteQueue(v *volume, extent uint64, queue *writeQueue) {
 	var err error
 	for {
 		s.mutex.Lock()
-		writes := queue.writes
+		writes, tail := queue.writes, v.tails[extent]
 		queue.writes = nil
 		if len(writes) == 0 {
 			delete(v.writeQueues, extent)
@@ -136,15 +139,20 @@ func (s *Server) drainWriteQueue(v *volume, extent uint64, queue *writeQueue) {
 		}
 		s.mutex.Unlock()
 		if err == nil { // After an error, the writes that were queued behind it fail too.
-			err = s.files.useFile(fileKey{v.id, extent}, true, func(file File) error { return writeAndSync(file, writes) })
+			err = s.files.useFile(fileKey{v.id, extent}, true, func(file File) error { return s.writeAndSync(file, writes, tail) })
 		}
 		s.finishWrites(v, writes, err)
 	}
 }
 
-func writeAndSync(file File, writes []write) error {
+func (s *Server) writeAndSync(file File, writes []write, tail *extentTail) error {
 	for _, next := range writes {
 		if err := file.Write(next.records, next.address.Index*record.Size); err != nil {
+			return err
+		}
+	}
+	if tail != nil {
+		if err := tail.prewriteZeros(file, writes, s.options.PrewriteBytes); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,9 @@ type Options struct {
 	MaxConcurrentReads int
 	// MaxOpenFiles limits the extents that stay open.
 	MaxOpenFiles int
+	// PrewriteBytes is how far an extent that receives small appends is extended
+	// with zeros, which makes their syncs cheaper. See journal/extent-syncing.md.
+	PrewriteBytes int64
 	// SealDelay is how long a replica accepts appends after a map has sealed its
 	// volume, so that gateways learn of the replacement first. Safety does not depend on it.
 	SealDelay time.Duration
@@ -39,6 +42,7 @@ func GetDefaultOptions() Options {
 		MaxQueuedReadBytes:     256 << 20,
 		MaxConcurrentReads:     64,
 		MaxOpenFiles:           4096,
+		PrewriteBytes:          256 << 10,
 		SealDelay:              2 * time.Second,
 		MaxConcurrentCopies:    4,
 		TransferBytesPerSecond: 64 << 20,

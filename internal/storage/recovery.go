@@ -61,7 +61,7 @@ func (s *Server) saveManifest(v *volume) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	v.manifestSaved = true
+	v.manifestSaved, v.tails = true, nil
 	return nil
 }
 

@@ -155,3 +155,21 @@ func TestScrubRepairsUnreadRecords(t *testing.T) {
 		require.Zero(t, c.Servers[1].GetStatistics().DamagedVolumes)
 	})
 }
+
+func TestPrewritingOverwritesNoRecord(t *testing.T) {
+	extenttest.Run(t, 8, 2, func(c *extenttest.Cluster) {
+		const recordCount = 300
+		volume, server := c.AddVolume(0, 1), c.Servers[0]
+		require.NoError(t, sched.RunParallel(c.Gateway, recordCount, 20, func(index int) error {
+			c.Sleep(c.DrawDuration(0, 30*time.Millisecond)) // The appends arrive out of order.
+			return sendAppend(c, server, createAppend(c, volume, int64(index)))
+		}))
+		for index := range int64(recordCount) {
+			require.True(t, server.Device.HasRecord(record.Address{Volume: volume, Extent: 7, Index: index}), "index=%d", index)
+		}
+		extents, err := server.Device.Mount(nil).ListExtents(volume)
+		require.NoError(t, err)
+		require.Greater(t, extents[0].SizeBytes, int64(recordCount*record.Size))
+		require.LessOrEqual(t, extents[0].SizeBytes, recordCount*record.Size+c.ServerOptions.PrewriteBytes)
+	})
+}

@@ -42,6 +42,7 @@ type volume struct {
 	usedBytes int64
 
 	writeQueues        map[uint64]*writeQueue
+	tails              map[uint64]*extentTail // Of the extents that this process has appended to.
 	pendingAppendCount int
 	// userCount counts the reads and write queues that may have a file open.
 	userCount int
@@ -102,6 +103,7 @@ func (s *Server) updateVolumes(next *clustermap.Map, firstNewID clustermap.Volum
 		v.entry, v.listed, v.assignedAt = entry, true, max(v.assignedAt, entry.ChangedAt)
 		if entry.ID >= firstNewID && v.loadState == loaded {
 			v.caughtUp, v.sealed, v.openAt = true, entry.State != clustermap.VolumeOpen, now
+			v.tails = map[uint64]*extentTail{}
 		}
 	}
 	s.clusterMap = next
