@@ -33,6 +33,10 @@ func Merge(reports []*Report) (*Report, error) {
 		}
 	}
 	for _, report := range reports {
+		// Idle time in a sample would understate the CPU time per operation.
+		if excess := max(0, merged.StartTime.Sub(report.StartTime)) + max(0, report.EndTime.Sub(merged.EndTime)); excess > merged.EndTime.Sub(merged.StartTime)/50+usageSamplingPeriod {
+			return nil, fmt.Errorf("a usage sample from %v to %v exceeds the load's window by %v", report.StartTime, report.EndTime, excess)
+		}
 		for role, usage := range report.Usage {
 			merged.Usage[role] = merged.Usage[role].add(usage)
 		}

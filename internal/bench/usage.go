@@ -45,9 +45,11 @@ func getOwnProcess() Process { return Process{Role: roleLoad, PID: os.Getpid()} 
 // The result has no load of its own, and is meant for Merge.
 func SampleUsage(ctx context.Context, processes []Process, startTime, endTime time.Time) (*Report, error) {
 	report := newReport(Options{})
-	report.StartTime, report.EndTime = startTime, endTime
+	sleepUntil(ctx, startTime)
+	report.StartTime = time.Now()
 	var err error
 	report.Usage, err = measureUsage(ctx, processes, startTime, endTime)
+	report.EndTime = time.Now()
 	return report, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tenure/internal/bench"
+	"tenure/internal/config"
 	"tenure/internal/localcluster"
 	"tenure/internal/s3client"
 )
@@ -20,6 +21,7 @@ import (
 type targetFlags struct {
 	options     s3client.Options
 	clusterPath string
+	configPath  string
 	caPath      string
 }
 
@@ -27,6 +29,7 @@ func addTargetFlags(command *cobra.Command, defaultBucket string) *targetFlags {
 	target := &targetFlags{options: s3client.GetDefaultOptions()}
 	options, flags := &target.options, command.Flags()
 	flags.StringVar(&target.clusterPath, "cluster", "", "`path` of a cluster.json, which supplies endpoints, credentials and server processes")
+	flags.StringVar(&target.configPath, "config", "", "`path` of a Tenure configuration, which supplies endpoints and credentials")
 	flags.StringSliceVar(&options.Endpoints, "endpoints", nil, "S3 endpoints as [https://]HOST:PORT; credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	flags.StringVar(&options.Bucket, "bucket", defaultBucket, "bucket name")
 	flags.StringVar(&options.Region, "region", options.Region, "signing region")
@@ -34,31 +37,46 @@ func addTargetFlags(command *cobra.Command, defaultBucket string) *targetFlags {
 	flags.BoolVar(&options.UnsignedPayload, "unsigned-payload", false, "do not sign the SHA-256 of bodies")
 	flags.DurationVar(&options.Timeout, "timeout", options.Timeout, "limit for a request with its retries")
 	flags.DurationVar(&options.AttemptTimeout, "attempt-timeout", options.AttemptTimeout, "limit for one attempt")
-	command.MarkFlagsOneRequired("cluster", "endpoints")
+	command.MarkFlagsOneRequired("cluster", "config", "endpoints")
 	return target
 }
 
-func readClusterFile(path string) (cluster localcluster.Description, err error) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(content, &cluster)
+// describeCluster reads --cluster, or else --config, or else the credentials in the environment.
+func (t *targetFlags) describeCluster() (cluster localcluster.Description, err error) {
+	switch {
+	case t.clusterPath != "":
+		content, err := os.ReadFile(t.clusterPath)
+		if err = cmp.Or(err, json.Unmarshal(content, &cluster)); err != nil {
+			return cluster, fmt.Errorf("read cluster file %s: %w", t.clusterPath, err)
+		}
+	case t.configPath != "":
+		settings, err := config.Load(t.configPath)
+		if err != nil {
+			return cluster, err
+		}
+		cluster.AccessKey, cluster.SecretKey = settings.S3.AccessKey, settings.S3.SecretKey
+		t.options.Region = settings.S3.Region
+		scheme := "http://"
+		if settings.S3.CertificateFile != "" {
+			scheme = "https://"
+		}
+		for _, gateway := range settings.GetNodes(config.RoleGateway) {
+			cluster.Endpoints = append(cluster.Endpoints, scheme+gateway.S3Address)
+		}
+	default:
+		cluster.AccessKey, cluster.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+		if cluster.AccessKey == "" || cluster.SecretKey == "" {
+			err = errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --cluster or --config")
+		}
 	}
-	if err != nil {
-		return cluster, fmt.Errorf("read cluster file %s: %w", path, err)
-	}
-	return cluster, nil
+	return cluster, err
 }
 
 // createClient also returns the server processes of --cluster.
 func (t *targetFlags) createClient() (*s3client.Client, []bench.Process, error) {
-	cluster := localcluster.Description{AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
-	if t.clusterPath != "" {
-		var err error
-		if cluster, err = readClusterFile(t.clusterPath); err != nil {
-			return nil, nil, err
-		}
-	} else if cluster.AccessKey == "" || cluster.SecretKey == "" {
-		return nil, nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --cluster")
+	cluster, err := t.describeCluster()
+	if err != nil {
+		return nil, nil, err
 	}
 	options := t.options
 	options.AccessKey, options.SecretKey = cluster.AccessKey, cluster.SecretKey
