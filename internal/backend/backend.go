@@ -46,4 +46,16 @@ type GetOptions struct {
 	KnownToExist bool
 	// Background states that no client waits for the value.
 	Background bool
+	// Offset and Length select a byte range, which is clipped to the value. A
+	// Length of 0 selects the rest of it. A range requires KnownToExist.
+	Offset, Length int
+}
+
+// ClipValue returns the range of value that Offset and Length, which are not negative, select.
+func (o GetOptions) ClipValue(value []byte) []byte {
+	value = value[min(o.Offset, len(value)):]
+	if o.Length > 0 {
+		return value[:min(o.Length, len(value))]
+	}
+	return value
 }

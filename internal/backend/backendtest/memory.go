@@ -50,11 +50,11 @@ func (m *Memory) Put(partition backend.Partition, key string, value []byte) erro
 }
 
 // Get implements backend.Backend.
-func (m *Memory) Get(partition backend.Partition, key string, _ backend.GetOptions) ([]byte, bool, error) {
+func (m *Memory) Get(partition backend.Partition, key string, options backend.GetOptions) ([]byte, bool, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	value, found := m.getPartition(partition).values[key]
-	return value, found, nil
+	return options.ClipValue(value), found, nil
 }
 
 // Delete implements backend.Backend.

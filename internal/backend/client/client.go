@@ -177,8 +177,13 @@ func (c *Client) Get(partition backend.Partition, key string, options backend.Ge
 	if err != nil {
 		return nil, false, err
 	}
+	if options.Offset < 0 || options.Length < 0 || (!options.KnownToExist && options.Offset|options.Length != 0) {
+		return nil, false, fmt.Errorf("%w: a range must not be negative, and requires KnownToExist: %+v", wire.ErrInvalidRequest, options)
+	}
 	c.getCount.Add(1)
-	request := &wire.GetRequest{Key: encodedKey}
+	request := &wire.GetRequest{
+		Key: encodedKey, Offset: uint32(min(options.Offset, backend.MaxValueBytes)), Length: uint32(min(options.Length, backend.MaxValueBytes)),
+	}
 	call := quorumCall[wire.GetRequest, wire.GetReply]{
 		method: wire.Get, lane: rpc.LaneInteractive, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
 		getBootIDs: func(reply *wire.GetReply) wire.BootIDs { return reply.BootIDs }, initialCount: quorumSize,

@@ -118,6 +118,10 @@ func (s *Server) handleGet(request *wire.GetRequest, respond func(*wire.GetReply
 	s.endpoint.Runtime.Go(func() {
 		defer slots.Release(1)
 		stamp, value, err := s.readRecord(replica, request.Key)
+		if value != nil && (request.Offset != 0 || request.Length != 0) {
+			value.Bytes = backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)}.ClipValue(value.Bytes)
+			stamp.Checksum = wire.ComputeChecksum(value.Bytes)
+		}
 		respond(&wire.GetReply{BootIDs: s.getBootIDs(replica), Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
 		value.Release()
 	})

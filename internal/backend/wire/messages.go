@@ -67,13 +67,15 @@ type WriteReply struct {
 	ConflictVersion uint64
 }
 
-// GetRequest asks for one key.
+// GetRequest asks for one key. Offset and Length are those of backend.GetOptions.
 type GetRequest struct {
-	Route Route
-	Key   string
+	Route  Route
+	Key    string
+	Offset uint32
+	Length uint32
 }
 
-// GetReply carries the value, if any, as the attachment.
+// GetReply carries the requested range of the value, if any, as the attachment. Stamp.Checksum covers that range.
 type GetReply struct {
 	BootIDs        BootIDs
 	Stamp          Stamp

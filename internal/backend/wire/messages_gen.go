@@ -1156,13 +1156,15 @@ func (z *GetReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Route.Fingerprint)
 	o = msgp.AppendInt(o, z.Route.ServerIndex)
 	o = msgp.AppendString(o, z.Key)
+	o = msgp.AppendUint32(o, z.Offset)
+	o = msgp.AppendUint32(o, z.Length)
 	return
 }
 
@@ -1217,6 +1219,22 @@ func (z *GetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Offset, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Length, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1231,7 +1249,7 @@ func (z *GetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Key)
+	s = 1 + 1 + msgp.Uint64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Key) + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
