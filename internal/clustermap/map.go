@@ -99,6 +99,8 @@ type Source struct {
 type StorageServer struct {
 	Node
 	Draining bool
+	// Lost is set once an operator has declared the server's disk permanently lost.
+	Lost bool
 }
 
 // VolumeState is a stage in a volume's life. It only increases.

@@ -698,9 +698,9 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
 			for za0004 := range z.StorageServers {
-				// map header, size 2
+				// map header, size 3
 				// string "Node"
-				o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 				o, err = z.StorageServers[za0004].Node.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "StorageServers", za0004, "Node")
@@ -709,6 +709,9 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Draining"
 				o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
 				o = msgp.AppendBool(o, z.StorageServers[za0004].Draining)
+				// string "Lost"
+				o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+				o = msgp.AppendBool(o, z.StorageServers[za0004].Lost)
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
@@ -1070,6 +1073,12 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "StorageServers", za0004, "Draining")
 							return
 						}
+					case "Lost":
+						z.StorageServers[za0004].Lost, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "StorageServers", za0004, "Lost")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -1418,7 +1427,7 @@ func (z *Delta) Msgsize() (s int) {
 	}
 	s += 15 + msgp.ArrayHeaderSize + (len(z.RemovedMembers) * (msgp.Uint64Size)) + 15 + msgp.ArrayHeaderSize
 	for za0004 := range z.StorageServers {
-		s += 1 + 5 + z.StorageServers[za0004].Node.Msgsize() + 9 + msgp.BoolSize
+		s += 1 + 5 + z.StorageServers[za0004].Node.Msgsize() + 9 + msgp.BoolSize + 5 + msgp.BoolSize
 	}
 	s += 22 + msgp.ArrayHeaderSize
 	for za0005 := range z.RemovedStorageServers {
@@ -1741,9 +1750,9 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
 	for za0003 := range z.StorageServers {
-		// map header, size 2
+		// map header, size 3
 		// string "Node"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 		o, err = z.StorageServers[za0003].Node.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "StorageServers", za0003, "Node")
@@ -1752,6 +1761,9 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Draining"
 		o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.StorageServers[za0003].Draining)
+		// string "Lost"
+		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+		o = msgp.AppendBool(o, z.StorageServers[za0003].Lost)
 	}
 	// string "Volumes"
 	o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
@@ -1959,6 +1971,12 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "StorageServers", za0003, "Draining")
 							return
 						}
+					case "Lost":
+						z.StorageServers[za0003].Lost, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "StorageServers", za0003, "Lost")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -2154,7 +2172,7 @@ func (z *Map) Msgsize() (s int) {
 	}
 	s += 15 + msgp.ArrayHeaderSize
 	for za0003 := range z.StorageServers {
-		s += 1 + 5 + z.StorageServers[za0003].Node.Msgsize() + 9 + msgp.BoolSize
+		s += 1 + 5 + z.StorageServers[za0003].Node.Msgsize() + 9 + msgp.BoolSize + 5 + msgp.BoolSize
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0004 := range z.Volumes {
@@ -2950,9 +2968,9 @@ func (z SourceKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Node"
-	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -2961,6 +2979,9 @@ func (z *StorageServer) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Draining"
 	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Draining)
+	// string "Lost"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.Lost)
 	return
 }
 
@@ -2998,6 +3019,12 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Draining")
 				return
 			}
+		case "Lost":
+			z.Lost, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3012,7 +3039,7 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageServer) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 9 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 9 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 

@@ -1,0 +1,180 @@
+package clustermap
+
+import "slices"
+
+// AddMember admits an incarnation. The caller has verified that it was never sealed.
+func (d *Draft) AddMember(node Node, incarnation IncarnationID) {
+	if d.FindMember(incarnation) == nil && !slices.Contains(d.SealedLogs, incarnation) {
+		d.putMember(Member{Node: node, Incarnation: incarnation})
+	}
+}
+
+// SetStopping drains incarnation for the rest of its life.
+func (d *Draft) SetStopping(incarnation IncarnationID) {
+	if member := d.FindMember(incarnation); member != nil {
+		changed := *member
+		changed.Stopping = true
+		d.putMember(changed)
+	}
+}
+
+// SetIsolated records whether most gateways cannot reach incarnation.
+func (d *Draft) SetIsolated(incarnation IncarnationID, isolated bool) {
+	if member := d.FindMember(incarnation); member != nil {
+		changed := *member
+		changed.Isolated = isolated
+		d.putMember(changed)
+	}
+}
+
+func (d *Draft) putMember(member Member) {
+	member.Draining = member.Stopping || d.IsDrained(member.Name)
+	if existing := d.FindMember(member.Incarnation); existing == nil || *existing != member {
+		putSorted(&d.Members, d.base.Members, member, getMemberKey)
+	}
+}
+
+func (d *Draft) editShard(id ShardID) *Shard { return &unshareList(&d.Shards, d.base.Shards)[id] }
+
+// SealMember removes incarnation, whose log is sealed at end and holds
+// checkpoints, and leaves its shards without an owner. This is step (e) of R9.
+func (d *Draft) SealMember(incarnation IncarnationID, end uint64, checkpoints []Checkpoint) {
+	if d.FindMember(incarnation) == nil {
+		return
+	}
+	removeSorted(&d.Members, d.base.Members, incarnation, getMemberKey)
+	putSorted(&d.SealedLogs, d.base.SealedLogs, incarnation, getIdentityKey)
+	for index, shard := range d.Shards {
+		if shard.Owner != incarnation {
+			continue
+		}
+		// An opened shard has no other source. If its checkpoint is missing, the next open must fail (R2).
+		inLog := shard.Source.Kind == SourceOpened || slices.ContainsFunc(checkpoints, func(checkpoint Checkpoint) bool {
+			return checkpoint.Shard == ShardID(index) && checkpoint.Epoch == shard.Epoch
+		})
+		if inLog {
+			shard.Source = Source{Kind: SourceLog, Incarnation: incarnation, End: end}
+		}
+		*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: shard.Source}
+	}
+}
+
+// ForgetSealedLog records that the log of incarnation is deleted.
+func (d *Draft) ForgetSealedLog(incarnation IncarnationID) {
+	removeSorted(&d.SealedLogs, d.base.SealedLogs, incarnation, getIdentityKey)
+}
+
+// SelectNews returns the part of report that m does not reflect yet and would accept.
+func (m *Map) SelectNews(report OwnerReport) OwnerReport {
+	news := OwnerReport{Incarnation: report.Incarnation, MapVersion: report.MapVersion}
+	isCurrent := func(checkpoint Checkpoint) bool {
+		return int(checkpoint.Shard) < len(m.Shards) && report.Incarnation != 0 &&
+			m.Shards[checkpoint.Shard].Owner == report.Incarnation && m.Shards[checkpoint.Shard].Epoch == checkpoint.Epoch
+	}
+	for _, checkpoint := range report.Opened {
+		if isCurrent(checkpoint) && m.Shards[checkpoint.Shard].Source.Kind != SourceOpened {
+			news.Opened = append(news.Opened, checkpoint)
+		}
+	}
+	for _, checkpoint := range report.Released {
+		if isCurrent(checkpoint) {
+			news.Released = append(news.Released, checkpoint)
+		}
+	}
+	return news
+}
+
+// ApplyReport clears the sources of opened shards (R10), and leaves released shards without an owner (R11).
+func (d *Draft) ApplyReport(report OwnerReport) {
+	news := d.SelectNews(report)
+	for _, checkpoint := range news.Opened {
+		d.editShard(checkpoint.Shard).Source = Source{Kind: SourceOpened}
+	}
+	for _, checkpoint := range news.Released {
+		*d.editShard(checkpoint.Shard) = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest, Manifest: checkpoint.Manifest}}
+	}
+}
+
+// shardLoads holds the number of shards that each of a set of members has or will receive.
+type shardLoads struct {
+	members []IncarnationID
+	counts  []int
+}
+
+func (d *Draft) measureLoads(members []IncarnationID) shardLoads {
+	counts := make(map[IncarnationID]int, len(members))
+	for _, shard := range d.Shards {
+		if !shard.Releasing {
+			counts[shard.Owner]++
+		}
+	}
+	loads := shardLoads{members: members, counts: make([]int, len(members))}
+	for index, member := range members {
+		loads.counts[index] = counts[member]
+	}
+	return loads
+}
+
+func (l shardLoads) addToLeastLoaded() IncarnationID {
+	index := slices.Index(l.counts, slices.Min(l.counts))
+	l.counts[index]++
+	return l.members[index]
+}
+
+// AssignShards gives each shard without an owner to the least loaded of targets, which are members.
+func (d *Draft) AssignShards(targets []IncarnationID) {
+	if len(targets) == 0 {
+		return
+	}
+	loads := d.measureLoads(targets)
+	for index, shard := range d.Shards {
+		if shard.Owner == 0 {
+			*d.editShard(ShardID(index)) = Shard{Owner: loads.addToLeastLoaded(), Epoch: d.Version, Source: shard.Source}
+		}
+	}
+}
+
+// RequestReleases starts the fewest moves that empty the members that are not
+// eligible, and even out targets to within one shard. At most moveLimit shards
+// are between release and open, except that an isolated member releases all at once.
+func (d *Draft) RequestReleases(targets []IncarnationID, moveLimit int) {
+	if len(targets) == 0 {
+		return
+	}
+	loads := d.measureLoads(targets)
+	releasingCount, openingCount := 0, 0
+	for _, shard := range d.Shards {
+		if shard.Releasing || shard.Owner == 0 {
+			releasingCount++
+			loads.addToLeastLoaded()
+		} else if shard.Source.Kind != SourceOpened && slices.Contains(targets, shard.Owner) {
+			openingCount++
+		}
+	}
+	releaseShard := func(owner IncarnationID) bool {
+		index := slices.IndexFunc(d.Shards, func(shard Shard) bool {
+			return shard.Owner == owner && !shard.Releasing && shard.Source.Kind == SourceOpened
+		})
+		if index >= 0 {
+			d.editShard(ShardID(index)).Releasing = true
+			loads.addToLeastLoaded()
+			releasingCount++
+		}
+		return index >= 0
+	}
+	for _, member := range d.Members {
+		// One release is always allowed, so that a shard that cannot be opened does not block a drain.
+		for !member.IsEligible() && (member.Isolated || releasingCount == 0 || releasingCount+openingCount < moveLimit) {
+			if !releaseShard(member.Incarnation) {
+				break
+			}
+		}
+	}
+	for releasingCount+openingCount < moveLimit && slices.Max(loads.counts)-slices.Min(loads.counts) > 1 {
+		index := slices.Index(loads.counts, slices.Max(loads.counts))
+		if !releaseShard(targets[index]) {
+			break
+		}
+		loads.counts[index]--
+	}
+}

@@ -1,0 +1,113 @@
+package clustermap
+
+import "slices"
+
+// HasServer reports whether the storage server named name holds a replica of v.
+func (v *Volume) HasServer(name string) bool { return v.Servers[0] == name || v.Servers[1] == name }
+
+// GetPartner returns the server of the replica that is not on the server named name.
+func (v *Volume) GetPartner(name string) string {
+	if v.Servers[0] == name {
+		return v.Servers[1]
+	}
+	return v.Servers[0]
+}
+
+// RegisterStorageServer adds a storage server, or updates its address and labels.
+func (d *Draft) RegisterStorageServer(node Node) {
+	server := StorageServer{Node: node}
+	if existing := d.FindStorageServer(node.Name); existing != nil {
+		server.Lost = existing.Lost
+	}
+	d.putStorageServer(server)
+}
+
+// DeclareLost drains a storage server, and lets repair proceed from a partner that cannot catch up from it.
+func (d *Draft) DeclareLost(name string) {
+	if server := d.FindStorageServer(name); server != nil {
+		d.SetDrained(name, true)
+		d.putStorageServer(StorageServer{Node: server.Node, Lost: true})
+	}
+}
+
+func (d *Draft) putStorageServer(server StorageServer) {
+	server.Draining = d.IsDrained(server.Name)
+	server.Lost = server.Lost && server.Draining
+	if existing := d.FindStorageServer(server.Name); existing == nil || *existing != server {
+		putSorted(&d.StorageServers, d.base.StorageServers, server, getStorageServerKey)
+	}
+}
+
+// RemoveStorageServer removes a draining storage server that holds no replica.
+func (d *Draft) RemoveStorageServer(name string) {
+	server := d.FindStorageServer(name)
+	if server != nil && server.Draining && !slices.ContainsFunc(d.Volumes, func(volume Volume) bool { return volume.HasServer(name) }) {
+		removeSorted(&d.StorageServers, d.base.StorageServers, name, getStorageServerKey)
+	}
+}
+
+// isValidPair reports whether servers are registered and on different hosts.
+func (d *Draft) isValidPair(servers [2]string) bool {
+	first, second := d.FindStorageServer(servers[0]), d.FindStorageServer(servers[1])
+	return first != nil && second != nil && first.Host != second.Host
+}
+
+// AddVolume adds an open volume on two storage servers on different hosts.
+func (d *Draft) AddVolume(class VolumeClass, servers [2]string, capacityBytes int64) {
+	if d.isValidPair(servers) {
+		d.NextVolumeID++
+		d.putVolume(Volume{ID: d.NextVolumeID - 1, Class: class, Servers: servers, CapacityBytes: capacityBytes})
+	}
+}
+
+func (d *Draft) putVolume(volume Volume) {
+	volume.ChangedAt = d.Version
+	putSorted(&d.Volumes, d.base.Volumes, volume, getVolumeKey)
+}
+
+// SealVolume seals an open volume.
+func (d *Draft) SealVolume(id VolumeID) { d.advanceVolume(id, VolumeOpen, VolumeSealed) }
+
+// CondemnVolume condemns a sealed volume (R19).
+func (d *Draft) CondemnVolume(id VolumeID) { d.advanceVolume(id, VolumeSealed, VolumeCondemned) }
+
+func (d *Draft) advanceVolume(id VolumeID, from, to VolumeState) {
+	if volume := d.FindVolume(id); volume != nil && volume.State == from {
+		changed := *volume
+		changed.State = to
+		d.putVolume(changed)
+	}
+}
+
+// RemoveVolumes removes those of ids that are condemned. The caller has shown that no shard points into them (R19).
+func (d *Draft) RemoveVolumes(ids ...VolumeID) {
+	for _, id := range ids {
+		if volume := d.FindVolume(id); volume != nil && volume.State == VolumeCondemned {
+			removeSorted(&d.Volumes, d.base.Volumes, id, getVolumeKey)
+		}
+	}
+}
+
+// ReplaceReplica moves a replica of copied from the server named previous to
+// the one named next (R18). copied is the volume as it was published when the
+// copy began; if it has changed since, next may have discarded the copy, and
+// ReplaceReplica returns false.
+func (d *Draft) ReplaceReplica(copied Volume, previous, next string) bool {
+	volume := d.FindVolume(copied.ID)
+	if volume == nil || *volume != copied || copied.State == VolumeOpen || !copied.HasServer(previous) {
+		return false
+	}
+	copied.Servers[slices.Index(copied.Servers[:], previous)] = next
+	if !d.isValidPair(copied.Servers) {
+		return false
+	}
+	d.putVolume(copied)
+	return true
+}
+
+// DiscardCopies makes every server that a volume does not list delete its copy.
+func (d *Draft) DiscardCopies(id VolumeID) {
+	if volume := d.FindVolume(id); volume != nil {
+		d.putVolume(*volume)
+	}
+}

@@ -1,0 +1,206 @@
+package controller
+
+import (
+	"fmt"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/controller/wire"
+	metadatawire "tenure/internal/metadata/wire"
+	"tenure/internal/object"
+	"tenure/internal/rpc"
+)
+
+// reservedOutcomeCount is the part of wire.MaxOutcomeCount that S3 requests cannot use, so that they never lock operators out.
+const reservedOutcomeCount = 1000
+
+// handleChange decides change, or replays its outcome (R15).
+func (t *term) handleChange(change *wire.Change) (*wire.Reply, error) {
+	if err := change.Validate(); err != nil {
+		return nil, err
+	}
+	published := t.getMap()
+	if published.FindOutcome(change.Request.ID) == nil {
+		var err error
+		if published, err = t.commitChange(change); err != nil {
+			return nil, err
+		}
+	}
+	outcome := published.FindOutcome(change.Request.ID)
+	if outcome == nil {
+		return nil, fmt.Errorf("%w: the deletion of bucket %q is undecided", object.ErrUnavailable, change.Name)
+	}
+	if outcome.Request != change.Request {
+		return &wire.Reply{MapVersion: published.Version, Refusal: object.ErrRequestMismatch.Code}, nil
+	}
+	isSetting := change.Kind == wire.SetWriteRules || change.Kind == wire.SetLifecycleRules
+	if bucket := published.FindBucketByName(change.Name); isSetting && outcome.ErrorCode == "" && bucket != nil {
+		if _, err := t.checkBucket(bucket.ID, published.Version); err != nil {
+			return nil, err
+		}
+	}
+	return &wire.Reply{MapVersion: published.Version, Refusal: outcome.ErrorCode}, nil
+}
+
+// checkBucket succeeds once every owner uses a map of at least version.
+func (t *term) checkBucket(bucket clustermap.BucketID, version clustermap.Version) (empty bool, err error) {
+	empty, err = metadatawire.CheckBucket(t.dependencies.Endpoint, t.dependencies.Watcher, bucket, version, t.options.BarrierTimeout)
+	if err != nil {
+		return false, fmt.Errorf("%w: check bucket ID=%d: %s", object.ErrUnavailable, bucket, err.Error())
+	}
+	return empty, nil
+}
+
+// commitChange returns a published map that holds the outcome of change, unless a deletion is still undecided.
+func (t *term) commitChange(change *wire.Change) (*clustermap.Map, error) {
+	// Condemning a bucket pauses its requests, so a bucket that holds objects is refused without that.
+	var occupied clustermap.BucketID
+	current := t.getMap()
+	if bucket := current.FindBucketByName(change.Name); change.Kind == wire.DeleteBucket && bucket != nil && !bucket.Condemned {
+		empty, err := t.checkBucket(bucket.ID, current.Version)
+		if err != nil {
+			return nil, err
+		}
+		if !empty {
+			occupied = bucket.ID
+		}
+	}
+	var rejection error
+	published, err := t.submitTransition(func(draft *clustermap.Draft) { rejection = t.decideChange(draft, change, occupied) })
+	if err != nil {
+		return nil, err
+	}
+	if rejection != nil || published.FindOutcome(change.Request.ID) != nil {
+		return published, rejection
+	}
+	t.committed.WaitUntil(t.runtime, t.options.BarrierTimeout, func() bool {
+		bucket := t.getMap().FindBucketByName(change.Name)
+		return bucket == nil || !bucket.Condemned
+	})
+	return t.getMap(), nil
+}
+
+// decideChange records an outcome or condemns a bucket. It returns an error if it can do neither now.
+func (t *term) decideChange(draft *clustermap.Draft, change *wire.Change, occupied clustermap.BucketID) error {
+	outcomeLimit := wire.MaxOutcomeCount
+	if change.Kind <= wire.SetLifecycleRules {
+		outcomeLimit -= reservedOutcomeCount
+	}
+	bucket := draft.FindBucketByName(change.Name)
+	switch {
+	case draft.FindOutcome(change.Request.ID) != nil:
+	case change.StampedAt.Add(t.options.StampMargin) < draft.ClusterTime:
+		return fmt.Errorf("%w: the request is older than margin=%s", object.ErrUnavailable, t.options.StampMargin)
+	case len(draft.Outcomes) >= outcomeLimit:
+		return fmt.Errorf("%w: %d bucket operations were made within the retry window", object.ErrUnavailable, len(draft.Outcomes))
+	case change.Kind == wire.DeleteBucket && bucket != nil && bucket.Condemned:
+	case change.Kind == wire.DeleteBucket && bucket != nil && bucket.ID != occupied:
+		condemned := *bucket
+		condemned.Condemned, condemned.Deletion = true, change.Request
+		draft.UpdateBucket(condemned)
+	default:
+		errorCode := ""
+		if refusal := t.applyChange(draft, change); refusal != nil {
+			errorCode = refusal.Code
+		}
+		draft.RecordOutcome(change.Request, errorCode)
+	}
+	return nil
+}
+
+func (t *term) applyChange(draft *clustermap.Draft, change *wire.Change) *rpc.Error {
+	if change.ExceedsTotalSettings(&draft.Map) {
+		return wire.ErrLimitReached
+	}
+	switch change.Kind {
+	case wire.PutAccessKey, wire.DeleteAccessKey:
+		return applyAccessKeyChange(draft, change)
+	case wire.DrainServer, wire.CancelDrain, wire.DeclareLost:
+		return applyDrainChange(draft, change)
+	default:
+		return applyBucketChange(draft, change, t.runtime.GetWallTime().UnixMilli())
+	}
+}
+
+func applyBucketChange(draft *clustermap.Draft, change *wire.Change, wallTime int64) *rpc.Error {
+	bucket := draft.FindBucketByName(change.Name)
+	switch {
+	case change.Kind == wire.CreateBucket && bucket != nil:
+		return object.ErrBucketExists
+	case change.Kind == wire.CreateBucket && len(draft.Buckets) >= wire.MaxBucketCount:
+		return object.ErrTooManyBuckets
+	case change.Kind == wire.CreateBucket:
+		draft.CreateBucket(change.Name, wallTime)
+	case bucket == nil:
+		return object.ErrNoSuchBucket
+	case change.Kind == wire.DeleteBucket:
+		return object.ErrBucketNotEmpty
+	default:
+		changed := *bucket
+		if change.Kind == wire.SetWriteRules {
+			changed.WriteRules = change.WriteRules
+		} else {
+			changed.LifecycleRules = change.LifecycleRules
+		}
+		draft.UpdateBucket(changed)
+	}
+	return nil
+}
+
+func applyAccessKeyChange(draft *clustermap.Draft, change *wire.Change) *rpc.Error {
+	exists := draft.FindAccessKey(change.Name) != nil
+	switch {
+	case change.Kind == wire.DeleteAccessKey && !exists:
+		return wire.ErrNoSuchAccessKey
+	case change.Kind == wire.DeleteAccessKey:
+		draft.RemoveAccessKey(change.Name)
+	case !exists && len(draft.AccessKeys) >= wire.MaxAccessKeyCount:
+		return wire.ErrLimitReached
+	default:
+		draft.PutAccessKey(*change.AccessKey)
+	}
+	return nil
+}
+
+func applyDrainChange(draft *clustermap.Draft, change *wire.Change) *rpc.Error {
+	isStorageServer, drained := draft.FindStorageServer(change.Name) != nil, draft.IsDrained(change.Name)
+	switch {
+	case !isStorageServer && (change.Kind == wire.DeclareLost || !drained && draft.FindMemberByName(change.Name) == nil):
+		return wire.ErrNoSuchServer
+	case change.Kind != wire.CancelDrain && !drained && len(draft.DrainedNames) >= wire.MaxDrainedNameCount:
+		return wire.ErrLimitReached
+	case change.Kind == wire.DeclareLost:
+		draft.DeclareLost(change.Name)
+	default:
+		draft.SetDrained(change.Name, change.Kind == wire.DrainServer)
+	}
+	return nil
+}
+
+// startBucketDeletions resolves each condemned bucket, whichever controller condemned it (R19).
+// Only one goroutine resolves a bucket, so the bucket stays condemned from its check to its removal.
+func (t *term) startBucketDeletions() {
+	current := t.getMap()
+	for _, bucket := range current.Buckets {
+		if !bucket.Condemned || t.deleting[bucket.ID] {
+			continue
+		}
+		t.deleting[bucket.ID] = true
+		t.runtime.Go(func() {
+			empty, err := t.checkBucket(bucket.ID, current.Version)
+			t.submitUntilEnd(func(draft *clustermap.Draft) {
+				delete(t.deleting, bucket.ID)
+				if empty {
+					draft.RemoveBucket(bucket.ID)
+					draft.RecordOutcome(bucket.Deletion, "")
+					return
+				}
+				restored := *draft.FindBucket(bucket.ID)
+				restored.Condemned, restored.Deletion = false, clustermap.Request{}
+				draft.UpdateBucket(restored)
+				if err == nil {
+					draft.RecordOutcome(bucket.Deletion, object.ErrBucketNotEmpty.Code)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,169 @@
+// Package client calls the controller on behalf of gateways, storage servers and operators.
+package client
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/controller/wire"
+	"tenure/internal/object"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+)
+
+const (
+	requestIDBytes = 16
+	minRetryDelay  = 10 * time.Millisecond
+	maxRetryDelay  = 200 * time.Millisecond
+)
+
+// Options holds the tunables of a Client.
+type Options struct {
+	// RequestTimeout limits an operation with all of its attempts.
+	RequestTimeout time.Duration
+	// AttemptTimeout limits a heartbeat, a probe and an operation's first attempt. It doubles after each timeout.
+	AttemptTimeout time.Duration
+	// GatewayHeartbeatInterval must be well below the controller's lease duration.
+	GatewayHeartbeatInterval time.Duration
+	StorageHeartbeatInterval time.Duration
+}
+
+// GetDefaultOptions returns the default Options.
+func GetDefaultOptions() Options {
+	return Options{
+		RequestTimeout: 10 * time.Second, AttemptTimeout: 750 * time.Millisecond,
+		GatewayHeartbeatInterval: 500 * time.Millisecond, StorageHeartbeatInterval: 2 * time.Second,
+	}
+}
+
+// Client is safe for concurrent use. A change applies at most once, and its
+// method returns only after the watcher's map reflects the outcome.
+// object.ErrUnavailable means that the outcome is unknown.
+type Client struct {
+	endpoint rpc.Endpoint
+	runtime  sched.Runtime
+	watcher  clustermap.Watcher
+	router   *wire.Router
+	options  Options
+	logger   *slog.Logger
+}
+
+// New returns a Client. It starts nothing.
+func New(endpoint rpc.Endpoint, watcher clustermap.Watcher, options Options, logger *slog.Logger) *Client {
+	return &Client{endpoint: endpoint, runtime: endpoint.Runtime, watcher: watcher, router: wire.NewRouter(endpoint, watcher), options: options, logger: logger}
+}
+
+// CreateBucket creates an empty bucket.
+func (c *Client) CreateBucket(caller object.Caller, name string) error {
+	return c.applyChange(caller, wire.Change{Kind: wire.CreateBucket, Name: name})
+}
+
+// DeleteBucket deletes a bucket that holds no object.
+func (c *Client) DeleteBucket(caller object.Caller, name string) error {
+	return c.applyChange(caller, wire.Change{Kind: wire.DeleteBucket, Name: name})
+}
+
+// SetLifecycleRules replaces the lifecycle rules of bucket, and returns once every owner uses them.
+func (c *Client) SetLifecycleRules(caller object.Caller, bucket string, rules []clustermap.LifecycleRule) error {
+	return c.applyChange(caller, wire.Change{Kind: wire.SetLifecycleRules, Name: bucket, LifecycleRules: rules})
+}
+
+// SetWriteRules replaces the write rules of bucket, and returns once every owner enforces them.
+func (c *Client) SetWriteRules(caller object.Caller, bucket string, rules []clustermap.WriteRule) error {
+	return c.applyChange(caller, wire.Change{Kind: wire.SetWriteRules, Name: bucket, WriteRules: rules})
+}
+
+// PutAccessKey adds or replaces an access key. Each gateway uses it from its next map on.
+func (c *Client) PutAccessKey(key clustermap.AccessKey) error {
+	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.PutAccessKey, Name: key.ID, AccessKey: &key})
+}
+
+// DeleteAccessKey deletes an access key. Each gateway refuses it from its next map on.
+func (c *Client) DeleteAccessKey(id string) error {
+	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.DeleteAccessKey, Name: id})
+}
+
+// DrainServer starts moving the shards or volumes off a server, and keeps it empty until CancelDrain.
+func (c *Client) DrainServer(name string) error {
+	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.DrainServer, Name: name})
+}
+
+// CancelDrain undoes DrainServer and DeclareServerLost.
+func (c *Client) CancelDrain(name string) error {
+	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.CancelDrain, Name: name})
+}
+
+// DeclareServerLost drains a storage server whose disk is permanently lost.
+// Its volumes are then copied even from partners that lack records.
+func (c *Client) DeclareServerLost(name string) error {
+	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.DeclareLost, Name: name})
+}
+
+// GetStatus returns the controller's view of the cluster.
+func (c *Client) GetStatus() (*wire.Status, error) {
+	reply, err := c.callUntil(c.runtime.Now()+c.options.RequestTimeout, wire.Request{Status: true})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Status, nil
+}
+
+func (c *Client) applyChange(caller object.Caller, change wire.Change) error {
+	parameters, err := change.MarshalMsg(nil)
+	if err != nil {
+		return fmt.Errorf("encode change of %q: %w", change.Name, err)
+	}
+	if caller.IdempotencyKey == "" {
+		caller.IdempotencyKey = fmt.Sprintf("%016x%016x", c.runtime.Random(), c.runtime.Random())
+	}
+	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %q", caller.AccessKeyID, change.Name, change.Kind, caller.IdempotencyKey))
+	change.Request = clustermap.Request{ID: string(id[:requestIDBytes]), Fingerprint: xxh3.Hash(parameters)}
+	if err := change.Validate(); err != nil {
+		return err
+	}
+	deadline := c.runtime.Now() + c.options.RequestTimeout
+	current, err := c.waitForVersion(1, deadline)
+	if err != nil {
+		return err
+	}
+	change.StampedAt = current.ClusterTime
+	reply, err := c.callUntil(deadline, wire.Request{Change: &change})
+	if err != nil {
+		return err
+	}
+	if _, err := c.waitForVersion(reply.MapVersion, max(deadline, c.runtime.Now()+c.options.AttemptTimeout)); err != nil {
+		return err
+	}
+	return wire.FindRefusal(reply.Refusal)
+}
+
+func (c *Client) waitForVersion(minimum clustermap.Version, deadline time.Duration) (*clustermap.Map, error) {
+	current := c.watcher.WaitForVersion(minimum, deadline-c.runtime.Now())
+	if current == nil || current.Version < minimum {
+		return nil, fmt.Errorf("%w: cannot read a cluster map of version %d or higher from the backend", object.ErrUnavailable, minimum)
+	}
+	return current, nil
+}
+
+func (c *Client) callUntil(deadline time.Duration, request wire.Request) (*wire.Reply, error) {
+	timeout := c.options.AttemptTimeout
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		reply, err := c.router.Call(request, max(minRetryDelay, min(timeout, deadline-c.runtime.Now())))
+		if err == nil || errors.Is(err, wire.ErrInvalidRequest) {
+			return reply, err
+		}
+		if c.runtime.Now()+delay >= deadline {
+			return nil, fmt.Errorf("%w: no answer from the controller: %w", object.ErrUnavailable, err)
+		}
+		if errors.Is(err, rpc.ErrTimeout) {
+			timeout *= 2
+		}
+		c.runtime.Sleep(delay)
+	}
+}

@@ -1,0 +1,179 @@
+// Package controller runs on every metadata server. It reports the local owner
+// to the elected controller, watches that controller, and takes over if it
+// fails. While elected, it is the only writer of the cluster map: it detects
+// failures, moves shards (R8 to R11), allocates and repairs volumes (R18), and
+// applies changes of configuration.
+//
+// No safety rule depends on its timing. Clocks decide only when it acts.
+package controller
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/clustermap"
+	"tenure/internal/controller/wire"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+)
+
+// Owner is the metadata server of the same process.
+type Owner interface {
+	// GetReport does not block.
+	GetReport() clustermap.OwnerReport
+	// SetReportListener registers a function that is called after the report changes.
+	SetReportListener(listener func())
+}
+
+// Dependencies holds what a Controller uses.
+type Dependencies struct {
+	Endpoint rpc.Endpoint
+	Backend  backend.Backend
+	Watcher  clustermap.Watcher
+	Node     clustermap.Node
+	Owner    Owner
+	Logger   *slog.Logger
+}
+
+// Controller is one metadata server's part in controlling the cluster.
+type Controller struct {
+	dependencies Dependencies
+	runtime      sched.Runtime
+	options      Options
+	router       *wire.Router
+	detector     *detector
+	handoffs     handoffHistory
+	counters     counters
+	// term is nil while this process does not lead.
+	term         atomic.Pointer[term]
+	stopping     atomic.Bool
+	wakeElection sched.Signal
+	wakeReporter sched.Signal
+	mapChanged   sched.Condition
+}
+
+// Start runs a Controller until ctx is canceled. It does not block.
+func Start(ctx context.Context, dependencies Dependencies, options Options) *Controller {
+	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
+	c := &Controller{
+		dependencies: dependencies, runtime: runtime, options: options, router: wire.NewRouter(endpoint, dependencies.Watcher),
+		wakeElection: runtime.NewSignal(), wakeReporter: runtime.NewSignal(),
+	}
+	c.detector = newDetector(c)
+	wire.HandleAnnouncements(endpoint, dependencies.Watcher)
+	wire.Execute.Handle(endpoint, c.handleRequest)
+	wire.Probe.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*wire.ProbeReply, error)) {
+		respond(&wire.ProbeReply{Incarnation: c.detector.getSelf(), Leading: c.IsLeading()}, nil)
+	})
+	dependencies.Owner.SetReportListener(c.wakeReporter.Notify)
+	dependencies.Watcher.Subscribe(func() {
+		c.handoffs.recordMap(dependencies.Watcher.GetMap(), runtime.GetWallTime())
+		c.wakeReporter.Notify()
+		c.notifyObservation()
+		c.mapChanged.Broadcast()
+	})
+	runtime.Go(func() { c.detector.runObservations(ctx) })
+	runtime.Go(func() { c.runElections(ctx) })
+	runtime.Go(func() { c.runReports(ctx) })
+	return c
+}
+
+// notifyObservation wakes whichever loop acts on maps and failures.
+func (c *Controller) notifyObservation() {
+	c.wakeElection.Notify()
+	if term := c.term.Load(); term != nil {
+		term.wake.Notify()
+	}
+}
+
+// IsLeading reports whether this process believes that it is the controller.
+func (c *Controller) IsLeading() bool { return c.term.Load() != nil }
+
+// Submit applies transition to the next map, and returns that map once it is
+// published. transition runs on the commit goroutine and must not block. Unless
+// this process leads, Submit returns wire.ErrNotController; a transition that
+// has run by then may still take effect.
+func (c *Controller) Submit(transition func(*clustermap.Draft)) (*clustermap.Map, error) {
+	term := c.term.Load()
+	if term == nil {
+		return nil, wire.ErrNotController
+	}
+	return term.submitTransition(transition)
+}
+
+// Stop hands this incarnation's shards and the controller role to other
+// members, and returns once it has neither, or once no member could take them.
+// Call it before the process exits. The next incarnation takes its share back.
+func (c *Controller) Stop(timeout time.Duration) error {
+	c.stopping.Store(true)
+	c.wakeReporter.Notify()
+	handedOver := c.mapChanged.WaitUntil(c.runtime, timeout, func() bool {
+		current, self := c.dependencies.Watcher.GetMap(), c.detector.getSelf()
+		if current == nil || current.FindMember(self) == nil {
+			return true
+		}
+		hasSuccessor := slices.ContainsFunc(current.Members, func(member clustermap.Member) bool {
+			return member.Incarnation != self && member.IsEligible()
+		})
+		return !hasSuccessor || current.FindMember(self).Stopping && current.Controller != self && current.CountShards()[self] == 0
+	})
+	if !handedOver {
+		return fmt.Errorf("shards were not handed over within timeout=%s; they will be taken over by seal", timeout)
+	}
+	return nil
+}
+
+// runReports sends the owner's report whenever the map does not reflect it.
+func (c *Controller) runReports(ctx context.Context) {
+	lastError := ""
+	for ctx.Err() == nil {
+		report := c.buildReport()
+		if report == nil {
+			c.wakeReporter.Wait(c.options.LeaseDuration)
+			continue
+		}
+		var err error
+		if term := c.term.Load(); term != nil {
+			_, err = term.handleMemberReport(report)
+		} else {
+			_, err = c.router.Call(wire.Request{Member: report}, c.options.getCallTimeout())
+		}
+		if isInvalidRequest(err) && err.Error() != lastError {
+			lastError = err.Error()
+			c.dependencies.Logger.Error("the controller refuses this server", "error", err)
+		}
+		c.wakeReporter.Wait(c.options.getTickInterval() / 4)
+	}
+}
+
+// buildReport returns nil if the map reflects everything that the owner has to report.
+func (c *Controller) buildReport() *wire.MemberReport {
+	report := c.dependencies.Owner.GetReport()
+	c.detector.setSelf(report.Incarnation)
+	current, stopping := c.dependencies.Watcher.GetMap(), c.stopping.Load()
+	if current == nil {
+		return nil
+	}
+	member, news := current.FindMember(report.Incarnation), current.SelectNews(report)
+	if member == nil && stopping || member != nil && member.Stopping == stopping && len(news.Opened)+len(news.Released) == 0 {
+		return nil
+	}
+	return &wire.MemberReport{Node: c.dependencies.Node, Report: news, Stopping: stopping}
+}
+
+func (c *Controller) handleRequest(request *wire.Request) (*wire.Reply, error) {
+	if term := c.term.Load(); term != nil {
+		return term.handleRequest(request)
+	}
+	current := c.dependencies.Watcher.GetMap()
+	if !request.Relay || current == nil || current.FindMember(current.Controller) == nil {
+		return nil, wire.ErrNotController
+	}
+	request.Relay = false
+	return wire.Execute.Call(c.dependencies.Endpoint, current.FindMember(current.Controller).Address, request.Timeout, request)
+}

@@ -1,0 +1,188 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/commitlog"
+	"tenure/internal/controller/wire"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+)
+
+// standbyCount is the number of candidates that watch every member. The others
+// watch only the controller, so that the total cost is linear in the number of members.
+const standbyCount = 2
+
+// unreachableProbeCount is the number of failed probes in sequence that make a member unreachable.
+const unreachableProbeCount = 2
+
+// health is what one process has observed of one member.
+type health struct {
+	// leaseAge is the observed time for which the member's log has not grown.
+	leaseAge time.Duration
+	// failedProbeCount counts the probes that have failed since the last success.
+	failedProbeCount int
+	// exited is set once the incarnation is known, or very likely, to have ended.
+	exited bool
+	// expired is set once leaseAge has reached the lease duration.
+	expired bool
+	// leadingAt is when the member last answered that it leads.
+	leadingAt time.Duration
+}
+
+func (h health) isFailed() bool { return h.exited || h.expired }
+func (h health) isReachable() bool {
+	return !h.isFailed() && h.failedProbeCount < unreachableProbeCount
+}
+
+type observation struct {
+	health
+	sequence          uint64
+	listedAt          time.Duration
+	listed            bool // listedAt is the time of the latest list, which succeeded.
+	listing, probing  bool
+	answered, refused bool
+}
+
+// detector observes leases in the backend, and probes members over the network.
+type detector struct {
+	controller *Controller
+	self       atomic.Uint64
+	wake       sched.Signal
+
+	mutex        sync.Mutex
+	observations map[clustermap.IncarnationID]*observation
+	// renewedAt is when any log was last seen to grow, which shows that the backend accepts writes.
+	renewedAt time.Duration
+}
+
+func newDetector(controller *Controller) *detector {
+	d := &detector{controller: controller, wake: controller.runtime.NewSignal(), observations: map[clustermap.IncarnationID]*observation{}}
+	d.self.Store(uint64(controller.dependencies.Owner.GetReport().Incarnation))
+	return d
+}
+
+func (d *detector) getSelf() clustermap.IncarnationID { return clustermap.IncarnationID(d.self.Load()) }
+
+func (d *detector) setSelf(incarnation clustermap.IncarnationID) {
+	if d.self.Swap(uint64(incarnation)) != uint64(incarnation) {
+		d.controller.notifyObservation()
+	}
+}
+
+// getHealth returns the zero value, which is healthy, for a member that is not observed.
+func (d *detector) getHealth(incarnation clustermap.IncarnationID) health {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if observed := d.observations[incarnation]; observed != nil {
+		return observed.health
+	}
+	return health{}
+}
+
+func (d *detector) runObservations(ctx context.Context) {
+	c := d.controller
+	for ctx.Err() == nil {
+		current := c.dependencies.Watcher.GetMap()
+		term := c.term.Load()
+		if term != nil {
+			current = term.getMap()
+		}
+		if current == nil {
+			d.wake.Wait(c.options.getTickInterval() / 8)
+			continue
+		}
+		watched := current.Members
+		if term == nil && rankCandidate(current, c.dependencies.Node.Name) >= standbyCount {
+			watched = slices.DeleteFunc(slices.Clone(watched), func(member clustermap.Member) bool {
+				return member.Incarnation != current.Controller && member.Incarnation != d.getSelf()
+			})
+		}
+		d.startObservations(watched)
+		d.wake.Wait(c.options.getTickInterval())
+	}
+}
+
+// startObservations does not wait, so that one stalled call delays no other member's observation.
+func (d *detector) startObservations(members []clustermap.Member) {
+	c := d.controller
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous := maps.Clone(d.observations)
+	clear(d.observations)
+	for _, member := range members {
+		observed := previous[member.Incarnation]
+		if observed == nil {
+			observed = &observation{}
+		}
+		d.observations[member.Incarnation] = observed
+		if !observed.listing {
+			observed.listing = true
+			c.runtime.Go(func() {
+				sequence, err := commitlog.GetHighestSequence(c.dependencies.Backend, member.Incarnation)
+				d.updateObservation(observed, func() { d.recordSequence(observed, sequence, err) })
+			})
+		}
+		if !observed.probing && member.Incarnation != d.getSelf() {
+			observed.probing = true
+			wire.Probe.Send(c.dependencies.Endpoint, member.Address, c.options.getCallTimeout(), &rpc.Empty{}, func(reply *wire.ProbeReply, err error) {
+				d.updateObservation(observed, func() { d.recordProbe(observed, member.Incarnation, reply, err) })
+			})
+		}
+	}
+}
+
+func (d *detector) updateObservation(observed *observation, update func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	wasFailed := observed.isFailed()
+	update()
+	// A firewall also refuses connections. So a member that never answered must miss renewals as well.
+	if observed.refused && (observed.answered || observed.leaseAge >= 3*d.controller.options.getTickInterval()) {
+		observed.exited = true
+	}
+	if observed.isFailed() && !wasFailed {
+		d.controller.notifyObservation()
+	}
+}
+
+// recordSequence adds to the lease's age only time that this process has observed:
+// not its own pauses, its failed lists, or periods in which no log grew, its own included.
+func (d *detector) recordSequence(observed *observation, sequence uint64, err error) {
+	options, now := &d.controller.options, d.controller.runtime.Now()
+	isMember := d.observations[d.getSelf()] != nil
+	switch {
+	case err != nil:
+	case sequence > observed.sequence:
+		if observed.sequence != 0 {
+			d.renewedAt = now
+		}
+		observed.sequence, observed.leaseAge = sequence, 0
+	case isMember && now-d.renewedAt > options.LeaseDuration/2:
+		observed.leaseAge = 0
+	case observed.listed:
+		observed.leaseAge += min(now-observed.listedAt, 2*options.getTickInterval())
+	}
+	observed.listing, observed.listed, observed.listedAt = false, err == nil, now
+	// Lists are one tick apart, give or take their latency. The slack avoids waiting a whole tick for that.
+	observed.expired = observed.leaseAge >= options.LeaseDuration-options.getTickInterval()/4
+}
+
+func (d *detector) recordProbe(observed *observation, incarnation clustermap.IncarnationID, reply *wire.ProbeReply, err error) {
+	observed.probing, observed.refused = false, errors.Is(err, rpc.ErrRefused)
+	if err != nil {
+		observed.failedProbeCount++
+		return
+	}
+	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
+	if reply.Leading {
+		observed.leadingAt = d.controller.runtime.Now()
+	}
+}

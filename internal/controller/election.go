@@ -1,0 +1,149 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/mapstore"
+)
+
+const (
+	// maxCandidateRank limits the delay of a campaign in a large cluster.
+	maxCandidateRank = 4
+	// cutOffPenaltyLeaseCount is for how many lease durations a controller that was cut off lets others campaign first.
+	cutOffPenaltyLeaseCount = 15
+)
+
+// rankCandidate returns the position of the server named name in the order of
+// succession: eligible members first, and then those on another host than the controller.
+func rankCandidate(current *clustermap.Map, name string) int {
+	controller := current.FindMember(current.Controller)
+	getPenalty := func(member clustermap.Member) int {
+		switch {
+		case !member.IsEligible():
+			return 2
+		case controller != nil && member.Host == controller.Host:
+			return 1
+		}
+		return 0
+	}
+	self := current.FindMemberByName(name)
+	if self == nil {
+		return maxCandidateRank
+	}
+	rank := 0
+	for _, member := range current.Members {
+		if member.Incarnation != current.Controller && cmp.Or(cmp.Compare(getPenalty(member), getPenalty(*self)), cmp.Compare(member.Name, name)) < 0 {
+			rank++
+		}
+	}
+	return min(rank, maxCandidateRank)
+}
+
+// candidacy decides when this process campaigns. Only the election goroutine uses it.
+type candidacy struct {
+	*Controller
+	version       clustermap.Version
+	versionSeenAt time.Duration
+	// campaignAt is when to campaign if the map of version is still the newest, or 0 if its controller works.
+	campaignAt time.Duration
+	// notBefore delays a campaign after a failed one.
+	notBefore    time.Duration
+	penaltyUntil time.Duration
+}
+
+func (c *Controller) runElections(ctx context.Context) {
+	candidate := &candidacy{Controller: c, versionSeenAt: c.runtime.Now()}
+	for ctx.Err() == nil {
+		if remaining := candidate.getTimeUntilCampaign(); remaining > 0 {
+			c.wakeElection.Wait(remaining)
+			continue
+		}
+		// The local map may be stale, and a newer one may name a working controller.
+		current, err := c.dependencies.Watcher.Refresh()
+		if err == nil && current.Version != candidate.version {
+			continue
+		}
+		if err == nil || errors.Is(err, mapstore.ErrNoMap) {
+			candidate.runCampaign(ctx, current)
+		}
+		candidate.notBefore = c.runtime.Now() + c.drawDelay(c.options.getTickInterval()/2)
+	}
+}
+
+// drawDelay returns a random duration from minimum to twice minimum.
+func (c *Controller) drawDelay(minimum time.Duration) time.Duration {
+	return minimum + time.Duration(c.runtime.Random()%uint64(minimum+1))
+}
+
+// getTimeUntilCampaign returns how long to wait before asking again, or at most 0 to campaign now.
+func (c *candidacy) getTimeUntilCampaign() time.Duration {
+	current, now, tick := c.dependencies.Watcher.GetMap(), c.runtime.Now(), c.options.getTickInterval()
+	if current == nil {
+		return c.notBefore - now
+	}
+	if current.Version != c.version {
+		c.version, c.versionSeenAt, c.campaignAt = current.Version, now, 0
+	}
+	if !c.isControllerFailed(current) {
+		c.campaignAt = 0
+		return tick
+	}
+	if c.campaignAt == 0 {
+		c.campaignAt = now + c.getCampaignDelay(current)
+	}
+	c.dependencies.Watcher.RequestRefresh()
+	return min(max(c.campaignAt, c.notBefore)-now, tick/4)
+}
+
+func (c *candidacy) isControllerFailed(current *clustermap.Map) bool {
+	controller := current.FindMember(current.Controller)
+	if controller == nil || controller.Incarnation == c.detector.getSelf() || controller.Node == c.dependencies.Node {
+		return true
+	}
+	observed := c.detector.getHealth(controller.Incarnation)
+	if observed.failedProbeCount > 0 {
+		c.dependencies.Watcher.RequestRefresh() // A controller that is cut off resigns through the map.
+	}
+	// A controller can renew its lease and yet be unable to commit maps.
+	idleTime := c.runtime.Now() - max(c.versionSeenAt, observed.leadingAt)
+	return observed.isFailed() || idleTime > 2*c.options.ClusterTimeStep+c.options.LeaseDuration
+}
+
+// getCampaignDelay staggers candidates, so that they rarely depose each other.
+func (c *candidacy) getCampaignDelay(current *clustermap.Map) time.Duration {
+	rank, step := rankCandidate(current, c.dependencies.Node.Name), c.options.getTickInterval()/3
+	delay := time.Duration(rank) * step
+	if rank == maxCandidateRank {
+		delay = c.drawDelay(delay)
+	}
+	if c.runtime.Now() < c.penaltyUntil {
+		delay += c.options.LeaseDuration
+	}
+	return max(delay, 1)
+}
+
+// runCampaign runs an election and, if it is won, the whole term.
+func (c *candidacy) runCampaign(ctx context.Context, known *clustermap.Map) {
+	logger, self := c.dependencies.Logger, c.detector.getSelf()
+	writer, err := mapstore.Elect(c.dependencies.Backend, self, known)
+	if err != nil {
+		logger.Warn("election failed", "error", err)
+		return
+	}
+	term, err := startTerm(c.Controller, writer, self, known)
+	if err != nil {
+		logger.Info("election lost", "reason", err)
+		return
+	}
+	c.counters.electionCount.Add(1)
+	logger.Info("elected as the controller", "map_version", term.getMap().Version)
+	err = term.runUntilEnd(ctx)
+	logger.Info("no longer the controller", "reason", err)
+	if errors.Is(err, errCutOff) {
+		c.penaltyUntil = c.runtime.Now() + cutOffPenaltyLeaseCount*c.options.LeaseDuration
+	}
+}

@@ -1,0 +1,61 @@
+package controller
+
+import "time"
+
+// Options holds the tunables of a Controller. Every metadata server should have the same values.
+type Options struct {
+	// ShardCount is used only when the first map is created. It is 1 to 65,535.
+	ShardCount int
+	// LeaseDuration is how long a member's log may stop growing before the member is sealed. P5 needs at most 3 s.
+	LeaseDuration time.Duration
+	// MaxConcurrentMoves limits the shards that are paused at once by rebalance and drain.
+	MaxConcurrentMoves int
+	// StartupDelay is how long shards stay unassigned after a cold start, so that all servers can join first.
+	StartupDelay time.Duration
+	// ClusterTimeStep is the longest interval between two maps.
+	ClusterTimeStep time.Duration
+	// OutcomeRetention is the retry window of P4.
+	OutcomeRetention time.Duration
+	// StampMargin is the age above which a request is refused. Outcomes are kept that much longer (R16).
+	StampMargin time.Duration
+	// BarrierTimeout limits one check of a bucket by all owners.
+	BarrierTimeout time.Duration
+	// MaintenanceInterval separates the rounds that delete sealed logs and old maps.
+	MaintenanceInterval time.Duration
+
+	VolumeCapacityBytes int64
+	// StoragePollInterval is the interval between status calls to a storage server. It grows with their number.
+	StoragePollInterval time.Duration
+	// StorageTimeout limits a call to a storage server. Two timeouts in sequence mark it as down.
+	StorageTimeout time.Duration
+	// RepairDelay is how long a storage server must be down before its volumes are copied to others.
+	RepairDelay time.Duration
+	// MaxCopiesPerServer limits the concurrent copies from, and separately to, one storage server.
+	MaxCopiesPerServer int
+}
+
+// GetDefaultOptions returns the default Options.
+func GetDefaultOptions() Options {
+	return Options{
+		ShardCount:          256,
+		LeaseDuration:       2 * time.Second,
+		MaxConcurrentMoves:  8,
+		StartupDelay:        250 * time.Millisecond,
+		ClusterTimeStep:     2 * time.Second,
+		OutcomeRetention:    time.Hour,
+		StampMargin:         5 * time.Minute,
+		BarrierTimeout:      4 * time.Second,
+		MaintenanceInterval: 5 * time.Second,
+		VolumeCapacityBytes: 1 << 30,
+		StoragePollInterval: 250 * time.Millisecond,
+		StorageTimeout:      time.Second,
+		RepairDelay:         time.Minute,
+		MaxCopiesPerServer:  2,
+	}
+}
+
+// getTickInterval returns the interval between two observations of a lease.
+func (o *Options) getTickInterval() time.Duration { return o.LeaseDuration / 8 }
+
+// getCallTimeout returns the timeout of a probe, an announcement or a report.
+func (o *Options) getCallTimeout() time.Duration { return o.LeaseDuration / 2 }

@@ -1,0 +1,206 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/commitlog"
+	"tenure/internal/controller/wire"
+	"tenure/internal/object"
+)
+
+// checkAdmission refuses an incarnation whose fence exists: it may have been
+// sealed, and a second seal could choose another end for the same log.
+func (t *term) checkAdmission(node clustermap.Node, incarnation clustermap.IncarnationID) error {
+	if err := wire.ValidateNode(node); err != nil {
+		return err
+	}
+	fenced, err := commitlog.IsFenced(t.dependencies.Backend, incarnation)
+	if err != nil {
+		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+	}
+	if fenced || incarnation == 0 {
+		return fmt.Errorf("%w: incarnation %s is fenced", object.ErrUnavailable, incarnation)
+	}
+	return nil
+}
+
+func (t *term) handleMemberReport(report *wire.MemberReport) (*wire.Reply, error) {
+	current, incarnation := t.getMap(), report.Report.Incarnation
+	member, news := current.FindMember(incarnation), current.SelectNews(report.Report)
+	if member != nil && (member.Stopping || !report.Stopping) && len(news.Opened)+len(news.Released) == 0 {
+		return &wire.Reply{MapVersion: current.Version}, nil
+	}
+	if member == nil {
+		if err := t.checkNameConflict(current, report.Node); err != nil {
+			return nil, err
+		}
+		if err := t.checkAdmission(report.Node, incarnation); err != nil {
+			return nil, err
+		}
+	}
+	published, err := t.submitTransition(func(draft *clustermap.Draft) {
+		// The fence was read after current, so the check covers only the seals up to current.
+		if member == nil && t.lastSealedAt <= current.Version {
+			t.admitMember(draft, report.Node, incarnation)
+		}
+		if report.Stopping {
+			draft.SetStopping(incarnation)
+		}
+		draft.ApplyReport(report.Report)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Reply{MapVersion: published.Version}, nil
+}
+
+// checkNameConflict keeps two running processes with one name from sealing each other in turn.
+func (t *term) checkNameConflict(current *clustermap.Map, node clustermap.Node) error {
+	if other := current.FindMemberByName(node.Name); other != nil && other.Address != node.Address && !t.detector.getHealth(other.Incarnation).isFailed() {
+		return fmt.Errorf("%w: the name %q belongs to the running metadata server at %s", wire.ErrInvalidRequest, node.Name, other.Address)
+	}
+	if len(current.Members) >= wire.MaxServerCount {
+		return fmt.Errorf("%w: the cluster already has %d metadata servers", wire.ErrInvalidRequest, len(current.Members))
+	}
+	return nil
+}
+
+func (t *term) admitMember(draft *clustermap.Draft, node clustermap.Node, incarnation clustermap.IncarnationID) {
+	if draft.FindMember(incarnation) != nil {
+		return
+	}
+	for _, member := range draft.Members {
+		if member.Name == node.Name {
+			t.startSeal(member, "a new incarnation has the same name")
+		}
+	}
+	draft.AddMember(node, incarnation)
+	t.dependencies.Logger.Info("admitting a metadata server", "name", node.Name, "incarnation", incarnation)
+}
+
+// startSeal seals member in the background (R9). Once begun, it is retried until the term ends.
+func (t *term) startSeal(member clustermap.Member, reason string) {
+	incarnation, logger := member.Incarnation, t.dependencies.Logger
+	if t.sealing[incarnation] || incarnation == t.self {
+		return
+	}
+	t.sealing[incarnation] = true
+	logger.Warn("sealing a metadata server", "name", member.Name, "incarnation", incarnation, "reason", reason)
+	t.runtime.Go(func() {
+		for t.term.Load() == t {
+			result, err := commitlog.Seal(t.runtime, t.dependencies.Backend, incarnation)
+			if err != nil {
+				logger.Warn("seal failed and will be retried", "error", err)
+				t.runtime.Sleep(t.options.getTickInterval() / 4)
+				continue
+			}
+			t.submitUntilEnd(func(draft *clustermap.Draft) {
+				draft.SealMember(incarnation, result.End, result.Checkpoints)
+				delete(t.sealing, incarnation)
+				t.lastSealedAt = draft.Version
+				t.counters.sealCount.Add(1)
+			})
+			return
+		}
+	})
+}
+
+// memberSets classifies the members that have not failed. Each set includes the next.
+type memberSets struct {
+	live, eligible, preferred []clustermap.IncarnationID
+	reachableCount            int
+}
+
+func (t *term) classifyMembers(current *clustermap.Map) (sets memberSets) {
+	for _, member := range current.Members {
+		observed := t.detector.getHealth(member.Incarnation)
+		if t.sealing[member.Incarnation] || observed.isFailed() {
+			continue
+		}
+		sets.live = append(sets.live, member.Incarnation)
+		if observed.isReachable() {
+			sets.reachableCount++
+		}
+		if member.IsEligible() {
+			sets.eligible = append(sets.eligible, member.Incarnation)
+			if observed.isReachable() {
+				sets.preferred = append(sets.preferred, member.Incarnation)
+			}
+		}
+	}
+	return sets
+}
+
+// reconcileOwnership seals failed members, and assigns and rebalances shards.
+func (t *term) reconcileOwnership(draft *clustermap.Draft) {
+	t.updateIsolation(draft)
+	sets := t.classifyMembers(&draft.Map)
+	// Failed probes are evidence against a member only if most others answer.
+	trustsProbes := 2*sets.reachableCount >= len(sets.live) && len(sets.preferred) > 0
+	for _, member := range draft.Members {
+		switch observed := t.detector.getHealth(member.Incarnation); {
+		case observed.exited:
+			t.startSeal(member, "its process has exited")
+		case observed.expired:
+			t.startSeal(member, "its lease has expired")
+		case trustsProbes && !observed.isReachable() && owesRelease(&draft.Map, member):
+			t.startSeal(member, "it must release shards, and is unreachable")
+		}
+	}
+	if t.runtime.Now() < t.assignAt {
+		return
+	}
+	sets = t.classifyMembers(&draft.Map)
+	// A shard goes to the best set that is not empty; AssignShards leaves none for the others.
+	draft.AssignShards(sets.preferred)
+	draft.AssignShards(sets.eligible)
+	draft.AssignShards(sets.live)
+	if len(t.sealing) == 0 {
+		draft.RequestReleases(sets.preferred, t.options.MaxConcurrentMoves)
+	}
+}
+
+func owesRelease(current *clustermap.Map, member clustermap.Member) bool {
+	return slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
+		return shard.Owner == member.Incarnation && (shard.Releasing || member.Isolated)
+	})
+}
+
+// updateIsolation marks the members that most gateways cannot reach.
+func (t *term) updateIsolation(draft *clustermap.Draft) {
+	gateways := t.listGateways()
+	if len(gateways) == 0 || t.runtime.Now()-t.startedAt < t.options.LeaseDuration/2 {
+		return // Too few gateways have reported in this term to form a majority.
+	}
+	complaintCounts := map[clustermap.IncarnationID]int{}
+	for _, gateway := range gateways {
+		for _, incarnation := range gateway.Heartbeat.Unreachable {
+			complaintCounts[incarnation]++
+		}
+	}
+	for _, member := range draft.Members {
+		draft.SetIsolated(member.Incarnation, 2*complaintCounts[member.Incarnation] > len(gateways))
+	}
+}
+
+// findReasonToResign returns nil unless another member would be a better controller.
+func (t *term) findReasonToResign(draft *clustermap.Draft) error {
+	sets := t.classifyMembers(&draft.Map)
+	unreachableCount := len(sets.live) - sets.reachableCount
+	switch {
+	case !draft.FindMember(t.self).IsEligible() && len(sets.preferred) > 0:
+		return errHandedOver
+	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && len(t.listGateways()) == 0:
+		// A member that is paused or cut off from the backend also stops answering. Its lease decides that case.
+		if !slices.ContainsFunc(sets.live, func(member clustermap.IncarnationID) bool {
+			return t.detector.getHealth(member).leaseAge > t.options.LeaseDuration/2
+		}) {
+			return errCutOff
+		}
+	case len(sets.preferred) > 1 && t.storage.isCutOff():
+		return errCutOff
+	}
+	return nil
+}

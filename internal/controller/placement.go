@@ -1,0 +1,147 @@
+package controller
+
+import (
+	"slices"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/controller/wire"
+	storagewire "tenure/internal/storage/wire"
+)
+
+// The number of distinct hosts with which each storage server shares an open
+// volume. With two or more, the loss of any one host leaves open volumes.
+const (
+	stablePartnerCount   = 3
+	volatilePartnerCount = 2
+	// lowSpaceDivisor: a server with less than this fraction of the mean free space needs only one partner.
+	lowSpaceDivisor = 4
+)
+
+type transition = func(*clustermap.Draft)
+
+func refusesAppends(replica storagewire.VolumeStatus) bool { return replica.Full || replica.Sealed }
+
+func isOpenVolume(current *clustermap.Map, id clustermap.VolumeID) bool {
+	volume := current.FindVolume(id)
+	return volume != nil && volume.State == clustermap.VolumeOpen
+}
+
+// planVolumes seals the open volumes that cannot take appends, and allocates their replacements.
+func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) (transitions []transition) {
+	refusing := map[clustermap.VolumeID]bool{}
+	for _, server := range view.servers {
+		if server.status != nil {
+			for _, replica := range server.status.Volumes {
+				refusing[replica.ID] = refusing[replica.ID] || refusesAppends(replica) && !replica.Unlisted
+			}
+		}
+	}
+	// Gateways may reach a server that the controller cannot, so its volumes stay open unless others can replace them.
+	canReplace := slices.ContainsFunc(view.usable, func(server *serverState) bool { return server.Host != view.usable[0].Host })
+	mustClose := func(name string) bool {
+		server := view.byName[name]
+		return canReplace && (server.Draining || server.isDown() || server.isReady() && server.status.FreeBytes <= 0)
+	}
+	var open []clustermap.Volume
+	for index := range current.Volumes {
+		switch volume := &current.Volumes[index]; {
+		case volume.State != clustermap.VolumeOpen:
+		case refusing[volume.ID] || mustClose(volume.Servers[0]) || mustClose(volume.Servers[1]):
+			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
+		default:
+			open = append(open, *volume)
+		}
+	}
+	if !canReplace || len(current.Volumes) >= wire.MaxVolumeCount {
+		return transitions
+	}
+	for class, partnerCount := range []int{clustermap.ClassStable: stablePartnerCount, clustermap.ClassVolatile: volatilePartnerCount} {
+		for _, pair := range choosePairs(view, open, clustermap.VolumeClass(class), partnerCount, s.runtime.Random) {
+			transitions = append(transitions, func(draft *clustermap.Draft) {
+				draft.AddVolume(clustermap.VolumeClass(class), pair, s.options.VolumeCapacityBytes)
+			})
+		}
+	}
+	return transitions
+}
+
+// choosePairs returns the new volumes of class that give every usable server
+// partners on partnerCount hosts, or on as many as it can pair with.
+func choosePairs(view storageView, open []clustermap.Volume, class clustermap.VolumeClass, partnerCount int, drawRandom func() uint64) (pairs [][2]string) {
+	partnerHosts := make(map[*serverState][]string, len(view.servers))
+	addPair := func(first, second *serverState) {
+		partnerHosts[first], partnerHosts[second] = append(partnerHosts[first], second.Host), append(partnerHosts[second], first.Host)
+	}
+	for _, volume := range open {
+		if volume.Class == class {
+			addPair(view.byName[volume.Servers[0]], view.byName[volume.Servers[1]])
+		}
+	}
+	var meanFreeBytes int64
+	for _, server := range view.usable {
+		meanFreeBytes += server.status.FreeBytes / int64(len(view.usable))
+	}
+	for _, server := range view.usable {
+		expectedCount := partnerCount
+		if server.status.FreeBytes < meanFreeBytes/lowSpaceDivisor {
+			expectedCount = 1
+		}
+		for countDistinct(partnerHosts[server]) < expectedCount {
+			candidates := slices.DeleteFunc(listPartners(view.usable, server), func(other *serverState) bool {
+				return slices.Contains(partnerHosts[server], other.Host)
+			})
+			// Partners may exceed partnerCount by one. Otherwise the two servers of a full
+			// volume would pair again forever, and a repair would have few sources.
+			partner := drawByFreeSpace(preferServers(candidates, func(other *serverState) bool { return len(partnerHosts[other]) <= partnerCount }), drawRandom)
+			if partner == nil {
+				break
+			}
+			addPair(server, partner)
+			pairs = append(pairs, [2]string{server.Name, partner.Name})
+		}
+	}
+	return pairs
+}
+
+func countDistinct(hosts []string) (count int) {
+	for index, host := range hosts {
+		if !slices.Contains(hosts[:index], host) {
+			count++
+		}
+	}
+	return count
+}
+
+// listPartners returns the servers that may share a volume with server: those
+// on other hosts, and in other zones if there are any.
+func listPartners(servers []*serverState, server *serverState) []*serverState {
+	partners := slices.DeleteFunc(slices.Clone(servers), func(other *serverState) bool { return other.Host == server.Host })
+	return preferServers(partners, func(other *serverState) bool { return other.Zone != server.Zone })
+}
+
+// preferServers returns the preferred servers, or all if there are none. It reuses servers.
+func preferServers(servers []*serverState, isPreferred func(*serverState) bool) []*serverState {
+	if !slices.ContainsFunc(servers, isPreferred) {
+		return servers
+	}
+	return slices.DeleteFunc(servers, func(server *serverState) bool { return !isPreferred(server) })
+}
+
+// drawByFreeSpace returns one of the usable servers with a probability proportional to its free space, or nil.
+func drawByFreeSpace(servers []*serverState, drawRandom func() uint64) *serverState {
+	var totalBytes uint64
+	for _, server := range servers {
+		totalBytes += uint64(server.status.FreeBytes)
+	}
+	if totalBytes == 0 {
+		return nil
+	}
+	remaining := drawRandom() % totalBytes
+	for _, server := range servers {
+		if remaining < uint64(server.status.FreeBytes) {
+			return server
+		}
+		remaining -= uint64(server.status.FreeBytes)
+	}
+	return nil
+}

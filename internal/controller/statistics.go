@@ -1,0 +1,57 @@
+package controller
+
+import "sync/atomic"
+
+// Statistics is a snapshot of one process's counters. The fields from
+// MemberCount on are gauges of the cluster, and are 0 unless Leading is set.
+type Statistics struct {
+	Leading          bool
+	ElectionCount    uint64
+	CommitCount      uint64
+	SealCount        uint64
+	ReplicaMoveCount uint64
+
+	MemberCount            int
+	UnavailableShardCount  int
+	GatewayCount           int
+	StorageServerCount     int
+	DownStorageServerCount int
+	OpenVolumeCount        int
+	VolumeCount            int
+	DegradedVolumeCount    int
+	UnavailableVolumeCount int
+	PendingCopyCount       int
+}
+
+type counters struct {
+	electionCount, commitCount, sealCount, replicaMoveCount atomic.Uint64
+}
+
+// GetStatistics returns a snapshot of the counters.
+func (c *Controller) GetStatistics() Statistics {
+	statistics := Statistics{
+		ElectionCount: c.counters.electionCount.Load(), CommitCount: c.counters.commitCount.Load(),
+		SealCount: c.counters.sealCount.Load(), ReplicaMoveCount: c.counters.replicaMoveCount.Load(),
+	}
+	term := c.term.Load()
+	if term == nil {
+		return statistics
+	}
+	status := term.buildStatus()
+	volumes := status.Volumes
+	statistics.Leading, statistics.MemberCount = true, len(status.Members)
+	statistics.GatewayCount, statistics.StorageServerCount = len(status.Gateways), len(status.StorageServers)
+	statistics.OpenVolumeCount, statistics.VolumeCount = volumes.OpenCount, volumes.OpenCount+volumes.SealedCount+volumes.CondemnedCount
+	statistics.DegradedVolumeCount, statistics.UnavailableVolumeCount = volumes.DegradedCount, volumes.UnavailableCount
+	statistics.PendingCopyCount = volumes.PendingCopyCount
+	statistics.UnavailableShardCount = len(status.Shards)
+	for _, member := range status.Members {
+		statistics.UnavailableShardCount -= member.ShardCount - member.MovingShardCount
+	}
+	for _, server := range status.StorageServers {
+		if !server.Reachable {
+			statistics.DownStorageServerCount++
+		}
+	}
+	return statistics
+}

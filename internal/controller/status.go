@@ -1,0 +1,163 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/controller/wire"
+)
+
+const maxHandoffCount = 64
+
+func (t *term) buildStatus() *wire.Status {
+	current := t.getMap()
+	status := &wire.Status{
+		MapVersion: current.Version, ClusterTime: current.ClusterTime, Controller: t.dependencies.Node.Name,
+		LeaseDuration: t.options.LeaseDuration, Members: t.describeMembers(current), Shards: current.Shards,
+		Gateways: t.listGateways(), Copies: t.storage.repairs.listCopies(), Handoffs: t.handoffs.listHandoffs(),
+		DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
+	}
+	status.StorageServers, status.Volumes = t.storage.describeStorage(current)
+	return status
+}
+
+func (t *term) describeMembers(current *clustermap.Map) []wire.MemberStatus {
+	shardCounts, movingCounts := current.CountShards(), map[clustermap.IncarnationID]int{}
+	for _, shard := range current.Shards {
+		if shard.Releasing || shard.Source.Kind != clustermap.SourceOpened {
+			movingCounts[shard.Owner]++
+		}
+	}
+	var members []wire.MemberStatus
+	for _, member := range current.Members {
+		observed := t.detector.getHealth(member.Incarnation)
+		members = append(members, wire.MemberStatus{
+			Member: member, ShardCount: shardCounts[member.Incarnation], MovingShardCount: movingCounts[member.Incarnation],
+			LeaseAge: observed.leaseAge, Reachable: observed.isReachable(),
+		})
+	}
+	slices.SortStableFunc(members, func(left, right wire.MemberStatus) int { return strings.Compare(left.Member.Name, right.Member.Name) })
+	for index := range members {
+		hasSuccessor := slices.ContainsFunc(members, func(other wire.MemberStatus) bool {
+			return other.Member != members[index].Member && other.Reachable && other.Member.IsEligible()
+		})
+		if !hasSuccessor && members[index].ShardCount > 0 {
+			members[index].StopRisk = "no other metadata server can take its shards"
+		}
+	}
+	return members
+}
+
+func (s *storageManager) describeStorage(current *clustermap.Map) ([]wire.StorageStatus, wire.VolumeSummary) {
+	view := s.getView(current)
+	servers, byName := make([]wire.StorageStatus, len(view.servers)), make(map[string]*wire.StorageStatus, len(view.servers))
+	for index, state := range view.servers {
+		servers[index] = wire.StorageStatus{Server: state.StorageServer, Reachable: state.isReady()}
+		server := &servers[index]
+		byName[state.Name] = server
+		if state.isDown() {
+			server.DownFor = s.runtime.Now() - state.failingSince
+		}
+		if state.status != nil {
+			server.CapacityBytes, server.FreeBytes, server.UsedBytes = state.status.CapacityBytes, state.status.FreeBytes, state.status.UsedBytes
+		}
+	}
+	summary := wire.VolumeSummary{PendingCopyCount: len(s.listPendingMoves(current, view))}
+	stateCounts := [...]*int{clustermap.VolumeOpen: &summary.OpenCount, clustermap.VolumeSealed: &summary.SealedCount, clustermap.VolumeCondemned: &summary.CondemnedCount}
+	soleCopyCounts := map[string]int{}
+	for _, volume := range current.Volumes {
+		*stateCounts[volume.State]++
+		incompleteCount := 0
+		for _, name := range volume.Servers {
+			server := byName[name]
+			server.VolumeCount++
+			if volume.State == clustermap.VolumeOpen {
+				server.OpenVolumeCount++
+			}
+			if !view.byName[name].isReplicaComplete(volume.ID) {
+				incompleteCount++
+				soleCopyCounts[volume.GetPartner(name)]++
+				if server.Reachable {
+					server.IncompleteVolumeCount++
+				}
+			}
+		}
+		if incompleteCount == 1 {
+			summary.DegradedCount++
+		} else if incompleteCount == 2 {
+			summary.UnavailableCount++
+		}
+	}
+	for index, state := range view.servers {
+		servers[index].StopRisk = findStopRisk(state, view, soleCopyCounts[state.Name])
+	}
+	return servers, summary
+}
+
+func findStopRisk(server *serverState, view storageView, soleCopyCount int) string {
+	if soleCopyCount > 0 {
+		return fmt.Sprintf("%d of its volumes have no other complete, reachable copy", soleCopyCount)
+	}
+	firstHost := ""
+	for _, other := range view.usable {
+		if other != server && firstHost == "" {
+			firstHost = other.Host
+		} else if other != server && other.Host != firstHost {
+			return ""
+		}
+	}
+	if server.acceptsVolumes() {
+		return "writes need storage servers with free space on two other hosts"
+	}
+	return ""
+}
+
+// handoffHistory derives recent handoffs from successive maps. Every metadata
+// server keeps one, so the history survives a change of controller.
+type handoffHistory struct {
+	mutex    sync.Mutex
+	previous *clustermap.Map
+	handoffs []wire.Handoff
+}
+
+func (h *handoffHistory) recordMap(next *clustermap.Map, now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	previous, firstIndex := h.previous, len(h.handoffs)
+	if h.previous = next; previous == nil {
+		return
+	}
+	getName := func(current *clustermap.Map, owner clustermap.IncarnationID) string {
+		if member := current.FindMember(owner); member != nil {
+			return member.Name
+		}
+		return ""
+	}
+	for id, shard := range next.Shards {
+		from := previous.Shards[id].Owner
+		if from == shard.Owner {
+			continue
+		}
+		handoff := wire.Handoff{
+			MapVersion: next.Version, ObservedAt: now.UnixMilli(), From: getName(previous, from), To: getName(next, shard.Owner),
+			ShardCount: 1, Sealed: from != 0 && next.FindMember(from) == nil,
+		}
+		index := slices.IndexFunc(h.handoffs[firstIndex:], func(other wire.Handoff) bool { return other.From == handoff.From && other.To == handoff.To })
+		if index >= 0 {
+			h.handoffs[firstIndex+index].ShardCount++
+		} else {
+			h.handoffs = append(h.handoffs, handoff)
+		}
+	}
+	h.handoffs = slices.Delete(h.handoffs, 0, max(0, len(h.handoffs)-maxHandoffCount))
+}
+
+func (h *handoffHistory) listHandoffs() []wire.Handoff {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Clone(h.handoffs)
+}

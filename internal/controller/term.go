@@ -1,0 +1,292 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/commitlog"
+	"tenure/internal/controller/wire"
+	"tenure/internal/mapstore"
+	"tenure/internal/object"
+	"tenure/internal/rpc"
+	"tenure/internal/sched"
+)
+
+const (
+	maxQueuedTransitions = 8192
+	// minCommitInterval lets transitions accumulate, since every process pays for every map.
+	minCommitInterval = 10 * time.Millisecond
+)
+
+// Reasons for the end of a term.
+var (
+	errCutOff     = errors.New("it cannot reach most servers")
+	errHandedOver = errors.New("it is draining or isolated, and another member can lead")
+	errSelfFenced = errors.New("its incarnation was fenced")
+)
+
+type submission struct {
+	transition func(*clustermap.Draft)
+	done       sched.Signal
+	published  *clustermap.Map // nil if the term ended first.
+}
+
+// term is the state of the controller under one ballot. One goroutine commits
+// maps; all others submit transitions to it. Nothing in a term outlives it:
+// the next controller resumes unfinished work from the map alone.
+type term struct {
+	*Controller
+	writer    *mapstore.Writer
+	self      clustermap.IncarnationID
+	startedAt time.Duration
+	published atomic.Pointer[clustermap.Map]
+	wake      sched.Signal
+	committed sched.Condition
+	gateways  gatewayTable
+	storage   *storageManager
+
+	// Only the commit goroutine uses these fields.
+	clusterTimeAt time.Duration // The local time that the map's ClusterTime accounts for.
+	assignAt      time.Duration
+	sealing       map[clustermap.IncarnationID]bool
+	deleting      map[clustermap.BucketID]bool
+	lastSealedAt  clustermap.Version
+
+	mutex sync.Mutex
+	queue []*submission
+	ended bool
+}
+
+// startTerm commits the first map of a ballot, which names self as the controller.
+func startTerm(c *Controller, writer *mapstore.Writer, self clustermap.IncarnationID, known *clustermap.Map) (*term, error) {
+	now := c.runtime.Now()
+	t := &term{
+		Controller: c, writer: writer, self: self, startedAt: now, clusterTimeAt: now, wake: c.runtime.NewSignal(),
+		sealing: map[clustermap.IncarnationID]bool{}, deleting: map[clustermap.BucketID]bool{},
+	}
+	t.storage = newStorageManager(t)
+	draft := clustermap.NewDraft(writer.GetBase())
+	draft.Initialize(c.options.ShardCount)
+	if draft.FindMember(self) == nil {
+		if err := t.checkAdmission(c.dependencies.Node, self); err != nil {
+			return nil, err
+		}
+		draft.AddMember(c.dependencies.Node, self)
+	}
+	if known == nil || known.FindMember(self) == nil {
+		t.assignAt = now + c.options.StartupDelay
+	}
+	draft.Controller = self
+	return t, t.commitDraft(draft)
+}
+
+// getMap returns the last map that this term has published.
+func (t *term) getMap() *clustermap.Map { return t.published.Load() }
+
+// runUntilEnd commits maps, and returns the reason why the term ended.
+func (t *term) runUntilEnd(parent context.Context) error {
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	t.term.Store(t)
+	t.detector.wake.Notify()
+	t.wakeReporter.Notify()
+	t.runtime.Go(func() { t.storage.runRounds(ctx) })
+	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
+	for _, member := range t.getMap().Members {
+		if member.Name == t.dependencies.Node.Name && member.Incarnation != t.self {
+			t.startSeal(member, "a new incarnation has the same name")
+		}
+	}
+	var err error
+	for err == nil {
+		if err = ctx.Err(); err == nil {
+			err = t.commitRound()
+		}
+	}
+	t.term.Store(nil)
+	for _, queued := range t.takeQueue(true) {
+		queued.done.Notify()
+	}
+	return err
+}
+
+func (t *term) takeQueue(end bool) []*submission {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queue := t.queue
+	t.queue, t.ended = nil, end
+	return queue
+}
+
+// commitRound commits one map if any is needed, and then waits for more work.
+func (t *term) commitRound() error {
+	if t.detector.getSelf() != t.self {
+		return errSelfFenced
+	}
+	if newest := t.dependencies.Watcher.GetMap(); newest != nil && newest.Version > t.getMap().Version {
+		return mapstore.ErrDeposed
+	}
+	draft := clustermap.NewDraft(t.getMap())
+	timeAdvanced := t.advanceClusterTime(draft)
+	submissions := t.takeQueue(false)
+	for _, submitted := range submissions {
+		submitted.transition(draft)
+	}
+	t.reconcileOwnership(draft)
+	resignation := t.findReasonToResign(draft)
+	if resignation != nil {
+		draft.Controller = 0
+	}
+	var err error
+	// A submission is committed even if it changes nothing, which proves that it read the newest map.
+	needed := timeAdvanced || len(submissions) > 0 || draft.IsChanged()
+	if needed {
+		err = t.commitDraft(draft)
+	}
+	for _, submitted := range submissions {
+		if err == nil {
+			submitted.published = t.getMap()
+		}
+		submitted.done.Notify()
+	}
+	if err != nil || resignation != nil {
+		return errors.Join(err, resignation)
+	}
+	t.startBucketDeletions()
+	if needed {
+		t.runtime.Sleep(minCommitInterval)
+	}
+	timeout := t.options.getTickInterval()
+	if remaining := t.assignAt - t.runtime.Now(); remaining > -minCommitInterval*2 {
+		timeout = min(timeout, max(remaining, minCommitInterval))
+	}
+	t.wake.Wait(timeout)
+	return nil
+}
+
+// advanceClusterTime adds the elapsed local time once it amounts to a step. It
+// adds at most two steps, so a pause or a jump of the clock expires nothing early (R16).
+func (t *term) advanceClusterTime(draft *clustermap.Draft) bool {
+	now, step := t.runtime.Now(), t.options.ClusterTimeStep
+	if now-t.clusterTimeAt < step {
+		return false
+	}
+	draft.ClusterTime, t.clusterTimeAt = draft.ClusterTime.Add(min(now-t.clusterTimeAt, 2*step)), now
+	draft.ExpireOutcomes(draft.ClusterTime.Add(-t.options.OutcomeRetention - t.options.StampMargin))
+	return true
+}
+
+func (t *term) commitDraft(draft *clustermap.Draft) error {
+	next := new(draft.Map) // A copy, since the draft refers to its base and so to every earlier map.
+	if err := t.writer.Commit(next); err != nil {
+		return err
+	}
+	t.published.Store(next)
+	t.counters.commitCount.Add(1)
+	t.committed.Broadcast()
+	if draft.IsChanged() {
+		t.announceMap(next)
+		t.storage.wakeRound.Notify()
+	}
+	return nil
+}
+
+// announceMap prompts members and gateways to read published. Storage servers learn of it from status calls.
+func (t *term) announceMap(published *clustermap.Map) {
+	var addresses []string
+	for _, member := range published.Members {
+		addresses = append(addresses, member.Address)
+	}
+	for _, gateway := range t.listGateways() {
+		addresses = append(addresses, gateway.Heartbeat.Node.Address)
+	}
+	announcement := &wire.Announcement{MapVersion: published.Version}
+	for _, address := range addresses {
+		wire.Announce.Send(t.dependencies.Endpoint, address, t.options.getCallTimeout(), announcement, func(*rpc.Empty, error) {})
+	}
+}
+
+func (t *term) submitTransition(transition func(*clustermap.Draft)) (*clustermap.Map, error) {
+	submitted := &submission{transition: transition, done: t.runtime.NewSignal()}
+	if err := t.enqueueSubmission(submitted); err != nil {
+		return nil, err
+	}
+	submitted.done.Wait(sched.Forever)
+	if submitted.published == nil {
+		return nil, wire.ErrNotController
+	}
+	return submitted.published, nil
+}
+
+func (t *term) enqueueSubmission(submitted *submission) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ended {
+		return wire.ErrNotController
+	}
+	if len(t.queue) >= maxQueuedTransitions {
+		return fmt.Errorf("%w: %d transitions wait for the controller", object.ErrUnavailable, len(t.queue))
+	}
+	t.queue = append(t.queue, submitted)
+	t.wake.Notify()
+	return nil
+}
+
+// submitUntilEnd is for transitions that must not be dropped while the term lasts.
+func (t *term) submitUntilEnd(transition func(*clustermap.Draft)) {
+	for {
+		if _, err := t.submitTransition(transition); !errors.Is(err, object.ErrUnavailable) {
+			return
+		}
+		t.runtime.Sleep(minCommitInterval)
+	}
+}
+
+func (t *term) handleRequest(request *wire.Request) (*wire.Reply, error) {
+	switch {
+	case request.Member != nil:
+		return t.handleMemberReport(request.Member)
+	case request.Gateway != nil:
+		return &wire.Reply{MapVersion: t.getMap().Version}, t.gateways.recordHeartbeat(request.Gateway, t.runtime.Now())
+	case request.Storage != nil:
+		return t.storage.handleRegistration(*request.Storage)
+	case request.Change != nil:
+		return t.handleChange(request.Change)
+	case request.Status:
+		return &wire.Reply{MapVersion: t.getMap().Version, Status: t.buildStatus()}, nil
+	}
+	return nil, fmt.Errorf("%w: it holds no known operation", wire.ErrInvalidRequest)
+}
+
+func isInvalidRequest(err error) bool { return errors.Is(err, wire.ErrInvalidRequest) }
+
+// deleteGarbage deletes the sealed logs that a published map no longer names as a source (R10), and old maps.
+func (t *term) deleteGarbage() {
+	current, logger := t.getMap(), t.dependencies.Logger
+	var deleted []clustermap.IncarnationID
+	for _, incarnation := range current.SealedLogs {
+		if current.IsLogReferenced(incarnation) {
+			continue
+		}
+		if err := commitlog.DeleteLog(t.dependencies.Backend, incarnation); err != nil {
+			logger.Warn("cannot delete a sealed log", "incarnation", incarnation, "error", err)
+			continue
+		}
+		deleted = append(deleted, incarnation)
+	}
+	if len(deleted) > 0 {
+		t.submitUntilEnd(func(draft *clustermap.Draft) {
+			for _, incarnation := range deleted {
+				draft.ForgetSealedLog(incarnation)
+			}
+		})
+	}
+	if err := t.writer.Compact(current); err != nil {
+		logger.Warn("cannot compact the stored maps", "error", err)
+	}
+}
