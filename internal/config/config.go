@@ -47,6 +47,7 @@ const (
 type Config struct {
 	Cluster    Cluster    `toml:"cluster"`
 	S3         S3         `toml:"s3"`
+	Collection Collection `toml:"collection" comment:"Reclamation of space, and expiry."`
 	Monitoring Monitoring `toml:"monitoring"`
 	TLS        TLS        `toml:"tls" comment:"Mutual TLS between nodes."`
 	Nodes      []Node     `toml:"node"`
@@ -74,6 +75,15 @@ type S3 struct {
 	Domain          string   `toml:"domain" comment:"If set, BUCKET.DOMAIN addresses a bucket (virtual-host style)."`
 	CertificateFile string   `toml:"certificate_file" comment:"If both are set, gateways serve HTTPS."`
 	KeyFile         string   `toml:"key_file"`
+}
+
+// Collection holds the settings of space reclamation and expiry.
+type Collection struct {
+	Interval       Duration `toml:"interval" comment:"Time between rounds."`
+	GracePeriod    Duration `toml:"grace_period" comment:"Time from a volume's last write until it can be collected."`
+	RelocationRate ByteSize `toml:"relocation_rate" comment:"Live bytes per second that one metadata server copies out of collected volumes."`
+	// DayLength, if set, replaces 24 hours as the unit of lifecycle rules. It exists for tests.
+	DayLength Duration `toml:"day_length,omitempty"`
 }
 
 // Monitoring holds the settings of logs and of every node's HTTP endpoints.
@@ -153,6 +163,7 @@ func getDefaults() *Config {
 	return &Config{
 		Cluster:    Cluster{Backend: BackendOrdered, ShardCount: 256, LeaseDuration: "2s", RetryWindow: "1h", RepairDelay: "1m", RepairRate: "64MiB", VolumeSize: "256MiB"},
 		S3:         S3{Region: "us-east-1", CacheSize: "256MiB"},
+		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "16MiB"},
 		Monitoring: Monitoring{LogLevel: "info"},
 		TLS:        TLS{Enabled: true},
 	}

@@ -86,6 +86,13 @@ func (c *Config) findProblems() []problem {
 	v.require(c.S3.Domain == "" || hostNamePattern.MatchString(c.S3.Domain), "s3.domain", `%q is invalid; use a DNS name without scheme or port, such as "s3.example.com"`, c.S3.Domain)
 	v.require((c.S3.CertificateFile == "") == (c.S3.KeyFile == ""), "s3.key_file", "set both certificate_file and key_file, or neither")
 
+	v.requireDuration("collection.interval", c.Collection.Interval, "100ms", "1h")
+	v.requireDuration("collection.grace_period", c.Collection.GracePeriod, c.Collection.Interval, "24h")
+	v.requireSize("collection.relocation_rate", c.Collection.RelocationRate, "1MiB", "64GiB")
+	if c.Collection.DayLength != "" {
+		v.requireDuration("collection.day_length", c.Collection.DayLength, "1s", "24h")
+	}
+
 	v.requireSecret("monitoring.password", c.Monitoring.Password, 16)
 	v.require(slices.Contains([]string{"debug", "info", "warn", "error"}, c.Monitoring.LogLevel), "monitoring.log_level", "%q is invalid; use debug, info, warn or error", c.Monitoring.LogLevel)
 	_, err := c.TLS.NewConfig()

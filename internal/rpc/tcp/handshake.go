@@ -53,7 +53,7 @@ func authenticate(connection io.ReadWriter, secret []byte, local side) error {
 		return err
 	}
 	if !hmac.Equal(remoteProof, computeProof(secret, remote, remoteHello, localHello)) {
-		return fmt.Errorf("%w: the peer has a different secret; compare cluster.id, cluster.secret, cluster.backend and the backend nodes in the two configuration files", ErrRejected)
+		return fmt.Errorf("%w: the peer has a different cluster.id or cluster.secret", ErrRejected)
 	}
 	return nil
 }

@@ -38,8 +38,8 @@ func (t *Transport) openStream(socket *net.TCPConn, local side) (*stream, error)
 		err = authenticate(connection, t.options.Secret, local)
 	}
 	if err != nil {
-		t.counters.failedHandshakes.Add(1)
 		if errors.Is(err, ErrRejected) {
+			t.counters.rejectedHandshakes.Add(1)
 			t.logWarning("handshake failed", socket.RemoteAddr().String(), err)
 		}
 		return nil, fmt.Errorf("handshake: %w", err)

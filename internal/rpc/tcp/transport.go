@@ -65,21 +65,21 @@ func GetDefaultOptions() Options {
 
 // Statistics is a snapshot of a Transport's counters.
 type Statistics struct {
-	FramesSent        uint64
-	BytesSent         uint64
-	Writes            uint64
-	Dials             uint64
-	FailedHandshakes  uint64
-	TimedOutCalls     uint64
-	OverloadedCalls   uint64
-	DisconnectedCalls uint64
-	OpenConnections   int
+	FramesSent         uint64
+	BytesSent          uint64
+	Writes             uint64
+	Dials              uint64
+	RejectedHandshakes uint64
+	TimedOutCalls      uint64
+	OverloadedCalls    uint64
+	DisconnectedCalls  uint64
+	OpenConnections    int
 }
 
 type counters struct {
-	framesSent, bytesSent, writes, dials, failedHandshakes atomic.Uint64
-	timedOutCalls, overloadedCalls, disconnectedCalls      atomic.Uint64
-	openConnections                                        atomic.Int64
+	framesSent, bytesSent, writes, dials, rejectedHandshakes atomic.Uint64
+	timedOutCalls, overloadedCalls, disconnectedCalls        atomic.Uint64
+	openConnections                                          atomic.Int64
 }
 
 // Transport implements rpc.Transport.
@@ -138,7 +138,7 @@ func (t *Transport) GetStatistics() Statistics {
 	c := &t.counters
 	return Statistics{
 		FramesSent: c.framesSent.Load(), BytesSent: c.bytesSent.Load(), Writes: c.writes.Load(),
-		Dials: c.dials.Load(), FailedHandshakes: c.failedHandshakes.Load(),
+		Dials: c.dials.Load(), RejectedHandshakes: c.rejectedHandshakes.Load(),
 		TimedOutCalls: c.timedOutCalls.Load(), OverloadedCalls: c.overloadedCalls.Load(),
 		DisconnectedCalls: c.disconnectedCalls.Load(), OpenConnections: int(c.openConnections.Load()),
 	}

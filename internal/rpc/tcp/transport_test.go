@@ -205,7 +205,9 @@ func TestIncompatiblePeersAreRejected(t *testing.T) {
 			otherMethod.HandleInline(server.Endpoint, func(*testMessage, func(*testMessage, error)) { executed.Store(true) })
 			_, err := otherMethod.Call(client.Endpoint, server.address, testTimeout, &testMessage{})
 			require.ErrorIs(t, err, rpc.ErrDisconnected)
-			require.Eventually(t, func() bool { return server.transport.GetStatistics().FailedHandshakes == 1 }, testTimeout, time.Millisecond)
+			require.Eventually(t, func() bool {
+				return client.transport.GetStatistics().RejectedHandshakes+server.transport.GetStatistics().RejectedHandshakes > 0
+			}, testTimeout, time.Millisecond)
 			require.False(t, executed.Load())
 		})
 	}
