@@ -34,6 +34,7 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 		newUpCommand(),
 		newInitCommand(),
 		newBenchCommand(),
+		newVerifyCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
