@@ -146,11 +146,11 @@ func (c *hostileClient) Put(partition backend.Partition, key string, value []byt
 	return nil
 }
 
-func (c *hostileClient) Get(partition backend.Partition, key string, _ backend.GetOptions) (value []byte, found bool, err error) {
+func (c *hostileClient) Get(partition backend.Partition, key string, options backend.GetOptions) (value []byte, found bool, err error) {
 	state, start := c.startCall(Call{c.process, OperationGet, partition, key})
 	err = c.runCall(func() {
 		if e := state.byKey[key]; e != nil && c.isVisible(e, start, OperationGet) {
-			value, found = bytes.Clone(e.value), true
+			value, found = bytes.Clone(options.ClipValue(e.value)), true
 		}
 	})
 	if err != nil {

@@ -44,7 +44,7 @@ func (c *monitoredClient) Get(partition backend.Partition, key string, options b
 	value, found, err := c.client.Get(partition, key, options)
 	switch e := state.byKey[key]; {
 	case err != nil:
-	case found && (e == nil || !bytes.Equal(e.value, value)):
+	case found && (e == nil || !bytes.Equal(options.ClipValue(e.value), value)):
 		c.reportViolation("a get returned a value that was never put", partition, key)
 	case !found && e != nil && e.isGuaranteed(start):
 		c.reportViolation("a get missed a successful put", partition, key)
