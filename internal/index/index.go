@@ -12,8 +12,12 @@ import (
 	"tenure/internal/sched"
 )
 
-// preloadConcurrency limits the summary reads that one Preload has in flight.
-const preloadConcurrency = 2
+const (
+	// preloadConcurrency limits the summary reads that one Preload has in flight.
+	preloadConcurrency = 2
+	// typicalRunCount is the number of runs that a lookup handles without allocating.
+	typicalRunCount = 32
+)
 
 // Index is the ordered key-value map of one shard at one epoch. It is safe for concurrent use.
 type Index struct {
@@ -123,7 +127,7 @@ func (x *Index) Get(key []byte) (value []byte, found bool, err error) {
 	x.mutex.Unlock()
 	defer x.unpinState(current)
 	if kind == kindAbsent {
-		if err = x.loadCandidateSummaries(current.runs, key, hash); err == nil {
+		if err = x.loadKeySummaries(current.runs, key); err == nil {
 			value, kind, err = current.findImmutableEntry(key, hash, true)
 		}
 	}
@@ -140,19 +144,27 @@ func (s *state) findImmutableEntry(key []byte, hash uint64, mayBlock bool) ([]by
 			return value, kind, nil
 		}
 	}
+	// The filters are probed in a loop of their own, so that their cache misses overlap.
+	parts := make([]*segment, 0, typicalRunCount)
 	for _, source := range s.runs {
-		if value, kind, err := source.findEntry(key, hash, mayBlock); kind != kindAbsent || err != nil {
+		parts = append(parts, source.findSegment(key))
+	}
+	for index, part := range parts {
+		if !part.mayContain(hash) {
+			continue
+		}
+		if value, kind, err := s.runs[index].findEntry(part, key, hash, mayBlock); kind != kindAbsent || err != nil {
 			return value, kind, err
 		}
 	}
 	return nil, kindAbsent, nil
 }
 
-// loadCandidateSummaries loads, in parallel, the summaries that a lookup of key needs.
-func (x *Index) loadCandidateSummaries(runs []*run, key []byte, hash uint64) error {
+// loadKeySummaries loads, in parallel, the summaries that a lookup of key needs.
+func (x *Index) loadKeySummaries(runs []*run, key []byte) error {
 	var missing []runSegment
 	for _, source := range runs {
-		if part := source.findCandidate(key, hash); part != nil && part.summary.Load() == nil {
+		if part := source.findSegment(key); part != nil && part.summary.Load() == nil {
 			missing = append(missing, runSegment{source, part})
 		}
 	}

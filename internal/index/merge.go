@@ -156,5 +156,5 @@ func (r *rewrite) writeRun(writer *runWriter) ([]*run, error) {
 
 // mayShadow returns false only if no older run holds key. It never blocks.
 func (r *rewrite) mayShadow(key []byte, hash uint64) bool {
-	return slices.ContainsFunc(r.olderRuns, func(older *run) bool { return older.findCandidate(key, hash) != nil })
+	return slices.ContainsFunc(r.olderRuns, func(older *run) bool { return older.findSegment(key).mayContain(hash) })
 }

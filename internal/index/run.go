@@ -49,10 +49,8 @@ func (r *runRecord) getValueCount() uint32 { return r.SummaryNumbers[len(r.Summa
 // readValue returns length bytes at offset of the run's value with the given number, or all of it if length is 0.
 func (r *run) readValue(number uint32, offset, length int, background bool) ([]byte, error) {
 	key := getValueKey(r.Name, number)
-	value, found, err := r.store.backend.Get(r.partition, key, backend.GetOptions{KnownToExist: true, Background: background})
-	if err == nil && length > 0 {
-		value = value[min(offset, len(value)):min(offset+length, len(value))]
-	}
+	options := backend.GetOptions{KnownToExist: true, Background: background, Offset: offset, Length: length}
+	value, found, err := r.store.backend.Get(r.partition, key, options)
 	switch {
 	case err != nil:
 	case !found:
@@ -122,29 +120,29 @@ func (r *run) readBlocks(part *segment, firstBlock, endBlock int, background boo
 	return blocks, sched.RunParallel(r.store.runtime, len(starts), transferConcurrency, func(index int) error { return readChunk(starts[index]) })
 }
 
-// findCandidate returns the segment that may hold key, or nil if the run does not hold it. It never blocks.
-func (r *run) findCandidate(key []byte, hash uint64) *segment {
+// findSegment returns the segment whose range includes key, or nil.
+func (r *run) findSegment(key []byte) *segment {
 	if bytes.Compare(key, r.LastKey) > 0 {
 		return nil
 	}
-	segmentIndex := r.Segments.findRange(key)
-	if segmentIndex < 0 {
-		return nil
+	if segmentIndex := r.Segments.findRange(key); segmentIndex >= 0 {
+		return &r.segments[segmentIndex]
 	}
-	part := &r.segments[segmentIndex]
-	if loaded := part.summary.Load(); loaded != nil && !loaded.filter.Contains(hash) {
-		return nil
-	}
-	return part
+	return nil
 }
 
-// findEntry returns the run's entry for key, or kindAbsent. Unless mayBlock is
-// set, it returns errNotReady instead of reading from the backend.
-func (r *run) findEntry(key []byte, hash uint64, mayBlock bool) ([]byte, Kind, error) {
-	part := r.findCandidate(key, hash)
-	if part == nil {
-		return nil, kindAbsent, nil
+// mayContain returns false only if s is nil, or its filter is loaded and excludes hash.
+func (s *segment) mayContain(hash uint64) bool {
+	if s == nil {
+		return false
 	}
+	loaded := s.summary.Load()
+	return loaded == nil || loaded.filter.Contains(hash)
+}
+
+// findEntry returns the entry for key in part, or kindAbsent. Unless mayBlock is
+// set, it returns errNotReady instead of reading from the backend.
+func (r *run) findEntry(part *segment, key []byte, hash uint64, mayBlock bool) ([]byte, Kind, error) {
 	recordKey := cacheKey{id: r.cacheID, item: hash}
 	record := r.store.cache.getItem(recordKey)
 	switch {
