@@ -86,8 +86,8 @@ type DataStore interface {
 
 // Controller is the part of a *controller.Controller that the planner uses.
 type Controller interface {
-	// UpdateMap publishes the next map as update leaves it, or fails if this server does not lead.
-	UpdateMap(update func(draft *clustermap.Map) error) error
+	// Submit publishes the next map as transition leaves it, or fails if this server does not lead.
+	Submit(transition func(*clustermap.Draft)) (*clustermap.Map, error)
 }
 
 // Dependencies is a Collector's access to the outside.

@@ -102,13 +102,21 @@ func (c *fakeCluster) getStorageStatus(*storagewire.StatusRequest) (*storagewire
 	return status, nil
 }
 
-func (c *fakeCluster) UpdateMap(update func(draft *clustermap.Map) error) error {
+func (c *fakeCluster) Submit(transition func(*clustermap.Draft)) (*clustermap.Map, error) {
+	c.changeMap(func(next *clustermap.Map) {
+		draft := clustermap.NewDraft(c.current)
+		transition(draft)
+		*next = draft.Map
+	})
+	return c.current, nil
+}
+
+// changeMap publishes the next map, in which the last volume is open.
+func (c *fakeCluster) changeMap(change func(draft *clustermap.Map)) {
 	draft := *c.current
 	draft.Version++
 	draft.Volumes, draft.Buckets, draft.Shards = slices.Clone(draft.Volumes), slices.Clone(draft.Buckets), slices.Clone(draft.Shards)
-	if err := update(&draft); err != nil {
-		return err
-	}
+	change(&draft)
 	if len(draft.Volumes) == 0 || draft.Volumes[len(draft.Volumes)-1].State != clustermap.VolumeOpen {
 		draft.Volumes, draft.NextVolumeID = append(draft.Volumes, clustermap.Volume{ID: draft.NextVolumeID}), draft.NextVolumeID+1
 	}
@@ -125,11 +133,6 @@ func (c *fakeCluster) UpdateMap(update func(draft *clustermap.Map) error) error 
 			}
 		}
 	}
-	return nil
-}
-
-func (c *fakeCluster) changeMap(change func(draft *clustermap.Map)) {
-	require.NoError(c.t, c.UpdateMap(func(draft *clustermap.Map) error { change(draft); return nil }))
 }
 
 func (c *fakeCluster) getOpenVolume() clustermap.VolumeID { return c.current.NextVolumeID - 1 }

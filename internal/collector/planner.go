@@ -81,22 +81,17 @@ func (p *planner) runRound() {
 	next := buildPlan(current, counts, p.activity, &p.options)
 	p.counters.storedBytes.Store(next.storedBytes)
 	p.counters.liveBytes.Store(next.liveBytes)
-	if len(next.nextStates) == 0 && !next.hasRemovals {
+	if len(next.sealed)+len(next.condemned)+len(next.removed) == 0 {
 		return
 	}
-	var condemnedCount, removedCount int
-	err := p.Controller.UpdateMap(func(draft *clustermap.Map) error {
-		condemnedCount, removedCount = next.applyPlan(draft, counts)
-		return nil
-	})
-	if err != nil {
+	if _, err := p.Controller.Submit(next.applyPlan); err != nil {
 		p.recordFailure(slog.LevelInfo, "publishing collected volumes failed", err)
 		return
 	}
-	p.counters.condemnedVolumeCount.Add(int64(condemnedCount))
-	p.counters.removedVolumeCount.Add(int64(removedCount))
-	p.Logger.Info("collected volumes", "condemned_count", condemnedCount, "removed_count", removedCount,
-		"stored_bytes", next.storedBytes, "live_bytes", next.liveBytes)
+	p.counters.condemnedVolumeCount.Add(int64(len(next.condemned)))
+	p.counters.removedVolumeCount.Add(int64(len(next.removed)))
+	p.Logger.Info("collected volumes", "sealed_count", len(next.sealed), "condemned_count", len(next.condemned),
+		"removed_count", len(next.removed), "stored_bytes", next.storedBytes, "live_bytes", next.liveBytes)
 }
 
 // fetchVolumeSizes returns the size of the larger replica of each volume that a reachable storage server lists.

@@ -22,9 +22,7 @@ type volumeActivity struct {
 
 // plan is the change that one round of the planner makes to the map.
 type plan struct {
-	// nextStates has the state to which each listed volume advances.
-	nextStates  map[clustermap.VolumeID]clustermap.VolumeState
-	hasRemovals bool
+	sealed, condemned, removed []clustermap.VolumeID
 	// The totals over all volumes.
 	storedBytes, liveBytes int64
 }
@@ -41,7 +39,7 @@ func (c candidate) getLiveRatio() float64 {
 // buildPlan selects the volumes to collect, lowest share of live bytes first. The
 // limited backlog lets the others lose more data while relocation is the bottleneck.
 func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.VolumeID]volumeActivity, options *Options) plan {
-	result := plan{nextStates: map[clustermap.VolumeID]clustermap.VolumeState{}}
+	var result plan
 	var candidates []candidate
 	var backlogBytes int64
 	for index := range current.Volumes {
@@ -52,7 +50,9 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 		switch {
 		case volume.State == clustermap.VolumeCondemned:
 			backlogBytes += usage.liveBytes
-			result.hasRemovals = result.hasRemovals || counts.isRemovable(*volume)
+			if counts.isRemovable(*volume) {
+				result.removed = append(result.removed, volume.ID)
+			}
 		case !observed.isMeasured || counts.countedAt < observed.lastActive.Add(options.GracePeriod):
 		case volume.State == clustermap.VolumeOpen && usage.storedBytes-usage.liveBytes < options.MinOpenGarbageBytes:
 		case usage.getLiveRatio()*100 < float64(options.MaxLivePercent):
@@ -61,34 +61,28 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveRatio(), right.getLiveRatio()) })
 	backlogLimit := max(options.RelocationBacklogBytes*int64(len(current.Members)), result.storedBytes/minBacklogDivisor)
-	hasSealed := false
 	for _, selected := range candidates {
 		switch {
 		case selected.volume.State == clustermap.VolumeOpen:
 			// One at a time, so that writes have other open volumes until the controller replaces it.
-			if !hasSealed {
-				result.nextStates[selected.volume.ID], hasSealed = clustermap.VolumeSealed, true
+			if len(result.sealed) == 0 {
+				result.sealed = append(result.sealed, selected.volume.ID)
 			}
 		case selected.liveBytes == 0 || backlogBytes < backlogLimit:
-			result.nextStates[selected.volume.ID] = clustermap.VolumeCondemned
+			result.condemned = append(result.condemned, selected.volume.ID)
 			backlogBytes += selected.liveBytes
 		}
 	}
 	return result
 }
 
-// applyPlan changes draft, which may be newer than the map of the plan and the census.
-func (p *plan) applyPlan(draft *clustermap.Map, counts *census) (condemnedCount, removedCount int) {
-	previousCount := len(draft.Volumes)
-	draft.Volumes = slices.DeleteFunc(draft.Volumes, counts.isRemovable)
-	for index := range draft.Volumes {
-		volume := &draft.Volumes[index]
-		if next := p.nextStates[volume.ID]; next > volume.State {
-			volume.State, volume.ChangedAt = next, draft.Version
-			if next == clustermap.VolumeCondemned {
-				condemnedCount++
-			}
-		}
+// applyPlan changes draft, which may be newer than the map of the plan.
+func (p *plan) applyPlan(draft *clustermap.Draft) {
+	for _, id := range p.sealed {
+		draft.SealVolume(id)
 	}
-	return condemnedCount, previousCount - len(draft.Volumes)
+	for _, id := range p.condemned {
+		draft.CondemnVolume(id)
+	}
+	draft.RemoveVolumes(p.removed...)
 }

@@ -100,6 +100,13 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
 		Node: environment.Node, Owner: started.Server, Logger: environment.Logger,
 	}, options.Controller)
+	// Relocation reads each body once.
+	options.Extent.CacheBytes = 0
+	started.Collector = collector.Start(ctx, collector.Dependencies{
+		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Controller: started.Controller,
+		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger),
+		Name: environment.Node.Name, Logger: environment.Logger,
+	}, options.Collector)
 	return started
 }
 
