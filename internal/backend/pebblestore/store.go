@@ -36,9 +36,6 @@ type Store struct {
 // Open opens or creates the databases below directory. On a full disk it waits for space.
 func Open(directory string, options Options, logger *slog.Logger) (*Store, error) {
 	s := &Store{directory: directory, options: options, logger: logger, closing: make(chan struct{})}
-	if err := options.FileSystem.MkdirAll(directory, 0o700); err != nil {
-		return nil, fmt.Errorf("create backend directory: %w", err)
-	}
 	fileSystem := vfs.OnDiskFull(options.FileSystem, s.waitForSpace)
 	var errs [wire.ClassCount]error
 	var opens sync.WaitGroup

@@ -1,0 +1,166 @@
+package backend_test
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/client"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/placement"
+	"tenure/internal/backend/replication"
+	"tenure/internal/backend/wire"
+	"tenure/internal/simulation/simulator"
+)
+
+const syncDuration = 500 * time.Microsecond
+
+var (
+	models           = []backend.Model{backend.ModelOrdered, backend.ModelWideColumn}
+	controlPartition = backend.Partition{Class: backend.ClassControl, Name: "cluster"}
+	logPartition     = backend.Partition{Class: backend.ClassLog, Name: "5f3a9c0d11e2b478"}
+	indexPartition   = backend.Partition{Class: backend.ClassIndex, Name: "7"}
+	allPartitions    = []backend.Partition{controlPartition, logPartition, indexPartition}
+)
+
+// testCluster runs the real servers on simulated time, network and disks.
+type testCluster struct {
+	*simulator.Simulator
+	t        *testing.T
+	topology backend.Topology
+	options  replication.Options
+	servers  []*testServer
+	// client runs in the process named "client".
+	client        *client.Client
+	clientProcess *simulator.Process
+}
+
+type testServer struct {
+	*simulator.Process
+	disk   *localstore.MemoryDisk
+	server *replication.Server
+}
+
+func buildTopology(model backend.Model, serverCount int) backend.Topology {
+	topology := backend.Topology{Model: model}
+	for index := range serverCount {
+		name := fmt.Sprintf("backend-%02d", index)
+		topology.Servers = append(topology.Servers, backend.Server{Name: name, Address: name, Host: name})
+	}
+	return topology
+}
+
+func runCluster(t *testing.T, model backend.Model, serverCount int, seed uint64, test func(c *testCluster)) {
+	require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		c := &testCluster{Simulator: s, t: t, topology: buildTopology(model, serverCount), options: replication.GetDefaultOptions()}
+		for index := range serverCount {
+			c.servers = append(c.servers, &testServer{disk: localstore.NewMemoryDisk()})
+			c.startServer(index)
+		}
+		c.client, c.clientProcess = c.startClient("client", client.GetDefaultOptions())
+		c.waitForCatchUp(time.Second)
+		test(c)
+	}), "seed=%d", seed)
+}
+
+// runOnBothModels runs test on three servers, once per model and seed.
+func runOnBothModels(t *testing.T, seedCount uint64, test func(t *testing.T, c *testCluster)) {
+	for _, model := range models {
+		t.Run(string(model), func(t *testing.T) {
+			t.Parallel()
+			for seed := range seedCount {
+				runCluster(t, model, 3, seed, func(c *testCluster) { test(t, c) })
+			}
+		})
+	}
+}
+
+func (c *testCluster) startClient(name string, options client.Options) (*client.Client, *simulator.Process) {
+	process := c.StartProcess(name)
+	store, err := client.New(process.GetEndpoint(), c.topology, options)
+	require.NoError(c.t, err)
+	return store, process
+}
+
+func (c *testCluster) tryStartServer(index int) (err error) {
+	node, description := c.servers[index], c.topology.Servers[index]
+	node.Process = c.StartProcess(description.Address)
+	node.server, err = replication.Start(c.t.Context(), node.GetEndpoint(), c.topology, description.Name,
+		node.disk.Open(node.Process, syncDuration), c.options, slog.New(slog.DiscardHandler))
+	return err
+}
+
+func (c *testCluster) startServer(index int) { require.NoError(c.t, c.tryStartServer(index)) }
+
+func (c *testCluster) crashServer(index int) {
+	c.servers[index].Crash()
+	c.servers[index].disk.Crash()
+}
+
+// restartServer crashes a server and starts it on disk.
+func (c *testCluster) restartServer(index int, disk *localstore.MemoryDisk) {
+	c.crashServer(index)
+	c.servers[index].disk = disk
+	c.startServer(index)
+}
+
+func (c *testCluster) getStatus(index int) *wire.Status {
+	return new(c.servers[index].server.GetStatus())
+}
+
+func (c *testCluster) waitForAllServers(timeout time.Duration, predicate func(status *wire.Status) bool) {
+	c.t.Helper()
+	isFailing := func(node *testServer) bool { return !node.IsCrashed() && !predicate(new(node.server.GetStatus())) }
+	for deadline := c.Now() + timeout; slices.ContainsFunc(c.servers, isFailing); c.Sleep(timeout / 200) {
+		if c.Now() > deadline {
+			index := slices.IndexFunc(c.servers, isFailing)
+			require.Failf(c.t, "timeout", "status after %s: %+v", timeout, c.getStatus(index))
+		}
+	}
+}
+
+func (c *testCluster) waitForCatchUp(timeout time.Duration) {
+	c.t.Helper()
+	c.waitForAllServers(timeout, (*wire.Status).IsCaughtUp)
+}
+
+// isolateServer blocks every link of a server, and returns the function that unblocks them.
+func (c *testCluster) isolateServer(index int) (heal func()) {
+	updateLinks := func(update func(source, destination string)) {
+		name := c.servers[index].GetName()
+		update("client", name)
+		for _, other := range c.topology.Servers {
+			if other.Address != name {
+				update(other.Address, name)
+				update(name, other.Address)
+			}
+		}
+	}
+	updateLinks(c.BlockLink)
+	return func() { updateLinks(c.UnblockLink) }
+}
+
+// getRoute returns the Route for a raw request to a server.
+func (c *testCluster) getRoute(index int) wire.Route {
+	layout, err := placement.New(c.topology)
+	require.NoError(c.t, err)
+	return layout.GetRoute(index)
+}
+
+// getFromReplica reads key from one replica.
+func (c *testCluster) getFromReplica(index int, partition backend.Partition, key string) (*wire.GetReply, error) {
+	request := &wire.GetRequest{Route: c.getRoute(index), Key: encodeKey(c.t, partition, key)}
+	return wire.Get.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].Address, time.Second, request)
+}
+
+// putOnReplica writes key to one replica, as a put that then fails does.
+func (c *testCluster) putOnReplica(index int, partition backend.Partition, key string, version uint64, value string) {
+	request := newPutRequest(c.getRoute(index), encodeKey(c.t, partition, key), version, value)
+	_, err := wire.Put.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].Address, time.Second, request)
+	require.NoError(c.t, err)
+}

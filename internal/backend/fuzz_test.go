@@ -1,0 +1,78 @@
+package backend_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/placement"
+	"tenure/internal/backend/wire"
+	"tenure/internal/rpc"
+)
+
+// callWithRawRequest sends message undecoded, and decodes it as a reply too.
+func callWithRawRequest[Reply any](c *testCluster, method string, message []byte) error {
+	_, _ = any(new(Reply)).(msgp.Unmarshaler).UnmarshalMsg(message)
+	_, err := rpc.NewMethod[msgp.Raw, Reply]("backend."+method, rpc.LaneInteractive).
+		Call(c.clientProcess.GetEndpoint(), c.servers[0].GetName(), 5*time.Second, new(msgp.Raw(message)))
+	return err
+}
+
+// FuzzRequests checks that a server answers any request, and can still restart and serve afterwards.
+func FuzzRequests(f *testing.F) {
+	layout, err := placement.New(buildTopology(backend.ModelWideColumn, 3))
+	require.NoError(f, err)
+	route, key := layout.GetRoute(0), encodeKey(f, logPartition, "key")
+	methods := []struct {
+		name    string
+		call    func(*testCluster, string, []byte) error
+		example msgp.Marshaler
+	}{
+		{"put", callWithRawRequest[wire.WriteReply], newPutRequest(route, key, 1, "")},
+		{"delete", callWithRawRequest[wire.WriteReply], &wire.DeleteRequest{Route: route, Version: 1, Keys: []string{key}}},
+		{"get", callWithRawRequest[wire.GetReply], &wire.GetRequest{Route: route, Key: key, Offset: 1, Length: 9}},
+		{"list", callWithRawRequest[wire.ListReply], &wire.ListRequest{Route: route, Start: key, End: "\x02", Limit: 1}},
+		{"announce", callWithRawRequest[rpc.Empty], &wire.AnnounceRequest{Route: route, SenderIndex: 1}},
+		{"get_digests", callWithRawRequest[wire.DigestsReply], &wire.DigestsRequest{Route: route, Groups: []uint16{767}}},
+		{"diff", callWithRawRequest[wire.DiffReply], &wire.DiffRequest{Route: route, Group: uint16(layout.LocateGroup(key))}},
+		{"fetch", callWithRawRequest[wire.FetchReply], &wire.FetchRequest{Route: route, Keys: []string{key}}},
+		{"repair", callWithRawRequest[rpc.Empty], &wire.RepairRequest{Route: route, Tombstones: []wire.Entry{{Key: key, Stamp: wire.Stamp{Version: 1, Deleted: true}}}}},
+	}
+	for index, method := range methods {
+		message, err := method.example.MarshalMsg(nil)
+		require.NoError(f, err)
+		f.Add(uint8(index), message)
+	}
+	f.Fuzz(func(t *testing.T, index uint8, message []byte) {
+		method := methods[int(index)%len(methods)]
+		runCluster(t, backend.ModelWideColumn, 3, 1, func(c *testCluster) {
+			putKeys(t, c.client, logPartition, "key")
+			err := method.call(c, method.name, message)
+			require.NotErrorIs(t, err, rpc.ErrTimeout)
+			require.NotErrorIs(t, err, rpc.ErrUnknownMethod)
+			c.restartServer(0, c.servers[0].disk)
+			c.waitForCatchUp(time.Second)
+			putKeys(t, c.client, controlPartition, "later")
+		})
+	})
+}
+
+func TestInvalidCallsAreRefused(t *testing.T) {
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		require.ErrorIs(t, c.client.Put(backend.Partition{Name: "a\x00b"}, "key", nil), wire.ErrInvalidRequest)
+		require.ErrorIs(t, c.client.Put(backend.Partition{Class: 3}, "key", nil), wire.ErrInvalidRequest)
+		require.ErrorIs(t, c.client.Delete(logPartition, strings.Repeat("k", wire.MaxKeyBytes)), wire.ErrInvalidRequest)
+		_, _, err := c.client.Get(logPartition, "key", backend.GetOptions{Length: 1})
+		require.ErrorIs(t, err, wire.ErrInvalidRequest)
+
+		request := newPutRequest(c.getRoute(0), encodeKey(t, logPartition, "key"), 1, "value")
+		request.Entry.Stamp.Checksum++
+		_, err = wire.Put.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetName(), time.Second, request)
+		require.ErrorIs(t, err, wire.ErrCorrupt)
+		require.Zero(t, c.getStatus(0).KeyCount)
+	})
+}

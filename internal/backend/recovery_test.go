@@ -1,0 +1,179 @@
+package backend_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/client"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/wire"
+	"tenure/internal/simulation/simulator"
+)
+
+// Servers 0 and 1 hold the key. Server 0 returns without it while server 1 is paused (R3).
+func TestReplicaAnswersOnlyAfterMergingBothPeers(t *testing.T) {
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		putKeys(t, c.client, logPartition, "old")
+		oldDisk := c.servers[0].disk.Clone()
+		c.BlockLink("client", c.servers[2].GetName())
+		putKeys(t, c.client, logPartition, "fence")
+		c.servers[1].Pause()
+		reader, _ := c.startClient("reader", client.GetDefaultOptions())
+		for _, disk := range []*localstore.MemoryDisk{localstore.NewMemoryDisk(), oldDisk} {
+			c.restartServer(0, disk)
+			_, _, err := reader.Get(logPartition, "fence", backend.GetOptions{})
+			require.ErrorIs(t, err, wire.ErrCatchingUp)
+			_, err = reader.List(logPartition, "", "", 1)
+			require.ErrorIs(t, err, wire.ErrCatchingUp)
+			require.ErrorIs(t, reader.Put(controlPartition, "key", nil), wire.ErrCatchingUp)
+		}
+		c.servers[1].Resume()
+		c.waitForCatchUp(2 * time.Second)
+		c.crashServer(1)
+		requireKeys(t, reader, logPartition, []string{"fence", "old"})
+	})
+}
+
+// Server 0 acknowledges a put, loses its disk and catches up before server 1 receives that put (R3).
+func TestAcknowledgementFromLostDiskDoesNotCount(t *testing.T) {
+	runOnBothModels(t, 8, func(t *testing.T, c *testCluster) {
+		c.BlockLink("client", c.servers[1].GetName())
+		c.BlockLink("client", c.servers[2].GetName())
+		var putErr error
+		isDone := false
+		c.Go(func() { putErr, isDone = c.client.Put(logPartition, "fence", []byte("fence")), true })
+		c.Sleep(10 * time.Millisecond)
+		require.EqualValues(t, 1, c.getStatus(0).KeyCount)
+		c.restartServer(0, localstore.NewMemoryDisk())
+		c.waitForCatchUp(500 * time.Millisecond)
+		require.Zero(t, c.getStatus(0).KeyCount)
+		c.UnblockLink("client", c.servers[1].GetName())
+		require.True(t, c.WaitUntil(2*time.Second, func() bool { return isDone }))
+		require.NoError(t, putErr)
+		c.crashServer(1)
+		reader, _ := c.startClient("reader", client.GetDefaultOptions())
+		requireValue(t, reader, logPartition, "fence", "fence")
+	})
+}
+
+func TestDelayedAnnouncementIsNotRecorded(t *testing.T) {
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		announcement := &wire.AnnounceRequest{Route: c.getRoute(1), SenderIndex: 0, BootID: c.getStatus(0).BootID}
+		c.restartServer(0, localstore.NewMemoryDisk())
+		c.waitForCatchUp(time.Second)
+		c.servers[0].Pause()
+		for range 2 {
+			_, err := wire.Announce.Call(c.clientProcess.GetEndpoint(), c.servers[1].GetName(), 2*time.Second, announcement)
+			require.Error(t, err)
+			reply, err := c.getFromReplica(1, logPartition, "key")
+			require.NoError(t, err)
+			require.Contains(t, reply.BootIDs, c.getStatus(0).BootID)
+			require.NotContains(t, reply.BootIDs, announcement.BootID)
+			c.servers[0].Resume()
+		}
+	})
+}
+
+func TestWholeClusterRestartsWithOneEmptyDisk(t *testing.T) {
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		keys := formatKeys("key/", 50)
+		c.BlockLink("client", c.servers[2].GetName())
+		for _, partition := range allPartitions {
+			putKeys(t, c.client, partition, keys...)
+		}
+		for index := range c.servers {
+			c.crashServer(index)
+		}
+		c.servers[0].disk = localstore.NewMemoryDisk()
+		for index := range c.servers {
+			c.startServer(index)
+		}
+		c.waitForCatchUp(time.Second)
+		c.crashServer(1)
+		reader, _ := c.startClient("reader", client.GetDefaultOptions())
+		for _, partition := range allPartitions {
+			requireKeys(t, reader, partition, keys)
+		}
+	})
+}
+
+func TestCatchUpTransfersOnlyDifferences(t *testing.T) {
+	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
+		putKeys(t, c.client, indexPartition, formatKeys("old/", 2*wire.MaxPageEntries)...)
+		c.Sleep(10 * time.Millisecond)
+		c.crashServer(0)
+		putKeys(t, c.client, indexPartition, formatKeys("new/", 5)...)
+		c.Sleep(10 * time.Millisecond)
+		c.startServer(0)
+		c.waitForCatchUp(time.Second)
+		require.EqualValues(t, 5, c.getStatus(0).FetchedKeyCount)
+		require.Equal(t, c.getStatus(1).KeyCount, c.getStatus(0).KeyCount)
+	})
+}
+
+func TestControlAndLogCatchUpBeforeIndex(t *testing.T) {
+	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
+		for _, partition := range allPartitions {
+			putKeys(t, c.client, partition, "key")
+		}
+		c.SetConditions(simulator.Conditions{MinLatency: 10 * time.Millisecond, MaxLatency: 10 * time.Millisecond})
+		c.restartServer(0, localstore.NewMemoryDisk())
+		for _, partition := range allPartitions {
+			previousCount := c.getStatus(0).KeyCount
+			require.True(t, c.WaitUntil(time.Second, func() bool { return c.getStatus(0).KeyCount > previousCount }))
+			storedCount := 0
+			require.NoError(t, c.servers[0].disk.Clone().Open(c.clientProcess, 0).ScanKeys(partition.Class, func(key []byte) error {
+				if key[0] == byte(partition.Class) {
+					storedCount++
+				}
+				return nil
+			}))
+			require.Equal(t, 1, storedCount, "class %d", partition.Class)
+		}
+	})
+}
+
+func TestReplacementAtNewAddress(t *testing.T) {
+	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
+		putKeys(t, c.client, logPartition, "key")
+		c.crashServer(0)
+		c.topology.Servers[0].Address, c.topology.Servers[0].Host = "new-address", "new-host"
+		c.servers[0].disk = localstore.NewMemoryDisk()
+		c.startServer(0)
+		// The peers read the new address at their next start.
+		for index := 1; index <= 2; index++ {
+			c.restartServer(index, c.servers[index].disk)
+		}
+		c.waitForCatchUp(2 * time.Second)
+		c.crashServer(1)
+		reader, _ := c.startClient("reader", client.GetDefaultOptions())
+		requireValue(t, reader, logPartition, "key", "key")
+	})
+}
+
+func TestDiskOfAnotherServerOrTopologyIsRefused(t *testing.T) {
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		ownDisk := c.servers[0].disk
+		c.crashServer(0)
+		c.servers[0].disk = c.servers[1].disk.Clone()
+		require.ErrorIs(t, c.tryStartServer(0), wire.ErrTopologyMismatch)
+		c.crashServer(0)
+		c.servers[0].disk, c.topology.Model = ownDisk, backend.ModelWideColumn
+		require.ErrorIs(t, c.tryStartServer(0), wire.ErrTopologyMismatch)
+		misconfigured, _ := c.startClient("misconfigured", client.GetDefaultOptions())
+		require.ErrorIs(t, misconfigured.Put(logPartition, "key", nil), wire.ErrTopologyMismatch)
+	})
+}
+
+func TestOneServerAtTwoAddressesIsNoQuorum(t *testing.T) {
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.crashServer(2)
+		c.topology = buildTopology(backend.ModelOrdered, 3)
+		c.topology.Servers[1].Address = c.topology.Servers[0].Address
+		misconfigured, _ := c.startClient("misconfigured", client.GetDefaultOptions())
+		require.ErrorIs(t, misconfigured.Put(logPartition, "key", nil), client.ErrNoQuorum)
+	})
+}
