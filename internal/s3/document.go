@@ -1,0 +1,138 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"tenure/internal/object"
+)
+
+const (
+	xmlDeclaration   = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
+	maxDocumentDepth = 8
+	// maxElementCount admits a CompleteMultipartUpload with 10,000 parts and all of their checksums.
+	maxElementCount = 100_000
+)
+
+// document builds an XML response. Unlike encoding/xml it uses no reflection,
+// and it writes a key's control characters as references, as S3 does, instead of replacing them.
+type document struct {
+	text []byte
+}
+
+func (d *document) openElement(name string) {
+	d.text = append(append(append(d.text, '<'), name...), '>')
+}
+
+func (d *document) closeElement(name string) {
+	d.text = append(append(append(d.text, '<', '/'), name...), '>')
+}
+
+func (d *document) addText(name, value string) {
+	d.openElement(name)
+	start := 0
+	for index := range len(value) {
+		if character := value[index]; character < ' ' || character == '&' || character == '<' || character == '>' {
+			d.text = append(append(d.text, value[start:index]...), '&', '#')
+			d.text = append(strconv.AppendUint(d.text, uint64(character), 10), ';')
+			start = index + 1
+		}
+	}
+	d.text = append(d.text, value[start:]...)
+	d.closeElement(name)
+}
+
+func (d *document) addOptionalText(name, value string) {
+	if value != "" {
+		d.addText(name, value)
+	}
+}
+
+func (d *document) addInteger(name string, value int64) {
+	d.openElement(name)
+	d.text = strconv.AppendInt(d.text, value, 10)
+	d.closeElement(name)
+}
+
+func (d *document) addBoolean(name string, value bool) { d.addText(name, strconv.FormatBool(value)) }
+
+// addTime truncates to seconds, so that listings agree with the Last-Modified header.
+func (d *document) addTime(name string, unixMilliseconds int64) {
+	d.openElement(name)
+	d.text = time.UnixMilli(unixMilliseconds).UTC().AppendFormat(d.text, time.RFC3339)
+	d.text = append(d.text[:len(d.text)-1], ".000Z"...)
+	d.closeElement(name)
+}
+
+func (d *document) addETag(tag object.ETag) {
+	d.openElement("ETag")
+	d.text = appendETag(d.text, tag)
+	d.closeElement("ETag")
+}
+
+func (d *document) addChecksum(value object.Checksum, tag object.ETag) {
+	if value.Algorithm != "" {
+		d.addText("Checksum"+value.Algorithm, string(appendChecksum(nil, value, tag)))
+	}
+}
+
+func (d *document) addError(failure *apiError) {
+	d.addText("Code", failure.code)
+	d.addText("Message", failure.message)
+}
+
+// addOwner names the only account.
+func (d *document) addOwner(name string) {
+	d.openElement(name)
+	d.text = append(d.text, "<ID>tenure</ID><DisplayName>tenure</DisplayName>"...)
+	d.closeElement(name)
+}
+
+// unknownElement collects, with the tag ",any", elements that the server does not implement.
+type unknownElement struct {
+	XMLName xml.Name
+	Text    string `xml:",chardata"`
+}
+
+func rejectUnknownElements(elements []unknownElement) error {
+	if len(elements) > 0 {
+		return newUnimplementedError("The XML element %.100q is not implemented.", elements[0].XMLName.Local)
+	}
+	return nil
+}
+
+func newDocumentError(format string, arguments ...any) error {
+	return newError(400, "MalformedXML", format, arguments...)
+}
+
+// decodeDocument unmarshals text into target, within the limits on depth and element count.
+func decodeDocument(text []byte, target any) error {
+	if err := xml.NewTokenDecoder(&boundedTokenReader{decoder: xml.NewDecoder(bytes.NewReader(text))}).Decode(target); err != nil {
+		return newDocumentError("The XML body is not valid: %.200s.", strings.ToValidUTF8(err.Error(), "?"))
+	}
+	return nil
+}
+
+type boundedTokenReader struct {
+	decoder             *xml.Decoder
+	depth, elementCount int
+}
+
+func (b *boundedTokenReader) Token() (xml.Token, error) {
+	token, err := b.decoder.RawToken()
+	switch token.(type) {
+	case xml.StartElement:
+		b.depth++
+		b.elementCount++
+	case xml.EndElement:
+		b.depth--
+	}
+	if b.depth > maxDocumentDepth || b.elementCount > maxElementCount {
+		return nil, fmt.Errorf("it exceeds %d levels or %d elements", maxDocumentDepth, maxElementCount)
+	}
+	return token, err
+}

@@ -1,0 +1,88 @@
+package s3
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"tenure/internal/object"
+)
+
+const defaultContentType = "binary/octet-stream"
+
+func isValidHeader(name, value []byte) bool {
+	return httpguts.ValidHeaderFieldName(string(name)) && httpguts.ValidHeaderFieldValue(string(value))
+}
+
+// collectStoredHeaders returns the content headers and user metadata, sorted by lower-case name.
+func (r *request) collectStoredHeaders() ([]object.Header, error) {
+	var headers []object.Header
+	totalBytes, userBytes := 0, 0
+	for id := fieldCacheControl; id <= fieldExpires; id++ {
+		value := r.fields[id]
+		if id == fieldContentEncoding && len(value) > 0 {
+			value = removeChunkedEncoding(value)
+		}
+		if len(value) > 0 {
+			headers = append(headers, object.Header{Name: fieldNames[id], Value: string(value)})
+			totalBytes += len(value)
+		}
+	}
+	slices.SortStableFunc(r.userMetadata, func(left, right pair) int { return bytes.Compare(left.Name, right.Name) })
+	for _, item := range r.userMetadata {
+		if last := len(headers) - 1; last >= 0 && headers[last].Name == string(item.Name) {
+			headers[last].Value += "," + string(item.Value)
+		} else {
+			headers = append(headers, object.Header{Name: string(item.Name), Value: string(item.Value)})
+		}
+		userBytes += len(item.Name) - len(userMetadataPrefix) + len(item.Value)
+	}
+	if userBytes > maxUserMetadataBytes || totalBytes+userBytes > maxStoredHeaderBytes {
+		return nil, newError(400, "MetadataTooLarge", "User metadata has %d bytes and content headers have %d; the limits are %d, and %d together.",
+			userBytes, totalBytes, maxUserMetadataBytes, maxStoredHeaderBytes)
+	}
+	return headers, nil
+}
+
+// removeChunkedEncoding drops aws-chunked, which describes the request and not the object.
+func removeChunkedEncoding(value []byte) []byte {
+	encodings := slices.DeleteFunc(bytes.Split(value, []byte(",")), func(encoding []byte) bool {
+		return bytes.EqualFold(bytes.TrimSpace(encoding), []byte("aws-chunked"))
+	})
+	return bytes.TrimSpace(bytes.Join(encodings, []byte(",")))
+}
+
+// addStoredHeaders adds an object's headers, with the overrides in the response-* parameters.
+func (r *request) addStoredHeaders(headers []object.Header) error {
+	for _, parameter := range r.parameters {
+		name, isOverride := bytes.CutPrefix(parameter.Name, []byte("response-"))
+		if !isOverride {
+			continue
+		}
+		if !isValidHeader(name, parameter.Value) {
+			return newArgumentError("The parameter %s is not a valid header value.", parameter.Name)
+		}
+		headers = slices.DeleteFunc(slices.Clone(headers), func(header object.Header) bool { return header.Name == string(name) })
+		headers = append(headers, object.Header{Name: string(name), Value: string(parameter.Value)})
+	}
+	hasContentType := false
+	for _, header := range headers {
+		hasContentType = hasContentType || header.Name == fieldNames[fieldContentType]
+		r.response.addHeader(header.Name, header.Value)
+	}
+	if !hasContentType {
+		r.response.addHeader("Content-Type", defaultContentType)
+	}
+	return nil
+}
+
+// parseChecksumAlgorithm returns the value of x-amz-checksum-algorithm, which may be empty.
+func (r *request) parseChecksumAlgorithm() (string, error) {
+	algorithm := strings.ToUpper(string(r.fields[fieldChecksumAlgorithm]))
+	if algorithm != "" && findChecksumKind(algorithm) == nil {
+		return "", newHeaderError(fieldNames[fieldChecksumAlgorithm])
+	}
+	return algorithm, nil
+}

@@ -1,0 +1,67 @@
+package s3
+
+import "time"
+
+// Fixed limits. docs/s3.md lists them.
+const (
+	maxKeyBytes            = 1024
+	maxUserMetadataBytes   = 2 << 10
+	maxStoredHeaderBytes   = 8 << 10
+	maxHeaderBytes         = 32 << 10
+	maxHeaderCount         = 256
+	maxParameterCount      = 128
+	maxIdempotencyKeyBytes = 256
+	maxDocumentBytes       = 4 << 20
+	maxPageSize            = 1000
+	maxClockSkew           = 15 * time.Minute
+	maxPresignedLifetime   = 7 * 24 * time.Hour
+)
+
+// Options configures a Server.
+type Options struct {
+	// RootAccessKeyID and RootSecretKey are an administrator's credential. It is disabled if either is empty.
+	RootAccessKeyID string
+	RootSecretKey   string
+	// ClusterSecret is the input of sigv4.DeriveSecret for the keys that the Store finds.
+	ClusterSecret []byte
+	// Domain enables virtual-host style: the host "<bucket>.<Domain>" names a bucket.
+	Domain string
+	// Region is reported to clients. Signatures for any region are accepted.
+	Region string
+
+	// MaxConnections is the count of open connections above which a new one gets 503 and is closed.
+	MaxConnections int
+	// MaxRequests is the count of requests in flight above which a new one gets 503. It
+	// must exceed the count that the Store holds for an unavailable owner.
+	MaxRequests int
+	// MaxBufferedBytes bounds the estimated memory of the bodies and listings in flight.
+	MaxBufferedBytes int64
+	// DeleteConcurrency is the count of keys that one DeleteObjects request deletes at a time.
+	DeleteConcurrency int
+
+	// HeaderTimeout bounds the TLS handshake and the transmission of a request's headers.
+	HeaderTimeout time.Duration
+	// IdleTimeout closes a connection that has no request.
+	IdleTimeout time.Duration
+	// StallTimeout bounds how far the client's side of a body transfer may fall behind MinBytesPerSecond.
+	StallTimeout      time.Duration
+	MinBytesPerSecond int
+	// RequestTimeout bounds a request's transfers. Collection relies on it to find abandoned data.
+	RequestTimeout time.Duration
+}
+
+// GetDefaultOptions returns the production settings, with no credential.
+func GetDefaultOptions() Options {
+	return Options{
+		Region:            "us-east-1",
+		MaxConnections:    32768,
+		MaxRequests:       16384,
+		MaxBufferedBytes:  2 << 30,
+		DeleteConcurrency: 128,
+		HeaderTimeout:     20 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		StallTimeout:      30 * time.Second,
+		MinBytesPerSecond: 4 << 10,
+		RequestTimeout:    time.Hour,
+	}
+}

@@ -1,0 +1,157 @@
+package s3
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"tenure/internal/object"
+)
+
+// maxReadAttempts bounds the restarts of a read whose version is replaced and reclaimed before it is opened.
+const maxReadAttempts = 8
+
+// byteRange is a part of an object. isPartial selects a 206 response.
+type byteRange struct {
+	offset, length int64
+	isPartial      bool
+}
+
+// getObject serves GetObject and HeadObject.
+func (r *request) getObject() (err error) {
+	for range maxReadAttempts {
+		if err = r.readCurrentVersion(); !errors.Is(err, object.ErrSuperseded) {
+			break
+		}
+		r.response.reset()
+		r.releaseMemory()
+	}
+	return err
+}
+
+func (r *request) readCurrentVersion() error {
+	version, err := r.server.store.HeadObject(r.name)
+	if err != nil {
+		return err
+	}
+	conditions := r.parseReadConditions(fieldIfMatch)
+	if !conditions.IsMatched(version) {
+		if conditions.IfMatch != "" {
+			return errIfMatch
+		}
+		return errIfUnmodifiedSince
+	}
+	output := &r.response
+	output.addETag(version.ETag)
+	output.addLastModified(version.ModifiedAt)
+	if !conditions.IsModified(version) {
+		output.status = http.StatusNotModified
+		return nil
+	}
+	selected, err := r.selectRange(version)
+	if err != nil {
+		return err
+	}
+	if err := r.addStoredHeaders(version.Attributes.Headers); err != nil {
+		return err
+	}
+	output.addHeader("Accept-Ranges", "bytes")
+	if selected.isPartial {
+		output.status = http.StatusPartialContent
+		text := strconv.AppendInt(append(output.values, "bytes "...), selected.offset, 10)
+		text = strconv.AppendInt(append(text, '-'), selected.offset+selected.length-1, 10)
+		output.addAppended("Content-Range", strconv.AppendInt(append(text, '/'), version.Size, 10))
+	} else if bytes.EqualFold(r.fields[fieldChecksumMode], []byte("ENABLED")) {
+		output.addChecksum(version.Attributes.Checksum, version.ETag)
+	}
+	if output.contentLength = selected.length; selected.length == 0 || string(r.method) == http.MethodHead {
+		return nil
+	}
+	if err := r.reserveTransfer(selected.length); err != nil {
+		return err
+	}
+	content, err := r.server.store.OpenObject(r.name, version, selected.offset, selected.length)
+	if err == nil {
+		output.content = content
+	}
+	return err
+}
+
+// parseReadConditions reads the four consecutive fields that start at first.
+// As in HTTP, a date that is invalid is ignored, and so is a future If-Modified-Since.
+func (r *request) parseReadConditions(first field) (conditions object.ReadConditions) {
+	conditions.IfMatch, conditions.IfNoneMatch = string(r.fields[first]), string(r.fields[first+1])
+	if date := parseDate(r.fields[first+2]); date <= r.startedAt.Unix() {
+		conditions.IfModifiedSince = date
+	}
+	conditions.IfUnmodifiedSince = parseDate(r.fields[first+3])
+	return conditions
+}
+
+// parseDate returns Unix seconds, at least 1, or 0 if text is not an HTTP date.
+func parseDate(text []byte) int64 {
+	if len(text) == 0 {
+		return 0
+	}
+	date, err := http.ParseTime(string(text))
+	if err != nil {
+		return 0
+	}
+	return max(date.Unix(), 1)
+}
+
+func (r *request) selectRange(version *object.Object) (byteRange, error) {
+	whole := byteRange{length: version.Size}
+	if r.hasParameter("partNumber") {
+		number, err := r.parsePartNumber()
+		switch {
+		case err != nil:
+			return whole, err
+		case r.hasField(fieldRange):
+			return whole, newRequestError("A request cannot have both Range and partNumber.")
+		case version.ETag.Suffix > 1:
+			return whole, newUnimplementedError("Reading a multipart object by partNumber is not implemented. Use Range.")
+		case number > 1:
+			return whole, newError(416, "InvalidPartNumber", "The object has one part.")
+		}
+		whole.isPartial = version.Size > 0
+		return whole, nil
+	}
+	// A date never satisfies If-Range, because several versions can share one second.
+	if !r.hasField(fieldRange) || (r.hasField(fieldIfRange) && !version.ETag.Matches(string(r.fields[fieldIfRange]))) {
+		return whole, nil
+	}
+	return parseRange(r.fields[fieldRange], version.Size)
+}
+
+// parseRange selects the whole object if header is malformed or has several ranges, as S3 does.
+func parseRange(header []byte, size int64) (byteRange, error) {
+	specification, hasUnit := bytes.CutPrefix(header, []byte("bytes="))
+	firstText, lastText, hasDash := bytes.Cut(specification, []byte("-"))
+	first, hasFirst := parseDecimal(firstText)
+	last, hasLast := parseDecimal(lastText)
+	switch {
+	case hasUnit && hasDash && len(firstText) == 0 && hasLast:
+		first, last = max(size-last, 0), size
+	case hasUnit && hasDash && hasFirst && len(lastText) == 0:
+		last = size
+	case !hasUnit || !hasFirst || !hasLast || last < first:
+		return byteRange{length: size}, nil
+	}
+	if first >= size {
+		return byteRange{}, errInvalidRange
+	}
+	return byteRange{offset: first, length: min(last, size-1) - first + 1, isPartial: true}, nil
+}
+
+// getObjectTagging reports no tags, which is accurate because a write with tags is refused.
+func (r *request) getObjectTagging() error {
+	if _, err := r.server.store.HeadObject(r.name); err != nil {
+		return err
+	}
+	body := r.response.startDocument("Tagging")
+	body.addText("TagSet", "")
+	body.closeElement("Tagging")
+	return nil
+}

@@ -1,0 +1,109 @@
+package s3
+
+import (
+	"encoding/base64"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"tenure/internal/object"
+)
+
+// Delays that a 503 asks for. Requests have already been held through a handoff, so they are short.
+const (
+	retryAfterSeconds      = "1"
+	retryAfterMilliseconds = "1000"
+)
+
+// response is what a handler produces, and the transport sends.
+type response struct {
+	status  int
+	headers []responseHeader
+	// values backs the header values, and is append-only during a request.
+	values   []byte
+	document document
+	// content, if set, is the body instead of document. The transport closes it.
+	content io.ReadCloser
+	// contentLength is the length of content, or of the body that a HEAD response omits.
+	contentLength int64
+}
+
+type responseHeader struct {
+	name  string
+	value []byte
+}
+
+func (r *response) reset() {
+	clear(r.headers)
+	*r = response{status: 200, headers: r.headers[:0], values: r.values[:0], document: document{text: r.document.text[:0]}}
+}
+
+// addAppended adds a header whose value is what extended has beyond r.values.
+func (r *response) addAppended(name string, extended []byte) {
+	r.headers = append(r.headers, responseHeader{name, extended[len(r.values):]})
+	r.values = extended
+}
+
+func (r *response) addHeader(name, value string) { r.addAppended(name, append(r.values, value...)) }
+
+func (r *response) addETag(tag object.ETag) { r.addAppended("ETag", appendETag(r.values, tag)) }
+
+func (r *response) addLastModified(unixMilliseconds int64) {
+	r.addAppended("Last-Modified", time.UnixMilli(unixMilliseconds).UTC().AppendFormat(r.values, http.TimeFormat))
+}
+
+// addChecksum adds nothing for an empty value. tag supplies the part count of a composite checksum.
+func (r *response) addChecksum(value object.Checksum, tag object.ETag) {
+	if kind := findChecksumKind(value.Algorithm); kind != nil {
+		r.addAppended(fieldNames[kind.field], appendChecksum(r.values, value, tag))
+		r.addHeader(fieldNames[fieldChecksumType], getChecksumType(value))
+	}
+}
+
+func appendETag(text []byte, tag object.ETag) []byte {
+	text, _ = tag.AppendText(append(text, '"'))
+	return append(text, '"')
+}
+
+func appendChecksum(text []byte, value object.Checksum, tag object.ETag) []byte {
+	text = base64.StdEncoding.AppendEncode(text, value.Value)
+	if value.Composite {
+		text = strconv.AppendUint(append(text, '-'), uint64(tag.Suffix), 10)
+	}
+	return text
+}
+
+func getChecksumType(value object.Checksum) string {
+	if value.Composite {
+		return "COMPOSITE"
+	}
+	return "FULL_OBJECT"
+}
+
+// startDocument begins an XML body. The caller closes the root element.
+func (r *response) startDocument(root string) *document {
+	r.addHeader("Content-Type", "application/xml")
+	r.document.text = append(append(r.document.text, xmlDeclaration+"<"...), root...)
+	r.document.text = append(r.document.text, ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/">`...)
+	return &r.document
+}
+
+// setError replaces the response with an error document.
+func (r *response) setError(failure *apiError, requestID []byte) {
+	r.reset()
+	r.status = failure.status
+	r.addHeader("Content-Type", "application/xml")
+	if failure.status == http.StatusServiceUnavailable {
+		r.addHeader("Retry-After", retryAfterSeconds)
+		r.addHeader("x-amz-retry-after", retryAfterMilliseconds)
+	}
+	body := &r.document
+	body.text = append(body.text, xmlDeclaration+"<Error>"...)
+	body.addError(failure)
+	body.addOptionalText(failure.detailName, failure.detailValue)
+	body.openElement("RequestId")
+	body.text = append(body.text, requestID...)
+	body.closeElement("RequestId")
+	body.closeElement("Error")
+}

@@ -1,0 +1,90 @@
+package s3
+
+import (
+	"math/bits"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Latency bound i is firstLatencyBound << i.
+	firstLatencyBound = 250 * time.Microsecond
+	latencyBoundCount = 18
+)
+
+// statusCodes lists every status that the server sends.
+var statusCodes = [...]int{200, 404, 412, 204, 206, 304, 400, 403, 409, 411, 416, 501, 503}
+
+// Statistics is a snapshot of a Server's counters.
+type Statistics struct {
+	OpenConnections  int64
+	RequestsInFlight int64
+	// RejectedRequests counts the 503 responses that the server's own limits caused.
+	RejectedRequests uint64
+	// ReceivedBytes and SentBytes count object content.
+	ReceivedBytes uint64
+	SentBytes     uint64
+	// LatencyBounds holds the upper bounds of each operation's LatencyCounts.
+	LatencyBounds []time.Duration
+	// Operations omits those that were never requested.
+	Operations []OperationStatistics
+}
+
+// OperationStatistics describes the requests for one S3 operation. Latency ends when the response's headers are ready.
+type OperationStatistics struct {
+	Name         string
+	StatusCounts map[int]uint64
+	// LatencyCounts is not cumulative. Its last element counts latencies above every bound.
+	LatencyCounts []uint64
+	LatencySum    time.Duration
+}
+
+type counters struct {
+	rejectedRequests, receivedBytes, sentBytes atomic.Uint64
+	operations                                 []operationCounters
+}
+
+type operationCounters struct {
+	latencySum    atomic.Int64
+	statusCounts  [len(statusCodes)]atomic.Uint64
+	latencyCounts [latencyBoundCount + 1]atomic.Uint64
+}
+
+func (c *operationCounters) recordRequest(status int, latency time.Duration) {
+	if index := slices.Index(statusCodes[:], status); index >= 0 {
+		c.statusCounts[index].Add(1)
+	}
+	c.latencyCounts[min(bits.Len64(uint64(latency/firstLatencyBound)), latencyBoundCount)].Add(1)
+	c.latencySum.Add(int64(latency))
+}
+
+// GetStatistics returns a snapshot of the counters.
+func (s *Server) GetStatistics() Statistics {
+	statistics := Statistics{
+		OpenConnections:  s.connectionCount.Load(),
+		RequestsInFlight: s.requestCount.Load(),
+		RejectedRequests: s.counters.rejectedRequests.Load(),
+		ReceivedBytes:    s.counters.receivedBytes.Load(),
+		SentBytes:        s.counters.sentBytes.Load(),
+	}
+	for index := range latencyBoundCount {
+		statistics.LatencyBounds = append(statistics.LatencyBounds, firstLatencyBound<<index)
+	}
+	for id := range s.counters.operations {
+		source := &s.counters.operations[id]
+		entry := OperationStatistics{Name: operations[id].name, StatusCounts: map[int]uint64{}, LatencySum: time.Duration(source.latencySum.Load())}
+		for index, status := range statusCodes {
+			if count := source.statusCounts[index].Load(); count > 0 {
+				entry.StatusCounts[status] = count
+			}
+		}
+		for index := range source.latencyCounts {
+			entry.LatencyCounts = append(entry.LatencyCounts, source.latencyCounts[index].Load())
+		}
+		if len(entry.StatusCounts) > 0 {
+			statistics.Operations = append(statistics.Operations, entry)
+		}
+	}
+	return statistics
+}

@@ -1,0 +1,155 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/net/netutil"
+)
+
+const (
+	// spareConnectionCount is how many connections above MaxConnections are accepted, to be answered with 503.
+	spareConnectionCount = 1024
+	writeBufferBytes     = 32 << 10
+	// An unread body within these limits is discarded before the response. Closing
+	// the connection instead would reset it, and the client could miss the response.
+	maxDrainBytes = 32 << 20
+	drainTimeout  = 2 * time.Second
+)
+
+func (s *Server) newTransport() *fasthttp.Server {
+	return &fasthttp.Server{
+		Handler:       s.handleRequest,
+		ExpectHandler: s.handleExpectation,
+		ErrorHandler:  s.handleProtocolError,
+		ConnState:     s.countConnection,
+		Logger:        slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		// Headers and a small body arrive in one read, and leave in one write.
+		ReadBufferSize:  maxHeaderBytes,
+		WriteBufferSize: writeBufferBytes,
+		// With streaming, this size only limits how much of a body is copied to an intermediate buffer.
+		MaxRequestBodySize:            1,
+		StreamRequestBody:             true,
+		DisablePreParseMultipartForm:  true,
+		DisableHeaderNamesNormalizing: true,
+		NoDefaultContentType:          true,
+		SecureErrorLogMessage:         true,
+		LazyRequestTime:               true,
+		CloseOnShutdown:               true,
+		Name:                          "Tenure",
+		ReadTimeout:                   s.options.HeaderTimeout,
+		WriteTimeout:                  s.options.StallTimeout,
+		IdleTimeout:                   s.options.IdleTimeout,
+	}
+}
+
+// Serve accepts connections until Shutdown, and then returns nil. For TLS, wrap listener with tls.NewListener.
+func (s *Server) Serve(listener net.Listener) error {
+	return s.transport.Serve(netutil.LimitListener(listener, s.options.MaxConnections+spareConnectionCount))
+}
+
+// Shutdown closes the listeners and idle connections, and waits for the requests in flight or for ctx.
+func (s *Server) Shutdown(ctx context.Context) error { return s.transport.ShutdownWithContext(ctx) }
+
+func (s *Server) countConnection(_ net.Conn, state fasthttp.ConnState) {
+	if state == fasthttp.StateNew {
+		s.connectionCount.Add(1)
+	} else if state == fasthttp.StateClosed {
+		s.connectionCount.Add(-1)
+	}
+}
+
+// readRequest returns a request that the caller must release, even with an error.
+func (s *Server) readRequest(exchange *fasthttp.RequestCtx) (*request, error) {
+	r, header := s.acquireRequest(exchange.Conn()), &exchange.Request.Header
+	r.method, r.target = header.Method(), header.RequestURI()
+	// A length of -2 means that the request has no framing header, and so no body.
+	if length := header.ContentLength(); length > 0 || length == -1 {
+		r.body, r.contentLength = exchange.RequestBodyStream(), int64(length)
+	}
+	if exchange.ConnRequestNum() == 1 && s.connectionCount.Load() > int64(s.options.MaxConnections) {
+		exchange.SetConnectionClose()
+		return r, errOverloaded
+	}
+	return r, r.parseHeaderBlock(header.RawHeaders())
+}
+
+func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
+	r, err := s.readRequest(exchange)
+	if err == nil {
+		err = r.execute()
+	}
+	r.finishResponse(err)
+	if r.body != nil && !r.drainBody() {
+		exchange.SetConnectionClose()
+	}
+	r.sendResponse(exchange)
+}
+
+// handleExpectation refuses an invalid request before the client sends its body.
+func (s *Server) handleExpectation(exchange *fasthttp.RequestCtx) int {
+	r, err := s.readRequest(exchange)
+	if err == nil {
+		err = r.prepare()
+	}
+	if err == nil && r.contentLength > maxFramedBytes {
+		err = errTooLarge
+	}
+	if err == nil {
+		r.release()
+		// The previous response's deadline may have passed. A failure here recurs in the write.
+		_ = exchange.Conn().SetDeadline(time.Now().Add(s.options.StallTimeout))
+		return fasthttp.StatusContinue
+	}
+	r.finishResponse(err)
+	r.sendResponse(exchange)
+	return exchange.Response.StatusCode()
+}
+
+func (s *Server) handleProtocolError(exchange *fasthttp.RequestCtx, err error) {
+	failure := newError(400, "BadRequest", "The request is not valid HTTP/1.1.")
+	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
+		failure = newError(400, "RequestHeaderSectionTooLarge", "The request line and headers exceed %d bytes.", maxHeaderBytes)
+	} else if cause, ok := errors.AsType[net.Error](err); ok && cause.Timeout() {
+		failure = errRequestTimeout
+	}
+	_ = exchange.Conn().SetWriteDeadline(time.Now().Add(drainTimeout)) // A failure here recurs in the write.
+	r := s.acquireRequest(exchange.Conn())
+	r.finishResponse(failure)
+	r.sendResponse(exchange)
+}
+
+// drainBody reports whether it reached the end of the body, so that the connection can be reused.
+func (r *request) drainBody() bool {
+	r.releaseMemory()
+	if r.contentLength > maxDrainBytes || errors.Is(r.payload.err, errRequestTimeout) ||
+		r.pacer.connection.SetReadDeadline(time.Now().Add(drainTimeout)) != nil {
+		return false
+	}
+	_, err := io.CopyN(io.Discard, r.body, maxDrainBytes+1)
+	return errors.Is(err, io.EOF)
+}
+
+// sendResponse hands the response to the HTTP server, and releases r once it is no longer needed.
+func (r *request) sendResponse(exchange *fasthttp.RequestCtx) {
+	output := &exchange.Response
+	output.SetStatusCode(r.response.status)
+	for _, header := range r.response.headers {
+		output.Header.AddBytesV(header.name, header.value)
+	}
+	if r.response.content != nil {
+		output.SetBodyStream((*contentStream)(r), int(r.response.contentLength))
+		return
+	}
+	if exchange.IsHead() {
+		output.Header.SetContentLength(int(r.response.contentLength))
+	} else {
+		output.SetBody(r.response.document.text)
+	}
+	r.release()
+}

@@ -1,0 +1,131 @@
+package s3
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/url"
+	"strings"
+
+	"tenure/internal/object"
+)
+
+// maxFramedBytes is a Content-Length that no valid body reaches, aws-chunked framing included.
+const maxFramedBytes = object.MaxPutBytes + object.MaxPutBytes/16
+
+func (r *request) putObject() (err error) {
+	r.putInput.Write = r.getWrite()
+	if r.putInput.Headers, err = r.collectStoredHeaders(); err != nil {
+		return err
+	}
+	return r.storeBody()
+}
+
+// storeBody writes the request's body as the object or part that putInput describes.
+func (r *request) storeBody() error {
+	body, err := r.openPayload(true)
+	switch {
+	case err != nil:
+		return err
+	case body.size < 0:
+		return errMissingLength
+	case body.size > object.MaxPutBytes:
+		return errTooLarge
+	}
+	if err := r.reserveTransfer(body.size); err != nil {
+		return err
+	}
+	r.putInput.Body, r.putInput.Size = body, body.size
+	result, err := r.server.store.PutObject(&r.putInput)
+	r.server.counters.receivedBytes.Add(uint64(body.readCount))
+	if body.err != nil && !errors.Is(body.err, io.EOF) {
+		return body.err
+	}
+	if err != nil {
+		return err
+	}
+	r.response.addETag(result.ETag)
+	r.response.addChecksum(result.Checksum, result.ETag)
+	return nil
+}
+
+func (r *request) copyObject() (err error) {
+	input := &r.putInput
+	input.Write = r.getWrite()
+	if input.Source, err = r.parseCopySource(); err != nil {
+		return err
+	}
+	if input.ChecksumAlgorithm, err = r.parseChecksumAlgorithm(); err != nil {
+		return err
+	}
+	switch directive := r.fields[fieldMetadataDirective]; string(directive) {
+	case "", "COPY":
+		input.KeepSourceHeaders = true
+	case "REPLACE":
+		if input.Headers, err = r.collectStoredHeaders(); err != nil {
+			return err
+		}
+	default:
+		return newArgumentError("x-amz-metadata-directive must be COPY or REPLACE, not %.100q.", directive)
+	}
+	if input.Source.Name == r.name && input.KeepSourceHeaders && input.ChecksumAlgorithm == "" && !r.hasField(fieldStorageClass) {
+		return newRequestError("A copy of an object onto itself must change something. Set x-amz-metadata-directive to REPLACE.")
+	}
+	return r.storeCopy("CopyObjectResult")
+}
+
+// storeCopy executes the copy that putInput describes, and responds with a document named root.
+func (r *request) storeCopy(root string) error {
+	// The source's size is unknown here, and a copy onto itself moves no content.
+	if r.putInput.Source.Name != r.name || r.putInput.UploadID != "" {
+		if err := r.reserveTransfer(maxTransferBytes); err != nil {
+			return err
+		}
+	}
+	result, err := r.server.store.PutObject(&r.putInput)
+	if err != nil {
+		return err
+	}
+	body := r.response.startDocument(root)
+	body.addTime("LastModified", result.ModifiedAt)
+	body.addETag(result.ETag)
+	body.addChecksum(result.Checksum, result.ETag)
+	body.closeElement(root)
+	return nil
+}
+
+// parseCopySource also checks that the access key may read the source.
+func (r *request) parseCopySource() (*object.CopySource, error) {
+	encoded, versionID, _ := strings.Cut(string(r.fields[fieldCopySource]), "?versionId=")
+	if err := checkVersionID(versionID); err != nil {
+		return nil, err
+	}
+	path, err := url.PathUnescape(encoded)
+	source := &object.CopySource{}
+	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || source.Bucket == "" || validateKey(source.Key) != nil {
+		return nil, newArgumentError("x-amz-copy-source must be a percent-encoded <bucket>/<key>.")
+	}
+	if !hasKeyGrant(r.accessKey, source.Name, false) {
+		return nil, errAccessDenied
+	}
+	source.Conditions = r.parseReadConditions(fieldCopyIfMatch)
+	for id, value := range map[field]int64{
+		fieldCopyIfModifiedSince: parseDate(r.fields[fieldCopyIfModifiedSince]), fieldCopyIfUnmodifiedSince: source.Conditions.IfUnmodifiedSince,
+	} {
+		if r.hasField(id) && value == 0 {
+			return nil, newArgumentError("The header %s is not an HTTP date.", fieldNames[id])
+		}
+	}
+	if r.hasField(fieldCopyRange) {
+		specification, hasUnit := bytes.CutPrefix(r.fields[fieldCopyRange], []byte("bytes="))
+		firstText, lastText, _ := bytes.Cut(specification, []byte("-"))
+		first, hasFirst := parseDecimal(firstText)
+		last, hasLast := parseDecimal(lastText)
+		if !hasUnit || !hasFirst || !hasLast || last < first || last >= object.MaxObjectBytes {
+			return nil, newArgumentError("x-amz-copy-source-range must be bytes=<first>-<last>, within the source.")
+		}
+		source.Offset, source.Length = first, last-first+1
+	}
+	return source, nil
+}
