@@ -163,7 +163,7 @@ func (c *Client) finishFetch(f *fetch) (*buffer.Buffer, error) {
 			return nil, fmt.Errorf("%w: no replica returned %v: %q", object.ErrUnavailable, f.request.Address, errs)
 		}
 		if retryCount > 0 {
-			c.runtime.Sleep(min(time.Duration(retryCount), 4) * retryInterval)
+			c.runtime.Sleep(time.Duration(min(retryCount, 4)) * retryInterval)
 		}
 		var err error
 		if f, err = c.startFetch(f.request, true); err != nil {

@@ -4,10 +4,10 @@ package extenttest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -173,13 +173,11 @@ func (c *Cluster) CopyVolume(id clustermap.VolumeID, target *Server, acceptLoss 
 
 // GenerateData returns size seeded random bytes.
 func (c *Cluster) GenerateData(size int) []byte {
-	var seed [32]byte
-	for index := range seed {
-		seed[index] = byte(c.Gateway.Random())
+	data := make([]byte, 0, size+8)
+	for len(data) < size {
+		data = binary.LittleEndian.AppendUint64(data, c.Gateway.Random())
 	}
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8(seed).Read(data) // It never fails.
-	return data
+	return data[:size]
 }
 
 // TryWrite stores size random bytes, and adds them to Bodies if it succeeds.
