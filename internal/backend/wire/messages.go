@@ -35,7 +35,8 @@ type Entry struct {
 // Record is an Entry with its value.
 type Record struct {
 	Entry Entry
-	Value []byte
+	// Value overrides the file's limit on arrays, which msgp also applies to bytes, with backend.MaxValueBytes.
+	Value []byte `msg:",limit=16777216"`
 }
 
 // Route names the intended receiver of a request. Any other server refuses it,

@@ -879,7 +879,7 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Records", za0001, "Value")
 						return
 					}
-					if zb0004 > z2c18a699limitArrays {
+					if zb0004 > 16777216 {
 						err = msgp.ErrLimitExceeded
 						return
 					}
@@ -1662,7 +1662,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Value")
 			return
 		}
-		if zb0002 > z2c18a699limitArrays {
+		if zb0002 > 16777216 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
