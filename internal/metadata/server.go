@@ -139,6 +139,18 @@ func (s *Server) followMap() {
 		s.retireOwner(active)
 	}
 	s.deleteRetiredLogs(current)
+	if active == nil {
+		s.replaceIfFenced(incarnation)
+	}
+}
+
+// replaceIfFenced ends an incarnation that was admitted and sealed in maps that
+// this server never read. It has no log to reveal its fence, and can never join again (R6).
+func (s *Server) replaceIfFenced(incarnation clustermap.IncarnationID) {
+	if fenced, err := commitlog.IsFenced(s.Backend, incarnation); err == nil && fenced {
+		s.chooseIncarnation()
+		s.notifyReportListener()
+	}
 }
 
 // retireOwner drops all state of a fenced incarnation, and chooses a new one (R6).
