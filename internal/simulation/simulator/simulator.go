@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"tenure/internal/sched"
 )
 
 // Options bounds a run and sets its initial conditions.
@@ -181,6 +183,9 @@ func (s *Simulator) Sleep(duration time.Duration) { s.processes[0].Sleep(duratio
 
 // Go runs function in a task that belongs to no process under test.
 func (s *Simulator) Go(function func()) { s.processes[0].Go(function) }
+
+// NewSignal returns a Signal whose timeouts are in virtual time.
+func (s *Simulator) NewSignal() sched.Signal { return s.processes[0].NewSignal() }
 
 // Schedule calls callback, which must not block, after delay.
 func (s *Simulator) Schedule(delay time.Duration, callback func()) {

@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"tenure/internal/history"
+	"tenure/internal/object"
+	"tenure/internal/role"
+)
+
+const (
+	mainBucket = "main"
+	// clientLatency separates a client's consecutive attempts in the history.
+	clientLatency = 20 * time.Microsecond
+	retryDelay    = 200 * time.Millisecond
+)
+
+var errNoResponse = errors.New("no response from the gateway")
+
+// isDefinite reports whether err is a success or a refusal.
+func isDefinite(err error) bool {
+	for _, refusal := range []error{
+		nil, object.ErrNoSuchKey, object.ErrNoSuchBucket, object.ErrBucketExists, object.ErrBucketNotEmpty, object.ErrPreconditionFailed,
+		object.ErrSourcePrecondition, object.ErrRequestMismatch, object.ErrCreateOnly, object.ErrNoSuchUpload, object.ErrInvalidPart,
+	} {
+		if errors.Is(err, refusal) {
+			return true
+		}
+	}
+	return false
+}
+
+// payload is a body that no other request sends.
+type payload struct {
+	data   []byte
+	digest [md5.Size]byte
+}
+
+func (p *payload) getContent() string { return hex.EncodeToString(p.digest[:]) }
+
+// newInput returns a put of the payload. Each attempt needs its own.
+func (p *payload) newInput(write object.Write) *object.PutInput {
+	return &object.PutInput{Write: write, Body: payloadReader{bytes.NewReader(p.data), p.digest}, Size: int64(len(p.data))}
+}
+
+type payloadReader struct {
+	io.Reader
+	digest [md5.Size]byte
+}
+
+func (r payloadReader) GetDigests() ([md5.Size]byte, object.Checksum) {
+	return r.digest, object.Checksum{}
+}
+
+// workload is the state that all clients share.
+type workload struct {
+	*cluster
+	recorder   history.Recorder
+	lastID     uint64
+	isStopping bool
+	// runningCount is the number of client tasks that have not returned.
+	runningCount int
+	// keys lists every key of mainBucket that a client has used.
+	keys []string
+	// etags holds the last ETag that any client saw for each key.
+	etags map[string]string
+}
+
+func (w *workload) startTask(task func()) {
+	w.runningCount++
+	w.Go(func() {
+		task()
+		w.runningCount--
+	})
+}
+
+func (w *workload) generateName(prefix string) string {
+	w.lastID++
+	return fmt.Sprintf("%s%d", prefix, w.lastID)
+}
+
+func (w *workload) newCaller() object.Caller {
+	return object.Caller{AccessKeyID: "client", IdempotencyKey: w.generateName("request-")}
+}
+
+func (w *workload) newPayload() *payload {
+	size := 8 + w.GetRandom().IntN(chooseOne(w.GetRandom(), 64, 64, 64, 1<<10, 9<<10))
+	if w.DrawChance(0.0005) {
+		size += 1 << 20
+	}
+	w.lastID++
+	created := &payload{data: bytes.Repeat(binary.LittleEndian.AppendUint64(nil, w.lastID), size/8+1)[:size]}
+	created.digest = md5.Sum(created.data)
+	return created
+}
+
+// client sends attempts to one gateway until one fails.
+type client struct {
+	*workload
+	id           int
+	gatewayIndex int
+}
+
+// request is a call and its retries.
+type request struct {
+	// operation is the template of the history's records. A request with no Kind is not recorded.
+	operation history.Operation
+	// execute may fill in the response fields of the record.
+	execute func(gateway *role.Gateway, record *history.Operation) error
+	// windowEnd is when P4 stops covering the request's attempts.
+	windowEnd time.Duration
+}
+
+func (c *client) newRequest(operation history.Operation, execute func(*role.Gateway, *history.Operation) error) *request {
+	window := time.Duration(float64(c.scenario.Options.Metadata.RetryWindow) / maxClockRate)
+	return &request{operation: operation, execute: execute, windowEnd: c.Now() + window}
+}
+
+// sendAttempt sends r once, and records the attempt.
+func (c *client) sendAttempt(r *request) error {
+	c.Sleep(clientLatency)
+	gateways := c.listNodes(roleGateway)
+	gatewayIndex := c.gatewayIndex % len(gateways)
+	record := r.operation
+	record.Client, record.Start = c.id, c.Now()
+	response := record
+	err := c.callGateway(gateways[gatewayIndex], c.scenario.ClientTimeout, func(gateway *role.Gateway) error {
+		// A request arrives when a gateway that knows the bucket reads it. A later arrival is outside P4.
+		if current := gateway.Watcher.GetMap(); current == nil || current.FindBucketByName(mainBucket) == nil || c.Now() > r.windowEnd {
+			return errNoResponse
+		}
+		return r.execute(gateway, &response)
+	})
+	switch {
+	case err == nil:
+		record, record.Outcome = response, history.OutcomeSuccess
+	case errors.Is(err, object.ErrNoSuchKey):
+		record.Outcome = history.OutcomeNotFound
+	case errors.Is(err, object.ErrPreconditionFailed):
+		record.Outcome = history.OutcomePreconditionFailed
+	case isDefinite(err) && record.Kind != "":
+		c.Fail(fmt.Errorf("%v: unexpected refusal: %w", &record, err))
+	case !isDefinite(err):
+		record.Outcome, c.gatewayIndex = history.OutcomeUnknown, gatewayIndex+1
+	}
+	if record.End = c.Now(); record.Kind != "" {
+		c.recorder.Record(record)
+		if err == nil && record.ETag != "" {
+			c.etags[record.Key] = record.ETag
+		}
+	}
+	c.logger.Debug("attempt", "gateway", gatewayIndex, "record", &record, "error", err)
+	return err
+}
+
+// sendUntilDefinite retries r while P4 covers it.
+func (c *client) sendUntilDefinite(r *request) error {
+	for {
+		err := c.sendAttempt(r)
+		if isDefinite(err) {
+			return err
+		}
+		if c.Sleep(c.DrawDuration(retryDelay/4, retryDelay)); c.Now() >= r.windowEnd {
+			return err
+		}
+	}
+}
+
+// sendUnrecorded retries a call that is not part of the history.
+func (c *client) sendUnrecorded(call func(*role.Gateway) error) error {
+	return c.sendUntilDefinite(c.newRequest(history.Operation{}, func(gateway *role.Gateway, _ *history.Operation) error { return call(gateway) }))
+}
+
+// expectResult fails the run if err is definite and differs from expected. It reports whether err is definite.
+func (c *client) expectResult(description string, err, expected error) bool {
+	if isDefinite(err) && !errors.Is(err, expected) {
+		c.Fail(fmt.Errorf("%s returned %q, expected %q", description, fmt.Sprint(err), fmt.Sprint(expected)))
+	}
+	return isDefinite(err)
+}

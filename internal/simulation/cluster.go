@@ -1,0 +1,209 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"tenure/internal/backend"
+	backendclient "tenure/internal/backend/client"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/replication"
+	"tenure/internal/clustermap"
+	"tenure/internal/role"
+	"tenure/internal/simulation/backendmodel"
+	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/storagetest"
+)
+
+const (
+	deviceCapacityBytes = 1 << 30
+	diskLatency         = 500 * time.Microsecond
+)
+
+type roleName string
+
+const (
+	roleGateway  roleName = "gateway"
+	roleMetadata roleName = "metadata"
+	roleStorage  roleName = "storage"
+	roleBackend  roleName = "backend"
+)
+
+// node is one machine. Its name is also its address and its host.
+type node struct {
+	name string
+	role roleName
+	// process is the latest process, which may have crashed.
+	process *simulator.Process
+	// One of these is set once the latest process has started.
+	gateway  *role.Gateway
+	metadata *role.Metadata
+	storage  *role.Storage
+	replica  *replication.Server
+
+	device *storagetest.Device
+	// diskDelay bounds the extra latency of a disk operation.
+	diskDelay            time.Duration
+	diskErrorProbability float64
+	replicaDisk          *localstore.MemoryDisk
+	// restoreSnapshot rolls the node's disk back to an earlier state.
+	restoreSnapshot func()
+}
+
+func (n *node) isRunning() bool { return !n.process.IsCrashed() }
+
+// cluster runs the production components of every role.
+type cluster struct {
+	*simulator.Simulator
+	scenario Scenario
+	logger   *slog.Logger
+	nodes    []*node
+	topology backend.Topology
+	// Exactly one of hostile and monitor is set.
+	hostile *backendmodel.Hostile
+	monitor *backendmodel.Monitor
+	maps    mapChecker
+	// lossyStorageNode is the only storage server that ever loses synced data, once one has.
+	lossyStorageNode *node
+	// lossyBackendNode is the backend server that most recently lost synced data.
+	lossyBackendNode *node
+}
+
+func startCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger) *cluster {
+	c := &cluster{Simulator: s, scenario: scenario, logger: logger, topology: backend.Topology{Model: scenario.BackendModel}}
+	c.maps = mapChecker{simulator: s, logger: logger, hashes: map[clustermap.Version]uint64{}, latest: &clustermap.Map{}}
+	if scenario.BackendModel == "" {
+		c.hostile = backendmodel.NewHostile(s)
+	} else {
+		c.monitor = backendmodel.NewMonitor(s)
+	}
+	c.addNodes(roleBackend, scenario.BackendCount)
+	c.addNodes(roleMetadata, scenario.MetadataCount)
+	c.addNodes(roleStorage, scenario.StorageCount)
+	c.addNodes(roleGateway, scenario.GatewayCount)
+	for _, n := range c.nodes {
+		c.startNode(n)
+	}
+	return c
+}
+
+func (c *cluster) addNodes(role roleName, count int) {
+	for index := range count {
+		n := &node{name: fmt.Sprintf("%s-%d", role, index), role: role}
+		switch role {
+		case roleStorage:
+			n.device = storagetest.NewDevice(deviceCapacityBytes)
+		case roleBackend:
+			n.replicaDisk = localstore.NewMemoryDisk()
+			c.topology.Servers = append(c.topology.Servers, backend.Server{Name: n.name, Address: n.name, Host: n.name})
+		case roleGateway, roleMetadata:
+		}
+		c.nodes = append(c.nodes, n)
+	}
+}
+
+// listNodes returns the nodes that have one of roles.
+func (c *cluster) listNodes(roles ...roleName) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !slices.Contains(roles, n.role) })
+}
+
+// startNode starts a new process on n, unless one is running.
+func (c *cluster) startNode(n *node) {
+	if n.process != nil && n.isRunning() {
+		return
+	}
+	process := c.StartProcess(n.name)
+	n.process, n.gateway, n.metadata, n.storage, n.replica = process, nil, nil, nil, nil
+	process.Go(func() {
+		if err := c.startRole(n); err != nil {
+			c.Fail(fmt.Errorf("start %s: %w", n.name, err))
+		}
+	})
+}
+
+func (c *cluster) startRole(n *node) (err error) {
+	ctx, process, options := context.Background(), n.process, c.scenario.Options
+	environment := role.Environment{
+		Endpoint: process.GetEndpoint(), Node: clustermap.Node{Name: n.name, Address: n.name, Host: n.name}, Logger: c.logger.With("node", n.name),
+	}
+	if n.role == roleBackend {
+		store := n.replicaDisk.Open(process, diskLatency)
+		n.replica, err = replication.Start(ctx, environment.Endpoint, c.topology, n.name, store, replication.GetDefaultOptions(), environment.Logger)
+		return err
+	}
+	if environment.Backend, err = c.connectBackend(process); err != nil {
+		return err
+	}
+	switch n.role {
+	case roleMetadata:
+		n.metadata = role.StartMetadata(ctx, environment, options)
+		c.maps.followWatcher(n.name, n.metadata.Watcher)
+	case roleStorage:
+		n.storage = role.StartStorage(ctx, environment, n.device.Mount(c.newDiskHook(n)), options)
+		c.maps.followWatcher(n.name, n.storage.Watcher)
+	default:
+		n.gateway = role.StartGateway(ctx, environment, options)
+		c.maps.followWatcher(n.name, n.gateway.Watcher)
+	}
+	return nil
+}
+
+func (c *cluster) connectBackend(process *simulator.Process) (backend.Backend, error) {
+	if c.hostile != nil {
+		return c.hostile.Connect(process), nil
+	}
+	client, err := backendclient.New(process.GetEndpoint(), c.topology, backendclient.GetDefaultOptions())
+	if err != nil {
+		return nil, err
+	}
+	return c.monitor.Wrap(process, client), nil
+}
+
+func (c *cluster) newDiskHook(n *node) storagetest.Hook {
+	process := n.process
+	return func(storagetest.Operation) error {
+		process.Sleep(c.DrawDuration(0, diskLatency) + c.DrawSkewedDuration(n.diskDelay))
+		if c.DrawChance(n.diskErrorProbability) {
+			c.CountFault("disk operation failed")
+			return errInjectedDiskFailure
+		}
+		return nil
+	}
+}
+
+// callGateway runs call in a gateway's process, and waits up to timeout for it
+// to return. After a timeout, call may still be running or may start later.
+func (c *cluster) callGateway(n *node, timeout time.Duration, call func(*role.Gateway) error) error {
+	gateway, process := n.gateway, n.process
+	if gateway == nil || !n.isRunning() {
+		return errNoResponse
+	}
+	result, done := errNoResponse, c.NewSignal()
+	process.Go(func() {
+		defer done.Notify()
+		result = call(gateway)
+	})
+	done.Wait(timeout)
+	return result
+}
+
+func (n *node) eraseDisk() {
+	if n.role == roleStorage {
+		n.device.Wipe()
+	} else {
+		n.replicaDisk = localstore.NewMemoryDisk()
+	}
+}
+
+func (n *node) takeSnapshot() {
+	if n.role == roleStorage {
+		snapshot := n.device.TakeSnapshot()
+		n.restoreSnapshot = func() { n.device.RollBack(snapshot) }
+	} else {
+		snapshot := n.replicaDisk.Clone()
+		n.restoreSnapshot = func() { n.replicaDisk = snapshot.Clone() }
+	}
+}

@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/object"
+	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/record"
+)
+
+// mapChecker verifies every map that any process acts on.
+type mapChecker struct {
+	simulator *simulator.Simulator
+	logger    *slog.Logger
+	hashes    map[clustermap.Version]uint64
+	// latest is the highest version that any process has seen.
+	latest  *clustermap.Map
+	scratch []byte
+}
+
+func (m *mapChecker) followWatcher(name string, watcher clustermap.Watcher) {
+	var previous clustermap.Version
+	watcher.Subscribe(func() {
+		current := watcher.GetMap()
+		if current.Version < previous {
+			m.simulator.Fail(fmt.Errorf("R13: %s went from map version %d back to %d", name, previous, current.Version))
+		}
+		previous = current.Version
+		m.scratch, _ = current.MarshalMsg(m.scratch[:0])
+		hash := xxh3.Hash(m.scratch)
+		if expected, isKnown := m.hashes[current.Version]; isKnown && hash != expected {
+			m.simulator.Fail(fmt.Errorf("R12: %s has a second map with version %d", name, current.Version))
+		}
+		m.hashes[current.Version] = hash
+		if current.Version > m.latest.Version {
+			if err := m.checkSuccessor(current); err != nil {
+				m.simulator.Fail(fmt.Errorf("map version %d after %d: %w", current.Version, m.latest.Version, err))
+			}
+			m.latest = current
+			m.logger.Debug("new map", "map", current)
+		}
+	})
+}
+
+// checkSuccessor verifies what holds between any two published maps, and counts the transitions.
+func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
+	previous, s := m.latest, m.simulator
+	limit := clustermap.ClusterTime(0).Add(time.Duration(float64(s.Now()) * maxClockRate))
+	if next.ClusterTime < previous.ClusterTime || next.ClusterTime > limit {
+		return fmt.Errorf("R16: cluster time went from %d to %d; the limit is %d", previous.ClusterTime, next.ClusterTime, limit)
+	}
+	if next.NextVolumeID < previous.NextVolumeID || next.NextBucketID < previous.NextBucketID {
+		return fmt.Errorf("R12: NextVolumeID=%d or NextBucketID=%d decreased", next.NextVolumeID, next.NextBucketID)
+	}
+	for id, before := range previous.Shards {
+		after := next.Shards[id]
+		if after.Epoch < before.Epoch || after.Epoch == before.Epoch && after.Owner != before.Owner {
+			return fmt.Errorf("R8: shard %d went from %+v to %+v", id, before, after)
+		}
+		if after.Epoch != before.Epoch && after.Source.Kind == clustermap.SourceLog {
+			s.CountFault("reached: shard moved by seal")
+		} else if after.Epoch != before.Epoch && after.Source.Kind == clustermap.SourceManifest {
+			s.CountFault("reached: shard moved by release")
+		}
+	}
+	for _, before := range previous.Volumes {
+		switch after := next.FindVolume(before.ID); {
+		case after == nil:
+			s.CountFault("reached: volume deleted")
+		case after.State < before.State:
+			return fmt.Errorf("R18: volume went from %+v to %+v", before, *after)
+		case after.Servers != before.Servers:
+			s.CountFault("reached: volume copied")
+		}
+	}
+	if next.Controller != previous.Controller {
+		s.CountFault("reached: controller changed")
+	}
+	return nil
+}
+
+// checkSyncedCopies verifies, on the disks themselves, that a visible version has two synced copies (P1).
+func (c *cluster) checkSyncedCopies(key string, version *object.Object) {
+	for _, piece := range version.Pieces {
+		if volume := c.maps.latest.FindVolume(piece.Volume); volume == nil || volume.State == clustermap.VolumeCondemned {
+			continue
+		}
+		address := record.Address{Volume: piece.Volume, Extent: piece.Extent, Index: (piece.Offset + piece.Length - 1) / record.PayloadSize}
+		copyCount := 0
+		for _, n := range c.nodes {
+			if n == c.lossyStorageNode || n.device != nil && n.device.HasRecord(address) {
+				copyCount++
+			}
+		}
+		if copyCount < 2 {
+			c.Fail(fmt.Errorf("P1: key=%q has %d synced copies of %v, expected 2", key, copyCount, address))
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/collector"
+	"tenure/internal/role"
+)
+
+// FaultMode selects how faults are combined, and so what may be required while they last.
+type FaultMode string
+
+// The fault modes.
+const (
+	// ModeOverlapping injects any number of faults at once. Only safety is required until they end.
+	ModeOverlapping FaultMode = "overlapping"
+	// ModeSingle injects one fault at a time, and also requires the outage bound of P5.
+	ModeSingle FaultMode = "single"
+)
+
+// maxClockRate bounds how much faster than virtual time a monotonic clock runs.
+const maxClockRate = 1.25
+
+// Scenario is the cluster, workload and fault mix of one run.
+type Scenario struct {
+	Seed uint64
+	// BackendModel selects a replicated backend. If it is empty, the hostile backend is used.
+	BackendModel backend.Model
+	Mode         FaultMode
+
+	GatewayCount, MetadataCount, StorageCount, BackendCount int
+	ClientCount, HotKeyCount                                int
+	// MaxThinkTime bounds the delay between a client's requests.
+	MaxThinkTime time.Duration
+	// ClientTimeout is how long a client waits for one attempt.
+	ClientTimeout time.Duration
+
+	// FaultDuration is the time during which faults start.
+	FaultDuration time.Duration
+	// MeanFaultInterval is the mean time between the starts of overlapping faults.
+	MeanFaultInterval time.Duration
+	// FaultSelectionProbability is the share of the fault kinds that the run uses.
+	// Omitting most kinds lets the others occur often enough to interact.
+	FaultSelectionProbability float64
+
+	Options role.Options
+}
+
+// String summarizes the scenario in one line.
+func (s *Scenario) String() string {
+	return fmt.Sprintf("seed=%d backend=%q mode=%s gateways=%d metadata=%d storage=%d shards=%d clients=%d lease=%v retry_window=%v",
+		s.Seed, s.BackendModel, s.Mode, s.GatewayCount, s.MetadataCount, s.StorageCount,
+		s.Options.Controller.ShardCount, s.ClientCount, s.Options.Controller.LeaseDuration, s.Options.Metadata.RetryWindow)
+}
+
+func chooseOne[Value any](random *rand.Rand, values ...Value) Value {
+	return values[random.IntN(len(values))]
+}
+
+// NewScenario derives a scenario from seed.
+func NewScenario(seed uint64) Scenario {
+	random := rand.New(rand.NewPCG(seed, 1))
+	scenario := Scenario{
+		Seed:          seed,
+		BackendModel:  chooseOne(random, "", "", "", "", "", "", backend.ModelOrdered, backend.ModelWideColumn),
+		Mode:          chooseOne(random, ModeOverlapping, ModeOverlapping, ModeOverlapping, ModeOverlapping, ModeSingle),
+		GatewayCount:  chooseOne(random, 2, 2, 3),
+		MetadataCount: chooseOne(random, 2, 3, 3, 4),
+		StorageCount:  chooseOne(random, 3, 3, 4),
+		ClientCount:   chooseOne(random, 3, 4, 6),
+		HotKeyCount:   chooseOne(random, 2, 4, 8),
+		MaxThinkTime:  chooseOne(random, time.Second, 2*time.Second, 4*time.Second),
+		ClientTimeout: chooseOne(random, 300*time.Millisecond, time.Second, 3*time.Second),
+
+		FaultDuration:             chooseOne(random, 8*time.Second, 12*time.Second, 20*time.Second),
+		MeanFaultInterval:         chooseOne(random, 500*time.Millisecond, time.Second, 2*time.Second),
+		FaultSelectionProbability: chooseOne(random, 0.15, 0.3, 0.6),
+		Options:                   drawOptions(random),
+	}
+	if scenario.BackendModel != "" {
+		scenario.BackendCount = chooseOne(random, 3, 3, 4)
+	}
+	if random.IntN(2) == 0 {
+		drawCollectionOptions(random, &scenario.Options.Collector, scenario.Mode)
+	}
+	return scenario
+}
+
+// drawCollectionOptions makes volumes be condemned while pointers into them are still being committed.
+func drawCollectionOptions(random *rand.Rand, options *collector.Options, mode FaultMode) {
+	options.Interval = chooseOne(random, 200*time.Millisecond, 500*time.Millisecond)
+	options.CallTimeout, options.ScanDutyPercent, options.MinOpenGarbageBytes = time.Second, 100, 1
+	options.GracePeriod = 4 * options.Interval
+	if mode == ModeOverlapping {
+		options.GracePeriod = chooseOne(random, 0, options.GracePeriod)
+	}
+	options.DayLength = 2 * time.Second
+}
+
+// drawOptions makes thresholds so small that a few hundred requests reach every path.
+func drawOptions(random *rand.Rand) role.Options {
+	options := role.GetDefaultOptions()
+	options.SetLeaseDuration(chooseOne(random, time.Second, 2*time.Second, 2*time.Second))
+	options.Controller.ClusterTimeStep = chooseOne(random, 500*time.Millisecond, 2*time.Second)
+	options.Controller.MaintenanceInterval = chooseOne(random, 200*time.Millisecond, 2*time.Second)
+	options.Controller.MaxConcurrentMoves = chooseOne(random, 1, 8)
+	options.Metadata.RequestAgeLimit = chooseOne(random, 6*options.Controller.ClusterTimeStep, time.Hour)
+	options.Controller.StampMargin = options.Metadata.RequestAgeLimit
+	options.SetRetryWindow(chooseOne(random, 4*time.Second, 8*time.Second, time.Hour))
+
+	options.Controller.ShardCount = chooseOne(random, 1, 2, 4, 6)
+	options.Controller.VolumeCapacityBytes = chooseOne[int64](random, 64<<10, 256<<10, 4<<20)
+	options.Controller.RepairDelay = chooseOne(random, time.Second, 4*time.Second, time.Hour)
+
+	options.Metadata.FlushBytes = chooseOne[uint64](random, 1<<10, 4<<10, 1<<20)
+	options.Metadata.FlushBatches = chooseOne[uint64](random, 8, 32, 4000)
+	options.Metadata.MaintenanceInterval = chooseOne(random, 50*time.Millisecond, 100*time.Millisecond, 200*time.Millisecond)
+	options.Metadata.Log.MaxConcurrentPuts = chooseOne(random, 1, 4, 4)
+
+	index := &options.Metadata.Index
+	index.CacheBytes = chooseOne(random, 16<<10, 1<<20)
+	index.BlockBytes = chooseOne(random, 128, 1024)
+	index.ChunkBytes = index.BlockBytes * chooseOne(random, 2, 16)
+	index.SegmentEntryCount = chooseOne(random, 8, 1024)
+	index.MergeRatio = chooseOne(random, 2, 3)
+	index.MinRunBytes = chooseOne[int64](random, 256, 16<<10)
+	index.OrphanScanInterval = chooseOne(random, time.Second, 10*time.Second)
+
+	options.Storage.ReserveBytes = 0
+	options.Storage.SealDelay = chooseOne(random, 0, 2*time.Second)
+	options.Storage.MaxOpenFiles = chooseOne(random, 2, 4096)
+	options.Storage.ScrubDelay = chooseOne(random, 5*time.Second, time.Hour)
+	options.Extent.CacheBytes = chooseOne[int64](random, 0, 0, 1<<20)
+	return options
+}

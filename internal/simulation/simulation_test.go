@@ -1,0 +1,68 @@
+package simulation
+
+import (
+	"flag"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/sched"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 0, "the first seed that TestSeeds runs")
+	seedCount   = flag.Int("seed-count", 200, "the number of seeds that TestSeeds runs")
+	workerCount = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run in parallel")
+	maxFailures = flag.Int("max-failures", 10, "the number of failed seeds after which TestSeeds stops")
+	printLog    = flag.Bool("log", false, "print the log of each run; use it with -seed-count=1")
+)
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	var summary Summary
+	var logOutput io.Writer
+	if *printLog {
+		logOutput = os.Stdout
+	}
+	_ = sched.RunParallel(sched.NewSystem(), *seedCount, *workerCount, func(index int) error {
+		mutex.Lock()
+		isStopped := len(summary.Errors) >= *maxFailures
+		mutex.Unlock()
+		if isStopped {
+			return nil
+		}
+		scenario := NewScenario(*firstSeed + uint64(index))
+		result := Run(scenario, logOutput)
+		if result.Err != nil {
+			t.Error(result.Err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		summary.AddResult(scenario, result)
+		return nil
+	})
+	t.Log(summary.String())
+	if summary.RunCount >= 100 {
+		for kind, minimumPerRun := range map[string]float64{
+			"requests: acknowledged writes": 30, "requests: refused writes": 10, "requests: replayed writes": 10, "requests: reads": 30,
+			"reached: shard moved by seal": 0.2, "reached: shard moved by release": 0.2, "reached: volume copied": 0.1, "reached: bucket deleted": 0.2,
+		} {
+			require.GreaterOrEqual(t, float64(summary.Counts[kind]), minimumPerRun*float64(summary.RunCount), "too little coverage of %q", kind)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	require.NoError(t, sched.RunParallel(sched.NewSystem(), max(*seedCount/10, 1), *workerCount, func(index int) error {
+		scenario := NewScenario(*firstSeed + uint64(index))
+		first, second := Run(scenario, nil), Run(scenario, io.Discard)
+		if first.TraceHash != second.TraceHash {
+			t.Errorf("%v: the trace hashes %x and %x differ", &scenario, first.TraceHash, second.TraceHash)
+		}
+		return nil
+	}))
+}

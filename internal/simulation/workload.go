@@ -1,0 +1,264 @@
+package simulation
+
+import (
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"tenure/internal/history"
+	"tenure/internal/object"
+	"tenure/internal/role"
+)
+
+const (
+	hotPrefix    = "hot/"
+	coldPrefix   = "cold/"
+	sourcePrefix = "source/"
+	// maxReplayDelay bounds the time between a request's outcome and its replay.
+	maxReplayDelay = 8 * time.Second
+)
+
+func startWorkload(c *cluster) *workload {
+	w := &workload{cluster: c, etags: map[string]string{}}
+	for range c.scenario.HotKeyCount {
+		w.keys = append(w.keys, w.generateName(hotPrefix))
+	}
+	for id := range c.scenario.ClientCount {
+		w.startTask((&client{workload: w, id: id, gatewayIndex: id}).runObjectRequests)
+	}
+	if c.DrawChance(0.5) {
+		w.startTask((&client{workload: w, id: c.scenario.ClientCount}).runBucketRounds)
+	}
+	if c.scenario.Options.Collector.DayLength < time.Hour {
+		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 1}).runExpiration)
+	}
+	return w
+}
+
+func (c *client) runObjectRequests() {
+	for !c.isStopping {
+		c.Sleep(c.DrawSkewedDuration(c.scenario.MaxThinkTime))
+		if c.DrawChance(0.2) {
+			c.gatewayIndex++
+		}
+		key := c.chooseKey()
+		switch choice := c.GetRandom().IntN(100); {
+		case choice < 20:
+			_ = c.sendUntilDefinite(c.newGet(key))
+		case choice < 30:
+			_ = c.sendUntilDefinite(c.newHead(key))
+		case choice < 34:
+			_ = c.sendUntilDefinite(c.newListing(hotPrefix))
+		case choice < 46:
+			c.sendDelete(key, c.DrawChance(0.5))
+		case choice < 51:
+			c.sendCopy(key)
+		case choice < 56:
+			c.sendMultipartUpload(key)
+		default:
+			c.sendPut(key)
+		}
+	}
+}
+
+// chooseKey returns a hot key, a new key or any earlier key.
+func (c *client) chooseKey() string {
+	switch choice := c.GetRandom().IntN(10); {
+	case choice < 7:
+		return c.keys[c.GetRandom().IntN(c.scenario.HotKeyCount)]
+	case choice < 8:
+		return c.addKey()
+	default:
+		return chooseOne(c.GetRandom(), c.keys...)
+	}
+}
+
+func (c *client) addKey() string {
+	c.keys = append(c.keys, c.generateName(coldPrefix))
+	return c.keys[len(c.keys)-1]
+}
+
+func getName(key string) object.Name { return object.Name{Bucket: mainBucket, Key: key} }
+
+func (c *client) newHead(key string) *request {
+	return c.newRequest(history.Operation{Kind: history.KindHead, Key: key}, func(gateway *role.Gateway, record *history.Operation) error {
+		version, err := gateway.Store.HeadObject(getName(key))
+		if err == nil {
+			record.ETag = version.ETag.String()
+			c.checkSyncedCopies(key, version)
+		}
+		return err
+	})
+}
+
+func (c *client) newGet(key string) *request {
+	return c.newRequest(history.Operation{Kind: history.KindGet, Key: key}, func(gateway *role.Gateway, record *history.Operation) error {
+		version, err := gateway.Store.HeadObject(getName(key))
+		if err != nil {
+			return err
+		}
+		c.checkSyncedCopies(key, version)
+		reader, err := gateway.Store.OpenObject(getName(key), version, 0, version.Size)
+		if err != nil {
+			return err
+		}
+		body := make([]byte, version.Size)
+		_, err = io.ReadFull(reader, body)
+		digest := md5.Sum(body)
+		record.ETag, record.Content = version.ETag.String(), hex.EncodeToString(digest[:])
+		return errors.Join(err, reader.Close())
+	})
+}
+
+func (c *client) newListing(prefix string) *request {
+	limit := chooseOne(c.GetRandom(), 3, 1000)
+	return c.newRequest(history.Operation{Kind: history.KindList, Key: prefix}, func(gateway *role.Gateway, record *history.Operation) error {
+		for input := (object.ListInput{Bucket: mainBucket, Prefix: prefix, Limit: limit}); ; {
+			entries, isTruncated, err := gateway.Store.ListEntries(&input)
+			for _, entry := range entries {
+				record.Entries, input.After = append(record.Entries, history.Entry{Key: entry.Key, ETag: entry.ETag.String()}), entry.Key
+			}
+			if err != nil || !isTruncated {
+				return err
+			}
+		}
+	})
+}
+
+// newPut draws the condition of a put of body to key.
+func (c *client) newPut(key string, body *payload) (object.Write, history.Operation) {
+	write := object.Write{Caller: c.newCaller(), Name: getName(key)}
+	operation := history.Operation{Kind: history.KindPut, Key: key, RequestID: write.IdempotencyKey, Content: body.getContent()}
+	switch choice := c.GetRandom().IntN(10); {
+	case choice < 4 && c.etags[key] != "":
+		operation.Kind, operation.IfMatch, write.Conditions.IfMatch = history.KindPutIfMatch, c.etags[key], c.etags[key]
+	case choice < 7:
+		operation.Kind, write.Conditions.IfNoneMatch = history.KindPutIfAbsent, "*"
+	}
+	return write, operation
+}
+
+func (c *client) newWriteRequest(operation history.Operation, call func(*role.Gateway) (object.WriteResult, error)) *request {
+	return c.newRequest(operation, func(gateway *role.Gateway, record *history.Operation) error {
+		result, err := call(gateway)
+		record.ETag = result.ETag.String()
+		return err
+	})
+}
+
+// sendWrite sends r as clients do: usually with retries, and sometimes with a duplicate, early or late (P4).
+func (c *client) sendWrite(r *request) error {
+	if c.DrawChance(0.3) {
+		duplicator := *c
+		duplicator.gatewayIndex++
+		delay := c.DrawDuration(0, chooseOne(c.GetRandom(), time.Millisecond, maxReplayDelay, maxReplayDelay))
+		if c.Now()+delay < r.windowEnd {
+			c.startTask(func() {
+				c.Sleep(delay)
+				_ = duplicator.sendUntilDefinite(r)
+			})
+		}
+	}
+	if c.DrawChance(0.1) {
+		return c.sendAttempt(r)
+	}
+	return c.sendUntilDefinite(r)
+}
+
+func (c *client) sendPut(key string) {
+	body := c.newPayload()
+	write, operation := c.newPut(key, body)
+	r := c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
+		return gateway.Store.PutObject(body.newInput(write))
+	})
+	if c.DrawChance(0.1) {
+		write.IdempotencyKey, r.operation.RequestID = "", ""
+		_ = c.sendAttempt(r)
+		return
+	}
+	if isDefinite(c.sendWrite(r)) && c.DrawChance(0.05) {
+		otherBody := c.newPayload()
+		err := c.sendAttempt(&request{windowEnd: r.windowEnd, execute: func(gateway *role.Gateway, _ *history.Operation) error {
+			_, err := gateway.Store.PutObject(otherBody.newInput(write))
+			return err
+		}})
+		c.expectResult("P4: a put with a used request ID and another body", err, object.ErrRequestMismatch)
+	}
+}
+
+func (c *client) sendDelete(key string, isConditional bool) {
+	write := object.Write{Caller: c.newCaller(), Name: getName(key)}
+	operation := history.Operation{Kind: history.KindDelete, Key: key, RequestID: write.IdempotencyKey}
+	if isConditional && c.etags[key] != "" {
+		operation.Kind, operation.IfMatch, write.Conditions.IfMatch = history.KindDeleteIfMatch, c.etags[key], c.etags[key]
+	}
+	_ = c.sendWrite(c.newRequest(operation, func(gateway *role.Gateway, _ *history.Operation) error {
+		return gateway.Store.DeleteObject(&write)
+	}))
+}
+
+// sendCopy copies a new object to key, deletes the source, and replays the copy (R15).
+func (c *client) sendCopy(key string) {
+	body, source := c.newPayload(), object.Write{Caller: c.newCaller(), Name: getName(c.generateName(sourcePrefix))}
+	sourcePut := history.Operation{Kind: history.KindPut, Key: source.Key, RequestID: source.IdempotencyKey, Content: body.getContent()}
+	if c.sendUntilDefinite(c.newWriteRequest(sourcePut, func(gateway *role.Gateway) (object.WriteResult, error) {
+		return gateway.Store.PutObject(body.newInput(source))
+	})) != nil {
+		return
+	}
+	write, operation := c.newPut(key, body)
+	r := c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
+		return gateway.Store.PutObject(&object.PutInput{Write: write, Source: &object.CopySource{Name: source.Name}})
+	})
+	if isDefinite(c.sendUntilDefinite(r)) {
+		c.sendDelete(source.Key, false)
+		_ = c.sendAttempt(r)
+	}
+}
+
+// sendMultipartUpload writes key through an upload with one part, which it may upload twice.
+func (c *client) sendMultipartUpload(key string) {
+	creation := object.Write{Caller: c.newCaller(), Name: getName(key)}
+	var uploadID string
+	if !c.expectResult("CreateUpload", c.sendUnrecorded(func(gateway *role.Gateway) error {
+		created, err := gateway.Store.CreateUpload(&creation, object.Attributes{})
+		if err == nil && uploadID != "" && created != uploadID {
+			c.Fail(fmt.Errorf("P4: one CreateUpload request returned the upload IDs %s and %s", uploadID, created))
+		} else if err == nil {
+			uploadID = created
+		}
+		return err
+	}), nil) {
+		return
+	}
+	var body *payload
+	for range 1 + c.GetRandom().IntN(2) {
+		if body = c.newPayload(); !c.sendPart(key, uploadID, body) {
+			return
+		}
+	}
+	c.Sleep(c.DrawSkewedDuration(4 * c.scenario.MaxThinkTime))
+	write, operation := c.newPut(key, body)
+	operation.ETag = object.ETag{Digest: md5.Sum(body.digest[:]), Suffix: 1}.String()
+	err := c.sendWrite(c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
+		return gateway.Store.CompleteUpload(&object.CompleteInput{Write: write, UploadID: uploadID, Parts: []object.CompletedPart{{Number: 1, ETag: body.getContent()}}})
+	}))
+	if err != nil && isDefinite(err) {
+		c.expectResult("AbortUpload after a refused completion", c.sendUnrecorded(func(gateway *role.Gateway) error {
+			return gateway.Store.AbortUpload(&creation, uploadID)
+		}), nil)
+	}
+}
+
+func (c *client) sendPart(key, uploadID string, body *payload) (isStored bool) {
+	write := object.Write{Caller: c.newCaller(), Name: getName(key)}
+	return c.expectResult("UploadPart", c.sendUnrecorded(func(gateway *role.Gateway) error {
+		input := body.newInput(write)
+		input.UploadID, input.PartNumber = uploadID, 1
+		_, err := gateway.Store.PutObject(input)
+		return err
+	}), nil)
+}
