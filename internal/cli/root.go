@@ -35,6 +35,16 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 		newInitCommand(),
 		newBenchCommand(),
 		newVerifyCommand(),
+		newRoleCommand(config.RoleGateway, "Run a gateway, which serves S3"),
+		newRoleCommand(config.RoleMetadata, "Run a metadata server, which owns shards of keys"),
+		newRoleCommand(config.RoleStorage, "Run a storage server, which holds object bodies"),
+		newRoleCommand(config.RoleBackend, "Run a backend server, which holds logs, indexes and maps"),
+		newStatusCommand(),
+		newLocateCommand(),
+		newDrainCommand(),
+		newFsckCommand(),
+		newKeyCommand(),
+		newRuleCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

@@ -17,7 +17,7 @@ const (
 )
 
 var (
-	namePattern     = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+	namePattern     = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,31}$`)
 	labelPattern    = regexp.MustCompile(`^[[:graph:]]+$`)
 	hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
 )
@@ -63,7 +63,7 @@ func (v *validator) requireSecret(path, value string, minLength int) {
 }
 
 func (v *validator) requireName(path, value string) {
-	v.require(namePattern.MatchString(value), path, "%q is invalid; use 1 to 63 letters, digits, '.', '_' or '-'", value)
+	v.require(namePattern.MatchString(value), path, "%q is invalid; use 1 to 32 letters, digits, '.', '_' or '-'", value)
 }
 
 func (c *Config) findProblems() []problem {
@@ -120,6 +120,7 @@ func (v *validator) checkNodes(nodes []Node) {
 			continue
 		}
 		v.require(labelPattern.MatchString(node.Host), prefix+"host", "%q is invalid; name the machine that runs node %q, without spaces", node.Host, node.Name)
+		v.require(len(node.Address+node.Host+node.Zone) <= 255, prefix+"host", "address, host and zone exceed 255 bytes together; shorten them")
 		v.require(node.Zone == "" || labelPattern.MatchString(node.Zone), prefix+"zone", "%q is invalid; use a label without spaces", node.Zone)
 		v.require(node.MaxProcs >= 0 && node.MaxProcs <= 1024, prefix+"max_procs", "%d is invalid; use 1 to 1024, or omit the key to use every core", node.MaxProcs)
 		if v.require(isValidAddress(node.Address, false), prefix+"address", `%q is invalid; use the HOST:PORT that other nodes connect to, such as "10.0.0.1:7100"`, node.Address) {

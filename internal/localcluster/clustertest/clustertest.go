@@ -22,6 +22,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/admin"
 	"tenure/internal/config"
 	"tenure/internal/localcluster"
 )
@@ -35,7 +36,9 @@ const (
 // Cluster is a local cluster that fails its test if a process exits unexpectedly.
 type Cluster struct {
 	*localcluster.Cluster
-	t testing.TB
+	t           testing.TB
+	connectOnce sync.Once
+	adminClient *admin.Client
 }
 
 // Start returns a ready cluster that stops when the test ends. The zero Options select the defaults of `tenure up`.

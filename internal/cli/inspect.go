@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tenure/internal/admin"
+)
+
+const progressInterval = time.Second
+
+func formatCopies(piece admin.Piece) string {
+	first, second := piece.Copies[0], piece.Copies[1]
+	return fmt.Sprintf("%s (%s), %s (%s)", cmp.Or(first.Server, "no server"), first.State, cmp.Or(second.Server, "no server"), second.State)
+}
+
+func newLocateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "locate BUCKET KEY", Short: "Show a key's owner, version and copies", Args: requireArguments(2)}
+	useJSON := addJSONFlag(command)
+	return bindAdminAction(command, func(c adminContext) error {
+		location, err := c.Locate(c.arguments[0], c.arguments[1])
+		if err != nil {
+			return err
+		} else if *useJSON {
+			return c.printJSON(location)
+		}
+		c.printf("Key\t%q in bucket %s\nOwner\t%s (shard %d, epoch %d)\n", location.Key, location.Bucket, location.Owner, location.Shard, location.Epoch)
+		version := location.Version
+		if version == nil {
+			c.printf("Version\tnone: the key does not exist\n")
+			return nil
+		}
+		c.printf("ETag\t%s\nSize\t%d bytes\nModified\t%s\n", version.ETag, version.SizeBytes, version.ModifiedAt.Format(time.RFC3339))
+		if len(version.Pieces) > 0 {
+			c.printf("\nVOLUME\tEXTENT\tOFFSET\tLENGTH\tCOPIES\n")
+		}
+		for _, piece := range version.Pieces {
+			c.printf("%d\t%s\t%d\t%d\t%s\n", piece.Volume, piece.Extent, piece.Offset, piece.LengthBytes, formatCopies(piece))
+		}
+		return nil
+	})
+}
+
+func newFsckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fsck",
+		Short: "Check that every live pointer has two good copies",
+		Long: `Read both copies of every object and uploaded part, and verify their checksums.
+
+It is safe on a cluster under load. The exit status is 1 if any piece has fewer
+than two good copies. A server that finds its copy damaged repairs it from the
+other one, so run fsck again to confirm.`,
+		Args: requireArguments(0),
+	}
+	useJSON := addJSONFlag(command)
+	concurrency := command.Flags().Int("concurrency", 64, "pieces that are read at a time")
+	return bindAdminAction(command, func(c adminContext) error {
+		if *concurrency < 1 || *concurrency > 4096 {
+			return fmt.Errorf("--concurrency %d is invalid; use 1 to 4096", *concurrency)
+		}
+		lastProgress := time.Now()
+		report, err := c.CheckPointers(*concurrency, func(report admin.CheckReport) {
+			if time.Since(lastProgress) >= progressInterval {
+				lastProgress = time.Now()
+				fmt.Fprintf(c.progress, "%d of %d shards, %d objects, %s, %d problems\n", report.CheckedShardCount, report.ShardCount, report.ObjectCount, admin.FormatBytes(report.CheckedBytes), report.DegradedCount+report.LostCount)
+			}
+		})
+		if err != nil {
+			return fmt.Errorf("the check is incomplete after %d of %d shards: %w", report.CheckedShardCount, report.ShardCount, err)
+		}
+		if *useJSON {
+			err = c.printJSON(report)
+		} else {
+			printCheckReport(c, report)
+		}
+		if report.DegradedCount+report.LostCount > 0 {
+			return fmt.Errorf("%d pieces lack a verified second copy, and %d have no good copy", report.DegradedCount, report.LostCount)
+		}
+		return err
+	})
+}
+
+func printCheckReport(c adminContext, report admin.CheckReport) {
+	if len(report.Problems) > 0 {
+		c.printf("BUCKET\tKEY\tPART\tVOLUME\tCOPIES\n")
+	}
+	for _, problem := range report.Problems {
+		c.printf("%s\t%q\t%d\t%d\t%s\n", problem.Bucket, problem.Key, problem.PartNumber, problem.Piece.Volume, formatCopies(problem.Piece))
+	}
+	problemCount := report.DegradedCount + report.LostCount
+	if omitted := problemCount - int64(len(report.Problems)); omitted > 0 {
+		c.printf("and %d more\n", omitted)
+	}
+	c.printf("Checked %d objects and %d parts (%s): %d of %d pieces have two good copies.\n",
+		report.ObjectCount, report.PartCount, admin.FormatBytes(report.CheckedBytes), report.PieceCount-problemCount, report.PieceCount)
+}

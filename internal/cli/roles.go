@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"tenure/internal/config"
+	"tenure/internal/node"
+)
+
+func newRoleCommand(role config.Role, summary string) *cobra.Command {
+	command := &cobra.Command{
+		Use:   string(role) + " --name NAME",
+		Short: summary,
+		Long: summary + `.
+
+Logs go to standard error as JSON lines. SIGTERM hands the node's work over and
+then exits. SIGINT exits without a handover.`,
+		Args: cobra.NoArgs,
+	}
+	loadConfig := addConfigFlag(command)
+	name := command.Flags().String("name", "", "name of the node in the configuration file")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		signals := make(chan os.Signal, 2)
+		signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+		settings, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		self, err := settings.FindNode(role, *name)
+		if err != nil {
+			return err
+		}
+		handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.Monitoring.GetLogLevel(), ReplaceAttr: formatLogAttribute})
+		return node.Run(settings, self, getVersion(), signals, slog.New(handler).With("node", self.Name))
+	}
+	return command
+}
+
+// formatLogAttribute logs durations and IDs as text: JSON readers round 64-bit numbers.
+func formatLogAttribute(_ []string, attribute slog.Attr) slog.Attr {
+	if kind := attribute.Value.Kind(); kind == slog.KindAny || kind == slog.KindDuration {
+		if value, ok := attribute.Value.Any().(fmt.Stringer); ok {
+			attribute.Value = slog.StringValue(value.String())
+		}
+	}
+	return attribute
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"tenure/internal/admin"
+	"tenure/internal/backend"
+	backendclient "tenure/internal/backend/client"
+	"tenure/internal/backend/placement"
+	"tenure/internal/clustermap"
+	"tenure/internal/config"
+	"tenure/internal/extent"
+	"tenure/internal/role"
+	"tenure/internal/rpc"
+	"tenure/internal/rpc/tcp"
+	"tenure/internal/sched"
+)
+
+// Connection is a process's access to the cluster that a configuration describes.
+type Connection struct {
+	role.Environment
+	Options       role.Options
+	Transport     *tcp.Transport
+	BackendClient *backendclient.Client
+	settings      *config.Config
+	placement     *placement.Placement
+}
+
+// Connect returns a Connection without contacting any node. self is the zero
+// Node for an administration command. The caller closes Transport.
+func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (connection *Connection, err error) {
+	transportOptions := tcp.GetDefaultOptions()
+	transportOptions.Secret = []byte(settings.Cluster.ID + "\n" + settings.Cluster.Secret)
+	if transportOptions.TLS, err = settings.TLS.NewConfig(); err != nil {
+		return nil, err
+	}
+	// Linux uses 127.0.0.1 as the source for all of loopback, which would hide which node is calling.
+	host, _, _ := net.SplitHostPort(self.GetListenAddress())
+	if ip := net.ParseIP(host).To4(); ip.IsLoopback() && host != "127.0.0.1" {
+		transportOptions.SourceIP = ip
+	}
+	connection = &Connection{Options: buildOptions(settings, self), Transport: tcp.New(transportOptions, logger), settings: settings}
+	if connection.placement, err = placement.New(buildTopology(settings)); err != nil {
+		return nil, err
+	}
+	endpoint := rpc.Endpoint{Runtime: sched.NewSystem(), Transport: connection.Transport}
+	if connection.BackendClient, err = backendclient.New(endpoint, buildTopology(settings), backendclient.GetDefaultOptions()); err != nil {
+		return nil, err
+	}
+	connection.Environment = role.Environment{
+		Endpoint: endpoint, Backend: connection.BackendClient, Logger: logger,
+		Node: clustermap.Node{Name: self.Name, Address: self.Address, Host: self.Host, Zone: self.Zone},
+	}
+	return connection, nil
+}
+
+func buildOptions(settings *config.Config, self config.Node) role.Options {
+	options := role.GetDefaultOptions()
+	options.SetLeaseDuration(settings.Cluster.LeaseDuration.GetValue())
+	options.SetRetryWindow(settings.Cluster.RetryWindow.GetValue())
+	options.Controller.ShardCount = settings.Cluster.ShardCount
+	options.Controller.RepairDelay = settings.Cluster.RepairDelay.GetValue()
+	options.Controller.VolumeCapacityBytes = settings.Cluster.VolumeSize.GetValue()
+	options.Storage.TransferBytesPerSecond = settings.Cluster.RepairRate.GetValue()
+	options.Storage.MaxUsedBytes = max(0, self.DiskQuota.GetValue())
+	options.Extent.CacheBytes = settings.S3.CacheSize.GetValue()
+	options.Collector.Interval = settings.Collection.Interval.GetValue()
+	options.Collector.GracePeriod = settings.Collection.GracePeriod.GetValue()
+	options.Collector.RelocationBytesPerSecond = settings.Collection.RelocationRate.GetValue()
+	options.Collector.DayLength = cmp.Or(settings.Collection.DayLength.GetValue(), options.Collector.DayLength)
+	return options
+}
+
+func buildTopology(settings *config.Config) backend.Topology {
+	topology := backend.Topology{Model: backend.Model(settings.Cluster.Backend)}
+	for _, node := range settings.GetNodes(config.RoleBackend) {
+		topology.Servers = append(topology.Servers, backend.Server{Name: node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone})
+	}
+	return topology
+}
+
+// describeBackendLayout summarizes the placement of backend keys. It is recorded in backend servers' data directories.
+func (c *Connection) describeBackendLayout() string {
+	return fmt.Sprintf("%s-%d-%016x", c.settings.Cluster.Backend, len(c.placement.Servers), c.placement.Fingerprint)
+}
+
+// ConnectAdmin returns an administrator's client for the cluster of settings, and a function that closes it.
+func ConnectAdmin(ctx context.Context, settings *config.Config) (client *admin.Client, closeClient func(), err error) {
+	connection, err := Connect(settings, config.Node{}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	client = connection.newAdminClient(role.StartFollower(ctx, connection.Environment, connection.Options))
+	client.Data = extent.NewClient(ctx, client.Endpoint, client.Watcher, connection.Options.Extent, client.Logger)
+	return client, func() {
+		cancel()
+		connection.Transport.Close()
+	}, nil
+}
+
+// newAdminClient returns a client that can read the status. It lacks Data.
+func (c *Connection) newAdminClient(follower role.Follower) *admin.Client {
+	return &admin.Client{Environment: c.Environment, Follower: follower, Settings: c.settings, Placement: c.placement}
+}

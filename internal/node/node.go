@@ -1,0 +1,214 @@
+// Package node runs one role as an operating system process: it opens the
+// data directory and the listeners, starts the role, and handles signals.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tenure/internal/admin"
+	"tenure/internal/config"
+	"tenure/internal/datadir"
+	"tenure/internal/rpc"
+	"tenure/internal/telemetry"
+)
+
+// stopTimeout limits the handover after SIGTERM. The systemd units allow more.
+const stopTimeout = 30 * time.Second
+
+var errStopping = errors.New("the node is stopping")
+
+// service is a running role.
+type service interface {
+	// checkReadiness returns nil if the role can do its job. It does not block.
+	checkReadiness() error
+	collectMetrics(sample *telemetry.Sample)
+	// stop finishes the work in progress. With handOver it also moves the role's duties to other nodes.
+	stop(handOver bool) error
+}
+
+// process is what all roles have in common.
+type process struct {
+	*Connection
+	self    config.Node
+	version string
+	// directory is nil for a node without data_dir. Only the exit of the process
+	// releases its lock, which must outlast every goroutine that writes.
+	directory *datadir.Directory
+	// statusPage is set by the roles that serve it.
+	statusPage http.Handler
+	stopping   atomic.Bool
+	// failures receives an error that must end the process.
+	failures chan error
+}
+
+// Run runs the node self until it receives a value from signals. SIGTERM hands
+// its work over first, any other signal skips that, and a second signal ends the wait.
+func Run(settings *config.Config, self config.Node, version string, signals <-chan os.Signal, logger *slog.Logger) error {
+	ballast := tuneRuntime(self)
+	defer runtime.KeepAlive(ballast)
+	connection, err := Connect(settings, self, logger)
+	if err != nil {
+		return err
+	}
+	defer connection.Transport.Close()
+	p := &process{Connection: connection, self: self, version: version, failures: make(chan error, 1)}
+	if err := p.openDataDirectory(); err != nil {
+		return err
+	}
+	listener, err := listen("address", self.GetListenAddress())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	running, err := p.startService(ctx)
+	if err != nil {
+		return err
+	}
+	p.handleProbes(running)
+	go p.Transport.Serve(listener)
+	if err := p.serveMonitoring(running); err != nil {
+		return err
+	}
+	logger.Info("node started", "version", version, "pid", os.Getpid(), "address", self.Address, "tls", settings.TLS.Enabled, "max_procs", runtime.GOMAXPROCS(0))
+	select {
+	case err := <-p.failures:
+		return err
+	case received := <-signals:
+		p.stopService(running, received, signals)
+		return nil
+	}
+}
+
+func (p *process) stopService(running service, received os.Signal, signals <-chan os.Signal) {
+	p.Logger.Info("node is stopping", "signal", received.String())
+	p.stopping.Store(true)
+	stopped := make(chan error, 1)
+	go func() { stopped <- running.stop(received == syscall.SIGTERM) }()
+	var err error
+	select {
+	case err = <-stopped:
+	case <-signals:
+		err = errors.New("interrupted by a second signal")
+	}
+	if err != nil {
+		p.Logger.Warn("the handover is incomplete, so other nodes recover as after a crash", "error", err)
+	}
+	p.Logger.Info("node stopped")
+}
+
+func (p *process) openDataDirectory() (err error) {
+	if p.self.DataDirectory == "" {
+		return nil
+	}
+	identity := datadir.Identity{ClusterID: p.settings.Cluster.ID, Node: p.self.Name, Role: string(p.self.Role)}
+	if p.self.Role == config.RoleBackend {
+		identity.Layout = p.describeBackendLayout()
+	}
+	p.directory, err = datadir.Open(p.self.DataDirectory, identity)
+	return err
+}
+
+func (p *process) checkReadiness(running service) error {
+	if p.stopping.Load() {
+		return errStopping
+	}
+	return running.checkReadiness()
+}
+
+func (p *process) handleProbes(running service) {
+	admin.ProbeNode.Handle(p.Endpoint, func(*rpc.Empty) (*admin.NodeReport, error) {
+		report := &admin.NodeReport{Name: p.self.Name, Version: p.version, UptimeSeconds: p.Endpoint.Runtime.Now().Seconds()}
+		if err := p.checkReadiness(running); err != nil {
+			report.NotReadyReason = err.Error()
+		}
+		if gateway, ok := running.(*gatewayService); ok {
+			report.Traffic = gateway.traffic.getWindow()
+		}
+		return report, nil
+	})
+}
+
+func (p *process) startService(ctx context.Context) (service, error) {
+	switch p.self.Role {
+	case config.RoleGateway:
+		return p.startGateway(ctx)
+	case config.RoleMetadata:
+		return p.startMetadata(ctx), nil
+	case config.RoleStorage:
+		return p.startStorage(ctx)
+	default:
+		return p.startBackend(ctx)
+	}
+}
+
+func (p *process) serveMonitoring(running service) error {
+	if p.self.MonitoringAddress == "" {
+		return nil
+	}
+	listener, err := listen("monitoring_address", p.self.MonitoringAddress)
+	if err != nil {
+		return err
+	}
+	endpoints := telemetry.Endpoints{
+		Pprof: p.settings.Monitoring.Pprof, Password: p.settings.Monitoring.Password, StatusPage: p.statusPage,
+		CheckReadiness: func() error { return p.checkReadiness(running) },
+		Collect: func(sample *telemetry.Sample) {
+			p.collectCommonMetrics(sample)
+			running.collectMetrics(sample)
+		},
+	}
+	server := &http.Server{
+		Handler: telemetry.NewHandler(endpoints), ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+		ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+	}
+	go func() { p.reportFailure(fmt.Errorf("serve monitoring_address: %w", server.Serve(listener))) }()
+	return nil
+}
+
+func (p *process) reportFailure(err error) {
+	select {
+	case p.failures <- err:
+	default:
+	}
+}
+
+func listen(key, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return nil, fmt.Errorf("%s: %w; this machine lacks that IP address: check --name, or bind another address", key, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	return listener, nil
+}
+
+// The garbage collector runs after the heap has grown by at least this much for each processor, within the limits.
+const (
+	heapFloorPerProcessor = 32 << 20
+	maxHeapFloor          = 512 << 20
+)
+
+// tuneRuntime applies max_procs, and returns a ballast that the caller keeps
+// alive. Live heaps are small and allocation is fast, so without it the
+// collector would run many times a second. Its pages are never touched, so it
+// takes no physical memory. GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
+func tuneRuntime(self config.Node) (ballast []byte) {
+	if self.MaxProcs > 0 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(self.MaxProcs)
+	}
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	return make([]byte, min(heapFloorPerProcessor*runtime.GOMAXPROCS(0), maxHeapFloor))
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tenure/internal/admin"
+	"tenure/internal/backend/pebblestore"
+	"tenure/internal/backend/replication"
+	"tenure/internal/role"
+	"tenure/internal/storage"
+)
+
+// manifestTimeout limits a stopping storage server's wait for its manifests, which only speed up its next start.
+const manifestTimeout = 3 * time.Second
+
+type metadataService struct {
+	*process
+	*role.Metadata
+}
+
+func (p *process) startMetadata(ctx context.Context) service {
+	started := role.StartMetadata(ctx, p.Environment, p.Options)
+	p.statusPage = admin.NewStatusPage(p.newAdminClient(started.Follower).ReadStatus)
+	return &metadataService{p, started}
+}
+
+func (m *metadataService) checkReadiness() error {
+	current := m.Watcher.GetMap()
+	if current == nil {
+		return errNoMap
+	}
+	if current.FindMember(m.Server.GetReport().Incarnation) == nil {
+		return errors.New("this incarnation has not joined the cluster yet")
+	}
+	return nil
+}
+
+func (m *metadataService) stop(handOver bool) error {
+	if !handOver {
+		return nil
+	}
+	return m.Controller.Stop(stopTimeout)
+}
+
+type storageService struct {
+	*process
+	*role.Storage
+}
+
+func (p *process) startStorage(ctx context.Context) (service, error) {
+	disk, err := storage.OpenFileDisk(p.directory.ContentPath)
+	if err != nil {
+		return nil, err
+	}
+	return &storageService{p, role.StartStorage(ctx, p.Environment, disk, p.Options)}, nil
+}
+
+func (s *storageService) checkReadiness() error {
+	if !s.Server.GetStatus(false).Ready {
+		return errNoMap
+	}
+	if current := s.Watcher.GetMap(); current.FindStorageServer(s.self.Name) == nil && !current.IsDrained(s.self.Name) {
+		return errors.New("the server has not joined the cluster yet")
+	}
+	if count := s.Server.GetStatistics().CatchingUpVolumes; count > 0 {
+		return fmt.Errorf("%d volumes are catching up with their other copies", count)
+	}
+	return nil
+}
+
+func (s *storageService) stop(bool) error {
+	s.Server.Shutdown(manifestTimeout)
+	return nil
+}
+
+type backendService struct{ server *replication.Server }
+
+func (p *process) startBackend(ctx context.Context) (service, error) {
+	store, err := pebblestore.Open(p.directory.ContentPath, pebblestore.GetDefaultOptions(), p.Logger)
+	if err != nil {
+		return nil, err
+	}
+	server, err := replication.Start(ctx, p.Endpoint, buildTopology(p.settings), p.self.Name, store, replication.GetDefaultOptions(), p.Logger)
+	return &backendService{server}, err
+}
+
+func (b *backendService) checkReadiness() error {
+	if status := b.server.GetStatus(); !status.IsCaughtUp() {
+		return fmt.Errorf("catching up with its peers, which must be running: %d of %d groups, %s copied",
+			status.CaughtUpGroupCount, status.GroupCount, admin.FormatBytes(status.FetchedBytes))
+	}
+	return nil
+}
+
+// stop has nothing to do: every acknowledged write is synced, and the other two replicas form a quorum.
+func (*backendService) stop(bool) error { return nil }
