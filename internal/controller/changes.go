@@ -33,12 +33,26 @@ func (t *term) handleChange(change *wire.Change) (*wire.Reply, error) {
 		return &wire.Reply{MapVersion: published.Version, Refusal: object.ErrRequestMismatch.Code}, nil
 	}
 	isSetting := change.Kind == wire.SetWriteRules || change.Kind == wire.SetLifecycleRules
-	if bucket := published.FindBucketByName(change.Name); isSetting && outcome.ErrorCode == "" && bucket != nil {
-		if _, err := t.checkBucket(bucket.ID, published.Version); err != nil {
+	if isSetting && outcome.ErrorCode == "" {
+		if err := t.waitForOwners(published, change); err != nil {
 			return nil, err
 		}
 	}
 	return &wire.Reply{MapVersion: published.Version, Refusal: outcome.ErrorCode}, nil
+}
+
+// waitForOwners returns once every owner uses a map that includes change, as published does.
+// It remembers a success, which a retry needs if the check outlasted the client's attempt.
+func (t *term) waitForOwners(published *clustermap.Map, change *wire.Change) error {
+	bucket, enforced := published.FindBucketByName(change.Name), t.enforced.Load()
+	if bucket == nil || enforced != nil && enforced.FindOutcome(change.Request.ID) != nil {
+		return nil
+	}
+	_, err := t.checkBucket(bucket.ID, published.Version)
+	if err == nil {
+		t.enforced.Store(published)
+	}
+	return err
 }
 
 // checkBucket succeeds once every owner uses a map of at least version.

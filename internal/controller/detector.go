@@ -25,7 +25,7 @@ const unreachableProbeCount = 2
 
 // health is what one process has observed of one member.
 type health struct {
-	// leaseAge is the observed time for which the member's log has not grown.
+	// leaseAge is the observed time that the member's renewals do not cover.
 	leaseAge time.Duration
 	// failedProbeCount counts the probes that have failed since the last success.
 	failedProbeCount int
@@ -155,20 +155,23 @@ func (d *detector) updateObservation(observed *observation, update func()) {
 
 // recordSequence adds to the lease's age only time that this process has observed:
 // not its own pauses, its failed lists, or periods in which no log grew, its own included.
+//
+// A new batch takes 1.5 renewal intervals off the age instead of resetting it.
+// Otherwise each put that a dead owner left in flight could add a whole lease by landing late.
 func (d *detector) recordSequence(observed *observation, sequence uint64, err error) {
 	options, now := &d.controller.options, d.controller.runtime.Now()
-	isMember := d.observations[d.getSelf()] != nil
-	switch {
-	case err != nil:
-	case sequence > observed.sequence:
+	if err == nil && observed.listed {
+		observed.leaseAge += min(now-observed.listedAt, 2*options.getTickInterval())
+	}
+	if err == nil && sequence > observed.sequence {
 		if observed.sequence != 0 {
 			d.renewedAt = now
 		}
-		observed.sequence, observed.leaseAge = sequence, 0
-	case isMember && now-d.renewedAt > options.LeaseDuration/2:
+		credit := time.Duration(min(sequence-observed.sequence, ticksPerLease)) * options.getTickInterval() * 3 / 2
+		observed.sequence, observed.leaseAge = sequence, max(0, observed.leaseAge-credit)
+	}
+	if isMember := d.observations[d.getSelf()] != nil; isMember && now-d.renewedAt > options.LeaseDuration/2 {
 		observed.leaseAge = 0
-	case observed.listed:
-		observed.leaseAge += min(now-observed.listedAt, 2*options.getTickInterval())
 	}
 	observed.listing, observed.listed, observed.listedAt = false, err == nil, now
 	// Lists are one tick apart, give or take their latency. The slack avoids waiting a whole tick for that.

@@ -54,8 +54,11 @@ func GetDefaultOptions() Options {
 	}
 }
 
+// ticksPerLease is the number of renewals, and of observations, in one lease duration.
+const ticksPerLease = 8
+
 // getTickInterval returns the interval between two observations of a lease.
-func (o *Options) getTickInterval() time.Duration { return o.LeaseDuration / 8 }
+func (o *Options) getTickInterval() time.Duration { return o.LeaseDuration / ticksPerLease }
 
 // getCallTimeout returns the timeout of a probe, an announcement or a report.
 func (o *Options) getCallTimeout() time.Duration { return o.LeaseDuration / 2 }

@@ -45,6 +45,8 @@ type term struct {
 	self      clustermap.IncarnationID
 	startedAt time.Duration
 	published atomic.Pointer[clustermap.Map]
+	// enforced is a map that every owner is known to have, or nil.
+	enforced  atomic.Pointer[clustermap.Map]
 	wake      sched.Signal
 	committed sched.Condition
 	gateways  gatewayTable

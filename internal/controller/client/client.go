@@ -27,7 +27,7 @@ const (
 type Options struct {
 	// RequestTimeout limits an operation with all of its attempts.
 	RequestTimeout time.Duration
-	// AttemptTimeout limits a heartbeat, a probe and an operation's first attempt. It doubles after each timeout.
+	// AttemptTimeout limits a heartbeat, a probe and an operation's first attempt. Attempts after a timeout get twice as long.
 	AttemptTimeout time.Duration
 	// GatewayHeartbeatInterval must be well below the controller's lease duration.
 	GatewayHeartbeatInterval time.Duration
@@ -162,7 +162,7 @@ func (c *Client) callUntil(deadline time.Duration, request wire.Request) (*wire.
 			return nil, fmt.Errorf("%w: no answer from the controller: %w", object.ErrUnavailable, err)
 		}
 		if errors.Is(err, rpc.ErrTimeout) {
-			timeout *= 2
+			timeout = 2 * c.options.AttemptTimeout
 		}
 		c.runtime.Sleep(delay)
 	}
