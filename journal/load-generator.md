@@ -46,3 +46,9 @@ The steps combine several changes, and their separate gains were not measured.
 
 Hashing 16 bodies at once with AVX-512 could save up to 15 µs per create. At the open-loop targets the generator uses over 7
 of its 8 cores, and its own delay reaches the p99, so latency at those rates needs more load cores.
+
+## The checks on other stores
+
+`tenure verify` on MinIO 2025-01-20 (4 nodes, 8 s) reported 13 violations of P2. Those that were read have one cause: a PUT
+with `If-Match` on a deleted key succeeds. SeaweedFS 4.18 answers some contended conditional writes only after 2 s, so 1% of
+racing duplicates sets its p99. `make bench` therefore also reports plain creates.

@@ -36,7 +36,7 @@ func newPanel(title, horizontalLabel, verticalLabel string) *plot.Plot {
 	} {
 		style.Font.Variant = "Sans"
 	}
-	panel.Legend.Top = true
+	panel.Legend.Top, panel.Legend.Left, panel.Legend.XOffs, panel.Legend.Padding = true, true, 8, 2
 	grid := plotter.NewGrid()
 	grid.Horizontal.Color, grid.Vertical.Color = color.Gray{Y: 225}, color.Gray{Y: 225}
 	panel.Add(grid)
@@ -75,7 +75,8 @@ func renderPanels(height vg.Length, panels ...*plot.Plot) ([]byte, error) {
 	}
 	var document bytes.Buffer
 	_, err := canvas.WriteTo(&document)
-	return document.Bytes(), err
+	// The layout assumes the metrics of Liberation Sans, which Arial and Helvetica share.
+	return bytes.ReplaceAll(document.Bytes(), []byte("font-family:Liberation Sans"), []byte("font-family:Liberation Sans,Arial,Helvetica,sans-serif")), err
 }
 
 // PlotLatency returns an SVG plot of latency against achieved throughput, with one point for each report of each named series.
@@ -94,8 +95,7 @@ func PlotLatency(title string, series map[string][]*Report) ([]byte, error) {
 			panel.Add(&plotter.Scatter{XYs: points, GlyphStyle: draw.GlyphStyle{Color: color.Gray{Y: 60}, Radius: 2, Shape: draw.CircleGlyph{}}})
 		}
 	}
-	// The extra width keeps the legend clear of the steep end of the curves.
-	panel.X.Min, panel.X.Max = 0, 1.25*panel.X.Max
+	panel.X.Min, panel.X.Max = 0, 1.05*panel.X.Max
 	setLogarithmicAxis(panel)
 	return renderPanels(1.5*panelHeight, panel)
 }

@@ -25,6 +25,7 @@ const (
 type benchFlags struct {
 	options       bench.Options
 	existingPaths []string
+	affectedNode  string
 	isQuiet       bool
 }
 
@@ -67,6 +68,11 @@ The exit status is 1 if an answer was wrong or a request failed.`,
 		}
 		defer client.Close()
 		options.Servers = servers
+		if flags.affectedNode != "" {
+			if options.IsAffectedKey, err = target.selectOwnedKeys(command.Context(), client, flags.affectedNode); err != nil {
+				return err
+			}
+		}
 		defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
 		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
@@ -102,6 +108,7 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.ClientCount, "client-count", o.ClientCount, "number of processes that share the load")
 	flags.DurationVar(&o.Interval, "interval", o.Interval, "resolution of the timeline")
 	flags.DurationVar(&o.WaitThreshold, "wait-threshold", o.WaitThreshold, "latency above which a request counts as having waited")
+	flags.StringVar(&f.affectedNode, "affected-node", "", "omit the keys of this metadata `server` from the timeline's latencies; requires --config")
 	flags.BoolVarP(&f.isQuiet, "quiet", "q", false, "print no progress")
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -11,9 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tenure/internal/admin"
 	"tenure/internal/bench"
 	"tenure/internal/config"
 	"tenure/internal/localcluster"
+	"tenure/internal/node"
 	"tenure/internal/s3client"
 )
 
@@ -96,6 +99,41 @@ func (t *targetFlags) createClient() (*s3client.Client, []bench.Process, error) 
 	}
 	client, err := s3client.New(options)
 	return client, servers, err
+}
+
+// connectAdmin connects to the nodes of --config.
+func (t *targetFlags) connectAdmin(ctx context.Context) (client *admin.Client, closeClient func(), err error) {
+	settings, err := config.Load(t.configPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	return node.ConnectAdmin(ctx, settings)
+}
+
+// selectOwnedKeys returns a predicate for the keys that the metadata server nodeName owns now.
+func (t *targetFlags) selectOwnedKeys(ctx context.Context, store *s3client.Client, nodeName string) (func(key string) bool, error) {
+	if t.configPath == "" {
+		return nil, errors.New("--affected-node requires --config")
+	}
+	if err := store.EnsureBucket(ctx); err != nil {
+		return nil, err
+	}
+	client, closeClient, err := t.connectAdmin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer closeClient()
+	bucket, current, err := client.FindBucket(store.GetBucket())
+	if err != nil {
+		return nil, err
+	}
+	member := current.FindMemberByName(nodeName)
+	if member == nil {
+		return nil, fmt.Errorf("--affected-node %q is not a running metadata server", nodeName)
+	}
+	return func(key string) bool {
+		return current.Shards[current.GetShardID(bucket.ID, key)].Owner == member.Incarnation
+	}, nil
 }
 
 // resultFlags selects how bench and verify print a result.

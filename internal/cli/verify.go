@@ -18,7 +18,7 @@ import (
 
 type verifyFlags struct {
 	options               verify.Options
-	duration              time.Duration
+	duration, copyTimeout time.Duration
 	htmlPath, historyPath string
 	isQuiet               bool
 	target                *targetFlags
@@ -34,6 +34,7 @@ func newVerifyCommand() *cobra.Command {
 
 Clients race on keys under a new prefix, lose replies and replay request IDs. After
 --duration, or at the first Ctrl-C, every key is read again and the record is checked.
+With --config, both copies of each object are also read from the storage servers.
 The exit status is 1 if a promise was broken or there was too little traffic.`,
 		Example: `  tenure verify --cluster tenure-data/cluster.json --duration 1m --events faults.txt
   echo "$(date +%s.%N) kill metadata-2" >>faults.txt`,
@@ -54,6 +55,7 @@ func (f *verifyFlags) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.GroupCount, "groups", o.GroupCount, "groups of four clients that share keys")
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "steps per second, each of one to four requests")
 	flags.DurationVar(&o.History.MaxOutage, "max-outage", o.History.MaxOutage, "longest acceptable outage of a key")
+	flags.DurationVar(&f.copyTimeout, "copy-timeout", 3*time.Minute, "with --config, how long to wait at the end for an unreachable copy to return or be repaired")
 	flags.DurationVar(&o.MaximumReplayAge, "max-replay-age", o.MaximumReplayAge, "age of the oldest write to replay; keep it below the store's retry window")
 	flags.IntVar(&o.History.Minimum.AcknowledgedWrites, "min-writes", o.History.Minimum.AcknowledgedWrites, "fail with fewer acknowledged writes")
 	flags.BoolVar(&o.IgnoresRequestIDs, "no-request-ids", false, "the store ignores request IDs: do not test P4")
@@ -69,6 +71,14 @@ func (f *verifyFlags) runVerification(command *cobra.Command) error {
 		return err
 	}
 	defer client.Close()
+	if f.target.configPath != "" {
+		adminClient, closeAdmin, err := f.target.connectAdmin(command.Context())
+		if err != nil {
+			return err
+		}
+		defer closeAdmin()
+		f.options.CheckCopies = verify.NewCopyCheck(adminClient, f.copyTimeout)
+	}
 	f.options.RequestTimeout = f.target.options.Timeout
 	if !f.isQuiet {
 		f.options.Progress = command.ErrOrStderr()

@@ -45,9 +45,9 @@ type Options struct {
 	SkipConditionalDeletes bool
 	// History holds the longest acceptable outage and the least acceptable traffic.
 	History history.Options
-	// CheckCopies, if set, is called at the end. It returns an error unless every object
-	// under prefix has two intact copies on disk, which no S3 request can show.
-	CheckCopies func(ctx context.Context, bucket, prefix string) error
+	// CheckCopies, if set, is called concurrently for each key that exists at the end. It returns an
+	// error unless the object has two intact copies on disk, which no S3 request can show.
+	CheckCopies func(bucket, key string) error
 	// Progress, if set, receives one line each second.
 	Progress io.Writer
 }
@@ -134,9 +134,6 @@ func (v *Verifier) Finish(ctx context.Context) *Report {
 		History: history.Check(operations, v.options.History), operations: operations,
 		AreRequestIDsTested: !v.options.IgnoresRequestIDs, AreCopiesChecked: v.options.CheckCopies != nil,
 	}
-	if finalError == nil && report.AreCopiesChecked {
-		finalError = v.options.CheckCopies(ctx, report.Bucket, v.prefix)
-	}
 	if finalError != nil {
 		report.History.Violations = append(report.History.Violations, history.Violation{Promise: history.PromiseDurability, Description: finalError.Error()})
 	}
@@ -157,24 +154,35 @@ func (v *Verifier) runFinalRequests(ctx context.Context) error {
 	if err := v.sendAll(ctx, requests); err != nil {
 		return err
 	}
-	requests = nil
+	var copyChecks, reads []*request
 	isWritten := map[string]bool{}
 	for _, operation := range v.recorder.GetOperations() {
 		if operation.Kind.IsWrite() && !isWritten[operation.Key] {
 			isWritten[operation.Key] = true
-			requests = append(requests, &request{kind: history.KindGet, key: operation.Key})
+			reads = append(reads, &request{kind: history.KindGet, key: operation.Key})
+			if v.options.CheckCopies != nil {
+				copyChecks = append(copyChecks, &request{kind: history.KindHead, key: operation.Key})
+			}
 		}
 	}
-	return v.sendAll(ctx, requests)
+	// The copies are checked first, because a GET may repair one.
+	return errors.Join(v.sendAll(ctx, copyChecks), v.sendAll(ctx, reads))
 }
 
+// sendAll sends requests concurrently, and checks the copies of each key that a HEAD finds.
 func (v *Verifier) sendAll(ctx context.Context, requests []*request) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(finalReadConcurrency)
 	for index, r := range requests {
 		group.Go(func() error {
-			if groupCtx.Err() == nil && v.sendRequest(groupCtx, len(v.clients), index, r).Outcome == history.OutcomeUnknown {
+			if groupCtx.Err() != nil {
+				return nil
+			}
+			switch outcome := v.sendRequest(groupCtx, len(v.clients), index, r).Outcome; {
+			case outcome == history.OutcomeUnknown:
 				return fmt.Errorf("the final %s of key %q had no definite response", r.kind, r.key)
+			case outcome == history.OutcomeSuccess && r.kind == history.KindHead:
+				return v.options.CheckCopies(v.store.GetBucket(), r.key)
 			}
 			return nil
 		})

@@ -1,7 +1,6 @@
 package verify_test
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -95,6 +94,6 @@ func TestOutageAboveLimitBreaksAvailability(t *testing.T) {
 
 func TestMissingCopyBreaksDurability(t *testing.T) {
 	options := getTestOptions()
-	options.CheckCopies = func(context.Context, string, string) error { return errors.New("one copy is missing") }
+	options.CheckCopies = func(string, string) error { return errors.New("one copy is missing") }
 	require.Equal(t, []history.Promise{history.PromiseDurability}, getBrokenPromises(runVerifier(t, s3mock.DefectNone, options, 2000)))
 }

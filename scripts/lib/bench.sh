@@ -71,8 +71,8 @@ run_bench() {
   taskset -c "$load_cpus" "$tenure" bench --cluster "$cluster_file" --output "$results_directory/$1.json" "${@:2}" >&2
 }
 
-# get_figure NAME FIGURE prints one figure of the report NAME.json.
-get_figure() { jq -r --arg figure "$2" '.summary[$figure] // 0' "$results_directory/$1.json"; }
+# get_figure NAME FIGURE prints one figure of the report NAME.json, or nothing if it has none.
+get_figure() { jq -r --arg figure "$2" '.summary[$figure] // empty' "$results_directory/$1.json"; }
 
 # calculate EXPRESSION prints the value of a jq expression, rounded to three decimals.
 calculate() { jq -n "($1) * 1000 | round / 1000"; }
