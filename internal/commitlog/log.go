@@ -179,6 +179,8 @@ func (l *Log) SetCheckpoint(checkpoint Checkpoint) uint64 {
 	if index, found := l.findCheckpoint(checkpoint.Shard); found {
 		l.table[index] = checkpoint
 	} else {
+		// No earlier batch has a decision of this shard, and nothing has kept those batches from truncation (R7).
+		checkpoint.ReplayStart = max(checkpoint.ReplayStart, l.getOpenSequence())
 		l.table = slices.Insert(l.table, index, checkpoint)
 	}
 	l.tableSequence = l.getOpenSequence()
