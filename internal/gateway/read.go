@@ -73,6 +73,15 @@ func (r *objectReader) reloadPointer(readErr error) error {
 	return nil
 }
 
+// reopen continues after a failed read, if the bytes have moved.
+func (r *objectReader) reopen(readErr error) error {
+	_ = r.Close()
+	if err := r.reloadPointer(readErr); err != nil {
+		return err
+	}
+	return r.open()
+}
+
 func (r *objectReader) Read(destination []byte) (int, error) {
 	for r.source != nil {
 		count, err := r.source.Read(destination)
@@ -80,15 +89,38 @@ func (r *objectReader) Read(destination []byte) (int, error) {
 		if err == nil || errors.Is(err, io.EOF) {
 			return count, err
 		}
-		_ = r.Close()
-		if err = r.reloadPointer(err); err == nil {
-			err = r.open()
-		}
-		if count > 0 || err != nil {
+		if err = r.reopen(err); count > 0 || err != nil {
 			return count, err
 		}
 	}
 	return 0, io.ErrClosedPipe
+}
+
+// WriteTo passes the source's buffers to destination without a copy.
+func (r *objectReader) WriteTo(destination io.Writer) (int64, error) {
+	start, recorder := r.offset, &errorRecorder{Writer: destination}
+	for r.source != nil {
+		count, err := io.Copy(recorder, r.source)
+		r.offset += count
+		if err == nil || recorder.err != nil {
+			return r.offset - start, err
+		}
+		if err = r.reopen(err); err != nil {
+			return r.offset - start, err
+		}
+	}
+	return 0, io.ErrClosedPipe
+}
+
+// errorRecorder tells a failure of the destination from one of the source.
+type errorRecorder struct {
+	io.Writer
+	err error
+}
+
+func (w *errorRecorder) Write(data []byte) (count int, err error) {
+	count, w.err = w.Writer.Write(data)
+	return count, w.err
 }
 
 func (r *objectReader) Close() error {
