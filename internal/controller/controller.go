@@ -68,7 +68,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 	wire.HandleAnnouncements(endpoint, dependencies.Watcher)
 	wire.Execute.Handle(endpoint, c.handleRequest)
 	wire.Probe.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*wire.ProbeReply, error)) {
-		respond(&wire.ProbeReply{Incarnation: c.detector.getSelf(), Leading: c.IsLeading()}, nil)
+		respond(&wire.ProbeReply{Incarnation: c.detector.getSelf(), Leading: c.IsLeading(), ReachesBackend: c.detector.reachesBackend()}, nil)
 	})
 	dependencies.Owner.SetReportListener(c.wakeReporter.Notify)
 	dependencies.Watcher.Subscribe(func() {

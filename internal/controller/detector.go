@@ -49,6 +49,8 @@ type observation struct {
 	listed            bool // listedAt is the time of the latest list, which succeeded.
 	listing, probing  bool
 	answered, refused bool
+	// activeAt is when the member last answered that it reaches the backend.
+	activeAt time.Duration
 }
 
 // detector observes leases in the backend, and probes members over the network.
@@ -85,6 +87,18 @@ func (d *detector) getHealth(incarnation clustermap.IncarnationID) health {
 		return observed.health
 	}
 	return health{}
+}
+
+func (d *detector) isRecent(instant time.Duration) bool {
+	return d.controller.runtime.Now()-instant < 2*d.controller.options.getTickInterval()
+}
+
+// reachesBackend reports whether this process has recently listed its own log.
+func (d *detector) reachesBackend() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	own := d.observations[d.getSelf()]
+	return own == nil || own.listed && d.isRecent(own.listedAt)
 }
 
 func (d *detector) runObservations(ctx context.Context) {
@@ -130,7 +144,9 @@ func (d *detector) startObservations(members []clustermap.Member) {
 				d.updateObservation(observed, func() { d.recordSequence(observed, sequence, err) })
 			})
 		}
-		if !observed.probing && member.Incarnation != d.getSelf() {
+		if member.Incarnation == d.getSelf() {
+			observed.activeAt = c.runtime.Now()
+		} else if !observed.probing {
 			observed.probing = true
 			wire.Probe.Send(c.dependencies.Endpoint, member.Address, c.options.getCallTimeout(), &rpc.Empty{}, func(reply *wire.ProbeReply, err error) {
 				d.updateObservation(observed, func() { d.recordProbe(observed, member.Incarnation, reply, err) })
@@ -156,8 +172,9 @@ func (d *detector) updateObservation(observed *observation, update func()) {
 // recordSequence adds to the lease's age only time that this process has observed:
 // not its own pauses, its failed lists, or periods in which no log grew, its own included.
 //
-// A new batch takes 1.5 renewal intervals off the age instead of resetting it.
-// Otherwise each put that a dead owner left in flight could add a whole lease by landing late.
+// A new batch resets the age only if a recent probe shows that the member runs and
+// reaches the backend. Otherwise it may be a put that landed late, and it earns
+// just enough to sustain a member that renews on schedule.
 func (d *detector) recordSequence(observed *observation, sequence uint64, err error) {
 	options, now := &d.controller.options, d.controller.runtime.Now()
 	if err == nil && observed.listed {
@@ -167,7 +184,10 @@ func (d *detector) recordSequence(observed *observation, sequence uint64, err er
 		if observed.sequence != 0 {
 			d.renewedAt = now
 		}
-		credit := time.Duration(min(sequence-observed.sequence, ticksPerLease)) * options.getTickInterval() * 3 / 2
+		credit := observed.leaseAge
+		if !d.isRecent(observed.activeAt) {
+			credit = options.getTickInterval() * 3 / 2
+		}
 		observed.sequence, observed.leaseAge = sequence, max(0, observed.leaseAge-credit)
 	}
 	if isMember := d.observations[d.getSelf()] != nil; isMember && now-d.renewedAt > options.LeaseDuration/2 {
@@ -185,6 +205,9 @@ func (d *detector) recordProbe(observed *observation, incarnation clustermap.Inc
 		return
 	}
 	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
+	if reply.ReachesBackend {
+		observed.activeAt = d.controller.runtime.Now()
+	}
 	if reply.Leading {
 		observed.leadingAt = d.controller.runtime.Now()
 	}

@@ -120,6 +120,9 @@ func (c *candidacy) getCampaignDelay(current *clustermap.Map) time.Duration {
 	if rank == maxCandidateRank {
 		delay = c.drawDelay(delay)
 	}
+	if rank >= standbyCount {
+		delay += c.options.getTickInterval() // A standby knows every lease, but may observe the failure one tick later.
+	}
 	if c.runtime.Now() < c.penaltyUntil {
 		delay += c.options.LeaseDuration
 	}

@@ -178,6 +178,17 @@ func TestBackendStallSealsNobody(t *testing.T) {
 	}
 }
 
+func TestSlowBackendSealsNobody(t *testing.T) {
+	for _, latency := range []time.Duration{200 * time.Millisecond, 450 * time.Millisecond, 800 * time.Millisecond, 1500 * time.Millisecond} {
+		runCluster(t, getDefaultShape(), func(c *cluster) {
+			before := c.getMap()
+			c.backend.SetCallObserver(func(call backendmodel.Call) { call.Process.Sleep(c.DrawDuration(latency/2, latency)) })
+			c.Sleep(30 * time.Second)
+			require.Equal(t, before.Members, c.getMap().Members, "latency=%s", latency)
+		})
+	}
+}
+
 func TestStarvedControllerSealsNoOtherMember(t *testing.T) {
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		before, controller := c.getMap(), c.metadata[c.findMember(true)]

@@ -100,8 +100,9 @@ type Change struct {
 
 // ProbeReply identifies the incarnation that runs at an address.
 type ProbeReply struct {
-	Incarnation clustermap.IncarnationID
-	Leading     bool
+	Incarnation    clustermap.IncarnationID
+	Leading        bool
+	ReachesBackend bool
 }
 
 // Announcement names a published map.

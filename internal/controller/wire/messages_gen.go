@@ -864,13 +864,16 @@ func (z *MemberStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Incarnation"
-	o = append(o, 0x82, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x83, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "Leading"
 	o = append(o, 0xa7, 0x4c, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Leading)
+	// string "ReachesBackend"
+	o = append(o, 0xae, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x73, 0x42, 0x61, 0x63, 0x6b, 0x65, 0x6e, 0x64)
+	o = msgp.AppendBool(o, z.ReachesBackend)
 	return
 }
 
@@ -908,6 +911,12 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Leading")
 				return
 			}
+		case "ReachesBackend":
+			z.ReachesBackend, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReachesBackend")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -922,7 +931,7 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ProbeReply) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize
+	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize + 15 + msgp.BoolSize
 	return
 }
 
