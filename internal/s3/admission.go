@@ -2,8 +2,8 @@ package s3
 
 // Estimates of the memory that a request holds, here and in the Store.
 const (
-	// maxTransferBytes is the most that the streaming of one object buffers.
-	maxTransferBytes = 8 << 20
+	// maxReadBufferBytes is what the read of a large object holds, apart from the Store's bounded read-ahead.
+	maxReadBufferBytes = 1 << 20
 	// documentExpansionFactor is the ratio of an XML body's parsed size to its length.
 	documentExpansionFactor = 8
 	// listEntryBytes covers one entry's candidates from all owners, and its XML.
@@ -34,10 +34,6 @@ func (r *request) reserveMemory(byteCount int64) error {
 	}
 	r.reservedBytes += byteCount
 	return nil
-}
-
-func (r *request) reserveTransfer(size int64) error {
-	return r.reserveMemory(min(size, maxTransferBytes))
 }
 
 func (r *request) releaseMemory() {

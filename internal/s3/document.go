@@ -5,7 +5,6 @@ import (
 	"encoding/xml"
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	"tenure/internal/object"
@@ -112,7 +111,7 @@ func newDocumentError(format string, arguments ...any) error {
 // decodeDocument unmarshals text into target, within the limits on depth and element count.
 func decodeDocument(text []byte, target any) error {
 	if err := xml.NewTokenDecoder(&boundedTokenReader{decoder: xml.NewDecoder(bytes.NewReader(text))}).Decode(target); err != nil {
-		return newDocumentError("The XML body is not valid: %.200s.", strings.ToValidUTF8(err.Error(), "?"))
+		return newDocumentError("The XML body is not valid: %.200q.", err.Error())
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package s3
 import (
 	"errors"
 	"fmt"
+	"strconv"
 
 	"tenure/internal/object"
 )
@@ -35,7 +36,9 @@ func newUnimplementedError(format string, arguments ...any) *apiError {
 }
 
 func newHeaderError(name string) *apiError {
-	return newUnimplementedError("The header %.100q, with the given value, is not implemented for this operation.", name).addDetail("Header", name)
+	quoted := strconv.QuoteToASCII(name)
+	return newUnimplementedError("The header %s, with the given value, is not implemented for this operation.", quoted).
+		addDetail("Header", quoted[1:len(quoted)-1])
 }
 
 func (e apiError) addDetail(name, value string) *apiError {

@@ -2,6 +2,8 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/base64"
 	"encoding/xml"
 	"slices"
 	"strings"
@@ -11,7 +13,11 @@ import (
 	"tenure/internal/sigv4"
 )
 
-const maxUploadIDBytes = 128
+const (
+	maxUploadIDBytes = 128
+	// conditionSeparator does not occur in the Store's upload IDs.
+	conditionSeparator = "."
+)
 
 type completeDocument struct {
 	XMLName xml.Name        `xml:"CompleteMultipartUpload"`
@@ -26,11 +32,38 @@ type completedPart struct {
 
 // parseUploadID never returns an empty ID, which the Store would take for a write of the object itself.
 func (r *request) parseUploadID() (string, error) {
-	id := r.getParameter("uploadId")
+	id, _, _ := strings.Cut(r.getParameter("uploadId"), conditionSeparator)
 	if id == "" || len(id) > maxUploadIDBytes {
 		return "", object.ErrNoSuchUpload
 	}
 	return id, nil
+}
+
+// encodeUploadConditions returns the suffix of an upload ID that carries the
+// conditions of CreateMultipartUpload, where minio-go sends them, to the completion.
+func encodeUploadConditions(conditions object.Conditions) string {
+	if conditions == (object.Conditions{}) {
+		return ""
+	}
+	return conditionSeparator + base64.RawURLEncoding.EncodeToString([]byte(conditions.IfMatch+"\n"+conditions.IfNoneMatch))
+}
+
+func (r *request) applyUploadConditions(conditions *object.Conditions) error {
+	_, suffix, hasConditions := strings.Cut(r.getParameter("uploadId"), conditionSeparator)
+	if !hasConditions {
+		return nil
+	}
+	decoded, err := base64.RawURLEncoding.DecodeString(suffix)
+	var initial object.Conditions
+	initial.IfMatch, initial.IfNoneMatch, _ = strings.Cut(string(decoded), "\n")
+	if err != nil || (initial.IfMatch == "") == (initial.IfNoneMatch == "") {
+		return object.ErrNoSuchUpload
+	}
+	if *conditions != (object.Conditions{}) && *conditions != initial {
+		return newRequestError("The condition differs from the one that CreateMultipartUpload had.")
+	}
+	*conditions = initial
+	return nil
 }
 
 func (r *request) parsePartNumber() (int32, error) {
@@ -43,9 +76,6 @@ func (r *request) parsePartNumber() (int32, error) {
 }
 
 func (r *request) createUpload() error {
-	if r.presentFields&writeConditionFields != 0 {
-		return newUnimplementedError("Put the condition on CompleteMultipartUpload, not on CreateMultipartUpload.")
-	}
 	headers, err := r.collectStoredHeaders()
 	if err != nil {
 		return err
@@ -54,8 +84,7 @@ func (r *request) createUpload() error {
 	if err != nil {
 		return err
 	}
-	write := r.getWrite()
-	uploadID, err := r.server.store.CreateUpload(&write, object.Attributes{Headers: headers, Checksum: requested})
+	uploadID, err := r.server.store.CreateUpload(&object.Write{Caller: r.getCaller(), Name: r.name}, object.Attributes{Headers: headers, Checksum: requested})
 	if err != nil {
 		return err
 	}
@@ -66,7 +95,7 @@ func (r *request) createUpload() error {
 	body := r.response.startDocument("InitiateMultipartUploadResult")
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)
-	body.addText("UploadId", uploadID)
+	body.addText("UploadId", uploadID+encodeUploadConditions(r.getWrite().Conditions))
 	body.closeElement("InitiateMultipartUploadResult")
 	return nil
 }
@@ -128,7 +157,7 @@ func (r *request) completeUpload() (err error) {
 	if input.UploadID, err = r.parseUploadID(); err != nil {
 		return err
 	}
-	if err := r.parseExpectedObject(&input); err != nil {
+	if err := cmp.Or(r.applyUploadConditions(&input.Conditions), r.parseExpectedObject(&input)); err != nil {
 		return err
 	}
 	var listed completeDocument
@@ -234,7 +263,7 @@ func (r *request) listParts() error {
 	body := r.response.startDocument("ListPartsResult")
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)
-	body.addText("UploadId", uploadID)
+	body.addText("UploadId", r.getParameter("uploadId"))
 	body.addOwner("Initiator")
 	body.addOwner("Owner")
 	body.addText("StorageClass", storageClass)

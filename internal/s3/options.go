@@ -34,7 +34,8 @@ type Options struct {
 	// MaxRequests is the count of requests in flight above which a new one gets 503. It
 	// must exceed the count that the Store holds for an unavailable owner.
 	MaxRequests int
-	// MaxBufferedBytes bounds the estimated memory of the bodies and listings in flight.
+	// MaxBufferedBytes bounds the estimated memory of the reads, listings and XML
+	// bodies in flight. The Store bounds the memory of the content that it writes.
 	MaxBufferedBytes int64
 	// DeleteConcurrency is the count of keys that one DeleteObjects request deletes at a time.
 	DeleteConcurrency int
@@ -55,7 +56,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		Region:            "us-east-1",
 		MaxConnections:    32768,
-		MaxRequests:       16384,
+		MaxRequests:       24576,
 		MaxBufferedBytes:  2 << 30,
 		DeleteConcurrency: 128,
 		HeaderTimeout:     20 * time.Second,

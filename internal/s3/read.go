@@ -68,7 +68,7 @@ func (r *request) readCurrentVersion() error {
 	if output.contentLength = selected.length; selected.length == 0 || string(r.method) == http.MethodHead {
 		return nil
 	}
-	if err := r.reserveTransfer(selected.length); err != nil {
+	if err := r.reserveMemory(min(selected.length, maxReadBufferBytes)); err != nil {
 		return err
 	}
 	content, err := r.server.store.OpenObject(r.name, version, selected.offset, selected.length)

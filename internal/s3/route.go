@@ -93,6 +93,10 @@ func (r *request) prepare() error {
 	if err := r.authenticate(); err != nil {
 		return err
 	}
+	return r.selectOperation()
+}
+
+func (r *request) selectOperation() error {
 	if err := r.resolveName(); err != nil {
 		return err
 	}
@@ -100,7 +104,7 @@ func (r *request) prepare() error {
 		return err
 	}
 	if r.operation = r.findOperation(); r.operation == 0 {
-		return newUnimplementedError("The method %.20s is not implemented for this resource and query.", r.method)
+		return newUnimplementedError("The method %.20q is not implemented for this resource and query.", r.method)
 	}
 	operation := &operations[r.operation]
 	if err := r.checkParameters(operation); err != nil {

@@ -9,7 +9,8 @@ import (
 
 // Store executes authenticated, validated operations. Its errors wrap the
 // sentinels of package object, or an error that the request's Body returned.
-// Any other error is retryable. Methods may keep the strings that they are given.
+// Any other error is retryable. Methods may keep the strings and slices that they
+// are given, but not the input structs or a Body.
 type Store interface {
 	// FindAccessKey returns nil if no key has the given ID.
 	FindAccessKey(id string) (*clustermap.AccessKey, error)

@@ -32,9 +32,6 @@ func (r *request) storeBody() error {
 	case body.size > object.MaxPutBytes:
 		return errTooLarge
 	}
-	if err := r.reserveTransfer(body.size); err != nil {
-		return err
-	}
 	r.putInput.Body, r.putInput.Size = body, body.size
 	result, err := r.server.store.PutObject(&r.putInput)
 	r.server.counters.receivedBytes.Add(uint64(body.readCount))
@@ -76,9 +73,9 @@ func (r *request) copyObject() (err error) {
 
 // storeCopy executes the copy that putInput describes, and responds with a document named root.
 func (r *request) storeCopy(root string) error {
-	// The source's size is unknown here, and a copy onto itself moves no content.
+	// The source's size is unknown here, and a copy onto itself reads no content.
 	if r.putInput.Source.Name != r.name || r.putInput.UploadID != "" {
-		if err := r.reserveTransfer(maxTransferBytes); err != nil {
+		if err := r.reserveMemory(maxReadBufferBytes); err != nil {
 			return err
 		}
 	}
@@ -110,10 +107,8 @@ func (r *request) parseCopySource() (*object.CopySource, error) {
 		return nil, errAccessDenied
 	}
 	source.Conditions = r.parseReadConditions(fieldCopyIfMatch)
-	for id, value := range map[field]int64{
-		fieldCopyIfModifiedSince: parseDate(r.fields[fieldCopyIfModifiedSince]), fieldCopyIfUnmodifiedSince: source.Conditions.IfUnmodifiedSince,
-	} {
-		if r.hasField(id) && value == 0 {
+	for _, id := range []field{fieldCopyIfModifiedSince, fieldCopyIfUnmodifiedSince} {
+		if r.hasField(id) && parseDate(r.fields[id]) == 0 {
 			return nil, newArgumentError("The header %s is not an HTTP date.", fieldNames[id])
 		}
 	}
