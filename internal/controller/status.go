@@ -86,9 +86,10 @@ func (s *storageManager) describeStorage(current *clustermap.Map) ([]wire.Storag
 				}
 			}
 		}
-		if incompleteCount == 1 {
+		switch incompleteCount {
+		case 1:
 			summary.DegradedCount++
-		} else if incompleteCount == 2 {
+		case 2:
 			summary.UnavailableCount++
 		}
 	}

@@ -1,0 +1,103 @@
+package controller_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/clustermap"
+	"tenure/internal/simulation/backendmodel"
+	"tenure/internal/simulation/simulator"
+)
+
+// scaleResult holds virtual times, and rates per virtual second of an idle cluster.
+type scaleResult struct {
+	formationTime, recoveryTime                      time.Duration
+	controllerCallRate, controlReadRate, logListRate float64
+	mapBytes, connectionCount                        int
+}
+
+// measureScale forms a cluster of processCount processes, lets it idle, and
+// then cuts the power of its controller and of a tenth of its metadata servers.
+func measureScale(c *cluster, processCount int) (result scaleResult) {
+	const idleTime = 4 * time.Second
+	size := shape{metadataCount: processCount / 10, gatewayCount: processCount * 15 / 100, storageCount: processCount * 75 / 100}
+	c.options.ShardCount = 256
+	c.startProcesses(size)
+	c.waitUntilBalanced(30*time.Second, size.metadataCount)
+	c.waitForMap(30*time.Second, "a storage server has no volume", func(current *clustermap.Map) bool {
+		used := map[string]bool{}
+		for _, volume := range current.Volumes {
+			used[volume.Servers[0]], used[volume.Servers[1]] = true, true
+		}
+		return len(used) == size.storageCount
+	})
+	result.formationTime = c.Now()
+	c.Sleep(idleTime)
+
+	controller, connections := c.findMember(true), map[[2]string]bool{}
+	c.SetRequestObserver(func(message simulator.Message) {
+		connections[[2]string{message.Source.GetName(), message.Destination}] = true
+		if message.Source.GetName() == controller || message.Destination == controller {
+			result.controllerCallRate += 1 / idleTime.Seconds()
+		}
+	})
+	c.backend.SetCallObserver(func(call backendmodel.Call) {
+		if call.Partition.Class == backend.ClassControl {
+			result.controlReadRate += 1 / idleTime.Seconds()
+		} else if call.Operation == backendmodel.OperationList {
+			result.logListRate += 1 / idleTime.Seconds()
+		}
+	})
+	c.Sleep(idleTime)
+	c.SetRequestObserver(func(simulator.Message) {})
+	c.backend.SetCallObserver(func(backendmodel.Call) {})
+	encoded, err := c.getMap().MarshalMsg(nil)
+	require.NoError(c.t, err)
+	result.mapBytes, result.connectionCount = len(encoded), len(connections)
+
+	start, survivorCount := c.Now(), size.metadataCount-1
+	c.metadata[controller].LosePower()
+	for index, name := range c.listAddresses("metadata") {
+		if index%10 == 9 && name != controller {
+			c.metadata[name].LosePower()
+			survivorCount--
+		}
+	}
+	c.waitUntilBalanced(partitionLimit, survivorCount)
+	result.recoveryTime = c.Now() - start
+	return result
+}
+
+func TestIdleCostIsLinearInClusterSize(t *testing.T) {
+	var small, large scaleResult
+	runEmptyCluster(t, 1, func(c *cluster) { small = measureScale(c, 50) })
+	runEmptyCluster(t, 1, func(c *cluster) { large = measureScale(c, 200) })
+	const limit = 4 * 1.25
+	require.Less(t, large.controllerCallRate, limit*small.controllerCallRate)
+	require.Less(t, large.controlReadRate, limit*small.controlReadRate)
+	require.Less(t, large.logListRate, limit*small.logListRate)
+	require.Less(t, float64(large.connectionCount), limit*float64(small.connectionCount))
+}
+
+// BenchmarkClusterSize reports the controller's load and the map's size in simulated clusters.
+func BenchmarkClusterSize(b *testing.B) {
+	for _, processCount := range []int{30, 100, 264, 500, 1000} {
+		b.Run(fmt.Sprintf("processes=%d", processCount), func(b *testing.B) {
+			var result scaleResult
+			for b.Loop() {
+				runEmptyCluster(b, 1, func(c *cluster) { result = measureScale(c, processCount) })
+			}
+			b.ReportMetric(result.formationTime.Seconds(), "formation-s")
+			b.ReportMetric(result.recoveryTime.Seconds(), "recovery-s")
+			b.ReportMetric(result.controllerCallRate, "controller-calls/s")
+			b.ReportMetric(result.controlReadRate, "map-calls/s")
+			b.ReportMetric(result.logListRate, "lease-lists/s")
+			b.ReportMetric(float64(result.connectionCount), "active-pairs")
+			b.ReportMetric(float64(result.mapBytes), "map-bytes")
+		})
+	}
+}
