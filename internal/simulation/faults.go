@@ -111,7 +111,7 @@ func (c *cluster) stopGracefully(n *node) func() {
 	}
 }
 
-// drainNode leaves the node drained if the cancellation fails. endFaults cancels again.
+// drainNode leaves the node drained if the cancellation fails. cancelDrains tries again.
 func (c *cluster) drainNode(n *node) func() {
 	callController := func(call func(*role.Gateway) error) {
 		c.Go(func() { _ = c.callGateway(c.chooseNode(roleGateway), time.Second, call) })

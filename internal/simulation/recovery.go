@@ -83,10 +83,10 @@ func (c *cluster) checkOwnership() error {
 func (w *workload) checkRecovery() error {
 	w.isStopping = true
 	err := w.waitForSuccess("finishing the clients' requests", func() error {
-		if w.runningCount > 0 {
-			return fmt.Errorf("%d clients are waiting", w.runningCount)
+		if err := w.cancelDrains(); err != nil || w.runningCount == 0 {
+			return err
 		}
-		return nil
+		return fmt.Errorf("%d clients are waiting", w.runningCount)
 	})
 	if err == nil {
 		err = w.waitForSuccess("convergence", w.checkConvergence)
@@ -116,12 +116,20 @@ func (w *workload) checkRecovery() error {
 	})
 }
 
-func (c *cluster) checkConvergence() error {
+// cancelDrains ends the drains whose cancellation failed or was overtaken by a delayed request.
+func (c *cluster) cancelDrains() error {
 	for _, name := range c.maps.latest.DrainedNames {
 		err := c.callAnyGateway(func(gateway *role.Gateway) error { return gateway.ControllerClient.CancelDrain(name) })
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (c *cluster) checkConvergence() error {
+	if err := c.cancelDrains(); err != nil {
+		return err
 	}
 	for _, n := range c.listNodes(roleBackend) {
 		if !n.isCaughtUp() {

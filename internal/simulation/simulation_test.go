@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"testing"
 
@@ -20,6 +21,12 @@ var (
 	maxFailures = flag.Int("max-failures", 10, "the number of failed seeds after which TestSeeds stops")
 	printLog    = flag.Bool("log", false, "print the log of each run; use it with -seed-count=1")
 )
+
+func TestMain(m *testing.M) {
+	// A run allocates much and retains little, so collection at the default rate takes a sixth of the time.
+	debug.SetGCPercent(600)
+	m.Run()
+}
 
 func TestSeeds(t *testing.T) {
 	var mutex sync.Mutex

@@ -1,0 +1,143 @@
+package mutants
+
+import "slices"
+
+func listMutants() []mutant {
+	return slices.Concat(listBackendMutants(), listLogMutants(), listOwnershipMutants(), listIndexMutants(), listOutcomeMutants(), listDataMutants())
+}
+
+func newMutant(rule int, name, file, search, replacement string) mutant {
+	return mutant{rule: rule, name: name, edits: []edit{{file, search, replacement}}}
+}
+
+func (m mutant) addEdit(file, search, replacement string) mutant {
+	m.edits = append(m.edits, edit{file, search, replacement})
+	return m
+}
+
+func (m mutant) setTest(testPackage, testName string) mutant {
+	m.testPackage, m.testName = testPackage, testName
+	return m
+}
+
+func listBackendMutants() []mutant {
+	return []mutant{
+		newMutant(1, "a retried batch has a new header", "commitlog/commit.go",
+			"return l.store.Put(l.partition, key, value)",
+			"batchHeader.Committed = l.committed; _ = value; return l.store.Put(l.partition, key, encodeBatch(batchHeader, closed.records))"),
+		newMutant(3, "a replica answers before it has caught up", "backend/replication/group.go",
+			"return g.unmergedPeerCount.Load() == 0", "return true"),
+		newMutant(3, "a replica merges only one peer", "backend/replication/group.go",
+			"return g.unmergedPeerCount.Load() == 0", "return g.unmergedPeerCount.Load() <= 1"),
+		newMutant(3, "a quorum ignores boot IDs", "backend/client/quorum.go",
+			"if bootIDs[position] == otherBootIDs[position] &&", "if true || bootIDs[position] == otherBootIDs[position] &&"),
+	}
+}
+
+func listLogMutants() []mutant {
+	return []mutant{
+		newMutant(4, "a fence get commits batches that were put after it started", "commitlog/commit.go",
+			"l.committed, l.committedReplayStart = coveredPrefix, coveredReplayStart",
+			"_, _ = coveredPrefix, coveredReplayStart; l.committed, l.committedReplayStart = l.writtenPrefix, l.writtenReplayStart; waiters, l.unchecked = append(waiters, l.unchecked...), nil"),
+		newMutant(4, "a batch commits before the earlier ones are put", "commitlog/commit.go",
+			"written.written = true", "written.written = true; l.unchecked, written.waiters = append(l.unchecked, written.waiters...), nil"),
+		newMutant(5, "a read needs no fence get", "commitlog/log.go",
+			"	l.unchecked = append(l.unchecked, waiter)\n",
+			"	if sequence <= l.committed { l.statistics.WaiterCount--; l.runtime.Go(func() { waiter(nil) }); return }\n	l.unchecked = append(l.unchecked, waiter)\n"),
+		newMutant(5, "a read does not wait for the commit of what it saw", "commitlog/log.go",
+			"if sequence > l.writtenPrefix {", "if false {"),
+		newMutant(6, "an incarnation ignores its fence", "commitlog/commit.go", "return succeeded && !fenced", "_ = fenced; return succeeded"),
+		newMutant(6, "a fence is deleted with its log", "commitlog/seal.go",
+			`backend.ListAll(store, partition, batchPrefix, "")`, `backend.ListAll(store, partition, "", "")`),
+		newMutant(7, "truncation ignores the checkpoints", "commitlog/commit.go", "limit := l.committedReplayStart", "limit := l.committed"),
+		newMutant(7, "replay starts after the flush", "metadata/checkpoint.go",
+			"	checkpoint := clustermap.Checkpoint{", "	replayStart = max(replayStart, log.GetOpenSequence())\n	checkpoint := clustermap.Checkpoint{"),
+		newMutant(7, "a first checkpoint lowers replay_start", "commitlog/log.go",
+			"checkpoint.ReplayStart = max(checkpoint.ReplayStart, l.getOpenSequence())", ""),
+		newMutant(9, "a seal puts the fence last", "commitlog/seal.go",
+			"	if err := store.Put(partition, fenceKey, envelope.Wrap(formatVersion)); err != nil {\n		return SealResult{}, err\n	}\n",
+			"	defer func() { for store.Put(partition, fenceKey, envelope.Wrap(formatVersion)) != nil {} }()\n"),
+		newMutant(9, "a seal does not put the tail again", "commitlog/seal.go",
+			"return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])", "return nil"),
+		newMutant(9, "a seal does not walk past committed", "commitlog/seal.go", "		if !found {\n			break", "		if !found || true {\n			break"),
+		newMutant(10, "an open replays no decisions", "metadata/handoff.go", "target.open(state.Manifest, state.Payloads)", "target.open(state.Manifest, nil)"),
+	}
+}
+
+func listOwnershipMutants() []mutant {
+	return []mutant{
+		newMutant(8, "a shard moves when its release is requested", "clustermap/ownership.go",
+			"d.editShard(ShardID(index)).Releasing = true",
+			"*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest}}"),
+		newMutant(9, "a sealed log becomes the source without a checkpoint", "clustermap/ownership.go", "if inLog {", "if inLog || true {"),
+		newMutant(10, "a sealed log is deleted while it is a source", "controller/term.go", "if current.IsLogReferenced(incarnation) {", "if false {"),
+		newMutant(10, "an owner serves before its checkpoint is committed", "metadata/handoff.go",
+			"err = s.commitCheckpoint(opened, false)", "s.checkpointLock.Acquire(1, sched.Forever); s.owner.Endpoint.Runtime.Go(func() { _ = s.commitCheckpoint(opened, false); s.checkpointLock.Release(1) })"),
+		newMutant(11, "a shard admits requests during its final flush", "metadata/handoff.go", "		s.setState(stateReleasing)\n", ""),
+		newMutant(11, "a release report of another epoch is accepted", "clustermap/ownership.go",
+			"		if isCurrent(checkpoint) {\n			news.Released", "		if true {\n			news.Released"),
+		newMutant(12, "a proposal commits without a list of ballots", "mapstore/writer.go", "if highest != w.ballot {", "if highest != w.ballot && false {"),
+		newMutant(12, "a candidate adopts the published map instead of the highest proposal", "mapstore/writer.go",
+			"	if proposal != \"\" {\n", "	if w.current.Version > 0 {\n		return nil\n	}\n	if proposal != \"\" {\n"),
+		newMutant(13, "a process goes back to a lower map version", "mapstore/store.go",
+			"	case version <= known.Version:\n", "	case version < known.Version && version > 0:\n		known = new(clustermap.Map)\n	case version <= known.Version:\n"),
+		newMutant(13, "a stale map proves that a bucket is absent", "gateway/gateway.go",
+			"			return bucket.ID, nil\n		}\n", "			return bucket.ID, nil\n		}\n		return 0, object.ErrNoSuchBucket\n"),
+		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "; isSetting && ", "; false && isSetting && "),
+	}
+}
+
+func listIndexMutants() []mutant {
+	return []mutant{
+		newMutant(14, "an owner deletes keys of a higher epoch", "index/garbage.go", "case epoch > x.epoch || referenced[name]:", "case epoch == 0 || referenced[name]:"),
+		newMutant(14, "the committed checkpoint protects nothing", "index/garbage.go",
+			"for _, manifest := range x.inventory.manifests {", "for _, manifest := range x.inventory.manifests[len(x.inventory.manifests)-1:] {"),
+		newMutant(14, "unfinished runs are collected", "index/garbage.go", "for _, name := range x.inventory.unfinished {", "for _, name := range x.inventory.unfinished[:0] {"),
+	}
+}
+
+func listOutcomeMutants() []mutant {
+	return []mutant{
+		newMutant(15, "refusals are not recorded", "metadata/write.go",
+			"return w.recordOutcome(wire.Outcome{Status: status})", "if status != wire.StatusOK { return wire.Outcome{Status: status} }; return w.recordOutcome(wire.Outcome{Status: status})"),
+		newMutant(15, "fingerprints are not compared", "metadata/write.go", "if recorded.Fingerprint != write.Object.Creator.Fingerprint {", "if false {"),
+		newMutant(15, "a copy is refused before its outcome is consulted", "gateway/copy.go", "if !refused {", "if !refused || true {"),
+		newMutant(16, "an overwrite drops the displaced outcome", "metadata/write.go", "w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))", ""),
+		newMutant(16, "outcomes expire at the next merge", "metadata/checkpoint.go", "shardIndex.Flush(latest.ClusterTime)", "shardIndex.Flush(latest.ClusterTime - 1<<40)"),
+		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "if write.Stamp.Add(", "if false && write.Stamp.Add("),
+		newMutant(16, "cluster time follows the wall clock", "controller/term.go",
+			"draft.ClusterTime.Add(min(now-t.clusterTimeAt, 2*step))", "max(draft.ClusterTime, clustermap.ClusterTime(t.runtime.GetWallTime().UnixMilli()-1_800_000_000_000))"),
+	}
+}
+
+func listDataMutants() []mutant {
+	return []mutant{
+		newMutant(17, "a gateway erases a body after an unknown outcome", "gateway/write.go",
+			"		reply, err := g.callOwner(write.name, &write.request)\n",
+			"		reply, err := g.callOwner(write.name, &write.request)\n		if err != nil { g.data.(interface{ Erase([]object.Piece) }).Erase(write.Object.Pieces) }\n").
+			addEdit("extent/upload.go", "// copyPayloads releases source.", `func (c *Client) Erase(pieces []object.Piece) {
+	for _, piece := range pieces {
+		address := record.Address{Volume: piece.Volume, Extent: piece.Extent, Index: piece.Offset / record.PayloadSize}
+		zeros := buffer.Wrap(make([]byte, record.Size))
+		record.PutChecksums(zeros.Bytes, address)
+		if volume := c.watcher.GetMap().FindVolume(piece.Volume); volume != nil {
+			for _, name := range volume.Servers {
+				_, _ = wire.Append.Call(c.endpoint, name, time.Second, &wire.AppendRequest{Attachment: rpc.Attachment{Data: zeros}, Address: address})
+			}
+		}
+	}
+}`),
+		newMutant(18, "a restarted storage server trusts its disk", "storage/server.go", "s.updateVolumes(latest, latest.NextVolumeID)", "s.updateVolumes(latest, 0)"),
+		newMutant(18, "a replica that has not caught up is a copy source", "storage/copy.go", "reply != nil && reply.CaughtUp", "reply != nil"),
+		newMutant(18, "a seal does not wait for appends in progress", "storage/recovery.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded"),
+		newMutant(18, "a sealed replica accepts appends", "storage/append.go", "if v.sealed || !v.listed ||", "if v.entry == nil ||"),
+		newMutant(18, "one synced copy acknowledges an append", "extent/upload.go", "!answered.failed && !answered.pending[1-index]", "!answered.failed"),
+		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",
+			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil"),
+		newMutant(19, "a count from before the condemnation deletes a volume", "collector/census.go", "volume.ChangedAt <= c.mapVersion && ", ""),
+		newMutant(19, "a count need not cover every shard", "collector/census.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {"),
+		newMutant(19, "a relocation replaces any version's pointer", "metadata/maintenance.go",
+			"position := slices.Index(current.Object.Pieces, old)", "position := 0"),
+		newMutant(19, "a condemned bucket accepts writes", "metadata/write.go", "bucket != nil && !bucket.Condemned", "bucket != nil"),
+	}
+}
