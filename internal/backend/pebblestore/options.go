@@ -11,6 +11,8 @@ import (
 	"tenure/internal/backend"
 )
 
+const targetFileBytes = 256 << 20
+
 // Options tunes a Store.
 type Options struct {
 	// FileSystem holds the databases.
@@ -54,7 +56,7 @@ func buildPebbleOptions(class backend.Class, fileSystem vfs.FS, logger *slog.Log
 		MemTableSize:       settings.memTableBytes,
 		// Tables hold little but keys, so a deep level 0 is cheap, and a write stall is not.
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       2,
 		L0StopWritesThreshold:       1000,
 		EventListener: &pebble.EventListener{
 			// The default listener exits. The read fails either way, and a peer repairs the value.
@@ -63,12 +65,17 @@ func buildPebbleOptions(class backend.Class, fileSystem vfs.FS, logger *slog.Log
 			},
 		},
 	}
+	// Separated values count toward these sizes. The defaults split each flush into dozens of files.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = targetFileBytes
+	}
+	options.LBaseMaxBytes = 8 * targetFileBytes
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
 			MinimumSize:           1024,
-			MaxBlobReferenceDepth: 100,
+			MaxBlobReferenceDepth: 1000,
 			RewriteMinimumAge:     time.Minute,
 			TargetGarbageRatio:    0.3,
 		}
