@@ -62,10 +62,10 @@ func BenchmarkFenceGet(b *testing.B) {
 }
 
 func BenchmarkLogPut(b *testing.B) {
-	for _, concurrency := range []int{1, 8} {
-		b.Run(fmt.Sprint("concurrency=", concurrency), func(b *testing.B) {
-			store, value := startBenchmarkCluster(b), make([]byte, 4<<10)
-			measureCalls(b, concurrency, func(index int) error {
+	for _, load := range []struct{ concurrency, valueBytes int }{{1, 300}, {8, 4 << 10}} {
+		b.Run(fmt.Sprintf("concurrency=%d/bytes=%d", load.concurrency, load.valueBytes), func(b *testing.B) {
+			store, value := startBenchmarkCluster(b), make([]byte, load.valueBytes)
+			measureCalls(b, load.concurrency, func(index int) error {
 				return store.Put(logPartition, "log/"+backend.EncodeDescending(uint64(index)), value)
 			})
 		})

@@ -1,6 +1,7 @@
 package backend_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -111,6 +112,21 @@ func TestCatchUpTransfersOnlyDifferences(t *testing.T) {
 		c.waitForCatchUp(time.Second)
 		require.EqualValues(t, 5, c.getStatus(0).FetchedKeyCount)
 		require.Equal(t, c.getStatus(1).KeyCount, c.getStatus(0).KeyCount)
+	})
+}
+
+func TestCatchUpCopiesValuesOfEverySize(t *testing.T) {
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		sizes := []int{0, 1 << 10, 64 << 10, 3 << 20, 3<<20 + 1, backend.MaxValueBytes}
+		totalBytes := 0
+		for _, size := range sizes {
+			require.NoError(t, c.client.Put(indexPartition, strconv.Itoa(size), make([]byte, size)))
+			totalBytes += size
+		}
+		c.restartServer(0, localstore.NewMemoryDisk())
+		c.waitForCatchUp(time.Second)
+		require.EqualValues(t, len(sizes), c.getStatus(0).KeyCount)
+		require.EqualValues(t, totalBytes, c.getStatus(0).FetchedBytes)
 	})
 }
 

@@ -22,11 +22,13 @@ type Options struct {
 	ReservedBytes int64
 	// UsageInterval is the period between measurements of disk space.
 	UsageInterval time.Duration
+	// FlushInterval is the longest time that a removal stays in a memtable, where it frees no space.
+	FlushInterval time.Duration
 }
 
 // GetDefaultOptions returns the production Options.
 func GetDefaultOptions() Options {
-	return Options{FileSystem: vfs.Default, ReservedBytes: 1 << 30, UsageInterval: 250 * time.Millisecond}
+	return Options{FileSystem: vfs.Default, ReservedBytes: 1 << 30, UsageInterval: 250 * time.Millisecond, FlushInterval: 30 * time.Second}
 }
 
 // classSettings is what differs between the databases.
@@ -47,6 +49,9 @@ func getClassSettings(class backend.Class) classSettings {
 
 func buildPebbleOptions(class backend.Class, fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	settings := getClassSettings(class)
+	if class == backend.ClassLog {
+		fileSystem = prewritingFileSystem{fileSystem}
+	}
 	logger = logger.With("database", settings.directoryName)
 	options := &pebble.Options{
 		FS:                 fileSystem,

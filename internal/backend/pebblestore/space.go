@@ -48,19 +48,34 @@ func (s *Store) measureUsage() error {
 }
 
 // waitForInterval returns false if the Store is closing.
-func (s *Store) waitForInterval() bool {
+func (s *Store) waitForInterval(interval time.Duration) bool {
 	select {
 	case <-s.closing:
 		return false
-	case <-time.After(s.options.UsageInterval):
+	case <-time.After(interval):
 		return true
 	}
 }
 
 func (s *Store) monitorUsage() {
-	for s.waitForInterval() {
+	for s.waitForInterval(s.options.UsageInterval) {
 		if err := s.measureUsage(); err != nil {
 			s.logger.Warn("disk usage is unknown", "error", err)
+		}
+	}
+}
+
+// flushRemovals lets a database that receives few writes, or none on a full disk, reclaim space.
+func (s *Store) flushRemovals() {
+	for s.waitForInterval(s.options.FlushInterval) {
+		for class := range wire.ClassCount {
+			if s.hasRemovals[class].Swap(false) {
+				// It fails only on a closed database.
+				_ = s.useDatabase(backend.Class(class), func(database *pebble.DB) error {
+					_, err := database.AsyncFlush()
+					return err
+				})
+			}
 		}
 	}
 }
@@ -70,7 +85,7 @@ func (s *Store) monitorUsage() {
 func (s *Store) waitForSpace() {
 	s.availableBytes.Store(0)
 	s.logger.Error("backend disk is full; writes resume when space is available", "directory", s.directory)
-	for s.waitForInterval() {
+	for s.waitForInterval(s.options.UsageInterval) {
 		if s.measureAvailableBytes() == nil && s.CheckSpace(backend.ClassControl) == nil {
 			return
 		}

@@ -27,6 +27,8 @@ type Store struct {
 
 	usedBytes      atomic.Int64
 	availableBytes atomic.Int64
+	// hasRemovals is set, per class, by a removal since the last periodic flush.
+	hasRemovals [wire.ClassCount]atomic.Bool
 
 	// closeMutex is held for reading during every use of a database.
 	closeMutex sync.RWMutex
@@ -53,6 +55,7 @@ func Open(directory string, options Options, logger *slog.Logger) (*Store, error
 		return nil, errors.Join(err, s.Close())
 	}
 	go s.monitorUsage()
+	go s.flushRemovals()
 	return s, nil
 }
 
@@ -127,8 +130,10 @@ func (s *Store) Commit(class backend.Class, mutations []localstore.Mutation) err
 	return s.useDatabase(class, func(database *pebble.DB) error {
 		batch := database.NewBatch(pebble.WithInitialSizeBytes(size))
 		var err error
+		hasRemovals := false
 		for _, mutation := range mutations {
 			if mutation.Remove {
+				hasRemovals = true
 				err = errors.Join(err, batch.Delete(mutation.Key, nil))
 			} else {
 				err = errors.Join(err, batch.Set(mutation.Key, mutation.Value, nil))
@@ -136,6 +141,9 @@ func (s *Store) Commit(class backend.Class, mutations []localstore.Mutation) err
 		}
 		if err == nil {
 			err = batch.Commit(pebble.Sync)
+		}
+		if hasRemovals {
+			s.hasRemovals[class].Store(true)
 		}
 		return errors.Join(err, batch.Close())
 	})

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -96,6 +98,46 @@ func TestCommitsSurvivePowerLoss(t *testing.T) {
 	require.NoError(t, store.Close())
 }
 
+// The commits fill several memtables, so power is lost during WAL extension, rotation and flushes.
+func TestPowerLossAtAnyWriteKeepsAcknowledgedCommits(t *testing.T) {
+	type crash struct {
+		disk           *vfs.MemFS
+		committedCount int64
+	}
+	const commitCount, valueBytes = 300, 20 << 10
+	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	var mutex sync.Mutex
+	var crashes []crash
+	var committedCount atomic.Int64
+	store, err := openStore("data", newSizedFileSystem(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(100) == 0 {
+			count := committedCount.Load()
+			crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}), count})
+		}
+		return nil
+	}))))
+	require.NoError(t, err)
+	value := bytes.Repeat([]byte("v"), valueBytes)
+	for index := range commitCount {
+		require.NoError(t, store.Commit(backend.ClassLog, []localstore.Mutation{{Key: fmt.Append(nil, index), Value: value}}))
+		committedCount.Add(1)
+	}
+	require.NoError(t, store.Close())
+	require.NotEmpty(t, crashes)
+	for _, crash := range crashes {
+		store, err := openStore("data", newSizedFileSystem(crash.disk))
+		require.NoError(t, err)
+		for index := range crash.committedCount {
+			stored, err := store.Read(backend.ClassLog, fmt.Append(nil, index))
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(value, stored.Bytes))
+		}
+		require.NoError(t, store.Close())
+	}
+}
+
 func TestCorruptFileIsAnError(t *testing.T) {
 	for _, pattern := range []string{"*.sst", "*.blob"} {
 		directory := t.TempDir()
@@ -137,7 +179,7 @@ func TestCommitResumesAfterENOSPC(t *testing.T) {
 	failed := make(chan struct{}, 1)
 	fileSystem := newSizedFileSystem(nil)
 	fileSystem.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind != errorfs.OpFileWrite || !isFull.Load() {
+		if (operation.Kind != errorfs.OpFileWrite && operation.Kind != errorfs.OpFileWriteAt) || !isFull.Load() {
 			return nil
 		}
 		select {
