@@ -47,6 +47,7 @@ type Client struct {
 
 	batchMemory     *sched.Semaphore
 	streamMemory    *sched.Semaphore
+	streamWindow    *sched.Semaphore
 	readAheadMemory *sched.Semaphore
 	cache           *bodyCache
 	batchers        [classCount]batcher
@@ -75,7 +76,8 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 		endpoint: endpoint, runtime: runtime, watcher: watcher, options: options, logger: logger,
 		batchMemory:     sched.NewSemaphore(runtime, options.MaxBatchedBytes),
 		streamMemory:    sched.NewSemaphore(runtime, options.MaxStreamedBytes),
-		readAheadMemory: sched.NewSemaphore(runtime, options.MaxStreamedBytes),
+		streamWindow:    sched.NewSemaphore(runtime, options.StreamWindowBytes),
+		readAheadMemory: sched.NewSemaphore(runtime, options.MaxReadAheadBytes),
 		cache:           newBodyCache(options.CacheBytes),
 		monitorWake:     runtime.NewSignal(),
 		peers:           map[string]*peer{},
@@ -100,6 +102,14 @@ func (c *Client) GetStatistics() Statistics {
 	c.mutex.Unlock()
 	c.cache.addStatistics(&statistics)
 	return statistics
+}
+
+// selectLane keeps the transfers of large bodies from delaying those of small ones.
+func selectLane(recordCount int64) rpc.Lane {
+	if recordCount < chunkRecordCount {
+		return rpc.LaneInteractive
+	}
+	return rpc.LaneData
 }
 
 // meanLatency is an exponentially weighted mean.

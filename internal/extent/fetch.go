@@ -85,7 +85,7 @@ func (c *Client) sendRead(f *fetch) {
 	c.statistics.ReadRetryCount += uint64(index)
 	c.mutex.Unlock()
 	server, sentAt := f.servers[index], c.runtime.Now()
-	wire.Read.Send(c.endpoint, server.address, c.options.CallTimeout, &f.request, func(reply *wire.ReadReply, err error) {
+	wire.Read.WithLane(selectLane(f.request.RecordCount)).Send(c.endpoint, server.address, c.options.CallTimeout, &f.request, func(reply *wire.ReadReply, err error) {
 		records, err := verifyReadReply(&f.request, reply, err)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -11,8 +11,13 @@ type Options struct {
 	TargetBatchBytes int
 	// MaxBatchedBytes limits the memory of small bodies that are being written.
 	MaxBatchedBytes int64
-	// MaxStreamedBytes limits the memory of large bodies that are being written, and separately that of read-ahead.
+	// MaxStreamedBytes limits the memory of large bodies that are being written. A slow client holds 1 MiB of it.
 	MaxStreamedBytes int64
+	// StreamWindowBytes limits the part of that memory that has been sent and not
+	// acknowledged. It keeps disk queues short, so that overload causes no timeouts.
+	StreamWindowBytes int64
+	// MaxReadAheadBytes limits the read-ahead of large bodies.
+	MaxReadAheadBytes int64
 	// StreamDepth is the number of 1 MiB appends or reads that one large body keeps in flight.
 	StreamDepth int
 	// MaxPieceBytes is how much of a large body goes to one volume.
@@ -38,7 +43,9 @@ func GetDefaultOptions() Options {
 		PipelineDepth:       2,
 		TargetBatchBytes:    256 << 10,
 		MaxBatchedBytes:     256 << 20,
-		MaxStreamedBytes:    128 << 20,
+		MaxStreamedBytes:    512 << 20,
+		StreamWindowBytes:   16 << 20,
+		MaxReadAheadBytes:   128 << 20,
 		StreamDepth:         6,
 		MaxPieceBytes:       64 << 20,
 		AdmissionTimeout:    2 * time.Second,

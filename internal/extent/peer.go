@@ -30,10 +30,12 @@ const (
 type peer struct {
 	address      string
 	overdueCount int
-	failed       bool
-	pingAt       time.Duration
-	penalty      time.Duration
-	penaltyEnd   time.Duration
+	// acknowledgedAt is when the server last acknowledged an append.
+	acknowledgedAt time.Duration
+	failed         bool
+	pingAt         time.Duration
+	penalty        time.Duration
+	penaltyEnd     time.Duration
 }
 
 func (p *peer) getHealth(now time.Duration) health {

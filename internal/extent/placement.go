@@ -108,9 +108,7 @@ func (c *Client) placeUpload(u *upload, worst health, now time.Duration) (*targe
 	if u.attemptCount > 0 {
 		requiredCount += u.recordCount
 	}
-	// A penalty alone does not end a piece, or a loaded cluster would store large bodies in many pieces.
-	if reserved.target == nil || reserved.target.closed || reserved.target == u.lastTarget ||
-		reserved.target.getHealth(now) == unresponsive || reserved.next.Index+u.recordCount > reserved.end {
+	if !c.canContinuePiece(u, now) {
 		selected := c.selectTarget(u.class, worst, now)
 		if selected == nil {
 			return nil, record.Address{}
@@ -125,6 +123,19 @@ func (c *Client) placeUpload(u *upload, worst health, now time.Duration) (*targe
 	reserved.next = address.Add(u.recordCount)
 	reserved.unplacedCount = requiredCount - u.recordCount
 	return reserved.target, address
+}
+
+// canContinuePiece reports whether u should use its reservation. A slow volume is
+// left only for a healthy one, or a loaded cluster would store large bodies in many pieces.
+func (c *Client) canContinuePiece(u *upload, now time.Duration) bool {
+	reserved := u.reservation
+	if reserved.target == nil || reserved.target.closed || reserved.target == u.lastTarget || reserved.next.Index+u.recordCount > reserved.end {
+		return false
+	}
+	if reserved.target.servers[0].failed || reserved.target.servers[1].failed {
+		return false
+	}
+	return reserved.target.getHealth(now) != unresponsive || c.selectTarget(u.class, healthy, now) == nil
 }
 
 // allocateAddresses returns the first of count addresses that were never returned before.

@@ -16,10 +16,10 @@ import (
 )
 
 func TestRangedReadsSpanPieces(t *testing.T) {
-	for _, readAheadBytes := range []int64{1 << 20, 64 << 20} {
+	for _, readAheadBytes := range []int64{0, 1 << 20, 64 << 20} {
 		extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 			c.AddVolume(0, 1)
-			c.ConfigureClient(func(options *extent.Options) { options.MaxStreamedBytes = readAheadBytes })
+			c.ConfigureClient(func(options *extent.Options) { options.MaxReadAheadBytes = readAheadBytes })
 			var whole extenttest.Body
 			for _, size := range []int{5, 2500 << 10, 9000, 300 << 10} {
 				part := c.Write(size)

@@ -73,6 +73,9 @@ func (c *Client) startChunk(body io.Reader, length int, isLast bool, class clust
 	}
 	records := allocateRecords(length)
 	checksum, err := readChunk(body, records.Bytes, length, isLast)
+	if err == nil && !c.streamWindow.Acquire(int64(length), c.options.OperationTimeout) {
+		err = fmt.Errorf("%w: StreamWindowBytes=%d", rpc.ErrOverloaded, c.options.StreamWindowBytes)
+	}
 	if err != nil {
 		records.Release()
 		c.streamMemory.Release(int64(length))
@@ -84,6 +87,7 @@ func (c *Client) startChunk(body io.Reader, length int, isLast bool, class clust
 	}
 	chunk := &chunkWrite{done: c.runtime.NewSignal()}
 	c.startUpload(&upload{class: class, records: records, reservation: reserved, done: func(address record.Address, err error) {
+		c.streamWindow.Release(int64(length))
 		c.streamMemory.Release(int64(length))
 		chunk.piece = object.Piece{Volume: address.Volume, Extent: address.Extent, Offset: address.Index * record.PayloadSize, Length: int64(length), Checksum: checksum}
 		chunk.err = err

@@ -101,7 +101,7 @@ func (c *Client) prepareAttempt(u *upload, worst health, now time.Duration) (sen
 		record.PutChecksums(records.Bytes, address)
 		request := &wire.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion}
 		for index, server := range started.servers {
-			wire.Append.Send(c.endpoint, server.address, c.options.CallTimeout, request, func(reply *wire.AppendReply, err error) {
+			wire.Append.WithLane(selectLane(u.recordCount)).Send(c.endpoint, server.address, c.options.CallTimeout, request, func(reply *wire.AppendReply, err error) {
 				if err == nil && reply.MapVersion > mapVersion && reply.MapVersion > c.watcher.GetMap().Version {
 					c.watcher.RequestRefresh()
 				}
@@ -127,6 +127,9 @@ func (c *Client) handleAppendReply(u *upload, answered *attempt, index int, err 
 	c.mutex.Lock()
 	now, server := c.runtime.Now(), answered.servers[index]
 	answered.pending[index] = false
+	if err == nil {
+		server.acknowledgedAt = now
+	}
 	if answered.overdue {
 		server.overdueCount--
 		server.addPenalty(now)
@@ -233,19 +236,23 @@ func (c *Client) checkUpload(u *upload, now time.Duration) func() {
 		return c.prepareAttempt(u, unresponsive, now)
 	}
 	minimum := c.options.MinAppendHedgeDelay
-	if u.reservation != nil { // A chunk queues behind the earlier chunks of its body, and a hedge splits a piece.
+	if u.reservation != nil { // A hedge splits a piece.
 		minimum = c.options.MaxHedgeDelay
 	}
 	if waited < c.appendLatency.getHedgeDelay(minimum, c.options.MaxHedgeDelay) {
 		return nil
 	}
-	if slow := u.latest; !slow.overdue {
-		slow.overdue = true
-		for index, server := range slow.servers {
-			if slow.pending[index] {
-				server.overdueCount++
-			}
+	slow, stalled := u.latest, false
+	for index, server := range slow.servers {
+		if slow.pending[index] && !slow.overdue {
+			server.overdueCount++
 		}
+		stalled = stalled || slow.pending[index] && now-server.acknowledgedAt >= c.options.MaxHedgeDelay
+	}
+	slow.overdue = true
+	// A chunk that is only queued behind others is not written twice, or overload would waste disk bandwidth.
+	if u.reservation != nil && !stalled {
+		return nil
 	}
 	// When every server is slow, a hedge only adds load, so it first waits for the longest delay.
 	if waited < c.options.MaxHedgeDelay {

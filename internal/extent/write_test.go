@@ -117,6 +117,7 @@ func TestWritesAvoidFailedServer(t *testing.T) {
 	for name, inject := range faults {
 		for _, size := range []int{2000, 1200 << 10} {
 			t.Run(fmt.Sprint(name, " ", size), func(t *testing.T) {
+				t.Parallel()
 				extenttest.Run(t, 7, 3, func(c *extenttest.Cluster) {
 					addAllPairs(c)
 					c.Schedule(time.Millisecond, func() { inject(c, c.Servers[0]) })
@@ -183,5 +184,29 @@ func TestStreamingVolumesListUnfinishedWrites(t *testing.T) {
 		})
 		c.Write(2 << 20)
 		require.Empty(t, c.Client.GetStreamingVolumes())
+	})
+}
+
+func TestOverloadedDisksWriteEachChunkOnce(t *testing.T) {
+	extenttest.Run(t, 11, 3, func(c *extenttest.Cluster) {
+		addAllPairs(c)
+		for _, server := range c.Servers {
+			head := sched.NewSemaphore(server.Process, 1)
+			server.Hook = func(operation storagetest.Operation) error {
+				if operation == storagetest.OperationWrite { // 20 MiB/s.
+					head.Acquire(1, sched.Forever)
+					server.Process.Sleep(50 * time.Millisecond)
+					head.Release(1)
+				}
+				return nil
+			}
+		}
+		data := make([]byte, 5*256*record.PayloadSize)
+		require.NoError(t, sched.RunParallel(c.Gateway, 24, 24, func(int) error {
+			_, err := c.Client.Write(bytes.NewReader(data), int64(len(data)), clustermap.ClassStable)
+			return err
+		}))
+		statistics := c.Client.GetStatistics()
+		require.Less(t, statistics.AppendBytes, statistics.WriteBytes*110/100)
 	})
 }

@@ -27,6 +27,18 @@ type write struct {
 // to exactly the writes that it may have lost.
 type writeQueue struct{ writes []write }
 
+// takeGroup removes the writes of the next sync. It limits them, so that a backlog is acknowledged steadily.
+func (q *writeQueue) takeGroup() []write {
+	const groupBytes = 2 << 20
+	count := 0
+	for size := 0; count < len(q.writes) && size < groupBytes; count++ {
+		size += len(q.writes[count].records)
+	}
+	group := q.writes[:count:count]
+	q.writes = q.writes[count:]
+	return group
+}
+
 func (s *Server) handleAppend(request *wire.AppendRequest, respond func(*wire.AppendReply, error)) {
 	records := request.Data.GetBytes()
 	count, size := int64(len(records)/record.Size), int64(len(records))
@@ -129,8 +141,7 @@ func (s *Server) drainWriteQueue(v *volume, extent uint64, queue *writeQueue) {
 	var err error
 	for {
 		s.mutex.Lock()
-		writes, tail := queue.writes, v.tails[extent]
-		queue.writes = nil
+		writes, tail := queue.takeGroup(), v.tails[extent]
 		if len(writes) == 0 {
 			delete(v.writeQueues, extent)
 			s.releaseVolume(v)

@@ -23,7 +23,7 @@ var (
 	// Read returns consecutive records.
 	Read = rpc.NewMethod[ReadRequest, ReadReply]("storage.read", rpc.LaneData)
 	// Ping succeeds if the server has read a map since it started.
-	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("storage.ping", rpc.LaneData)
+	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("storage.ping", rpc.LaneInteractive)
 	// GetStatus reports space and volume states from memory.
 	GetStatus = rpc.NewMethod[StatusRequest, Status]("storage.get_status", rpc.LaneInteractive)
 	// Seal makes a replica refuse appends permanently, and returns its contents.
