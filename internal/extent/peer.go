@@ -14,6 +14,8 @@ const (
 	minPenalty   = 250 * time.Millisecond
 	maxPenalty   = 8 * time.Second
 	pingInterval = 100 * time.Millisecond
+	minLag       = 10 * time.Millisecond
+	maxLagCount  = 3
 	pingTimeout  = time.Second
 )
 
@@ -32,10 +34,12 @@ type peer struct {
 	overdueCount int
 	// acknowledgedAt is when the server last acknowledged an append.
 	acknowledgedAt time.Duration
-	failed         bool
-	pingAt         time.Duration
-	penalty        time.Duration
-	penaltyEnd     time.Duration
+	// lagCount is the number of batches in sequence that the server acknowledged long after its partner.
+	lagCount   int
+	failed     bool
+	pingAt     time.Duration
+	penalty    time.Duration
+	penaltyEnd time.Duration
 }
 
 func (p *peer) getHealth(now time.Duration) health {
@@ -59,6 +63,16 @@ func (p *peer) addPenalty(now time.Duration) {
 		p.penalty = minPenalty
 	}
 	p.penaltyEnd = now + p.penalty
+}
+
+// compareWithPartner penalizes a server that is consistently slow, although never
+// slow enough for a hedge. Both servers got the same request, so load on the gateway cancels out.
+func (p *peer) compareWithPartner(latency, partnerLatency, now time.Duration) {
+	if latency < 4*partnerLatency || latency < partnerLatency+minLag {
+		p.lagCount = 0
+	} else if p.lagCount++; p.lagCount >= maxLagCount {
+		p.addPenalty(now)
+	}
 }
 
 // getPeer requires c.mutex.

@@ -47,13 +47,14 @@ type upload struct {
 
 // attempt is one append, sent to two servers.
 type attempt struct {
-	target  *target
-	servers [2]*peer
-	address record.Address
-	sentAt  time.Duration
-	pending [2]bool
-	overdue bool
-	failed  bool
+	target    *target
+	servers   [2]*peer
+	address   record.Address
+	sentAt    time.Duration
+	pending   [2]bool
+	latencies [2]time.Duration
+	overdue   bool
+	failed    bool
 }
 
 // startUpload takes over the caller's reference to u.records, whose payloads must be filled.
@@ -126,7 +127,7 @@ func (c *Client) handleAppendReply(u *upload, answered *attempt, index int, err 
 	var next func()
 	c.mutex.Lock()
 	now, server := c.runtime.Now(), answered.servers[index]
-	answered.pending[index] = false
+	answered.pending[index], answered.latencies[index] = false, now-answered.sentAt
 	if err == nil {
 		server.acknowledgedAt = now
 	}
@@ -142,7 +143,7 @@ func (c *Client) handleAppendReply(u *upload, answered *attempt, index int, err 
 			next = c.prepareAttempt(u, healthy, now)
 		}
 	} else if !answered.failed && !answered.pending[1-index] {
-		c.appendLatency.addSample(min(now-answered.sentAt, c.options.MaxHedgeDelay))
+		c.recordLatencies(u, answered, now)
 		if !u.finished { // P1: both servers have synced the records.
 			next = c.finishUpload(u, answered.address, nil)
 		}
@@ -150,6 +151,17 @@ func (c *Client) handleAppendReply(u *upload, answered *attempt, index int, err 
 	c.mutex.Unlock()
 	if next != nil {
 		next()
+	}
+}
+
+// recordLatencies requires c.mutex. It ignores chunks, whose latency depends on the queue of their own body.
+func (c *Client) recordLatencies(u *upload, succeeded *attempt, now time.Duration) {
+	if u.reservation != nil {
+		return
+	}
+	c.appendLatency.addSample(min(now-succeeded.sentAt, c.options.MaxHedgeDelay))
+	for index, server := range succeeded.servers {
+		server.compareWithPartner(succeeded.latencies[index], succeeded.latencies[1-index], now)
 	}
 }
 

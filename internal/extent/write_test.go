@@ -210,3 +210,20 @@ func TestOverloadedDisksWriteEachChunkOnce(t *testing.T) {
 		require.Less(t, statistics.AppendBytes, statistics.WriteBytes*110/100)
 	})
 }
+
+func TestWritesAvoidSlightlySlowServer(t *testing.T) {
+	const diskLatency = 15 * time.Millisecond
+	extenttest.Run(t, 12, 3, func(c *extenttest.Cluster) {
+		addAllPairs(c)
+		server := c.Servers[0]
+		server.Hook = func(storagetest.Operation) error { server.Process.Sleep(diskLatency); return nil }
+		slowCount := 0
+		for range 2000 {
+			startedAt := c.Now()
+			if c.Write(10); c.Now()-startedAt > diskLatency {
+				slowCount++
+			}
+		}
+		require.Less(t, slowCount, 20)
+	})
+}
