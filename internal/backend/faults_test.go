@@ -136,6 +136,18 @@ func TestCorruptValueIsAnErrorUntilPeerRepairsIt(t *testing.T) {
 	})
 }
 
+func TestReadDuringDeleteIsNotCorruption(t *testing.T) {
+	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
+		for _, key := range formatKeys("log/", 50) {
+			putKeys(t, c.client, logPartition, key)
+			c.Go(func() { require.NoError(t, c.client.Delete(logPartition, key)) })
+			c.Sleep(c.DrawDuration(0, syncDuration))
+			_, err := c.getFromReplica(0, logPartition, key)
+			require.NoError(t, err)
+		}
+	})
+}
+
 // injectRandomFault loses at most one disk at a time, as R3 assumes.
 func injectRandomFault(c *testCluster, snapshots []*localstore.MemoryDisk) {
 	index := c.GetRandom().IntN(len(c.servers))

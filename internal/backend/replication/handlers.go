@@ -1,18 +1,13 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 
 	"tenure/internal/backend"
-	"tenure/internal/backend/localstore"
 	"tenure/internal/backend/wire"
 	"tenure/internal/buffer"
 	"tenure/internal/rpc"
 )
-
-// maxReadAttempts bounds the retries of a read that races with overwrites.
-const maxReadAttempts = 4
 
 func (s *Server) registerClientHandlers() {
 	wire.Put.HandleInline(s.endpoint, s.handlePut)
@@ -138,28 +133,4 @@ func (s *Server) handleList(request *wire.ListRequest) (*wire.ListReply, error) 
 	}
 	entries, isTruncated := replica.listEntries(request.Start, request.End, request.Limit)
 	return &wire.ListReply{BootIDs: s.getBootIDs(replica), Entries: entries, Truncated: isTruncated}, nil
-}
-
-// readRecord returns the current state of key, with its verified value if it has
-// one. A value that is missing or damaged is an error, never an absent key (R2).
-func (s *Server) readRecord(replica *group, key string) (wire.Stamp, *buffer.Buffer, error) {
-	for range maxReadAttempts {
-		stamp := replica.getState(key).stamp
-		if !stamp.HasValue() {
-			return stamp, nil, nil
-		}
-		value, err := s.store.Read(replica.id.GetClass(), appendStoredKey(nil, wire.Entry{Key: key, Stamp: stamp}))
-		if err == nil && wire.ComputeChecksum(value.Bytes) == stamp.Checksum {
-			return stamp, value, nil
-		}
-		value.Release()
-		if errors.Is(err, localstore.ErrClosed) {
-			return wire.Stamp{}, nil, wire.ErrStopped
-		}
-		// A commit that is removing the value may not have published its state yet. It then clears the mark.
-		if replica.markCorrupt(key, stamp) {
-			return wire.Stamp{}, nil, errors.Join(fmt.Errorf("%w: server=%s key=%q", wire.ErrCorrupt, s.getName(), key), err)
-		}
-	}
-	return wire.Stamp{}, nil, fmt.Errorf("%w: key %q changed during %d reads", rpc.ErrOverloaded, key, maxReadAttempts)
 }

@@ -191,7 +191,7 @@ func (w *writer) prepareRecord(request *write, record wire.Record, now time.Dura
 	if held != stamp && held.Version >= stamp.Version {
 		request.conflictVersion = max(request.conflictVersion, held.Version)
 		if !isChanged && wire.ComparePrecedence(held, stamp) == 0 {
-			_, value, err := w.server.readRecord(request.group, key)
+			value, err := w.server.readValue(request.group, wire.Entry{Key: key, Stamp: held})
 			if err != nil {
 				return err
 			}
