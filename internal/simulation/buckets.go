@@ -60,7 +60,9 @@ func (r *bucketRound) newPutStep() func() error {
 
 func (r *bucketRound) newDeletionStep() func() error {
 	bucket := r.name.Bucket
-	return r.newStep(func(gateway *role.Gateway, caller object.Caller) error { return gateway.Store.DeleteBucket(caller, bucket) })
+	return r.newStep(func(gateway *role.Gateway, caller object.Caller) error {
+		return gateway.Store.DeleteBucket(caller, bucket)
+	})
 }
 
 func (r *bucketRound) expectHeadResult(description string, expected error) bool {
@@ -73,7 +75,9 @@ func (r *bucketRound) expectHeadResult(description string, expected error) bool 
 
 func (r *bucketRound) run() (isDeleted bool) {
 	bucket := r.name.Bucket
-	create := r.newStep(func(gateway *role.Gateway, caller object.Caller) error { return gateway.Store.CreateBucket(caller, bucket) })
+	create := r.newStep(func(gateway *role.Gateway, caller object.Caller) error {
+		return gateway.Store.CreateBucket(caller, bucket)
+	})
 	if !r.expectResult("CreateBucket", create(), nil) || !r.expectHeadResult("R13: a read after CreateBucket", object.ErrNoSuchKey) {
 		return false
 	}

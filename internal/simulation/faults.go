@@ -12,6 +12,9 @@ import (
 
 var errInjectedDiskFailure = errors.New("injected disk failure")
 
+// longPauseName is the fault that outlasts the retention of outcomes (R16).
+const longPauseName = "long pause of a gateway"
+
 // faultKind is one way to damage the cluster.
 type faultKind struct {
 	name string
@@ -41,6 +44,9 @@ func listFaultKinds() []faultKind {
 		{"cut of one link", anyRole, true, (*cluster).cutOneLink},
 		{"cut from one role", anyRole, true, (*cluster).cutFromRole},
 		{"cut from the backend", []roleName{roleMetadata, roleMetadata, roleGateway, roleStorage}, true, (*cluster).cutFromBackend},
+		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
+		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
+		{longPauseName, []roleName{roleGateway}, false, (*cluster).pauseNode},
 		{"random partition", metadata, false, (*cluster).partitionRandomly},
 		{"network degradation", metadata, false, (*cluster).degradeNetwork},
 		{"backend degradation", metadata, false, (*cluster).degradeBackend},
@@ -183,6 +189,13 @@ func (c *cluster) cutFromBackend(n *node) func() {
 	return c.cutLinks([]string{n.name}, c.listAddresses(roleBackend), c.DrawChance(0.3))
 }
 
+// cutOffWithGateway leaves an owner and a gateway with only each other and the storage servers, so that neither learns of a takeover.
+func (c *cluster) cutOffWithGateway(n *node) func() {
+	side := []string{n.name, c.chooseNode(roleGateway).name}
+	others := slices.DeleteFunc(c.listAddresses(roleGateway, roleMetadata, roleBackend), func(address string) bool { return slices.Contains(side, address) })
+	return c.cutLinks(side, others, false)
+}
+
 func (c *cluster) partitionRandomly(*node) func() {
 	var sides [3][]string // The third side reaches both others.
 	for _, address := range c.listAllAddresses() {
@@ -218,9 +231,10 @@ func (c *cluster) setBackgroundFaults() {
 	conditions := simulator.GetDefaultOptions().Conditions
 	faults := backendmodel.Faults{FlickerProbability: 0.5, ReturnProbability: 0.2}
 	if c.scenario.Mode == ModeOverlapping {
-		conditions.DelayProbability, conditions.MaxDelay = 0.02, 500*time.Millisecond
-		conditions.StallProbability, conditions.MaxStall = 0.01, 200*time.Millisecond
-		faults.FailureProbability, faults.DelayProbability, faults.MaxDelay = 0.01, 0.1, 500*time.Millisecond
+		maxDelay := c.scenario.MaxBackgroundDelay
+		conditions.DelayProbability, conditions.MaxDelay = 0.03, maxDelay
+		conditions.StallProbability, conditions.MaxStall = 0.005, maxDelay
+		faults.FailureProbability, faults.DelayProbability, faults.MaxDelay = 0.01, 0.05, maxDelay
 	}
 	c.SetConditions(conditions)
 	if c.hostile != nil {

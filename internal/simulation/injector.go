@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +15,8 @@ const (
 	// singleFaultDuration exceeds the bound of P5, so that healing cannot be what ends an outage.
 	singleFaultDuration = 12 * time.Second
 	// recoveryDelay separates the end of a single fault from the next.
-	recoveryDelay = 6 * time.Second
+	recoveryDelay     = 6 * time.Second
+	longPauseDuration = 16 * time.Second
 )
 
 // callPattern selects the backend calls of one protocol step.
@@ -58,17 +60,22 @@ type injector struct {
 	triggers []trigger
 	// healers holds a function for each fault so far. Calling one again does nothing.
 	healers []func()
+	// longPauseEnd delays the end of all faults.
+	longPauseEnd time.Duration
 }
 
 func newInjector(c *cluster) *injector {
 	i := &injector{cluster: c}
 	for len(i.kinds) == 0 {
 		i.kinds = slices.DeleteFunc(listFaultKinds(), func(kind faultKind) bool {
-			return !c.DrawChance(c.scenario.FaultSelectionProbability) || c.scenario.Mode == ModeSingle && !kind.isSingle
+			return !c.DrawChance(c.scenario.FaultSelectionProbability) || c.scenario.Mode == ModeSingle && !kind.isSingle ||
+				c.scenario.FocusRole != "" && !slices.Contains(kind.roles, c.scenario.FocusRole)
 		})
 	}
 	c.SetRequestObserver(func(message simulator.Message) {
-		i.fireTrigger(message.Source, func(t trigger) bool { return t.pattern == nil && strings.HasPrefix(message.Source.GetName(), string(t.role)) })
+		i.fireTrigger(message.Source, func(t trigger) bool {
+			return t.pattern == nil && strings.HasPrefix(message.Source.GetName(), string(t.role))
+		})
 	})
 	observeCall := func(call backendmodel.Call) {
 		i.fireTrigger(call.Process, func(t trigger) bool {
@@ -95,14 +102,14 @@ func (i *injector) runFaults() {
 		}
 		i.Sleep(i.DrawDuration(0, 2*i.scenario.MeanFaultInterval))
 		kind := chooseOne(i.GetRandom(), i.kinds...)
-		role := chooseOne(i.GetRandom(), kind.roles...)
+		role := cmp.Or(i.scenario.FocusRole, chooseOne(i.GetRandom(), kind.roles...))
 		switch {
 		case role == roleBackend && i.hostile != nil:
 		case i.scenario.Mode == ModeSingle:
 			if i.injectFault(kind, i.chooseNode(role), singleFaultDuration) {
 				i.Sleep(singleFaultDuration + recoveryDelay)
 			}
-		case i.DrawChance(0.5):
+		case kind.name != longPauseName && i.DrawChance(0.5):
 			i.injectFault(kind, i.chooseNode(role), i.drawFaultDuration())
 		case role == roleMetadata && i.DrawChance(0.8):
 			pattern := chooseOne(i.GetRandom(), listCallPatterns()...)
@@ -111,10 +118,15 @@ func (i *injector) runFaults() {
 			i.triggers = append(i.triggers, trigger{kind: kind, role: role})
 		}
 	}
+	i.triggers = nil
+	i.Sleep(i.longPauseEnd - i.Now())
 	i.endFaults()
 }
 
 func (i *injector) drawFaultDuration() time.Duration {
+	if i.scenario.FocusRole != "" {
+		return i.DrawSkewedDuration(3 * time.Second)
+	}
 	return i.DrawDuration(0, chooseOne(i.GetRandom(), 200*time.Millisecond, 2*time.Second, 5*time.Second, 5*time.Second, 20*time.Second))
 }
 
@@ -130,7 +142,7 @@ func (i *injector) fireTrigger(process *simulator.Process, matches func(trigger)
 		return
 	}
 	i.triggers = slices.Delete(i.triggers, index, index+1)
-	i.Schedule(i.DrawSkewedDuration(5*time.Millisecond), func() {
+	i.Schedule(i.DrawSkewedDuration(8*time.Millisecond), func() {
 		if i.kinds != nil && i.injectFault(fired.kind, i.nodes[target], i.drawFaultDuration()) && fired.pattern != nil {
 			i.CountFault("fault during: " + fired.pattern.name)
 		}
@@ -138,8 +150,11 @@ func (i *injector) fireTrigger(process *simulator.Process, matches func(trigger)
 }
 
 func (i *injector) injectFault(kind faultKind, target *node, duration time.Duration) (isInjected bool) {
-	if !target.isRunning() {
+	if !target.isRunning() || kind.name == longPauseName && (i.longPauseEnd > 0 || i.scenario.Options.Metadata.RetryWindow > longPauseDuration) {
 		return false
+	}
+	if kind.name == longPauseName {
+		duration, i.longPauseEnd = longPauseDuration, i.Now()+longPauseDuration
 	}
 	heal := kind.inject(i.cluster, target)
 	if heal == nil {

@@ -45,6 +45,10 @@ type Scenario struct {
 	// FaultSelectionProbability is the share of the fault kinds that the run uses.
 	// Omitting most kinds lets the others occur often enough to interact.
 	FaultSelectionProbability float64
+	// FocusRole, if set, is the target of frequent, brief faults, which hit it while it recovers from the last one.
+	FocusRole roleName
+	// MaxBackgroundDelay bounds the rare delays of messages, tasks and backend calls in ModeOverlapping.
+	MaxBackgroundDelay time.Duration
 
 	Options role.Options
 }
@@ -78,10 +82,18 @@ func NewScenario(seed uint64) Scenario {
 		FaultDuration:             chooseOne(random, 8*time.Second, 12*time.Second, 20*time.Second),
 		MeanFaultInterval:         chooseOne(random, 500*time.Millisecond, time.Second, 2*time.Second),
 		FaultSelectionProbability: chooseOne(random, 0.15, 0.3, 0.6),
+		MaxBackgroundDelay:        chooseOne(random, 100*time.Millisecond, 500*time.Millisecond, 3*time.Second),
 		Options:                   drawOptions(random),
 	}
 	if scenario.BackendModel != "" {
 		scenario.BackendCount = chooseOne(random, 3, 3, 4)
+	}
+	if scenario.Mode == ModeOverlapping && random.IntN(3) == 0 {
+		scenario.FocusRole = chooseOne(random, roleMetadata, roleMetadata, roleStorage)
+		if scenario.BackendModel != "" {
+			scenario.FocusRole = roleBackend
+		}
+		scenario.FaultDuration, scenario.MeanFaultInterval = 8*time.Second, 150*time.Millisecond
 	}
 	if random.IntN(2) == 0 {
 		drawCollectionOptions(random, &scenario.Options.Collector, scenario.Mode)

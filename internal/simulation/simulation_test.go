@@ -25,6 +25,9 @@ var (
 func TestMain(m *testing.M) {
 	// A run allocates much and retains little, so collection at the default rate takes a sixth of the time.
 	debug.SetGCPercent(600)
+	if flag.Parse(); testing.Short() {
+		*seedCount = min(*seedCount, 10)
+	}
 	m.Run()
 }
 

@@ -83,7 +83,7 @@ func listOwnershipMutants() []mutant {
 			"	case version <= known.Version:\n", "	case version < known.Version && version > 0:\n		known = new(clustermap.Map)\n	case version <= known.Version:\n"),
 		newMutant(13, "a stale map proves that a bucket is absent", "gateway/gateway.go",
 			"			return bucket.ID, nil\n		}\n", "			return bucket.ID, nil\n		}\n		return 0, object.ErrNoSuchBucket\n"),
-		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "; isSetting && ", "; false && isSetting && "),
+		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "if isSetting && ", "if false && isSetting && "),
 	}
 }
 
@@ -130,7 +130,7 @@ func listDataMutants() []mutant {
 		newMutant(18, "a restarted storage server trusts its disk", "storage/server.go", "s.updateVolumes(latest, latest.NextVolumeID)", "s.updateVolumes(latest, 0)"),
 		newMutant(18, "a replica that has not caught up is a copy source", "storage/copy.go", "reply != nil && reply.CaughtUp", "reply != nil"),
 		newMutant(18, "a seal does not wait for appends in progress", "storage/recovery.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded"),
-		newMutant(18, "a sealed replica accepts appends", "storage/append.go", "if v.sealed || !v.listed ||", "if v.entry == nil ||"),
+		newMutant(18, "a sealed replica accepts appends", "storage/append.go", "if v.sealed || !v.listed ||", "if !v.listed ||"),
 		newMutant(18, "one synced copy acknowledges an append", "extent/upload.go", "!answered.failed && !answered.pending[1-index]", "!answered.failed"),
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",
 			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil"),

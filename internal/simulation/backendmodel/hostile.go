@@ -45,6 +45,8 @@ type visibility struct {
 	changeAt   time.Duration
 	flickers   bool
 	willReturn bool
+	// remainingGetCount, if positive, makes the key present for that many more gets.
+	remainingGetCount int
 }
 
 // Hostile is one backend shared by all processes.
@@ -78,6 +80,13 @@ func (h *Hostile) isVisible(e *entry, start uint64, operation Operation) bool {
 			s.CountFault("backend list torn")
 		}
 		return false
+	}
+	if e.visibility.remainingGetCount > 0 {
+		if operation == OperationGet {
+			s.CountFault("backend unacknowledged put was read")
+			e.visibility.remainingGetCount--
+		}
+		return true
 	}
 	isVisible := s.Now() >= e.visibility.changeAt
 	if e.isDeleted && !e.visibility.willReturn {
@@ -134,6 +143,9 @@ func (c *hostileClient) Put(partition backend.Partition, key string, value []byt
 	if isFirst {
 		e.visibility.flickers = s.DrawChance(c.faults.FlickerProbability)
 		e.visibility.changeAt = s.Now() + []time.Duration{0, s.DrawSkewedDuration(maxLandingDelay), time.Hour}[s.GetRandom().IntN(3)]
+		if s.DrawChance(c.faults.FlickerProbability / 2) {
+			e.visibility = visibility{changeAt: s.Now() + time.Hour, remainingGetCount: 1 + s.GetRandom().IntN(6)}
+		}
 	}
 	// The key becomes durable only as the call returns, which is the latest that the contract allows.
 	if err := c.runCall(func() {}); err != nil {
