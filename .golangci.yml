@@ -9,20 +9,16 @@ linters:
     - bodyclose
     - copyloopvar
     - depguard
-    - durationcheck
-    - errname
     - errorlint
     - forbidigo
     - funlen
     - gocheckcompilerdirectives
     - intrange
     - misspell
-    - nilerr
     - nolintlint
     - reassign
     - revive
     - unconvert
-    - usestdlibvars
     - wastedassign
   settings:
     # Protocol packages must run deterministically in the simulator: see internal/sched/runtime.go.
@@ -52,6 +48,8 @@ linters:
     nolintlint:
       require-explanation: true
       require-specific: true
+    staticcheck:
+      checks: [all, -QF*, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022] # revive covers these style checks.
     revive:
       rules:
         - name: context-as-argument
@@ -69,8 +67,6 @@ linters:
     rules:
       - linters: [depguard, forbidigo]
         path-except: ^internal/(backend/(client|replication|localstore|wire)|clustermap|collector|commitlog|controller|extent|gateway|index|mapstore|metadata|role|storage)/
-      - linters: [depguard, forbidigo]
-        path: ^internal/storage/(disk|filesystem)/
       - linters: [depguard, forbidigo, funlen]
         path: _test\.go$
 

@@ -3,7 +3,7 @@ GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
 FUZZ_TIME ?= 10s
 
-.PHONY: bench build test test-race lint format generate check-generated fuzz clean help
+.PHONY: release test-release test-models bench build test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
@@ -13,6 +13,15 @@ test: ## Run every test, including those that start real clusters
 
 test-race: ## Run the short tests with the race detector
 	go test -race -short ./...
+
+test-models: ## Check the quick cases of the models in spec/ (needs spin and gcc)
+	spec/check.sh quick
+
+test-release: ## Run the main job from the unpacked archive, and from `go install` in a clone
+	scripts/check-release.sh
+
+release: ## Build static Linux archives for amd64 and arm64 in dist/
+	scripts/release.sh dist
 
 lint: $(GOLANGCI_LINT) ## Check formatting and run the linters
 	$(GOLANGCI_LINT) run

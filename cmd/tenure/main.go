@@ -7,4 +7,7 @@ import (
 	"tenure/internal/cli"
 )
 
-func main() { os.Exit(cli.Run(os.Args[1:], os.Stdout, os.Stderr)) }
+// version is set by the release build. If it is empty, the module's version is used.
+var version string
+
+func main() { os.Exit(cli.Run(version, os.Args[1:], os.Stdout, os.Stderr)) }

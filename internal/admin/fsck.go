@@ -1,12 +1,16 @@
 package admin
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tenure/internal/clustermap"
 	metadatawire "tenure/internal/metadata/wire"
 	"tenure/internal/object"
+	"tenure/internal/rpc"
 	"tenure/internal/sched"
 )
 
@@ -64,13 +68,33 @@ func (c *Client) CheckPointers(concurrency int, reportProgress func(CheckReport)
 	if err != nil {
 		return CheckReport{}, err
 	}
+	if err := c.checkStorageResponds(current); err != nil {
+		return CheckReport{ShardCount: len(current.Shards)}, err
+	}
+	var failed atomic.Bool
 	workerCount := min(shardConcurrency, concurrency)
 	check := &pointerCheck{Client: c, concurrency: concurrency / workerCount, reportProgress: reportProgress}
 	check.report = CheckReport{ShardCount: len(current.Shards), Problems: []Problem{}}
 	err = sched.RunParallel(c.Endpoint.Runtime, len(current.Shards), workerCount, func(shard int) error {
-		return check.checkShard(clustermap.ShardID(shard))
+		if failed.Load() {
+			return nil
+		}
+		err := check.checkShard(clustermap.ShardID(shard))
+		failed.CompareAndSwap(false, err != nil)
+		return err
 	})
 	return check.report, err
+}
+
+// checkStorageResponds fails if a server neither answers nor refuses, because each of its pieces would then take a timeout.
+func (c *Client) checkStorageResponds(current *clustermap.Map) error {
+	return sched.RunParallel(c.Endpoint.Runtime, len(current.StorageServers), probeConcurrency, func(index int) error {
+		server := current.StorageServers[index]
+		if _, err := ProbeNode.Call(c.Endpoint, server.Address, probeTimeout, &rpc.Empty{}); err != nil && !errors.Is(err, rpc.ErrRefused) {
+			return fmt.Errorf("storage server %s does not answer; bring it back or drain it first: %w", server.Name, err)
+		}
+		return nil
+	})
 }
 
 func (c *pointerCheck) checkShard(shard clustermap.ShardID) error {

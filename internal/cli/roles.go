@@ -37,7 +37,7 @@ then exits. SIGINT exits without a handover.`,
 			return err
 		}
 		handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.Monitoring.GetLogLevel(), ReplaceAttr: formatLogAttribute})
-		return node.Run(settings, self, getVersion(), signals, slog.New(handler).With("node", self.Name))
+		return node.Run(settings, self, command.Root().Version, signals, slog.New(handler).With("node", self.Name))
 	}
 	return command
 }

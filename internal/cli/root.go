@@ -19,11 +19,11 @@ import (
 const defaultDirectory = "tenure-data"
 
 // Run executes the command that arguments select, and returns the exit status.
-func Run(arguments []string, stdout, stderr io.Writer) int {
+func Run(version string, arguments []string, stdout, stderr io.Writer) int {
 	root := &cobra.Command{
 		Use:           "tenure",
 		Short:         "An S3-compatible object store with atomic conditional writes",
-		Version:       getVersion(),
+		Version:       cmp.Or(version, getModuleVersion()),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -56,7 +56,7 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	return 0
 }
 
-func getVersion() string {
+func getModuleVersion() string {
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}

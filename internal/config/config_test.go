@@ -32,7 +32,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{`shard_count = 64`, `shards = 64`, `f:4: unknown key "cluster.shards"; remove it or use one of: id, secret, backend, shard_count`},
 		{`[monitoring]`, `[monitor]`, `f:11: unknown key "monitor"; remove it or use one of: cluster, s3, collection, monitoring, tls, node`},
-		{`s3_address = ":9000"`, `s3_adress = ":9000"`, `f:22: unknown key "node.s3_adress"; remove it or use one of: name, role`},
+		{`s3_address = ":9000"`, `s3_endpoint = ":9000"`, `f:22: unknown key "node.s3_endpoint"; remove it or use one of: name, role`},
 		{`shard_count = 64`, `shard_count = "64"`, `f:4: cluster.shard_count: expected an integer without quotes`},
 		{`shard_count = 64`, `shard_count = 0`, `f:4: cluster.shard_count: 0 is invalid; use 1 to 16384`},
 		{`shard_count = 64`, `volume_size = "1,5GiB"`, `f:4: cluster.volume_size: "1,5GiB" is invalid; use a size`},

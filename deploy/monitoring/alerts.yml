@@ -1,0 +1,85 @@
+# Prometheus alert rules. They expect one cluster, scraped as the job "tenure".
+# docs/operations.md says what to do for each alert.
+groups:
+  - name: tenure
+    rules:
+      - alert: TenureNodeDown
+        expr: up{job="tenure"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer scrapes."}
+      - alert: TenureNodeNotReady
+        expr: tenure_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not finished joining or catching up."}
+      - alert: TenureNoController
+        expr: (max(tenure_controller_leading) or vector(0)) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No metadata server is the controller, so no failure is handled."}
+      - alert: TenureShardsUnavailable
+        expr: sum(tenure_metadata_shards) < max(tenure_map_shards)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Only {{ $value }} shards are served."}
+      - alert: TenureRepeatedTakeovers
+        expr: sum(increase(tenure_metadata_fenced_total[10m])) > 3
+        labels: {severity: warning}
+        annotations: {summary: "Running metadata servers keep losing their leases."}
+      - alert: TenureVolumesUnavailable
+        expr: max(tenure_controller_unavailable_volumes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} volumes have no complete, reachable copy."}
+      - alert: TenureVolumesDegraded
+        expr: max(tenure_controller_degraded_volumes) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} volumes have only one complete, reachable copy."}
+      - alert: TenureNoWritableVolume
+        expr: max(tenure_map_volumes{state="open"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No pair of storage servers accepts writes."}
+      - alert: TenureRecordsLost
+        expr: increase(tenure_storage_lost_records_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} found records that are invalid in both copies."}
+      - alert: TenureDiskErrors
+        expr: >-
+          increase(tenure_storage_disk_errors_total[15m]) > 0
+          or increase(tenure_storage_repaired_records_total[15m]) > 0
+          or tenure_backend_corrupt_keys > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} fails operations or corrupts data."}
+      - alert: TenureStorageSpaceLow
+        expr: tenure_storage_free_bytes / (tenure_storage_free_bytes + tenure_storage_used_bytes) < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."}
+      - alert: TenureBackendSpaceLow
+        expr: tenure_backend_free_bytes < tenure_backend_used_bytes / 2 + 2^31
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B free, and needs room for compactions."}
+      - alert: TenureCollectionFailing
+        expr: increase(tenure_collector_failures_total[5m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot reclaim space or expire objects."}
+      - alert: TenureServerErrors
+        expr: sum(rate(tenure_s3_requests_total{status=~"500|503"}[5m])) / sum(rate(tenure_s3_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanizePercentage }} of S3 requests fail."}
+      - alert: TenureHighLatency
+        expr: histogram_quantile(0.99, sum by (le) (rate(tenure_s3_request_duration_seconds_bucket{operation=~"PutObject|HeadObject"}[5m]))) > 0.25
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The 99th percentile of PutObject and HeadObject is {{ $value | humanizeDuration }}."}
+      - alert: TenureHandshakesRejected
+        expr: rate(tenure_rpc_rejected_handshakes_total[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} and a peer disagree on the secret, the certificates or the protocol version."}
