@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	testBucket  clustermap.BucketID = 1
-	objectBytes                     = 1024
+	testBucket  = clustermap.BucketID(1)
+	objectBytes = 1024
 )
 
 var errUnreadable = errors.New("piece is unreadable")

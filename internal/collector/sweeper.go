@@ -138,9 +138,10 @@ func (s *sweeper) addTask(batch *batch, added task) {
 
 // pauseScan sleeps long enough to keep scanning within Options.ScanDutyPercent.
 func (s *sweeper) pauseScan() {
-	runtime, dutyPercent := s.Endpoint.Runtime, time.Duration(s.options.ScanDutyPercent)
+	runtime, dutyPercent := s.Endpoint.Runtime, s.options.ScanDutyPercent
+	pause := (runtime.Now() - s.stepStart) * time.Duration(100-dutyPercent) / time.Duration(dutyPercent)
 	// The limit keeps a stalled backend or a paused process from causing a far longer pause.
-	runtime.Sleep(min((runtime.Now()-s.stepStart)*(100-dutyPercent)/dutyPercent, s.options.Interval))
+	runtime.Sleep(min(pause, s.options.Interval))
 	s.stepStart = runtime.Now()
 }
 

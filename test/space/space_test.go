@@ -96,9 +96,9 @@ func (s *testStore) startUpload(key string, size int) *s3.CompleteMultipartUploa
 	}
 }
 
-// getDiskBytes returns the size of the storage servers' files, of which some may be deleted meanwhile.
-func (s *testStore) getDiskBytes() (byteCount int64) {
-	for _, process := range s.cluster.GetProcesses(config.RoleStorage) {
+// getDiskBytes returns the size of the files of one role's servers, of which some may be deleted meanwhile.
+func getDiskBytes(cluster *clustertest.Cluster, role config.Role) (byteCount int64) {
+	for _, process := range cluster.GetProcesses(role) {
 		_ = filepath.Walk(process.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
 			if err == nil && !info.IsDir() {
 				byteCount += info.Size()
@@ -111,7 +111,7 @@ func (s *testStore) getDiskBytes() (byteCount int64) {
 
 func (s *testStore) waitUntil(description string, predicate func() bool) {
 	for start := time.Now(); !predicate(); time.Sleep(100 * time.Millisecond) {
-		require.Less(s.t, time.Since(start), waitTimeout, "waiting until %s; the storage servers use %d bytes", description, s.getDiskBytes())
+		require.Less(s.t, time.Since(start), waitTimeout, "waiting until %s; the storage servers use %d bytes", description, getDiskBytes(s.cluster, config.RoleStorage))
 	}
 }
 
@@ -153,7 +153,7 @@ func TestSpaceIsReclaimedAcrossCrashes(t *testing.T) {
 	})
 	s.cluster.Restart(s.cluster.FindController())
 	s.cluster.Restart(s.cluster.FindOwner(bucketName, "upload"))
-	s.waitUntil("the space is reclaimed", func() bool { return s.getDiskBytes() <= 3*liveBytes+reserveBytes })
+	s.waitUntil("the space is reclaimed", func() bool { return getDiskBytes(s.cluster, config.RoleStorage) <= 3*liveBytes+reserveBytes })
 	isReclaimed.Store(true)
 	require.NoError(t, <-readerResult)
 
