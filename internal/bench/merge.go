@@ -72,6 +72,7 @@ func (r *Report) mergeLoad(other *Report) error {
 		target.Unsent += source.Unsent
 		target.Scheduled += source.Scheduled
 		target.Waited += source.Waited
+		target.AffectedLatency.Merge(source.AffectedLatency)
 		target.Latency.Merge(source.Latency)
 	}
 	r.Artifacts = append(r.Artifacts, other.Artifacts...)

@@ -74,7 +74,7 @@ type Options struct {
 	Interval time.Duration `json:"interval_ns"`
 	// WaitThreshold is the latency above which a request counts as having waited.
 	WaitThreshold time.Duration `json:"wait_threshold_ns"`
-	// IsAffectedKey, if set, selects the keys that a planned fault affects. The timeline's latencies omit them.
+	// IsAffectedKey, if set, selects the keys that a planned fault affects. The timeline keeps their latencies apart.
 	IsAffectedKey func(key string) bool `json:"-"`
 	// Servers are local processes whose CPU time and memory are reported.
 	Servers []Process `json:"-"`

@@ -106,12 +106,15 @@ func PlotTimeline(title string, startTime time.Time, step time.Duration, timelin
 	if len(timeline) == 0 {
 		return nil, errors.New("the timeline has no interval to plot")
 	}
-	var succeeded, written, failed, median, tail, maximum plotter.XYs
+	var succeeded, written, failed, median, tail, maximum, affected plotter.XYs
 	for index, interval := range timeline {
 		seconds := (float64(index) + 0.5) * step.Seconds()
 		succeeded = append(succeeded, plotter.XY{X: seconds, Y: float64(interval.Succeeded) / step.Seconds()})
 		written = append(written, plotter.XY{X: seconds, Y: float64(interval.Written) / step.Seconds()})
 		failed = append(failed, plotter.XY{X: seconds, Y: float64(interval.Failed+interval.Unsent) / step.Seconds()})
+		if value := interval.AffectedLatency.GetMilliseconds(100); value > 0 {
+			affected = append(affected, plotter.XY{X: seconds, Y: value})
+		}
 		if interval.Latency.GetMilliseconds(100) > 0 {
 			median = append(median, plotter.XY{X: seconds, Y: max(minimumPlottedLatency, interval.Latency.GetMilliseconds(50))})
 			tail = append(tail, plotter.XY{X: seconds, Y: max(minimumPlottedLatency, interval.Latency.GetMilliseconds(99))})
@@ -122,9 +125,14 @@ func PlotTimeline(title string, startTime time.Time, step time.Duration, timelin
 	addLine(throughput, "successful", 0, 0, succeeded)
 	addLine(throughput, "successful writes", 1, 1, written)
 	addLine(throughput, "failed or unsent", 5, 0, failed)
-	addLine(latency, "maximum", 5, 0, maximum)
-	addLine(latency, "p99", 1, 0, tail)
-	addLine(latency, "p50", 0, 0, median)
+	var scope string
+	if len(affected) > 0 {
+		scope = ", other keys"
+	}
+	addLine(latency, "maximum, affected keys", 2, 1, affected)
+	addLine(latency, "maximum"+scope, 5, 0, maximum)
+	addLine(latency, "p99"+scope, 1, 0, tail)
+	addLine(latency, "p50"+scope, 0, 0, median)
 	throughput.Y.Min, throughput.Y.Max = 0, 1.3*throughput.Y.Max
 	setLogarithmicAxis(latency)
 	for _, panel := range []*plot.Plot{throughput, latency} {

@@ -54,6 +54,8 @@ type Interval struct {
 	Failed    uint64    `json:"failed"`
 	Unsent    uint64    `json:"unsent"`
 	Latency   Histogram `json:"latency"`
+	// AffectedLatency replaces Latency for the keys that Options.IsAffectedKey selects.
+	AffectedLatency Histogram `json:"affected_latency,omitzero"`
 	// Scheduled counts the requests that were due in the interval, and Waited
 	// those of them that exceeded Options.WaitThreshold or were not sent.
 	Scheduled uint64 `json:"scheduled"`
@@ -152,7 +154,9 @@ func (i *Interval) addSample(s *sample) {
 	case outcomeFailed, outcomeWrong:
 		i.Failed++
 	}
-	if !s.isAffected {
+	if s.isAffected {
+		i.AffectedLatency.Record(s.endTime.Sub(s.scheduledTime))
+	} else {
 		i.Latency.Record(s.endTime.Sub(s.scheduledTime))
 	}
 }

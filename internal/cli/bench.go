@@ -108,7 +108,7 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.ClientCount, "client-count", o.ClientCount, "number of processes that share the load")
 	flags.DurationVar(&o.Interval, "interval", o.Interval, "resolution of the timeline")
 	flags.DurationVar(&o.WaitThreshold, "wait-threshold", o.WaitThreshold, "latency above which a request counts as having waited")
-	flags.StringVar(&f.affectedNode, "affected-node", "", "omit the keys of this metadata `server` from the timeline's latencies; requires --config")
+	flags.StringVar(&f.affectedNode, "affected-node", "", "keep the latencies of this metadata `server`'s keys apart in the timeline; requires --config")
 	flags.BoolVarP(&f.isQuiet, "quiet", "q", false, "print no progress")
 }
 

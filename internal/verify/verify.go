@@ -174,10 +174,10 @@ func (v *Verifier) sendAll(ctx context.Context, requests []*request) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(finalReadConcurrency)
 	for index, r := range requests {
+		if groupCtx.Err() != nil {
+			break
+		}
 		group.Go(func() error {
-			if groupCtx.Err() != nil {
-				return nil
-			}
 			switch outcome := v.sendRequest(groupCtx, len(v.clients), index, r).Outcome; {
 			case outcome == history.OutcomeUnknown:
 				return fmt.Errorf("the final %s of key %q had no definite response", r.kind, r.key)
