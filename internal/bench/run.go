@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tenure/internal/s3client"
 )
 
@@ -141,10 +139,9 @@ func (r *run) measureLoad(startTime time.Time) *Report {
 	}
 	loadCtx, endLoad := context.WithCancel(r.ctx)
 	var usage map[string]ProcessUsage
-	var group errgroup.Group
-	group.Go(func() (err error) {
-		usage, err = measureUsage(loadCtx, append([]Process{getOwnProcess()}, r.options.Servers...), windowStart, windowEnd)
-		return err
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		usage = measureUsage(loadCtx, append([]Process{getOwnProcess()}, r.options.Servers...), windowStart, windowEnd)
 	})
 	r.recorder.startWindow(windowStart, windowEnd)
 	if r.options.Rate > 0 {
@@ -157,9 +154,7 @@ func (r *run) measureLoad(startTime time.Time) *Report {
 	}
 	endLoad()
 	report := r.recorder.finishWindow()
-	if err := group.Wait(); err != nil {
-		r.recorder.recordFailure(err)
-	}
+	sampler.Wait()
 	report.Bucket, report.Usage = r.client.GetBucket(), usage
 	return report
 }

@@ -186,6 +186,16 @@ func TestMergedRunsPassCheckUntilAnObjectIsDamaged(t *testing.T) {
 	require.Subset(t, runCheck(), Summary{"manifests_verified": 2, "wrong": 3})
 }
 
+func TestMissingServerProcessOmitsCPUTotals(t *testing.T) {
+	options := getTestOptions(WorkloadPublish)
+	options.Servers = []Process{{Role: "gateway", PID: os.Getpid()}, {Role: "metadata", PID: 1 << 30}}
+	report := requireRun(t, s3mock.Start(t).NewClient(t), options)
+	require.NoError(t, report.GetError())
+	require.Subset(t, report.Summary, Summary{"unmeasured_processes": 1})
+	require.Contains(t, report.Summary, "gateway_peak_rss_mib")
+	require.NotContains(t, report.Summary, "cpu_us_per_write")
+}
+
 func TestInvalidOptionsAreRejected(t *testing.T) {
 	for name, change := range map[string]func(*Options){
 		"workload":         func(o *Options) { o.Workload = "unknown" },

@@ -105,11 +105,16 @@ func (r *Report) summarizeUsage(operationRate, writeRate float64) {
 			r.Summary.setFigure("load_cpu_us_per_operation", 1e6*usage.Cores/operationRate)
 			continue
 		}
+		if usage.UnmeasuredCount > 0 {
+			r.Summary["unmeasured_processes"] += float64(usage.UnmeasuredCount)
+			continue
+		}
 		serverCores += usage.Cores
 		r.Summary.setFigure(role+"_cpu_us_per_write", 1e6*usage.Cores/writeRate)
 		r.Summary.setFigure(role+"_peak_rss_mib", float64(usage.PeakRSSBytes)/(1<<20))
 	}
-	if serverCores > 0 {
+	// A total without some processes would understate the cost.
+	if serverCores > 0 && r.Summary["unmeasured_processes"] == 0 {
 		r.Summary.setFigure("server_cores", serverCores)
 		r.Summary.setFigure("cpu_us_per_write", 1e6*serverCores/writeRate)
 		r.Summary.setFigure("cpu_us_per_operation", 1e6*serverCores/operationRate)

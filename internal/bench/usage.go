@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"time"
 
@@ -25,6 +24,8 @@ type Process struct {
 // A process that exits contributes what it had used when it was last sampled.
 type ProcessUsage struct {
 	ProcessCount int `json:"process_count"`
+	// UnmeasuredCount is the number of further processes that could not be read at the start, such as those restarted under a new PID.
+	UnmeasuredCount int `json:"unmeasured_count"`
 	// Cores is the mean number of busy cores, in user and kernel mode.
 	Cores float64 `json:"cores"`
 	// PeakRSSBytes is the highest sampled resident set size of any one process, and PeakRSSSumBytes the sum over the processes.
@@ -34,7 +35,7 @@ type ProcessUsage struct {
 
 func (u ProcessUsage) add(other ProcessUsage) ProcessUsage {
 	return ProcessUsage{
-		ProcessCount: u.ProcessCount + other.ProcessCount, Cores: u.Cores + other.Cores,
+		ProcessCount: u.ProcessCount + other.ProcessCount, UnmeasuredCount: u.UnmeasuredCount + other.UnmeasuredCount, Cores: u.Cores + other.Cores,
 		PeakRSSBytes: max(u.PeakRSSBytes, other.PeakRSSBytes), PeakRSSSumBytes: u.PeakRSSSumBytes + other.PeakRSSSumBytes,
 	}
 }
@@ -43,14 +44,13 @@ func getOwnProcess() Process { return Process{Role: roleLoad, PID: os.Getpid()} 
 
 // SampleUsage measures processes from startTime to endTime, or until ctx is cancelled.
 // The result has no load of its own, and is meant for Merge.
-func SampleUsage(ctx context.Context, processes []Process, startTime, endTime time.Time) (*Report, error) {
+func SampleUsage(ctx context.Context, processes []Process, startTime, endTime time.Time) *Report {
 	report := newReport(Options{})
 	sleepUntil(ctx, startTime)
 	report.StartTime = time.Now()
-	var err error
-	report.Usage, err = measureUsage(ctx, processes, startTime, endTime)
+	report.Usage = measureUsage(ctx, processes, startTime, endTime)
 	report.EndTime = time.Now()
-	return report, err
+	return report
 }
 
 func readProcessStat(pid int) (procfs.ProcStat, error) {
@@ -61,17 +61,20 @@ func readProcessStat(pid int) (procfs.ProcStat, error) {
 	return process.Stat()
 }
 
-func measureUsage(ctx context.Context, processes []Process, startTime, endTime time.Time) (map[string]ProcessUsage, error) {
+func measureUsage(ctx context.Context, candidates []Process, startTime, endTime time.Time) map[string]ProcessUsage {
 	sleepUntil(ctx, startTime)
 	startTime = time.Now()
-	initial, peakRSS := make([]procfs.ProcStat, len(processes)), make([]int, len(processes))
-	for index, process := range processes {
-		var err error
-		if initial[index], err = readProcessStat(process.PID); err != nil {
-			return nil, fmt.Errorf("measure %s process %d: %w", process.Role, process.PID, err)
+	usage := map[string]ProcessUsage{}
+	var processes []Process
+	var initial []procfs.ProcStat
+	for _, process := range candidates {
+		if stat, err := readProcessStat(process.PID); err == nil {
+			processes, initial = append(processes, process), append(initial, stat)
+		} else {
+			usage[process.Role] = usage[process.Role].add(ProcessUsage{UnmeasuredCount: 1})
 		}
 	}
-	cpuSeconds := make([]float64, len(processes))
+	cpuSeconds, peakRSS := make([]float64, len(processes)), make([]int, len(processes))
 	for isLast := false; !isLast; {
 		sleepUntil(ctx, time.Now().Add(min(usageSamplingPeriod, time.Until(endTime))))
 		isLast = ctx.Err() != nil || !time.Now().Before(endTime)
@@ -83,11 +86,11 @@ func measureUsage(ctx context.Context, processes []Process, startTime, endTime t
 			}
 		}
 	}
-	usage, elapsedSeconds := map[string]ProcessUsage{}, time.Since(startTime).Seconds()
+	elapsedSeconds := time.Since(startTime).Seconds()
 	for index, process := range processes {
 		usage[process.Role] = usage[process.Role].add(ProcessUsage{
 			ProcessCount: 1, Cores: cpuSeconds[index] / elapsedSeconds, PeakRSSBytes: peakRSS[index], PeakRSSSumBytes: peakRSS[index],
 		})
 	}
-	return usage, nil
+	return usage
 }

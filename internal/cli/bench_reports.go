@@ -93,11 +93,7 @@ func newBenchSampleCommand() *cobra.Command {
 		}
 		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
-		report, err := bench.SampleUsage(ctx, processes, startTime, startTime.Add(*duration))
-		if err != nil {
-			return err
-		}
-		return output.printResult(command, report)
+		return output.printResult(command, bench.SampleUsage(ctx, processes, startTime, startTime.Add(*duration)))
 	}
 	return command
 }
