@@ -14,7 +14,7 @@ import (
 // runBench returns the exit status and the combined output of "tenure bench".
 func runBench(arguments ...string) (int, string) {
 	var stdout, stderr bytes.Buffer
-	status := Run(append([]string{"bench"}, arguments...), &stdout, &stderr)
+	status := Run("test", append([]string{"bench"}, arguments...), &stdout, &stderr)
 	return status, stdout.String() + stderr.String()
 }
 
