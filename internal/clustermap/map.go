@@ -144,7 +144,11 @@ type Bucket struct {
 	// answer no client request for the bucket meanwhile.
 	Condemned bool
 	// Deletion is the request that set Condemned.
-	Deletion       Request
+	Deletion Request
+	// PinnedUntil is the time until which a CreateBucket of Name may be refused
+	// without recording the outcome. The bucket then stays for a whole retry
+	// window, so every retry gets the same refusal (P4).
+	PinnedUntil    ClusterTime
 	WriteRules     []WriteRule
 	LifecycleRules []LifecycleRule
 }

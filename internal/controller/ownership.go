@@ -87,7 +87,11 @@ func (t *term) startSeal(member clustermap.Member, reason string) {
 		return
 	}
 	t.sealing[incarnation] = true
-	logger.Warn("sealing a metadata server", "name", member.Name, "incarnation", incarnation, "reason", reason)
+	logEvent := logger.Warn
+	if member.Stopping {
+		logEvent = logger.Info
+	}
+	logEvent("sealing a metadata server", "name", member.Name, "incarnation", incarnation, "reason", reason)
 	t.runtime.Go(func() {
 		for t.term.Load() == t {
 			result, err := commitlog.Seal(t.runtime, t.dependencies.Backend, incarnation)

@@ -179,7 +179,7 @@ func (t *term) advanceClusterTime(draft *clustermap.Draft) bool {
 		return false
 	}
 	draft.ClusterTime, t.clusterTimeAt = draft.ClusterTime.Add(min(now-t.clusterTimeAt, 2*step)), now
-	draft.ExpireOutcomes(draft.ClusterTime.Add(-t.options.OutcomeRetention - t.options.StampMargin))
+	draft.ExpireOutcomes(t.getOutcomeCutoff(draft))
 	return true
 }
 
