@@ -92,7 +92,7 @@ func (w *workload) newCaller() object.Caller {
 
 func (w *workload) newPayload() *payload {
 	size := 8 + w.GetRandom().IntN(chooseOne(w.GetRandom(), 64, 64, 64, 1<<10, 9<<10))
-	if w.DrawChance(0.0005) {
+	if w.DrawChance(w.scenario.LargeBodyProbability) {
 		size += 1 << 20
 	}
 	w.lastID++

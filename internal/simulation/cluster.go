@@ -65,6 +65,7 @@ type cluster struct {
 	// Exactly one of hostile and monitor is set.
 	hostile *backendmodel.Hostile
 	monitor *backendmodel.Monitor
+	ledger  *backendmodel.Ledger
 	maps    mapChecker
 	// lossyStorageNode is the only storage server that ever loses synced data, once one has.
 	lossyStorageNode *node
@@ -77,8 +78,10 @@ func startCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger
 	c.maps = mapChecker{simulator: s, logger: logger, hashes: map[clustermap.Version]uint64{}, latest: &clustermap.Map{}}
 	if scenario.BackendModel == "" {
 		c.hostile = backendmodel.NewHostile(s)
+		c.ledger = c.hostile.Ledger
 	} else {
 		c.monitor = backendmodel.NewMonitor(s)
+		c.ledger = c.monitor.Ledger
 	}
 	c.addNodes(roleBackend, scenario.BackendCount)
 	c.addNodes(roleMetadata, scenario.MetadataCount)

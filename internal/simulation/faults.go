@@ -12,8 +12,8 @@ import (
 
 var errInjectedDiskFailure = errors.New("injected disk failure")
 
-// longPauseName is the fault that outlasts the retention of outcomes (R16).
-const longPauseName = "long pause of a gateway"
+// longDelayName is the fault that outlasts the retention of outcomes (R16).
+const longDelayName = "long delay of a gateway"
 
 // faultKind is one way to damage the cluster.
 type faultKind struct {
@@ -46,7 +46,7 @@ func listFaultKinds() []faultKind {
 		{"cut from the backend", []roleName{roleMetadata, roleMetadata, roleGateway, roleStorage}, true, (*cluster).cutFromBackend},
 		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
 		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
-		{longPauseName, []roleName{roleGateway}, false, (*cluster).pauseNode},
+		{longDelayName, []roleName{roleGateway}, false, (*cluster).delayGateway},
 		{"random partition", metadata, false, (*cluster).partitionRandomly},
 		{"network degradation", metadata, false, (*cluster).degradeNetwork},
 		{"backend degradation", metadata, false, (*cluster).degradeBackend},
@@ -91,6 +91,14 @@ func (c *cluster) cutAllPower(*node) func() {
 func (*cluster) pauseNode(n *node) func() {
 	n.process.Pause()
 	return n.process.Resume
+}
+
+// delayGateway holds back requests that are already stamped, in the gateway or in the network.
+func (c *cluster) delayGateway(n *node) func() {
+	if c.DrawChance(0.5) {
+		return c.pauseNode(n)
+	}
+	return c.cutLinks([]string{n.name}, c.listAddresses(roleMetadata), true)
 }
 
 // stopGracefully does what a process does on SIGTERM.

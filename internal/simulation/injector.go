@@ -16,7 +16,7 @@ const (
 	singleFaultDuration = 12 * time.Second
 	// recoveryDelay separates the end of a single fault from the next.
 	recoveryDelay     = 6 * time.Second
-	longPauseDuration = 16 * time.Second
+	longDelayDuration = 16 * time.Second
 )
 
 // callPattern selects the backend calls of one protocol step.
@@ -48,9 +48,9 @@ func listCallPatterns() []callPattern {
 // trigger is a fault that waits for a protocol step, and hits the process that takes it.
 type trigger struct {
 	kind faultKind
-	// pattern is nil for a trigger on the next request that a process of role sends.
-	pattern *callPattern
-	role    roleName
+	// pattern is nil for a trigger on the next request from a process of role to one of destination.
+	pattern           *callPattern
+	role, destination roleName
 }
 
 // injector schedules the faults of one run.
@@ -60,8 +60,8 @@ type injector struct {
 	triggers []trigger
 	// healers holds a function for each fault so far. Calling one again does nothing.
 	healers []func()
-	// longPauseEnd delays the end of all faults.
-	longPauseEnd time.Duration
+	// longDelayEnd delays the end of all faults.
+	longDelayEnd time.Duration
 }
 
 func newInjector(c *cluster) *injector {
@@ -74,20 +74,15 @@ func newInjector(c *cluster) *injector {
 	}
 	c.SetRequestObserver(func(message simulator.Message) {
 		i.fireTrigger(message.Source, func(t trigger) bool {
-			return t.pattern == nil && strings.HasPrefix(message.Source.GetName(), string(t.role))
+			return t.pattern == nil && strings.HasPrefix(message.Source.GetName(), string(t.role)) && strings.HasPrefix(message.Destination, string(t.destination))
 		})
 	})
-	observeCall := func(call backendmodel.Call) {
+	c.ledger.SetCallObserver(func(call backendmodel.Call) {
 		i.fireTrigger(call.Process, func(t trigger) bool {
 			p := t.pattern
 			return p != nil && p.operation == call.Operation && p.class == call.Partition.Class && strings.HasPrefix(call.Key, p.keyPrefix)
 		})
-	}
-	if c.hostile != nil {
-		c.hostile.SetCallObserver(observeCall)
-	} else {
-		c.monitor.SetCallObserver(observeCall)
-	}
+	})
 	return i
 }
 
@@ -109,17 +104,17 @@ func (i *injector) runFaults() {
 			if i.injectFault(kind, i.chooseNode(role), singleFaultDuration) {
 				i.Sleep(singleFaultDuration + recoveryDelay)
 			}
-		case kind.name != longPauseName && i.DrawChance(0.5):
+		case kind.name != longDelayName && i.DrawChance(0.5):
 			i.injectFault(kind, i.chooseNode(role), i.drawFaultDuration())
 		case role == roleMetadata && i.DrawChance(0.8):
 			pattern := chooseOne(i.GetRandom(), listCallPatterns()...)
 			i.triggers = append(i.triggers, trigger{kind: kind, pattern: &pattern, role: role})
 		default:
-			i.triggers = append(i.triggers, trigger{kind: kind, role: role})
+			i.triggers = append(i.triggers, trigger{kind: kind, role: role, destination: chooseOne(i.GetRandom(), "", roleStorage)})
 		}
 	}
 	i.triggers = nil
-	i.Sleep(i.longPauseEnd - i.Now())
+	i.Sleep(i.longDelayEnd - i.Now())
 	i.endFaults()
 }
 
@@ -150,11 +145,11 @@ func (i *injector) fireTrigger(process *simulator.Process, matches func(trigger)
 }
 
 func (i *injector) injectFault(kind faultKind, target *node, duration time.Duration) (isInjected bool) {
-	if !target.isRunning() || kind.name == longPauseName && (i.longPauseEnd > 0 || i.scenario.Options.Metadata.RetryWindow > longPauseDuration) {
+	if !target.isRunning() || kind.name == longDelayName && (i.longDelayEnd > 0 || i.scenario.Options.Metadata.RetryWindow > longDelayDuration) {
 		return false
 	}
-	if kind.name == longPauseName {
-		duration, i.longPauseEnd = longPauseDuration, i.Now()+longPauseDuration
+	if kind.name == longDelayName {
+		duration, i.longDelayEnd = longDelayDuration, i.Now()+longDelayDuration
 	}
 	heal := kind.inject(i.cluster, target)
 	if heal == nil {

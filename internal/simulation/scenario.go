@@ -35,6 +35,8 @@ type Scenario struct {
 	ClientCount, HotKeyCount                                int
 	// MaxThinkTime bounds the delay between a client's requests.
 	MaxThinkTime time.Duration
+	// LargeBodyProbability is the share of the bodies that are streamed in several chunks.
+	LargeBodyProbability float64
 	// ClientTimeout is how long a client waits for one attempt.
 	ClientTimeout time.Duration
 
@@ -79,6 +81,7 @@ func NewScenario(seed uint64) Scenario {
 		MaxThinkTime:  chooseOne(random, time.Second, 2*time.Second, 4*time.Second),
 		ClientTimeout: chooseOne(random, 300*time.Millisecond, time.Second, 3*time.Second),
 
+		LargeBodyProbability:      chooseOne(random, 0, 0, 0, 0.01),
 		FaultDuration:             chooseOne(random, 8*time.Second, 12*time.Second, 20*time.Second),
 		MeanFaultInterval:         chooseOne(random, 500*time.Millisecond, time.Second, 2*time.Second),
 		FaultSelectionProbability: chooseOne(random, 0.15, 0.3, 0.6),
@@ -146,5 +149,7 @@ func drawOptions(random *rand.Rand) role.Options {
 	options.Storage.MaxOpenFiles = chooseOne(random, 2, 4096)
 	options.Storage.ScrubDelay = chooseOne(random, 5*time.Second, time.Hour)
 	options.Extent.CacheBytes = chooseOne[int64](random, 0, 0, 1<<20)
+	options.Extent.StreamDepth = chooseOne(random, 1, 6)
+	options.Extent.MaxPieceBytes = chooseOne[int64](random, 1<<20, 64<<20)
 	return options
 }

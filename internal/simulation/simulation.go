@@ -42,6 +42,7 @@ func Run(scenario Scenario, logOutput io.Writer) Result {
 		err := c.waitForFormation()
 		if err == nil {
 			clients = startWorkload(c)
+			c.Go(c.runRecoverabilityChecks)
 			newInjector(c).runFaults()
 			err = clients.checkRecovery()
 		}

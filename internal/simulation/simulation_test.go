@@ -15,18 +15,19 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("first-seed", 0, "the first seed that TestSeeds runs")
-	seedCount   = flag.Int("seed-count", 200, "the number of seeds that TestSeeds runs")
-	workerCount = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run in parallel")
-	maxFailures = flag.Int("max-failures", 10, "the number of failed seeds after which TestSeeds stops")
-	printLog    = flag.Bool("log", false, "print the log of each run; use it with -seed-count=1")
+	firstSeed    = flag.Uint64("first-seed", 0, "the first seed that TestSeeds runs")
+	seedCount    = flag.Int("seed-count", 200, "the number of seeds that TestSeeds runs")
+	workerCount  = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run in parallel")
+	maxFailures  = flag.Int("max-failures", 10, "the number of failed seeds after which TestSeeds stops")
+	processCount = flag.Int("processes", 1000, "the number of processes in TestLargeClusterFormsAndSurvivesLosses, at least 100")
+	printLog     = flag.Bool("log", false, "print the log of each run; use it with -seed-count=1")
 )
 
 func TestMain(m *testing.M) {
 	// A run allocates much and retains little, so collection at the default rate takes a sixth of the time.
 	debug.SetGCPercent(600)
 	if flag.Parse(); testing.Short() {
-		*seedCount = min(*seedCount, 10)
+		*seedCount, *processCount = min(*seedCount, 10), 100
 	}
 	m.Run()
 }

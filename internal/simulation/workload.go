@@ -101,16 +101,26 @@ func (c *client) newGet(key string) *request {
 			return err
 		}
 		c.checkSyncedCopies(key, version)
+		c.delayReader(version)
 		reader, err := gateway.Store.OpenObject(getName(key), version, 0, version.Size)
 		if err != nil {
 			return err
 		}
+		c.delayReader(version)
 		body := make([]byte, version.Size)
 		_, err = io.ReadFull(reader, body)
 		digest := md5.Sum(body)
 		record.ETag, record.Content = version.ETag.String(), hex.EncodeToString(digest[:])
 		return errors.Join(err, reader.Close())
 	})
+}
+
+// delayReader lets collection move or delete version before or while it is read (R19).
+func (c *client) delayReader(version *object.Object) {
+	if c.scenario.Mode == ModeOverlapping && !c.isStopping && (version.Size > 1<<20 || c.DrawChance(0.02)) {
+		c.CountFault("reader delayed")
+		c.Sleep(c.DrawDuration(0, c.scenario.ClientTimeout*2/3))
+	}
 }
 
 func (c *client) newListing(prefix string) *request {

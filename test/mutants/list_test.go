@@ -30,7 +30,8 @@ func listBackendMutants() []mutant {
 		newMutant(3, "a replica merges only one peer", "backend/replication/group.go",
 			"return g.unmergedPeerCount.Load() == 0", "return g.unmergedPeerCount.Load() <= 1"),
 		newMutant(3, "a quorum ignores boot IDs", "backend/client/quorum.go",
-			"if bootIDs[position] == otherBootIDs[position] &&", "if true || bootIDs[position] == otherBootIDs[position] &&"),
+			"if bootIDs[position] == otherBootIDs[position] &&", "if true || bootIDs[position] == otherBootIDs[position] &&").
+			setTest("internal/backend", "TestAcknowledgementFromLostDiskDoesNotCount"),
 	}
 }
 
@@ -129,8 +130,9 @@ func listDataMutants() []mutant {
 }`),
 		newMutant(18, "a restarted storage server trusts its disk", "storage/server.go", "s.updateVolumes(latest, latest.NextVolumeID)", "s.updateVolumes(latest, 0)"),
 		newMutant(18, "a replica that has not caught up is a copy source", "storage/copy.go", "reply != nil && reply.CaughtUp", "reply != nil"),
-		newMutant(18, "a seal does not wait for appends in progress", "storage/recovery.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded"),
-		newMutant(18, "a sealed replica accepts appends", "storage/append.go", "if v.sealed || !v.listed ||", "if !v.listed ||"),
+		newMutant(18, "a seal does not wait for appends in progress", "storage/recovery.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded").
+			setTest("internal/storage", "TestSealWaitsForAppendsInProgress"),
+		newMutant(18, "a copy's source still accepts appends", "storage/recovery.go", "		v.sealed = true\n", ""),
 		newMutant(18, "one synced copy acknowledges an append", "extent/upload.go", "!answered.failed && !answered.pending[1-index]", "!answered.failed"),
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",
 			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil"),

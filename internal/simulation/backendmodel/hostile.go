@@ -51,12 +51,12 @@ type visibility struct {
 
 // Hostile is one backend shared by all processes.
 type Hostile struct {
-	ledger
+	*Ledger
 	faults Faults
 }
 
 // NewHostile returns an empty backend with no faults.
-func NewHostile(s *simulator.Simulator) *Hostile { return &Hostile{ledger: newLedger(s)} }
+func NewHostile(s *simulator.Simulator) *Hostile { return &Hostile{Ledger: newLedger(s)} }
 
 // SetFaults replaces the probabilities.
 func (h *Hostile) SetFaults(faults Faults) { h.faults = faults }

@@ -84,24 +84,24 @@ func (p *partitionState) scanListed(prefix, after string) iter.Seq[*entry] {
 	}
 }
 
-// ledger records every put and delete of every process.
-type ledger struct {
+// Ledger records every put and delete of every process.
+type Ledger struct {
 	simulator   *simulator.Simulator
 	partitions  map[backend.Partition]*partitionState
 	logicalTime uint64
 	observer    func(Call)
 }
 
-func newLedger(s *simulator.Simulator) ledger {
-	return ledger{simulator: s, partitions: map[backend.Partition]*partitionState{}}
+func newLedger(s *simulator.Simulator) *Ledger {
+	return &Ledger{simulator: s, partitions: map[backend.Partition]*partitionState{}}
 }
 
 // SetCallObserver registers a function that sees each call, so that a fault can
 // be injected at a chosen protocol step. observer runs in the caller's task.
-func (l *ledger) SetCallObserver(observer func(Call)) { l.observer = observer }
+func (l *Ledger) SetCallObserver(observer func(Call)) { l.observer = observer }
 
 // startCall returns the call's partition and its logical start time.
-func (l *ledger) startCall(call Call) (*partitionState, uint64) {
+func (l *Ledger) startCall(call Call) (*partitionState, uint64) {
 	if l.observer != nil {
 		l.observer(call)
 	}
@@ -116,7 +116,7 @@ func (l *ledger) startCall(call Call) (*partitionState, uint64) {
 }
 
 // startPut checks R1, and reports whether this is the key's first put.
-func (l *ledger) startPut(call Call, value []byte) (e *entry, isFirst bool) {
+func (l *Ledger) startPut(call Call, value []byte) (e *entry, isFirst bool) {
 	state, _ := l.startCall(call)
 	if e = state.byKey[call.Key]; e != nil {
 		if !bytes.Equal(e.value, value) {
@@ -134,7 +134,7 @@ func (l *ledger) startPut(call Call, value []byte) (e *entry, isFirst bool) {
 	return e, true
 }
 
-func (l *ledger) markDurable(e *entry) {
+func (l *Ledger) markDurable(e *entry) {
 	if e.durableAt == 0 {
 		l.logicalTime++
 		e.durableAt = l.logicalTime
@@ -142,7 +142,7 @@ func (l *ledger) markDurable(e *entry) {
 }
 
 // startDelete returns the entries that no earlier delete has named.
-func (l *ledger) startDelete(process *simulator.Process, partition backend.Partition, keys []string) (state *partitionState, deleted []*entry) {
+func (l *Ledger) startDelete(process *simulator.Process, partition backend.Partition, keys []string) (state *partitionState, deleted []*entry) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
@@ -159,14 +159,27 @@ func (l *ledger) startDelete(process *simulator.Process, partition backend.Parti
 	return state, deleted
 }
 
-// CountLiveKeys returns the number of keys of class that were put successfully and never deleted.
-func (l *ledger) CountLiveKeys(class backend.Class) (count int) {
-	for partition, state := range l.partitions {
-		for _, e := range state.listed {
-			if partition.Class == class && e.durableAt != 0 && !e.isDeleted {
-				count++
-			}
-		}
+// GuaranteedView reads, without blocking, only the keys that the contract guarantees now.
+type GuaranteedView struct {
+	// Backend is nil: a view supports only Get.
+	backend.Backend
+	ledger *Ledger
+}
+
+// GetGuaranteedView returns the worst case of what a successor could read.
+func (l *Ledger) GetGuaranteedView() GuaranteedView { return GuaranteedView{ledger: l} }
+
+func (v GuaranteedView) findEntry(partition backend.Partition, key string) *entry {
+	if state := v.ledger.partitions[partition]; state != nil {
+		return state.byKey[key]
 	}
-	return count
+	return nil
+}
+
+// Get implements backend.Backend.
+func (v GuaranteedView) Get(partition backend.Partition, key string, options backend.GetOptions) ([]byte, bool, error) {
+	if e := v.findEntry(partition, key); e != nil && e.isGuaranteed(v.ledger.logicalTime+1) {
+		return options.ClipValue(e.value), true, nil
+	}
+	return nil, false, nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Monitor fails the simulation if a wrapped backend breaks the contract.
-type Monitor struct{ ledger }
+type Monitor struct{ *Ledger }
 
 // NewMonitor returns a Monitor for a backend that starts empty.
 func NewMonitor(s *simulator.Simulator) *Monitor { return &Monitor{newLedger(s)} }
