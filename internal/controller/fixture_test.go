@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/backend"
 	"tenure/internal/clustermap"
 	"tenure/internal/controller"
 	"tenure/internal/controller/client"
@@ -159,15 +160,20 @@ func (c *cluster) getStatus() *wire.Status {
 	return status
 }
 
-// getMap returns the newest published map that it can read, or an empty one.
+// getMap returns the newest published map, or an empty one before the first.
 func (c *cluster) getMap() *clustermap.Map {
-	if loaded, err := mapstore.LoadMap(c.backend.Connect(c.observer), c.newest); err == nil {
-		c.newest = loaded
+	for {
+		// A listed map reads absent while its put is in flight.
+		loaded, err := mapstore.LoadMap(c.backend.Connect(c.observer), c.newest)
+		if errors.Is(err, mapstore.ErrNoMap) {
+			return new(clustermap.Map)
+		}
+		if err == nil {
+			c.newest = loaded
+			return loaded
+		}
+		require.ErrorIs(c.t, err, backend.ErrMissing)
 	}
-	if c.newest == nil {
-		return new(clustermap.Map)
-	}
-	return c.newest
 }
 
 func (c *cluster) waitForMap(timeout time.Duration, description string, predicate func(*clustermap.Map) bool) {
