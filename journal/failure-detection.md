@@ -1,0 +1,56 @@
+# Failure detection
+
+## Problem
+
+A crash may cost 1.5 s and a pause 3 s, also when the victim is the controller. With a 2 s lease that leaves no time to
+elect first and start watching afterwards. Yet a slow backend or a starved observer must seal nobody, since a seal adds
+load to a cluster that is already struggling. No choice here affects safety.
+
+## What was built
+
+- **Who watches.** All candidates watching all leases is quadratic: 40,000 lists per second at 100 servers. Instead the
+  controller and two standbys watch everyone, and the others watch the controller and themselves. That measured 1,976.
+- **Observed time.** A lease ages only between two successful lists, by at most two ticks for each, and only while some
+  log is growing. The observer's own log is one of those, so a backend that serves reads but stalls writes ages nobody.
+- **Refused connections** start a takeover at once, but only for a member that has answered before. A firewall also
+  refuses, and two servers on either side of one would otherwise seal each other forever.
+- **Partial partitions.** A member that most gateways cannot reach is marked isolated and releases its shards, or is
+  sealed if the controller cannot reach it either. Gateways keep probing it, since it gets no requests that would show
+  recovery. A controller that reaches a minority of the live members, or of the storage servers whose heartbeats still
+  arrive by relay, resigns through the map.
+
+## What failed
+
+1. **Resetting the lease on every new batch.** The model backend lets a dead owner's last put land seconds late. One
+   landed 1.3 s after a power loss and restarted the lease, so the takeover missed 3 s. With four puts in flight, the
+   worst case is five leases, which is all of P5's 10 s.
+2. **A fixed credit per batch instead of a reset** (commit 5ad4948). That bounds late puts, and it passed the stall
+   tests. The guess behind it was that an owner keeps four renewals in flight, so that it earns credit at any backend
+   latency below a lease. It does not: an idle owner renews serially, so by calculation a backend that takes 300 ms per
+   call would have aged every healthy member to expiry. `TestSlowBackendSealsNobody` now covers latencies up to 1.5 s.
+3. **The final rule** resets the lease if a recent probe shows that the member runs and reaches the backend, and gives
+   the fixed credit otherwise. The remaining false suspicion needs two faults: a member cut off from the controller
+   while the backend is slow.
+4. **Staggering candidates by 83 ms per rank.** Candidates observe on unaligned 250 ms ticks, so the third in rank
+   sometimes won. It had not been watching the other victim, whose takeover then needed a second lease. Candidates that
+   are not standbys now wait one more tick.
+
+## Figures
+
+The longest write on virtual time, over three seeds each (`go test ./internal/controller -v`), and the longest outage
+of real processes under `tenure bench --rate 2000` with 3 metadata servers, two runs each. The machine was shared and
+overloaded (load average 66 to 170 on 32 cores); the outage without any fault was 73 to 222 ms.
+
+| Fault | Virtual time | Real processes |
+|---|---|---|
+| SIGKILL of an owner, and its restart | 0.06–0.21 s | 0.36, 0.40 s |
+| SIGKILL of the controller, and its restart | 0.05–0.24 s | 0.18, 0.40 s |
+| SIGSTOP of an owner | 1.97–2.12 s | 2.16, 2.26 s |
+| SIGSTOP of the controller | 2.06–2.17 s | 2.19, 2.22 s |
+| SIGTERM of an owner or the controller, and its restart | 0.03–0.05 s | 0.08–0.16 s |
+| a member that reaches only the backend | 3.5–3.8 s | not run |
+| a member cut off from all gateways | 0.41 s | not run |
+
+Among 270 processes on that machine, stopping the controller, its first standby and two more owners at once cost 3.08 s.
+
+If the controller, both standbys and another owner fail silently at once, that owner's shards wait two leases.
