@@ -49,7 +49,7 @@ func TestCheckNamesTheViolatedPromise(t *testing.T) {
 		operations []Operation
 	}{
 		"lost write":         {PromiseDurability, []Operation{putA, newOperation(2, 3, KindGet, "", OutcomeNotFound)}},
-		"incomplete listing": {PromiseDurability, []Operation{putA, listing}},
+		"incomplete listing": {PromiseFreshReads, []Operation{putA, listing, newOperation(4, 5, KindGet, "a", OutcomeSuccess)}},
 		"repeated entry":     {PromiseFreshReads, []Operation{putA, repeatedListing}},
 		"stale read":         {PromiseFreshReads, []Operation{putA, putB, newOperation(4, 5, KindHead, "a", OutcomeSuccess)}},
 		"corrupt body":       {PromiseFreshReads, []Operation{putA, corruptGet}},
@@ -192,7 +192,9 @@ func TestReductionAgreesWithPlainPorcupine(t *testing.T) {
 func TestCheckFindsOneStaleReadInALongHistory(t *testing.T) {
 	operations := generateHistory(rand.New(rand.NewPCG(1, 0)), getAllKinds(), 6, 30_000, 0.0002)
 	require.NoError(t, Check(operations, getTestOptions()).GetError())
-	isRead := func(operation Operation) bool { return operation.Kind == KindHead && operation.Outcome == OutcomeSuccess }
+	isRead := func(operation Operation) bool {
+		return operation.Kind == KindHead && operation.Outcome == OutcomeSuccess
+	}
 	operations[20_000+slices.IndexFunc(operations[20_000:], isRead)].ETag = operations[slices.IndexFunc(operations, isRead)].ETag
 	require.Equal(t, PromiseFreshReads, Check(operations, getTestOptions()).Violations[0].Promise)
 }

@@ -170,7 +170,7 @@ func (k *keyHistory) reportIllegalSegment(part segment, optional []event, timeou
 	switch {
 	case culprit.attempt.Kind.IsWrite():
 		promise = PromiseTotalOrder
-	case culprit.guard == guardAbsent:
+	case culprit.guard == guardAbsent && !isPresentAgain(byEnd[index+1:]):
 		promise, description = PromiseDurability, "an acknowledged write is missing from: "
 	}
 	var evidence []*Operation
@@ -179,4 +179,10 @@ func (k *keyHistory) reportIllegalSegment(part segment, optional []event, timeou
 	}
 	slices.SortStableFunc(evidence, func(left, right *Operation) int { return cmp.Compare(left.Start, right.Start) })
 	k.addViolation(promise, description+culprit.attempt.String(), evidence...)
+}
+
+// isPresentAgain reports whether the first of later shows the key present, in which case it was hidden and not lost.
+func isPresentAgain(later []event) bool {
+	index := slices.IndexFunc(later, func(e event) bool { return e.isWrite || e.guard != guardAbsent })
+	return index >= 0 && (later[index].guard == guardEqual || later[index].guard == guardPresent)
 }
