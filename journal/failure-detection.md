@@ -51,6 +51,8 @@ overloaded (load average 66 to 170 on 32 cores); the outage without any fault wa
 | a member that reaches only the backend | 3.5–3.8 s | not run |
 | a member cut off from all gateways | 0.41 s | not run |
 
-Among 270 processes on that machine, stopping the controller, its first standby and two more owners at once cost 3.08 s.
+Among 270 processes on that machine, stopping the controller, its first standby and two more owners at once cost 3.08
+and 2.73 s. The log of the second run showed one wasted tick: the election had restarted the new controller's tick
+timer. It now keeps its phase.
 
 If the controller, both standbys and another owner fail silently at once, that owner's shards wait two leases.

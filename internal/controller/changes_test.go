@@ -18,6 +18,7 @@ func newCaller(idempotencyKey string) object.Caller {
 }
 
 func TestBucketOperationsReplayTheirOutcomesAcrossControllers(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		first, second := c.gateways[0].client, c.gateways[1].client
 		require.ErrorIs(t, first.DeleteBucket(newCaller("early"), "other"), object.ErrNoSuchBucket)
@@ -42,6 +43,7 @@ func TestBucketOperationsReplayTheirOutcomesAcrossControllers(t *testing.T) {
 }
 
 func TestOutcomesExpireAfterRetentionAndStaleRequestsAreRefused(t *testing.T) {
+	t.Parallel()
 	runEmptyCluster(t, 1, func(c *cluster) {
 		c.options.OutcomeRetention, c.options.StampMargin = 20*time.Second, 10*time.Second
 		c.startProcesses(shape{metadataCount: 1, gatewayCount: 1})
@@ -60,6 +62,7 @@ func TestOutcomesExpireAfterRetentionAndStaleRequestsAreRefused(t *testing.T) {
 }
 
 func TestRepeatedCreateBucketDoesNotFillTheMap(t *testing.T) {
+	t.Parallel()
 	runEmptyCluster(t, 1, func(c *cluster) {
 		c.options.OutcomeRetention, c.options.StampMargin, c.options.PinThreshold = time.Minute, 20*time.Second, 5
 		c.startProcesses(shape{metadataCount: 1, gatewayCount: 1})
@@ -79,6 +82,7 @@ func TestRepeatedCreateBucketDoesNotFillTheMap(t *testing.T) {
 }
 
 func TestDeleteBucketNeverLosesARacingWrite(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		deletedCount := 0
 		const roundCount = 40
@@ -107,6 +111,7 @@ func TestDeleteBucketNeverLosesARacingWrite(t *testing.T) {
 }
 
 func TestNextControllerResolvesCondemnedBuckets(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		require.NoError(t, c.getClient().CreateBucket(object.Caller{}, "empty"))
 		require.NoError(t, c.putObject(0, bucketName, "key"))
@@ -129,6 +134,7 @@ func TestNextControllerResolvesCondemnedBuckets(t *testing.T) {
 }
 
 func TestWriteRulesBindEveryOwnerOnceAcknowledged(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		// This owner misses the announcement, and would use its old map until its next poll.
 		c.BlockLink(c.findMember(true), c.findMember(false))
@@ -141,6 +147,7 @@ func TestWriteRulesBindEveryOwnerOnceAcknowledged(t *testing.T) {
 }
 
 func TestAccessKeysAndInvalidChanges(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		caller := c.getClient()
 		key := clustermap.AccessKey{ID: "reader", Salt: []byte("salt"), Grants: []clustermap.Grant{{Bucket: bucketName}}}

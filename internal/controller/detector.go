@@ -103,6 +103,7 @@ func (d *detector) reachesBackend() bool {
 
 func (d *detector) runObservations(ctx context.Context) {
 	c := d.controller
+	var nextTickAt time.Duration
 	for ctx.Err() == nil {
 		current := c.dependencies.Watcher.GetMap()
 		term := c.term.Load()
@@ -120,7 +121,12 @@ func (d *detector) runObservations(ctx context.Context) {
 			})
 		}
 		d.startObservations(watched)
-		d.wake.Wait(c.options.getTickInterval())
+		// An early wake keeps the phase of the ticks, so that it delays no expiry.
+		now := c.runtime.Now()
+		if now >= nextTickAt {
+			nextTickAt = now + c.options.getTickInterval()
+		}
+		d.wake.Wait(nextTickAt - now)
 	}
 }
 

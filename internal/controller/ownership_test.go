@@ -34,6 +34,7 @@ func runForEachVictim(t *testing.T, test func(c *cluster, victim string)) {
 }
 
 func TestNewClusterAssignsEachShardOnce(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		for _, handoff := range c.getStatus().Handoffs {
 			require.Empty(t, handoff.From)
@@ -43,6 +44,7 @@ func TestNewClusterAssignsEachShardOnce(t *testing.T) {
 }
 
 func TestCrashedMemberIsReplacedAndTakesItsShareBack(t *testing.T) {
+	t.Parallel()
 	runForEachVictim(t, func(c *cluster, victim string) {
 		require.Less(c.t, c.measureOutage(func() {
 			c.Sleep(300 * time.Millisecond)
@@ -58,6 +60,7 @@ func TestCrashedMemberIsReplacedAndTakesItsShareBack(t *testing.T) {
 }
 
 func TestPausedMemberLosesItsLeaseAndRejoins(t *testing.T) {
+	t.Parallel()
 	runForEachVictim(t, func(c *cluster, victim string) {
 		require.Less(c.t, c.measureOutage(func() {
 			c.metadata[victim].Pause()
@@ -72,6 +75,7 @@ func TestPausedMemberLosesItsLeaseAndRejoins(t *testing.T) {
 }
 
 func TestControllerAndOwnersFailTogether(t *testing.T) {
+	t.Parallel()
 	runCluster(t, shape{metadataCount: 6, storageCount: 3, gatewayCount: 1}, func(c *cluster) {
 		require.Less(t, c.measureOutage(func() {
 			first, second := c.findMember(true), c.findMember(false)
@@ -84,6 +88,7 @@ func TestControllerAndOwnersFailTogether(t *testing.T) {
 }
 
 func TestMemberCutOffFromBackendLosesItsShards(t *testing.T) {
+	t.Parallel()
 	runForEachVictim(t, func(c *cluster, victim string) {
 		require.Less(c.t, c.measureOutage(func() {
 			heal := c.cutLinks(victim, backendmodel.Address)
@@ -95,6 +100,7 @@ func TestMemberCutOffFromBackendLosesItsShards(t *testing.T) {
 }
 
 func TestMemberThatReachesOnlyTheBackendLosesItsShards(t *testing.T) {
+	t.Parallel()
 	runForEachVictim(t, func(c *cluster, victim string) {
 		require.Less(c.t, c.measureOutage(func() {
 			heal := c.cutLinks(victim, c.listAddresses("metadata", "gateway", "storage")...)
@@ -110,6 +116,7 @@ func TestMemberThatReachesOnlyTheBackendLosesItsShards(t *testing.T) {
 }
 
 func TestMemberCutOffFromGatewaysReleasesItsShardsUntilHealed(t *testing.T) {
+	t.Parallel()
 	runForEachVictim(t, func(c *cluster, victim string) {
 		require.Less(c.t, c.measureOutage(func() {
 			for _, address := range c.listAddresses("gateway") {
@@ -129,6 +136,7 @@ func TestMemberCutOffFromGatewaysReleasesItsShardsUntilHealed(t *testing.T) {
 }
 
 func TestSingleCutLinkMovesNothing(t *testing.T) {
+	t.Parallel()
 	for _, peer := range []string{"gateway-0", "controller"} {
 		runCluster(t, getDefaultShape(), func(c *cluster) {
 			before, victim, address := c.getMap(), c.findMember(false), peer
@@ -146,6 +154,7 @@ func TestSingleCutLinkMovesNothing(t *testing.T) {
 }
 
 func TestControllerCutOffFromStorageResigns(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		controller := c.findMember(true)
 		require.Less(t, c.measureOutage(func() {
@@ -157,6 +166,7 @@ func TestControllerCutOffFromStorageResigns(t *testing.T) {
 }
 
 func TestBackendStallSealsNobody(t *testing.T) {
+	t.Parallel()
 	stalls := map[string]func(call backendmodel.Call) bool{
 		"all calls": func(backendmodel.Call) bool { return true },
 		"puts only": func(call backendmodel.Call) bool { return call.Operation == backendmodel.OperationPut },
@@ -179,6 +189,7 @@ func TestBackendStallSealsNobody(t *testing.T) {
 }
 
 func TestSlowBackendSealsNobody(t *testing.T) {
+	t.Parallel()
 	for _, latency := range []time.Duration{200 * time.Millisecond, 450 * time.Millisecond, 800 * time.Millisecond, 1500 * time.Millisecond} {
 		runCluster(t, getDefaultShape(), func(c *cluster) {
 			before := c.getMap()
@@ -190,6 +201,7 @@ func TestSlowBackendSealsNobody(t *testing.T) {
 }
 
 func TestStarvedControllerSealsNoOtherMember(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		before, controller := c.getMap(), c.metadata[c.findMember(true)]
 		for range 20 {
@@ -205,6 +217,7 @@ func TestStarvedControllerSealsNoOtherMember(t *testing.T) {
 }
 
 func TestRollingRestartUsesOnlyReleases(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		require.Less(t, c.measureOutage(func() {
 			for _, name := range c.listAddresses("metadata") {
@@ -220,6 +233,7 @@ func TestRollingRestartUsesOnlyReleases(t *testing.T) {
 }
 
 func TestStoppingEveryMemberDoesNotWait(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		var results []error
 		for _, name := range c.listAddresses("metadata") {
@@ -234,6 +248,7 @@ func TestStoppingEveryMemberDoesNotWait(t *testing.T) {
 }
 
 func TestWholeClusterRestarts(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		c.measureOutage(func() { c.Sleep(time.Second) })
 		require.Less(t, c.measureOutage(func() {
@@ -253,6 +268,7 @@ func TestWholeClusterRestarts(t *testing.T) {
 }
 
 func TestOperatorDrainSurvivesRestartUntilCanceled(t *testing.T) {
+	t.Parallel()
 	runForEachVictim(t, func(c *cluster, victim string) {
 		require.ErrorIs(c.t, c.getClient().DrainServer("unknown"), wire.ErrNoSuchServer)
 		require.Less(c.t, c.measureOutage(func() {
@@ -270,6 +286,7 @@ func TestOperatorDrainSurvivesRestartUntilCanceled(t *testing.T) {
 }
 
 func TestSealedLogIsDeletedAndItsIncarnationNeverRejoins(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		victim := *c.getMap().FindMemberByName(c.findMember(false))
 		c.metadata[victim.Name].Crash()
@@ -287,6 +304,7 @@ func TestSealedLogIsDeletedAndItsIncarnationNeverRejoins(t *testing.T) {
 }
 
 func TestDuplicateNameIsRefused(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		node := clustermap.Node{Name: c.findMember(false), Address: "elsewhere", Host: "elsewhere"}
 		for _, request := range []*wire.Request{
@@ -302,6 +320,7 @@ func TestDuplicateNameIsRefused(t *testing.T) {
 }
 
 func TestClusterTimeNeverOutrunsRealTime(t *testing.T) {
+	t.Parallel()
 	runCluster(t, shape{metadataCount: 1, storageCount: 2, gatewayCount: 1}, func(c *cluster) {
 		c.metadata["metadata-0"].SetWallClockOffset(1000 * time.Hour)
 		c.Sleep(20 * time.Second)
@@ -317,6 +336,7 @@ func TestClusterTimeNeverOutrunsRealTime(t *testing.T) {
 }
 
 func TestClusterConvergesAfterRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		runEmptyCluster(t, seed, func(c *cluster) {
 			c.backend.SetFaults(backendmodel.Faults{FailureProbability: 0.05, DelayProbability: 0.02, MaxDelay: 3 * time.Second, FlickerProbability: 0.5, ReturnProbability: 0.1})

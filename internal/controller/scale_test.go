@@ -73,6 +73,7 @@ func measureScale(c *cluster, processCount int) (result scaleResult) {
 }
 
 func TestIdleCostIsLinearInClusterSize(t *testing.T) {
+	t.Parallel()
 	var small, large scaleResult
 	runEmptyCluster(t, 1, func(c *cluster) { small = measureScale(c, 50) })
 	runEmptyCluster(t, 1, func(c *cluster) { large = measureScale(c, 200) })

@@ -32,6 +32,7 @@ func findStorageStatus(status *wire.Status, name string) wire.StorageStatus {
 }
 
 func TestFullVolumesAreReplacedWithoutDelayingWrites(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		require.Less(t, c.measureOutage(func() { c.Sleep(12 * time.Second) }), releaseLimit)
 		status := c.getStatus()
@@ -41,6 +42,7 @@ func TestFullVolumesAreReplacedWithoutDelayingWrites(t *testing.T) {
 }
 
 func TestLostStorageServerIsRepairedAfterTheDelay(t *testing.T) {
+	t.Parallel()
 	runCluster(t, shape{metadataCount: 2, storageCount: 5, gatewayCount: 1}, func(c *cluster) {
 		require.Less(t, c.measureOutage(func() {
 			c.Sleep(2 * time.Second)
@@ -67,6 +69,7 @@ func TestLostStorageServerIsRepairedAfterTheDelay(t *testing.T) {
 }
 
 func TestDrainedStorageServerIsRemovedOnceStopped(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		require.Less(t, c.measureOutage(func() {
 			c.Sleep(time.Second)
@@ -84,6 +87,7 @@ func TestDrainedStorageServerIsRemovedOnceStopped(t *testing.T) {
 }
 
 func TestRepairSurvivesTheLossOfItsTarget(t *testing.T) {
+	t.Parallel()
 	runCluster(t, shape{metadataCount: 1, storageCount: 5, gatewayCount: 1}, func(c *cluster) {
 		c.measureOutage(func() { c.Sleep(2 * time.Second) })
 		c.storage["storage-1"].Pause()
@@ -98,6 +102,7 @@ func TestRepairSurvivesTheLossOfItsTarget(t *testing.T) {
 }
 
 func TestFullStorageServerGetsNoVolumes(t *testing.T) {
+	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		c.devices["storage-2"].SetCapacity(0)
 		require.Less(t, c.measureOutage(func() { c.Sleep(5 * time.Second) }), time.Second)

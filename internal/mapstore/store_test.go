@@ -180,7 +180,11 @@ func TestWatcherSharesAndLimitsReads(t *testing.T) {
 }
 
 func FuzzLoadMap(f *testing.F) {
-	sample := newLargeMap(4, 3)
+	draft := clustermap.NewDraft(new(clustermap.Map))
+	draft.Initialize(2)
+	draft.AddMember(clustermap.Node{Name: "member"}, 1)
+	draft.CreateBucket("bucket", 0)
+	sample := &draft.Map
 	delta := clustermap.ComputeDelta(new(clustermap.Map), sample)
 	record, err := clustermap.Deltas{delta}.MarshalMsg(nil)
 	require.NoError(f, err)
