@@ -29,6 +29,8 @@ type health struct {
 	leaseAge time.Duration
 	// failedProbeCount counts the probes that have failed since the last success.
 	failedProbeCount int
+	// answered is set once a probe has succeeded.
+	answered bool
 	// exited is set once the incarnation is known, or very likely, to have ended.
 	exited bool
 	// expired is set once leaseAge has reached the lease duration.
@@ -44,11 +46,11 @@ func (h health) isReachable() bool {
 
 type observation struct {
 	health
-	sequence          uint64
-	listedAt          time.Duration
-	listed            bool // listedAt is the time of the latest list, which succeeded.
-	listing, probing  bool
-	answered, refused bool
+	sequence         uint64
+	listedAt         time.Duration
+	listed           bool // listedAt is the time of the latest list, which succeeded.
+	listing, probing bool
+	refused          bool
 	// activeAt is when the member last answered that it reaches the backend.
 	activeAt time.Duration
 }

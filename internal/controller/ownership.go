@@ -194,7 +194,8 @@ func (t *term) findReasonToResign(draft *clustermap.Draft) error {
 	sets := t.classifyMembers(&draft.Map)
 	unreachableCount := len(sets.live) - sets.reachableCount
 	switch {
-	case !draft.FindMember(t.self).IsEligible() && len(sets.preferred) > 0:
+	case !draft.FindMember(t.self).IsEligible() && len(t.sealing) == 0 && slices.ContainsFunc(sets.preferred, t.hasAnswered):
+		// A member that was never probed may be dead. Then this process would be elected again, and never seal it.
 		return errHandedOver
 	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && len(t.listGateways()) == 0:
 		// A member that is paused or cut off from the backend also stops answering. Its lease decides that case.
@@ -207,4 +208,8 @@ func (t *term) findReasonToResign(draft *clustermap.Draft) error {
 		return errCutOff
 	}
 	return nil
+}
+
+func (t *term) hasAnswered(member clustermap.IncarnationID) bool {
+	return t.detector.getHealth(member).answered
 }
