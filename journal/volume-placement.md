@@ -26,3 +26,8 @@ server sooner, drain it.
 
 A volume on a server that the controller cannot reach is sealed only if two other hosts can replace it. Otherwise a
 controller that is cut off from storage would close every volume while the gateways can still write.
+
+## Draining too much
+
+The simulation drained all but one host. After a restart had sealed the open volumes, no write succeeded. Refusing such
+a drain would not help when the other hosts fail afterwards, so draining servers take open volumes as a last resort.

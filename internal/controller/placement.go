@@ -36,17 +36,20 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 			}
 		}
 	}
+	writable := selectWritable(view)
 	// Gateways may reach a server that the controller cannot, so its volumes stay open unless others can replace them.
-	canReplace := slices.ContainsFunc(view.usable, func(server *serverState) bool { return server.Host != view.usable[0].Host })
-	mustClose := func(name string) bool {
-		server := view.byName[name]
-		return canReplace && (server.Draining || server.isDown() || server.isReady() && server.status.FreeBytes <= 0)
+	canReplace, closing := spansTwoHosts(writable), map[string]bool{}
+	for _, server := range view.servers {
+		closing[server.Name] = canReplace && (server.Draining || server.isDown() || server.isReady())
+	}
+	for _, server := range writable {
+		closing[server.Name] = false
 	}
 	var open []clustermap.Volume
 	for index := range current.Volumes {
 		switch volume := &current.Volumes[index]; {
 		case volume.State != clustermap.VolumeOpen:
-		case refusing[volume.ID] || mustClose(volume.Servers[0]) || mustClose(volume.Servers[1]):
+		case refusing[volume.ID] || closing[volume.Servers[0]] || closing[volume.Servers[1]]:
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
 		default:
 			open = append(open, *volume)
@@ -56,7 +59,7 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 		return transitions
 	}
 	for class, partnerCount := range []int{clustermap.ClassStable: stablePartnerCount, clustermap.ClassVolatile: volatilePartnerCount} {
-		for _, pair := range choosePairs(view, open, clustermap.VolumeClass(class), partnerCount, s.runtime.Random) {
+		for _, pair := range choosePairs(view, writable, open, clustermap.VolumeClass(class), partnerCount, s.runtime.Random) {
 			transitions = append(transitions, func(draft *clustermap.Draft) {
 				draft.AddVolume(clustermap.VolumeClass(class), pair, s.options.VolumeCapacityBytes)
 			})
@@ -65,9 +68,25 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	return transitions
 }
 
-// choosePairs returns the new volumes of class that give every usable server
+// selectWritable returns the servers that should hold open volumes. If the usable
+// ones are not on two hosts, draining servers are better than refusing every write.
+func selectWritable(view storageView) []*serverState {
+	isUnobserved := func(server *serverState) bool { return server.status == nil && !server.isDown() }
+	if spansTwoHosts(view.usable) || slices.ContainsFunc(view.servers, isUnobserved) {
+		return view.usable
+	}
+	return slices.DeleteFunc(slices.Clone(view.servers), func(server *serverState) bool {
+		return !server.isReady() || server.Lost || server.status.FreeBytes <= 0
+	})
+}
+
+func spansTwoHosts(servers []*serverState) bool {
+	return slices.ContainsFunc(servers, func(server *serverState) bool { return server.Host != servers[0].Host })
+}
+
+// choosePairs returns the new volumes of class that give every writable server
 // partners on partnerCount hosts, or on as many as it can pair with.
-func choosePairs(view storageView, open []clustermap.Volume, class clustermap.VolumeClass, partnerCount int, drawRandom func() uint64) (pairs [][2]string) {
+func choosePairs(view storageView, writable []*serverState, open []clustermap.Volume, class clustermap.VolumeClass, partnerCount int, drawRandom func() uint64) (pairs [][2]string) {
 	partnerHosts := make(map[*serverState][]string, len(view.servers))
 	addPair := func(first, second *serverState) {
 		partnerHosts[first], partnerHosts[second] = append(partnerHosts[first], second.Host), append(partnerHosts[second], first.Host)
@@ -78,16 +97,16 @@ func choosePairs(view storageView, open []clustermap.Volume, class clustermap.Vo
 		}
 	}
 	var meanFreeBytes int64
-	for _, server := range view.usable {
-		meanFreeBytes += server.status.FreeBytes / int64(len(view.usable))
+	for _, server := range writable {
+		meanFreeBytes += server.status.FreeBytes / int64(len(writable))
 	}
-	for _, server := range view.usable {
+	for _, server := range writable {
 		expectedCount := partnerCount
 		if server.status.FreeBytes < meanFreeBytes/lowSpaceDivisor {
 			expectedCount = 1
 		}
 		for countDistinct(partnerHosts[server]) < expectedCount {
-			candidates := slices.DeleteFunc(listPartners(view.usable, server), func(other *serverState) bool {
+			candidates := slices.DeleteFunc(listPartners(writable, server), func(other *serverState) bool {
 				return slices.Contains(partnerHosts[server], other.Host)
 			})
 			// Partners may exceed partnerCount by one. Otherwise the two servers of a full

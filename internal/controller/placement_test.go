@@ -25,7 +25,7 @@ func newStorageView(serverCount, hostCount, zoneCount int) storageView {
 }
 
 func allocateVolumes(view storageView, open []clustermap.Volume, random *rand.Rand) []clustermap.Volume {
-	for _, pair := range choosePairs(view, open, clustermap.ClassStable, stablePartnerCount, random.Uint64) {
+	for _, pair := range choosePairs(view, view.usable, open, clustermap.ClassStable, stablePartnerCount, random.Uint64) {
 		open = append(open, clustermap.Volume{Servers: pair})
 	}
 	return open

@@ -93,25 +93,26 @@ func (s *storageManager) describeStorage(current *clustermap.Map) ([]wire.Storag
 			summary.UnavailableCount++
 		}
 	}
+	writable := selectWritable(view)
 	for index, state := range view.servers {
-		servers[index].StopRisk = findStopRisk(state, view, soleCopyCounts[state.Name])
+		servers[index].StopRisk = findStopRisk(state, writable, soleCopyCounts[state.Name])
 	}
 	return servers, summary
 }
 
-func findStopRisk(server *serverState, view storageView, soleCopyCount int) string {
+func findStopRisk(server *serverState, writable []*serverState, soleCopyCount int) string {
 	if soleCopyCount > 0 {
 		return fmt.Sprintf("%d of its volumes have no other complete, reachable copy", soleCopyCount)
 	}
 	firstHost := ""
-	for _, other := range view.usable {
+	for _, other := range writable {
 		if other != server && firstHost == "" {
 			firstHost = other.Host
 		} else if other != server && other.Host != firstHost {
 			return ""
 		}
 	}
-	if server.acceptsVolumes() {
+	if slices.Contains(writable, server) {
 		return "writes need storage servers with free space on two other hosts"
 	}
 	return ""

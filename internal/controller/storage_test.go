@@ -86,6 +86,23 @@ func TestDrainedStorageServerIsRemovedOnceStopped(t *testing.T) {
 	})
 }
 
+func TestDrainingServersTakeWritesAsALastResort(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		require.Less(t, c.measureOutage(func() {
+			require.NoError(t, c.getClient().DrainServer("storage-1"))
+			require.NoError(t, c.getClient().DrainServer("storage-2"))
+			c.Sleep(time.Second)
+			c.storage["storage-0"].Crash()
+			c.startStorage("storage-0")
+			c.Sleep(3 * time.Second)
+		}), time.Second)
+		require.NoError(t, c.getClient().CancelDrain("storage-1"))
+		c.waitUntilEmpty("storage-2", 30*time.Second)
+		c.verifyWrittenObjects()
+	})
+}
+
 func TestRepairSurvivesTheLossOfItsTarget(t *testing.T) {
 	t.Parallel()
 	runCluster(t, shape{metadataCount: 1, storageCount: 5, gatewayCount: 1}, func(c *cluster) {
