@@ -2,8 +2,11 @@
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
 FUZZ_TIME ?= 10s
+FIRST_SEED ?= 0
+SEED_COUNT ?= 10000
+WORKERS ?= $(shell nproc)
 
-.PHONY: release test-release test-models bench build test test-race lint format generate check-generated fuzz clean help
+.PHONY: simulate test-mutants release test-release test-models bench build test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
@@ -16,6 +19,12 @@ test-race: ## Run the short tests with the race detector
 
 test-models: ## Check the quick cases of the models in spec/ (needs spin and gcc)
 	spec/check.sh quick
+
+test-mutants: ## Check that the tests catch a planted violation of each safety rule
+	go test ./test/mutants -count=1 -timeout 60m -v -run TestEveryMutantIsCaught -mutants
+
+simulate: ## Simulate SEED_COUNT seeds from FIRST_SEED on WORKERS cores, and print the fault counts
+	go test ./internal/simulation -count=1 -timeout 0 -v -run TestSeeds -first-seed $(FIRST_SEED) -seed-count $(SEED_COUNT) -workers $(WORKERS)
 
 test-release: ## Run the main job from the unpacked archive, and from `go install` in a clone
 	scripts/check-release.sh

@@ -9,6 +9,11 @@ type Watcher interface {
 	// Refresh returns a map at least as new as every map that was published before
 	// the call. Concurrent calls share backend reads.
 	Refresh() (*Map, error)
+	// ReadVolumeIDLimit covers the maps that are still being published, which
+	// other processes may act on although Refresh misses them. Every volume that
+	// any process knew before the call is below the result, or below the
+	// NextVolumeID of a Refresh that starts after the call.
+	ReadVolumeIDLimit() (VolumeID, error)
 	// RequestRefresh starts a rate-limited refresh in the background. It never blocks.
 	RequestRefresh()
 	// WaitForVersion returns a map whose version is at least minimum, refreshing

@@ -157,6 +157,20 @@ func (w *Watcher) Refresh() (*clustermap.Map, error) {
 	return w.GetMap(), nil
 }
 
+// ReadVolumeIDLimit implements clustermap.Watcher. A map's proposal is durable
+// before its publication starts, and every higher proposal derives from it (R12).
+func (w *Watcher) ReadVolumeIDLimit() (clustermap.VolumeID, error) {
+	proposal, err := listFirstKey(w.store, proposalPrefix)
+	if proposal == "" {
+		return 0, err
+	}
+	record, err := readRecord(w.store, proposalPrefix+proposal)
+	if err != nil {
+		return 0, err
+	}
+	return record[len(record)-1].NextVolumeID, nil
+}
+
 // RequestRefresh implements clustermap.Watcher.
 func (w *Watcher) RequestRefresh() {
 	if !w.requested.Load() && !w.requested.Swap(true) {

@@ -243,6 +243,7 @@ func (c *cluster) setBackgroundFaults() {
 		conditions.DelayProbability, conditions.MaxDelay = 0.03, maxDelay
 		conditions.StallProbability, conditions.MaxStall = 0.005, maxDelay
 		faults.FailureProbability, faults.DelayProbability, faults.MaxDelay = 0.01, 0.05, maxDelay
+		faults.MaxPublicationDelay = c.scenario.MaxPublicationDelay
 	}
 	c.SetConditions(conditions)
 	if c.hostile != nil {

@@ -51,6 +51,8 @@ type Scenario struct {
 	FocusRole roleName
 	// MaxBackgroundDelay bounds the rare delays of messages, tasks and backend calls in ModeOverlapping.
 	MaxBackgroundDelay time.Duration
+	// MaxPublicationDelay is as in backendmodel.Faults.
+	MaxPublicationDelay time.Duration
 
 	Options role.Options
 }
@@ -98,6 +100,7 @@ func NewScenario(seed uint64) Scenario {
 		}
 		scenario.FaultDuration, scenario.MeanFaultInterval = 8*time.Second, 150*time.Millisecond
 	}
+	scenario.MaxPublicationDelay = chooseOne(random, 0, 0, 0, 1500*time.Millisecond)
 	if random.IntN(2) == 0 {
 		drawCollectionOptions(random, &scenario.Options.Collector, scenario.Mode)
 	}

@@ -111,7 +111,7 @@ func (s *Server) deleteVolume(v *volume) error {
 	index, _ := s.searchVolumes(v.id)
 	s.volumes = slices.Delete(s.volumes, index, index+1)
 	if v.listed { // A later map lists this server again, so an empty replica catches up.
-		s.updateVolumes(s.clusterMap, s.clusterMap.NextVolumeID)
+		s.updateVolumes(s.clusterMap)
 	}
 	return nil
 }

@@ -57,6 +57,8 @@ type Server struct {
 	volumeChanged sched.Condition
 
 	mutex sync.Mutex
+	// firstNewVolumeID is the lowest ID that neither an earlier process nor an applied map has seen.
+	firstNewVolumeID clustermap.VolumeID
 	// clusterMap is the last map that was applied, or nil until the server is ready.
 	clusterMap        *clustermap.Map
 	volumes           []*volume // Sorted by ID.
@@ -145,6 +147,10 @@ func (s *Server) listStoredVolumes() error {
 }
 
 func (s *Server) applyFirstMap() error {
+	volumeIDLimit, err := s.dependencies.Watcher.ReadVolumeIDLimit()
+	if err != nil {
+		return err
+	}
 	latest, err := s.dependencies.Watcher.Refresh()
 	if err != nil {
 		return err
@@ -154,7 +160,9 @@ func (s *Server) applyFirstMap() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateVolumes(latest, latest.NextVolumeID)
+	// The previous process may have used a newer map than latest, if its publication has not finished (R18).
+	s.firstNewVolumeID = max(volumeIDLimit, latest.NextVolumeID)
+	s.updateVolumes(latest)
 	return nil
 }
 
@@ -163,7 +171,7 @@ func (s *Server) applyMap(next *clustermap.Map) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.clusterMap != nil && next != nil && next.Version > s.clusterMap.Version {
-		s.updateVolumes(next, s.clusterMap.NextVolumeID)
+		s.updateVolumes(next)
 	}
 }
 

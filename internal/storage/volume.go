@@ -84,9 +84,9 @@ func (s *Server) addVolume(id clustermap.VolumeID) *volume {
 }
 
 // updateVolumes makes next the current map. The volumes with IDs from
-// firstNewID were allocated after this process started, so no earlier process
+// firstNewVolumeID were allocated after this process started, so no earlier process
 // can have acknowledged an append to them or sealed them.
-func (s *Server) updateVolumes(next *clustermap.Map, firstNewID clustermap.VolumeID) {
+func (s *Server) updateVolumes(next *clustermap.Map) {
 	now := s.runtime.Now()
 	for _, v := range s.volumes {
 		if v.isOpenInMap() {
@@ -101,12 +101,12 @@ func (s *Server) updateVolumes(next *clustermap.Map, firstNewID clustermap.Volum
 		}
 		v := s.addVolume(entry.ID)
 		v.entry, v.listed, v.assignedAt = entry, true, max(v.assignedAt, entry.ChangedAt)
-		if entry.ID >= firstNewID && v.loadState == loaded {
+		if entry.ID >= s.firstNewVolumeID && v.loadState == loaded {
 			v.caughtUp, v.sealed, v.openAt = true, entry.State != clustermap.VolumeOpen, now
 			v.tails = map[uint64]*extentTail{}
 		}
 	}
-	s.clusterMap = next
+	s.clusterMap, s.firstNewVolumeID = next, max(s.firstNewVolumeID, next.NextVolumeID)
 	s.maintenanceWake.Notify()
 }
 

@@ -128,7 +128,10 @@ func listDataMutants() []mutant {
 		}
 	}
 }`),
-		newMutant(18, "a restarted storage server trusts its disk", "storage/server.go", "s.updateVolumes(latest, latest.NextVolumeID)", "s.updateVolumes(latest, 0)"),
+		newMutant(18, "a restarted storage server trusts its disk", "storage/server.go", "= max(volumeIDLimit, latest.NextVolumeID)", "= min(volumeIDLimit, 0)"),
+		newMutant(18, "a restarted storage server ignores maps that are being published", "storage/server.go",
+			"= max(volumeIDLimit, latest.NextVolumeID)", "= max(min(volumeIDLimit, 0), latest.NextVolumeID)").
+			setTest(simulationPackage, "TestDiskLossDuringPublicationIsRepaired"),
 		newMutant(18, "a replica that has not caught up is a copy source", "storage/copy.go", "reply != nil && reply.CaughtUp", "reply != nil"),
 		newMutant(18, "a seal does not wait for appends in progress", "storage/recovery.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded").
 			setTest("internal/storage", "TestSealWaitsForAppendsInProgress"),

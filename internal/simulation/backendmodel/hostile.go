@@ -3,6 +3,7 @@ package backendmodel
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"time"
 
 	"tenure/internal/backend"
@@ -32,6 +33,8 @@ type Faults struct {
 	// DelayProbability is the probability that a call takes up to MaxDelay longer.
 	DelayProbability float64
 	MaxDelay         time.Duration
+	// MaxPublicationDelay bounds the extra duration of a put of a map, during which only some readers see it.
+	MaxPublicationDelay time.Duration
 	// FlickerProbability is the probability that an unacknowledged put appears and disappears.
 	FlickerProbability float64
 	// ReturnProbability is the probability that a deleted key returns, as after a duplicated put.
@@ -146,6 +149,11 @@ func (c *hostileClient) Put(partition backend.Partition, key string, value []byt
 		if s.DrawChance(c.faults.FlickerProbability / 2) {
 			e.visibility = visibility{changeAt: s.Now() + time.Hour, remainingGetCount: 1 + s.GetRandom().IntN(6)}
 		}
+	}
+	if c.faults.MaxPublicationDelay > 0 && strings.HasPrefix(key, "map/") {
+		s.CountFault("backend map publication delayed")
+		e.visibility = visibility{flickers: true}
+		c.process.Sleep(s.DrawDuration(0, c.faults.MaxPublicationDelay))
 	}
 	// The key becomes durable only as the call returns, which is the latest that the contract allows.
 	if err := c.runCall(func() {}); err != nil {

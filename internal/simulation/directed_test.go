@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/simulation/backendmodel"
+	"tenure/internal/simulation/simulator"
+)
+
+// TestDiskLossDuringPublicationIsRepaired covers a window that random faults
+// rarely hit. Processes act on a map whose put has not returned, so a restarted
+// storage server can read an older map than its predecessor did. It must still
+// catch up the volumes that the newer map allocated (R18).
+func TestDiskLossDuringPublicationIsRepaired(t *testing.T) {
+	for seed := range uint64(40) {
+		scenario := NewScenario(seed)
+		scenario.BackendModel, scenario.BackendCount, scenario.ClientTimeout = "", 0, time.Second
+		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
+			require.NoError(t, c.waitForFormation())
+			c.hostile.SetFaults(backendmodel.Faults{MaxPublicationDelay: 3 * time.Second, FlickerProbability: 0.5})
+			nextVolumeID, servers := c.maps.latest.NextVolumeID, c.listNodes(roleStorage)
+			for _, n := range servers {
+				c.crashNode(n)() // A restart seals every volume, so the next map allocates new ones.
+			}
+			require.True(t, s.WaitUntil(recoveryTimeout, func() bool { return c.maps.latest.NextVolumeID > nextVolumeID }))
+			writer := &client{workload: &workload{cluster: c, etags: map[string]string{}}}
+			for range 8 {
+				writer.sendPut(writer.addKey())
+			}
+			c.wipeDisk(servers[0])()
+			s.Sleep(time.Second)
+			c.hostile.SetFaults(backendmodel.Faults{})
+			require.NoError(t, writer.checkRecovery(), "seed=%d", seed)
+		}))
+	}
+}
