@@ -61,7 +61,7 @@ type Member struct {
 	Draining bool
 	// Stopping is set once the process has asked to hand over its shards and exit.
 	Stopping bool
-	// Isolated is set while most gateways cannot reach the member.
+	// Isolated is set while most gateways, or a gateway and the controller, cannot reach the member.
 	Isolated bool
 }
 

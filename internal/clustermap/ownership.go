@@ -18,7 +18,7 @@ func (d *Draft) SetStopping(incarnation IncarnationID) {
 	}
 }
 
-// SetIsolated records whether most gateways cannot reach incarnation.
+// SetIsolated records whether clients cannot reach incarnation.
 func (d *Draft) SetIsolated(incarnation IncarnationID, isolated bool) {
 	if member := d.FindMember(incarnation); member != nil {
 		changed := *member

@@ -172,7 +172,7 @@ func owesRelease(current *clustermap.Map, member clustermap.Member) bool {
 	})
 }
 
-// updateIsolation marks the members that most gateways cannot reach.
+// updateIsolation marks the members that most gateways cannot reach, or that neither a gateway nor the controller reaches.
 func (t *term) updateIsolation(draft *clustermap.Draft) {
 	gateways := t.listGateways()
 	if len(gateways) == 0 || t.runtime.Now()-t.startedAt < t.options.LeaseDuration/2 {
@@ -185,7 +185,9 @@ func (t *term) updateIsolation(draft *clustermap.Draft) {
 		}
 	}
 	for _, member := range draft.Members {
-		draft.SetIsolated(member.Incarnation, 2*complaintCounts[member.Incarnation] > len(gateways))
+		// Only a gateway with requests for the member complains, so one complaint suffices if this process's probes fail too.
+		count := complaintCounts[member.Incarnation]
+		draft.SetIsolated(member.Incarnation, 2*count > len(gateways) || count > 0 && !t.detector.getHealth(member.Incarnation).isReachable())
 	}
 }
 
