@@ -53,6 +53,10 @@ type observation struct {
 	refused          bool
 	// activeAt is when the member last answered that it reaches the backend.
 	activeAt time.Duration
+	// cutOffAt is when the member last answered that it does not, while this process's lists were fast.
+	cutOffAt time.Duration
+	// listStartedAt is when the latest list started, and listDuration how long the last finished one took.
+	listStartedAt, listDuration time.Duration
 }
 
 // detector observes leases in the backend, and probes members over the network.
@@ -146,7 +150,7 @@ func (d *detector) startObservations(members []clustermap.Member) {
 		}
 		d.observations[member.Incarnation] = observed
 		if !observed.listing {
-			observed.listing = true
+			observed.listing, observed.listStartedAt = true, c.runtime.Now()
 			c.runtime.Go(func() {
 				sequence, err := commitlog.GetHighestSequence(c.dependencies.Backend, member.Incarnation)
 				d.updateObservation(observed, func() { d.recordSequence(observed, sequence, err) })
@@ -182,9 +186,11 @@ func (d *detector) updateObservation(observed *observation, update func()) {
 //
 // A new batch resets the age only if a recent probe shows that the member runs and
 // reaches the backend. Otherwise it may be a put that landed late, and it earns
-// just enough to sustain a member that renews on schedule.
+// just enough to sustain a member that renews on schedule, or nothing if the member
+// has answered that it is cut off from a backend that this process finds fast.
 func (d *detector) recordSequence(observed *observation, sequence uint64, err error) {
 	options, now := &d.controller.options, d.controller.runtime.Now()
+	observed.listDuration = now - observed.listStartedAt
 	if err == nil && observed.listed {
 		observed.leaseAge += min(now-observed.listedAt, 2*options.getTickInterval())
 	}
@@ -193,7 +199,10 @@ func (d *detector) recordSequence(observed *observation, sequence uint64, err er
 			d.renewedAt = now
 		}
 		credit := observed.leaseAge
-		if !d.isRecent(observed.activeAt) {
+		switch {
+		case observed.cutOffAt > observed.activeAt && d.isRecent(observed.cutOffAt):
+			credit = 0
+		case !d.isRecent(observed.activeAt):
 			credit = options.getTickInterval() * 3 / 2
 		}
 		observed.sequence, observed.leaseAge = sequence, max(0, observed.leaseAge-credit)
@@ -215,6 +224,8 @@ func (d *detector) recordProbe(observed *observation, incarnation clustermap.Inc
 	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
 	if reply.ReachesBackend {
 		observed.activeAt = d.controller.runtime.Now()
+	} else if observed.listed && d.isRecent(observed.listedAt) && observed.listDuration < d.controller.options.getTickInterval()/4 {
+		observed.cutOffAt = d.controller.runtime.Now()
 	}
 	if reply.Leading {
 		observed.leadingAt = d.controller.runtime.Now()
