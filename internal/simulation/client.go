@@ -127,6 +127,9 @@ func (c *client) newRequest(operation history.Operation, execute func(*role.Gate
 func (c *client) sendAttempt(r *request) error {
 	c.Sleep(clientLatency)
 	gateways := c.listNodes(roleGateway)
+	if c.scenario.UsesOneGateway {
+		gateways = gateways[:1]
+	}
 	gatewayIndex := c.gatewayIndex % len(gateways)
 	record := r.operation
 	record.Client, record.Start = c.id, c.Now()

@@ -99,7 +99,7 @@ func (i *injector) runFaults() {
 		kind := chooseOne(i.GetRandom(), i.kinds...)
 		role := cmp.Or(i.scenario.FocusRole, chooseOne(i.GetRandom(), kind.roles...))
 		switch {
-		case role == roleBackend && i.hostile != nil:
+		case role == roleBackend && i.hostile != nil, role == roleGateway && i.scenario.UsesOneGateway:
 		case i.scenario.Mode == ModeSingle:
 			if i.injectFault(kind, i.chooseNode(role), singleFaultDuration) {
 				i.Sleep(singleFaultDuration + recoveryDelay)

@@ -37,6 +37,9 @@ type Scenario struct {
 	MaxThinkTime time.Duration
 	// LargeBodyProbability is the share of the bodies that are streamed in several chunks.
 	LargeBodyProbability float64
+	// UsesOneGateway sends every request to one gateway, which no fault targets.
+	// The other gateways then have no traffic with which to detect a failure.
+	UsesOneGateway bool
 	// ClientTimeout is how long a client waits for one attempt.
 	ClientTimeout time.Duration
 
@@ -100,6 +103,7 @@ func NewScenario(seed uint64) Scenario {
 		}
 		scenario.FaultDuration, scenario.MeanFaultInterval = 8*time.Second, 150*time.Millisecond
 	}
+	scenario.UsesOneGateway = scenario.Mode == ModeSingle && random.IntN(2) == 0
 	scenario.MaxPublicationDelay = chooseOne(random, 0, 0, 0, 1500*time.Millisecond)
 	if random.IntN(2) == 0 {
 		drawCollectionOptions(random, &scenario.Options.Collector, scenario.Mode)
