@@ -53,6 +53,7 @@ overloaded (load average 66 to 170 on 32 cores); the outage without any fault wa
 
 Among 270 processes on that machine, stopping the controller, its first standby and two more owners at once cost 3.08
 and 2.73 s. The log of the second run showed one wasted tick: the election had restarted the new controller's tick
-timer. It now keeps its phase.
+timer. It now keeps its phase. Three more runs took 2.80, 2.31 and 2.46 s, and one with 487 processes and six victims 2.37 s.
+In the two that were traced, every shard was open again 0.18 and 0.23 s after the election. The 2.80 s is unexplained.
 
 If the controller, both standbys and another owner fail silently at once, that owner's shards wait two leases.

@@ -46,7 +46,9 @@ show only that the protocol adds no rounds with size.
 | 1,000 | 2,030 | 1,502 | 1,976 | 2,044 | 164 kB | 0.29 s | 2.07 s |
 
 With real processes (40 gateways, 24 metadata, 200 storage and 6 backend servers on the same busy machine), the cluster
-was ready in 2.2 s. Idle, it used 2.3 cores in all, of which the controller's process used 0.13.
+was ready in 2.2 s. Idle, it used 2.3 cores in all, of which the controller's process used 0.13. With 487
+processes (70, 48, 360 and 9) it was ready in 2.8 s and used 5.1 cores, the controller 0.21. An idle metadata server costs
+about 0.03 cores and a storage server or gateway 0.005; that has not been profiled.
 
 ## Outcomes of bucket operations
 
