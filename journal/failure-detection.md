@@ -34,6 +34,9 @@ load to a cluster that is already struggling. No choice here affects safety.
 4. **Staggering candidates by 83 ms per rank.** Candidates observe on unaligned 250 ms ticks, so the third in rank
    sometimes won. It had not been watching the other victim, whose takeover then needed a second lease. Candidates that
    are not standbys now wait one more tick.
+5. **Counting a slow list as observed time.** On 60 seeds instead of 3, a backend that took up to 800 ms per call got a
+   healthy member sealed. Time that a list takes beyond a quarter of a tick no longer ages a lease, and a batch that a
+   slow list finds resets it.
 
 ## Figures
 

@@ -182,7 +182,7 @@ func (d *detector) updateObservation(observed *observation, update func()) {
 }
 
 // recordSequence adds to the lease's age only time that this process has observed:
-// not its own pauses, its failed lists, or periods in which no log grew, its own included.
+// not its own pauses, its failed or slow lists, or periods in which no log grew, its own included.
 //
 // A new batch resets the age only if a recent probe shows that the member runs and
 // reaches the backend. Otherwise it may be a put that landed late, and it earns
@@ -191,8 +191,10 @@ func (d *detector) updateObservation(observed *observation, update func()) {
 func (d *detector) recordSequence(observed *observation, sequence uint64, err error) {
 	options, now := &d.controller.options, d.controller.runtime.Now()
 	observed.listDuration = now - observed.listStartedAt
+	// A backend that is slow for this process delays the member's renewals and probe answers too.
+	backendDelay := max(0, observed.listDuration-options.getTickInterval()/4)
 	if err == nil && observed.listed {
-		observed.leaseAge += min(now-observed.listedAt, 2*options.getTickInterval())
+		observed.leaseAge += min(now-observed.listedAt-backendDelay, 2*options.getTickInterval())
 	}
 	if err == nil && sequence > observed.sequence {
 		if observed.sequence != 0 {
@@ -202,7 +204,7 @@ func (d *detector) recordSequence(observed *observation, sequence uint64, err er
 		switch {
 		case observed.cutOffAt > observed.activeAt && d.isRecent(observed.cutOffAt):
 			credit = 0
-		case !d.isRecent(observed.activeAt):
+		case !d.isRecent(observed.activeAt) && backendDelay == 0:
 			credit = options.getTickInterval() * 3 / 2
 		}
 		observed.sequence, observed.leaseAge = sequence, max(0, observed.leaseAge-credit)
