@@ -10,7 +10,7 @@ const (
 	// maxUncommittedBatches bounds the walk of Seal, and stops lease renewal while fence gets fail.
 	maxUncommittedBatches = 16
 	// saturationRate is the rate of decisions per second at which batches are MaxBatchInterval apart.
-	saturationRate     = 16000
+	saturationRate     = 14000
 	retryDelay         = 20 * time.Millisecond
 	truncationInterval = time.Second
 	deletionChunkSize  = 1000

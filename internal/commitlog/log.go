@@ -35,7 +35,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		RenewalInterval:   250 * time.Millisecond,
 		MaxConcurrentPuts: 4,
-		MaxBatchInterval:  2 * time.Millisecond,
+		MaxBatchInterval:  3 * time.Millisecond,
 		MaxPendingBytes:   8 << 20,
 		MaxWaiters:        1 << 16,
 	}
@@ -147,7 +147,9 @@ func (l *Log) Confirm(sequence uint64, waiter Waiter) {
 		return
 	}
 	l.unchecked = append(l.unchecked, waiter)
-	if !l.checkerRunning {
+	// While batches are paced, the fence get of the next one serves reads too.
+	pacedPutFollows := l.putCount > 0 && l.pacer.GetInterval(l.runtime.Now(), l.statistics.RecordCount) > 0
+	if !l.checkerRunning && !pacedPutFollows {
 		l.checkerRunning = true
 		l.runtime.Go(l.runFenceChecks)
 	}

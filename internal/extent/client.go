@@ -50,7 +50,7 @@ type Client struct {
 	streamWindow    *sched.Semaphore
 	readAheadMemory *sched.Semaphore
 	cache           *bodyCache
-	batchers        [classCount]batcher
+	batcher         batcher
 	writePool       sync.Pool // Of *batchedWrite.
 	monitorWake     sched.Signal
 
@@ -83,9 +83,7 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 		peers:           map[string]*peer{},
 	}
 	c.writePool.New = func() any { return &batchedWrite{done: runtime.NewSignal()} }
-	for class := range c.batchers {
-		c.batchers[class].client, c.batchers[class].class = c, clustermap.VolumeClass(class)
-	}
+	c.batcher.client, c.batcher.pacer = c, sched.Pacer{MaxInterval: options.MaxBatchInterval, SaturationRate: saturationRate}
 	runtime.Go(func() { c.runMonitor(ctx) })
 	return c
 }

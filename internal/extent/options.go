@@ -9,6 +9,8 @@ type Options struct {
 	// finishes or they reach TargetBatchBytes. See journal/extent-batching.md.
 	PipelineDepth    int
 	TargetBatchBytes int
+	// MaxBatchInterval limits how long a batch is held open under load.
+	MaxBatchInterval time.Duration
 	// MaxBatchedBytes limits the memory of small bodies that are being written.
 	MaxBatchedBytes int64
 	// MaxStreamedBytes limits the memory of large bodies that are being written. A slow client holds 1 MiB of it.
@@ -41,6 +43,7 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		PipelineDepth:       2,
+		MaxBatchInterval:    3 * time.Millisecond,
 		TargetBatchBytes:    256 << 10,
 		MaxBatchedBytes:     256 << 20,
 		MaxStreamedBytes:    512 << 20,

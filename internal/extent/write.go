@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"tenure/internal/buffer"
 	"tenure/internal/clustermap"
@@ -44,7 +43,7 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 	}
 	write.data = data.Bytes
 	piece := object.Piece{Length: size, Checksum: envelope.ComputeChecksum(data.Bytes)}
-	c.batchers[class].addWrite(write)
+	c.batcher.addWrite(class, write)
 	write.done.Wait(sched.Forever)
 	if write.data = nil; write.err != nil {
 		return nil, write.err
@@ -80,66 +79,4 @@ func readEnd(body io.Reader, scratch []byte) error {
 		return nil
 	}
 	return fmt.Errorf("read the body: %w", err)
-}
-
-// batchedWrite is a small body that waits for its batch.
-type batchedWrite struct {
-	data    []byte
-	scratch [1]byte
-	done    sched.Signal
-	// offset counts payload bytes from address, the first record of the batch.
-	address record.Address
-	offset  int
-	err     error
-}
-
-// batcher packs the small bodies of one class into appends. It has no timer and
-// no goroutine: a batch is sent by the write that fills it or finds the
-// pipeline free, or by the reply that frees the pipeline.
-type batcher struct {
-	client *Client
-	class  clustermap.VolumeClass
-
-	mutex         sync.Mutex
-	pending       []*batchedWrite
-	pendingBytes  int
-	inFlightCount int
-}
-
-func (b *batcher) addWrite(write *batchedWrite) {
-	b.mutex.Lock()
-	write.offset = b.pendingBytes
-	b.pending = append(b.pending, write)
-	b.pendingBytes += len(write.data)
-	b.sendAndUnlock()
-}
-
-// sendAndUnlock sends the pending writes if the batching policy permits it. It releases b.mutex.
-func (b *batcher) sendAndUnlock() {
-	writes, size, options := b.pending, b.pendingBytes, &b.client.options
-	if size == 0 || b.inFlightCount >= options.PipelineDepth && size < min(options.TargetBatchBytes, chunkPayloadBytes-smallBodyBytes) {
-		b.mutex.Unlock()
-		return
-	}
-	b.pending, b.pendingBytes = make([]*batchedWrite, 0, len(writes)), 0
-	b.inFlightCount++
-	b.mutex.Unlock()
-
-	records := allocateRecords(size)
-	for _, write := range writes {
-		record.PutPayload(records.Bytes, write.offset, write.data)
-	}
-	b.client.startUpload(&upload{class: b.class, records: records, done: func(address record.Address, err error) {
-		for _, write := range writes {
-			write.address, write.err = address, err
-			write.done.Notify()
-		}
-		b.mutex.Lock()
-		b.inFlightCount--
-		b.sendAndUnlock()
-	}}, len(writes), size)
-}
-
-func allocateRecords(payloadBytes int) *buffer.Buffer {
-	return buffer.Allocate(int(record.GetCount(int64(payloadBytes))) * record.Size)
 }

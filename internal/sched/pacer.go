@@ -8,7 +8,7 @@ const (
 	minPacerInterval = 500 * time.Microsecond
 )
 
-// Pacer spaces batches in proportion to the rate of the items in them. A lone
+// Pacer spaces batches in proportion to the square of the rate of the items in them. A lone
 // client is never delayed, and a loaded server pays the fixed cost of a batch
 // less often. It is not safe for concurrent use.
 type Pacer struct {
@@ -22,16 +22,23 @@ type Pacer struct {
 	previousBatch    time.Duration
 }
 
-// GetDelay returns how long to hold the next batch. itemCount is the number of items so far.
-func (p *Pacer) GetDelay(now time.Duration, itemCount uint64) time.Duration {
+// GetInterval returns the time between batches, or 0 for no pacing. itemCount is the number of items so far.
+func (p *Pacer) GetInterval(now time.Duration, itemCount uint64) time.Duration {
 	if elapsed := now - p.windowStart; elapsed >= pacerWindow {
-		rate := float64(itemCount-p.windowStartCount) / elapsed.Seconds()
-		p.interval = time.Duration(float64(p.MaxInterval) * min(1, rate/p.SaturationRate))
+		load := min(1, float64(itemCount-p.windowStartCount)/elapsed.Seconds()/p.SaturationRate)
+		if p.interval = time.Duration(float64(p.MaxInterval) * load * load); p.interval < minPacerInterval {
+			p.interval = 0
+		}
 		p.windowStart, p.windowStartCount = now, itemCount
 	}
+	return p.interval
+}
+
+// GetDelay returns how long to hold the next batch, so that it follows the previous one by GetInterval.
+func (p *Pacer) GetDelay(now time.Duration, itemCount uint64) time.Duration {
 	var delay time.Duration
-	if p.interval >= minPacerInterval {
-		delay = max(0, p.previousBatch+p.interval-now)
+	if interval := p.GetInterval(now, itemCount); interval > 0 {
+		delay = max(0, p.previousBatch+interval-now)
 	}
 	p.previousBatch = now + delay
 	return delay
