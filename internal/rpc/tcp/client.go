@@ -11,6 +11,7 @@ import (
 
 	"tenure/internal/buffer"
 	"tenure/internal/rpc"
+	"tenure/internal/sched"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 	// plus scanIntervalPerCall for each pending call, which bounds its CPU share.
 	minScanInterval     = time.Millisecond
 	scanIntervalPerCall = time.Microsecond
+	// saturationRate is the rate of requests per second at which a connection's writes are maxWriteInterval apart.
+	saturationRate   = 6000
+	maxWriteInterval = time.Millisecond
 )
 
 // peer is the sequence of connections to one address on one lane.
@@ -62,8 +66,7 @@ type pendingCall struct {
 // expires calls and closes the connection when it is idle.
 type clientConnection struct {
 	sendQueue
-	transport *Transport
-	address   string
+	address string
 
 	pending      map[uint64]pendingCall
 	lastCallID   uint64
@@ -76,8 +79,9 @@ type clientConnection struct {
 }
 
 func newClientConnection(transport *Transport, address string) *clientConnection {
-	connection := &clientConnection{transport: transport, address: address, pending: map[uint64]pendingCall{}}
-	connection.initialize()
+	connection := &clientConnection{address: address, pending: map[uint64]pendingCall{}}
+	connection.initialize(transport)
+	connection.pacer = sched.Pacer{MaxInterval: maxWriteInterval, SaturationRate: saturationRate}
 	return connection
 }
 
@@ -105,6 +109,7 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		return true, err
 	}
 	c.pending[c.lastCallID] = pendingCall{deadline: deadline, done: call.Done}
+	c.flushLocked(now)
 	return true, nil
 }
 
@@ -168,7 +173,7 @@ func (c *clientConnection) run(dialTime time.Duration) {
 	transport.counters.openConnections.Add(1)
 	defer transport.counters.openConnections.Add(-1)
 	go func() {
-		if err := c.writeFrames(connection, &transport.counters); err != nil {
+		if err := c.runWriter(connection); err != nil {
 			c.fail(err)
 		}
 	}()

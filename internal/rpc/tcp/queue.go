@@ -1,13 +1,14 @@
 package tcp
 
 import (
-	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/buffer"
+	"tenure/internal/sched"
 )
 
 const (
@@ -15,6 +16,13 @@ const (
 	maxRetainedBytes = 2 << 20
 	// yieldBelowBytes is the batch size below which the writer lets runnable goroutines add frames first.
 	yieldBelowBytes = 16 << 10
+	// maxInlineBytes limits the batch that a sender writes itself.
+	maxInlineBytes = 64 << 10
+	// A frame that follows the previous flush within burstGap is part of a burst.
+	burstGap = 20 * time.Microsecond
+	// burstScore rises by burstWeight for a frame in a burst, and falls by 1 for any other.
+	burstWeight   = 3
+	maxBurstScore = 16
 )
 
 // frameBatch holds the frames of one write.
@@ -33,7 +41,7 @@ type queuedAttachment struct {
 }
 
 // appendSegments appends the batch's bytes in wire order.
-func (b *frameBatch) appendSegments(segments net.Buffers) net.Buffers {
+func (b *frameBatch) appendSegments(segments [][]byte) [][]byte {
 	start := 0
 	for _, attachment := range b.attachments {
 		segments = append(segments, b.encoded[start:attachment.offset], attachment.data.Bytes)
@@ -59,13 +67,27 @@ type sendQueue struct {
 	mutex sync.Mutex
 	batch frameBatch
 	// queuedBytes is the memory of batch and of the batch being written.
-	queuedBytes int
-	closed      bool
-	writerIdle  bool
-	wakeWriter  chan struct{}
+	queuedBytes   int
+	closed        bool
+	writerIdle    bool
+	wakeWriter    chan struct{}
+	lastFlushTime time.Duration
+	burstScore    int
+	// pacer spaces the writes of a connection that carries many small requests.
+	pacer      sched.Pacer
+	frameCount uint64
+
+	transport *Transport
+	// The remaining fields belong to the goroutine that last cleared writerIdle.
+	destination         *stream
+	writing             frameBatch
+	segments, unwritten [][]byte
+	writeErr            error
 }
 
-func (q *sendQueue) initialize() { q.wakeWriter = make(chan struct{}, 1) }
+func (q *sendQueue) initialize(transport *Transport) {
+	q.transport, q.wakeWriter = transport, make(chan struct{}, 1)
+}
 
 // enqueueLocked encodes one frame. The queue must not be closed.
 func (q *sendQueue) enqueueLocked(callID uint64, tag uint32, message msgp.Marshaler, attachment *buffer.Buffer) error {
@@ -82,9 +104,9 @@ func (q *sendQueue) enqueueLocked(callID uint64, tag uint32, message msgp.Marsha
 	}
 	q.batch.encoded = encoded
 	q.batch.frameCount++
+	q.frameCount++
 	q.batch.memoryBytes += size
 	q.queuedBytes += size
-	q.wakeWriterLocked()
 	return nil
 }
 
@@ -102,43 +124,89 @@ func (q *sendQueue) closeLocked() {
 	q.wakeWriterLocked()
 }
 
-// exchangeBatch accounts for the written batch, waits for frames and swaps them
-// into it. It returns false once the queue is closed.
-func (q *sendQueue) exchangeBatch(written *frameBatch) bool {
-	writtenBytes := written.memoryBytes
-	written.reset()
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.queuedBytes -= writtenBytes
-	if q.batch.frameCount == 0 && !q.closed {
-		q.writerIdle = true
-		q.mutex.Unlock()
-		<-q.wakeWriter
-		q.mutex.Lock()
+// flushLocked makes sure that the queued frames get written. It never waits for
+// the network, and it may release the mutex temporarily.
+func (q *sendQueue) flushLocked(now time.Duration) {
+	if now-q.lastFlushTime < burstGap {
+		q.burstScore = min(q.burstScore+burstWeight, maxBurstScore)
+	} else {
+		q.burstScore = max(q.burstScore-1, 0)
 	}
-	if q.batch.memoryBytes < yieldBelowBytes {
-		q.mutex.Unlock()
-		runtime.Gosched()
-		q.mutex.Lock()
+	q.lastFlushTime = now
+	if !q.writerIdle {
+		return
 	}
-	q.batch, *written = *written, q.batch
-	return !q.closed
+	q.writerIdle = false
+	if q.burstScore == 0 && q.pacer.GetInterval(now, q.frameCount) == 0 && q.batch.memoryBytes <= maxInlineBytes {
+		q.writeBatchLocked(false)
+		q.lastFlushTime = q.transport.getTime()
+		if q.writing.frameCount == 0 && q.batch.frameCount == 0 && !q.closed {
+			q.writerIdle = true
+			return
+		}
+	}
+	q.wakeWriter <- struct{}{}
 }
 
-// writeFrames sends queued frames until the queue is closed or a write fails.
-func (q *sendQueue) writeFrames(destination *stream, counters *counters) error {
-	var batch frameBatch
-	var segments, unwritten net.Buffers
-	for q.exchangeBatch(&batch) {
-		segments = batch.appendSegments(segments[:0])
-		unwritten = segments
-		byteCount, err := destination.writeSegments(&unwritten)
-		if err != nil {
-			return err
-		}
-		counters.writes.Add(1)
-		counters.framesSent.Add(uint64(batch.frameCount))
-		counters.bytesSent.Add(uint64(byteCount))
+// writeBatchLocked continues q.writing, or else starts on q.batch. It releases
+// the mutex meanwhile. It leaves q.writing empty if everything was written.
+func (q *sendQueue) writeBatchLocked(mayWait bool) {
+	resuming := q.writing.frameCount > 0
+	if !resuming {
+		q.batch, q.writing = q.writing, q.batch
 	}
-	return nil
+	q.mutex.Unlock()
+	if resuming {
+		q.unwritten, q.writeErr = q.destination.socket.writeSegments(q.unwritten, mayWait)
+	} else {
+		q.segments = q.writing.appendSegments(q.segments[:0])
+		q.countBatch()
+		q.unwritten, q.writeErr = q.destination.writeSegments(q.segments, mayWait)
+	}
+	writtenBytes := 0
+	if len(q.unwritten) == 0 && q.writeErr == nil {
+		writtenBytes = q.writing.memoryBytes
+		q.writing.reset()
+	}
+	q.mutex.Lock()
+	q.queuedBytes -= writtenBytes
+}
+
+func (q *sendQueue) countBatch() {
+	byteCount := 0
+	for _, segment := range q.segments {
+		byteCount += len(segment)
+	}
+	counters := &q.transport.counters
+	counters.writes.Add(1)
+	counters.framesSent.Add(uint64(q.writing.frameCount))
+	counters.bytesSent.Add(uint64(byteCount))
+}
+
+// runWriter sends the frames that their senders did not, until the queue is closed or a write fails.
+func (q *sendQueue) runWriter(destination *stream) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.destination = destination
+	for !q.closed && q.writeErr == nil {
+		if q.writing.frameCount == 0 && q.batch.frameCount == 0 {
+			q.writerIdle = true
+			q.mutex.Unlock()
+			<-q.wakeWriter
+			q.mutex.Lock()
+			continue
+		}
+		if q.batch.memoryBytes < yieldBelowBytes {
+			delay := q.pacer.GetDelay(q.transport.getTime(), q.frameCount)
+			q.mutex.Unlock()
+			if delay > 0 {
+				time.Sleep(delay)
+			} else {
+				runtime.Gosched()
+			}
+			q.mutex.Lock()
+		}
+		q.writeBatchLocked(true)
+	}
+	return q.writeErr
 }

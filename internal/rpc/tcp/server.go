@@ -25,8 +25,7 @@ var errReplyDropped = fmt.Errorf("%w: the reply was dropped because the peer's s
 // serverConnection receives requests and sends their replies.
 type serverConnection struct {
 	sendQueue
-	transport *Transport
-	socket    net.Conn
+	socket net.Conn
 	// refusalBytes counts the bytes queued since the queue was last below its limit.
 	refusalBytes int
 	// freeResponders belongs to the reader goroutine.
@@ -34,8 +33,8 @@ type serverConnection struct {
 }
 
 func (t *Transport) serveConnection(socket *net.TCPConn) {
-	c := &serverConnection{transport: t, socket: socket}
-	c.initialize()
+	c := &serverConnection{socket: socket}
+	c.initialize(t)
 	defer c.shutDown()
 	defer context.AfterFunc(t.ctx, c.shutDown)()
 	connection, err := t.openStream(socket, sideServer)
@@ -46,7 +45,7 @@ func (t *Transport) serveConnection(socket *net.TCPConn) {
 	t.counters.openConnections.Add(1)
 	defer t.counters.openConnections.Add(-1)
 	go func() {
-		if c.writeFrames(connection, &t.counters) != nil {
+		if c.runWriter(connection) != nil {
 			c.shutDown()
 		}
 	}()
@@ -100,6 +99,7 @@ func (r *responder) Respond(message msgp.Marshaler, attachment *buffer.Buffer, e
 	if c.closed {
 		return
 	}
+	defer c.flushLocked(c.transport.getTime())
 	initialBytes := c.queuedBytes
 	if initialBytes < c.transport.options.MaxQueuedBytes {
 		c.refusalBytes = 0

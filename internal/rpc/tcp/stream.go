@@ -20,14 +20,18 @@ const keepAliveIdleTime = 2 * time.Minute
 // stream is an authenticated connection.
 type stream struct {
 	net.Conn
-	// buffered lies below the TLS layer, and is nil without TLS.
+	socket *rawSocket
+	// buffered lies between the TLS layer and socket, and is nil without TLS.
 	buffered *bufferedSocket
 }
 
 // openStream configures socket and performs the handshakes.
 func (t *Transport) openStream(socket *net.TCPConn, local side) (*stream, error) {
-	connection := &stream{Conn: socket}
-	err := configureSocket(socket, t.options.AcknowledgementTimeout)
+	raw, err := newRawSocket(socket)
+	connection := &stream{Conn: raw, socket: raw}
+	if err == nil {
+		err = configureSocket(socket, t.options.AcknowledgementTimeout)
+	}
 	if err == nil {
 		err = socket.SetDeadline(time.Now().Add(t.options.HandshakeTimeout))
 	}
@@ -60,7 +64,7 @@ func configureSocket(socket *net.TCPConn, acknowledgementTimeout time.Duration) 
 }
 
 func (s *stream) startTLS(config *tls.Config, local side) error {
-	s.buffered = &bufferedSocket{Conn: s.Conn, reader: bufio.NewReaderSize(s.Conn, readBufferBytes)}
+	s.buffered = &bufferedSocket{rawSocket: s.socket, reader: bufio.NewReaderSize(s.Conn, readBufferBytes)}
 	encrypted := tls.Server(s.buffered, config)
 	if local == sideClient {
 		encrypted = tls.Client(s.buffered, config)
@@ -75,27 +79,34 @@ func (s *stream) startTLS(config *tls.Config, local side) error {
 	return fmt.Errorf("%w: TLS failed; both nodes need the same TLS settings and certificate authority: %w", ErrRejected, err)
 }
 
-// writeSegments consumes segments with as few system calls as possible.
-func (s *stream) writeSegments(segments *net.Buffers) (int64, error) {
+// writeSegments sends segments with as few system calls as possible. Unless
+// mayWait is set, it never blocks, and returns what the kernel did not accept.
+// The caller passes that to socket.writeSegments before it sends anything else.
+func (s *stream) writeSegments(segments [][]byte, mayWait bool) (unwritten [][]byte, err error) {
 	if s.buffered == nil {
-		return segments.WriteTo(s.Conn)
+		return s.socket.writeSegments(segments, mayWait)
 	}
 	s.buffered.startBatch()
-	byteCount, err := segments.WriteTo(s.Conn)
-	return byteCount, errors.Join(err, s.buffered.finishBatch())
+	for index := 0; index < len(segments) && err == nil; index++ {
+		_, err = s.Conn.Write(segments[index])
+	}
+	clear(segments)
+	unwritten, flushErr := s.buffered.finishBatch(mayWait)
+	return unwritten, errors.Join(err, flushErr)
 }
 
-// maxRecordBatchBytes limits the TLS records that are collected for one system call.
+// maxRecordBatchBytes limits the TLS records that are collected for one system call. It is well above maxInlineBytes.
 const maxRecordBatchBytes = 256 << 10
 
 // bufferedSocket lets one system call carry many TLS records.
 type bufferedSocket struct {
-	net.Conn
+	*rawSocket
 	reader *bufio.Reader
 	// mutex is needed because the reading goroutine may write a TLS alert.
 	mutex    sync.Mutex
 	batching bool
 	records  []byte
+	segment  [1][]byte
 }
 
 func (b *bufferedSocket) Read(data []byte) (int, error) { return b.reader.Read(data) }
@@ -103,11 +114,14 @@ func (b *bufferedSocket) Read(data []byte) (int, error) { return b.reader.Read(d
 func (b *bufferedSocket) Write(data []byte) (int, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.records = append(b.records, data...)
-	if b.batching && len(b.records) < maxRecordBatchBytes {
+	if !b.batching {
+		return b.Conn.Write(data)
+	}
+	if b.records = append(b.records, data...); len(b.records) < maxRecordBatchBytes {
 		return len(data), nil
 	}
-	return len(data), b.flushLocked()
+	_, err := b.flushLocked(true)
+	return len(data), err
 }
 
 func (b *bufferedSocket) startBatch() {
@@ -116,15 +130,14 @@ func (b *bufferedSocket) startBatch() {
 	b.batching = true
 }
 
-func (b *bufferedSocket) finishBatch() error {
+func (b *bufferedSocket) finishBatch(mayWait bool) (unwritten [][]byte, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.batching = false
-	return b.flushLocked()
+	return b.flushLocked(mayWait)
 }
 
-func (b *bufferedSocket) flushLocked() error {
-	_, err := b.Conn.Write(b.records)
-	b.records = b.records[:0]
-	return err
+func (b *bufferedSocket) flushLocked(mayWait bool) (unwritten [][]byte, err error) {
+	b.segment[0], b.records = b.records, b.records[:0]
+	return b.writeSegments(b.segment[:], mayWait)
 }
