@@ -40,6 +40,7 @@ type Router struct {
 	reachability reachability
 	heldCount    atomic.Int64
 	retryCount   atomic.Uint64
+	relayCount   atomic.Uint64
 }
 
 // NewRouter returns a Router. watcher must know a map before the first call.
@@ -180,12 +181,12 @@ func (r *Router) callWhileOwner(current *clustermap.Map, owner *clustermap.Membe
 	return attempt.reply, attempt.err
 }
 
-// selectRelay returns a random reachable member if direct calls to owner fail, or else nil.
+// selectRelay returns the next reachable member if direct calls to owner fail, or else nil.
 func (r *Router) selectRelay(current *clustermap.Map, owner *clustermap.Member) *clustermap.Member {
 	if !r.reachability.needsRelay(owner.Incarnation) {
 		return nil
 	}
-	start := int(r.endpoint.Runtime.Random() % uint64(len(current.Members)))
+	start := int(r.relayCount.Add(1) % uint64(len(current.Members)))
 	for offset := range current.Members {
 		member := &current.Members[(start+offset)%len(current.Members)]
 		if member != owner && !r.reachability.isFailing(member.Incarnation) {
