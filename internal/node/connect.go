@@ -32,7 +32,11 @@ type Connection struct {
 
 // Connect returns a Connection without contacting any node. self is the zero
 // Node for an administration command. The caller closes Transport.
-func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (connection *Connection, err error) {
+func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (*Connection, error) {
+	return connectWithRuntime(settings, self, sched.NewSystem(), logger)
+}
+
+func connectWithRuntime(settings *config.Config, self config.Node, runtime sched.Runtime, logger *slog.Logger) (connection *Connection, err error) {
 	transportOptions := tcp.GetDefaultOptions()
 	transportOptions.Secret = []byte(settings.Cluster.ID + "\n" + settings.Cluster.Secret)
 	if transportOptions.TLS, err = settings.TLS.NewConfig(); err != nil {
@@ -47,7 +51,7 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 	if connection.placement, err = placement.New(buildTopology(settings)); err != nil {
 		return nil, err
 	}
-	endpoint := rpc.Endpoint{Runtime: sched.NewSystem(), Transport: connection.Transport}
+	endpoint := rpc.Endpoint{Runtime: runtime, Transport: connection.Transport}
 	if connection.BackendClient, err = backendclient.New(endpoint, buildTopology(settings), backendclient.GetDefaultOptions()); err != nil {
 		return nil, err
 	}

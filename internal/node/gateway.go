@@ -38,18 +38,18 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 	if err != nil {
 		return nil, err
 	}
+	options := s3.GetDefaultOptions()
 	if settings.CertificateFile != "" {
 		keyPair, err := tls.LoadX509KeyPair(settings.CertificateFile, settings.KeyFile)
 		if err != nil {
 			return nil, fmt.Errorf("load s3.certificate_file and s3.key_file: %w", err)
 		}
-		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{keyPair}, MinVersion: tls.VersionTLS12})
+		options.TLS = &tls.Config{Certificates: []tls.Certificate{keyPair}, MinVersion: tls.VersionTLS12}
 	}
-	options := s3.GetDefaultOptions()
 	options.RootAccessKeyID, options.RootSecretKey, options.ClusterSecret = settings.AccessKey, settings.SecretKey, []byte(p.settings.Cluster.Secret)
 	options.Domain, options.Region = settings.Domain, settings.Region
 	gateway := &gatewayService{process: p, Gateway: role.StartGateway(ctx, p.Environment, p.Options)}
-	gateway.server = s3.NewServer(gateway.Store, options, p.Logger)
+	gateway.server = s3.NewServer(gateway.Store, p.loops, options, p.Logger)
 	gateway.traffic = startTrafficRecorder(ctx, p.Endpoint.Runtime, gateway.server)
 	p.statusPage = admin.NewStatusPage(p.newAdminClient(gateway.Follower).ReadStatus)
 	go func() {

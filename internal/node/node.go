@@ -18,7 +18,9 @@ import (
 	"tenure/internal/admin"
 	"tenure/internal/config"
 	"tenure/internal/datadir"
+	"tenure/internal/eventloop"
 	"tenure/internal/rpc"
+	"tenure/internal/sched"
 	"tenure/internal/telemetry"
 )
 
@@ -41,6 +43,8 @@ type process struct {
 	*Connection
 	self    config.Node
 	version string
+	// loops is set for a gateway, and is then also its runtime.
+	loops *eventloop.Pool
 	// directory is nil for a node without data_dir. Only the exit of the process
 	// releases its lock, which must outlast every goroutine that writes.
 	directory *datadir.Directory
@@ -56,12 +60,15 @@ type process struct {
 func Run(settings *config.Config, self config.Node, version string, signals <-chan os.Signal, logger *slog.Logger) error {
 	ballast := tuneRuntime(self)
 	defer runtime.KeepAlive(ballast)
-	connection, err := Connect(settings, self, logger)
+	p := &process{self: self, version: version, failures: make(chan error, 1)}
+	scheduler, err := p.startRuntime()
 	if err != nil {
 		return err
 	}
-	defer connection.Transport.Close()
-	p := &process{Connection: connection, self: self, version: version, failures: make(chan error, 1)}
+	if p.Connection, err = connectWithRuntime(settings, self, scheduler, logger); err != nil {
+		return err
+	}
+	defer p.Transport.Close()
 	if err := p.openDataDirectory(); err != nil {
 		return err
 	}
@@ -88,6 +95,17 @@ func Run(settings *config.Config, self config.Node, version string, signals <-ch
 		p.stopService(running, received, signals)
 		return nil
 	}
+}
+
+// startRuntime gives a gateway's event loops three quarters of the processors. The rest run its calls to other nodes.
+func (p *process) startRuntime() (scheduler sched.Runtime, err error) {
+	if p.self.Role != config.RoleGateway {
+		return sched.NewSystem(), nil
+	}
+	loopCount := max(1, runtime.GOMAXPROCS(0)*3/4)
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), loopCount+2))
+	p.loops, err = eventloop.Start(loopCount)
+	return p.loops, err
 }
 
 func (p *process) stopService(running service, received os.Signal, signals <-chan os.Signal) {

@@ -5,9 +5,8 @@ import (
 	"encoding/xml"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"tenure/internal/object"
+	"tenure/internal/sched"
 )
 
 type deleteDocument struct {
@@ -69,22 +68,19 @@ func (r *request) deleteEntries(entries []deleteEntry) ([]*apiError, error) {
 	}
 	caller := r.getCaller()
 	results := make([]*apiError, len(entries))
-	var group errgroup.Group
-	var nextIndex atomic.Int64
-	for range min(len(entries), r.server.options.DeleteConcurrency) {
-		group.Go(func() error {
-			for index := nextIndex.Add(1) - 1; index < int64(len(entries)); index = nextIndex.Add(1) - 1 {
-				if err := r.deleteEntry(caller, &entries[index]); err != nil {
-					if results[index] = convertError(err); results[index] == errUnavailable {
-						nextIndex.Store(int64(len(entries)))
-						return err
-					}
-				}
-			}
+	var failed atomic.Bool
+	return results, sched.RunParallel(r.server.loops, len(entries), r.server.options.DeleteConcurrency, func(index int) error {
+		if failed.Load() {
 			return nil
-		})
-	}
-	return results, group.Wait()
+		}
+		if err := r.deleteEntry(caller, &entries[index]); err != nil {
+			if results[index] = convertError(err); results[index] == errUnavailable {
+				failed.Store(true)
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func (r *request) deleteEntry(caller object.Caller, entry *deleteEntry) error {

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/clustermap"
+	"tenure/internal/eventloop"
 	"tenure/internal/object"
 )
 
@@ -165,7 +166,10 @@ func startFixture(t testing.TB, edits ...func(*Options)) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, store: newMemoryStore(), address: listener.Addr().String(), credentials: rootCredentials}
 	f.client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
-	f.server = NewServer(f.store, options, slog.New(slog.DiscardHandler))
+	loops, err := eventloop.Start(2)
+	require.NoError(t, err)
+	t.Cleanup(loops.Close)
+	f.server = NewServer(f.store, loops, options, slog.New(slog.DiscardHandler))
 	served := make(chan error, 1)
 	go func() { served <- f.server.Serve(listener) }()
 	t.Cleanup(func() {

@@ -14,6 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/eventloop"
+	"tenure/internal/sched"
+
 	"tenure/internal/sigv4"
 )
 
@@ -26,7 +29,7 @@ func (noDeadlines) SetWriteDeadline(time.Time) error { return nil }
 const fuzzTimestamp = "20270101T000000Z"
 
 func newFuzzRequest(method, target, body string) *request {
-	r := NewServer(newMemoryStore(), getTestOptions(), slog.New(slog.DiscardHandler)).acquireRequest(noDeadlines{})
+	r := NewServer(newMemoryStore(), &eventloop.Pool{System: sched.NewSystem()}, getTestOptions(), slog.New(slog.DiscardHandler)).acquireRequest(noDeadlines{})
 	r.method, r.target, r.body, r.contentLength = []byte(method), []byte(target), strings.NewReader(body), int64(len(body))
 	r.startedAt, _ = time.Parse(sigv4.TimeFormat, fuzzTimestamp)
 	return r

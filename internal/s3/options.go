@@ -1,6 +1,9 @@
 package s3
 
-import "time"
+import (
+	"crypto/tls"
+	"time"
+)
 
 // Fixed limits. docs/s3.md lists them.
 const (
@@ -28,6 +31,8 @@ type Options struct {
 	Domain string
 	// Region is reported to clients. Signatures for any region are accepted.
 	Region string
+	// TLS, if set, makes the server speak HTTPS.
+	TLS *tls.Config
 
 	// MaxConnections is the count of open connections above which a new one gets 503 and is closed.
 	MaxConnections int

@@ -18,6 +18,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"tenure/internal/clustermap"
+	"tenure/internal/eventloop"
 	"tenure/internal/sigv4"
 )
 
@@ -31,6 +32,9 @@ const (
 // Server is an S3 endpoint.
 type Server struct {
 	store       Store
+	loops       *eventloop.Pool
+	open        connectionSet
+	stopping    atomic.Bool
 	options     Options
 	logger      *slog.Logger
 	rootKey     clustermap.AccessKey
@@ -45,8 +49,10 @@ type Server struct {
 }
 
 // NewServer returns a Server that is ready for Serve. options starts from GetDefaultOptions.
-func NewServer(store Store, options Options, logger *slog.Logger) *Server {
-	server := &Server{store: store, options: options, logger: logger}
+// Requests run on loops, so store must block only through loops as its sched.Runtime.
+func NewServer(store Store, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
+	server := &Server{store: store, loops: loops, options: options, logger: logger}
+	server.open.connections = map[*trackedConnection]struct{}{}
 	server.rootKey = clustermap.AccessKey{ID: options.RootAccessKeyID, Administrator: true}
 	server.counters.operations = make([]operationCounters, len(operations))
 	server.transport = server.newTransport()
@@ -104,7 +110,8 @@ func (r *request) finishResponse(err error) {
 		case failure == errOverloaded:
 			r.server.counters.rejectedRequests.Add(1)
 		case failure == errUnavailable:
-			r.logFailure(err, string(requestID[:]))
+			r.server.logRarely("S3 request failed", "operation", operations[r.operation].name,
+				"bucket", r.name.Bucket, "key", r.name.Key, "request_id", string(requestID[:]), "error", err)
 		}
 		r.response.setError(failure, requestID[:])
 	}
@@ -112,10 +119,10 @@ func (r *request) finishResponse(err error) {
 	r.server.counters.operations[r.operation].recordRequest(r.response.status, time.Since(r.startedAt))
 }
 
-func (r *request) logFailure(err error, requestID string) {
-	now, previous := time.Now().UnixNano(), r.server.failureLoggedAt.Load()
-	if time.Duration(now-previous).Abs() >= failureLogInterval && r.server.failureLoggedAt.CompareAndSwap(previous, now) {
-		r.server.logger.Warn("S3 request failed", "operation", operations[r.operation].name,
-			"bucket", r.name.Bucket, "key", r.name.Key, "request_id", requestID, "error", err)
+// logRarely logs at most one warning per failureLogInterval.
+func (s *Server) logRarely(message string, attributes ...any) {
+	now, previous := time.Now().UnixNano(), s.failureLoggedAt.Load()
+	if time.Duration(now-previous).Abs() >= failureLogInterval && s.failureLoggedAt.CompareAndSwap(previous, now) {
+		s.logger.Warn(message, attributes...)
 	}
 }

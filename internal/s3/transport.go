@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -9,13 +8,10 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/net/netutil"
 )
 
 const (
-	// spareConnectionCount is how many connections above MaxConnections are accepted, to be answered with 503.
-	spareConnectionCount = 1024
-	writeBufferBytes     = 32 << 10
+	writeBufferBytes = 32 << 10
 	// An unread body within these limits is discarded before the response. Closing
 	// the connection instead would reset it, and the client could miss the response.
 	maxDrainBytes = 32 << 20
@@ -27,7 +23,7 @@ func (s *Server) newTransport() *fasthttp.Server {
 		Handler:       s.handleRequest,
 		ExpectHandler: s.handleExpectation,
 		ErrorHandler:  s.handleProtocolError,
-		ConnState:     s.countConnection,
+		ConnState:     recordConnectionState,
 		Logger:        slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 		// Headers and a small body arrive in one read, and leave in one write.
 		ReadBufferSize:  maxHeaderBytes,
@@ -40,27 +36,10 @@ func (s *Server) newTransport() *fasthttp.Server {
 		NoDefaultContentType:          true,
 		SecureErrorLogMessage:         true,
 		LazyRequestTime:               true,
-		CloseOnShutdown:               true,
 		Name:                          "Tenure",
 		ReadTimeout:                   s.options.HeaderTimeout,
 		WriteTimeout:                  s.options.StallTimeout,
 		IdleTimeout:                   s.options.IdleTimeout,
-	}
-}
-
-// Serve accepts connections until Shutdown, and then returns nil. For TLS, wrap listener with tls.NewListener.
-func (s *Server) Serve(listener net.Listener) error {
-	return s.transport.Serve(netutil.LimitListener(listener, s.options.MaxConnections+spareConnectionCount))
-}
-
-// Shutdown closes the listeners and idle connections, and waits for the requests in flight or for ctx.
-func (s *Server) Shutdown(ctx context.Context) error { return s.transport.ShutdownWithContext(ctx) }
-
-func (s *Server) countConnection(_ net.Conn, state fasthttp.ConnState) {
-	if state == fasthttp.StateNew {
-		s.connectionCount.Add(1)
-	} else if state == fasthttp.StateClosed {
-		s.connectionCount.Add(-1)
 	}
 }
 
@@ -85,7 +64,7 @@ func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 		err = r.execute()
 	}
 	r.finishResponse(err)
-	if r.body != nil && !r.drainBody() {
+	if r.body != nil && !r.drainBody() || s.stopping.Load() {
 		exchange.SetConnectionClose()
 	}
 	r.sendResponse(exchange)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/object"
+	"tenure/internal/sched"
 )
 
 func TestExpectContinue(t *testing.T) {
@@ -70,16 +71,16 @@ func TestRequestTimeoutEndsAnActiveUpload(t *testing.T) {
 	f.openConnection().sendText(text[:len(text)-1]).readReply().requireStatus(t, 400, "RequestTimeout")
 }
 
-// holdKey blocks the operations on key "held" until release is called.
+// holdKey blocks one operation on key "held" until release is called.
 func (f *fixture) holdKey() (release func()) {
-	released := make(chan struct{})
+	released := f.server.loops.NewSignal()
 	f.store.setIntercept(func(_ string, name object.Name) error {
 		if name.Key == "held" {
-			<-released
+			released.Wait(sched.Forever)
 		}
 		return nil
 	})
-	return func() { close(released) }
+	return released.Notify
 }
 
 func TestRequestLimit(t *testing.T) {

@@ -1,0 +1,116 @@
+package s3
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// spareConnectionCount is how many connections above MaxConnections are accepted, to be answered with 503.
+	spareConnectionCount = 1024
+	// pollInterval spaces the checks of Shutdown, and the attempts to accept after a failure or at the limit.
+	pollInterval = 20 * time.Millisecond
+)
+
+// trackedConnection lets Shutdown find the connections that have no request.
+type trackedConnection struct {
+	net.Conn
+	active atomic.Bool
+}
+
+// connectionSet holds what Shutdown must close.
+type connectionSet struct {
+	mutex       sync.Mutex
+	listeners   []net.Listener
+	connections map[*trackedConnection]struct{}
+}
+
+func recordConnectionState(connection net.Conn, state fasthttp.ConnState) {
+	connection.(*trackedConnection).active.Store(state == fasthttp.StateActive)
+}
+
+// Serve accepts TCP connections until Shutdown, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	s.open.mutex.Lock()
+	s.open.listeners = append(s.open.listeners, listener)
+	s.open.mutex.Unlock()
+	for !s.stopping.Load() {
+		if s.connectionCount.Load() >= int64(s.options.MaxConnections+spareConnectionCount) {
+			time.Sleep(pollInterval)
+			continue
+		}
+		err := s.acceptConnection(listener)
+		switch {
+		case err == nil || s.stopping.Load():
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // Such as the limit of open files.
+			s.logRarely("accepting an S3 connection failed", "error", err)
+			time.Sleep(pollInterval)
+		}
+	}
+	return nil
+}
+
+func (s *Server) acceptConnection(listener net.Listener) error {
+	accepted, err := listener.Accept()
+	if err != nil {
+		return err
+	}
+	s.connectionCount.Add(1)
+	if err = s.loops.Serve(accepted, s.serveConnection); err != nil {
+		s.connectionCount.Add(-1)
+	}
+	return err
+}
+
+func (s *Server) serveConnection(connection net.Conn) {
+	defer s.connectionCount.Add(-1)
+	if s.options.TLS != nil {
+		connection = tls.Server(connection, s.options.TLS)
+	}
+	tracked := &trackedConnection{Conn: connection}
+	// This bounds the TLS handshake's writes. A failure here recurs in the first transfer.
+	_ = tracked.SetDeadline(time.Now().Add(s.options.HeaderTimeout))
+	s.open.mutex.Lock()
+	s.open.connections[tracked] = struct{}{}
+	s.open.mutex.Unlock()
+	if err := s.transport.ServeConn(tracked); err != nil {
+		s.logger.Debug("S3 connection failed", "error", err)
+	}
+	s.open.mutex.Lock()
+	delete(s.open.connections, tracked)
+	s.open.mutex.Unlock()
+}
+
+// Shutdown closes the listeners and idle connections, and waits for the requests in flight or for ctx.
+func (s *Server) Shutdown(ctx context.Context) (err error) {
+	s.stopping.Store(true)
+	s.open.mutex.Lock()
+	for _, listener := range s.open.listeners {
+		err = errors.Join(err, listener.Close())
+	}
+	s.open.listeners = nil
+	s.open.mutex.Unlock()
+	for ; s.connectionCount.Load() > 0 && ctx.Err() == nil; time.Sleep(pollInterval) {
+		s.expireIdleConnections()
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (s *Server) expireIdleConnections() {
+	s.open.mutex.Lock()
+	defer s.open.mutex.Unlock()
+	for connection := range s.open.connections {
+		if !connection.active.Load() {
+			_ = connection.SetReadDeadline(time.Now()) // A connection that fails this is closing already.
+		}
+	}
+}
