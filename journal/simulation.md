@@ -1,0 +1,62 @@
+# Simulation: design and the bugs that it found
+
+## Problem
+
+The promises depend on windows of a few milliseconds: a put in flight at a seal, a map that only some readers see. A
+test on real processes takes seconds for each fault and cannot be replayed. The protocol code is written in blocking
+style, so it could not be driven as a state machine either.
+
+## Design
+
+- **Coroutines.** Each goroutine is an `iter.Pull` coroutine, and a seeded scheduler picks the next one. `testing/synctest`
+  gives virtual time but leaves the order of goroutines to the Go runtime, so it was not tried. A crash unwinds tasks with a
+  panic; deferred calls run but cannot block or send.
+- **Cost.** The aim was 0.1 s of CPU for a seed. The first version took 0.18 s for about 60,000 steps. The profile was flat
+  apart from garbage collection; with `GCPercent` 600 a seed takes about 0.12 s.
+- **One fault mix for each seed.** A seed uses 15% to 60% of the fault kinds, so that those occur often enough to interact.
+
+## Bugs found
+
+A seed reproduces a bug only at the commit where it failed, so the last column names what guards against each one now.
+
+| # | Effect | Cause | Found by | Guard |
+|---|---|---|---|---|
+| 1 | A backend replica that missed any value over 1 KiB never caught up | `msgp:limit arrays:1024` also limits byte slices, so the fetch reply could not be decoded | 13 of the first 1,000 seeds | every replicated seed with a restart |
+| 2 | A metadata server never rejoined | It was admitted and sealed in maps that it never read, so it had no log to reveal its fence, and was refused forever | 3 of the first 1,000 seeds | the convergence check |
+| 3 | **A shard could never be opened again** (R7) | An open read its replay position before its flush. The shard was not yet in the log's table, so truncation passed that position | 2 of 1,000 seeds | a mutant |
+| 4 | No controller, indefinitely | A drained server won the election, took dead members that it had not probed for successors, resigned before its seals committed, and won again | 1 of 12,000 seeds | the convergence check |
+| 5 | **An acknowledged object kept one copy**, and the empty replica was a valid copy source (R18) | Processes act on a map before its put returns. A wiped storage server read an older map than its predecessor, and took a used volume for a new one | reading the code; then 1 of 12 directed runs | `TestDiskLossDuringPublicationIsRepaired`, a mutant |
+| 6 | An outage that did not end (P5) | A member reached only the backend. Isolation needed a majority of gateways, but only a gateway with requests for the member complains | a controller test, after fix 5 changed its random draws | that test; `Scenario.UsesOneGateway` |
+| 7 | A cut from the backend took 3.03 s, against a target of 3 s | Each put that landed late extended the lease | the same | that test; the worst of 120 runs is 2.40 s |
+
+Bug 5 shows a limit of random search: 12,000 random seeds missed it, and so did 6,000 more after slow map publication was
+added as a fault. It needs a new volume, an append, a wipe and a restart inside one publication. For bug 7, shortening the
+probe's validity from 2 ticks to 1.5 was tried first; it fixed one case and left the other at 3.03 s.
+
+One failure was the simulation's own: it waited for clients before cancelling its drains, and two drained storage servers
+of three left no volume. The controller now falls back to draining servers in that case.
+
+## What the mutants showed
+
+The first version caught 40 of 48 mutants within 600 seeds. The survivors pointed at faults that were missing:
+
+| Survivor | Why | Change | First failing seed afterwards |
+|---|---|---|---|
+| A read needs no fence get | A gateway always learned of the takeover first | Cut an owner and a gateway off together | 6 |
+| A seal does not put the tail again | A flickering batch was eventually read by a retry | A put that is read a few times and then vanishes | 99 |
+| A replica merges only one peer | Backend faults were too far apart | Seeds with frequent, brief faults on one role | 58 |
+| An owner accepts a condemned volume | The window is short | Background delays of up to 3 s | 1,356 |
+| An owner accepts any stamp | No delay outlasted the retention. A 16 s pause at a random request did not help within 1,500 seeds | Also hold a gateway's requests in the network for 16 s | 130 |
+| Bug 3 put back | A takeover tests one instant of a log | Check twice a second that a takeover could read everything | 156 |
+
+A first failing seed is one sample of a wide distribution: after unrelated changes, the first row's was 532. Three mutants
+are left to unit tests. Ignoring boot IDs, and sealing without waiting for appends, survived 1,500 seeds. Not sealing a
+replica on request was caught at seed 994 once, and later survived 5,000, because the map seals the volume as well.
+
+## History checker
+
+Porcupine's memory is quadratic in a history's length, and its search is exponential in concurrent reads. Since each write
+has its own content, a version is current during one interval, and most events are implied by others. The checker keeps
+the last read and the first refusal of each version, orders equal reads, and cuts the history where nothing is in flight.
+A purpose-built checker was not written, so that the verdict stays Porcupine's. A property test compares the reduced
+check with Porcupine on 5,000 unreduced histories, a fifth or more of them illegal.
