@@ -92,9 +92,9 @@ func (s *Server) GetStatistics() wire.Statistics {
 	for _, serving := range current.listServingShards() {
 		indexStatistics := serving.index.GetStatistics()
 		statistics.ServingShards++
-		statistics.IndexEntries += int64(indexStatistics.EntryCount)
+		statistics.IndexEntries += indexStatistics.EntryCount
 		statistics.IndexRuns += int64(indexStatistics.RunCount)
-		statistics.IndexBytes += int64(indexStatistics.RunBytes)
+		statistics.IndexBytes += indexStatistics.RunBytes
 	}
 	return statistics
 }

@@ -234,7 +234,7 @@ func (f *fixture) readReply(response *http.Response, err error) reply {
 
 func (f *fixture) sendRequest(request *http.Request) reply {
 	f.t.Helper()
-	return f.readReply(f.client.Do(request)) //nolint:bodyclose // readReply closes it.
+	return f.readReply(f.client.Do(request))
 }
 
 func (f *fixture) sendSigned(method, target, body string, headers ...string) reply {
@@ -278,7 +278,7 @@ func (c *rawConnection) sendText(text string) *rawConnection {
 
 func (c *rawConnection) readReply() reply {
 	c.fixture.t.Helper()
-	return c.fixture.readReply(http.ReadResponse(c.reader, nil)) //nolint:bodyclose // readReply closes it.
+	return c.fixture.readReply(http.ReadResponse(c.reader, nil))
 }
 
 func waitUntil(t testing.TB, condition func() bool) {
