@@ -19,6 +19,7 @@ entries per owner it is an estimated 40 minutes per scan, not measured, during w
 - **Stale counts.** A count from before a volume's last write makes a full volume look empty. A count is used only if it is one grace period newer than that write.
 - **Padding.** Appends are padded to 4 KiB, so relocated tiny objects could look dead again forever. A piece counts as at least 512 bytes.
 - **Open volumes.** Six of them can hold 3 GiB in two copies, more than the whole target of 1.2 GB. Idle ones are sealed and collected, one at a time.
+- **A full cluster.** With no free space nothing could be relocated, so deleting 90% of the objects freed nothing. Storage servers now keep headroom for relocation.
 - **Successful relocations are not subtracted from a scan's counts.** It would save one scan, but the proof would no longer come from one snapshot.
 
 ## Measurements

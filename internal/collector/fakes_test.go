@@ -95,7 +95,7 @@ func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) 
 }
 
 func (c *fakeCluster) getStorageStatus(*storagewire.StatusRequest) (*storagewire.Status, error) {
-	status := &storagewire.Status{}
+	status := &storagewire.Status{FreeBytes: 1 << 30}
 	for _, volume := range c.current.Volumes {
 		status.Volumes = append(status.Volumes, storagewire.VolumeStatus{ID: volume.ID, UsedBytes: int64(len(c.volumes[volume.ID]))})
 	}

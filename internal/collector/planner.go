@@ -70,7 +70,7 @@ func (p *planner) runRound() {
 		p.counters.liveBytes.Store(0)
 		return
 	}
-	sizes := p.fetchVolumeSizes(current)
+	sizes, availableBytes := p.fetchVolumeSizes(current)
 	current = p.Watcher.GetMap()
 	reports, uploadVolumes := p.takeReports(current.Members)
 	p.updateActivity(current, sizes, uploadVolumes)
@@ -78,7 +78,7 @@ func (p *planner) runRound() {
 	if counts == nil {
 		return
 	}
-	next := buildPlan(current, counts, p.activity, &p.options)
+	next := buildPlan(current, counts, p.activity, availableBytes, &p.options)
 	p.counters.storedBytes.Store(next.storedBytes)
 	p.counters.liveBytes.Store(next.liveBytes)
 	if len(next.sealed)+len(next.condemned)+len(next.removed) == 0 {
@@ -94,8 +94,9 @@ func (p *planner) runRound() {
 		"removed_count", len(next.removed), "stored_bytes", next.storedBytes, "live_bytes", next.liveBytes)
 }
 
-// fetchVolumeSizes returns the size of the larger replica of each volume that a reachable storage server lists.
-func (p *planner) fetchVolumeSizes(current *clustermap.Map) map[clustermap.VolumeID]int64 {
+// fetchVolumeSizes returns the size of the larger replica of each volume that a reachable storage server lists,
+// and the space on those servers that relocation may use.
+func (p *planner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clustermap.VolumeID]int64, availableBytes int64) {
 	statuses := make([]*storagewire.Status, len(current.StorageServers))
 	request := &storagewire.StatusRequest{MapVersion: current.Version, AllVolumes: true}
 	err := sched.RunParallel(p.Endpoint.Runtime, len(statuses), statusConcurrency, func(index int) (err error) {
@@ -106,16 +107,17 @@ func (p *planner) fetchVolumeSizes(current *clustermap.Map) map[clustermap.Volum
 	if err != nil {
 		p.Logger.Debug("reading volume sizes failed", "error", err)
 	}
-	sizes := make(map[clustermap.VolumeID]int64, len(current.Volumes))
+	sizes = make(map[clustermap.VolumeID]int64, len(current.Volumes))
 	for _, status := range statuses {
 		if status == nil {
 			continue
 		}
+		availableBytes += status.FreeBytes + status.HeadroomBytes
 		for _, replica := range status.Volumes {
 			sizes[replica.ID] = max(sizes[replica.ID], replica.UsedBytes)
 		}
 	}
-	return sizes
+	return sizes, availableBytes
 }
 
 func (p *planner) updateActivity(current *clustermap.Map, sizes map[clustermap.VolumeID]int64, uploadVolumes map[clustermap.VolumeID]bool) {

@@ -38,7 +38,7 @@ func (c candidate) getLiveRatio() float64 {
 
 // buildPlan selects the volumes to collect, lowest share of live bytes first. The
 // limited backlog lets the others lose more data while relocation is the bottleneck.
-func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.VolumeID]volumeActivity, options *Options) plan {
+func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.VolumeID]volumeActivity, availableBytes int64, options *Options) plan {
 	var result plan
 	var candidates []candidate
 	var backlogBytes int64
@@ -61,6 +61,8 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveRatio(), right.getLiveRatio()) })
 	backlogLimit := max(options.RelocationBacklogBytes*int64(len(current.Members)), result.storedBytes/minBacklogDivisor)
+	// A volume is freed only after its last piece has moved, so two copies of the backlog must fit, with a margin of 2.
+	spaceLimit := availableBytes / 4
 	for _, selected := range candidates {
 		switch {
 		case selected.volume.State == clustermap.VolumeOpen:
@@ -68,7 +70,7 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 			if len(result.sealed) == 0 {
 				result.sealed = append(result.sealed, selected.volume.ID)
 			}
-		case selected.liveBytes == 0 || backlogBytes < backlogLimit:
+		case selected.liveBytes == 0 || backlogBytes == 0 || backlogBytes < backlogLimit && backlogBytes+selected.liveBytes <= spaceLimit:
 			result.condemned = append(result.condemned, selected.volume.ID)
 			backlogBytes += selected.liveBytes
 		}

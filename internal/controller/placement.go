@@ -75,10 +75,18 @@ func selectWritable(view storageView) []*serverState {
 	if spansTwoHosts(view.usable) || slices.ContainsFunc(view.servers, isUnobserved) {
 		return view.usable
 	}
-	return slices.DeleteFunc(slices.Clone(view.servers), func(server *serverState) bool {
-		return !server.isReady() || server.Lost || server.status.FreeBytes <= 0
+	withHeadroom := slices.DeleteFunc(slices.Clone(view.servers), func(server *serverState) bool {
+		return !server.isReady() || server.Lost || server.getAvailableBytes() <= 0
 	})
+	withSpace := slices.DeleteFunc(slices.Clone(withHeadroom), func(server *serverState) bool { return server.status.FreeBytes <= 0 })
+	if spansTwoHosts(withSpace) {
+		return withSpace
+	}
+	// Clients cannot write, but relocation needs open volumes to free space.
+	return withHeadroom
 }
+
+func (s *serverState) getAvailableBytes() int64 { return s.status.FreeBytes + s.status.HeadroomBytes }
 
 func spansTwoHosts(servers []*serverState) bool {
 	return slices.ContainsFunc(servers, func(server *serverState) bool { return server.Host != servers[0].Host })
@@ -150,17 +158,17 @@ func preferServers(servers []*serverState, isPreferred func(*serverState) bool) 
 func drawByFreeSpace(servers []*serverState, drawRandom func() uint64) *serverState {
 	var totalBytes uint64
 	for _, server := range servers {
-		totalBytes += uint64(server.status.FreeBytes)
+		totalBytes += uint64(server.getAvailableBytes())
 	}
 	if totalBytes == 0 {
 		return nil
 	}
 	remaining := drawRandom() % totalBytes
 	for _, server := range servers {
-		if remaining < uint64(server.status.FreeBytes) {
+		if remaining < uint64(server.getAvailableBytes()) {
 			return server
 		}
-		remaining -= uint64(server.status.FreeBytes)
+		remaining -= uint64(server.getAvailableBytes())
 	}
 	return nil
 }

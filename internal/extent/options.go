@@ -37,6 +37,9 @@ type Options struct {
 	MaxHedgeDelay       time.Duration
 	// CacheBytes limits the cache of small bodies. 0 disables it. See journal/body-cache.md.
 	CacheBytes int64
+	// MayUseHeadroom lets writes use the space that full servers keep for relocation. Only the
+	// collector sets it, since a cluster whose clients use it up cannot free space. See journal/space-collection.md.
+	MayUseHeadroom bool
 }
 
 // GetDefaultOptions returns the options for production.

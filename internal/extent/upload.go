@@ -100,7 +100,7 @@ func (c *Client) prepareAttempt(u *upload, worst health, now time.Duration) (sen
 			records = copyPayloads(records)
 		}
 		record.PutChecksums(records.Bytes, address)
-		request := &wire.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion}
+		request := &wire.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion, MayUseHeadroom: c.options.MayUseHeadroom}
 		for index, server := range started.servers {
 			wire.Append.WithLane(selectLane(u.recordCount)).Send(c.endpoint, server.address, c.options.CallTimeout, request, func(reply *wire.AppendReply, err error) {
 				if err == nil && reply.MapVersion > mapVersion && reply.MapVersion > c.watcher.GetMap().Version {

@@ -101,7 +101,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		Node: environment.Node, Owner: started.Server, Logger: environment.Logger,
 	}, options.Controller)
 	// Relocation reads each body once.
-	options.Extent.CacheBytes = 0
+	options.Extent.CacheBytes, options.Extent.MayUseHeadroom = 0, true
 	started.Collector = collector.Start(ctx, collector.Dependencies{
 		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Controller: started.Controller,
 		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger),

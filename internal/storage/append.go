@@ -17,7 +17,8 @@ type write struct {
 	address record.Address
 	records []byte
 	// isAppend is set for a gateway's write, which a seal must wait for.
-	isAppend bool
+	isAppend       bool
+	mayUseHeadroom bool
 	// done is called without Server.mutex, after the records are synced or have failed.
 	done func(error)
 }
@@ -55,7 +56,7 @@ func (s *Server) handleAppend(request *wire.AppendRequest, respond func(*wire.Ap
 		s.mutex.Unlock()
 		respond(reply, err)
 	}
-	appended := write{address: request.Address, records: records, isAppend: true, done: finish}
+	appended := write{address: request.Address, records: records, isAppend: true, mayUseHeadroom: request.MayUseHeadroom, done: finish}
 
 	s.mutex.Lock()
 	var err error
@@ -116,6 +117,9 @@ func (s *Server) enqueueWrite(v *volume, added write) error {
 	size := int64(len(added.records))
 	if v.removed {
 		return fmt.Errorf("%w: volume=%d", wire.ErrUnknownVolume, v.id)
+	}
+	if added.mayUseHeadroom && s.freeBytes < size && s.headroomBytes >= size {
+		s.freeBytes, s.headroomBytes = s.freeBytes+size, s.headroomBytes-size
 	}
 	if s.freeBytes < size {
 		s.freeBytes = 0

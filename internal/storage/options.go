@@ -8,6 +8,8 @@ type Options struct {
 	ReserveBytes int64
 	// MaxUsedBytes limits the space that the server's replicas take. 0 means the whole disk.
 	MaxUsedBytes int64
+	// MaxHeadroomBytes limits the last eighth of the space, which only relocation may use.
+	MaxHeadroomBytes int64
 	// MaxQueuedAppendBytes and MaxQueuedReadBytes limit the requests that wait for the disk.
 	MaxQueuedAppendBytes int64
 	MaxQueuedReadBytes   int64
@@ -37,6 +39,7 @@ type Options struct {
 // GetDefaultOptions returns the options for production.
 func GetDefaultOptions() Options {
 	return Options{
+		MaxHeadroomBytes:       1 << 30,
 		ReserveBytes:           256 << 20,
 		MaxQueuedAppendBytes:   256 << 20,
 		MaxQueuedReadBytes:     256 << 20,

@@ -64,6 +64,7 @@ type Server struct {
 	volumes           []*volume // Sorted by ID.
 	capacityBytes     int64
 	freeBytes         int64
+	headroomBytes     int64
 	queuedAppendBytes int64
 	queuedReadBytes   int64
 	taskCounts        [taskPoolCount]int

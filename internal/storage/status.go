@@ -5,6 +5,9 @@ import (
 	"tenure/internal/storage/wire"
 )
 
+// headroomDivisor is the lowest ratio of the capacity to the headroom.
+const headroomDivisor = 8
+
 func (s *Server) handlePing(_ *rpc.Empty, respond func(*rpc.Empty, error)) {
 	s.mutex.Lock()
 	ready := s.clusterMap != nil
@@ -28,7 +31,7 @@ func (s *Server) handleGetStatus(request *wire.StatusRequest, respond func(*wire
 func (s *Server) GetStatus(allVolumes bool) wire.Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	status := wire.Status{Ready: s.clusterMap != nil, MapVersion: s.getMapVersion(), CapacityBytes: s.capacityBytes, FreeBytes: s.freeBytes}
+	status := wire.Status{Ready: s.clusterMap != nil, MapVersion: s.getMapVersion(), CapacityBytes: s.capacityBytes, FreeBytes: s.freeBytes, HeadroomBytes: s.headroomBytes}
 	for _, v := range s.volumes {
 		status.UsedBytes += v.usedBytes
 		if v.entry == nil || v.removed {
@@ -74,6 +77,7 @@ func (s *Server) updateSpace() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.capacityBytes, s.freeBytes = capacityBytes, max(freeBytes, 0)
+	s.headroomBytes = min(max(freeBytes, 0), s.options.MaxHeadroomBytes, capacityBytes/headroomDivisor)
+	s.capacityBytes, s.freeBytes = capacityBytes, max(freeBytes, 0)-s.headroomBytes
 	return nil
 }

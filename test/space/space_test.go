@@ -40,8 +40,14 @@ type testStore struct {
 	client  *s3.Client
 }
 
-func startStore(t *testing.T) *testStore {
+// startStore starts a cluster whose storage servers have diskQuota, or no quota if it is empty.
+func startStore(t *testing.T, diskQuota config.ByteSize) *testStore {
 	cluster := clustertest.Start(t, localcluster.Options{Configure: func(settings *config.Config) {
+		for index := range settings.Nodes {
+			if settings.Nodes[index].Role == config.RoleStorage {
+				settings.Nodes[index].DiskQuota = diskQuota
+			}
+		}
 		settings.Cluster.VolumeSize = "1MiB"
 		settings.Collection.Interval = "250ms"
 		settings.Collection.GracePeriod = "3s"
@@ -120,7 +126,7 @@ func TestSpaceIsReclaimedAcrossCrashes(t *testing.T) {
 	// Each of the six open volumes may hold a volume's size of garbage, in two copies.
 	const reserveBytes = 6 * 2 * volumeBytes
 	t.Parallel()
-	s, runtime := startStore(t), sched.NewSystem()
+	s, runtime := startStore(t, ""), sched.NewSystem()
 	completion, etags := s.startUpload("upload", partBytes), make([]string, objectCount)
 	require.NoError(t, sched.RunParallel(runtime, objectCount, 8, func(number int) (err error) {
 		etags[number], err = s.putObject(fmt.Sprint(number), objectBytes)
@@ -169,7 +175,7 @@ func TestSpaceIsReclaimedAcrossCrashes(t *testing.T) {
 func TestLifecycleRulesExpireObjectsAndUploads(t *testing.T) {
 	const objectBytes = 1000
 	t.Parallel()
-	s := startStore(t)
+	s := startStore(t, "")
 	_, err := s.client.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
 		Bucket: aws.String(bucketName),
 		LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
@@ -198,4 +204,35 @@ func TestLifecycleRulesExpireObjectsAndUploads(t *testing.T) {
 	}
 	_, err = s.client.CompleteMultipartUpload(t.Context(), retainedUpload)
 	require.NoError(t, err)
+}
+
+func TestFullClusterAcceptsWritesAfterDeletes(t *testing.T) {
+	const objectBytes, refillCount = 32 << 10, 200
+	t.Parallel()
+	s := startStore(t, "16MiB")
+	s.client = sdktest.NewClient(s.cluster, 0, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
+	var etags []string
+	for {
+		etag, err := s.putObject(fmt.Sprint(len(etags)), objectBytes)
+		if err != nil {
+			break
+		}
+		etags = append(etags, etag)
+	}
+	require.Greater(t, len(etags), 2*refillCount)
+	for number := range etags {
+		if number%10 != 0 {
+			_, err := s.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: aws.String(bucketName), Key: aws.String(fmt.Sprint(number))})
+			require.NoError(t, err)
+		}
+	}
+	for number := range refillCount {
+		s.waitUntil("a write succeeds", func() bool {
+			_, err := s.putObject(fmt.Sprint("refill/", number), objectBytes)
+			return err == nil
+		})
+	}
+	for number := 0; number < len(etags); number += 10 {
+		require.NoError(t, s.verifyObject(fmt.Sprint(number), objectBytes, etags[number]))
+	}
 }

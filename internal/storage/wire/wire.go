@@ -51,6 +51,8 @@ type AppendRequest struct {
 	Address        record.Address
 	// MapVersion is the version of a map that lists the volume.
 	MapVersion clustermap.Version
+	// MayUseHeadroom is set for relocation, which must succeed on a full server.
+	MayUseHeadroom bool
 }
 
 // AppendReply tells the gateway the server's map version, so that it learns of new volumes early.
@@ -88,6 +90,8 @@ type Status struct {
 	// CapacityBytes is the size of the disk, and FreeBytes what remains of it above the reserve.
 	CapacityBytes int64
 	FreeBytes     int64
+	// HeadroomBytes is the space beyond FreeBytes that only relocation may use.
+	HeadroomBytes int64
 	// UsedBytes is the sum over all of the server's replicas.
 	UsedBytes int64
 	// Volumes is sorted by ID.

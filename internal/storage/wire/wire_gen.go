@@ -65,14 +65,15 @@ func (z AppendReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AppendRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Address.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Address")
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
+	o = msgp.AppendBool(o, z.MayUseHeadroom)
 	return
 }
 
@@ -105,6 +106,14 @@ func (z *AppendRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayUseHeadroom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayUseHeadroom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -119,7 +128,7 @@ func (z *AppendRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AppendRequest) Msgsize() (s int) {
-	s = 1 + z.Address.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -555,9 +564,9 @@ func (z SealRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Ready"
-	o = append(o, 0x86, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0x87, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendBool(o, z.Ready)
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -568,6 +577,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "FreeBytes"
 	o = append(o, 0xa9, 0x46, 0x72, 0x65, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.FreeBytes)
+	// string "HeadroomBytes"
+	o = append(o, 0xad, 0x48, 0x65, 0x61, 0x64, 0x72, 0x6f, 0x6f, 0x6d, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.HeadroomBytes)
 	// string "UsedBytes"
 	o = append(o, 0xa9, 0x55, 0x73, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.UsedBytes)
@@ -630,6 +642,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FreeBytes")
 				return
 			}
+		case "HeadroomBytes":
+			z.HeadroomBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeadroomBytes")
+				return
+			}
 		case "UsedBytes":
 			z.UsedBytes, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -673,7 +691,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Volumes {
 		s += z.Volumes[za0001].Msgsize()
 	}
