@@ -95,7 +95,9 @@ func (s *Server) handleProtocolError(exchange *fasthttp.RequestCtx, err error) {
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
 		failure = newError(400, "RequestHeaderSectionTooLarge", "The request line and headers exceed %d bytes.", maxHeaderBytes)
 	} else if cause, ok := errors.AsType[net.Error](err); ok && cause.Timeout() {
-		failure = errRequestTimeout
+		// The connection may be idle in a client's pool, which could take a response for that of its next request.
+		_ = exchange.Conn().Close()
+		return
 	}
 	_ = exchange.Conn().SetWriteDeadline(time.Now().Add(drainTimeout)) // A failure here recurs in the write.
 	r := s.acquireRequest(exchange.Conn())
