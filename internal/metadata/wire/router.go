@@ -23,6 +23,7 @@ const (
 	minRetryDelay       = 4 * time.Millisecond
 	maxRetryDelay       = 64 * time.Millisecond
 	maxHeldRequests     = 16384
+	relayCount          = 2
 	broadcastFanOut     = 64
 )
 
@@ -40,7 +41,6 @@ type Router struct {
 	reachability reachability
 	heldCount    atomic.Int64
 	retryCount   atomic.Uint64
-	relayCount   atomic.Uint64
 }
 
 // NewRouter returns a Router. watcher must know a map before the first call.
@@ -160,12 +160,12 @@ func selectMethod(request *Request) rpc.Method[Request, Reply] {
 	return Execute
 }
 
-// callWhileOwner sends request to owner, and through another member as well if
+// callWhileOwner sends request to owner, and through other members as well if
 // direct calls fail. It stops waiting once a map moves shard.
 func (r *Router) callWhileOwner(current *clustermap.Map, owner *clustermap.Member, shard clustermap.ShardID, request *Request) (*Reply, error) {
-	attempt := &parallelAttempt{done: r.endpoint.Runtime.NewSignal(), pendingCount: 1}
-	if relay := r.selectRelay(current, owner); relay != nil {
-		attempt.pendingCount++
+	relays := r.selectRelays(current, owner)
+	attempt := &parallelAttempt{done: r.endpoint.Runtime.NewSignal(), pendingCount: 1 + len(relays)}
+	for _, relay := range relays {
 		Relay.Send(r.endpoint, relay.Address, LaterAttemptTimeout, &RelayRequest{Owner: owner.Incarnation, Request: *request}, attempt.receiveReply)
 	}
 	selectMethod(request).Send(r.endpoint, owner.Address, LaterAttemptTimeout, request, func(reply *Reply, err error) {
@@ -181,19 +181,20 @@ func (r *Router) callWhileOwner(current *clustermap.Map, owner *clustermap.Membe
 	return attempt.reply, attempt.err
 }
 
-// selectRelay returns the next reachable member if direct calls to owner fail, or else nil.
-func (r *Router) selectRelay(current *clustermap.Map, owner *clustermap.Member) *clustermap.Member {
+// selectRelays returns the members to relay through, if direct calls to owner
+// fail. There are two, so that one that is dead or shares the fault costs no timeout.
+func (r *Router) selectRelays(current *clustermap.Map, owner *clustermap.Member) (relays []*clustermap.Member) {
 	if !r.reachability.needsRelay(owner.Incarnation) {
 		return nil
 	}
-	start := int(r.relayCount.Add(1) % uint64(len(current.Members)))
+	start := int(r.endpoint.Runtime.Random() % uint64(len(current.Members)))
 	for offset := range current.Members {
 		member := &current.Members[(start+offset)%len(current.Members)]
-		if member != owner && !r.reachability.isFailing(member.Incarnation) {
-			return member
+		if len(relays) < relayCount && member != owner && !r.reachability.isFailing(member.Incarnation) {
+			relays = append(relays, member)
 		}
 	}
-	return nil
+	return relays
 }
 
 // parallelAttempt finishes with the first reply, or with the last error.
