@@ -12,6 +12,8 @@ const (
 	// pageBytes is the size of each write of zeros. After larger writes the kernel
 	// caches the file in larger units, and every later sync processes a whole unit.
 	pageBytes = 4 << 10
+	// maxPrewrittenSyncBytes is the size of a sync above which the zeros cost more CPU time than they save.
+	maxPrewrittenSyncBytes = 16 << 10
 )
 
 // prewritingFileSystem extends each WAL ahead of its records. A sync that grows
@@ -44,11 +46,17 @@ func wrapWAL(name string, file vfs.File, err error) (vfs.File, error) {
 
 type prewritingFile struct {
 	vfs.File
-	offset, size int64
+	offset, size                int64
+	syncedOffset, lastSyncBytes int64
+}
+
+func (f *prewritingFile) SyncData() error {
+	f.syncedOffset, f.lastSyncBytes = f.offset, f.offset-f.syncedOffset
+	return f.File.SyncData()
 }
 
 func (f *prewritingFile) Write(data []byte) (int, error) {
-	if end := f.offset + int64(len(data)); end > f.size {
+	if end := f.offset + int64(len(data)); end > f.size && f.lastSyncBytes <= maxPrewrittenSyncBytes {
 		zeros := make([]byte, pageBytes)
 		for f.size = end; f.size < end+prewriteBytes; f.size += pageBytes {
 			if _, err := f.WriteAt(zeros, f.size); err != nil {

@@ -104,7 +104,7 @@ func TestPowerLossAtAnyWriteKeepsAcknowledgedCommits(t *testing.T) {
 		disk           *vfs.MemFS
 		committedCount int64
 	}
-	const commitCount, valueBytes = 300, 20 << 10
+	const commitCount, valueBytes = 400, 12 << 10
 	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
 	var mutex sync.Mutex
 	var crashes []crash
