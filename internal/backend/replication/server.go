@@ -26,8 +26,6 @@ import (
 type Options struct {
 	// MaxQueuedBytes limits the writes that wait for a commit, per class.
 	MaxQueuedBytes int
-	// MaxLogCommitInterval limits how long log writes wait for a shared sync under load.
-	MaxLogCommitInterval time.Duration
 	// MaxPendingReads limits the value reads in progress, per class.
 	MaxPendingReads int
 	// MaxFetchBytes is the size at which a reply to a peer's fetch is cut.
@@ -46,15 +44,14 @@ type Options struct {
 // GetDefaultOptions returns the production Options.
 func GetDefaultOptions() Options {
 	return Options{
-		MaxQueuedBytes:       64 << 20,
-		MaxLogCommitInterval: 2 * time.Millisecond,
-		MaxPendingReads:      1024,
-		MaxFetchBytes:        4 << 20,
-		PeerTimeout:          time.Second,
-		FetchTimeout:         5 * time.Second,
-		RetryInterval:        50 * time.Millisecond,
-		AntiEntropyInterval:  5 * time.Second,
-		TombstoneRetention:   10 * time.Second,
+		MaxQueuedBytes:      64 << 20,
+		MaxPendingReads:     1024,
+		MaxFetchBytes:       4 << 20,
+		PeerTimeout:         time.Second,
+		FetchTimeout:        5 * time.Second,
+		RetryInterval:       50 * time.Millisecond,
+		AntiEntropyInterval: 5 * time.Second,
+		TombstoneRetention:  10 * time.Second,
 	}
 }
 

@@ -17,8 +17,6 @@ const (
 	shutdownPollInterval = time.Second
 	// recordOverheadBytes approximates the memory of a queued record without its key and value.
 	recordOverheadBytes = 128
-	// saturationBytesPerSecond is the rate of log values at which commits are MaxLogCommitInterval apart.
-	saturationBytesPerSecond = 6 << 20
 )
 
 // write is a request to merge records into a group.
@@ -47,9 +45,6 @@ type writer struct {
 	server *Server
 	class  backend.Class
 	wake   sched.Signal
-	// pacer spaces commits by the rate of valueBytes, which only large batches make high.
-	pacer      sched.Pacer
-	valueBytes uint64
 
 	mutex       sync.Mutex
 	queue       []write
@@ -65,10 +60,6 @@ type writer struct {
 
 func startWriter(server *Server, class backend.Class) *writer {
 	w := &writer{server: server, class: class, wake: server.endpoint.Runtime.NewSignal(), changeIndexes: map[string]int{}}
-	w.pacer.SaturationRate = saturationBytesPerSecond
-	if class == backend.ClassLog {
-		w.pacer.MaxInterval = server.options.MaxLogCommitInterval
-	}
 	server.endpoint.Runtime.Go(w.runCommits)
 	return w
 }
@@ -121,13 +112,9 @@ func (w *writer) enqueueWrite(request write) error {
 }
 
 func (w *writer) runCommits() {
-	runtime := w.server.endpoint.Runtime
 	var writes []write
 	for isStopped := false; !isStopped; {
 		w.wake.Wait(shutdownPollInterval)
-		if delay := w.pacer.GetDelay(runtime.Now(), w.valueBytes); delay > 0 {
-			runtime.Sleep(delay)
-		}
 		isStopped = w.server.ctx.Err() != nil
 		w.mutex.Lock()
 		writes, w.queue = w.queue, writes[:0]
@@ -231,7 +218,6 @@ func (w *writer) addChange(current change, next keyState, value []byte) {
 		w.mutations = append(w.mutations, localstore.Mutation{Key: w.encodeStoredKey(current.key, next.stamp), Value: value})
 	}
 	current.state, current.value = next, value
-	w.valueBytes += uint64(len(value))
 	w.changeIndexes[current.key] = len(w.changes)
 	w.changes = append(w.changes, current)
 }
