@@ -75,3 +75,15 @@ Two prototypes did not help. Three alternating runs each, at a load average of 6
 | 1 ms of timer slack for the monitor thread | 212, 182, 178 | 174, 185, 183 |
 
 The first would also add up to 4 ms to every put while one of the other replicas is slow.
+
+At 30,000 creates/s the zeros of the WAL were 10% of the profile, so they are now written only while syncs are at most
+16 KiB. Commit f2fef98 also spaced log commits up to 2 ms apart under load, and the next commit removes that.
+
+| Backend CPU per create, µs | Three alternating runs |
+|---|---|
+| before | 30.4, 21.8, 23.3 |
+| zeros only for small syncs | 28.0, 22.3, 19.3 |
+| the same, with paced commits | 22.1, 21.2, 23.4 |
+
+These runs decide little: the load average was 55 to 229. Pacing certainly adds
+latency, so it stays out until an idle machine shows a gain.
