@@ -73,7 +73,7 @@ var storeErrors = []struct {
 	{object.ErrSourcePrecondition, errPrecondition.addDetail("Condition", "x-amz-copy-source-if-*")},
 	{object.ErrNoSuchBucket, newError(404, "NoSuchBucket", "The specified bucket does not exist.")},
 	{object.ErrBucketExists, newError(409, "BucketAlreadyOwnedByYou", "The bucket already exists.")},
-	{object.ErrBucketNotEmpty, newError(409, "BucketNotEmpty", "The bucket holds objects or unfinished multipart uploads.")},
+	{object.ErrBucketNotEmpty, newError(409, "BucketNotEmpty", "The bucket holds objects.")},
 	{object.ErrTooManyBuckets, newError(400, "TooManyBuckets", "The cluster has reached its bucket limit.")},
 	{object.ErrRequestMismatch, newError(400, "IdempotencyParameterMismatch", "The request ID was already used with other parameters.")},
 	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids overwriting or deleting the key.")},
