@@ -6,7 +6,9 @@ FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 WORKERS ?= $(shell nproc)
 
-.PHONY: simulate test-mutants release test-release test-models bench build test test-race lint format generate check-generated fuzz clean help
+CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
+
+.PHONY: test-clients test-faults simulate test-mutants release test-release test-models bench build test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
@@ -16,6 +18,13 @@ test: ## Run every test, including those that start real clusters
 
 test-race: ## Run the short tests with the race detector
 	go test -race -short ./...
+
+test-clients: $(CLIENT_TOOLS)/installed ## Run the aws CLI, boto3, rclone, sccache, OpenTofu, delta-rs and restic (needs micromamba and cc)
+	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata
+	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$$PATH" go test ./test/clients -count=1 -clients
+
+test-faults: ## Inject 1,008 faults into 14 clusters of real processes, and print the count of each kind
+	go test ./test/faults -count=1 -timeout 0 -v -clusters 14 -faults 72
 
 test-models: ## Check the quick cases of the models in spec/ (needs spin and gcc)
 	spec/check.sh quick
@@ -57,6 +66,13 @@ clean: ## Delete build output
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-16s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+
+# The aws CLI's dependencies conflict with pyarrow's, so it has its own environment.
+$(CLIENT_TOOLS)/installed:
+	micromamba create -y -q -p $(CLIENT_TOOLS)/aws -c conda-forge awscli=2.36.47
+	micromamba create -y -q -p $(CLIENT_TOOLS)/tools -c conda-forge boto3=1.43.107 deltalake=1.5.0 pyarrow mypy \
+		rclone=1.73.3 sccache=0.11.0 opentofu=1.11.5 restic=0.18.1
+	touch $@
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

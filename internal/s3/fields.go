@@ -152,7 +152,7 @@ func isIgnorable(name, value []byte) bool {
 	switch string(name) {
 	case "x-amz-sdk-checksum-algorithm", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-security-token",
 		"x-amz-request-payer", "x-amz-optional-object-attributes", "x-amz-object-ownership", "x-amz-tagging-directive",
-		"x-amz-bypass-governance-retention", "x-amz-transition-default-minimum-object-size":
+		"x-amz-bypass-governance-retention", "x-amz-transition-default-minimum-object-size", "x-amz-object-annotation-directive":
 		return true
 	case "x-amz-acl":
 		return len(value) == 0 || string(value) == "private" || string(value) == "bucket-owner-full-control"

@@ -1,0 +1,101 @@
+// Package clients_test runs stock S3 tools against a real cluster. `make test-clients` installs them.
+package clients_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/localcluster"
+	"tenure/internal/localcluster/clustertest"
+)
+
+var runClients = flag.Bool("clients", false, "run the tools that `make test-clients` installs")
+
+type fixture struct {
+	*clustertest.Cluster
+	t           *testing.T
+	directory   string
+	endpoint    string
+	environment []string
+}
+
+// startFixture starts a cluster with the bucket "cache". The tools inherit nothing but PATH.
+func startFixture(t *testing.T) *fixture {
+	t.Helper()
+	if !*runClients {
+		t.Skip("run `make test-clients`")
+	}
+	t.Parallel()
+	f := &fixture{Cluster: clustertest.Start(t, localcluster.Options{}), t: t, directory: t.TempDir()}
+	f.NewClient("cache")
+	f.endpoint = "http://" + f.GetEndpoints()[0]
+	f.environment = []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + f.directory, "AWS_EC2_METADATA_DISABLED=true", "CHECKPOINT_DISABLE=1",
+		"AWS_ENDPOINT_URL=" + f.endpoint, "AWS_REGION=us-east-1", "AWS_DEFAULT_REGION=us-east-1",
+		"AWS_ACCESS_KEY_ID=" + f.Config.S3.AccessKey, "AWS_SECRET_ACCESS_KEY=" + f.Config.S3.SecretKey,
+	}
+	return f
+}
+
+func (f *fixture) buildCommand(script string) *exec.Cmd {
+	command := exec.Command("sh", "-ec", script)
+	command.Dir, command.Env = f.directory, f.environment
+	return command
+}
+
+// runScript requires script to succeed, and returns its output.
+func (f *fixture) runScript(script string) string {
+	f.t.Helper()
+	output, err := f.buildCommand(script).CombinedOutput()
+	require.NoError(f.t, err, "%s\n%s", script, output)
+	return string(output)
+}
+
+// runThroughOwnerDeath kills the owner of key once script has created the file "started".
+func (f *fixture) runThroughOwnerDeath(key, script string) {
+	f.t.Helper()
+	owner := f.FindOwner("cache", key)
+	killed := make(chan struct{})
+	go func() {
+		defer close(killed)
+		_ = f.buildCommand("timeout 60 sh -c 'until [ -e started ]; do sleep 0.01; done'").Run()
+		owner.Kill()
+	}()
+	defer func() { <-killed }()
+	f.runScript(script)
+}
+
+func (f *fixture) writeFile(name string, content []byte) {
+	f.t.Helper()
+	path := filepath.Join(f.directory, name)
+	require.NoError(f.t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(f.t, os.WriteFile(path, content, 0o600))
+}
+
+func (f *fixture) copyTestData(name string) {
+	f.t.Helper()
+	content, err := os.ReadFile(filepath.Join("testdata", name))
+	require.NoError(f.t, err)
+	f.writeFile(name, content)
+}
+
+// writeTree fills the directory "tree" with small files, awkward names and one file that needs a multipart upload.
+func (f *fixture) writeTree() {
+	sizes := map[string]int{"empty": 0, "a b+c&é%20": 10, "large": 21 << 20}
+	for number := range 300 {
+		sizes[fmt.Sprintf("directory-%d/%d", number%7, number)] = number * 53
+	}
+	random := rand.NewChaCha8([32]byte{})
+	for name, size := range sizes {
+		content := make([]byte, size)
+		_, _ = random.Read(content)
+		f.writeFile(filepath.Join("tree", name), content)
+	}
+}
