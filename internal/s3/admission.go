@@ -8,6 +8,8 @@ const (
 	documentExpansionFactor = 8
 	// listEntryBytes covers one entry's candidates from all owners, and its XML.
 	listEntryBytes = 4 << 10
+	// deletionBytes covers the stack and the messages of one key's deletion in progress.
+	deletionBytes = 16 << 10
 	// smallRequestBytes is the largest reservation that may use the last quarter of
 	// MaxBufferedBytes, so that large transfers cannot starve small requests.
 	smallRequestBytes = 256 << 10

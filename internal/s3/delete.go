@@ -66,6 +66,9 @@ func (r *request) deleteEntries(entries []deleteEntry) ([]*apiError, error) {
 	if _, err := r.server.store.GetBucket(r.name.Bucket); err != nil {
 		return nil, err
 	}
+	if err := r.reserveMemory(int64(min(len(entries), r.server.options.DeleteConcurrency)) * deletionBytes); err != nil {
+		return nil, err
+	}
 	caller := r.getCaller()
 	results := make([]*apiError, len(entries))
 	var failed atomic.Bool

@@ -63,7 +63,7 @@ func GetDefaultOptions() Options {
 		MaxConnections:    32768,
 		MaxRequests:       24576,
 		MaxBufferedBytes:  2 << 30,
-		DeleteConcurrency: 128,
+		DeleteConcurrency: 1000,
 		HeaderTimeout:     20 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		StallTimeout:      30 * time.Second,
