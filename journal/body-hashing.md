@@ -1,0 +1,38 @@
+# Hashing several bodies at once
+
+## Problem
+
+The ETag is the body's MD5, which costs about 13 µs per 8 KiB and cannot be parallelized within one body. AVX-512 can
+hash 16 bodies at once, and a busy gateway has many in flight, so a large saving seemed likely.
+
+## Options
+
+`BenchmarkMD5` in commit 7422115 compares `crypto/md5` with `minio/md5-simd` 1.1.2, which sends each body over channels
+to a goroutine that fills the lanes. The table gives process CPU per body in µs, as the range of three alternating runs,
+on a shared AMD EPYC with AVX-512. Every hasher always has a body ready, which favors SIMD.
+
+| Sizes | Concurrent bodies | `crypto/md5`, 4 threads | `md5-simd`, 1 thread | `md5-simd`, 4 threads |
+|---|---|---|---|---|
+| 8 KiB | 1 | 13–14 | 16–18 | 26–41 |
+| 8 KiB | 4 | 13–14 | 10–13 | 20–26 |
+| 8 KiB | 16 | 13–14 | **5–6** | 11–17 |
+| 8 KiB | 64 | 13–14 | 9–10 | 21–27 |
+| Lognormal, mean 8 KiB | 1 | 14–15 | 89–137 | 173–205 |
+| Lognormal, mean 8 KiB | 4 | 13–14 | 42–58 | 85–100 |
+| Lognormal, mean 8 KiB | 16 | 14–15 | 20 | 36–50 |
+| Lognormal, mean 8 KiB | 64 | 13–14 | 19–28 | 38–56 |
+| 1 MiB | 1 | 1,570–1,810 | 6,840–8,770 | 9,560–12,580 |
+| 1 MiB | 64 | 1,580–1,710 | 860–1,080 | 1,230–1,550 |
+
+The library wins on small bodies only with equal sizes on one thread. With the lognormal sizes (σ = 1.2) of the publish
+workload it costs more than scalar code at every concurrency.
+
+A kernel of our own, called from an event loop with no channel, was estimated but not built. A batch takes as long as its
+longest body, so with these sizes the ratio of total to longest bytes bounds the gain: 1.6 for 4 bodies, 2.2 for 8 and 3.1
+for 16 (50,000 sampled batches each). That saves at most 5–9 µs per create, if a vector step costs no more than a scalar
+one and a loop has that many bodies ready. Refilling lanes would save more, and would delay requests to collect them.
+
+## Decision
+
+Keep `crypto/md5`. Fixed sizes on one thread would have suggested a gain of more than twice; realistic sizes reverse it.
+Reconsider when the rest of the gateway's cost per create is near 30 µs.
