@@ -1,0 +1,174 @@
+// Package audit_test injects faults into clusters of real processes under load, and checks P1 to P5.
+//
+// A seed selects the backend, the order of the scenarios, the victims and the durations. By default,
+// two seeds share the scenarios. With -seed-count, each seed runs all of them. See journal/audit.md.
+package audit_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/localcluster/sdktest"
+	"tenure/internal/verify"
+)
+
+var (
+	isEnabled       = flag.Bool("audit", false, "run the suite")
+	firstSeed       = flag.Uint64("first-seed", 0, "the first seed")
+	seedCount       = flag.Uint64("seed-count", 0, "the number of clusters that each run every scenario; 0 selects the short form")
+	scenarioPattern = flag.String("scenarios", "", "a regular expression that selects scenarios by name")
+	outputDirectory = flag.String("output-directory", "", "an absolute path that keeps each seed's timeline, and a failed seed's history, logs and data")
+)
+
+const shortSeedCount = 2
+
+func TestFaults(t *testing.T) {
+	if !*isEnabled {
+		t.Skip("pass -audit; the suite starts real clusters for at least one minute")
+	}
+	totals := &summary{outages: map[string][]time.Duration{}, counts: map[string]int{}}
+	t.Cleanup(func() { t.Log(totals.formatTable()) })
+	pattern, clusterCount := regexp.MustCompile(*scenarioPattern), *seedCount
+	if clusterCount == 0 {
+		clusterCount = shortSeedCount
+	}
+	for seed := *firstSeed; seed < *firstSeed+clusterCount; seed++ {
+		var scenarios []scenario
+		for index, candidate := range listScenarios() {
+			if pattern.MatchString(candidate.name) && (*seedCount > 0 || uint64(index)%shortSeedCount == seed%shortSeedCount) {
+				scenarios = append(scenarios, candidate)
+			}
+		}
+		t.Run(fmt.Sprintf("seed-%d-%s", seed, getBackend(seed)), func(t *testing.T) {
+			t.Parallel()
+			runSeed(t, seed, scenarios, totals)
+		})
+	}
+}
+
+func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary) {
+	directory := ""
+	if *outputDirectory != "" {
+		directory = filepath.Join(*outputDirectory, fmt.Sprintf("seed-%d", seed))
+		require.NoDirExists(t, directory)
+		t.Cleanup(func() {
+			if !t.Failed() {
+				require.NoError(t, os.RemoveAll(directory))
+			}
+		})
+	}
+	f := startFixture(t, seed, directory)
+	options := verify.GetDefaultOptions()
+	options.GroupCount, options.Rate = 8, 200
+	options.CheckCopies = verify.NewCopyCheck(f.GetAdminClient(), clustertest.ReadyTimeout)
+	verifier, err := verify.Start(t.Context(), f.NewClient(bucketName), options)
+	require.NoError(t, err)
+	probeCtx, stopProber := context.WithCancel(t.Context())
+	defer stopProber()
+	f.prober = startProber(probeCtx, sdktest.NewClient(f.Cluster, 0), f.WaitForBalance())
+	f.holdFault()
+	f.prober.takeResult()
+
+	f.random.Shuffle(len(scenarios), func(left, right int) { scenarios[left], scenarios[right] = scenarios[right], scenarios[left] })
+	for _, next := range scenarios {
+		totals.addOutage(next.name, f.runScenario(next, verifier))
+	}
+	stopProber()
+	f.prober.running.Wait()
+	f.requireTwoCopies()
+	report := verifier.Finish(t.Context())
+	t.Log("\n" + report.FormatText())
+	assert.NoError(t, report.GetError())
+	current := f.WaitForBalance()
+	totals.addReport(report, int(current.NextVolumeID)-1-len(current.Volumes))
+	if directory != "" {
+		writeDocument(t, directory+".html", report.FormatHTML)
+		writeDocument(t, filepath.Join(directory, "history.jsonl"), report.FormatHistory)
+	}
+}
+
+// runScenario returns the longest request of the prober from the fault until the cluster is healthy again.
+func (f *fixture) runScenario(next scenario, verifier *verify.Verifier) time.Duration {
+	victim, description, start := next.target.drawProcess(f), next.name, time.Now()
+	if victim != nil {
+		description += " (" + victim.Name + ")"
+	}
+	f.t.Logf("%s %s", start.Format("15:04:05.000"), description)
+	verifier.RecordEvent(description)
+	next.run(f, victim)
+	f.requireService()
+	f.WaitForBalance()
+	f.WaitForHealth()
+	f.requireService()
+	result := f.prober.takeResult()
+	f.t.Logf("    duration=%v longest_request=%v sdk_retries=%d", time.Since(start).Round(time.Millisecond), result.longestRequest.Round(time.Millisecond), result.retryCount)
+	require.NoError(f.t, result.err, description)
+	assert.LessOrEqual(f.t, result.longestRequest, maxOutage, description)
+	if next.isPlanned {
+		assert.Zero(f.t, result.retryCount, "SDK retries in %s", description)
+	}
+	return result.longestRequest
+}
+
+func writeDocument(t *testing.T, path string, formatDocument func() ([]byte, error)) {
+	document, err := formatDocument()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, document, 0o600))
+}
+
+// summary accumulates the results of concurrent seeds.
+type summary struct {
+	mutex   sync.Mutex
+	outages map[string][]time.Duration
+	counts  map[string]int
+}
+
+func (s *summary) addOutage(scenarioName string, outage time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outages[scenarioName] = append(s.outages[scenarioName], outage)
+	s.counts["faults"]++
+}
+
+func (s *summary) addReport(report *verify.Report, collectedVolumeCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	counts := report.History.Counts
+	s.counts["checked histories"]++
+	s.counts["attempts"] += report.History.OperationCount
+	s.counts["acknowledged writes"] += counts.AcknowledgedWrites
+	s.counts["refused writes"] += counts.RefusedWrites
+	s.counts["replayed writes"] += counts.ReplayedWrites
+	s.counts["unknown writes"] += counts.UnknownWrites
+	s.counts["reads"] += counts.Reads
+	s.counts["listings"] += counts.Listings
+	s.counts["violations"] += len(report.History.Violations)
+	s.counts["collected volumes"] += collectedVolumeCount
+}
+
+func (s *summary) formatTable() string {
+	var table strings.Builder
+	table.WriteString("\n| Fault | Count | Median outage (ms) | Longest outage (ms) |\n|---|---|---|---|\n")
+	for _, name := range slices.Sorted(maps.Keys(s.outages)) {
+		outages := slices.Sorted(slices.Values(s.outages[name]))
+		fmt.Fprintf(&table, "| %s | %d | %d | %d |\n", name, len(outages), outages[len(outages)/2].Milliseconds(), outages[len(outages)-1].Milliseconds())
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.counts)) {
+		fmt.Fprintf(&table, "%s: %d\n", name, s.counts[name])
+	}
+	return table.String()
+}

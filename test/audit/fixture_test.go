@@ -1,0 +1,205 @@
+package audit_test
+
+import (
+	"context"
+	"io/fs"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/admin"
+	"tenure/internal/config"
+	"tenure/internal/localcluster"
+	"tenure/internal/localcluster/clustertest"
+)
+
+const (
+	bucketName = "faults"
+	// maxOutage is the bound of P5.
+	maxOutage    = 10 * time.Second
+	pollInterval = 10 * time.Millisecond
+	// probedGateway serves the prober, and is never stopped or isolated. faultyGateway is.
+	probedGateway = "gateway-1"
+	faultyGateway = "gateway-2"
+	// The offsets move the harness's ports to disjoint ranges.
+	advertisedPortOffset = 3000
+	listenPortOffset     = 500
+	fsckConcurrency      = 32
+)
+
+type process = localcluster.Process
+
+// fixture is a cluster behind proxies. Its random source decides every victim and duration.
+type fixture struct {
+	*clustertest.Cluster
+	t       *testing.T
+	random  *rand.Rand
+	network *network
+	prober  *prober
+	// corruptProcess, if set, may exit by itself.
+	corruptProcess atomic.Pointer[process]
+}
+
+func startFixture(t *testing.T, seed uint64, directory string) *fixture {
+	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+	f.Cluster = clustertest.Create(t, localcluster.Options{
+		Directory: directory, Backend: getBackend(seed), StorageServers: 4, BackendServers: 3 + int(seed/2%2),
+		Configure: configureCluster,
+		OnExit: func(exited *process, err error) {
+			if exited != f.corruptProcess.Load() {
+				t.Errorf("%s exited unexpectedly: %v\n%s", exited.Name, err, exited.ReadLogTail(100))
+			}
+		},
+	})
+	f.network = newNetwork(t.Context(), f.Config.Nodes)
+	for _, p := range f.Processes {
+		require.NoError(t, f.network.openListener(p.Node))
+		t.Cleanup(func() { f.network.closeListener(p.Name) })
+	}
+	f.StartAll()
+	return f
+}
+
+func getBackend(seed uint64) string {
+	return []string{config.BackendOrdered, config.BackendWideColumn}[seed%2]
+}
+
+// configureCluster keeps the default lease. Volumes are small, so that collection and repair overlap with the faults.
+func configureCluster(settings *config.Config) {
+	settings.Cluster.ShardCount, settings.Cluster.VolumeSize, settings.Cluster.RepairDelay = 12, "1MiB", "2s"
+	settings.Collection.Interval, settings.Collection.GracePeriod = "500ms", "1s"
+	// Without a cache, every read reaches a storage server.
+	settings.S3.CacheSize = "0"
+	for index := range settings.Nodes {
+		node := &settings.Nodes[index]
+		for _, address := range []*string{&node.Address, &node.MonitoringAddress, &node.S3Address} {
+			if *address != "" {
+				*address = addToPort(*address, advertisedPortOffset)
+			}
+		}
+		node.ListenAddress, node.MaxProcs = addToPort(node.Address, listenPortOffset), 2
+	}
+}
+
+func addToPort(address string, offset uint16) string {
+	parsed := netip.MustParseAddrPort(address)
+	return netip.AddrPortFrom(parsed.Addr(), parsed.Port()+offset).String()
+}
+
+// drawProcess returns a process with role that is not in excluded.
+func (f *fixture) drawProcess(role config.Role, excluded ...*process) *process {
+	candidates := slices.DeleteFunc(f.GetProcesses(role), func(p *process) bool {
+		return p.Name == probedGateway || slices.Contains(excluded, p)
+	})
+	return candidates[f.random.IntN(len(candidates))]
+}
+
+func (f *fixture) getNames(roles ...config.Role) (names []string) {
+	for _, p := range f.Processes {
+		if slices.Contains(roles, p.Role) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
+func (f *fixture) sleepUpTo(limit time.Duration) {
+	time.Sleep(time.Duration(f.random.Int64N(int64(limit))))
+}
+
+// requireService fails unless every shard serves within P5's bound. Scenarios call it before
+// they undo a fault, so the cluster has to recover without the failed part.
+func (f *fixture) requireService() {
+	require.NoError(f.t, f.prober.waitForService(maxOutage))
+}
+
+// holdFault requires service, and then keeps the fault for a random time.
+func (f *fixture) holdFault() {
+	f.requireService()
+	f.sleepUpTo(time.Second)
+	f.requireService()
+}
+
+func (f *fixture) killProcess(p *process) {
+	f.network.closeListener(p.Name)
+	p.Kill()
+}
+
+func (f *fixture) launchProcess(p *process) {
+	require.NoError(f.t, p.Start())
+	require.NoError(f.t, f.network.openListener(p.Node))
+}
+
+func (f *fixture) waitUntilReady(p *process) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), clustertest.ReadyTimeout)
+	defer cancel()
+	return p.WaitUntilReady(ctx)
+}
+
+// restartProcess kills p if it is running, starts it, and waits until it is ready.
+func (f *fixture) restartProcess(p *process) {
+	f.killProcess(p)
+	f.launchProcess(p)
+	require.NoError(f.t, f.waitUntilReady(p))
+}
+
+// restartGracefully follows the upgrade procedure of docs/operations.md.
+func (f *fixture) restartGracefully(p *process) {
+	f.requireCommand("status", "--safe-to-stop", p.Name, "--wait", clustertest.ReadyTimeout.String())
+	require.NoError(f.t, p.Terminate(clustertest.ReadyTimeout))
+	f.restartProcess(p)
+	f.WaitForHealth()
+}
+
+func (f *fixture) requireCommand(arguments ...string) {
+	output, err := f.RunCommand(arguments...)
+	require.NoError(f.t, err, output)
+}
+
+func (f *fixture) wipeProcess(p *process) {
+	f.killProcess(p)
+	require.NoError(f.t, p.Wipe())
+}
+
+// countDegradedPieces reads both copies of every live piece, and requires that none is lost.
+func (f *fixture) countDegradedPieces() int64 {
+	report, err := f.GetAdminClient().CheckPointers(fsckConcurrency, func(admin.CheckReport) {})
+	require.NoError(f.t, err)
+	require.Zero(f.t, report.LostCount, "%+v", report.Problems)
+	if report.DegradedCount > 0 {
+		f.t.Logf("%d pieces have one good copy, such as %+v", report.DegradedCount, report.Problems[0])
+	}
+	return report.DegradedCount
+}
+
+// requireTwoCopies requires that a healthy status implies two good copies of every piece.
+func (f *fixture) requireTwoCopies() {
+	f.WaitForHealth()
+	require.Zero(f.t, f.countDegradedPieces())
+}
+
+// corruptFiles inverts one random byte in each nonempty file under directory whose extension is in extensions.
+func (f *fixture) corruptFiles(directory string, extensions ...string) {
+	// The number of files depends on timing, so they must not consume the schedule's random source.
+	random, corruptedCount := rand.New(rand.NewPCG(f.random.Uint64(), 0)), 0
+	require.NoError(f.t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || !slices.Contains(extensions, filepath.Ext(path)) {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			return err
+		}
+		content[random.IntN(len(content))] ^= 0xff
+		corruptedCount++
+		return os.WriteFile(path, content, 0o600)
+	}))
+	require.Positive(f.t, corruptedCount)
+}

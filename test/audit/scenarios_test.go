@@ -1,0 +1,261 @@
+package audit_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/clustermap"
+	"tenure/internal/config"
+	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/s3client"
+)
+
+const (
+	slowServerDelay = 300 * time.Millisecond
+	// takeoverWindow covers the default lease and the takeover that follows it.
+	takeoverWindow = 2500 * time.Millisecond
+	// stopDelay lets the system calls of a process finish after SIGSTOP.
+	stopDelay = 200 * time.Millisecond
+)
+
+// target selects the victim of a scenario.
+type target struct {
+	name        string
+	drawProcess func(f *fixture) *process
+}
+
+// scenario injects a fault into a healthy cluster, and undoes it.
+type scenario struct {
+	name   string
+	target target
+	run    func(f *fixture, victim *process)
+	// isPlanned means that the prober must need no retry.
+	isPlanned bool
+}
+
+func newRoleTarget(role config.Role) target {
+	return target{string(role), func(f *fixture) *process { return f.drawProcess(role) }}
+}
+
+func listScenarios() (scenarios []scenario) {
+	gateway, storage, backend := newRoleTarget(config.RoleGateway), newRoleTarget(config.RoleStorage), newRoleTarget(config.RoleBackend)
+	controller := target{"controller", func(f *fixture) *process { return f.FindController() }}
+	owner := target{"owner", func(f *fixture) *process { return f.drawProcess(config.RoleMetadata, f.FindController()) }}
+	cluster := target{"cluster", func(*fixture) *process { return nil }}
+	addScenarios := func(name string, isPlanned bool, run func(*fixture, *process), targets ...target) {
+		for _, selected := range targets {
+			scenarios = append(scenarios, scenario{name: name + ": " + selected.name, target: selected, run: run, isPlanned: isPlanned})
+		}
+	}
+	addScenarios("kill", false, runKill, gateway, owner, controller, storage, backend)
+	addScenarios("pause", false, runPause, gateway, owner, controller, storage, backend)
+	addScenarios("kill and restart at once", false, (*fixture).restartProcess, owner, controller, storage, backend)
+	addScenarios("kill and restart at once", false, runClusterKill, cluster)
+	addScenarios("isolate", false, runIsolation, gateway, owner, controller, storage, backend)
+	addScenarios("one-way partition", false, runOneWayPartition, owner, controller, storage, backend)
+	addScenarios("cut from gateways", false, newRoleCut(config.RoleGateway), owner, controller, storage)
+	addScenarios("cut from backend servers", false, newRoleCut(config.RoleBackend), owner, controller, backend)
+	addScenarios("cut from metadata servers", false, newRoleCut(config.RoleMetadata), owner, controller, backend)
+	addScenarios("cut from one gateway", false, runGatewayCut, owner)
+	addScenarios("stale gateway map", false, runStaleGatewayMap, owner)
+	addScenarios("second failure in a takeover", false, runSecondFailure, owner, controller)
+	addScenarios("slow", false, runSlowServer, storage, backend)
+	addScenarios("wipe", false, runWipe, owner, storage, backend)
+	addScenarios("roll back", false, runRollback, storage, backend)
+	addScenarios("corrupt", false, runStorageCorruption, storage)
+	addScenarios("corrupt and replace", false, runBackendCorruption, backend)
+	addScenarios("lose until repaired", false, runRepair, storage)
+	addScenarios("full quota", false, runFullQuota, storage)
+	addScenarios("drain and join", true, runDrainAndJoin, owner, controller, storage)
+	addScenarios("rolling restart", true, runRollingRestart, cluster)
+	return scenarios
+}
+
+func runKill(f *fixture, victim *process) {
+	f.killProcess(victim)
+	f.holdFault()
+	f.restartProcess(victim)
+}
+
+func runPause(f *fixture, victim *process) {
+	victim.Pause()
+	f.holdFault()
+	victim.Resume()
+}
+
+// runClusterKill suspends the prober, because no SDK retries for as long as a cluster takes to start.
+func runClusterKill(f *fixture, _ *process) {
+	f.prober.suspension.Lock()
+	defer f.prober.suspension.Unlock()
+	f.KillAll()
+	f.StartAll()
+}
+
+func runIsolation(f *fixture, victim *process) { newRoleCut(config.GetRoles()...)(f, victim) }
+
+func newRoleCut(roles ...config.Role) func(*fixture, *process) {
+	return func(f *fixture, victim *process) {
+		f.network.cutLinks([]string{victim.Name}, f.getNames(roles...))
+		f.holdFault()
+		f.network.restoreLinks()
+	}
+}
+
+func runOneWayPartition(f *fixture, victim *process) {
+	senders, receivers := []string{victim.Name}, f.getNames(config.GetRoles()...)
+	if f.random.IntN(2) == 0 {
+		senders, receivers = receivers, senders
+	}
+	f.network.blockLinks(senders, receivers)
+	f.holdFault()
+	f.network.restoreLinks()
+}
+
+func runGatewayCut(f *fixture, victim *process) {
+	f.network.cutLinks([]string{victim.Name}, []string{probedGateway})
+	f.holdFault()
+	f.network.restoreLinks()
+}
+
+// runStaleGatewayMap resumes a deposed owner while a gateway, which reads no map, still routes to it.
+func runStaleGatewayMap(f *fixture, victim *process) {
+	f.network.cutLinks([]string{faultyGateway}, f.getNames(config.RoleBackend))
+	victim.Pause()
+	f.requireService()
+	victim.Resume()
+	f.holdFault()
+	f.network.restoreLinks()
+}
+
+// runSecondFailure pauses victim, and kills or pauses another metadata server during the takeover.
+func runSecondFailure(f *fixture, victim *process) {
+	second := f.drawProcess(config.RoleMetadata, victim)
+	victim.Pause()
+	f.sleepUpTo(takeoverWindow)
+	[]func(*fixture, *process){runKill, runPause}[f.random.IntN(2)](f, second)
+	victim.Resume()
+}
+
+func runSlowServer(f *fixture, victim *process) {
+	f.network.setDelay(victim.Name, slowServerDelay)
+	time.Sleep(time.Second)
+	f.holdFault()
+	f.network.restoreLinks()
+}
+
+// runWipe is also the procedure that replaces a backend server.
+func runWipe(f *fixture, victim *process) {
+	f.wipeProcess(victim)
+	f.sleepUpTo(time.Second)
+	f.restartProcess(victim)
+	f.requireTwoCopies()
+}
+
+// runRollback copies the directory of a running server, so the copy ends inside open volumes and logs.
+func runRollback(f *fixture, victim *process) {
+	snapshotPath := victim.DataDirectory + ".snapshot"
+	victim.Pause()
+	time.Sleep(stopDelay)
+	output, err := exec.CommandContext(f.t.Context(), "cp", "-a", victim.DataDirectory, snapshotPath).CombinedOutput()
+	require.NoError(f.t, err, "%s", output)
+	victim.Resume()
+	f.holdFault()
+	f.wipeProcess(victim)
+	require.NoError(f.t, os.Rename(snapshotPath, victim.DataDirectory))
+	f.restartProcess(victim)
+	f.requireTwoCopies()
+}
+
+// runStorageCorruption damages every extent. Reads repair the live records. Dead ones stay damaged until
+// the scrub, so the disk is then replaced: otherwise the next loss of a disk would be a second one.
+func runStorageCorruption(f *fixture, victim *process) {
+	f.killProcess(victim)
+	f.corruptFiles(victim.DataDirectory, ".extent")
+	f.restartProcess(victim)
+	f.holdFault()
+	for start := time.Now(); f.countDegradedPieces() > 0; f.WaitForHealth() {
+		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "the corrupt records of %s were not repaired", victim.Name)
+	}
+	runWipe(f, victim)
+}
+
+// runBackendCorruption damages Pebble's logs and tables. The server may serve or exit; then its disk is replaced.
+func runBackendCorruption(f *fixture, victim *process) {
+	f.killProcess(victim)
+	f.corruptFiles(victim.DataDirectory, ".log", ".sst", ".blob")
+	f.corruptProcess.Store(victim)
+	f.launchProcess(victim)
+	time.Sleep(time.Second)
+	f.holdFault()
+	f.wipeProcess(victim)
+	f.corruptProcess.Store(nil)
+	f.restartProcess(victim)
+}
+
+func runRepair(f *fixture, victim *process) {
+	f.wipeProcess(victim)
+	f.requireService()
+	f.WaitForMap(func(current *clustermap.Map) bool {
+		return !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
+			return slices.Contains(volume.Servers[:], victim.Name)
+		})
+	})
+	require.Zero(f.t, f.countDegradedPieces())
+	f.restartProcess(victim)
+}
+
+func runFullQuota(f *fixture, victim *process) {
+	restartWithQuota := func(quota config.ByteSize) {
+		f.Config.Nodes[slices.Index(f.Processes, victim)].DiskQuota = quota
+		require.NoError(f.t, f.Config.Save(f.ConfigPath))
+		f.killProcess(victim)
+		f.launchProcess(victim)
+	}
+	restartWithQuota("16MiB")
+	client, body := f.NewClient(bucketName), make([]byte, 4<<20)
+	sendRequest := func(method string, index int, body []byte, expectedStatus int) {
+		var response s3client.Response
+		require.NoError(f.t, client.Do(f.t.Context(), &s3client.Request{Method: method, Key: fmt.Sprintf("fill/%d", index), Body: body}, &response))
+		require.Equal(f.t, expectedStatus, response.Status)
+	}
+	objectCount := 0
+	for start := time.Now(); ; f.requireService() {
+		node := f.GetAdminClient().ReadStatus().FindNode(victim.Name)
+		if node.Storage != nil && node.Storage.CapacityBytes > 0 && node.Storage.FreeBytes <= 0 {
+			break
+		}
+		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "%s did not fill its quota", victim.Name)
+		sendRequest(http.MethodPut, objectCount, body, http.StatusOK)
+		objectCount++
+	}
+	f.holdFault()
+	for index := range objectCount {
+		sendRequest(http.MethodDelete, index, nil, http.StatusNoContent)
+	}
+	restartWithQuota("")
+	require.NoError(f.t, f.waitUntilReady(victim))
+	f.requireTwoCopies()
+}
+
+// runDrainAndJoin deletes the drained server's data, which must not cost a copy.
+func runDrainAndJoin(f *fixture, victim *process) {
+	f.requireCommand("drain", victim.Name, "--wait", clustertest.ReadyTimeout.String())
+	f.wipeProcess(victim)
+	require.Zero(f.t, f.countDegradedPieces())
+	f.requireCommand("drain", victim.Name, "--cancel")
+	f.restartProcess(victim)
+}
+
+func runRollingRestart(f *fixture, _ *process) {
+	for _, index := range f.random.Perm(len(f.Processes)) {
+		if p := f.Processes[index]; p.Name != probedGateway {
+			f.restartGracefully(p)
+		}
+	}
+}
