@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tenure/internal/clustermap"
@@ -50,9 +51,12 @@ type candidacy struct {
 	versionSeenAt time.Duration
 	// campaignAt is when to campaign if the map of version is still the newest, or 0 if its controller works.
 	campaignAt time.Duration
-	// notBefore delays a campaign after a failed one.
+	// notBefore delays a campaign after a failed one, or after a repeated handover.
 	notBefore    time.Duration
 	penaltyUntil time.Duration
+	// handoverMembers is from the map of every handover by this process since firstHandoverAt.
+	handoverMembers []clustermap.Member
+	firstHandoverAt time.Duration
 }
 
 func (c *Controller) runElections(ctx context.Context) {
@@ -70,7 +74,7 @@ func (c *Controller) runElections(ctx context.Context) {
 		if err == nil || errors.Is(err, mapstore.ErrNoMap) {
 			candidate.runCampaign(ctx, current)
 		}
-		candidate.notBefore = c.runtime.Now() + c.drawDelay(c.options.getTickInterval()/2)
+		candidate.notBefore = max(candidate.notBefore, c.runtime.Now()+c.drawDelay(c.options.getTickInterval()/2))
 	}
 }
 
@@ -123,9 +127,8 @@ func (c *candidacy) getCampaignDelay(current *clustermap.Map) time.Duration {
 	if rank >= standbyCount {
 		delay += c.options.getTickInterval() // A standby knows every lease, but may observe the failure one tick later.
 	}
-	if c.runtime.Now() < c.penaltyUntil {
-		delay += c.options.LeaseDuration
-	}
+	// The penalty decays from one lease, so that the server that was cut off most recently campaigns last.
+	delay += max(0, c.penaltyUntil-c.runtime.Now()) / cutOffPenaltyLeaseCount
 	return max(delay, 1)
 }
 
@@ -146,7 +149,22 @@ func (c *candidacy) runCampaign(ctx context.Context, known *clustermap.Map) {
 	logger.Info("elected as the controller", "map_version", term.getMap().Version)
 	err = term.runUntilEnd(ctx)
 	logger.Info("no longer the controller", "reason", err)
+	if errors.Is(err, errHandedOver) {
+		c.recordHandover(term.getMap().Members)
+	}
 	if errors.Is(err, errCutOff) {
 		c.penaltyUntil = c.runtime.Now() + cutOffPenaltyLeaseCount*c.options.LeaseDuration
+	}
+}
+
+// recordHandover delays the next campaign if handovers to the same members have
+// repeated for longer than a probe takes to detect an exit. The successor then has
+// a penalty, whose delay every new map restarts.
+func (c *candidacy) recordHandover(members []clustermap.Member) {
+	now := c.runtime.Now()
+	if !slices.Equal(members, c.handoverMembers) {
+		c.handoverMembers, c.firstHandoverAt = members, now
+	} else if now-c.firstHandoverAt > 2*c.options.getTickInterval() {
+		c.notBefore, c.handoverMembers = now+2*c.options.LeaseDuration, nil
 	}
 }

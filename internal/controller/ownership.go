@@ -199,7 +199,7 @@ func (t *term) findReasonToResign(draft *clustermap.Draft) error {
 	case !draft.FindMember(t.self).IsEligible() && len(t.sealing) == 0 && slices.ContainsFunc(sets.preferred, t.hasAnswered):
 		// A member that was never probed may be dead. Then this process would be elected again, and never seal it.
 		return errHandedOver
-	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && len(t.listGateways()) == 0:
+	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && t.isCutOffFromGateways():
 		// A member that is paused or cut off from the backend also stops answering. Its lease decides that case.
 		if !slices.ContainsFunc(sets.live, func(member clustermap.IncarnationID) bool {
 			return t.detector.getHealth(member).leaseAge > t.options.LeaseDuration/2
@@ -214,4 +214,15 @@ func (t *term) findReasonToResign(draft *clustermap.Draft) error {
 
 func (t *term) hasAnswered(member clustermap.IncarnationID) bool {
 	return t.detector.getHealth(member).answered
+}
+
+// isCutOffFromGateways breaks a tie between the two halves of a partition. A
+// new term has no heartbeats yet, which is no evidence. A complaint about this
+// process shows a partition that lets requests in and no replies out.
+func (t *term) isCutOffFromGateways() bool {
+	gateways := t.listGateways()
+	if len(gateways) == 0 {
+		return t.runtime.Now()-t.startedAt >= 2*t.options.LeaseDuration
+	}
+	return slices.ContainsFunc(gateways, func(gateway wire.GatewayStatus) bool { return slices.Contains(gateway.Heartbeat.Unreachable, t.self) })
 }

@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/role"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
 )
@@ -38,4 +40,28 @@ func TestDiskLossDuringPublicationIsRepaired(t *testing.T) {
 			require.NoError(t, writer.checkRecovery(), "seed=%d", seed)
 		}))
 	}
+}
+
+// TestDrainedControllerYieldsToAServerThatWasCutOff requires that a drained
+// controller stays resigned although its only successor delays its campaigns.
+func TestDrainedControllerYieldsToAServerThatWasCutOff(t *testing.T) {
+	scenario := Scenario{GatewayCount: 2, MetadataCount: 2, StorageCount: 3, Options: role.GetDefaultOptions()}
+	scenario.Options.Controller.ShardCount = 2
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
+		require.NoError(t, c.waitForFormation())
+		servers := c.listNodes(roleMetadata)
+		if !servers[0].metadata.Controller.IsLeading() {
+			slices.Reverse(servers)
+		}
+		heal := c.cutLinks([]string{servers[0].name}, c.listAddresses(roleGateway, roleMetadata, roleStorage), false)
+		require.True(t, s.WaitUntil(10*time.Second, servers[1].metadata.Controller.IsLeading))
+		heal()
+		s.Sleep(3 * time.Second)
+		require.NoError(t, c.waitForSuccess("convergence", c.checkOwnership))
+		require.True(t, servers[1].metadata.Controller.IsLeading())
+
+		c.drainNode(servers[1])
+		require.True(t, s.WaitUntil(5*time.Second, func() bool { return len(servers[0].metadata.Server.GetReport().Opened) == 2 }))
+	}))
 }

@@ -43,6 +43,7 @@ func listFaultKinds() []faultKind {
 		{"one-way partition", anyRole, true, (*cluster).cutOneWay},
 		{"cut of one link", anyRole, true, (*cluster).cutOneLink},
 		{"cut from one role", anyRole, true, (*cluster).cutFromRole},
+		{"cut from all but the backend", metadata, true, (*cluster).cutFromAllButBackend},
 		{"cut from the backend", []roleName{roleMetadata, roleMetadata, roleGateway, roleStorage}, true, (*cluster).cutFromBackend},
 		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
 		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
@@ -191,6 +192,10 @@ func (c *cluster) cutOneLink(n *node) func() {
 
 func (c *cluster) cutFromRole(n *node) func() {
 	return c.cutLinks([]string{n.name}, c.listAddresses(chooseOne(c.GetRandom(), roleGateway, roleMetadata, roleStorage)), c.DrawChance(0.3))
+}
+
+func (c *cluster) cutFromAllButBackend(n *node) func() {
+	return c.cutLinks([]string{n.name}, c.listAddresses(roleGateway, roleMetadata, roleStorage), c.DrawChance(0.3))
 }
 
 func (c *cluster) cutFromBackend(n *node) func() {
