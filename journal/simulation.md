@@ -28,6 +28,15 @@ A seed reproduces a bug only at the commit where it failed, so the last column n
 | 5 | **An acknowledged object kept one copy**, and the empty replica was a valid copy source (R18) | Processes act on a map before its put returns. A wiped storage server read an older map than its predecessor, and took a used volume for a new one | reading the code; then 1 of 12 directed runs | `TestDiskLossDuringPublicationIsRepaired`, a mutant |
 | 6 | An outage that did not end (P5) | A member reached only the backend. Isolation needed a majority of gateways, but only a gateway with requests for the member complains | a controller test, after fix 5 changed its random draws | that test; `Scenario.UsesOneGateway` |
 | 7 | A cut from the backend took 3.03 s, against a target of 3 s | Each put that landed late extended the lease | the same | that test; the worst of 120 runs is 2.40 s |
+| 8 | An outage of 17 s (P5) | A drained controller resigned and won again, because each map restarted the campaign delay of a successor that had been cut off earlier | 1 of 200,000 seeds | `TestDrainedControllerYieldsToAServerThatWasCutOff` |
+| 9 | With two members, no controller while one reached only the backend (P5) | The new controller resigned before any gateway could report to it | the set-up of the test for bug 8 | that test |
+| 10 | The same, in a one-way partition | The controller heard gateways, so it never resigned, but none heard it | 50 of 1,500 seeds restricted to a new fault, "cut from all but the backend" | that fault |
+| 11 | The same, after an earlier partition | Both members had the same campaign penalty, and the one that was cut off won by name. Penalties now decay | 13 of those 1,500 | that fault |
+| 12 | An outage of 10.06 s | A gateway's heartbeats were missing for 6.6 s. They shared a router with bucket operations, whose timeouts diverted them to a dead relay | 1 of those 1,500 | that fault |
+
+The first run of 100,000 seeds, at `d46d6f0`, had no failure. The second, at `35655cc`, found bug 8. Neither could find
+bugs 9 to 12, because no single fault cut a member off from everything but the backend: a passing run covers only the faults
+in its list. After the fixes, 2,000 seeds restricted to that fault passed, with a longest outage of 8.0 s.
 
 Bug 5 shows a limit of random search: 12,000 random seeds missed it, and so did 6,000 more after slow map publication was
 added as a fault. It needs a new volume, an append, a wipe and a restart inside one publication. For bug 7, shortening the

@@ -52,14 +52,15 @@ func (c *Client) confirmUnreachable(current *clustermap.Map, suspects []clusterm
 // startHeartbeats sends a request every interval, and sooner after a failure.
 func (c *Client) startHeartbeats(ctx context.Context, interval time.Duration, buildRequest func(*clustermap.Map) wire.Request) {
 	c.runtime.Go(func() {
-		retryDelay := minRetryDelay
+		// Heartbeats have their own Router. The timeout of a slow operation would otherwise divert them to a relay.
+		router, retryDelay := wire.NewRouter(c.endpoint, c.watcher), minRetryDelay
 		for ctx.Err() == nil {
 			current := c.watcher.GetMap()
 			if current == nil {
 				c.runtime.Sleep(2 * minRetryDelay)
 				continue
 			}
-			_, err := c.router.Call(buildRequest(current), c.options.AttemptTimeout)
+			_, err := router.Call(buildRequest(current), c.options.AttemptTimeout)
 			switch {
 			case err == nil:
 				retryDelay = minRetryDelay
