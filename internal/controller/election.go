@@ -135,12 +135,20 @@ func (c *candidacy) getCampaignDelay(current *clustermap.Map) time.Duration {
 // runCampaign runs an election and, if it is won, the whole term.
 func (c *candidacy) runCampaign(ctx context.Context, known *clustermap.Map) {
 	logger, self := c.dependencies.Logger, c.detector.getSelf()
+	startedAt := c.runtime.Now()
 	writer, err := mapstore.Elect(c.dependencies.Backend, self, known)
 	if err != nil {
 		logger.Warn("election failed", "error", err)
 		return
 	}
 	term, err := startTerm(c.Controller, writer, self, known)
+	electionDuration := c.runtime.Now() - startedAt
+	defer func() {
+		// The higher ballot's election takes about as long as this one, and an earlier retry would depose it.
+		if errors.Is(err, mapstore.ErrDeposed) {
+			c.notBefore = c.runtime.Now() + c.drawDelay(min(2*electionDuration, c.options.LeaseDuration))
+		}
+	}()
 	if err != nil {
 		logger.Info("election lost", "reason", err)
 		return
