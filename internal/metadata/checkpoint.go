@@ -95,7 +95,8 @@ func (s *shard) preloadIndex() {
 // startMerge starts one merge step if the shard needs one. The next checkpoint commits its result.
 func (s *shard) startMerge() {
 	o := s.owner
-	expireBefore := o.Watcher.GetMap().ClusterTime.Add(-o.options.RetryWindow - o.options.RequestAgeLimit)
+	// Cluster time advances in steps, so a stamp can exceed the true time since a decision. The last term covers that.
+	expireBefore := o.Watcher.GetMap().ClusterTime.Add(-o.options.RetryWindow - o.options.RequestAgeLimit - o.options.RequestAgeLimit/16)
 	if !s.index.NeedsMerge(expireBefore) || s.merging.Swap(true) {
 		return
 	}
