@@ -1,140 +1,173 @@
-// Package faults_test injects faults into real processes under load, and checks the clients' record against P1 to P5.
+// Package faults_test injects faults into clusters of real processes under load, and checks P1 to P5.
+//
+// A seed selects the backend, the order of the scenarios, the victims and the durations. By default,
+// two seeds share the scenarios. With -seed-count, each seed runs all of them. See docs/guarantees.md.
 package faults_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"maps"
-	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
-	"sort"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/config"
-	"tenure/internal/localcluster"
 	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/localcluster/sdktest"
 	"tenure/internal/verify"
 )
 
 var (
-	clusterCount = flag.Int("clusters", 2, "the number of clusters; they alternate between the backends")
-	faultCount   = flag.Int("faults", 15, "the number of faults in each cluster")
-	firstSeed    = flag.Uint64("seed", 1, "selects the order of the faults and their victims")
+	firstSeed       = flag.Uint64("first-seed", 0, "the first seed")
+	seedCount       = flag.Uint64("seed-count", 0, "the number of clusters that each run every scenario; 0 selects the short form")
+	scenarioPattern = flag.String("scenarios", "", "a regular expression that selects scenarios by name")
+	outputDirectory = flag.String("output-directory", "", "an absolute path that keeps each seed's timeline, and a failed seed's history, logs and data")
 )
 
-type injector struct {
-	*clustertest.Cluster
-	t        *testing.T
-	random   *rand.Rand
-	network  *network
-	verifier *verify.Verifier
-	// corrupted is the process that may exit by itself.
-	corrupted atomic.Pointer[localcluster.Process]
-}
+const shortSeedCount = 2
 
-// kindSummary counts the faults of one kind, and holds the longest outage of a key that began during one.
-type kindSummary struct {
-	count         int
-	longestOutage time.Duration
-}
-
-func TestPromisesHoldThroughFaults(t *testing.T) {
+func TestFaults(t *testing.T) {
 	if testing.Short() {
-		t.Skip("starts real clusters")
+		t.Skip("the suite starts real clusters for about one minute")
 	}
-	var mutex sync.Mutex
-	summaries := map[string]kindSummary{}
-	t.Cleanup(func() {
-		for _, name := range slices.Sorted(maps.Keys(summaries)) {
-			t.Logf("%-28s %4d faults, longest outage %v", name, summaries[name].count, summaries[name].longestOutage.Round(time.Millisecond))
+	totals := &summary{outages: map[string][]time.Duration{}, counts: map[string]int{}}
+	t.Cleanup(func() { t.Log(totals.formatTable()) })
+	pattern, clusterCount := regexp.MustCompile(*scenarioPattern), *seedCount
+	if clusterCount == 0 {
+		clusterCount = shortSeedCount
+	}
+	for seed := *firstSeed; seed < *firstSeed+clusterCount; seed++ {
+		var scenarios []scenario
+		for index, candidate := range listScenarios() {
+			if pattern.MatchString(candidate.name) && (*seedCount > 0 || uint64(index)%shortSeedCount == seed%shortSeedCount) {
+				scenarios = append(scenarios, candidate)
+			}
 		}
-	})
-	// The clusters take consecutive parts of one sequence, so the default run has every kind.
-	var schedule []faultKind
-	for random := rand.New(rand.NewPCG(*firstSeed, 0)); len(schedule) < *clusterCount**faultCount; {
-		kinds := listFaultKinds()
-		random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
-		schedule = append(schedule, kinds...)
-	}
-	for index := range *clusterCount {
-		backend := []string{config.BackendOrdered, config.BackendWideColumn}[index%2]
-		t.Run(fmt.Sprint(backend, "-", index), func(t *testing.T) {
+		t.Run(fmt.Sprintf("seed-%d-%s", seed, getBackend(seed)), func(t *testing.T) {
 			t.Parallel()
-			report := startInjector(t, backend, uint64(index)).injectFaults(schedule[index**faultCount:][:*faultCount])
-			mutex.Lock()
-			addSummaries(summaries, report)
-			mutex.Unlock()
-			t.Log(report.FormatText())
-			require.NoError(t, report.GetError())
+			runSeed(t, seed, scenarios, totals)
 		})
 	}
 }
 
-func startInjector(t *testing.T, backend string, stream uint64) *injector {
-	started := &injector{t: t, random: rand.New(rand.NewPCG(*firstSeed, 1+stream)), network: newNetwork(t)}
-	started.Cluster = clustertest.Start(t, localcluster.Options{
-		Backend: backend,
-		Configure: func(settings *config.Config) {
-			started.network.insertProxies(settings)
-			settings.Cluster.VolumeSize, settings.Collection.Interval, settings.Collection.GracePeriod = "1MiB", "1s", "5s"
-		},
-		OnExit: func(process *localcluster.Process, err error) {
-			if started.corrupted.Load() != process {
-				t.Errorf("%s exited unexpectedly: %v\n%s", process.Name, err, process.ReadLogTail(100))
+func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary) {
+	directory := ""
+	if *outputDirectory != "" {
+		directory = filepath.Join(*outputDirectory, fmt.Sprintf("seed-%d", seed))
+		require.NoDirExists(t, directory)
+		t.Cleanup(func() {
+			if !t.Failed() {
+				require.NoError(t, os.RemoveAll(directory))
 			}
-		},
-	})
+		})
+	}
+	f := startFixture(t, seed, directory)
 	options := verify.GetDefaultOptions()
-	options.GroupCount, options.Rate = 6, 150
-	options.CheckCopies = verify.NewCopyCheck(started.GetAdminClient(), clustertest.ReadyTimeout)
-	var err error
-	started.verifier, err = verify.Start(t.Context(), started.NewClient("faults"), options)
+	options.GroupCount, options.Rate = 8, 200
+	options.CheckCopies = verify.NewCopyCheck(f.GetAdminClient(), clustertest.ReadyTimeout)
+	verifier, err := verify.Start(t.Context(), f.NewClient(bucketName), options)
 	require.NoError(t, err)
-	return started
-}
+	probeCtx, stopProber := context.WithCancel(t.Context())
+	defer stopProber()
+	f.prober = startProber(probeCtx, sdktest.NewClient(f.Cluster, 0), f.WaitForBalance())
+	f.holdFault()
+	f.prober.takeResult()
 
-func (i *injector) injectFaults(schedule []faultKind) *verify.Report {
-	i.waitForRecovery()
-	for _, kind := range schedule {
-		victim := i.drawOtherProcess(kind.role, nil)
-		i.t.Logf("%s %s: %s", time.Now().Format(time.TimeOnly), kind.name, victim.Name)
-		i.verifier.RecordEvent(kind.name)
-		kind.inject(i, victim)
-		i.waitForRecovery()
+	f.random.Shuffle(len(scenarios), func(left, right int) { scenarios[left], scenarios[right] = scenarios[right], scenarios[left] })
+	for _, next := range scenarios {
+		totals.addOutage(next.name, f.runScenario(next, verifier))
 	}
-	return i.verifier.Finish(i.t.Context())
-}
-
-// waitForRecovery keeps faults apart: P1 and P5 cover the loss of one disk at a time.
-func (i *injector) waitForRecovery() {
-	target := i.verifier.GetAnswerCount() + 100
-	require.Eventually(i.t, func() bool { return i.verifier.GetAnswerCount() >= target }, clustertest.ReadyTimeout, 10*time.Millisecond)
-	i.WaitForHealth()
-}
-
-func (i *injector) drawOtherProcess(role config.Role, excluded *localcluster.Process) *localcluster.Process {
-	candidates := slices.DeleteFunc(slices.Clone(i.GetProcesses(role)), func(process *localcluster.Process) bool { return process == excluded })
-	return candidates[i.random.IntN(len(candidates))]
-}
-
-func addSummaries(summaries map[string]kindSummary, report *verify.Report) {
-	for _, event := range report.Events {
-		summary := summaries[event.Description]
-		summary.count++
-		summaries[event.Description] = summary
+	stopProber()
+	f.prober.running.Wait()
+	f.requireTwoCopies()
+	report := verifier.Finish(t.Context())
+	t.Log("\n" + report.FormatText())
+	assert.NoError(t, report.GetError())
+	current := f.WaitForBalance()
+	totals.addReport(report, int(current.NextVolumeID)-1-len(current.Volumes))
+	if directory != "" {
+		writeDocument(t, directory+".html", report.FormatHTML)
+		writeDocument(t, filepath.Join(directory, "history.jsonl"), report.FormatHistory)
 	}
-	for _, outage := range report.Outages {
-		// An outage can begin with a request that was sent just before its fault, so its midpoint is used.
-		midpoint := report.StartTime.Add(outage.Start + outage.Duration/2)
-		if next := sort.Search(len(report.Events), func(index int) bool { return report.Events[index].Time.After(midpoint) }); next > 0 {
-			summary := summaries[report.Events[next-1].Description]
-			summary.longestOutage = max(summary.longestOutage, outage.Duration)
-			summaries[report.Events[next-1].Description] = summary
-		}
+}
+
+// runScenario returns the longest request of the prober from the fault until the cluster is healthy again.
+func (f *fixture) runScenario(next scenario, verifier *verify.Verifier) time.Duration {
+	victim, description, start := next.target.drawProcess(f), next.name, time.Now()
+	if victim != nil {
+		description += " (" + victim.Name + ")"
 	}
+	f.t.Logf("%s %s", start.Format("15:04:05.000"), description)
+	verifier.RecordEvent(description)
+	next.run(f, victim)
+	f.requireService()
+	f.WaitForBalance()
+	f.WaitForHealth()
+	f.requireService()
+	result := f.prober.takeResult()
+	f.t.Logf("    duration=%v longest_request=%v sdk_retries=%d", time.Since(start).Round(time.Millisecond), result.longestRequest.Round(time.Millisecond), result.retryCount)
+	require.NoError(f.t, result.err, description)
+	assert.LessOrEqual(f.t, result.longestRequest, maxOutage, description)
+	if next.isPlanned {
+		assert.Zero(f.t, result.retryCount, "SDK retries in %s", description)
+	}
+	return result.longestRequest
+}
+
+func writeDocument(t *testing.T, path string, formatDocument func() ([]byte, error)) {
+	document, err := formatDocument()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, document, 0o600))
+}
+
+// summary accumulates the results of concurrent seeds.
+type summary struct {
+	mutex   sync.Mutex
+	outages map[string][]time.Duration
+	counts  map[string]int
+}
+
+func (s *summary) addOutage(scenarioName string, outage time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.outages[scenarioName] = append(s.outages[scenarioName], outage)
+	s.counts["faults"]++
+}
+
+func (s *summary) addReport(report *verify.Report, collectedVolumeCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	counts := report.History.Counts
+	s.counts["checked histories"]++
+	s.counts["attempts"] += report.History.OperationCount
+	s.counts["acknowledged writes"] += counts.AcknowledgedWrites
+	s.counts["refused writes"] += counts.RefusedWrites
+	s.counts["replayed writes"] += counts.ReplayedWrites
+	s.counts["unknown writes"] += counts.UnknownWrites
+	s.counts["reads"] += counts.Reads
+	s.counts["listings"] += counts.Listings
+	s.counts["violations"] += len(report.History.Violations)
+	s.counts["collected volumes"] += collectedVolumeCount
+}
+
+func (s *summary) formatTable() string {
+	var table strings.Builder
+	table.WriteString("\n| Fault | Count | Median outage (ms) | Longest outage (ms) |\n|---|---|---|---|\n")
+	for _, name := range slices.Sorted(maps.Keys(s.outages)) {
+		outages := slices.Sorted(slices.Values(s.outages[name]))
+		fmt.Fprintf(&table, "| %s | %d | %d | %d |\n", name, len(outages), outages[len(outages)/2].Milliseconds(), outages[len(outages)-1].Milliseconds())
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.counts)) {
+		fmt.Fprintf(&table, "%s: %d\n", name, s.counts[name])
+	}
+	return table.String()
 }
