@@ -62,6 +62,7 @@ type Client struct {
 	failedPeers    []*peer          // Those that await a successful ping.
 	reservations   []*reservation   // One for each large Write that has not returned.
 	uploads        []*upload
+	hedgeDebt      int
 	monitorIdle    bool
 	monitorStopped bool
 	appendLatency  meanLatency

@@ -21,6 +21,10 @@ const (
 	monitorLinger = time.Second
 	// retryInterval spaces the attempts that have no healthy server to go to.
 	retryInterval = 40 * time.Millisecond
+	// A hedge adds hedgeCost to a debt that each new upload reduces by 1. So after a
+	// burst, hedges are a tenth of the traffic, even if the gateway's own link is what is slow.
+	hedgeCost    = 10
+	maxHedgeDebt = 256 * hedgeCost
 )
 
 // upload stores one run of records on both servers of some volume. It makes an
@@ -67,7 +71,7 @@ func (c *Client) startUpload(u *upload, bodyCount, payloadBytes int) {
 		u.done(record.Address{}, fmt.Errorf("%w: the extent client has stopped", object.ErrUnavailable))
 		return
 	}
-	u.startedAt = c.runtime.Now()
+	u.startedAt, c.hedgeDebt = c.runtime.Now(), max(0, c.hedgeDebt-1)
 	c.uploads = append(c.uploads, u)
 	c.statistics.WriteCount += uint64(bodyCount)
 	c.statistics.WriteBytes += uint64(payloadBytes)
@@ -266,9 +270,17 @@ func (c *Client) checkUpload(u *upload, now time.Duration) func() {
 	if u.reservation != nil && !stalled {
 		return nil
 	}
-	// When every server is slow, a hedge only adds load, so it first waits for the longest delay.
-	if waited < c.options.MaxHedgeDelay {
-		return c.prepareAttempt(u, healthy, now)
+	if c.hedgeDebt+hedgeCost > maxHedgeDebt {
+		return nil
 	}
-	return c.prepareAttempt(u, penalized, now)
+	// When every server is slow, a hedge only adds load, so it first waits for the longest delay.
+	worst := penalized
+	if waited < c.options.MaxHedgeDelay {
+		worst = healthy
+	}
+	send := c.prepareAttempt(u, worst, now)
+	if u.latest != slow {
+		c.hedgeDebt += hedgeCost
+	}
+	return send
 }

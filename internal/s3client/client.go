@@ -133,9 +133,14 @@ func (c *Client) Do(ctx context.Context, request *Request, response *Response) e
 	deadline := time.Now().Add(cmp.Or(request.Timeout, c.options.Timeout))
 	payloadHash := c.getPayloadHash(request.Body)
 	delay := initialRetryDelay
+	skipCount := 0
 	for attempt := 0; ; attempt++ {
 		response.AttemptCount = attempt + 1
-		target := c.endpoints[(request.EndpointIndex+attempt)%len(c.endpoints)]
+		if attempt == 1 {
+			// Retries begin at a random other endpoint. The next one would receive all of a failed endpoint's load.
+			skipCount = mathrand.IntN(max(1, len(c.endpoints)-1))
+		}
+		target := c.endpoints[(request.EndpointIndex+skipCount+attempt)%len(c.endpoints)]
 		err := c.sendAttempt(target, request, payloadHash, deadline, response)
 		if err == nil && !isRetryable(response.Status) {
 			return nil

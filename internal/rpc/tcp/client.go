@@ -101,7 +101,8 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		c.timerTime = wakeTime
 		c.timer.Reset(wakeTime - now)
 	}
-	if c.queuedBytes >= options.MaxQueuedBytes || len(c.pending) >= options.MaxPendingCalls {
+	if c.queuedBytes >= options.MaxQueuedBytes || len(c.pending) >= options.MaxPendingCalls ||
+		c.queuedBytes >= maxInlineBytes && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
 		return true, rpc.ErrOverloaded
 	}
 	c.lastCallID++

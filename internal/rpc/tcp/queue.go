@@ -106,7 +106,7 @@ func (q *sendQueue) enqueueLocked(callID uint64, tag uint32, message msgp.Marsha
 	q.batch.frameCount++
 	q.frameCount++
 	q.batch.memoryBytes += size
-	q.queuedBytes += size
+	q.addQueuedBytes(size)
 	return nil
 }
 
@@ -119,6 +119,7 @@ func (q *sendQueue) wakeWriterLocked() {
 
 // closeLocked discards the unsent frames and stops the writer.
 func (q *sendQueue) closeLocked() {
+	q.addQueuedBytes(-q.queuedBytes)
 	q.closed = true
 	q.batch.reset()
 	q.wakeWriterLocked()
@@ -169,7 +170,14 @@ func (q *sendQueue) writeBatchLocked(mayWait bool) {
 		q.writing.reset()
 	}
 	q.mutex.Lock()
-	q.queuedBytes -= writtenBytes
+	q.addQueuedBytes(-writtenBytes)
+}
+
+func (q *sendQueue) addQueuedBytes(count int) {
+	if !q.closed {
+		q.queuedBytes += count
+		q.transport.queuedBytes.Add(int64(count))
+	}
 }
 
 func (q *sendQueue) countBatch() {

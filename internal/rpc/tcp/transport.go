@@ -42,6 +42,9 @@ type Options struct {
 	IdleTimeout time.Duration
 	// MaxQueuedBytes limits the unsent bytes of one connection, in each direction. One frame may exceed it.
 	MaxQueuedBytes int
+	// MaxTotalQueuedBytes limits the unsent bytes of all connections together. Above
+	// it, a call is accepted only by a connection that has almost nothing queued.
+	MaxTotalQueuedBytes int64
 	// MaxPendingCalls limits the unanswered calls of one connection.
 	MaxPendingCalls int
 	// MaxHandshakes limits the accepted connections that have not authenticated yet.
@@ -57,6 +60,7 @@ func GetDefaultOptions() Options {
 		RejectedRedialDelay:    250 * time.Millisecond,
 		AcknowledgementTimeout: 2 * time.Second,
 		IdleTimeout:            time.Minute,
+		MaxTotalQueuedBytes:    512 << 20,
 		MaxQueuedBytes:         64 << 20,
 		MaxPendingCalls:        1 << 16,
 		MaxHandshakes:          4096,
@@ -84,9 +88,11 @@ type counters struct {
 
 // Transport implements rpc.Transport.
 type Transport struct {
-	options Options
-	logger  *slog.Logger
-	origin  time.Time
+	// queuedBytes is the sum over the open connections.
+	queuedBytes atomic.Int64
+	options     Options
+	logger      *slog.Logger
+	origin      time.Time
 	// ctx is canceled by Close, which closes every listener and connection.
 	ctx    context.Context
 	cancel context.CancelFunc
