@@ -23,7 +23,7 @@ test-clients: $(CLIENT_TOOLS)/installed ## Run the aws CLI, boto3, rclone, sccac
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata
 	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$$PATH" go test ./test/clients -count=1 -clients
 
-test-faults: ## Inject 1,040 faults into 20 clusters of real processes, and print the count of each kind
+test-faults: ## Inject 1,060 faults into 20 clusters of real processes, and print the count of each kind
 	go test ./test/faults -count=1 -timeout 0 -v -parallel 6 -seed-count 20
 
 test-models: ## Check the quick cases of the models in spec/ (needs spin and gcc)

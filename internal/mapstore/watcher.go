@@ -24,11 +24,16 @@ type Options struct {
 	StartupInterval time.Duration
 	// RefreshTimeout limits a Refresh call.
 	RefreshTimeout time.Duration
+	// MaxStaleness is the time since the last successful read after which a failed read makes CheckFreshness fail.
+	MaxStaleness time.Duration
 }
 
 // GetDefaultOptions returns the default Options.
 func GetDefaultOptions() Options {
-	return Options{PollInterval: time.Second, MinimumInterval: 20 * time.Millisecond, StartupInterval: 100 * time.Millisecond, RefreshTimeout: 5 * time.Second}
+	return Options{
+		PollInterval: time.Second, MinimumInterval: 20 * time.Millisecond, StartupInterval: 100 * time.Millisecond,
+		RefreshTimeout: 5 * time.Second, MaxStaleness: 5 * time.Second,
+	}
 }
 
 // Statistics is a snapshot of a Watcher's counters.
@@ -56,20 +61,30 @@ type Watcher struct {
 	finishedCount uint64
 	requiredCount uint64 // The number of started reads that Refresh calls need.
 	succeededRead uint64 // The number of the latest successful read.
+	succeededAt   time.Duration
 	failedCount   uint64
 	lastError     error
 }
 
 // NewWatcher starts following the maps in store until ctx is canceled. It does not block.
 func NewWatcher(ctx context.Context, runtime sched.Runtime, store backend.Backend, options Options, logger *slog.Logger) *Watcher {
-	watcher := &Watcher{runtime: runtime, store: store, options: options, logger: logger, wake: runtime.NewSignal()}
-	runtime.Go(func() {
+	watcher := newWatcher(runtime, options, logger)
+	watcher.startReads(ctx, store)
+	return watcher
+}
+
+func newWatcher(runtime sched.Runtime, options Options, logger *slog.Logger) *Watcher {
+	return &Watcher{runtime: runtime, options: options, logger: logger, wake: runtime.NewSignal()}
+}
+
+func (w *Watcher) startReads(ctx context.Context, store backend.Backend) {
+	w.store = store
+	w.runtime.Go(func() {
 		for ctx.Err() == nil {
-			watcher.readNewestMap()
-			watcher.waitForNextRead()
+			w.readNewestMap()
+			w.waitForNextRead()
 		}
 	})
-	return watcher
 }
 
 func (w *Watcher) waitForNextRead() {
@@ -118,7 +133,7 @@ func (w *Watcher) readNewestMap() {
 	firstFailure := err != nil && w.lastError == nil && known != nil
 	w.finishedCount, w.lastError = w.startedCount, err
 	if err == nil {
-		w.succeededRead = w.finishedCount
+		w.succeededRead, w.succeededAt = w.finishedCount, w.runtime.Now()
 	} else {
 		w.failedCount++
 	}
@@ -195,6 +210,16 @@ func (w *Watcher) Subscribe(listener func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.listeners = append(w.listeners, listener)
+}
+
+// CheckFreshness returns an error if the latest read has failed, and none has succeeded within MaxStaleness.
+func (w *Watcher) CheckFreshness() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if age := w.runtime.Now() - w.succeededAt; w.lastError != nil && age > w.options.MaxStaleness {
+		return fmt.Errorf("the cluster map has been unreadable for %s: %w", age.Round(time.Second), w.lastError)
+	}
+	return nil
 }
 
 // GetStatistics returns a snapshot of the counters.

@@ -85,9 +85,15 @@ func (g *gatewayService) probeWritePath() error {
 	return nil
 }
 
-// checkReadiness stays nil after the first successful probe: a later fault
-// affects all gateways alike, and a load balancer must not remove them all.
-func (g *gatewayService) checkReadiness() error { return *g.probeErr.Load() }
+// checkReadiness does not repeat the probe after its first success: the loss of an
+// owner affects all gateways alike, and a load balancer must not remove them all.
+// A gateway that cannot read the map is isolated, or else the backend is down.
+func (g *gatewayService) checkReadiness() error {
+	if err := *g.probeErr.Load(); err != nil {
+		return err
+	}
+	return g.Watcher.CheckFreshness()
+}
 
 func (g *gatewayService) stop(bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)

@@ -78,7 +78,10 @@ type Follower struct {
 
 // StartFollower starts a Follower that runs until ctx is canceled.
 func StartFollower(ctx context.Context, environment Environment, options Options) Follower {
-	watcher := mapstore.NewWatcher(ctx, environment.Endpoint.Runtime, environment.Backend, options.Watcher, environment.Logger)
+	return newFollower(environment, mapstore.NewWatcher(ctx, environment.Endpoint.Runtime, environment.Backend, options.Watcher, environment.Logger), options)
+}
+
+func newFollower(environment Environment, watcher *mapstore.Watcher, options Options) Follower {
 	return Follower{Watcher: watcher, ControllerClient: controllerclient.New(environment.Endpoint, watcher, options.ControllerClient, environment.Logger)}
 }
 
@@ -93,6 +96,7 @@ type Metadata struct {
 // StartMetadata starts an owner, a controller candidate and a collector, which run until ctx is canceled.
 func StartMetadata(ctx context.Context, environment Environment, options Options) *Metadata {
 	started := &Metadata{Follower: StartFollower(ctx, environment, options)}
+	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher, Logger: environment.Logger,
 	}, options.Metadata)
@@ -135,7 +139,8 @@ type Gateway struct {
 
 // StartGateway starts a gateway, which runs until ctx is canceled.
 func StartGateway(ctx context.Context, environment Environment, options Options) *Gateway {
-	started := &Gateway{Follower: StartFollower(ctx, environment, options)}
+	watcher := mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, options.Watcher, environment.Logger)
+	started := &Gateway{Follower: newFollower(environment, watcher, options)}
 	started.Data = extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger)
 	started.Store = gateway.New(gateway.Dependencies{
 		Endpoint: environment.Endpoint, Watcher: started.Watcher, Data: started.Data, Buckets: started.ControllerClient,

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/clustermap"
+	"tenure/internal/object"
 	"tenure/internal/role"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
@@ -63,5 +65,45 @@ func TestDrainedControllerYieldsToAServerThatWasCutOff(t *testing.T) {
 
 		c.drainNode(servers[1])
 		require.True(t, s.WaitUntil(5*time.Second, func() bool { return len(servers[0].metadata.Server.GetReport().Opened) == 2 }))
+	}))
+}
+
+// TestGatewayFollowsMapsThroughMetadataServers cuts one gateway from the backend, and later from the metadata servers too.
+func TestGatewayFollowsMapsThroughMetadataServers(t *testing.T) {
+	scenario := Scenario{GatewayCount: 2, MetadataCount: 3, StorageCount: 3, Options: role.GetDefaultOptions()}
+	scenario.Options.Controller.ShardCount = 3
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
+		require.NoError(t, c.waitForFormation())
+		cutOff, connected := c.listNodes(roleGateway)[0], c.listNodes(roleGateway)[1]
+		requireCall := func(n *node, call func(*role.Gateway) error) {
+			require.NoError(t, c.callGateway(n, 5*time.Second, call))
+		}
+		watcher := cutOff.gateway.Watcher
+		hasKey := func() bool { return watcher.GetMap().FindAccessKey("key") != nil }
+		requireCall(cutOff, func(gateway *role.Gateway) error {
+			return gateway.ControllerClient.PutAccessKey(clustermap.AccessKey{ID: "key", Salt: []byte("salt")})
+		})
+		require.True(t, hasKey())
+
+		restoreBackend := c.cutLinks([]string{cutOff.name}, c.listAddresses(roleBackend), false)
+		requireCall(connected, func(gateway *role.Gateway) error { return gateway.ControllerClient.DeleteAccessKey("key") })
+		require.True(t, s.WaitUntil(3*time.Second, func() bool { return !hasKey() }))
+
+		// The paused owner is also a relay. A listing needs every shard, and the new bucket needs a fresh map (R13).
+		c.pauseNode(c.listNodes(roleMetadata)[0])
+		requireCall(connected, func(gateway *role.Gateway) error { return gateway.Store.CreateBucket(object.Caller{}, "second") })
+		requireCall(cutOff, func(gateway *role.Gateway) error {
+			_, _, err := gateway.Store.ListEntries(&object.ListInput{Bucket: "second", Limit: 1})
+			return err
+		})
+		s.Sleep(2 * scenario.Options.Watcher.MaxStaleness)
+		require.NoError(t, watcher.CheckFreshness())
+
+		c.cutLinks([]string{cutOff.name}, c.listAddresses(roleMetadata), false)
+		s.Sleep(scenario.Options.Watcher.MaxStaleness + time.Second)
+		require.ErrorContains(t, watcher.CheckFreshness(), "the cluster map has been unreadable")
+		restoreBackend()
+		require.True(t, s.WaitUntil(4*time.Second, func() bool { return watcher.CheckFreshness() == nil }))
 	}))
 }

@@ -47,6 +47,7 @@ func listFaultKinds() []faultKind {
 		{"cut from the backend", []roleName{roleMetadata, roleMetadata, roleGateway, roleStorage}, true, (*cluster).cutFromBackend},
 		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
 		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
+		{"drain with gateways cut from the backend", metadata, true, (*cluster).drainWithGatewaysCutOff},
 		{longDelayName, []roleName{roleGateway}, false, (*cluster).delayGateway},
 		{"random partition", metadata, false, (*cluster).partitionRandomly},
 		{"network degradation", metadata, false, (*cluster).degradeNetwork},
@@ -200,6 +201,15 @@ func (c *cluster) cutFromAllButBackend(n *node) func() {
 
 func (c *cluster) cutFromBackend(n *node) func() {
 	return c.cutLinks([]string{n.name}, c.listAddresses(roleBackend), c.DrawChance(0.3))
+}
+
+// drainWithGatewaysCutOff moves shards while no gateway reaches the backend, so that no client can avoid the cut.
+func (c *cluster) drainWithGatewaysCutOff(n *node) func() {
+	restoreLinks, cancelDrain := c.cutLinks(c.listAddresses(roleGateway), c.listAddresses(roleBackend), c.DrawChance(0.3)), c.drainNode(n)
+	return func() {
+		restoreLinks()
+		cancelDrain()
+	}
 }
 
 // cutOffWithGateway leaves an owner and a gateway with only each other and the storage servers, so that neither learns of a takeover.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -125,6 +126,22 @@ func (f *fixture) holdFault() {
 	f.requireService()
 	f.sleepUpTo(time.Second)
 	f.requireService()
+}
+
+// waitForStatus fails unless sendRequest returns the HTTP status expected within P5's bound.
+func (f *fixture) waitForStatus(description string, expected int, sendRequest func() int) {
+	for start := time.Now(); sendRequest() != expected; time.Sleep(probeInterval) {
+		require.Less(f.t, time.Since(start), maxOutage, "%s did not get status %d", description, expected)
+	}
+}
+
+func (f *fixture) getReadinessStatus(p *process) int {
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+p.MonitoringAddress+"/readyz", nil)
+	require.NoError(f.t, err)
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	return response.StatusCode
 }
 
 func (f *fixture) killProcess(p *process) {

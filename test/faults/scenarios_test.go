@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -57,7 +58,8 @@ func listScenarios() (scenarios []scenario) {
 	addScenarios("pause", false, runPause, gateway, owner, controller, storage, backend)
 	addScenarios("kill and restart at once", false, (*fixture).restartProcess, owner, controller, storage, backend)
 	addScenarios("kill and restart at once", false, runClusterKill, cluster)
-	addScenarios("isolate", false, runIsolation, gateway, owner, controller, storage, backend)
+	addScenarios("isolate", false, runGatewayIsolation, gateway)
+	addScenarios("isolate", false, runIsolation, owner, controller, storage, backend)
 	addScenarios("one-way partition", false, runOneWayPartition, owner, controller, storage, backend)
 	addScenarios("cut from gateways", false, newRoleCut(config.RoleGateway), owner, controller, storage)
 	addScenarios("cut from backend servers", false, newRoleCut(config.RoleBackend), owner, controller, backend)
@@ -74,6 +76,7 @@ func listScenarios() (scenarios []scenario) {
 	addScenarios("full quota", false, runFullQuota, storage)
 	addScenarios("drain and join", true, runDrainAndJoin, owner, controller, storage)
 	addScenarios("rolling restart", true, runRollingRestart, cluster)
+	addScenarios("drain with a gateway cut from backend servers", false, runDrainWithGatewayCutOff, owner)
 	return scenarios
 }
 
@@ -99,6 +102,14 @@ func runClusterKill(f *fixture, _ *process) {
 
 func runIsolation(f *fixture, victim *process) { newRoleCut(config.GetRoles()...)(f, victim) }
 
+// runGatewayIsolation requires that a load balancer would remove victim.
+func runGatewayIsolation(f *fixture, victim *process) {
+	f.network.cutLinks([]string{victim.Name}, f.getNames(config.GetRoles()...))
+	f.holdFault()
+	f.waitForStatus("/readyz of an isolated gateway", http.StatusServiceUnavailable, func() int { return f.getReadinessStatus(victim) })
+	f.network.restoreLinks()
+}
+
 func newRoleCut(roles ...config.Role) func(*fixture, *process) {
 	return func(f *fixture, victim *process) {
 		f.network.cutLinks([]string{victim.Name}, f.getNames(roles...))
@@ -123,9 +134,38 @@ func runGatewayCut(f *fixture, victim *process) {
 	f.network.restoreLinks()
 }
 
-// runStaleGatewayMap resumes a deposed owner while a gateway, which reads no map, still routes to it.
+// runDrainWithGatewayCutOff deletes an access key and moves shards while the prober's gateway reaches no backend server.
+func runDrainWithGatewayCutOff(f *fixture, victim *process) {
+	output, err := f.RunCommand("key", "create", "--id", "revoked", "--read", bucketName, "--json")
+	require.NoError(f.t, err)
+	var credentials map[string]string
+	require.NoError(f.t, json.Unmarshal([]byte(output), &credentials))
+	gateway, options := f.FindProcess(probedGateway), s3client.GetDefaultOptions()
+	options.Endpoints, options.Bucket = []string{gateway.S3Address}, bucketName
+	options.AccessKey, options.SecretKey = credentials["access_key"], credentials["secret_key"]
+	client, err := s3client.New(options)
+	require.NoError(f.t, err)
+	defer client.Close()
+	readWithKey := func() int {
+		var response s3client.Response
+		require.NoError(f.t, client.Do(f.t.Context(), &s3client.Request{Method: http.MethodGet, Key: probePrefix + "0"}, &response))
+		return response.Status
+	}
+	require.Equal(f.t, http.StatusOK, readWithKey())
+
+	f.network.cutLinks([]string{probedGateway}, f.getNames(config.RoleBackend))
+	f.requireCommand("key", "delete", "revoked")
+	f.requireCommand("drain", victim.Name, "--wait", clustertest.ReadyTimeout.String())
+	f.holdFault()
+	f.waitForStatus("a read with a deleted access key", http.StatusForbidden, readWithKey)
+	require.Equal(f.t, http.StatusOK, f.getReadinessStatus(gateway))
+	f.network.restoreLinks()
+	f.requireCommand("drain", victim.Name, "--cancel")
+}
+
+// runStaleGatewayMap resumes a deposed owner while a gateway, which has no other route to the map, still routes to it.
 func runStaleGatewayMap(f *fixture, victim *process) {
-	f.network.cutLinks([]string{faultyGateway}, f.getNames(config.RoleBackend))
+	f.network.cutLinks([]string{faultyGateway}, slices.DeleteFunc(f.getNames(config.RoleBackend, config.RoleMetadata), func(name string) bool { return name == victim.Name }))
 	victim.Pause()
 	f.requireService()
 	victim.Resume()

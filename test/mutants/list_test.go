@@ -84,6 +84,7 @@ func listOwnershipMutants() []mutant {
 			"	case version <= known.Version:\n", "	case version < known.Version && version > 0:\n		known = new(clustermap.Map)\n	case version <= known.Version:\n"),
 		newMutant(13, "a stale map proves that a bucket is absent", "gateway/gateway.go",
 			"			return bucket.ID, nil\n		}\n", "			return bucket.ID, nil\n		}\n		return 0, object.ErrNoSuchBucket\n"),
+		newMutant(13, "a gateway reads maps only from the backend", "mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {"),
 		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "if isSetting && ", "if false && isSetting && "),
 	}
 }

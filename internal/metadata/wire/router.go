@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -164,21 +163,21 @@ func selectMethod(request *Request) rpc.Method[Request, Reply] {
 // direct calls fail. It stops waiting once a map moves shard.
 func (r *Router) callWhileOwner(current *clustermap.Map, owner *clustermap.Member, shard clustermap.ShardID, request *Request) (*Reply, error) {
 	relays := r.selectRelays(current, owner)
-	attempt := &parallelAttempt{done: r.endpoint.Runtime.NewSignal(), pendingCount: 1 + len(relays)}
+	attempt := rpc.NewRace[Reply](r.endpoint.Runtime, 1+len(relays))
 	for _, relay := range relays {
-		Relay.Send(r.endpoint, relay.Address, LaterAttemptTimeout, &RelayRequest{Owner: owner.Incarnation, Request: *request}, attempt.receiveReply)
+		Relay.Send(r.endpoint, relay.Address, LaterAttemptTimeout, &RelayRequest{Owner: owner.Incarnation, Request: *request}, attempt.ReceiveReply)
 	}
 	selectMethod(request).Send(r.endpoint, owner.Address, LaterAttemptTimeout, request, func(reply *Reply, err error) {
 		r.reachability.recordResult(owner.Incarnation, err)
-		attempt.receiveReply(reply, err)
+		attempt.ReceiveReply(reply, err)
 	})
-	for !attempt.done.Wait(mapPollInterval) {
+	for !attempt.Done.Wait(mapPollInterval) {
 		r.watcher.RequestRefresh()
 		if r.watcher.GetMap().Shards[shard].Owner != owner.Incarnation {
 			return nil, errOwnerChanged
 		}
 	}
-	return attempt.reply, attempt.err
+	return attempt.Reply, attempt.Err
 }
 
 // selectRelays returns the members to relay through, if direct calls to owner
@@ -195,25 +194,6 @@ func (r *Router) selectRelays(current *clustermap.Map, owner *clustermap.Member)
 		}
 	}
 	return relays
-}
-
-// parallelAttempt finishes with the first reply, or with the last error.
-type parallelAttempt struct {
-	done         sched.Signal
-	mutex        sync.Mutex
-	pendingCount int
-	reply        *Reply
-	err          error
-}
-
-func (a *parallelAttempt) receiveReply(reply *Reply, err error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.pendingCount--
-	if a.reply == nil && (err == nil || a.pendingCount == 0) {
-		a.reply, a.err = reply, err
-		a.done.Notify()
-	}
 }
 
 // CheckBucket reports whether bucket has no objects. It succeeds once the owner
