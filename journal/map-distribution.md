@@ -57,3 +57,10 @@ refusal. But a client that sends CreateBucket at each start, on 2,000 runners, w
 requests per second, and each request would cost a map. Raising the limit only moves the problem, and not recording breaks
 P4 if the bucket is deleted before the retry. So past a threshold the bucket is pinned: it cannot be deleted for a retry
 window, which makes the unrecorded answer permanent. The price is a delayed DeleteBucket, and only after such a flood.
+
+That price was too high: 5,000 runs of rclone within an hour made DeleteBucket answer 503 for another hour, and each of those
+refusals still cost a map. The pin is gone. The gateway now reads a fresh map, and records "exists" or "proceed" under the request
+ID in a shard's index, which has no limit on outcomes. The first record wins, so a retry can neither turn a refusal into a
+creation, nor a creation into a refusal. Only "proceed" reaches the controller. The new price is one more log commit for each
+CreateBucket, which now needs that shard to be served. Answering 200 for an existing bucket, as AWS does in us-east-1, was
+rejected: a late duplicate would create a deleted bucket again.

@@ -77,7 +77,7 @@ func isEqual[Item comparable](left, right *Item) bool { return *left == *right }
 
 func isEqualBucket(left, right *Bucket) bool {
 	return left.Name == right.Name && left.CreatedAt == right.CreatedAt && left.Condemned == right.Condemned && left.Deletion == right.Deletion &&
-		left.PinnedUntil == right.PinnedUntil && slices.Equal(left.WriteRules, right.WriteRules) && slices.Equal(left.LifecycleRules, right.LifecycleRules)
+		slices.Equal(left.WriteRules, right.WriteRules) && slices.Equal(left.LifecycleRules, right.LifecycleRules)
 }
 
 func isEqualAccessKey(left, right *AccessKey) bool {

@@ -24,6 +24,9 @@ type VolumeID uint32
 // BucketID identifies one lifetime of a bucket name. It is never 0, and never reused.
 type BucketID uint32
 
+// NoBucket is the BucketID of a request that concerns a bucket name, whether or not the bucket exists.
+const NoBucket BucketID = 0
+
 // Map is the cluster's configuration at one Version. A published Map is immutable.
 type Map struct {
 	Version     Version
@@ -144,11 +147,7 @@ type Bucket struct {
 	// answer no client request for the bucket meanwhile.
 	Condemned bool
 	// Deletion is the request that set Condemned.
-	Deletion Request
-	// PinnedUntil is the time until which a CreateBucket of Name may be refused
-	// without recording the outcome. The bucket then stays for a whole retry
-	// window, so every retry gets the same refusal (P4).
-	PinnedUntil    ClusterTime
+	Deletion       Request
 	WriteRules     []WriteRule
 	LifecycleRules []LifecycleRule
 }

@@ -185,9 +185,9 @@ func (z *AccessKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 7
 	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = append(o, 0x87, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -204,9 +204,6 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Deletion.ID)
 	o = msgp.AppendUint64(o, z.Deletion.Fingerprint)
-	// string "PinnedUntil"
-	o = append(o, 0xab, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x55, 0x6e, 0x74, 0x69, 0x6c)
-	o = msgp.AppendInt64(o, int64(z.PinnedUntil))
 	// string "WriteRules"
 	o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x65, 0x52, 0x75, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.WriteRules)))
@@ -314,45 +311,35 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "PinnedUntil":
-			{
-				var zb0004 int64
-				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PinnedUntil")
-					return
-				}
-				z.PinnedUntil = ClusterTime(zb0004)
-			}
 		case "WriteRules":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WriteRules")
 				return
 			}
-			if zb0005 > zaffed733limitArrays {
+			if zb0004 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.WriteRules) >= int(zb0005) {
-				z.WriteRules = (z.WriteRules)[:zb0005]
+			if cap(z.WriteRules) >= int(zb0004) {
+				z.WriteRules = (z.WriteRules)[:zb0004]
 			} else {
-				z.WriteRules = make([]WriteRule, zb0005)
+				z.WriteRules = make([]WriteRule, zb0004)
 			}
 			for za0001 := range z.WriteRules {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "WriteRules", za0001)
 					return
 				}
-				if zb0006 > zaffed733limitMaps {
+				if zb0005 > zaffed733limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "WriteRules", za0001)
@@ -367,13 +354,13 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "Kind":
 						{
-							var zb0007 uint8
-							zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0006 uint8
+							zb0006, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "WriteRules", za0001, "Kind")
 								return
 							}
-							z.WriteRules[za0001].Kind = WriteRuleKind(zb0007)
+							z.WriteRules[za0001].Kind = WriteRuleKind(zb0006)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -385,20 +372,20 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "LifecycleRules":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LifecycleRules")
 				return
 			}
-			if zb0008 > zaffed733limitArrays {
+			if zb0007 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LifecycleRules) >= int(zb0008) {
-				z.LifecycleRules = (z.LifecycleRules)[:zb0008]
+			if cap(z.LifecycleRules) >= int(zb0007) {
+				z.LifecycleRules = (z.LifecycleRules)[:zb0007]
 			} else {
-				z.LifecycleRules = make([]LifecycleRule, zb0008)
+				z.LifecycleRules = make([]LifecycleRule, zb0007)
 			}
 			for za0002 := range z.LifecycleRules {
 				bts, err = z.LifecycleRules[za0002].UnmarshalMsg(bts)
@@ -421,7 +408,7 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bucket) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 10 + msgp.Int64Size + 10 + msgp.BoolSize + 9 + 1 + msgp.StringPrefixSize + len(z.Deletion.ID) + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.ArrayHeaderSize
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 10 + msgp.Int64Size + 10 + msgp.BoolSize + 9 + 1 + msgp.StringPrefixSize + len(z.Deletion.ID) + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
 	for za0001 := range z.WriteRules {
 		s += 1 + 7 + msgp.StringPrefixSize + len(z.WriteRules[za0001].Prefix) + 5 + msgp.Uint8Size
 	}

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"fmt"
-	"time"
 
 	"tenure/internal/clustermap"
 	"tenure/internal/controller/wire"
@@ -11,12 +10,8 @@ import (
 	"tenure/internal/rpc"
 )
 
-const (
-	// reservedOutcomeCount is the part of wire.MaxOutcomeCount that S3 requests cannot use, so that they never lock operators out.
-	reservedOutcomeCount = 1000
-	// pinDuration is how long gateways refuse CreateBucket by themselves, once Options.PinThreshold is reached.
-	pinDuration = time.Minute
-)
+// reservedOutcomeCount is the part of wire.MaxOutcomeCount that S3 requests cannot use, so that they never lock operators out.
+const reservedOutcomeCount = 1000
 
 // handleChange decides change, or replays its outcome (R15).
 func (t *term) handleChange(change *wire.Change) (*wire.Reply, error) {
@@ -113,9 +108,6 @@ func (t *term) decideChange(draft *clustermap.Draft, change *wire.Change, occupi
 		return fmt.Errorf("%w: %d bucket operations were made within the retry window", object.ErrUnavailable, len(draft.Outcomes))
 	case change.Kind == wire.DeleteBucket && bucket != nil && bucket.Condemned:
 	case change.Kind == wire.DeleteBucket && bucket != nil && bucket.ID != occupied:
-		if bucket.PinnedUntil != 0 && bucket.PinnedUntil >= t.getOutcomeCutoff(draft) {
-			return fmt.Errorf("%w: bucket %q is kept for retries of recent CreateBucket requests, for up to %s", object.ErrUnavailable, bucket.Name, t.options.OutcomeRetention)
-		}
 		condemned := *bucket
 		condemned.Condemned, condemned.Deletion = true, change.Request
 		draft.UpdateBucket(condemned)
@@ -125,25 +117,8 @@ func (t *term) decideChange(draft *clustermap.Draft, change *wire.Change, occupi
 			errorCode = refusal.Code
 		}
 		draft.RecordOutcome(change.Request, errorCode)
-		if change.Kind == wire.CreateBucket && bucket != nil && !bucket.Condemned {
-			t.pinIfRefusedOften(draft, *bucket)
-		}
 	}
 	return nil
-}
-
-// pinIfRefusedOften keeps clients that create their bucket at every start from filling the map with outcomes.
-func (t *term) pinIfRefusedOften(draft *clustermap.Draft, bucket clustermap.Bucket) {
-	refusalCount := 0
-	for index := range draft.Outcomes {
-		if draft.Outcomes[index].ErrorCode == object.ErrBucketExists.Code {
-			refusalCount++
-		}
-	}
-	if refusalCount >= t.options.PinThreshold {
-		bucket.PinnedUntil = draft.ClusterTime.Add(pinDuration)
-		draft.UpdateBucket(bucket)
-	}
 }
 
 // getOutcomeCutoff returns the time before which decisions are outside the retry window and its margin.

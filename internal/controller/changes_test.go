@@ -61,26 +61,6 @@ func TestOutcomesExpireAfterRetentionAndStaleRequestsAreRefused(t *testing.T) {
 	})
 }
 
-func TestRepeatedCreateBucketDoesNotFillTheMap(t *testing.T) {
-	t.Parallel()
-	runEmptyCluster(t, 1, func(c *cluster) {
-		c.options.OutcomeRetention, c.options.StampMargin, c.options.PinThreshold = time.Minute, 20*time.Second, 5
-		c.startProcesses(shape{metadataCount: 1, gatewayCount: 1})
-		caller := c.getClient()
-		require.NoError(t, caller.CreateBucket(newCaller("original"), bucketName))
-		for index := range 100 {
-			require.ErrorIs(t, caller.CreateBucket(newCaller(fmt.Sprint(index)), bucketName), object.ErrBucketExists)
-		}
-		require.Len(t, c.getMap().Outcomes, 1+c.options.PinThreshold)
-		require.NoError(t, caller.CreateBucket(newCaller("original"), bucketName))
-
-		c.Sleep(c.options.OutcomeRetention)
-		require.ErrorIs(t, caller.DeleteBucket(object.Caller{}, bucketName), object.ErrUnavailable, "a retry of an unrecorded refusal could succeed")
-		c.Sleep(2 * time.Minute)
-		require.NoError(t, caller.DeleteBucket(object.Caller{}, bucketName))
-	})
-}
-
 func TestDeleteBucketNeverLosesARacingWrite(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {

@@ -18,8 +18,6 @@ type Options struct {
 	OutcomeRetention time.Duration
 	// StampMargin is the age above which a request is refused. Outcomes are kept that much longer (R16).
 	StampMargin time.Duration
-	// PinThreshold is the number of recorded BucketExists refusals from which a bucket is pinned. See clustermap.Bucket.
-	PinThreshold int
 	// BarrierTimeout limits one check of a bucket by all owners.
 	BarrierTimeout time.Duration
 	// MaintenanceInterval separates the rounds that delete sealed logs and old maps.
@@ -46,7 +44,6 @@ func GetDefaultOptions() Options {
 		ClusterTimeStep:     2 * time.Second,
 		OutcomeRetention:    time.Hour,
 		StampMargin:         5 * time.Minute,
-		PinThreshold:        5000,
 		BarrierTimeout:      4 * time.Second,
 		MaintenanceInterval: 5 * time.Second,
 		VolumeCapacityBytes: 1 << 30,

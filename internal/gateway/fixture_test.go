@@ -93,6 +93,7 @@ type fixture struct {
 	watcher *clustermaptest.Watcher
 	servers []*testServer
 	data    *memoryData
+	buckets creationCounter
 }
 
 func runFixture(t *testing.T, test func(*fixture)) {
@@ -121,7 +122,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 }
 
 func (f *fixture) newGateway(watcher clustermap.Watcher) *gateway.Gateway {
-	return gateway.New(gateway.Dependencies{Endpoint: f.process.GetEndpoint(), Watcher: watcher, Data: f.data}, gateway.GetDefaultOptions())
+	return gateway.New(gateway.Dependencies{Endpoint: f.process.GetEndpoint(), Watcher: watcher, Data: f.data, Buckets: &f.buckets}, gateway.GetDefaultOptions())
 }
 
 func (f *fixture) startServer(name string) {

@@ -22,6 +22,7 @@ const (
 	nameCreateUpload   operationName = "create-upload"
 	nameCompleteUpload operationName = "complete-upload"
 	nameAbortUpload    operationName = "abort-upload"
+	nameCreateBucket   operationName = "create-bucket"
 )
 
 // deriveRequestID scopes the client's ID to its access key, bucket, key and

@@ -22,7 +22,7 @@ type clientWrite struct {
 // decideWrite applies R15 and R16 to request, and then its operation.
 func decideWrite(t *transaction, request *wire.Request) (wire.Outcome, error) {
 	write := clientWrite{transaction: t, Write: request.Write, bucket: findServableBucket(t.clusterMap, request.Bucket), key: request.Key}
-	if write.bucket == nil {
+	if write.bucket == nil && (request.Bucket != clustermap.NoBucket || write.Operation != wire.OperationRefuse) {
 		return wire.Outcome{Status: wire.StatusBucketUnavailable}, nil
 	}
 	if write.Stamp.Add(t.shard.owner.options.RequestAgeLimit) < t.clusterMap.ClusterTime {

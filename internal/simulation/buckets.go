@@ -75,10 +75,12 @@ func (r *bucketRound) expectHeadResult(description string, expected error) bool 
 
 func (r *bucketRound) run() (isDeleted bool) {
 	bucket := r.name.Bucket
-	create := r.newStep(func(gateway *role.Gateway, caller object.Caller) error {
+	createBucket := func(gateway *role.Gateway, caller object.Caller) error {
 		return gateway.Store.CreateBucket(caller, bucket)
-	})
-	if !r.expectResult("CreateBucket", create(), nil) || !r.expectHeadResult("R13: a read after CreateBucket", object.ErrNoSuchKey) {
+	}
+	create, createAgain := r.newStep(createBucket), r.newStep(createBucket)
+	if !r.expectResult("CreateBucket", create(), nil) || !r.expectHeadResult("R13: a read after CreateBucket", object.ErrNoSuchKey) ||
+		!r.expectResult("CreateBucket of an existing bucket", createAgain(), object.ErrBucketExists) {
 		return false
 	}
 	putErr, deletionErr := r.racePutWithDeletion()
@@ -94,6 +96,7 @@ func (r *bucketRound) run() (isDeleted bool) {
 		return false
 	}
 	r.expectResult("P4: a replay of CreateBucket", create(), nil)
+	r.expectResult("P4: a replay of a refused CreateBucket", createAgain(), object.ErrBucketExists)
 	return r.expectHeadResult("R13: a read after DeleteBucket", object.ErrNoSuchBucket)
 }
 

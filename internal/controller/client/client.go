@@ -132,11 +132,6 @@ func (c *Client) applyChange(caller object.Caller, change wire.Change) error {
 	if err != nil {
 		return err
 	}
-	if isRefusedByPin(current, &change) {
-		if newest, err := c.watcher.Refresh(); err == nil && isRefusedByPin(newest, &change) {
-			return object.ErrBucketExists
-		}
-	}
 	change.StampedAt = current.ClusterTime
 	reply, err := c.callUntil(deadline, wire.Request{Change: &change})
 	if err != nil {
@@ -146,12 +141,6 @@ func (c *Client) applyChange(caller object.Caller, change wire.Change) error {
 		return err
 	}
 	return wire.FindRefusal(reply.Refusal)
-}
-
-// isRefusedByPin reports whether change creates a bucket that current lists as pinned, and has no recorded outcome.
-func isRefusedByPin(current *clustermap.Map, change *wire.Change) bool {
-	bucket := current.FindBucketByName(change.Name)
-	return change.Kind == wire.CreateBucket && bucket != nil && current.ClusterTime < bucket.PinnedUntil && current.FindOutcome(change.Request.ID) == nil
 }
 
 func (c *Client) waitForVersion(minimum clustermap.Version, deadline time.Duration) (*clustermap.Map, error) {

@@ -52,7 +52,7 @@ const (
 	OperationPut Operation = iota + 1
 	OperationDelete
 	OperationCopyInPlace // Replaces the headers and dates of the current version.
-	OperationRefuse      // Records Details.Refusal, unless the request already has an outcome.
+	OperationRefuse      // Records Details.Refusal, unless the request already has an outcome. It accepts clustermap.NoBucket.
 	OperationCreateUpload
 	OperationPutPart
 	OperationCompleteUpload

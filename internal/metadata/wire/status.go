@@ -31,6 +31,7 @@ const (
 	StatusInvalidRange
 	StatusChecksumMismatch
 	StatusNoSuchCopyBucket
+	StatusBucketExists
 )
 
 // Statuses that record nothing.
@@ -61,6 +62,7 @@ var refusalErrors = [...]error{
 	StatusInvalidRange:       object.ErrInvalidRange,
 	StatusChecksumMismatch:   object.ErrChecksumMismatch,
 	StatusNoSuchCopyBucket:   object.ErrNoSuchBucket,
+	StatusBucketExists:       object.ErrBucketExists,
 }
 
 // GetError returns nil for StatusOK, the sentinel of a refusal, or else object.ErrUnavailable.

@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"tenure/internal/clustermap"
+	"tenure/internal/metadata/wire"
+	"tenure/internal/object"
+)
+
+// CreateBucket first records at an owner whether the name is in use, and asks the
+// controller only if it is not. Some clients create their bucket at every start, and
+// the map cannot hold an outcome for each refusal. All attempts of a request
+// follow the first record, so a retry never contradicts an earlier answer (R15).
+func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
+	latest, err := g.refreshMap()
+	if err != nil {
+		return err
+	}
+	write := &wire.Write{Operation: wire.OperationRefuse, Stamp: latest.ClusterTime, Details: &wire.WriteDetails{Refusal: wire.StatusOK}}
+	if latest.FindBucketByName(name) != nil {
+		write.Details.Refusal = wire.StatusBucketExists
+	}
+	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, nameCreateBucket)
+	request := &wire.Request{Bucket: clustermap.NoBucket, Key: name, Write: write}
+	reply, err := g.router.Call(latest.GetShardID(request.Bucket, name), request, g.endpoint.Runtime.Now()+g.options.HoldTimeout)
+	if err != nil {
+		return err
+	}
+	if err := reply.Status.GetError(); err != nil {
+		return err
+	}
+	return g.BucketAdministrator.CreateBucket(caller, name)
+}
