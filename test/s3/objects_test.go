@@ -17,7 +17,7 @@ import (
 func TestObjects(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *fixture){
 		"sizes and ranges": testSizesAndRanges, "metadata": testMetadata, "checksums": testChecksums, "conditions": testConditions,
-		"copy": testCopy, "delete objects": testDeleteObjects, "presigned": testPresigned, "bucket": testBucket, "lifecycle": testLifecycle,
+		"copy": testCopy, "delete objects": testDeleteObjects, "presigned": testPresigned, "bucket": testBucket, "bucket with uploads": testBucketDeletionAbortsUploads, "lifecycle": testLifecycle,
 	})
 }
 
@@ -157,6 +157,16 @@ func testBucket(t *testing.T, f *fixture) {
 	mustSucceed(f.reader.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket}))(t)
 	require.Equal(t, "NoSuchBucket", getCode(f.putObject("key", nil)))
 	require.Equal(t, "NotFound", getCode(f.writer.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: f.bucket})))
+}
+
+func testBucketDeletionAbortsUploads(t *testing.T, f *fixture) {
+	ctx := t.Context()
+	completion := f.uploadParts(s3.CreateMultipartUploadInput{Key: new("key")}, []byte("part"))
+	mustSucceed(f.reader.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket}))(t)
+	require.Equal(t, "NoSuchBucket", getCode(f.completeUpload(completion)))
+	mustSucceed(f.reader.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket}))(t)
+	require.Equal(t, "NoSuchUpload", getCode(f.completeUpload(completion)))
+	require.Empty(t, mustSucceed(f.writer.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket}))(t).Uploads)
 }
 
 func (f *fixture) setLifecycleRules(rules ...types.LifecycleRule) {
