@@ -60,13 +60,16 @@ func testStalledCreate(t *testing.T, f *fixture) {
 	// The first half exceeds the socket buffers, so the gateway is reading the body when it stalls.
 	half := make([]byte, 16<<20)
 	body, bodyWriter := io.Pipe()
-	stalled := make(chan string)
+	stalled := make(chan string, 1)
 	go func() {
-		input := &s3.PutObjectInput{Bucket: f.bucket, Key: new("key"), IfNoneMatch: new("*"), Body: body, ContentLength: new(int64(2 * len(half)))}
-		stalled <- getCode(f.reader.PutObject(t.Context(), input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware),
+		// For a bare *io.PipeReader, the SDK signs Content-Length and then omits it.
+		input := &s3.PutObjectInput{Bucket: f.bucket, Key: new("key"), IfNoneMatch: new("*"), Body: io.NopCloser(body), ContentLength: new(int64(2 * len(half)))}
+		code := getCode(f.reader.PutObject(t.Context(), input, disableRetries, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware),
 			func(options *s3.Options) {
 				options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 			}))
+		body.CloseWithError(fmt.Errorf("PutObject returned %s", code))
+		stalled <- code
 	}()
 	mustSucceed(bodyWriter.Write(half))(t)
 	f.requirePut("key", []byte("winner"), setIfAbsent)
