@@ -5,20 +5,27 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
+	"runtime"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tenure/internal/admin"
 	"tenure/internal/clustermap"
 	metadatawire "tenure/internal/metadata/wire"
 	"tenure/internal/role"
+	"tenure/internal/rpc"
 	"tenure/internal/s3"
 )
 
 const (
 	writeProbeTimeout  = time.Second
 	writeProbeInterval = 50 * time.Millisecond
+	// baseDescriptorCount covers listeners, logs, and the connections of monitoring and administration.
+	baseDescriptorCount  = 64
+	minS3DescriptorCount = 64
 )
 
 var errNoMap = errors.New("no cluster map yet: waiting for the backend servers and a metadata server")
@@ -39,6 +46,9 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 		return nil, err
 	}
 	options := s3.GetDefaultOptions()
+	if err := p.fitOpenFileLimit(&options); err != nil {
+		return nil, err
+	}
 	if settings.CertificateFile != "" {
 		keyPair, err := tls.LoadX509KeyPair(settings.CertificateFile, settings.KeyFile)
 		if err != nil {
@@ -68,6 +78,25 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 		}
 	}()
 	return gateway, nil
+}
+
+// fitOpenFileLimit keeps S3 clients from using the descriptors that the connections to other nodes need.
+func (p *process) fitOpenFileLimit(options *s3.Options) error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return fmt.Errorf("read the limit of open files: %w", err)
+	}
+	fileLimit := int(min(limit.Cur, math.MaxInt32))
+	// The eighth is for nodes that join later. Each event loop has two descriptors.
+	reservedCount := fileLimit/8 + baseDescriptorCount + int(rpc.LaneCount)*len(p.settings.Nodes) + 2*runtime.GOMAXPROCS(0)
+	if fileLimit-reservedCount < minS3DescriptorCount {
+		return fmt.Errorf("the limit of %d open files is too low for a gateway; raise it with `ulimit -n` or LimitNOFILE", fileLimit)
+	}
+	defaultCount := options.MaxConnections
+	if options.FitDescriptors(fileLimit - reservedCount); options.MaxConnections < defaultCount {
+		p.Logger.Info("the limit of open files lowers the limit of S3 connections", "open_file_limit", fileLimit, "max_connections", options.MaxConnections)
+	}
+	return nil
 }
 
 // probeWritePath succeeds if every shard's owner answers and two storage servers

@@ -12,12 +12,8 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-const (
-	// spareConnectionCount is how many connections above MaxConnections are accepted, to be answered with 503.
-	spareConnectionCount = 1024
-	// pollInterval spaces the checks of Shutdown, and the attempts to accept after a failure or at the limit.
-	pollInterval = 20 * time.Millisecond
-)
+// pollInterval spaces the checks of Shutdown, and the attempts to accept after a failure or at the limit.
+const pollInterval = 20 * time.Millisecond
 
 // trackedConnection lets Shutdown find the connections that have no request.
 type trackedConnection struct {
@@ -42,7 +38,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.open.listeners = append(s.open.listeners, listener)
 	s.open.mutex.Unlock()
 	for !s.stopping.Load() {
-		if s.connectionCount.Load() >= int64(s.options.MaxConnections+spareConnectionCount) {
+		if s.connectionCount.Load() >= int64(s.options.MaxConnections+s.options.SpareConnections) {
 			time.Sleep(pollInterval)
 			continue
 		}

@@ -36,6 +36,8 @@ type Options struct {
 
 	// MaxConnections is the count of open connections above which a new one gets 503 and is closed.
 	MaxConnections int
+	// SpareConnections is how many connections above MaxConnections are accepted for that answer. Others wait in the backlog.
+	SpareConnections int
 	// MaxRequests is the count of requests in flight above which a new one gets 503. It
 	// must exceed the count that the Store holds for an unavailable owner.
 	MaxRequests int
@@ -61,6 +63,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		Region:            "us-east-1",
 		MaxConnections:    32768,
+		SpareConnections:  1024,
 		MaxRequests:       24576,
 		MaxBufferedBytes:  2 << 30,
 		DeleteConcurrency: 1000,
@@ -69,5 +72,13 @@ func GetDefaultOptions() Options {
 		StallTimeout:      30 * time.Second,
 		MinBytesPerSecond: 4 << 10,
 		RequestTimeout:    time.Hour,
+	}
+}
+
+// FitDescriptors lowers the connection limits in proportion, until their sum is at most descriptorCount.
+func (o *Options) FitDescriptors(descriptorCount int) {
+	if total := o.MaxConnections + o.SpareConnections; descriptorCount < total {
+		o.SpareConnections = max(1, o.SpareConnections*descriptorCount/total)
+		o.MaxConnections = descriptorCount - o.SpareConnections
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 	"tenure/internal/config"
 	"tenure/internal/localcluster"
 	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/localcluster/sdktest"
 )
 
 func startFaultFixture(t *testing.T, configure func(*config.Config), edits ...func(*s3.Options)) *fixture {
@@ -118,6 +121,25 @@ func TestOverwritesOfOneKeyDuringHandoff(t *testing.T) {
 		return getCode(f.putThrough(f.selectClient(index), key, []byte("Hello, World!")))
 	}))
 	f.requireContent(key, []byte("Hello, World!"))
+}
+
+func TestClientsCannotExhaustTheDescriptorsOfNodeConnections(t *testing.T) {
+	const fileLimit = 400
+	f := startFaultFixture(t, nil, disableRetries)
+	gateway := f.GetProcesses(config.RoleGateway)[0]
+	gateway.Command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, fileLimit), "sh"}, gateway.Command...)
+	f.Restart(gateway)
+	client := sdktest.NewClient(f.Cluster, 0, disableRetries)
+	mustSucceed(f.putThrough(client, "key", []byte("first")))(t)
+	for range 2 * fileLimit {
+		connection := mustSucceed(net.Dial("tcp", f.GetEndpoints()[0]))(t)
+		defer connection.Close()
+	}
+	// The client keeps its connection, but the gateway needs a new one to the owner.
+	f.Restart(f.FindOwner(*f.bucket, "key"))
+	mustSucceed(f.putThrough(client, "key", []byte("second")))(t)
+	f.requireContent("key", []byte("second"))
+	require.NotContains(t, gateway.ReadLogTail(1000), syscall.EMFILE.Error())
 }
 
 // overwriteUntilReclaimed calls write until collection has deleted every volume that the map lists now.
