@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 
+	controllerwire "tenure/internal/controller/wire"
 	"tenure/internal/object"
 )
 
@@ -84,6 +85,9 @@ var storeErrors = []struct {
 	{object.ErrTooLarge, errTooLarge},
 	{object.ErrInvalidRange, newArgumentError("x-amz-copy-source-range is outside the source object.")},
 	{object.ErrChecksumMismatch, newError(400, "BadDigest", "The object's checksum or size differs from the expected value.")},
+	{controllerwire.ErrInvalidRequest, newRequestError("The bucket name exceeds %d bytes, or the rules' IDs and prefixes together exceed %d.",
+		controllerwire.MaxNameBytes, controllerwire.MaxSettingBytes)},
+	{controllerwire.ErrLimitReached, newRequestError("The cluster has reached its limit of rules and grants.")},
 }
 
 // convertError returns the response for err. An error that is not a definite

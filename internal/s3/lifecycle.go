@@ -7,12 +7,10 @@ import (
 	"strconv"
 
 	"tenure/internal/clustermap"
+	controllerwire "tenure/internal/controller/wire"
 )
 
-const (
-	maxLifecycleRuleCount = 1000
-	maxRuleIDBytes        = 255
-)
+const maxRuleIDBytes = 255
 
 var errNoLifecycle = newError(404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
 
@@ -68,8 +66,8 @@ func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, e
 }
 
 func (l *lifecycleDocument) convertRules() (rules []clustermap.LifecycleRule, err error) {
-	if len(l.Rules) == 0 || len(l.Rules) > maxLifecycleRuleCount {
-		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), maxLifecycleRuleCount)
+	if len(l.Rules) == 0 || len(l.Rules) > controllerwire.MaxRuleCount {
+		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), controllerwire.MaxRuleCount)
 	}
 	for index := range l.Rules {
 		rule, err := l.Rules[index].convertRule(index)

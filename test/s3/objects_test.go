@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +19,8 @@ import (
 func TestObjects(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *fixture){
 		"sizes and ranges": testSizesAndRanges, "metadata": testMetadata, "checksums": testChecksums, "conditions": testConditions,
-		"copy": testCopy, "delete objects": testDeleteObjects, "presigned": testPresigned, "bucket": testBucket, "bucket with uploads": testBucketDeletionAbortsUploads, "lifecycle": testLifecycle,
+		"copy": testCopy, "delete objects": testDeleteObjects, "presigned": testPresigned, "bucket": testBucket,
+		"bucket with uploads": testBucketDeletionAbortsUploads, "lifecycle": testLifecycle, "lifecycle limits": testLifecycleLimits,
 	})
 }
 
@@ -187,4 +190,19 @@ func testLifecycle(t *testing.T, f *fixture) {
 	require.Equal(t, []types.LifecycleRule{rule}, mustSucceed(f.reader.GetBucketLifecycleConfiguration(t.Context(), input))(t).Rules)
 	mustSucceed(f.writer.DeleteBucketLifecycle(t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: f.bucket}))(t)
 	require.Equal(t, "NoSuchLifecycleConfiguration", getCode(f.reader.GetBucketLifecycleConfiguration(t.Context(), input)))
+}
+
+func testLifecycleLimits(t *testing.T, f *fixture) {
+	putRules := func(ruleCount, prefixBytes int) string {
+		rule := types.LifecycleRule{
+			Status: types.ExpirationStatusEnabled, Expiration: &types.LifecycleExpiration{Days: new(int32(7))},
+			Filter: &types.LifecycleRuleFilter{Prefix: new(strings.Repeat("p", prefixBytes))},
+		}
+		return getCode(f.writer.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+			Bucket: f.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: slices.Repeat([]types.LifecycleRule{rule}, ruleCount)},
+		}))
+	}
+	require.Equal(t, "OK", putRules(100, 1))
+	require.Equal(t, "MalformedXML", putRules(101, 1))
+	require.Equal(t, "InvalidRequest", putRules(5, 1000))
 }
