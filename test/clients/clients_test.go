@@ -4,9 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,8 +21,8 @@ func TestAWSCommandLine(t *testing.T) {
 	f.runThroughOwnerDeath("tree/large", `aws s3 sync --no-progress tree s3://cache/tree >log &
 		until [ -s log ] || ! kill -0 $!; do sleep 0.01; done; touch started; wait $!`)
 	require.Empty(t, f.runScript("aws s3 sync tree s3://cache/tree"))
-	f.runScript(`head -c 9000000 /dev/zero >other
-		aws s3 cp --no-overwrite other s3://cache/tree/large
+	f.writeFile("artifact.tar", make([]byte, 9<<20))
+	f.runScript(f.readSnippet("aws CLI") + `
 		aws s3 cp --no-overwrite tree/directory-1/1 s3://cache/tree/empty
 		aws s3 sync s3://cache/tree s3://cache/copy
 		aws s3 sync s3://cache/copy restored
@@ -34,12 +32,18 @@ func TestAWSCommandLine(t *testing.T) {
 
 func TestBoto3(t *testing.T) {
 	f := startFixture(t)
-	f.copyTestData("manifest.py")
-	f.runScript("python manifest.py")
+	f.writeFile("snippet.py", []byte(f.readSnippet("boto3")))
+	f.copyTestData("boto3_races.py")
+	endpoint, dropCount := f.startLossyProxy(func(response *http.Response) bool {
+		return response.StatusCode == http.StatusOK && slices.Contains(strings.Split(response.Request.Header.Get("amz-sdk-request"), "; "), "attempt=1")
+	})
+	f.runScript("AWS_ENDPOINT_URL=" + endpoint + " python boto3_races.py")
+	require.EqualValues(t, 41, dropCount.Load(), "one artifact and 40 manifest updates")
 }
 
 func TestDeltaCommits(t *testing.T) {
 	f := startFixture(t)
+	f.writeFile("snippet.py", []byte(f.readSnippet("delta-rs")))
 	f.copyTestData("delta_commits.py")
 	f.runScript("python delta_commits.py")
 }
@@ -47,9 +51,7 @@ func TestDeltaCommits(t *testing.T) {
 func TestRclone(t *testing.T) {
 	f := startFixture(t)
 	f.writeTree()
-	f.runScript(`export RCLONE_CONFIG_TENURE_TYPE=s3 RCLONE_CONFIG_TENURE_PROVIDER=Other RCLONE_CONFIG_TENURE_ENV_AUTH=true
-		export RCLONE_CONFIG_TENURE_ENDPOINT=$AWS_ENDPOINT_URL
-		rclone sync --s3-upload-cutoff 5M tree tenure:cache/tree
+	f.runScript("export RCLONE_S3_UPLOAD_CUTOFF=5M\n" + f.readSnippet("rclone") + `
 		rm tree/empty; echo changed >tree/directory-1/1
 		rclone sync tree tenure:cache/tree
 		rclone check tree tenure:cache/tree
@@ -59,12 +61,7 @@ func TestRclone(t *testing.T) {
 func TestRestic(t *testing.T) {
 	f := startFixture(t)
 	f.writeTree()
-	f.runScript(`export RESTIC_REPOSITORY=s3:$AWS_ENDPOINT_URL/cache/backups RESTIC_PASSWORD=password
-		restic init
-		restic backup tree
-		restic check --read-data
-		restic restore latest --target restored
-		diff -r tree restored/tree`)
+	f.runScript("export RESTIC_PASSWORD=password\n" + f.readSnippet("restic") + "diff -r tree restored/tree")
 }
 
 func TestSccache(t *testing.T) {
@@ -73,9 +70,8 @@ func TestSccache(t *testing.T) {
 	for number := range fileCount {
 		f.writeFile(fmt.Sprintf("%d.c", number), fmt.Appendf(nil, "int get_%d(void) { return %d; }\n", number, number))
 	}
-	f.environment = append(f.environment, "SCCACHE_BUCKET=cache", "SCCACHE_ENDPOINT="+f.endpoint, "SCCACHE_REGION=us-east-1",
-		"SCCACHE_S3_USE_SSL=false", "SCCACHE_SERVER_UDS="+f.directory+"/socket")
-	f.runScript("sccache --start-server >server.log 2>&1")
+	f.environment = append(f.environment, "SCCACHE_SERVER_UDS="+f.directory+"/socket")
+	f.runScript("exec >server.log 2>&1\n" + f.readSnippet("sccache"))
 	t.Cleanup(func() { f.runScript("sccache --stop-server") })
 	const compileAll = "for source in *.c; do sccache cc -c $source -o $source.o; touch started; done"
 	f.runThroughOwnerDeath(".sccache_check", compileAll)
@@ -92,10 +88,12 @@ func TestSccache(t *testing.T) {
 	require.Eventually(t, func() bool { return readStatistics().Writes == fileCount }, clustertest.ReadyTimeout, 100*time.Millisecond)
 	f.runScript("rm *.o; " + compileAll)
 	require.Equal(t, fileCount, readStatistics().Hits.Counts["C/C++"])
+	require.Greater(t, strings.Count(f.runScript("aws s3 ls --recursive s3://cache"), "\n"), fileCount, "the entries must be in the bucket")
 }
 
 func TestOpenTofuLock(t *testing.T) {
 	f := startFixture(t)
+	f.writeFile("backend.tf", []byte(f.readSnippet("OpenTofu")))
 	f.copyTestData("main.tf")
 	f.runScript("tofu init -no-color")
 	contention := f.runScript(`tofu apply -no-color -auto-approve -var 'command=touch locked; until [ -e release ]; do sleep 0.1; done' >holder.log &
@@ -105,19 +103,10 @@ func TestOpenTofuLock(t *testing.T) {
 	require.Contains(t, contention, "PreconditionFailed")
 
 	// With another store, the retry gets 412 from the client's own lock.
-	target, err := url.Parse(f.endpoint)
-	require.NoError(t, err)
-	var dropped atomic.Bool
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.Transport = &http.Transport{DisableCompression: true}
-	proxy.ModifyResponse = func(response *http.Response) error {
-		if request := response.Request; request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, ".tflock") && !dropped.Swap(true) {
-			panic(http.ErrAbortHandler)
-		}
-		return nil
-	}
-	server := httptest.NewServer(proxy)
-	defer server.Close()
-	f.runScript("AWS_ENDPOINT_URL=" + server.URL + " tofu apply -no-color -auto-approve")
-	require.True(t, dropped.Load())
+	var hasDropped atomic.Bool
+	endpoint, dropCount := f.startLossyProxy(func(response *http.Response) bool {
+		return strings.HasSuffix(response.Request.URL.Path, ".tflock") && !hasDropped.Swap(true)
+	})
+	f.runScript("AWS_ENDPOINT_URL=" + endpoint + " tofu apply -no-color -auto-approve")
+	require.EqualValues(t, 1, dropCount.Load())
 }

@@ -5,9 +5,15 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +44,7 @@ func startFixture(t *testing.T) *fixture {
 	f.endpoint = "http://" + f.GetEndpoints()[0]
 	f.environment = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + f.directory, "AWS_EC2_METADATA_DISABLED=true", "CHECKPOINT_DISABLE=1",
-		"AWS_ENDPOINT_URL=" + f.endpoint, "AWS_REGION=us-east-1", "AWS_DEFAULT_REGION=us-east-1",
+		"AWS_ENDPOINT_URL=" + f.endpoint, "AWS_REGION=us-east-1",
 		"AWS_ACCESS_KEY_ID=" + f.Config.S3.AccessKey, "AWS_SECRET_ACCESS_KEY=" + f.Config.S3.SecretKey,
 	}
 	return f
@@ -70,6 +76,35 @@ func (f *fixture) runThroughOwnerDeath(key, script string) {
 	}()
 	defer func() { <-killed }()
 	f.runScript(script)
+}
+
+// readSnippet returns the first code block under a heading of docs/clients.md.
+func (f *fixture) readSnippet(heading string) string {
+	f.t.Helper()
+	page, err := os.ReadFile("../../docs/clients.md")
+	require.NoError(f.t, err)
+	match := regexp.MustCompile("(?s)\n## " + regexp.QuoteMeta(heading) + "\n.*?```\\w+\n(.*?)```").FindSubmatch(page)
+	require.NotNil(f.t, match, "docs/clients.md has no code block under heading %q", heading)
+	return string(match[1])
+}
+
+// startLossyProxy closes the client's connection instead of forwarding the replies to PUT that shouldDrop selects.
+func (f *fixture) startLossyProxy(shouldDrop func(*http.Response) bool) (endpoint string, dropCount *atomic.Int32) {
+	target, err := url.Parse(f.endpoint)
+	require.NoError(f.t, err)
+	dropCount = new(atomic.Int32)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{DisableCompression: true}
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.Request.Method == http.MethodPut && shouldDrop(response) {
+			dropCount.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	f.t.Cleanup(server.Close)
+	return server.URL, dropCount
 }
 
 func (f *fixture) writeFile(name string, content []byte) {

@@ -4,17 +4,15 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow
-from deltalake import CommitProperties, DeltaTable, write_deltalake
+from deltalake import DeltaTable
+from snippet import STORAGE_OPTIONS, append_rows
 
 TABLE_URI = "s3://cache/table"
-STORAGE_OPTIONS = {"allow_http": "true", "conditional_put": "etag"}
 ROW_COUNT = 17
 
 
 def append_row(number: int) -> None:
-    properties = CommitProperties(max_commit_retries=100)
-    rows = pyarrow.table({"number": [number]})
-    write_deltalake(TABLE_URI, rows, mode="append", storage_options=STORAGE_OPTIONS, commit_properties=properties)
+    append_rows(TABLE_URI, pyarrow.table({"number": [number]}))
 
 
 append_row(0)

@@ -1,15 +1,3 @@
-terraform {
-  backend "s3" {
-    bucket                      = "cache"
-    key                         = "state"
-    use_lockfile                = true
-    use_path_style              = true
-    skip_credentials_validation = true
-    skip_requesting_account_id  = true
-    skip_metadata_api_check     = true
-  }
-}
-
 variable "command" {
   default = "true"
 }
