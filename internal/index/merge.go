@@ -81,7 +81,7 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 			}
 		},
 		beforePut: func(byteCount int) error {
-			x.store.throttleMerge(byteCount)
+			x.store.mergeThrottle.WaitForBytes(int64(byteCount))
 			if err := ctx.Err(); err != nil {
 				return err
 			}

@@ -14,7 +14,6 @@ package index
 import (
 	"errors"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -98,13 +97,10 @@ type Store struct {
 	options Options
 	logger  *slog.Logger
 
-	cache       *cache
-	lastCacheID atomic.Uint64
-	mergeSlots  *sched.Semaphore
-
-	throttleMutex sync.Mutex
-	// nextMergeWrite is the earliest time at which merges may write again.
-	nextMergeWrite time.Duration
+	cache         *cache
+	lastCacheID   atomic.Uint64
+	mergeSlots    *sched.Semaphore
+	mergeThrottle *sched.Throttle
 
 	counters struct {
 		flushCount, flushedBytes, mergeCount, mergedBytes    atomic.Int64
@@ -115,12 +111,13 @@ type Store struct {
 // NewStore returns a Store whose indexes are kept in store. It starts no goroutine.
 func NewStore(runtime sched.Runtime, store backend.Backend, options Options, logger *slog.Logger) *Store {
 	return &Store{
-		runtime:    runtime,
-		backend:    store,
-		options:    options,
-		logger:     logger,
-		cache:      newCache(options.CacheBytes),
-		mergeSlots: sched.NewSemaphore(runtime, int64(options.MergeConcurrency)),
+		runtime:       runtime,
+		backend:       store,
+		options:       options,
+		logger:        logger,
+		cache:         newCache(options.CacheBytes),
+		mergeSlots:    sched.NewSemaphore(runtime, int64(options.MergeConcurrency)),
+		mergeThrottle: sched.NewThrottle(runtime, options.MergeBytesPerSecond),
 	}
 }
 
@@ -135,17 +132,5 @@ func (s *Store) GetStatistics() StoreStatistics {
 		ReadCount:       s.counters.readCount.Load(),
 		ReadBytes:       s.counters.readBytes.Load(),
 		DeletedKeyCount: s.counters.deletedKeyCount.Load(),
-	}
-}
-
-// throttleMerge blocks until a merge may write byteCount bytes within MergeBytesPerSecond.
-func (s *Store) throttleMerge(byteCount int) {
-	now := s.runtime.Now()
-	s.throttleMutex.Lock()
-	start := max(s.nextMergeWrite, now)
-	s.nextMergeWrite = start + time.Duration(byteCount)*time.Second/time.Duration(s.options.MergeBytesPerSecond)
-	s.throttleMutex.Unlock()
-	if start > now {
-		s.runtime.Sleep(start - now)
 	}
 }
