@@ -101,6 +101,27 @@ func TestWholeClusterRestartsWithOneEmptyDisk(t *testing.T) {
 	})
 }
 
+func TestCatchUpThrottlesOnlyIndexValues(t *testing.T) {
+	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
+		const valueBytes, valueCount = 1 << 20, 16
+		for _, partition := range []backend.Partition{logPartition, indexPartition} {
+			for _, key := range formatKeys("key/", valueCount) {
+				require.NoError(t, c.client.Put(partition, key, make([]byte, valueBytes)))
+			}
+		}
+		c.options.FetchBytesPerSecond = 2 * valueBytes
+		c.restartServer(0, localstore.NewMemoryDisk())
+		c.Sleep(time.Second)
+		_, err := c.getFromReplica(0, logPartition, "key/000000")
+		require.NoError(t, err)
+		c.Sleep(4 * time.Second)
+		_, err = c.getFromReplica(0, indexPartition, "key/000000")
+		require.ErrorIs(t, err, wire.ErrCatchingUp)
+		c.waitForCatchUp(3 * time.Second)
+		require.EqualValues(t, 2*valueCount*valueBytes, c.getStatus(0).FetchedBytes)
+	})
+}
+
 func TestCatchUpTransfersOnlyDifferences(t *testing.T) {
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		putKeys(t, c.client, indexPartition, formatKeys("old/", 2*wire.MaxPageEntries)...)

@@ -83,7 +83,9 @@ func (p *process) startBackend(ctx context.Context) (service, error) {
 	if err != nil {
 		return nil, err
 	}
-	server, err := replication.Start(ctx, p.Endpoint, buildTopology(p.settings), p.self.Name, store, replication.GetDefaultOptions(), p.Logger)
+	options := replication.GetDefaultOptions()
+	options.FetchBytesPerSecond = p.settings.Cluster.RepairRate.GetValue()
+	server, err := replication.Start(ctx, p.Endpoint, buildTopology(p.settings), p.self.Name, store, options, p.Logger)
 	return &backendService{server}, err
 }
 

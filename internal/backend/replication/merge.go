@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tenure/internal/backend"
 	"tenure/internal/backend/wire"
 	"tenure/internal/rpc"
 )
@@ -87,9 +88,14 @@ func (p *peer) fetchValues(replica *group, keys []string) (int, error) {
 	if err := s.applyWrite(write{group: target, records: reply.Records}); err != nil {
 		return 0, err
 	}
+	var byteCount int64
 	for _, record := range reply.Records {
-		s.counters.fetchedKeyCount.Add(1)
-		s.counters.fetchedBytes.Add(int64(len(record.Value)))
+		byteCount += int64(len(record.Value))
+	}
+	s.counters.fetchedKeyCount.Add(int64(len(reply.Records)))
+	s.counters.fetchedBytes.Add(byteCount)
+	if target.id.GetClass() == backend.ClassIndex {
+		s.fetchThrottle.WaitForBytes(byteCount)
 	}
 	return reply.KeyCount, nil
 }

@@ -30,6 +30,9 @@ type Options struct {
 	MaxPendingReads int
 	// MaxFetchBytes is the size at which a reply to a peer's fetch is cut.
 	MaxFetchBytes int
+	// FetchBytesPerSecond limits the index values that the server copies from all peers together.
+	// Control and log values are not limited: they are small, and every write needs their quorums.
+	FetchBytesPerSecond int64
 	// PeerTimeout limits a call to a peer that transfers no values, and FetchTimeout one that does.
 	PeerTimeout  time.Duration
 	FetchTimeout time.Duration
@@ -47,6 +50,7 @@ func GetDefaultOptions() Options {
 		MaxQueuedBytes:      64 << 20,
 		MaxPendingReads:     1024,
 		MaxFetchBytes:       4 << 20,
+		FetchBytesPerSecond: 64 << 20,
 		PeerTimeout:         time.Second,
 		FetchTimeout:        5 * time.Second,
 		RetryInterval:       50 * time.Millisecond,
@@ -68,12 +72,13 @@ type Server struct {
 	// bootIDs is indexed by server. It holds this server's own ID and its records of the peers' IDs.
 	bootIDs []atomic.Uint64
 	// groups is indexed by GroupID, and peers by server. Unrelated elements are nil.
-	groups      [placement.GroupCount]*group
-	peers       []*peer
-	localGroups []*group
-	writers     [wire.ClassCount]*writer
-	readSlots   [wire.ClassCount]*sched.Semaphore
-	counters    counters
+	groups        [placement.GroupCount]*group
+	peers         []*peer
+	localGroups   []*group
+	writers       [wire.ClassCount]*writer
+	readSlots     [wire.ClassCount]*sched.Semaphore
+	fetchThrottle *sched.Throttle
+	counters      counters
 }
 
 // Start loads the keys of store, registers the handlers, and catches up in the
@@ -92,6 +97,7 @@ func Start(ctx context.Context, endpoint rpc.Endpoint, topology backend.Topology
 	s := &Server{
 		ctx: ctx, endpoint: endpoint, placement: layout, selfIndex: selfIndex, store: store, options: options, logger: logger,
 		bootIDs: make([]atomic.Uint64, len(layout.Servers)), peers: make([]*peer, len(layout.Servers)),
+		fetchThrottle: sched.NewThrottle(endpoint.Runtime, options.FetchBytesPerSecond),
 	}
 	s.bootIDs[selfIndex].Store(max(1, endpoint.Runtime.Random()))
 	s.createGroups()
