@@ -55,15 +55,16 @@ type Config struct {
 
 // Cluster holds the settings that all roles share.
 type Cluster struct {
-	ID            string   `toml:"id" comment:"Recorded in every data directory. Never change it."`
-	Secret        string   `toml:"secret" comment:"Authenticates nodes to each other, and derives the secrets of access keys."`
-	Backend       string   `toml:"backend" comment:"ordered or widecolumn. Fixed at the first start."`
-	ShardCount    int      `toml:"shard_count" comment:"About ten times the largest number of metadata servers. Fixed at the first start."`
-	LeaseDuration Duration `toml:"lease_duration" comment:"A metadata server that is silent for this long loses its shards."`
-	RetryWindow   Duration `toml:"retry_window" comment:"A retry within this time returns the original outcome."`
-	RepairDelay   Duration `toml:"repair_delay" comment:"A storage server that is unreachable for this long has its volumes copied elsewhere."`
-	RepairRate    ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage server receives for repair, drain and catch-up."`
-	VolumeSize    ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation."`
+	ID              string   `toml:"id" comment:"Recorded in every data directory. Never change it."`
+	Secret          string   `toml:"secret" comment:"Authenticates nodes to each other, and derives the secrets of access keys."`
+	Backend         string   `toml:"backend" comment:"ordered or widecolumn. Fixed at the first start."`
+	ShardCount      int      `toml:"shard_count" comment:"About ten times the largest number of metadata servers. Fixed at the first start."`
+	LeaseDuration   Duration `toml:"lease_duration" comment:"A metadata server that is silent for this long loses its shards."`
+	RetryWindow     Duration `toml:"retry_window" comment:"A retry within this time returns the original outcome."`
+	RequestAgeLimit Duration `toml:"request_age_limit" comment:"A write that is still undecided this long after it reached a gateway is refused."`
+	RepairDelay     Duration `toml:"repair_delay" comment:"A storage server that is unreachable for this long has its volumes copied elsewhere."`
+	RepairRate      ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage or backend server receives for repair, drain and catch-up."`
+	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation."`
 }
 
 // S3 holds the settings of the gateways.
@@ -161,7 +162,10 @@ func (t TLS) NewConfig() (config *tls.Config, err error) {
 // getDefaults returns the values of the keys that a file omits.
 func getDefaults() *Config {
 	return &Config{
-		Cluster:    Cluster{Backend: BackendOrdered, ShardCount: 256, LeaseDuration: "2s", RetryWindow: "1h", RepairDelay: "1m", RepairRate: "64MiB", VolumeSize: "256MiB"},
+		Cluster: Cluster{
+			Backend: BackendOrdered, ShardCount: 256, LeaseDuration: "2s", RetryWindow: "1h", RequestAgeLimit: "1h",
+			RepairDelay: "1m", RepairRate: "64MiB", VolumeSize: "256MiB",
+		},
 		S3:         S3{Region: "us-east-1", CacheSize: "256MiB"},
 		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "16MiB"},
 		Monitoring: Monitoring{LogLevel: "info"},

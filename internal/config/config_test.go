@@ -37,6 +37,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`shard_count = 64`, `shard_count = 0`, `f:4: cluster.shard_count: 0 is invalid; use 1 to 16384`},
 		{`shard_count = 64`, `volume_size = "1,5GiB"`, `f:4: cluster.volume_size: "1,5GiB" is invalid; use a size`},
 		{`shard_count = 64`, `backend = "cassandra"`, `f:4: cluster.backend: "cassandra" is invalid; use "ordered" or "widecolumn"`},
+		{`shard_count = 64`, `request_age_limit = "1m"`, `f:4: cluster.request_age_limit: "1m" is invalid; use a duration with a unit (ms, s, m or h) from "2m"`},
 		{`"1.5s"`, `2`, `f:5: cluster.lease_duration: expected a quoted duration such as "2s"`},
 		{`"1.5s"`, `"2"`, `f:5: cluster.lease_duration: "2" is invalid; use a duration with a unit`},
 		{`"1.5s"`, `"10s"`, `f:5: cluster.lease_duration: "10s" is invalid`},

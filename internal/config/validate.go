@@ -75,6 +75,7 @@ func (c *Config) findProblems() []problem {
 	v.require(cluster.ShardCount >= 1 && cluster.ShardCount <= 16384, "cluster.shard_count", "%d is invalid; use 1 to 16384", cluster.ShardCount)
 	v.requireDuration("cluster.lease_duration", cluster.LeaseDuration, "500ms", "3s") // P5 needs at most 3 s.
 	v.requireDuration("cluster.retry_window", cluster.RetryWindow, "10s", "168h")
+	v.requireDuration("cluster.request_age_limit", cluster.RequestAgeLimit, "2m", "24h") // A sixteenth of it must exceed a step of cluster time (R16).
 	v.requireDuration("cluster.repair_delay", cluster.RepairDelay, "1s", "168h")
 	v.requireSize("cluster.repair_rate", cluster.RepairRate, "1MiB", "64GiB")
 	v.requireSize("cluster.volume_size", cluster.VolumeSize, "1MiB", "64GiB")

@@ -66,6 +66,7 @@ func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options := role.GetDefaultOptions()
 	options.SetLeaseDuration(settings.Cluster.LeaseDuration.GetValue())
 	options.SetRetryWindow(settings.Cluster.RetryWindow.GetValue())
+	options.Metadata.RequestAgeLimit = settings.Cluster.RequestAgeLimit.GetValue()
 	options.Controller.ShardCount = settings.Cluster.ShardCount
 	options.Controller.RepairDelay = settings.Cluster.RepairDelay.GetValue()
 	options.Controller.VolumeCapacityBytes = settings.Cluster.VolumeSize.GetValue()
