@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 
@@ -139,7 +140,8 @@ type ByteSize string
 // GetValue returns the byte count, or -1 if s is not a size.
 func (s ByteSize) GetValue() int64 {
 	value, err := humanize.ParseBytes(string(s))
-	if err != nil || value > math.MaxInt64 || strings.Contains(string(s), ",") { // The parser would read "1,5GiB" as 15 GiB.
+	// The parser would read "1,5GiB" as 15 GiB, and "256" as bytes.
+	if err != nil || value > math.MaxInt64 || strings.Contains(string(s), ",") || value > 0 && !strings.ContainsFunc(string(s), unicode.IsLetter) {
 		return -1
 	}
 	return int64(value)

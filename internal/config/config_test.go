@@ -38,6 +38,11 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`shard_count = 64`, `volume_size = "1,5GiB"`, `f:4: cluster.volume_size: "1,5GiB" is invalid; use a size`},
 		{`shard_count = 64`, `backend = "cassandra"`, `f:4: cluster.backend: "cassandra" is invalid; use "ordered" or "widecolumn"`},
 		{`shard_count = 64`, `request_age_limit = "1m"`, `f:4: cluster.request_age_limit: "1m" is invalid; use a duration with a unit (ms, s, m or h) from "2m"`},
+		{`shard_count = 64`, `volume_size = "268435456"`, `f:4: cluster.volume_size: "268435456" is invalid; use a size with a unit`},
+		{`shard_count = 64`, "shard_count =\u00a064", `f:4: unexpected character U+00A0 at column 14`},
+		{`"1.5s"`, `“1.5s”`, `f:5: unexpected character U+201C '“'`},
+		{`name = "storage-2"`, ``, `node.name: is missing or empty`},
+		{`"storage-2"`, `"stockage-é"`, `f:38: node.name: "stockage-é" is invalid; use 1 to 32 ASCII letters`},
 		{`"1.5s"`, `2`, `f:5: cluster.lease_duration: expected a quoted duration such as "2s"`},
 		{`"1.5s"`, `"2"`, `f:5: cluster.lease_duration: "2" is invalid; use a duration with a unit`},
 		{`"1.5s"`, `"10s"`, `f:5: cluster.lease_duration: "10s" is invalid`},
@@ -59,6 +64,21 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 			require.ErrorContains(t, err, test.expected)
 			require.NotContains(t, err.Error(), "NOT-FOR-USE", "an error must not quote a secret")
 		})
+	}
+}
+
+func TestParseAcceptsByteOrderMarkAndCRLF(t *testing.T) {
+	expected, err := Parse("f", []byte(readExample(t)))
+	require.NoError(t, err)
+	actual, err := Parse("f", []byte("\ufeff"+strings.ReplaceAll(readExample(t), "\n", "\r\n")))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestParseRejectsFileWithoutKeys(t *testing.T) {
+	for _, document := range []string{"", fileHeader} {
+		_, err := Parse("f", []byte(document))
+		require.ErrorContains(t, err, "f:1: the file has no keys")
 	}
 }
 

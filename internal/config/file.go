@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -46,12 +48,16 @@ func Load(path string) (*Config, error) {
 
 // Parse decodes and validates document. Each line of an error starts with name and a line number, and quotes no secret.
 func Parse(name string, document []byte) (*Config, error) {
+	document = bytes.TrimPrefix(document, []byte("\ufeff"))
 	config := getDefaults()
 	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(config)
 	if err != nil {
-		return nil, describeDecodeError(name, err)
+		return nil, describeDecodeError(name, document, err)
 	}
 	lines := indexLines(document)
+	if len(lines) == 0 {
+		return nil, fmt.Errorf("%s:1: the file has no keys; copy the cluster's configuration here, or write a new one with 'tenure init'", name)
+	}
 	var errs []error
 	for _, problem := range config.findProblems() {
 		errs = append(errs, fmt.Errorf("%s:%d: %w", name, findLine(lines, problem.path), problem))
@@ -75,7 +81,7 @@ func (c *Config) Save(path string) error {
 	return datadir.WriteFile(path, append([]byte(fileHeader), document...))
 }
 
-func describeDecodeError(name string, err error) error {
+func describeDecodeError(name string, document []byte, err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var errs []error
 		for _, unknownKey := range unknown.Errors {
@@ -91,12 +97,26 @@ func describeDecodeError(name string, err error) error {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	line, column := invalid.Position()
+	// The decoder reports only the first byte of a multi-byte character.
+	if character := getCharacter(document, line, column); character > unicode.MaxASCII && character != utf8.RuneError {
+		return fmt.Errorf("%s:%d: unexpected character %#U at column %d; replace it with an ASCII space, quote or letter", name, line, character, column)
+	}
 	if expected, depth := findType(invalid.Key()); depth > 0 && depth == len(invalid.Key()) {
 		if example := describeType(expected); example != "" {
 			return fmt.Errorf("%s:%d: %s: expected %s, given once (%w)", name, line, strings.Join(invalid.Key(), "."), example, err)
 		}
 	}
 	return fmt.Errorf("%s:%d: invalid syntax at column %d (%w); write UTF-8 lines of the form key = \"value\"", name, line, column, err)
+}
+
+// getCharacter returns the character at a line and byte column, both counted from 1, or utf8.RuneError.
+func getCharacter(document []byte, line, column int) rune {
+	lines := bytes.Split(document, []byte("\n"))
+	if line < 1 || line > len(lines) || column < 1 || column > len(lines[line-1]) {
+		return utf8.RuneError
+	}
+	character, _ := utf8.DecodeRune(lines[line-1][column-1:])
+	return character
 }
 
 // findType returns the type of the longest known prefix of key, and that prefix's length.

@@ -63,7 +63,10 @@ func (v *validator) requireSecret(path, value string, minLength int) {
 }
 
 func (v *validator) requireName(path, value string) {
-	v.require(namePattern.MatchString(value), path, "%q is invalid; use 1 to 32 letters, digits, '.', '_' or '-'", value)
+	const fix = "use 1 to 32 ASCII letters, digits, '.', '_' or '-', starting with a letter or digit"
+	if v.require(value != "", path, "is missing or empty; %s", fix) {
+		v.require(namePattern.MatchString(value), path, "%q is invalid; %s", value, fix)
+	}
 }
 
 func (c *Config) findProblems() []problem {
