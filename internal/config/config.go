@@ -66,6 +66,7 @@ type Cluster struct {
 	RepairDelay     Duration `toml:"repair_delay" comment:"A storage server that is unreachable for this long has its volumes copied elsewhere."`
 	RepairRate      ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage or backend server receives for repair, drain and catch-up."`
 	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation."`
+	IndexCacheSize  ByteSize `toml:"index_cache_size" comment:"Memory of each metadata server's cache of index entries."`
 }
 
 // S3 holds the settings of the gateways.
@@ -166,7 +167,7 @@ func getDefaults() *Config {
 	return &Config{
 		Cluster: Cluster{
 			Backend: BackendOrdered, ShardCount: 256, LeaseDuration: "2s", RetryWindow: "1h", RequestAgeLimit: "1h",
-			RepairDelay: "1m", RepairRate: "64MiB", VolumeSize: "256MiB",
+			RepairDelay: "1m", RepairRate: "64MiB", VolumeSize: "256MiB", IndexCacheSize: "256MiB",
 		},
 		S3:         S3{Region: "us-east-1", CacheSize: "256MiB"},
 		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "16MiB"},
