@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -112,6 +113,8 @@ func (f *fixture) writeFile(name string, content []byte) {
 	path := filepath.Join(f.directory, name)
 	require.NoError(f.t, os.MkdirAll(filepath.Dir(path), 0o700))
 	require.NoError(f.t, os.WriteFile(path, content, 0o600))
+	// Last-Modified has whole seconds, so `aws s3 sync` takes a file from the second of its upload for newer.
+	require.NoError(f.t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)))
 }
 
 func (f *fixture) copyTestData(name string) {
