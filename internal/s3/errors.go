@@ -78,7 +78,7 @@ var storeErrors = []struct {
 	{object.ErrTooManyBuckets, newError(400, "TooManyBuckets", "The cluster has reached its bucket limit.")},
 	{object.ErrRequestMismatch, newError(400, "IdempotencyParameterMismatch", "The request ID was already used with other parameters.")},
 	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids overwriting or deleting the key.")},
-	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-Match or If-None-Match for the key.")},
+	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.")},
 	{object.ErrNoSuchUpload, newError(404, "NoSuchUpload", "The multipart upload does not exist, or was completed or aborted.")},
 	{object.ErrInvalidPart, newError(400, "InvalidPart", "A listed part does not exist, or has another ETag or checksum.")},
 	{object.ErrPartTooSmall, newError(400, "EntityTooSmall", "A part other than the last is smaller than 5 MiB.")},
