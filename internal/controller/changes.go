@@ -122,8 +122,9 @@ func (t *term) decideChange(draft *clustermap.Draft, change *wire.Change, occupi
 }
 
 // getOutcomeCutoff returns the time before which decisions are outside the retry window and its margin.
+// The first advance after a decision may count time from before it, so a retry's stamp can exceed the window by that much.
 func (t *term) getOutcomeCutoff(draft *clustermap.Draft) clustermap.ClusterTime {
-	return draft.ClusterTime.Add(-t.options.OutcomeRetention - t.options.StampMargin)
+	return draft.ClusterTime.Add(-t.options.OutcomeRetention - t.options.StampMargin - t.options.getMaxTimeAdvance())
 }
 
 func (t *term) applyChange(draft *clustermap.Draft, change *wire.Change) *rpc.Error {

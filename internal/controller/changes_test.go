@@ -51,13 +51,33 @@ func TestOutcomesExpireAfterRetentionAndStaleRequestsAreRefused(t *testing.T) {
 		outcome := c.getMap().Outcomes[0]
 		c.Sleep(c.options.OutcomeRetention + c.options.StampMargin/2)
 		require.Len(t, c.getMap().Outcomes, 1)
-		c.Sleep(c.options.StampMargin)
+		c.Sleep(c.options.StampMargin + 2*c.options.ClusterTimeStep)
 		require.Empty(t, c.getMap().Outcomes)
 
 		late := &wire.Change{Request: outcome.Request, StampedAt: outcome.DecidedAt, Kind: wire.CreateBucket, Name: "late"}
 		_, err := wire.Execute.Call(c.observer.GetEndpoint(), "metadata-0", time.Second, &wire.Request{Change: late})
 		require.ErrorIs(t, err, object.ErrUnavailable)
 		require.Nil(t, c.getMap().FindBucketByName("late"))
+	})
+}
+
+// The retry has the highest stamp that the retry window permits, and is delivered until it is too old.
+func TestLatestRetryOfABucketOperationNeverAppliesTwice(t *testing.T) {
+	t.Parallel()
+	runEmptyCluster(t, 1, func(c *cluster) {
+		c.options.OutcomeRetention, c.options.StampMargin = 20*time.Second, 10*time.Second
+		c.startProcesses(shape{metadataCount: 1, gatewayCount: 1})
+		require.NoError(t, c.getClient().CreateBucket(newCaller("create"), bucketName))
+		outcome := c.getMap().Outcomes[0]
+		require.NoError(t, c.getClient().DeleteBucket(newCaller("delete"), bucketName))
+		stamp := outcome.DecidedAt.Add(c.options.OutcomeRetention + 2*c.options.ClusterTimeStep)
+		retry := &wire.Request{Change: &wire.Change{Request: outcome.Request, StampedAt: stamp, Kind: wire.CreateBucket, Name: bucketName}}
+		var err error
+		for ; err == nil; c.Sleep(c.options.ClusterTimeStep / 4) {
+			_, err = wire.Execute.Call(c.observer.GetEndpoint(), "metadata-0", time.Second, retry)
+			require.Nil(t, c.getMap().FindBucketByName(bucketName))
+		}
+		require.ErrorContains(t, err, "older than margin")
 	})
 }
 

@@ -60,5 +60,8 @@ const ticksPerLease = 8
 // getTickInterval returns the interval between two observations of a lease.
 func (o *Options) getTickInterval() time.Duration { return o.LeaseDuration / ticksPerLease }
 
+// getMaxTimeAdvance returns the most that one map adds to the cluster time.
+func (o *Options) getMaxTimeAdvance() time.Duration { return 2 * o.ClusterTimeStep }
+
 // getCallTimeout returns the timeout of a probe, an announcement or a report.
 func (o *Options) getCallTimeout() time.Duration { return o.LeaseDuration / 2 }

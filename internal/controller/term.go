@@ -174,11 +174,11 @@ func (t *term) commitRound() error {
 // advanceClusterTime adds the elapsed local time once it amounts to a step. It
 // adds at most two steps, so a pause or a jump of the clock expires nothing early (R16).
 func (t *term) advanceClusterTime(draft *clustermap.Draft) bool {
-	now, step := t.runtime.Now(), t.options.ClusterTimeStep
-	if now-t.clusterTimeAt < step {
+	now := t.runtime.Now()
+	if now-t.clusterTimeAt < t.options.ClusterTimeStep {
 		return false
 	}
-	draft.ClusterTime, t.clusterTimeAt = draft.ClusterTime.Add(min(now-t.clusterTimeAt, 2*step)), now
+	draft.ClusterTime, t.clusterTimeAt = draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance())), now
 	draft.ExpireOutcomes(t.getOutcomeCutoff(draft))
 	return true
 }

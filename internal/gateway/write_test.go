@@ -11,6 +11,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/clustermap"
+	"tenure/internal/metadata"
 	"tenure/internal/object"
 	"tenure/internal/sched"
 )
@@ -93,18 +94,32 @@ func TestRetriesGetOriginalOutcomes(t *testing.T) {
 	}
 }
 
-func TestOutcomesLastForRetryWindowAndThenExpire(t *testing.T) {
+// advanceTime waits for the flushes before it adds duration to the cluster time, and for the merges afterwards.
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.Sleep(5 * time.Second)
+	f.publishMap(func(next *clustermap.Map) { next.ClusterTime = next.ClusterTime.Add(duration) })
+	f.Sleep(5 * time.Second)
+}
+
+// The retry is stamped at the end of the window plus one advance of cluster time, and is delayed by the whole margin.
+func TestLatestRetryFindsItsOutcome(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		advanceTime := func(duration time.Duration) {
-			f.Sleep(5 * time.Second)
-			f.publishMap(func(next *clustermap.Map) { next.ClusterTime = next.ClusterTime.Add(duration) })
-			f.Sleep(5 * time.Second)
-		}
+		options := metadata.GetDefaultOptions()
 		f.requirePutError(object.ErrNoSuchKey, newPut("key", "A", "refused", object.Conditions{IfMatch: "*"}))
 		f.requirePut(newPut("key", "B", "", ifAbsent))
-		advanceTime(119 * time.Minute)
+		f.advanceTime(options.RetryWindow + 4*time.Second)
+		f.data.afterWrite = func() { f.advanceTime(options.RequestAgeLimit) }
 		f.requirePutError(object.ErrNoSuchKey, newPut("key", "A", "refused", object.Conditions{IfMatch: "*"}))
-		advanceTime(10 * time.Hour)
+	})
+}
+
+func TestOutcomesLastForRetryWindowAndThenExpire(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.requirePutError(object.ErrNoSuchKey, newPut("key", "A", "refused", object.Conditions{IfMatch: "*"}))
+		f.requirePut(newPut("key", "B", "", ifAbsent))
+		f.advanceTime(119 * time.Minute)
+		f.requirePutError(object.ErrNoSuchKey, newPut("key", "A", "refused", object.Conditions{IfMatch: "*"}))
+		f.advanceTime(10 * time.Hour)
 		f.requirePut(newPut("key", "A", "refused", object.Conditions{IfMatch: "*"}))
 	})
 }

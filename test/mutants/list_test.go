@@ -106,9 +106,13 @@ func listOutcomeMutants() []mutant {
 		newMutant(15, "a copy is refused before its outcome is consulted", "gateway/copy.go", "if !refused {", "if !refused || true {"),
 		newMutant(16, "an overwrite drops the displaced outcome", "metadata/write.go", "w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))", ""),
 		newMutant(16, "outcomes expire at the next merge", "metadata/checkpoint.go", "shardIndex.Flush(latest.ClusterTime)", "shardIndex.Flush(latest.ClusterTime - 1<<40)"),
+		newMutant(16, "an object's outcome has no slack for steps of cluster time", "metadata/checkpoint.go", " - o.options.RequestAgeLimit/16", "").
+			setTest("internal/gateway", "TestLatestRetryFindsItsOutcome"),
+		newMutant(16, "a bucket's outcome has no slack for steps of cluster time", "controller/changes.go", " - t.options.getMaxTimeAdvance()", "").
+			setTest("internal/controller", "TestLatestRetryOfABucketOperationNeverAppliesTwice"),
 		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "if write.Stamp.Add(", "if false && write.Stamp.Add("),
 		newMutant(16, "cluster time follows the wall clock", "controller/term.go",
-			"draft.ClusterTime.Add(min(now-t.clusterTimeAt, 2*step))", "max(draft.ClusterTime, clustermap.ClusterTime(t.runtime.GetWallTime().UnixMilli()-1_800_000_000_000))"),
+			"draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance()))", "max(draft.ClusterTime, clustermap.ClusterTime(t.runtime.GetWallTime().UnixMilli()-1_800_000_000_000))"),
 	}
 }
 
