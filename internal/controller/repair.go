@@ -185,6 +185,11 @@ func (s *storageManager) runCopy(ctx context.Context, job *copyJob) {
 		transient := errors.Is(err, rpc.ErrTimeout) || errors.Is(err, storagewire.ErrNotReady)
 		if err != nil && (!transient || failureCount > copyRetryPollCount) {
 			s.dependencies.Logger.Warn("a volume copy failed and will be retried", "volume", job.volume.ID, "target", job.target.Name, "error", err)
+			if errors.Is(err, storagewire.ErrDamaged) {
+				// The absent replica may hold the only valid copy of a record, so it must stay listed.
+				// Collection gives the intact objects two copies, and removes the volume if none is damaged (R19).
+				s.submitUntilEnd(func(draft *clustermap.Draft) { draft.CondemnVolume(job.volume.ID) })
+			}
 			s.repairs.updateJob(func() { job.failedAt = s.runtime.Now() })
 			break
 		}
