@@ -117,3 +117,12 @@ func findSorted[Item any, Key cmp.Ordered](items []Item, key Key, getKey func(It
 	}
 	return &items[index]
 }
+
+// DrawAddresses returns the addresses of up to count consecutive members, from an index that random selects.
+func DrawAddresses(members []Member, count int, random uint64) []string {
+	addresses := make([]string, min(count, len(members)))
+	for offset := range addresses {
+		addresses[offset] = members[(int(random>>33)+offset)%len(members)].Address
+	}
+	return addresses
+}

@@ -82,8 +82,8 @@ func (s *relayingStore) routeRead(request *readRequest) (*readReply, error) {
 			return reply, nil
 		}
 	}
-	memberCount := min(relayCount, len(current.Members))
-	callCount, isProbe := memberCount, wasFailing && !s.probing.Swap(true)
+	addresses := clustermap.DrawAddresses(current.Members, relayCount, runtime.Random())
+	callCount, isProbe := len(addresses), wasFailing && !s.probing.Swap(true)
 	if isProbe {
 		callCount++
 	}
@@ -95,9 +95,8 @@ func (s *relayingStore) routeRead(request *readRequest) (*readReply, error) {
 			race.ReceiveReply(reply, err)
 		})
 	}
-	firstIndex := int(runtime.Random() % uint64(len(current.Members)))
-	for offset := range memberCount {
-		relayRead.Send(s.endpoint, current.Members[(firstIndex+offset)%len(current.Members)].Address, relayTimeout, request, race.ReceiveReply)
+	for _, address := range addresses {
+		relayRead.Send(s.endpoint, address, relayTimeout, request, race.ReceiveReply)
 	}
 	race.Done.Wait(sched.Forever)
 	return race.Reply, race.Err

@@ -17,6 +17,7 @@ import (
 	"tenure/internal/gateway"
 	"tenure/internal/mapstore"
 	"tenure/internal/metadata"
+	"tenure/internal/metadata/breaker"
 	"tenure/internal/rpc"
 	"tenure/internal/storage"
 )
@@ -95,7 +96,10 @@ type Metadata struct {
 
 // StartMetadata starts an owner, a controller candidate and a collector, which run until ctx is canceled.
 func StartMetadata(ctx context.Context, environment Environment, options Options) *Metadata {
+	store := breaker.New(environment.Endpoint, environment.Backend, environment.Logger)
+	environment.Backend = store
 	started := &Metadata{Follower: StartFollower(ctx, environment, options)}
+	store.Start(ctx, started.Watcher, environment.Node.Name)
 	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher, Logger: environment.Logger,

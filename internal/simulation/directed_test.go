@@ -8,11 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/backend"
 	"tenure/internal/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/role"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/storagetest"
 )
 
 // TestDiskLossDuringPublicationIsRepaired covers a window that random faults
@@ -106,4 +108,73 @@ func TestGatewayFollowsMapsThroughMetadataServers(t *testing.T) {
 		restoreBackend()
 		require.True(t, s.WaitUntil(4*time.Second, func() bool { return watcher.CheckFreshness() == nil }))
 	}))
+}
+
+// TestOwnerWithoutSomePartitionsLosesItsShards moves shards to a server that is cut off from
+// two of six backend servers. If its log is on the others, it could renew its lease and never open them.
+func TestOwnerWithoutSomePartitionsLosesItsShards(t *testing.T) {
+	scenario := Scenario{BackendModel: backend.ModelWideColumn, BackendCount: 6, GatewayCount: 1, MetadataCount: 3, StorageCount: 2, Options: role.GetDefaultOptions()}
+	scenario.Options.Controller.ShardCount = 12
+	for seed := range uint64(*seedCount / 10) {
+		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
+			require.NoError(t, c.waitForFormation())
+			servers := c.listNodes(roleMetadata)
+			heal := c.cutFromTwoBackendServers(servers[seed%3])
+			cancelDrain := c.drainNode(servers[(seed+1)%3])
+			// A listing needs every shard.
+			for end := s.Now() + 2*singleFaultDuration; s.Now() < end; s.Sleep(pollInterval) {
+				require.NoError(t, c.callGateway(c.chooseNode(roleGateway), 10*time.Second, func(gateway *role.Gateway) error {
+					_, _, err := gateway.Store.ListEntries(&object.ListInput{Bucket: mainBucket, Limit: 1})
+					return err
+				}), "seed=%d", seed)
+			}
+			heal()
+			cancelDrain()
+			require.NoError(t, c.waitForSuccess("convergence", c.checkConvergence), "seed=%d", seed)
+		}))
+	}
+}
+
+// TestCorruptRecordDoesNotBlockRepair loses one server of a volume whose other replica has a corrupt record.
+func TestCorruptRecordDoesNotBlockRepair(t *testing.T) {
+	for _, isLive := range []bool{false, true} {
+		scenario := Scenario{GatewayCount: 1, MetadataCount: 1, StorageCount: 2, ClientTimeout: time.Minute, Options: role.GetDefaultOptions()}
+		options := &scenario.Options
+		options.Controller.ShardCount, options.Controller.RepairDelay, options.Extent.CacheBytes = 1, time.Second, 0
+		options.Storage.ReserveBytes, options.Storage.PrewriteBytes, options.Collector.MaxLivePercent = 0, 0, 0
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
+			require.NoError(t, c.waitForFormation())
+			writer, servers := &client{workload: &workload{cluster: c, etags: map[string]string{}}}, c.listNodes(roleStorage)
+			putObject := func(key string) {
+				require.NoError(t, c.callAnyGateway(func(gateway *role.Gateway) error {
+					_, err := gateway.Store.PutObject(writer.newPayload().newInput(object.Write{Name: getName(key)}))
+					return err
+				}))
+			}
+			putObject("corrupt")
+			require.True(t, servers[0].device.CorruptRecord(func() uint64 { return 0 }))
+			if !isLive {
+				putObject("corrupt")
+			}
+			keys := []string{"corrupt"}
+			for range 16 {
+				keys = append(keys, writer.generateName("intact-"))
+				putObject(keys[len(keys)-1])
+			}
+			restart := c.cutPower(servers[1])
+			spare := &node{name: "storage-2", role: roleStorage, device: storagetest.NewDevice(deviceCapacityBytes)}
+			c.nodes = append(c.nodes, spare)
+			c.startNode(spare)
+			for _, key := range keys[1:] {
+				require.NoError(t, c.waitForSuccess("the repair of "+key, func() error { return writer.checkKey(key) }), "is_live=%v", isLive)
+			}
+			if isLive {
+				restart() // Its replica, the only valid one, must not have been dropped.
+			}
+			require.NoError(t, c.waitForSuccess("the repair of the corrupt object", func() error { return writer.checkKey(keys[0]) }))
+			require.NoError(t, c.waitForCollection())
+		}))
+	}
 }

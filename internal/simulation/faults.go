@@ -45,6 +45,7 @@ func listFaultKinds() []faultKind {
 		{"cut from one role", anyRole, true, (*cluster).cutFromRole},
 		{"cut from all but the backend", metadata, true, (*cluster).cutFromAllButBackend},
 		{"cut from the backend", []roleName{roleMetadata, roleMetadata, roleGateway, roleStorage}, true, (*cluster).cutFromBackend},
+		{"cut from two backend servers", metadata, true, (*cluster).cutFromTwoBackendServers},
 		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
 		{"stale owner and gateway", metadata, false, (*cluster).cutOffWithGateway},
 		{"drain with gateways cut from the backend", metadata, true, (*cluster).drainWithGatewaysCutOff},
@@ -201,6 +202,16 @@ func (c *cluster) cutFromAllButBackend(n *node) func() {
 
 func (c *cluster) cutFromBackend(n *node) func() {
 	return c.cutLinks([]string{n.name}, c.listAddresses(roleBackend), c.DrawChance(0.3))
+}
+
+// cutFromTwoBackendServers leaves n with a quorum of only some partitions, if there are more than three servers.
+func (c *cluster) cutFromTwoBackendServers(n *node) func() {
+	if c.hostile != nil {
+		return nil
+	}
+	servers := c.listAddresses(roleBackend)
+	index := c.GetRandom().IntN(len(servers))
+	return c.cutLinks([]string{n.name}, []string{servers[index], servers[(index+1)%len(servers)]}, c.DrawChance(0.3))
 }
 
 // drainWithGatewaysCutOff moves shards while no gateway reaches the backend, so that no client can avoid the cut.
