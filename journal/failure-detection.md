@@ -60,3 +60,8 @@ timer. It now keeps its phase. Three more runs took 2.80, 2.31 and 2.46 s, and o
 In the two that were traced, every shard was open again 0.18 and 0.23 s after the election. The 2.80 s is unexplained.
 
 If the controller, both standbys and another owner fail silently at once, that owner's shards wait two leases.
+
+`scripts/many-processes` kills them instead, and the longest request was 0.2 to 0.3 s with 100 processes, 1.8 s with 300 and
+2.9 to 3.4 s with 1,000. The logs of one run show why 300 is slower: both standbys were among the victims, so the new controller had never had an answer from the
+others, and distrusted their refused connections for 1.0 s. Dropping that rule would bring back the mutual seals across a firewall. The further
+second at 1,000 was not traced.

@@ -1,0 +1,180 @@
+// Package scale_test measures clusters of many real processes on one machine. scripts/many-processes runs it.
+package scale_test
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/bench"
+	"tenure/internal/config"
+	"tenure/internal/localcluster"
+	"tenure/internal/localcluster/clustertest"
+)
+
+var (
+	processCounts = flag.String("processes", "100 300 1000", "the cluster sizes, in ascending order and separated by spaces; each is at least 100")
+	plotPath      = flag.String("plot", "", "an absolute path that receives an SVG plot")
+)
+
+const (
+	idleDuration = 5 * time.Second
+	// The load starts after loadStartDelay. The fault comes faultDelay after the warm-up.
+	loadStartDelay = time.Second
+	warmupDuration = 2 * time.Second
+	faultDelay     = time.Second
+	loadDuration   = 4 * time.Second
+	createRate     = 1000
+)
+
+// BenchmarkManyProcesses forms a cluster, lets it idle, and kills its controller and a tenth of its metadata servers under load.
+func BenchmarkManyProcesses(b *testing.B) {
+	var sizes []float64
+	series := map[string][]float64{}
+	for text := range strings.FieldsSeq(*processCounts) {
+		processCount, err := strconv.Atoi(text)
+		require.NoError(b, err)
+		require.GreaterOrEqual(b, processCount, 100)
+		b.Run("processes="+text, func(b *testing.B) {
+			figures := measureCluster(b, processCount)
+			for unit, value := range figures {
+				b.ReportMetric(value, unit)
+			}
+			sizes = append(sizes, float64(processCount))
+			for unit, label := range map[string]string{
+				"idle-connections": "connections, idle", "loaded-connections": "connections, after the load",
+				"controller-frames/s": "controller's messages/s", "map-kB": "map size (kB)", "idle-cores": "idle cores",
+			} {
+				series[label] = append(series[label], figures[unit])
+			}
+		})
+	}
+	if *plotPath != "" && !b.Failed() {
+		document, err := bench.PlotGrowth("Cost against cluster size", "processes", sizes, series)
+		require.NoError(b, err)
+		require.NoError(b, os.WriteFile(*plotPath, document, 0o600))
+	}
+}
+
+// measureCluster returns figures by unit.
+func measureCluster(b *testing.B, processCount int) map[string]float64 {
+	options := localcluster.Options{
+		Gateways: processCount * 15 / 100, MetadataServers: processCount / 10, BackendServers: processCount * 3 / 100,
+		Configure: func(settings *config.Config) { settings.Cluster.ShardCount = 256 },
+	}
+	options.StorageServers = processCount - options.Gateways - options.MetadataServers - options.BackendServers
+	cluster := clustertest.Create(b, options)
+	start := time.Now()
+	cluster.StartAll()
+	cluster.WaitForBalance()
+	figures := map[string]float64{"formation-s": time.Since(start).Seconds()}
+	time.Sleep(idleDuration)
+	measureIdleCost(b, cluster, figures)
+	measureOutage(b, cluster, figures)
+	return figures
+}
+
+func measureIdleCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64) {
+	const controllerRole, frameMetric = "controller", "tenure_rpc_sent_frames_total"
+	controller := cluster.FindController()
+	var processes []bench.Process
+	for _, process := range cluster.Processes {
+		processes = append(processes, bench.Process{Role: string(process.Role), PID: process.GetPID()})
+	}
+	processes[slices.Index(cluster.Processes, controller)].Role = controllerRole
+	initialFrameCount, start := readMetric(b, controller, frameMetric), time.Now()
+	usage := bench.SampleUsage(b.Context(), processes, start, start.Add(idleDuration)).Usage
+	figures["controller-frames/s"] = (readMetric(b, controller, frameMetric) - initialFrameCount) / time.Since(start).Seconds()
+	for role, used := range usage {
+		figures["idle-cores"] += used.Cores
+		figures[role+"-cores"] = used.Cores
+	}
+	figures["idle-connections"], figures["idle-max-connections"] = countConnections(b, cluster)
+	figures["idle-GB"] = sumMemory(b, cluster) / 1e9
+	current, err := cluster.GetAdminClient().ReadMap()
+	require.NoError(b, err)
+	encoded, err := current.MarshalMsg(nil)
+	require.NoError(b, err)
+	figures["map-kB"] = float64(len(encoded)) / 1e3
+}
+
+// measureOutage requires that no create fails, and that every acknowledged one is stored.
+func measureOutage(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64) {
+	controller, servers := cluster.FindController(), cluster.GetProcesses(config.RoleMetadata)
+	victimCount := len(servers) / 10
+	// The names that sort first are those of the controller's standbys.
+	slices.SortFunc(servers, func(left, right *localcluster.Process) int { return strings.Compare(left.Name, right.Name) })
+	servers = slices.DeleteFunc(servers, func(process *localcluster.Process) bool { return process == controller })
+	victims := &localcluster.Cluster{Processes: append(servers[:victimCount], controller)}
+	defer time.AfterFunc(loadStartDelay+warmupDuration+faultDelay, victims.KillAll).Stop()
+
+	reportPath := filepath.Join(b.TempDir(), "report.json")
+	output, err := cluster.RunCommand("bench", "--config", cluster.ConfigPath, "--output", reportPath, "--quiet", "--manifest-ratio", "0",
+		"--rate", strconv.Itoa(createRate), "--warmup", warmupDuration.String(), "--duration", loadDuration.String(),
+		"--start-time", time.Now().Add(loadStartDelay).Format(time.RFC3339Nano))
+	require.NoError(b, err, output)
+	require.False(b, controller.IsRunning())
+	require.Zero(b, findFigure(b, output, `\bunsent=`))
+	figures["outage-ms"] = findFigure(b, output, `\blongest_outage_ms=`)
+	figures["loaded-connections"], figures["loaded-max-connections"] = countConnections(b, cluster)
+	figures["loaded-GB"] = sumMemory(b, cluster) / 1e9
+	output, err = cluster.RunCommand("bench", "check", "--config", cluster.ConfigPath, "--samples", "1000", reportPath)
+	require.NoError(b, err, output)
+}
+
+// findFigure returns the number that follows the regular expression prefix in text.
+func findFigure(b *testing.B, text, prefix string) float64 {
+	match := regexp.MustCompile(prefix + `(\S+)`).FindStringSubmatch(text)
+	require.NotNil(b, match, "%q has no match in %s", prefix, text)
+	value, err := strconv.ParseFloat(match[1], 64)
+	require.NoError(b, err)
+	return value
+}
+
+func readMetric(b *testing.B, process *localcluster.Process, name string) float64 {
+	request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, "http://"+process.MonitoringAddress+"/metrics", nil)
+	require.NoError(b, err)
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(b, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(b, err)
+	return findFigure(b, string(body), fmt.Sprintf(`(?m)^%s `, name))
+}
+
+func listRunningProcesses(cluster *clustertest.Cluster) []*localcluster.Process {
+	return slices.DeleteFunc(slices.Clone(cluster.Processes), func(process *localcluster.Process) bool { return !process.IsRunning() })
+}
+
+// countConnections returns the number of connections between nodes, and the most that one node has.
+func countConnections(b *testing.B, cluster *clustertest.Cluster) (total, highest float64) {
+	for _, process := range listRunningProcesses(cluster) {
+		count := readMetric(b, process, "tenure_rpc_connections")
+		total, highest = total+count/2, max(highest, count)
+	}
+	return total, highest
+}
+
+// sumMemory returns the anonymous resident bytes of all nodes, which excludes their shared executable.
+func sumMemory(b *testing.B, cluster *clustertest.Cluster) (totalBytes float64) {
+	for _, process := range listRunningProcesses(cluster) {
+		found, err := procfs.NewProc(process.GetPID())
+		require.NoError(b, err)
+		status, err := found.NewStatus()
+		require.NoError(b, err)
+		totalBytes += float64(status.RssAnon)
+	}
+	return totalBytes
+}
