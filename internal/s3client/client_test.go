@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,17 +70,20 @@ func TestSignatureMatchesAWSSigner(t *testing.T) {
 }
 
 func TestRetryKeepsRequestIDAndChangesEndpoint(t *testing.T) {
-	requestIDs := make(chan string, 3)
-	newHandler := func(status int) http.HandlerFunc {
-		return func(writer http.ResponseWriter, request *http.Request) {
-			requestIDs <- request.Header.Get("Idempotency-Key")
-			if status == 0 {
-				panic(http.ErrAbortHandler)
-			}
-			writer.WriteHeader(status)
+	requestIDs, hosts := make(chan string, 3), make(chan string, 3)
+	handler := func(writer http.ResponseWriter, request *http.Request) {
+		requestIDs <- request.Header.Get("Idempotency-Key")
+		hosts <- request.Host
+		switch len(hosts) {
+		case 1:
+			panic(http.ErrAbortHandler)
+		case 2:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			writer.WriteHeader(http.StatusPreconditionFailed)
 		}
 	}
-	client := newClient(t, getOptions(startServer(t, newHandler(0)), startServer(t, newHandler(503)), startServer(t, newHandler(412))))
+	client := newClient(t, getOptions(startServer(t, handler), startServer(t, handler), startServer(t, handler)))
 	var response s3client.Response
 	request := &s3client.Request{Method: http.MethodPut, Key: "key"}
 	require.NoError(t, client.Do(t.Context(), request, &response))
@@ -87,6 +91,7 @@ func TestRetryKeepsRequestIDAndChangesEndpoint(t *testing.T) {
 	require.Equal(t, 3, response.AttemptCount)
 	require.NotEmpty(t, request.ID)
 	require.Equal(t, []string{request.ID, request.ID, request.ID}, []string{<-requestIDs, <-requestIDs, <-requestIDs})
+	require.Len(t, slices.Compact([]string{<-hosts, <-hosts, <-hosts}), 3, "consecutive attempts must use different endpoints")
 }
 
 func TestUnansweredRequestEndsAtTimeout(t *testing.T) {

@@ -21,7 +21,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add(append(request, failure...))
 	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		var queue sendQueue
+		queue := sendQueue{transport: &Transport{}}
 		require.Error(t, readFrames(iotest.HalfReader(bytes.NewReader(input)), func(received frame) error {
 			require.Error(t, decodeError(received.message))
 			require.NoError(t, queue.enqueueLocked(received.callID, received.tag, rawMessage(received.message), received.attachment))
