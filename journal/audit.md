@@ -56,7 +56,7 @@ Repeat with `go test ./test/faults -v -timeout 0 -first-seed 10 -seed-count 6`.
    through one gateway hides an outage at another. The prober lists, and uses one gateway.
 7. **Fixed: an owner could renew its lease and never open a shard.** Cut off from two of six backend servers, it may still reach
    its own log, but not the map or a shard's index. With a drain of another server, seed 10 of `TestOwnerWithoutSomePartitionsLosesItsShards`
-   was the first to pass 10 s. A time limit on opens in the controller was rejected on paper: a partition that is down for everyone would get each
+   was the first with an outage over 10 s. A time limit on opens in the controller was rejected on paper: a partition that is down for everyone would get each
    healthy owner sealed in turn, and the sealed server would rejoin and get shards again. Instead the server compares itself with
    two others, and suspends all of its backend calls while they reach a partition that it does not (`internal/metadata/breaker`).
    300 seeds of that test then passed. The fault suite has no such scenario.
