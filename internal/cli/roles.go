@@ -26,6 +26,9 @@ then exits. SIGINT exits without a handover.`,
 	loadConfig := addConfigFlag(command)
 	name := command.Flags().String("name", "", "name of the node in the configuration file")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := node.ApplyTimerSlack(role); err != nil {
+			return err
+		}
 		signals := make(chan os.Signal, 2)
 		signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 		settings, err := loadConfig()

@@ -212,21 +212,3 @@ func listen(key, address string) (net.Listener, error) {
 }
 
 // The garbage collector runs after the heap has grown by at least this much for each processor, within the limits.
-const (
-	heapFloorPerProcessor = 32 << 20
-	maxHeapFloor          = 512 << 20
-)
-
-// tuneRuntime applies max_procs, and returns a ballast that the caller keeps
-// alive. Live heaps are small and allocation is fast, so without it the
-// collector would run many times a second. Its pages are never touched, so it
-// takes no physical memory. GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
-func tuneRuntime(self config.Node) (ballast []byte) {
-	if self.MaxProcs > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(self.MaxProcs)
-	}
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return nil
-	}
-	return make([]byte, min(heapFloorPerProcessor*runtime.GOMAXPROCS(0), maxHeapFloor))
-}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tenure/internal/config"
+)
+
+const (
+	heapFloorPerProcessor = 32 << 20
+	maxHeapFloor          = 512 << 20
+	diskServerTimerSlack  = time.Millisecond
+)
+
+// tuneRuntime applies max_procs, and returns a ballast that the caller keeps
+// alive. Live heaps are small and allocation is fast, so without it the
+// collector would run many times a second. Its pages are never touched, so it
+// takes no physical memory. GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
+func tuneRuntime(self config.Node) (ballast []byte) {
+	if self.MaxProcs > 0 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(self.MaxProcs)
+	}
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	return make([]byte, min(heapFloorPerProcessor*runtime.GOMAXPROCS(0), maxHeapFloor))
+}
+
+// ApplyTimerSlack raises the timer slack of a storage or backend server. While a
+// disk call blocks, Go's monitor thread polls every 20 µs plus the slack, which
+// took a quarter of these servers' CPU time. A thread can set only its own slack,
+// so the program executes itself again to pass it on. See journal/pacing.md.
+func ApplyTimerSlack(role config.Role) error {
+	if role != config.RoleStorage && role != config.RoleBackend {
+		return nil
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	previous := getTimerSlack()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(diskServerTimerSlack), 0, 0, 0)
+	if getTimerSlack() == previous { // It is already set, or the scheduling policy has none.
+		return nil
+	}
+	executable, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(executable, os.Args, os.Environ())
+	}
+	return fmt.Errorf("execute the program again with a timer slack of %v: %w", diskServerTimerSlack, err)
+}
+
+func getTimerSlack() int {
+	nanoseconds, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	return nanoseconds
+}
