@@ -77,17 +77,20 @@ get_figure() { jq -r --arg figure "$2" '.summary[$figure] // empty' "$results_di
 # calculate EXPRESSION prints the value of a jq expression, rounded to three decimals.
 calculate() { jq -n "($1) * 1000 | round / 1000"; }
 
-# measure_disk prints the synced write bandwidth in MiB/s of eight files on the cluster's disk.
+# measure_disk [ROUND_COUNT] prints the synced write bandwidth in MiB/s of eight files on the cluster's disk,
+# for each round of 2 GiB. A virtual disk can be much faster in its first rounds.
 measure_disk() {
-  local source=$work_directory/random start_time index pids=()
+  local source=$work_directory/random start_time round index pids
   head -c 256M /dev/urandom >"$source"
   sync "$source"
-  start_time=$(date +%s.%N)
-  for index in {1..8}; do
-    taskset -c "$server_cpus" dd if="$source" of="$source-$index" bs=1M oflag=direct,dsync status=none &
-    pids+=($!)
+  for round in $(seq "${1:-1}"); do
+    start_time=$(date +%s.%N) pids=()
+    for index in {1..8}; do
+      taskset -c "$server_cpus" dd if="$source" of="$source-$round-$index" bs=1M oflag=direct,dsync status=none &
+      pids+=($!)
+    done
+    wait "${pids[@]}"
+    calculate "8 * 256 / ($(date +%s.%N) - $start_time) | round"
   done
-  wait "${pids[@]}"
-  calculate "8 * 256 / ($(date +%s.%N) - $start_time) | round"
   rm "$source"*
 }
