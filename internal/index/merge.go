@@ -81,7 +81,7 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 			}
 		},
 		beforePut: func(byteCount int) error {
-			x.store.mergeThrottle.WaitForBytes(int64(byteCount))
+			x.store.mergeThrottle.WaitForBytes(int64(float64(byteCount) * x.getMergeSlowdown()))
 			if err := ctx.Err(); err != nil {
 				return err
 			}
@@ -105,6 +105,12 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 	x.store.counters.mergedBytes.Add(byteCount)
 	x.store.logger.Debug("merged runs", "shard", x.partition.Name, "run_count", end-first, "bytes", byteCount, "duration", x.store.runtime.Now()-startTime)
 	return nil
+}
+
+// getMergeSlowdown falls from 16 to 1 as the run count rises from a quarter of MaxRunCount to MaxRunCount.
+func (x *Index) getMergeSlowdown() float64 {
+	ratio := min(4, max(1, float64(x.store.options.MaxRunCount)/float64(len(x.getState().runs))))
+	return ratio * ratio
 }
 
 func (x *Index) checkOpen() error {

@@ -54,7 +54,8 @@ type Options struct {
 	MaxGarbagePercent int64
 	// MergeConcurrency limits the merges in progress over all indexes.
 	MergeConcurrency int
-	// MergeBytesPerSecond limits the output of all merges together.
+	// MergeBytesPerSecond limits the output of all merges together. A merge gets the whole rate only
+	// if its index has MaxRunCount runs, since a burst of writes delays commits. See journal/pacing.md.
 	MergeBytesPerSecond int64
 	// OrphanScanInterval is the time between listings of a shard's partition, which
 	// find late puts and deleted keys that returned.
@@ -73,7 +74,7 @@ func GetDefaultOptions() Options {
 		MaxRunCount:         32,
 		MaxGarbagePercent:   40,
 		MergeConcurrency:    4,
-		MergeBytesPerSecond: 64 << 20,
+		MergeBytesPerSecond: 128 << 20,
 		OrphanScanInterval:  10 * time.Minute,
 	}
 }

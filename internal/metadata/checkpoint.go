@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	flushConcurrency = 2
+	shardsPerFlushWorker = 16
+	// A round of flushes pauses for 1/flushPauseDivisor of the time since the previous round, in total.
+	flushPauseDivisor = 4
 	// garbageIntervalFactor is the multiple of MaintenanceInterval between collections of index garbage.
 	garbageIntervalFactor = 30
 )
@@ -133,7 +135,13 @@ func (f *flushSchedule) flushIfDue() {
 		return
 	}
 	shards := o.listServingShards()
-	err := sched.RunParallel(o.Endpoint.Runtime, len(shards), max(flushConcurrency, len(shards)/8), func(position int) error {
+	workerCount := 1 + len(shards)/shardsPerFlushWorker
+	// Flushes in quick succession fill the backend's disk queue, and delay commits. See journal/pacing.md.
+	pause := (now - f.startedAt) / flushPauseDivisor / time.Duration(1+len(shards)/workerCount)
+	err := sched.RunParallel(o.Endpoint.Runtime, len(shards), workerCount, func(position int) error {
+		if position >= workerCount && f.getUnflushedBytes() < 2*o.options.FlushBytes {
+			o.Endpoint.Runtime.Sleep(min(pause, 2*o.options.MaintenanceInterval))
+		}
 		return shards[position].checkpointIfServing()
 	})
 	if err == nil {
