@@ -67,7 +67,8 @@ func (b *batch) executeTasks() {
 		return
 	}
 	runtime := b.Endpoint.Runtime
-	minimumEnd := runtime.Now() +
+	start := runtime.Now()
+	minimumEnd := start +
 		time.Duration(b.relocationBytes)*time.Second/time.Duration(b.options.RelocationBytesPerSecond) +
 		time.Duration(b.expirationCount)*time.Second/time.Duration(b.options.ExpirationsPerSecond)
 	if b.expirationCount > 0 {
@@ -88,8 +89,13 @@ func (b *batch) executeTasks() {
 			b.failedVolumes[executed.piece.Volume] = true
 		}
 	}
+	now := runtime.Now()
+	pause := max(0, minimumEnd-now)
+	if b.relocationBytes > 0 {
+		pause = max(pause, b.options.computePause(now-start, b.options.RelocationDutyPercent))
+	}
 	b.tasks, b.relocationBytes, b.expirationCount = nil, 0, 0
-	runtime.Sleep(max(0, minimumEnd-runtime.Now()))
+	runtime.Sleep(pause)
 }
 
 // recheckExpirations drops the expirations that the latest map does not permit, since a rule may be removed during a long scan.

@@ -36,6 +36,9 @@ type Options struct {
 	ScanDutyPercent int
 	// RelocationBytesPerSecond limits each server's copying. A piece counts as at least 8 KiB.
 	RelocationBytesPerSecond int64
+	// RelocationDutyPercent limits the share of the time that the sweeper spends copying.
+	// Copies take longer on a loaded cluster, so relocation yields to clients.
+	RelocationDutyPercent int
 	// ExpirationsPerSecond limits each server's deletes.
 	ExpirationsPerSecond int64
 	// DayLength is the cluster time that lifecycle rules count as one day. Only tests change it.
@@ -61,6 +64,7 @@ func GetDefaultOptions() Options {
 		CallTimeout:              5 * time.Second,
 		ScanDutyPercent:          10,
 		RelocationBytesPerSecond: 16 << 20,
+		RelocationDutyPercent:    25,
 		ExpirationsPerSecond:     20_000,
 		DayLength:                24 * time.Hour,
 		GracePeriod:              30 * time.Second,
@@ -68,6 +72,12 @@ func GetDefaultOptions() Options {
 		MinOpenGarbageBytes:      16 << 20,
 		RelocationBacklogBytes:   256 << 20,
 	}
+}
+
+// computePause returns the pause after which work of busyDuration is dutyPercent of the time.
+func (o *Options) computePause(busyDuration time.Duration, dutyPercent int) time.Duration {
+	// The limit keeps a stalled backend or a paused process from causing a far longer pause.
+	return min(busyDuration*time.Duration(100-dutyPercent)/time.Duration(dutyPercent), o.Interval)
 }
 
 // Owner is the maintenance interface of a *metadata.Server.

@@ -138,6 +138,21 @@ func TestRelocationIsThrottledAndDeadestVolumeIsFirst(t *testing.T) {
 	})
 }
 
+func TestSlowCopiesLengthenThePause(t *testing.T) {
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		const copyDuration = 200 * time.Millisecond
+		owner := c.owners[0]
+		c.beforeOpen = func() { c.Sleep(copyDuration) }
+		entry := c.uploadBody("key")
+		owner.putEntry(entry)
+		tasks, start := newBatch(owner.collector), c.Now()
+		tasks.appendTask(task{entry: entry, piece: entry.Object.Pieces[0]})
+		tasks.executeTasks()
+		require.EqualValues(t, objectBytes, owner.collector.GetStatistics().RelocatedBytes)
+		require.InDelta(t, 4*copyDuration, c.Now()-start, float64(copyDuration/10))
+	})
+}
+
 func setLifecycleRules(c *fakeCluster, rules ...clustermap.LifecycleRule) {
 	c.changeMap(func(draft *clustermap.Map) { draft.Buckets[0].LifecycleRules = rules })
 }

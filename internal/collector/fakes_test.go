@@ -40,6 +40,8 @@ type fakeCluster struct {
 	volumes map[clustermap.VolumeID][]byte
 	// unreadable makes Open fail for that piece.
 	unreadable object.Piece
+	// beforeOpen, if set, is called by each Open.
+	beforeOpen func()
 }
 
 // fakeOwner is the Owner of one shard.
@@ -147,6 +149,9 @@ func (c *fakeCluster) sealOpenVolume() clustermap.VolumeID {
 }
 
 func (c *fakeCluster) Open(pieces []object.Piece, _, _ int64) (io.ReadCloser, error) {
+	if c.beforeOpen != nil {
+		c.beforeOpen()
+	}
 	piece := pieces[0]
 	if piece == c.unreadable {
 		return nil, errUnreadable

@@ -138,10 +138,8 @@ func (s *sweeper) addTask(batch *batch, added task) {
 
 // pauseScan sleeps long enough to keep scanning within Options.ScanDutyPercent.
 func (s *sweeper) pauseScan() {
-	runtime, dutyPercent := s.Endpoint.Runtime, s.options.ScanDutyPercent
-	pause := (runtime.Now() - s.stepStart) * time.Duration(100-dutyPercent) / time.Duration(dutyPercent)
-	// The limit keeps a stalled backend or a paused process from causing a far longer pause.
-	runtime.Sleep(min(pause, s.options.Interval))
+	runtime := s.Endpoint.Runtime
+	runtime.Sleep(s.options.computePause(runtime.Now()-s.stepStart, s.options.ScanDutyPercent))
 	s.stepStart = runtime.Now()
 }
 

@@ -82,9 +82,10 @@ type S3 struct {
 
 // Collection holds the settings of space reclamation and expiry.
 type Collection struct {
-	Interval       Duration `toml:"interval" comment:"Time between rounds."`
-	GracePeriod    Duration `toml:"grace_period" comment:"Time from a volume's last write until it can be collected."`
-	RelocationRate ByteSize `toml:"relocation_rate" comment:"Live bytes per second that one metadata server copies out of collected volumes."`
+	Interval          Duration `toml:"interval" comment:"Time between rounds."`
+	GracePeriod       Duration `toml:"grace_period" comment:"Time from a volume's last write until it can be collected."`
+	RelocationRate    ByteSize `toml:"relocation_rate" comment:"Live bytes per second that one metadata server copies out of collected volumes."`
+	RelocationPercent int      `toml:"relocation_percent" comment:"Largest share of the time spent on those copies, which slows them while clients load the cluster."`
 	// DayLength, if set, replaces 24 hours as the unit of lifecycle rules. It exists for tests.
 	DayLength Duration `toml:"day_length,omitempty"`
 }
@@ -170,7 +171,7 @@ func getDefaults() *Config {
 			RepairDelay: "1m", RepairRate: "64MiB", VolumeSize: "256MiB", IndexCacheSize: "256MiB",
 		},
 		S3:         S3{Region: "us-east-1", CacheSize: "256MiB"},
-		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "16MiB"},
+		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "16MiB", RelocationPercent: 25},
 		Monitoring: Monitoring{LogLevel: "info"},
 		TLS:        TLS{Enabled: true},
 	}

@@ -94,6 +94,7 @@ func (c *Config) findProblems() []problem {
 	v.requireDuration("collection.interval", c.Collection.Interval, "100ms", "1h")
 	v.requireDuration("collection.grace_period", c.Collection.GracePeriod, c.Collection.Interval, "24h")
 	v.requireSize("collection.relocation_rate", c.Collection.RelocationRate, "1MiB", "64GiB")
+	v.require(c.Collection.RelocationPercent >= 1 && c.Collection.RelocationPercent <= 100, "collection.relocation_percent", "%d is invalid; use 1 to 100", c.Collection.RelocationPercent)
 	if c.Collection.DayLength != "" {
 		v.requireDuration("collection.day_length", c.Collection.DayLength, "1s", "24h")
 	}
