@@ -99,11 +99,12 @@ func (s *Status) listProblems(controllerErr error) []string {
 	return problems
 }
 
-// CheckDrainTargets returns an error if the other ready nodes cannot take over from drained, so that its drain would not end.
+// CheckDrainTargets returns an error if the other running nodes cannot take over from drained, so that its drain would not end.
+// A storage server that is not ready counts, since it may be waiting for a comparison with drained.
 func (s *Status) CheckDrainTargets(drained *NodeStatus) error {
 	hosts := map[string]bool{}
 	for _, node := range s.Nodes {
-		if node.Role == drained.Role && node.Name != drained.Name && node.State == StateReady {
+		if node.Role == drained.Role && node.Name != drained.Name && (node.State == StateReady || node.State == StateNotReady) {
 			hosts[node.Host] = true
 		}
 	}
@@ -112,7 +113,7 @@ func (s *Status) CheckDrainTargets(drained *NodeStatus) error {
 		requiredCount = 2
 	}
 	if len(hosts) < requiredCount {
-		return fmt.Errorf("draining %s needs other ready %s servers on %d hosts, and they are on %d; add a server first", drained.Name, drained.Role, requiredCount, len(hosts))
+		return fmt.Errorf("draining %s needs other running %s servers on %d hosts, and they are on %d; add a server first", drained.Name, drained.Role, requiredCount, len(hosts))
 	}
 	return nil
 }

@@ -203,5 +203,9 @@ func describeDrain(status *admin.Status, name string) (string, error) {
 			return remaining + "; copying " + progress.FormatProgress(), nil
 		}
 	}
+	if node.Role == config.RoleStorage && node.Version == "" && status.Volumes.UnavailableCount > 0 {
+		remaining += fmt.Sprintf("; %d volumes have no complete, reachable copy: start the missing servers, or pass --lost if the disk of %s is permanently lost",
+			status.Volumes.UnavailableCount, name)
+	}
 	return remaining, nil
 }

@@ -70,13 +70,20 @@ func TestDeployAndAddServers(t *testing.T) {
 	keys := createObjects(t, client, 20)
 	require.Equal(t, http.StatusPreconditionFailed, createObject(t, client, keys[0]))
 
-	for index, role := range []string{"metadata", "storage"} {
+	roleSettings := map[string]string{"gateway": "s3_address = '" + subnet + ".4:26010'", "storage": "data_dir = 'storage-4'"}
+	for index, role := range []string{"gateway", "metadata", "storage"} {
 		editFile(t, path, func(content string) string {
-			return content + fmt.Sprintf("\n[[node]]\nname = '%[1]s-4'\nrole = '%[1]s'\nhost = 'new'\naddress = '%[2]s.4:2600%[3]d'\ndata_dir = '%[1]s-4'\n", role, subnet, index)
+			return content + fmt.Sprintf("\n[[node]]\nname = '%[1]s-4'\nrole = '%[1]s'\nhost = 'new'\naddress = '%[2]s.4:2600%[3]d'\n%[4]s\n", role, subnet, index, roleSettings[role])
 		})
 		startCommand(t, executable, role, "--name", role+"-4")
 	}
 	expected := regexp.MustCompile(`(?s)metadata-4 +new +ready +\S+ +64 shards.*storage-4 +new +ready +\S+ +[1-9]\d* volumes`)
 	waitUntil(t, "the new servers have their share", func() bool { return expected.MatchString(runTenure("status", "--wait", waitTimeout.String())) })
 	requireObjects(t, client, keys...)
+
+	options.Endpoints = []string{"https://" + subnet + ".4:26010"}
+	addedGatewayClient, err := s3client.New(options)
+	require.NoError(t, err)
+	defer addedGatewayClient.Close()
+	requireObjects(t, addedGatewayClient, keys...)
 }

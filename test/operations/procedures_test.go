@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/admin"
+	"tenure/internal/clustermap"
 	"tenure/internal/config"
 	"tenure/internal/localcluster"
 	"tenure/internal/localcluster/clustertest"
@@ -109,6 +110,38 @@ func TestReplaceDeadServers(t *testing.T) {
 		return status.Volumes.DegradedCount > 0 && !status.FindNode(holder[1].Server).SafeToStop
 	})
 	runCommand(t, cluster, "drain", holder[0].Server, "--wait", waitTimeout.String())
+	waitForHealth(t, cluster)
+	requireTwoCopies(t, cluster, len(keys))
+	requireObjects(t, client, keys...)
+}
+
+func TestReplaceStorageDisks(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{Gateways: 1, MetadataServers: 1})
+	client := cluster.NewClient("bucket")
+	keys := createObjects(t, client, 20)
+	copies := readJSON[admin.Location](t, cluster, "locate", "bucket", keys[0]).Version.Pieces[0].Copies
+	first, second := cluster.FindProcess(copies[0].Server), cluster.FindProcess(copies[1].Server)
+
+	require.NoError(t, first.Wipe())
+	require.NoError(t, first.Start())
+	waitForHealth(t, cluster)
+	requireTwoCopies(t, cluster, len(keys))
+
+	// After a crash, second cannot prove that its open volumes are complete without first (R18).
+	cluster.WaitForMap(func(current *clustermap.Map) bool {
+		return slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
+			return volume.State == clustermap.VolumeOpen && slices.Contains(volume.Servers[:], first.Name) && slices.Contains(volume.Servers[:], second.Name)
+		})
+	})
+	require.NoError(t, first.Wipe())
+	second.Kill()
+	require.NoError(t, second.Start())
+	waitUntil(t, "the drain waits for a complete copy", func() bool {
+		_, err := cluster.RunCommand("drain", first.Name, "--wait", "500ms")
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "pass --lost if the disk of "+first.Name)
+	})
+	require.Contains(t, runCommand(t, cluster, "drain", first.Name, "--lost", "--wait", waitTimeout.String()), first.Name+" is drained")
 	waitForHealth(t, cluster)
 	requireTwoCopies(t, cluster, len(keys))
 	requireObjects(t, client, keys...)
