@@ -149,6 +149,14 @@ func listDataMutants() []mutant {
 		newMutant(19, "a count need not cover every shard", "collector/census.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {"),
 		newMutant(19, "a relocation replaces any version's pointer", "metadata/maintenance.go",
 			"position := slices.Index(current.Object.Pieces, old)", "position := 0"),
+		newMutant(19, "a reader continues in another version", "gateway/read.go",
+			"case current.ETag != r.version.ETag || current.Size != r.version.Size:", "case false:").
+			setTest("internal/gateway", "TestReaderFollowsRelocation"),
+		newMutant(19, "a reader does not follow a relocation", "gateway/read.go", "case slices.Equal(current.Pieces, r.version.Pieces):", "case slices.Equal(current.Pieces, current.Pieces):").
+			setTest("internal/gateway", "TestReaderFollowsRelocation"),
+		newMutant(19, "expiry deletes any version", "metadata/maintenance.go",
+			" || current.Object.Creator != entry.Object.Creator || current.Object.WrittenAt != entry.Object.WrittenAt", "").
+			setTest("internal/gateway", "TestExpiryLeavesRefreshedVersion"),
 		newMutant(19, "a condemned bucket accepts writes", "metadata/write.go", "bucket != nil && !bucket.Condemned", "bucket != nil"),
 	}
 }
