@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -30,9 +29,6 @@ func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
 // OpenObject returns length bytes of version from offset. The reader follows
 // the bytes if collection relocates them.
 func (g *Gateway) OpenObject(name object.Name, version *object.Object, offset, length int64) (io.ReadCloser, error) {
-	if len(version.Inline) > 0 {
-		return io.NopCloser(bytes.NewReader(version.Inline[offset : offset+length])), nil
-	}
 	reader := &objectReader{gateway: g, name: name, version: version, offset: offset, end: offset + length}
 	if err := reader.open(); err != nil {
 		return nil, err

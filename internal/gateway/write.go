@@ -78,9 +78,6 @@ func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) 
 		return g.copyObject(input)
 	}
 	write, err := g.beginPut(input, namePut, namePutPart)
-	if err == nil && overlapSyncs && input.Conditions.IfMatch != "" && input.Size > 0 && input.Size <= maxInlineBytes {
-		return g.replaceWithOverlap(write, input)
-	}
 	if err == nil {
 		err = g.storeBody(write, input.Body, input.Size)
 	}

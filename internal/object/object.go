@@ -69,8 +69,6 @@ type Object struct {
 	Creator    Request
 	Attributes Attributes
 	Pieces     []Piece
-	// Inline is the body of a version that was committed while its pieces were being written.
-	Inline []byte
 }
 
 // Conditions holds the unparsed If-Match and If-None-Match values. An empty value means no condition.

@@ -647,8 +647,8 @@ func (z *ListEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Object) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.Size)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -673,7 +673,6 @@ func (z *Object) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBytes(o, z.Inline)
 	return
 }
 
@@ -815,30 +814,6 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Inline")
-			return
-		}
-		if zb0006 > za5faac0flimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if z.Inline == nil || uint32(cap(z.Inline)) < zb0006 {
-			z.Inline = make([]byte, zb0006)
-		} else {
-			z.Inline = z.Inline[:zb0006]
-		}
-		if uint32(len(bts)) < zb0006 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		copy(z.Inline, bts[:zb0006])
-		bts = bts[zb0006:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -857,7 +832,6 @@ func (z *Object) Msgsize() (s int) {
 	for za0003 := range z.Pieces {
 		s += z.Pieces[za0003].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Inline)
 	return
 }
 
