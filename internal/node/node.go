@@ -210,5 +210,3 @@ func listen(key, address string) (net.Listener, error) {
 	}
 	return listener, nil
 }
-
-// The garbage collector runs after the heap has grown by at least this much for each processor, within the limits.

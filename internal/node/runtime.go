@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	// The garbage collector runs after the heap has grown by at least this much for each processor, within the limits.
 	heapFloorPerProcessor = 32 << 20
 	maxHeapFloor          = 512 << 20
 	diskServerTimerSlack  = time.Millisecond
@@ -32,12 +33,24 @@ func tuneRuntime(self config.Node) (ballast []byte) {
 	return make([]byte, min(heapFloorPerProcessor*runtime.GOMAXPROCS(0), maxHeapFloor))
 }
 
+// Only the first thread has the parent-death signal that `tenure up` sets, and an exec keeps
+// only that of its caller. Locking during initialization keeps main on the first thread.
+func init() {
+	if len(os.Args) > 1 && isDiskServer(config.Role(os.Args[1])) {
+		runtime.LockOSThread()
+	}
+}
+
+func isDiskServer(role config.Role) bool {
+	return role == config.RoleStorage || role == config.RoleBackend
+}
+
 // ApplyTimerSlack raises the timer slack of a storage or backend server. While a
 // disk call blocks, Go's monitor thread polls every 20 µs plus the slack, which
 // took a quarter of these servers' CPU time. A thread can set only its own slack,
 // so the program executes itself again to pass it on. See journal/pacing.md.
 func ApplyTimerSlack(role config.Role) error {
-	if role != config.RoleStorage && role != config.RoleBackend {
+	if !isDiskServer(role) {
 		return nil
 	}
 	runtime.LockOSThread()
