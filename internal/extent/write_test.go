@@ -211,6 +211,35 @@ func TestOverloadedDisksWriteEachChunkOnce(t *testing.T) {
 	})
 }
 
+func TestHedgesStayWithinTheirBudget(t *testing.T) {
+	const writeCount, burstHedgeCount, writesPerHedge = 600, 256, 10
+	extenttest.Run(t, 13, 4, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		c.AddVolume(2, 3)
+		for _, server := range c.Servers {
+			server.Hook = func(operation storagetest.Operation) error {
+				if operation == storagetest.OperationSync { // It outlasts MaxHedgeDelay, so every write is due a hedge.
+					server.Process.Sleep(500 * time.Millisecond)
+				}
+				return nil
+			}
+		}
+		for range writeCount {
+			c.Write(10)
+			c.Sleep(time.Second)
+		}
+		require.InDelta(t, burstHedgeCount+writeCount/writesPerHedge, c.Client.GetStatistics().AppendRetryCount, 1)
+
+		// With the budget spent, a write still leaves a paused server, after CallTimeout.
+		c.Servers[0].Process.Pause()
+		for range writesPerHedge {
+			c.Write(10)
+		}
+		require.Positive(t, c.Client.GetStatistics().AvoidedServers)
+		require.True(t, c.HasTwoCopies(c.Bodies...))
+	})
+}
+
 func TestWritesAvoidSlightlySlowServer(t *testing.T) {
 	const diskLatency = 15 * time.Millisecond
 	extenttest.Run(t, 12, 3, func(c *extenttest.Cluster) {

@@ -237,6 +237,23 @@ func TestPausedServerBoundsTheRequestQueue(t *testing.T) {
 	require.ErrorIs(t, client.callEcho(address), rpc.ErrOverloaded)
 }
 
+func TestTotalQueueLimitRefusesOnlyBackloggedConnections(t *testing.T) {
+	client := startNode(t, func(options *Options) { options.MaxTotalQueuedBytes = 4 << 20 })
+	pausedAddresses := []string{listenRaw(t, func(net.Conn) {}), listenRaw(t, func(net.Conn) {})}
+	request := &testMessage{Attachment: rpc.Attachment{Data: buffer.Allocate(1 << 20)}}
+	for index := range 4 {
+		echoMethod.Send(client.Endpoint, pausedAddresses[index%2], testTimeout, request, func(*testMessage, error) {})
+	}
+	for _, address := range pausedAddresses {
+		require.ErrorIs(t, client.callEcho(address), rpc.ErrOverloaded)
+	}
+	_, err := echoMethod.Call(client.Endpoint, startNode(t).address, testTimeout, request)
+	require.NoError(t, err)
+	client.transport.Close()
+	require.Eventually(t, func() bool { return client.transport.queuedBytes.Load() == 0 }, testTimeout, time.Millisecond,
+		"written and discarded frames must both leave the total")
+}
+
 func TestUnacknowledgedConnectionIsClosed(t *testing.T) {
 	client := startNode(t, func(options *Options) { options.AcknowledgementTimeout = 200 * time.Millisecond })
 	address := listenRaw(t, func(socket net.Conn) { _ = authenticate(socket, client.transport.options.Secret, sideServer) })
