@@ -9,6 +9,9 @@ type Watcher interface {
 	// Refresh returns a map at least as new as every map that was published before
 	// the call. Concurrent calls share backend reads.
 	Refresh() (*Map, error)
+	// IsRecent reports whether GetMap now includes every map that was published two
+	// poll intervals ago. It is false after a pause of the process, and while reads fail.
+	IsRecent() bool
 	// ReadVolumeIDLimit covers the maps that are still being published, which
 	// other processes may act on although Refresh misses them. Every volume that
 	// any process knew before the call is below the result, or below the

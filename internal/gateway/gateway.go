@@ -86,14 +86,20 @@ func (g *Gateway) GetStatistics() Statistics {
 	return Statistics{HeldRequests: heldCount, RetryCount: retryCount}
 }
 
-// FindAccessKey returns nil if the latest map has no key with the given ID.
+// FindAccessKey returns nil if the latest map has no key with the given ID. Owners do not
+// verify access keys, so it trusts only a recent map, and holds the request until it has one.
 func (g *Gateway) FindAccessKey(id string) (*clustermap.AccessKey, error) {
-	if current := g.watcher.GetMap(); current != nil {
-		if key := current.FindAccessKey(id); key != nil {
+	if g.watcher.IsRecent() {
+		if key := g.watcher.GetMap().FindAccessKey(id); key != nil {
 			return key, nil
 		}
 	}
+	runtime := g.endpoint.Runtime
+	deadline := runtime.Now() + g.options.HoldTimeout
 	latest, err := g.refreshMap()
+	for err != nil && g.watcher.GetMap() != nil && runtime.Now() < deadline {
+		latest, err = g.refreshMap() // The watcher spaces its reads after a failure.
+	}
 	if err != nil {
 		return nil, err
 	}

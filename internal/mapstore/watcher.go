@@ -52,8 +52,10 @@ type Watcher struct {
 
 	current   atomic.Pointer[clustermap.Map]
 	requested atomic.Bool // A background read is requested.
-	wake      sched.Signal
-	progress  sched.Condition
+	// recentUntil is the start of the latest successful read, plus two poll intervals.
+	recentUntil atomic.Int64
+	wake        sched.Signal
+	progress    sched.Condition
 
 	mutex         sync.Mutex
 	listeners     []func()
@@ -115,7 +117,7 @@ func (w *Watcher) readNewestMap() {
 	w.mutex.Lock()
 	w.startedCount++
 	w.mutex.Unlock()
-	known := w.GetMap()
+	known, startedAt := w.GetMap(), w.runtime.Now()
 	loaded, err := LoadMap(w.store, known)
 	if errors.Is(err, backend.ErrMissing) { // The listed map was not durable, or was collected.
 		loaded, err = LoadMap(w.store, known)
@@ -134,6 +136,7 @@ func (w *Watcher) readNewestMap() {
 	w.finishedCount, w.lastError = w.startedCount, err
 	if err == nil {
 		w.succeededRead, w.succeededAt = w.finishedCount, w.runtime.Now()
+		w.recentUntil.Store(int64(startedAt + 2*w.options.PollInterval))
 	} else {
 		w.failedCount++
 	}
@@ -171,6 +174,9 @@ func (w *Watcher) Refresh() (*clustermap.Map, error) {
 	}
 	return w.GetMap(), nil
 }
+
+// IsRecent implements clustermap.Watcher.
+func (w *Watcher) IsRecent() bool { return w.runtime.Now() < time.Duration(w.recentUntil.Load()) }
 
 // ReadVolumeIDLimit implements clustermap.Watcher. A map's proposal is durable
 // before its publication starts, and every higher proposal derives from it (R12).

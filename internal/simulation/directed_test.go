@@ -110,6 +110,40 @@ func TestGatewayFollowsMapsThroughMetadataServers(t *testing.T) {
 	}))
 }
 
+// TestStaleGatewayAcceptsNoDeletedAccessKey deletes a key while one gateway reads no map.
+func TestStaleGatewayAcceptsNoDeletedAccessKey(t *testing.T) {
+	const faultDuration = 8 * time.Second
+	faults := map[string]func(*cluster, *node) func(){
+		"pause": (*cluster).pauseNode,
+		"cut": func(c *cluster, n *node) func() {
+			return c.cutLinks([]string{n.name}, c.listAddresses(roleBackend, roleMetadata), false)
+		},
+	}
+	scenario := Scenario{GatewayCount: 2, MetadataCount: 1, StorageCount: 2, Options: role.GetDefaultOptions()}
+	scenario.Options.Controller.ShardCount = 1
+	for name, inject := range faults {
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
+			require.NoError(t, c.waitForFormation())
+			stale, connected := c.listNodes(roleGateway)[0], c.listNodes(roleGateway)[1]
+			require.NoError(t, c.callGateway(stale, faultDuration, func(gateway *role.Gateway) error {
+				return gateway.ControllerClient.PutAccessKey(clustermap.AccessKey{ID: "key", Salt: []byte("salt")})
+			}))
+			s.Schedule(faultDuration, inject(c, stale))
+			require.NoError(t, c.callGateway(connected, faultDuration, func(gateway *role.Gateway) error { return gateway.ControllerClient.DeleteAccessKey("key") }))
+			s.Sleep(2 * scenario.Options.Watcher.PollInterval)
+			var key *clustermap.AccessKey
+			require.NoError(t, c.callGateway(stale, 2*faultDuration, func(gateway *role.Gateway) (err error) {
+				key, err = gateway.Store.FindAccessKey("key")
+				return err
+			}), name)
+			if key != nil {
+				t.Errorf("fault=%s: the gateway accepted the deleted key", name)
+			}
+		}))
+	}
+}
+
 // TestOwnerWithoutSomePartitionsLosesItsShards moves shards to a server that is cut off from
 // two of six backend servers. If its log is on the others, it could renew its lease and never open them.
 func TestOwnerWithoutSomePartitionsLosesItsShards(t *testing.T) {

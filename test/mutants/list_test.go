@@ -85,6 +85,8 @@ func listOwnershipMutants() []mutant {
 		newMutant(13, "a stale map proves that a bucket is absent", "gateway/gateway.go",
 			"			return bucket.ID, nil\n		}\n", "			return bucket.ID, nil\n		}\n		return 0, object.ErrNoSuchBucket\n"),
 		newMutant(13, "a gateway reads maps only from the backend", "mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {"),
+		newMutant(13, "a gateway trusts an access key from a map of any age", "gateway/gateway.go", "if g.watcher.IsRecent() {", "if true {").
+			setTest("internal/simulation", "TestStaleGatewayAcceptsNoDeletedAccessKey"),
 		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "if isSetting && ", "if false && isSetting && "),
 	}
 }
