@@ -110,6 +110,6 @@ func buildNodes(counts map[config.Role]int, basePort int) []config.Node {
 // computeMaxProcs divides the machine among the nodes, because a Go process
 // with more processors than work spends CPU time on spinning and wake-ups.
 func computeMaxProcs(role config.Role, nodeCount int) int {
-	sharePercent := map[config.Role]int{config.RoleGateway: 75, config.RoleMetadata: 30, config.RoleStorage: 30, config.RoleBackend: 30}[role]
+	sharePercent := map[config.Role]int{config.RoleGateway: 50, config.RoleMetadata: 30, config.RoleStorage: 50, config.RoleBackend: 50}[role]
 	return max(2, runtime.GOMAXPROCS(0)*sharePercent/100/nodeCount)
 }
