@@ -75,7 +75,7 @@ func (w *worker) runOperation() {
 // caller checks it and calls finishRequest. Otherwise the request is already recorded as failed.
 func (w *worker) sendRequest(operation string, request *s3client.Request) bool {
 	if request.EndpointIndex == 0 {
-		request.EndpointIndex = w.random.IntN(1 << 30)
+		request.EndpointIndex = w.client.SelectEndpoint(w.random.IntN(1<<30), w.random.IntN(1<<30))
 	}
 	w.sample = sample{operation: operation, scheduledTime: w.scheduledTime, sendTime: time.Now()}
 	if w.scheduledTime.IsZero() {

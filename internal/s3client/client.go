@@ -116,6 +116,15 @@ func New(options Options) (*Client, error) {
 // GetBucket returns the name of the client's bucket.
 func (c *Client) GetBucket() string { return c.options.Bucket }
 
+// SelectEndpoint returns the one of two endpoint indexes that has fewer attempts in flight, as a
+// load balancer would. With an equal share, one saturated endpoint would hold every client.
+func (c *Client) SelectEndpoint(first, second int) int {
+	if c.endpoints[second%len(c.endpoints)].inFlightCount.Load() < c.endpoints[first%len(c.endpoints)].inFlightCount.Load() {
+		return second
+	}
+	return first
+}
+
 // Close closes the idle connections.
 func (c *Client) Close() {
 	for _, target := range c.endpoints {
@@ -164,6 +173,8 @@ func isRetryable(status int) bool {
 }
 
 func (c *Client) sendAttempt(target *endpoint, request *Request, payloadHash []byte, deadline time.Time, response *Response) error {
+	target.inFlightCount.Add(1)
+	defer target.inFlightCount.Add(-1)
 	now := time.Now()
 	if attemptDeadline := now.Add(c.options.AttemptTimeout); attemptDeadline.Before(deadline) {
 		deadline = attemptDeadline

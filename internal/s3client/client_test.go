@@ -138,3 +138,21 @@ func FuzzParseListPage(f *testing.F) {
 		}
 	})
 }
+
+func TestSelectEndpointAvoidsTheBusierOne(t *testing.T) {
+	received, release := make(chan struct{}), make(chan struct{})
+	stalled := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		close(received)
+		<-release
+	}))
+	defer stalled.Close()
+	defer close(release)
+	options := s3client.GetDefaultOptions()
+	options.Endpoints, options.Bucket, options.AccessKey, options.SecretKey = []string{stalled.URL, stalled.URL}, "bucket", "access", "secret"
+	client, err := s3client.New(options)
+	require.NoError(t, err)
+	go func() { _ = client.Do(t.Context(), &s3client.Request{Method: http.MethodHead}, &s3client.Response{}) }()
+	<-received
+	require.Equal(t, 1, client.SelectEndpoint(0, 1))
+	require.Equal(t, 1, client.SelectEndpoint(1, 0))
+}

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -26,9 +27,10 @@ type endpoint struct {
 	// host is the value of the Host header.
 	host string
 	// tlsConfig is nil for plain HTTP.
-	tlsConfig *tls.Config
-	mutex     sync.Mutex
-	idle      []*connection
+	tlsConfig     *tls.Config
+	inFlightCount atomic.Int64
+	mutex         sync.Mutex
+	idle          []*connection
 }
 
 type connection struct {
