@@ -34,7 +34,7 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		RenewalInterval:   250 * time.Millisecond,
-		MaxConcurrentPuts: 4,
+		MaxConcurrentPuts: 2,
 		MaxBatchInterval:  3 * time.Millisecond,
 		MaxPendingBytes:   8 << 20,
 		MaxWaiters:        1 << 16,
