@@ -34,3 +34,51 @@ Under seven minutes of churn at 2,500 operations/s, storage use was a sawtooth b
 Nearly all of that is open volumes and the grace period, since 522 MiB was live. The backend's directories grew from 833 MiB at
 40 s to 1,175 MiB at 321 s, and then stayed below that. Outcomes are kept for longer than the run, so their expiry was not part of it.
 In a 15 s profile of one metadata server, scans were 1.1% of its CPU time. Throughput with and without collection was not compared.
+
+# What grows in a soak
+
+**Problem.** In a 13-minute churn run, storage use was level, but metadata RSS rose from 458 to 954 MB and backend disk from
+0.9 to 1.4 GB. The guess was that request outcomes explained both. They explained only the disk.
+
+A second run had `retry_window = "1m"`, which changed nothing, because the one-hour margin was a constant:
+
+| Seconds | 125 | 368 | 609 |
+|---|---|---|---|
+| Index entries | 344,632 | 1,055,402 | 1,461,625 |
+| RSS of three metadata servers, MiB | 383 | 576 | 779 |
+| Index cache in one server's heap profile, MB | | 37 | 81 |
+
+- **Backend disk** follows the index: 2,400 new entries per second at 80 bytes, which is one outcome for each overwrite and two for each delete.
+- **Metadata memory** is the index cache. Apart from it and the untouched ballast, the live heap was under 8 MB. The cache keys items by run, and keeps
+  those of merged runs until it is full, so it fills even though the live entries total 3 MB. Filters were 1 MB.
+- **The backend's floor** is Pebble's reused write-ahead logs: six of 35 MiB for the index and five of 18 MiB for the log, 310 MiB on each
+  server with the control database's. They are preallocated, so file sizes and Pebble's own metric understate them, and the script uses `du`.
+
+Nothing leaked. All three are bounded, but two of the bounds lay beyond a 30-minute run and had no setting.
+
+| Option | Verdict |
+|---|---|
+| Margin equal to `retry_window` | Not built. The margin also limits the duration of an upload, so a short window would refuse slow uploads |
+| `request_age_limit` and `index_cache_size` as settings | Chosen. With 2 minutes and 32 MiB, every figure is level from the tenth minute (docs/space.md) |
+| Evict a run's items when it is merged | Not built. It needs a scan of the cache for each merge, and lowers no bound |
+| Smaller memtables or no reuse of write-ahead logs | Not built. It saves at most 300 MiB on a server, and reuse halves the cost of a sync (backend-storage.md) |
+
+The test suite and compiler shared the soak's four cores at times. Storage use was a sawtooth between 1,739 and 4,259 MiB after the tenth minute. That peak
+is above the 3,534 MiB of the ten-minute run, which had no limit on relocation's share of the time; the two were not compared under equal load.
+
+# Throttling relocation
+
+**Problem.** The limit of 16 MiB/s for each metadata server is 6,000 pieces per second in total, and a relocation costs about as much CPU time as a
+write. That is small beside 32 cores, and half of what 4 cores can do. The target is a cost of at most 15%.
+
+`scripts/collection-cost` on 4 cores, with a load average of 40 to 100 from other work. Each pair is writes/s with an idle collector, then with a backlog:
+
+| Limit | Pairs | Relocated MiB/s | Cost of the means |
+|---|---|---|---|
+| Byte rate only | 10,775/7,977; 9,892/9,254; 10,159/6,314 | 24 to 28 | 23.6% |
+| Also 25% of the time | 12,639/11,637; 10,620/7,846; 8,055/8,907 | 8 to 12 | 9.3% |
+| The same, on a later commit | 11,387/10,029; 12,756/12,647; 15,611/12,416; 11,984/11,402; 13,816/14,727 | 10 to 13 | 6.6% |
+
+A batch of copies takes longer when the cluster is busy, so a pause of three times its duration needs no measure of load. On an idle cluster the time to
+reclaim 90% of 4 GB did not rise: 60 s, against 70 s before. A lower default byte rate was not tried, since it would slow large and idle clusters too. Expirations
+are exempt, because they must keep up with creates. The noise of single pairs exceeds the effect, so the figures need a repeat on an idle machine.
