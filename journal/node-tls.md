@@ -17,8 +17,10 @@ HTTP. No request failed. CPU is that of all servers, idle cost included.
 | `--rate 10 --size 4MiB --fixed-size --manifest-ratio 0` | CPU for each write, ms | 43, 45, 52 | 48, 57, 63 |
 | | Median latency, ms | 98, 31, 32 | 34, 39, 45 |
 
+On 16 separate machines at 10,300 writes/s (`2cfa13a`, one run each), TLS raised the CPU for each write from 643 to 690 µs, the median from 23 to 27 ms,
+and the p99 from 40 to 48 ms. The run with TLS was the first.
+
 ## Decision
 
-TLS stays the default. By the medians it adds 5% of CPU for small writes, which is within the spread of the runs, and 27% for
-large ones. The small writes' latency doubled. The two cores were 75 to 90% busy, so queueing may explain that, but the
-cause was not established. Peak throughput with TLS was not measured.
+TLS stays the default. It adds 5 to 7% of CPU for small writes, and 27% for large ones. The doubled latency on two cores, which were 75 to 90%
+busy, did not recur on separate machines. Peak throughput with TLS was not compared.
