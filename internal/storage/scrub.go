@@ -4,13 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"tenure/internal/sched"
 	"tenure/internal/storage/record"
 )
 
 // runScrub verifies every stored record periodically, so that corruption is
 // repaired while the partner's copy is still valid.
 func (s *Server) runScrub() {
-	limit := &throttle{runtime: s.runtime, bytesPerSecond: s.options.ScrubBytesPerSecond}
+	limit := sched.NewThrottle(s.runtime, s.options.ScrubBytesPerSecond)
 	for startAt := s.runtime.Now() + s.options.ScrubDelay; s.ctx.Err() == nil; {
 		if remaining := startAt - s.runtime.Now(); remaining > 0 {
 			s.runtime.Sleep(min(remaining, time.Second))
@@ -28,13 +29,13 @@ func (s *Server) runScrub() {
 	}
 }
 
-func (s *Server) scrubVolume(v *volume, limit *throttle) {
+func (s *Server) scrubVolume(v *volume, limit *sched.Throttle) {
 	s.mutex.Lock()
 	chunks := v.stored.Split(chunkRecordCount)
 	s.mutex.Unlock()
 	for _, chunk := range chunks {
 		size := chunk.GetCount() * record.Size
-		limit.waitForBytes(size)
+		limit.WaitForBytes(size)
 		s.mutex.Lock()
 		if v.removed || s.ctx.Err() != nil {
 			s.mutex.Unlock()

@@ -51,7 +51,7 @@ type Server struct {
 	runtime          sched.Runtime
 	files            *fileCache
 	readSlots        *sched.Semaphore
-	transferThrottle *throttle
+	transferThrottle *sched.Throttle
 	maintenanceWake  sched.Signal
 	// volumeChanged is broadcast when a sealed replica becomes idle, and when a task ends.
 	volumeChanged sched.Condition
@@ -81,7 +81,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 		runtime:          endpoint.Runtime,
 		files:            &fileCache{disk: dependencies.Disk, capacity: options.MaxOpenFiles, files: map[fileKey]*cachedFile{}},
 		readSlots:        sched.NewSemaphore(endpoint.Runtime, int64(options.MaxConcurrentReads)),
-		transferThrottle: &throttle{runtime: endpoint.Runtime, bytesPerSecond: options.TransferBytesPerSecond},
+		transferThrottle: sched.NewThrottle(endpoint.Runtime, options.TransferBytesPerSecond),
 		maintenanceWake:  endpoint.Runtime.NewSignal(),
 	}
 	wire.Append.HandleInline(endpoint, s.handleAppend)

@@ -3,7 +3,6 @@ package storage
 import (
 	"fmt"
 	"sync"
-	"time"
 
 	"tenure/internal/rpc"
 	"tenure/internal/sched"
@@ -12,26 +11,6 @@ import (
 )
 
 const transferConcurrency = 2
-
-// throttle spaces out operations to a mean rate.
-type throttle struct {
-	runtime        sched.Runtime
-	bytesPerSecond int64
-
-	mutex  sync.Mutex
-	nextAt time.Duration
-}
-
-func (t *throttle) waitForBytes(size int64) {
-	now := t.runtime.Now()
-	t.mutex.Lock()
-	startAt := max(t.nextAt, now)
-	t.nextAt = startAt + time.Duration(size)*time.Second/time.Duration(t.bytesPerSecond)
-	t.mutex.Unlock()
-	if startAt > now {
-		t.runtime.Sleep(startAt - now)
-	}
-}
 
 // findLackingRecords returns the records that peer lists and v does not hold intact.
 func (s *Server) findLackingRecords(v *volume, peer *wire.SealReply) (record.Set, error) {
@@ -71,7 +50,7 @@ func (s *Server) fetchChunk(v *volume, address string, chunk record.Range) (reco
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
-	s.transferThrottle.waitForBytes(chunk.GetCount() * record.Size)
+	s.transferThrottle.WaitForBytes(chunk.GetCount() * record.Size)
 	request := &wire.ReadRequest{Address: chunk.GetAddress(v.id), RecordCount: chunk.GetCount(), Unverified: true}
 	reply, err := wire.Read.WithLane(rpc.LaneBackground).Call(s.dependencies.Endpoint, address, s.options.PeerTimeout, request)
 	if err != nil {
