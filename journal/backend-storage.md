@@ -87,3 +87,13 @@ At 30,000 creates/s the zeros of the WAL were 10% of the profile, so they are no
 
 These runs decide little: the load average was 55 to 229. Pacing certainly adds
 latency, so it stays out until an idle machine shows a gain.
+
+## The manifest marker and power loss
+
+The power-loss test failed in CI, and then in 57 of 1,600 local runs: a database did not open, because its marker named a manifest
+that did not exist. The test's seed does not fix the order in which the three databases open, so earlier runs had passed by chance.
+Pebble 2.1.7 creates the manifest, creates the marker, removes the old marker, and syncs the directory once. That is safe only
+where directory changes persist in order, as on ext4. The same window opens at every start, because each start writes a new manifest.
+
+The store now syncs the directory before and after it creates a marker. Two tests crash at every sync and removal of an open,
+and both failed without the fix. The repeated runs also found a deadlock in Pebble's in-memory file system, which the tests now avoid.

@@ -54,7 +54,7 @@ func buildPebbleOptions(class backend.Class, fileSystem vfs.FS, logger *slog.Log
 	}
 	logger = logger.With("database", settings.directoryName)
 	options := &pebble.Options{
-		FS:                 fileSystem,
+		FS:                 markerOrderingFileSystem{fileSystem},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger:             pebbleLogger{logger},
 		CacheSize:          settings.cacheBytes,

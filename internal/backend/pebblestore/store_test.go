@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -70,72 +68,6 @@ func readClass(t *testing.T, store *Store, class backend.Class) (keyCount int, e
 		return err
 	})
 	return keyCount, err
-}
-
-func TestCommitsSurvivePowerLoss(t *testing.T) {
-	memory := vfs.NewCrashableMem()
-	store, err := openStore("data/backend", newSizedFileSystem(memory))
-	require.NoError(t, err)
-	last := buildMutation(testKeyCount - 1)
-	for class := range wire.ClassCount {
-		fillClass(t, store, backend.Class(class))
-		require.NoError(t, store.Commit(backend.Class(class), []localstore.Mutation{{Key: last.Key, Remove: true}}))
-	}
-	synced := memory.CrashClone(vfs.CrashCloneCfg{})
-	require.NoError(t, store.Close())
-	require.ErrorIs(t, store.Commit(backend.ClassLog, nil), localstore.ErrClosed)
-
-	store, err = openStore("data/backend", newSizedFileSystem(synced))
-	require.NoError(t, err)
-	for class := range wire.ClassCount {
-		keyCount, err := readClass(t, store, backend.Class(class))
-		require.NoError(t, err)
-		require.Equal(t, testKeyCount-1, keyCount)
-		_, err = store.Read(backend.Class(class), last.Key)
-		require.ErrorIs(t, err, localstore.ErrNotFound)
-	}
-	require.Positive(t, store.GetUsage().UsedBytes)
-	require.NoError(t, store.Close())
-}
-
-// The commits fill several memtables, so power is lost during WAL extension, rotation and flushes.
-func TestPowerLossAtAnyWriteKeepsAcknowledgedCommits(t *testing.T) {
-	type crash struct {
-		disk           *vfs.MemFS
-		committedCount int64
-	}
-	const commitCount, valueBytes = 400, 12 << 10
-	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	var mutex sync.Mutex
-	var crashes []crash
-	var committedCount atomic.Int64
-	store, err := openStore("data", newSizedFileSystem(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(100) == 0 {
-			count := committedCount.Load()
-			crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}), count})
-		}
-		return nil
-	}))))
-	require.NoError(t, err)
-	value := bytes.Repeat([]byte("v"), valueBytes)
-	for index := range commitCount {
-		require.NoError(t, store.Commit(backend.ClassLog, []localstore.Mutation{{Key: fmt.Append(nil, index), Value: value}}))
-		committedCount.Add(1)
-	}
-	require.NoError(t, store.Close())
-	require.NotEmpty(t, crashes)
-	for _, crash := range crashes {
-		store, err := openStore("data", newSizedFileSystem(crash.disk))
-		require.NoError(t, err)
-		for index := range crash.committedCount {
-			stored, err := store.Read(backend.ClassLog, fmt.Append(nil, index))
-			require.NoError(t, err)
-			require.True(t, bytes.Equal(value, stored.Bytes))
-		}
-		require.NoError(t, store.Close())
-	}
 }
 
 func TestCorruptFileIsAnError(t *testing.T) {
