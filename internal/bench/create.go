@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/buffer"
 	"tenure/internal/s3client"
 )
 
@@ -75,8 +76,12 @@ func (c *creator) createNext(w *worker) {
 	var etag string
 	if c.source.getVariantCount(number) > 1 {
 		etag = c.raceCreates(w, number)
-	} else if request := c.buildRequest(w, number, 0); w.sendRequest(operationCreate, request) && w.finishRequest(w.checkPut(request)) {
-		etag = w.response.ETag
+	} else {
+		request, body := c.buildRequest(number, 0)
+		if w.sendRequest(operationCreate, request) && w.finishRequest(w.checkPut(request)) {
+			etag = w.response.ETag
+		}
+		body.Release()
 	}
 	if etag != "" {
 		c.recent[number%recentArtifactCount].Store(&knownArtifact{number: number, etag: etag})
@@ -89,9 +94,11 @@ func (c *creator) createNext(w *worker) {
 	}
 }
 
-func (c *creator) buildRequest(w *worker, number, variant uint64) *s3client.Request {
-	w.body = c.source.fillBody(w.body, number, variant)
-	return &s3client.Request{Method: http.MethodPut, Key: c.source.getKey(number), IfAbsent: true, Body: w.body}
+// buildRequest returns the request's body for the caller to release. A buffer in each of thousands of
+// workers would grow to the largest size, and the page faults and collections would appear as latency.
+func (c *creator) buildRequest(number, variant uint64) (*s3client.Request, *buffer.Buffer) {
+	body := buffer.Allocate(c.source.getSize(number))
+	return &s3client.Request{Method: http.MethodPut, Key: c.source.getKey(number), IfAbsent: true, Body: c.source.fillBody(body.Bytes, number, variant)}, body
 }
 
 // raceCreates sends different bodies for one key through different endpoints at once. It checks
@@ -107,7 +114,8 @@ func (c *creator) raceCreates(w *worker, number uint64) string {
 		racer.scheduledTime = w.scheduledTime
 		group.Go(func() {
 			defer w.racers.Put(racer)
-			request := c.buildRequest(racer, number, uint64(variant))
+			request, body := c.buildRequest(number, uint64(variant))
+			defer body.Release()
 			request.EndpointIndex = firstEndpointIndex + variant
 			if !racer.sendRequest(operationCreate, request) {
 				return

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -17,8 +18,10 @@ import (
 
 const (
 	benchBucket = "tenure-bench"
-	// benchGCPercent trades the load generator's memory for fewer collections, which would appear as latency.
-	benchGCPercent = 400
+	// A collection stalls the load generator for tens of milliseconds, which would appear as the store's latency.
+	// These two allow 1 GiB of allocation, or about a million requests, between collections.
+	benchGCPercent    = 400
+	benchBallastBytes = 256 << 20
 )
 
 // benchFlags holds the flags that need conversion before they become bench.Options.
@@ -74,6 +77,7 @@ The exit status is 1 if an answer was wrong or a request failed.`,
 			}
 		}
 		defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
+		defer runtime.KeepAlive(make([]byte, benchBallastBytes))
 		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
 		report, err := bench.Run(ctx, client, options)
