@@ -144,6 +144,10 @@ func (f *extentFile) Read(data []byte, offset int64) error {
 }
 
 func (f *extentFile) Write(data []byte, offset int64) error {
+	if page := stagingPages.acquirePage(len(data)); page != nil {
+		defer stagingPages.releasePage(page)
+		data = page[:copy(page, data)]
+	}
 	_, err := f.file.WriteAt(data, offset)
 	return err
 }
