@@ -29,6 +29,7 @@ type Store struct {
 	availableBytes atomic.Int64
 	// hasRemovals is set, per class, by a removal since the last periodic flush.
 	hasRemovals [wire.ClassCount]atomic.Bool
+	pacers      [wire.ClassCount]writePacer
 
 	// closeMutex is held for reading during every use of a database.
 	closeMutex sync.RWMutex
@@ -45,9 +46,11 @@ func Open(directory string, options Options, logger *slog.Logger) (*Store, error
 		class := backend.Class(index)
 		opens.Go(func() {
 			path := fileSystem.PathJoin(directory, getClassSettings(class).directoryName)
-			if s.databases[class], errs[class] = pebble.Open(path, buildPebbleOptions(class, fileSystem, logger)); errs[class] != nil {
+			pebbleOptions := buildPebbleOptions(class, pacingFileSystem{fileSystem, &s.pacers[class]}, logger)
+			if s.databases[class], errs[class] = pebble.Open(path, pebbleOptions); errs[class] != nil {
 				errs[class] = fmt.Errorf("open backend database %s: %w", path, markCorruption(errs[class]))
 			}
+			s.pacers[class].isEnabled.Store(true)
 		})
 	}
 	opens.Wait()
@@ -62,6 +65,9 @@ func Open(directory string, options Options, logger *slog.Logger) (*Store, error
 // Close waits for the calls in progress. Later calls return localstore.ErrClosed. Call it once.
 func (s *Store) Close() error {
 	close(s.closing)
+	for class := range s.pacers {
+		s.pacers[class].isEnabled.Store(false)
+	}
 	s.closeMutex.Lock()
 	defer s.closeMutex.Unlock()
 	var err error
@@ -127,6 +133,7 @@ func (s *Store) Commit(class backend.Class, mutations []localstore.Mutation) err
 	for _, mutation := range mutations {
 		size += mutationOverheadBytes + len(mutation.Key) + len(mutation.Value)
 	}
+	s.pacers[class].committedBytes.Add(int64(size))
 	return s.useDatabase(class, func(database *pebble.DB) error {
 		batch := database.NewBatch(pebble.WithInitialSizeBytes(size))
 		var err error
