@@ -131,7 +131,7 @@ func fillShards(b *testing.B, values backend.Backend, shardCount, entryCount, fl
 		for shard, x := range shards {
 			x.Freeze()
 			flushes.Go(func() {
-				require.NoError(b, x.Flush(1))
+				require.NoError(b, x.Flush(1, nil))
 				manifests[shard] = commitManifest(b, x)
 				require.NoError(b, x.CollectGarbage())
 				merges.Go(func() { mergeUntilIdle(b, x, 0) })

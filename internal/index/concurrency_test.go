@@ -98,7 +98,7 @@ func runConcurrentWorkload(t *testing.T, runtime sched.Runtime, writeCount int64
 	}
 	operations := []func() error{
 		w.writeKey, w.checkLookup, w.checkLookup, w.checkScan, w.checkScan, w.commitCheckpoint, x.CollectGarbage,
-		func() error { x.Freeze(); return x.Flush(1) },
+		func() error { x.Freeze(); return x.Flush(1, nil) },
 		func() error { return x.Merge(context.Background(), 0) },
 	}
 	require.NoError(t, sched.RunParallel(runtime, len(operations), len(operations), func(index int) error {

@@ -130,7 +130,7 @@ func TestFailedWritesAndReturningKeysAreDeleted(t *testing.T) {
 	x.Apply(formatKey(0), []byte("failed"), KindSet)
 	x.Freeze()
 	store.hook = func(string) error { return errInjected }
-	require.ErrorIs(t, x.Flush(1), errInjected)
+	require.ErrorIs(t, x.Flush(1, nil), errInjected)
 	store.hook = nil
 	returningKey := store.listKeys(t)[0]
 	replaceContents(t, x, "second")
@@ -152,7 +152,7 @@ func TestUnchangedIndexMakesNoBackendCall(t *testing.T) {
 	require.NoError(t, x.CollectGarbage())
 	callCount := store.callCount.Load()
 	require.False(t, x.Freeze())
-	require.NoError(t, x.Flush(1))
+	require.NoError(t, x.Flush(1, nil))
 	require.Equal(t, name, commitManifest(t, x))
 	require.NoError(t, x.CollectGarbage())
 	require.Equal(t, callCount, store.callCount.Load())

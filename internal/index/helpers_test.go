@@ -104,7 +104,7 @@ func flushRange(t require.TestingT, x *Index, first, end int, value string, kind
 		x.Apply(formatKey(number), []byte(value), kind)
 	}
 	require.True(t, x.Freeze())
-	require.NoError(t, x.Flush(now))
+	require.NoError(t, x.Flush(now, nil))
 }
 
 func mergeUntilIdle(t require.TestingT, x *Index, expireBefore clustermap.ClusterTime) {

@@ -26,8 +26,8 @@ type rewrite struct {
 }
 
 // Flush writes the frozen memtables as one run, and dates their KindSetExpiring
-// entries now. After an error nothing has changed, and Flush may be called again.
-func (x *Index) Flush(now clustermap.ClusterTime) error {
+// entries now. throttle may be nil. After an error nothing has changed, and Flush may be called again.
+func (x *Index) Flush(now clustermap.ClusterTime, throttle *sched.Throttle) error {
 	x.flushMutex.Acquire(1, sched.Forever)
 	defer x.flushMutex.Release(1)
 	start := x.getState()
@@ -38,7 +38,12 @@ func (x *Index) Flush(now clustermap.ClusterTime) error {
 		sources:     appendMemtableCursors(nil, start.frozen),
 		olderRuns:   start.runs,
 		updateEntry: func(item *entry) { item.date = now },
-		beforePut:   func(int) error { return x.checkOpen() },
+		beforePut: func(byteCount int) error {
+			if throttle != nil {
+				throttle.WaitForBytes(int64(byteCount))
+			}
+			return x.checkOpen()
+		},
 		replaceSources: func(current state, output []*run) *state {
 			current.frozen = slices.Clone(current.frozen[:len(current.frozen)-len(start.frozen)])
 			current.runs = slices.Concat(output, current.runs)

@@ -95,7 +95,7 @@ func (m *indexModel) freezeMemtable(*rapid.T) {
 
 func (m *indexModel) flushMemtables(t *rapid.T) {
 	m.now++
-	if !m.runWithFailure(t, func() error { return m.index.Flush(m.now) }) {
+	if !m.runWithFailure(t, func() error { return m.index.Flush(m.now, nil) }) {
 		return
 	}
 	for _, contents := range []modelContents{m.current, m.frozen} {

@@ -12,15 +12,16 @@ import (
 
 const (
 	shardsPerFlushWorker = 16
-	// A round of flushes pauses for 1/flushPauseDivisor of the time since the previous round, in total.
-	flushPauseDivisor = 4
+	// A round of flushes writes at flushRateFactor times the rate at which the log grew, and at least minFlushBytesPerSecond.
+	flushRateFactor        = 2
+	minFlushBytesPerSecond = 4 << 20
 	// garbageIntervalFactor is the multiple of MaintenanceInterval between collections of index garbage.
 	garbageIntervalFactor = 30
 )
 
 // commitCheckpoint flushes shardIndex, and commits its manifest in the log. The
-// caller holds checkpointLock, or the shard is not yet serving.
-func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool) error {
+// caller holds checkpointLock, or the shard is not yet serving. throttle may be nil.
+func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle *sched.Throttle) error {
 	log := s.owner.log
 	s.mutex.Lock()
 	replayStart, hasChanges := log.GetOpenSequence(), shardIndex.Freeze()
@@ -34,7 +35,7 @@ func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool) error {
 		if err != nil {
 			return err
 		}
-		if err := shardIndex.Flush(latest.ClusterTime); err != nil {
+		if err := shardIndex.Flush(latest.ClusterTime, throttle); err != nil {
 			return err
 		}
 	}
@@ -54,13 +55,13 @@ func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool) error {
 }
 
 // checkpointIfServing does nothing to a shard whose final checkpoint has begun.
-func (s *shard) checkpointIfServing() error {
+func (s *shard) checkpointIfServing(throttle *sched.Throttle) error {
 	s.checkpointLock.Acquire(1, sched.Forever)
 	defer s.checkpointLock.Release(1)
 	if s.getState() != stateServing {
 		return nil
 	}
-	return s.commitCheckpoint(s.index, false)
+	return s.commitCheckpoint(s.index, false, throttle)
 }
 
 // startMaintenance runs flushes, merges and garbage collection in separate
@@ -135,14 +136,14 @@ func (f *flushSchedule) flushIfDue() {
 		return
 	}
 	shards := o.listServingShards()
-	workerCount := 1 + len(shards)/shardsPerFlushWorker
-	// Flushes in quick succession fill the backend's disk queue, and delay commits. See journal/pacing.md.
-	pause := (now - f.startedAt) / flushPauseDivisor / time.Duration(1+len(shards)/workerCount)
-	err := sched.RunParallel(o.Endpoint.Runtime, len(shards), workerCount, func(position int) error {
-		if position >= workerCount && f.getUnflushedBytes() < 2*o.options.FlushBytes {
-			o.Endpoint.Runtime.Sleep(min(pause, 2*o.options.MaintenanceInterval))
+	// A burst of flushes fills the backend's disk queue, and delays commits. See journal/tail-latency.md.
+	logBytesPerSecond := float64(f.getUnflushedBytes()) / max(now-f.startedAt, o.options.MaintenanceInterval).Seconds()
+	throttle := sched.NewThrottle(o.Endpoint.Runtime, max(minFlushBytesPerSecond, int64(flushRateFactor*logBytesPerSecond)))
+	err := sched.RunParallel(o.Endpoint.Runtime, len(shards), 1+len(shards)/shardsPerFlushWorker, func(position int) error {
+		if f.getUnflushedBytes() >= 2*o.options.FlushBytes {
+			return shards[position].checkpointIfServing(nil)
 		}
-		return shards[position].checkpointIfServing()
+		return shards[position].checkpointIfServing(throttle)
 	})
 	if err == nil {
 		f.startedAt, f.sequence = now, statistics.CommittedSequence

@@ -67,7 +67,7 @@ func (s *shard) open(manifest string, records [][]byte) error {
 		}
 	}
 	if err == nil {
-		err = s.commitCheckpoint(opened, false)
+		err = s.commitCheckpoint(opened, false, nil)
 	}
 	if err != nil {
 		opened.Close()
@@ -87,10 +87,10 @@ func (s *shard) release() error {
 	s.checkpointLock.Acquire(1, sched.Forever)
 	defer s.checkpointLock.Release(1)
 	// A first flush while the shard still serves keeps the pause short.
-	err := s.commitCheckpoint(s.index, false)
+	err := s.commitCheckpoint(s.index, false, nil)
 	if err == nil {
 		s.setState(stateReleasing)
-		err = s.commitCheckpoint(s.index, true)
+		err = s.commitCheckpoint(s.index, true, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("release shard=%d epoch=%d: %w", s.id, s.epoch, err)

@@ -73,7 +73,7 @@ func listOwnershipMutants() []mutant {
 		newMutant(9, "a sealed log becomes the source without a checkpoint", "clustermap/ownership.go", "if inLog {", "if inLog || true {"),
 		newMutant(10, "a sealed log is deleted while it is a source", "controller/term.go", "if current.IsLogReferenced(incarnation) {", "if false {"),
 		newMutant(10, "an owner serves before its checkpoint is committed", "metadata/handoff.go",
-			"err = s.commitCheckpoint(opened, false)", "s.checkpointLock.Acquire(1, sched.Forever); s.owner.Endpoint.Runtime.Go(func() { _ = s.commitCheckpoint(opened, false); s.checkpointLock.Release(1) })"),
+			"err = s.commitCheckpoint(opened, false, nil)", "s.checkpointLock.Acquire(1, sched.Forever); s.owner.Endpoint.Runtime.Go(func() { _ = s.commitCheckpoint(opened, false, nil); s.checkpointLock.Release(1) })"),
 		newMutant(11, "a shard admits requests during its final flush", "metadata/handoff.go", "		s.setState(stateReleasing)\n", ""),
 		newMutant(11, "a release report of another epoch is accepted", "clustermap/ownership.go",
 			"		if isCurrent(checkpoint) {\n			news.Released", "		if true {\n			news.Released"),
@@ -107,7 +107,7 @@ func listOutcomeMutants() []mutant {
 		newMutant(15, "fingerprints are not compared", "metadata/write.go", "if recorded.Fingerprint != write.Object.Creator.Fingerprint {", "if false {"),
 		newMutant(15, "a copy is refused before its outcome is consulted", "gateway/copy.go", "if !refused {", "if !refused || true {"),
 		newMutant(16, "an overwrite drops the displaced outcome", "metadata/write.go", "w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))", ""),
-		newMutant(16, "outcomes expire at the next merge", "metadata/checkpoint.go", "shardIndex.Flush(latest.ClusterTime)", "shardIndex.Flush(latest.ClusterTime - 1<<40)"),
+		newMutant(16, "outcomes expire at the next merge", "metadata/checkpoint.go", "shardIndex.Flush(latest.ClusterTime, throttle)", "shardIndex.Flush(latest.ClusterTime-1<<40, throttle)"),
 		newMutant(16, "an object's outcome has no slack for steps of cluster time", "metadata/checkpoint.go", " - o.options.RequestAgeLimit/16", "").
 			setTest("internal/gateway", "TestLatestRetryFindsItsOutcome"),
 		newMutant(16, "a bucket's outcome has no slack for steps of cluster time", "controller/changes.go", " - t.options.getMaxTimeAdvance()", "").
