@@ -3,10 +3,14 @@ package backend
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 )
 
 const listPageSize = 1000
+
+// DeletionChunkSize is the number of keys to pass to one Delete.
+const DeletionChunkSize = 1000
 
 // ErrMissing reports that a referenced key is absent, which is never the same as empty.
 var ErrMissing = errors.New("referenced backend key is absent")
@@ -49,4 +53,18 @@ func ListAll(store Backend, partition Partition, prefix, after string) ([]string
 		}
 		after = page[len(page)-1]
 	}
+}
+
+// DeleteAll deletes the keys that ListAll returns for the same arguments.
+func DeleteAll(store Backend, partition Partition, prefix, after string) error {
+	keys, err := ListAll(store, partition, prefix, after)
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(keys, DeletionChunkSize) {
+		if err := store.Delete(partition, chunk...); err != nil {
+			return fmt.Errorf("delete from partition=%q prefix=%q: %w", partition.Name, prefix, err)
+		}
+	}
+	return nil
 }

@@ -10,10 +10,8 @@ const (
 	// maxUncommittedBatches bounds the walk of Seal, and stops lease renewal while fence gets fail.
 	maxUncommittedBatches = 16
 	// saturationRate is the rate of decisions per second at which batches are MaxBatchInterval apart.
-	saturationRate     = 14000
-	retryDelay         = 20 * time.Millisecond
-	truncationInterval = time.Second
-	deletionChunkSize  = 1000
+	saturationRate = 14000
+	retryDelay     = 20 * time.Millisecond
 )
 
 func (l *Log) requireOpenBatch() {
@@ -163,26 +161,5 @@ func (l *Log) startRenewal() {
 			l.requireOpenBatch()
 		}
 		previousSequence = l.committed
-	})
-}
-
-// startTruncation deletes the batches below the ReplayStart of a committed batch (R7).
-func (l *Log) startTruncation() {
-	next := uint64(1)
-	sched.RunPeriodically(l.ctx, l.runtime, truncationInterval, func() {
-		l.mutex.Lock()
-		limit := l.committedReplayStart
-		l.mutex.Unlock()
-		for next < limit && l.ctx.Err() == nil {
-			keys := make([]string, min(limit-next, deletionChunkSize))
-			for index := range keys {
-				keys[index] = getBatchKey(next + uint64(index))
-			}
-			if err := l.store.Delete(l.partition, keys...); err != nil {
-				l.logger.Warn("log truncation failed", "sequence", next, "error", err)
-				return
-			}
-			next += uint64(len(keys))
-		}
 	})
 }

@@ -150,8 +150,54 @@ func TestTruncationKeepsWhatReplayNeeds(t *testing.T) {
 		require.Equal(t, []string{"uncovered"}, payloads)
 
 		f.Sleep(time.Second)
-		require.NoError(t, DeleteLog(f.memory, testIncarnation))
-		require.Equal(t, 1, f.memory.GetKeyCount(), "only the fence remains")
+		require.NoError(t, RetireLog(f.memory, testIncarnation))
+		require.Equal(t, 2, f.memory.GetKeyCount(), "only the fence and the record of the retired log remain")
+	})
+}
+
+func TestSweepDeletesOnlyTruncatedBatches(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		partition := getPartition(testIncarnation)
+		firstBatch, err := backend.GetReferenced(f.memory, partition, getBatchKey(1), false)
+		require.NoError(t, err)
+		f.Sleep(time.Second)
+		replayStart := f.log.GetOpenSequence()
+		f.appendPayload("uncovered")
+		require.NoError(t, f.commitCheckpoint("second"))
+		f.Sleep(5 * time.Second)
+		require.NoError(t, f.memory.Put(partition, getBatchKey(1), firstBatch))
+		f.Sleep(2 * sweepInterval)
+		keys, err := backend.ListAll(f.memory, partition, batchPrefix, "")
+		require.NoError(t, err)
+		require.Equal(t, getBatchKey(replayStart), keys[len(keys)-1])
+		_, payloads := f.sealAndReplay(f.memory)
+		require.Equal(t, []string{"uncovered"}, payloads)
+	})
+}
+
+func TestSweeperEmptiesEveryRetiredLogAndNoOther(t *testing.T) {
+	const pageCount = 3
+	runFixture(t, 1, func(f *fixture) {
+		f.appendPayload("sealed but not retired")
+		f.Sleep(time.Second)
+		f.sealAndReplay(f.memory)
+		retired := make([]clustermap.IncarnationID, pageCount*sweepPageSize)
+		for index := range retired {
+			retired[index] = clustermap.IncarnationID(f.process.Random())
+			_, err := Seal(f.process, f.memory, retired[index])
+			require.NoError(t, err)
+			require.NoError(t, RetireLog(f.memory, retired[index]))
+		}
+		keyCount, sweeper := f.memory.GetKeyCount(), NewSweeper(f.process, f.memory)
+		for range 2 {
+			for _, incarnation := range retired {
+				require.NoError(t, f.memory.Put(getPartition(incarnation), getBatchKey(1), nil))
+			}
+			for range pageCount + 1 {
+				require.NoError(t, sweeper.SweepNextPage())
+			}
+			require.Equal(t, keyCount, f.memory.GetKeyCount())
+		}
 	})
 }
 

@@ -2,7 +2,6 @@ package commitlog
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"tenure/internal/backend"
@@ -106,19 +105,4 @@ func IsFenced(store backend.Backend, incarnation clustermap.IncarnationID) (bool
 func isFenced(store backend.Backend, partition backend.Partition) (bool, error) {
 	_, fenced, err := store.Get(partition, fenceKey, backend.GetOptions{})
 	return fenced, err
-}
-
-// DeleteLog deletes the batches of a sealed log that no published map names as a source. The fence stays (R6).
-func DeleteLog(store backend.Backend, incarnation clustermap.IncarnationID) error {
-	partition := getPartition(incarnation)
-	keys, err := backend.ListAll(store, partition, batchPrefix, "")
-	if err != nil {
-		return err
-	}
-	for chunk := range slices.Chunk(keys, deletionChunkSize) {
-		if err := store.Delete(partition, chunk...); err != nil {
-			return fmt.Errorf("delete log of incarnation %s: %w", incarnation, err)
-		}
-	}
-	return nil
 }

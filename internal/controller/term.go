@@ -99,6 +99,7 @@ func (t *term) runUntilEnd(parent context.Context) error {
 	t.wakeReporter.Notify()
 	t.runtime.Go(func() { t.storage.runRounds(ctx) })
 	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
+	t.startLogSweep(ctx)
 	for _, member := range t.getMap().Members {
 		if member.Name == t.dependencies.Node.Name && member.Incarnation != t.self {
 			t.startSeal(member, "a new incarnation has the same name")
@@ -275,7 +276,7 @@ func (t *term) deleteGarbage() {
 		if current.IsLogReferenced(incarnation) {
 			continue
 		}
-		if err := commitlog.DeleteLog(t.dependencies.Backend, incarnation); err != nil {
+		if err := commitlog.RetireLog(t.dependencies.Backend, incarnation); err != nil {
 			logger.Warn("cannot delete a sealed log", "incarnation", incarnation, "error", err)
 			continue
 		}
@@ -291,4 +292,14 @@ func (t *term) deleteGarbage() {
 	if err := t.writer.Compact(current); err != nil {
 		logger.Warn("cannot compact the stored maps", "error", err)
 	}
+}
+
+// startLogSweep deletes, until ctx ends, the batches that appear in logs that deleteGarbage has retired.
+func (t *term) startLogSweep(ctx context.Context) {
+	sweeper := commitlog.NewSweeper(t.runtime, t.dependencies.Backend)
+	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, func() {
+		if err := sweeper.SweepNextPage(); err != nil {
+			t.dependencies.Logger.Warn("cannot sweep the retired logs", "error", err)
+		}
+	})
 }

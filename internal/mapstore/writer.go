@@ -14,7 +14,6 @@ const (
 	putAttemptCount = 3
 	// retainedVersionCount is how many versions below a new snapshot are kept for readers in progress.
 	retainedVersionCount = 2 * snapshotInterval
-	deletionChunkSize    = 256
 )
 
 // ErrDeposed reports that a higher ballot exists.
@@ -131,25 +130,12 @@ func (w *Writer) Compact(committed *clustermap.Map) error {
 		return err
 	}
 	oldestRetained := max(committed.Version, retainedVersionCount) - retainedVersionCount
+	// The keys that sort after a version's key are the older ones.
 	return errors.Join(
-		deleteAfter(w.store, proposalPrefix, w.formatProposalKey(committed.Version)),
-		deleteAfter(w.store, mapPrefix, formatVersionKey(mapPrefix, oldestRetained)),
-		deleteAfter(w.store, snapshotPrefix, formatVersionKey(snapshotPrefix, oldestRetained)),
+		backend.DeleteAll(w.store, getPartition(), proposalPrefix, w.formatProposalKey(committed.Version)),
+		backend.DeleteAll(w.store, getPartition(), mapPrefix, formatVersionKey(mapPrefix, oldestRetained)),
+		backend.DeleteAll(w.store, getPartition(), snapshotPrefix, formatVersionKey(snapshotPrefix, oldestRetained)),
 	)
-}
-
-// deleteAfter deletes the keys under prefix that sort after key, which are the older ones.
-func deleteAfter(store backend.Backend, prefix, key string) error {
-	keys, err := backend.ListAll(store, getPartition(), prefix, key)
-	if err != nil {
-		return err
-	}
-	for chunk := range slices.Chunk(keys, deletionChunkSize) {
-		if err := store.Delete(getPartition(), chunk...); err != nil {
-			return fmt.Errorf("delete keys with prefix=%q: %w", prefix, err)
-		}
-	}
-	return nil
 }
 
 func putWithRetries(store backend.Backend, key string, value []byte) (err error) {

@@ -6,7 +6,6 @@ package metadata
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -76,8 +75,6 @@ type Server struct {
 	owner          atomic.Pointer[owner]
 	reportListener atomic.Pointer[func()]
 	lastFailureLog atomic.Int64
-	// retired holds earlier incarnations whose late batches may still need deletion.
-	retired []clustermap.IncarnationID
 }
 
 // Start registers the server's methods and follows the published maps.
@@ -138,7 +135,6 @@ func (s *Server) followMap() {
 	if active != nil && (!isMember || active.ctx.Err() != nil || !active.applyMap(current)) {
 		s.retireOwner(active)
 	}
-	s.deleteRetiredLogs(current)
 	if active == nil {
 		s.replaceIfFenced(incarnation)
 	}
@@ -162,26 +158,8 @@ func (s *Server) retireOwner(fenced *owner) {
 		s.counters.fences.Add(1)
 		s.Logger.Warn("incarnation ended; joining as a new one", "incarnation", fenced.incarnation)
 	}
-	s.retired = append(s.retired, fenced.incarnation)
 	s.Watcher.RequestRefresh()
 	s.notifyReportListener()
-}
-
-// deleteRetiredLogs removes the batches that a paused incarnation may have written after its log was deleted.
-func (s *Server) deleteRetiredLogs(current *clustermap.Map) {
-	s.retired = slices.DeleteFunc(s.retired, func(incarnation clustermap.IncarnationID) bool {
-		if current.FindMember(incarnation) != nil || slices.ContainsFunc(current.Shards, func(assignment clustermap.Shard) bool {
-			return assignment.Source.Kind == clustermap.SourceLog && assignment.Source.Incarnation == incarnation
-		}) {
-			return false
-		}
-		s.Endpoint.Runtime.Go(func() {
-			if err := commitlog.DeleteLog(s.Backend, incarnation); err != nil {
-				s.logFailure("deleting a retired log failed", err)
-			}
-		})
-		return true
-	})
 }
 
 // logFailure logs at most one retryable failure per failureLogInterval.

@@ -48,9 +48,10 @@ func listLogMutants() []mutant {
 		newMutant(5, "a read does not wait for the commit of what it saw", "commitlog/log.go",
 			"if sequence > l.writtenPrefix {", "if false {"),
 		newMutant(6, "an incarnation ignores its fence", "commitlog/commit.go", "return succeeded && !fenced", "_ = fenced; return succeeded"),
-		newMutant(6, "a fence is deleted with its log", "commitlog/seal.go",
-			`backend.ListAll(store, partition, batchPrefix, "")`, `backend.ListAll(store, partition, "", "")`),
-		newMutant(7, "truncation ignores the checkpoints", "commitlog/commit.go", "limit := l.committedReplayStart", "limit := l.committed"),
+		newMutant(6, "a fence is deleted with its log", "commitlog/garbage.go", `Name: name}, batchPrefix, "")`, `Name: name}, "", "")`),
+		newMutant(7, "truncation ignores the checkpoints", "commitlog/garbage.go", "limit := l.committedReplayStart", "limit := l.committed"),
+		newMutant(7, "a sweep deletes the first batch that a replay needs", "commitlog/garbage.go", "batchPrefix, getBatchKey(next))", "batchPrefix, getBatchKey(next+1))").
+			setTest("internal/commitlog", "TestSweepDeletesOnlyTruncatedBatches"),
 		newMutant(7, "replay starts after the flush", "metadata/checkpoint.go",
 			"	checkpoint := clustermap.Checkpoint{", "	replayStart = max(replayStart, log.GetOpenSequence())\n	checkpoint := clustermap.Checkpoint{"),
 		newMutant(7, "a first checkpoint lowers replay_start", "commitlog/log.go",
