@@ -23,8 +23,9 @@ func (e ETag) String() string { return string(e.appendText(make([]byte, 0, 40)))
 
 // ChainETag returns the tag of a version with content tag next that replaced
 // previous by If-Match. No tag repeats along a chain, even if the content does.
+// The suffix is the part count, and is never 0, so that clients do not take the digest for an MD5.
 func ChainETag(previous, next ETag) ETag {
-	return ETag{Digest: md5.Sum(next.appendText(previous.appendText(make([]byte, 0, 80)))), Suffix: 1}
+	return ETag{Digest: md5.Sum(next.appendText(previous.appendText(make([]byte, 0, 80)))), Suffix: max(next.Suffix, 1)}
 }
 
 // Matches reports whether e is in list, the value of an If-Match or

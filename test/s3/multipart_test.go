@@ -15,7 +15,7 @@ import (
 func TestMultipart(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *fixture){
 		"checksums": testMultipartChecksums, "validation": testMultipartValidation, "copy": testMultipartCopy,
-		"listings": testMultipartListings, "conditions": testMultipartConditions,
+		"listings": testMultipartListings, "conditions": testMultipartConditions, "chained ETags": testMultipartChainedETags,
 	})
 }
 
@@ -112,4 +112,28 @@ func testMultipartConditions(t *testing.T, f *fixture) {
 	completion = f.uploadParts(s3.CreateMultipartUploadInput{Key: new("other")}, content[:10])
 	first = mustSucceed(f.completeUpload(completion))(t)
 	require.Equal(t, *first.ETag, *mustSucceed(f.completeUpload(completion))(t).ETag)
+}
+
+func testMultipartChainedETags(t *testing.T, f *fixture) {
+	first, second := generateContent(1, partBytes), generateContent(2, 1000)
+	start := s3.CreateMultipartUploadInput{Key: new("key"), ChecksumAlgorithm: "SHA256"}
+	initial := mustSucceed(f.completeUpload(f.uploadParts(start, first, second)))(t)
+	tags := []string{*initial.ETag}
+	requireNewTag := func(tag string) {
+		require.Regexp(t, `^"[0-9a-f]{32}-2"$`, tag)
+		require.NotContains(t, tags, tag)
+		tags = append(tags, tag)
+		head := f.headObject("key")
+		require.Equal(t, []string{tag, *initial.ChecksumSHA256}, []string{*head.ETag, *head.ChecksumSHA256})
+	}
+	for range 2 {
+		completion := f.uploadParts(start, first, second)
+		completion.IfMatch = &tags[len(tags)-1]
+		requireNewTag(*mustSucceed(f.completeUpload(completion))(t).ETag)
+	}
+	requireNewTag(*mustSucceed(f.copyObject("key", "key", func(input *s3.CopyObjectInput) {
+		input.MetadataDirective, input.IfMatch = types.MetadataDirectiveReplace, &tags[len(tags)-1]
+	}))(t).CopyObjectResult.ETag)
+	require.Equal(t, "PreconditionFailed", getCode(f.putObject("key", nil, setIfMatch(tags[0]))))
+	require.Regexp(t, `-1"$`, f.requirePut("key", nil, setIfMatch(tags[len(tags)-1])))
 }
