@@ -1,11 +1,13 @@
 package gateway_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/metadata/wire"
 	"tenure/internal/object"
 )
 
@@ -48,6 +50,28 @@ func TestCompletionIsConditionalAndRepeatable(t *testing.T) {
 		require.Equal(t, result, repeated)
 		f.requireContent("key", large+"tail")
 		require.Len(t, f.scanEntries("key"), 1, "no upload or part remains")
+	})
+}
+
+func TestPartSizesSurviveRelocationAndTakeover(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		large := strings.Repeat("x", object.MinPartBytes)
+		_, err := f.CompleteUpload(f.uploadParts("key", large, "tail"))
+		require.NoError(t, err)
+		var replacement []object.Piece
+		for _, content := range []string{"ta", "il"} {
+			f.requirePut(newPut("source", content, "", unconditional))
+			replacement = append(replacement, f.requireContent("source", content).Pieces...)
+		}
+		owner, _ := f.findOwner("key")
+		entries := f.scanEntries("key")
+		entry := &entries[slices.IndexFunc(entries, func(entry wire.Entry) bool { return entry.Key == "key" })]
+		require.NoError(t, owner.Relocate(entry, entry.Object.Pieces[1], replacement))
+		f.takeOver("key")
+		version := f.requireContent("key", large+"tail")
+		require.Len(t, version.Pieces, 3)
+		require.Len(t, version.Parts, 2)
+		require.Equal(t, []int64{object.MinPartBytes, 4}, []int64{version.Parts[0].Size, version.Parts[1].Size})
 	})
 }
 

@@ -148,7 +148,19 @@ func assembleVersion(attributes object.Attributes, parts []object.Part, expected
 		expected.Size != 0 && expected.Size != version.Size {
 		return version, wire.StatusChecksumMismatch
 	}
+	version.Parts = summarizeParts(parts, version.Attributes.Checksum.Composite)
 	return version, wire.StatusOK
+}
+
+func summarizeParts(parts []object.Part, includeChecksums bool) []object.PartSummary {
+	summaries := make([]object.PartSummary, len(parts))
+	for index := range parts {
+		summaries[index].Size = parts[index].Object.Size
+		if includeChecksums {
+			summaries[index].Checksum = parts[index].Object.Attributes.Checksum.Value
+		}
+	}
+	return summaries
 }
 
 // readParts returns the first limit parts after afterNumber, or all of them if limit is negative.

@@ -4,9 +4,10 @@ package object
 import "tenure/internal/clustermap"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Piece ETag Header Checksum Attributes Request Object Conditions Upload Part CompletedPart ListEntry ReadConditions WriteResult
+//msgp:vartuple Piece ETag Header Checksum Attributes Request Object Conditions Upload Part PartSummary CompletedPart ListEntry ReadConditions WriteResult
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.ClusterTime with:int64
+//msgp:marshal ignore Object
 //msgp:limit arrays:1048576
 
 // Piece points to Length consecutive bytes of an object in an extent.
@@ -69,6 +70,23 @@ type Object struct {
 	Creator    Request
 	Attributes Attributes
 	Pieces     []Piece
+	// Parts is empty unless a multipart upload wrote the version. It is independent of Pieces, which relocation may split.
+	Parts []PartSummary
+}
+
+// PartSummary describes one part of a completed multipart upload.
+type PartSummary struct {
+	Size int64
+	// Checksum is the part's checksum value if the object's checksum is composite, and otherwise empty.
+	Checksum []byte
+}
+
+// GetPartChecksum returns the checksum of Parts[index], or a zero Checksum if none is stored.
+func (o *Object) GetPartChecksum(index int) Checksum {
+	if !o.Attributes.Checksum.Composite {
+		return Checksum{}
+	}
+	return Checksum{Algorithm: o.Attributes.Checksum.Algorithm, Value: o.Parts[index].Checksum, Composite: true}
 }
 
 // Conditions holds the unparsed If-Match and If-None-Match values. An empty value means no condition.

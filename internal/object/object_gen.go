@@ -644,38 +644,6 @@ func (z *ListEntry) Msgsize() (s int) {
 	return
 }
 
-// MarshalMsg implements msgp.Marshaler
-func (z *Object) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendInt64(o, z.Size)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.ETag.Digest)[:])
-	o = msgp.AppendUint16(o, z.ETag.Suffix)
-	o = msgp.AppendInt64(o, z.ModifiedAt)
-	o = msgp.AppendInt64(o, int64(z.WrittenAt))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.Creator.ID)[:])
-	o = msgp.AppendUint64(o, z.Creator.Fingerprint)
-	o, err = z.Attributes.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Attributes")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
-	for za0003 := range z.Pieces {
-		o, err = z.Pieces[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Pieces", za0003)
-			return
-		}
-	}
-	return
-}
-
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
@@ -814,6 +782,73 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if zb0006 > za5faac0flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Parts) >= int(zb0006) {
+			z.Parts = (z.Parts)[:zb0006]
+		} else {
+			z.Parts = make([]PartSummary, zb0006)
+		}
+		for za0004 := range z.Parts {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts", za0004)
+				return
+			}
+			for zb0007 > 0 {
+				z.Parts[za0004].Size, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0004, "Size")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0004, "Checksum")
+					return
+				}
+				if zb0008 > za5faac0flimitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.Parts[za0004].Checksum == nil || uint32(cap(z.Parts[za0004].Checksum)) < zb0008 {
+					z.Parts[za0004].Checksum = make([]byte, zb0008)
+				} else {
+					z.Parts[za0004].Checksum = z.Parts[za0004].Checksum[:zb0008]
+				}
+				if uint32(len(bts)) < zb0008 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.Parts[za0004].Checksum, bts[:zb0008])
+				bts = bts[zb0008:]
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -831,6 +866,10 @@ func (z *Object) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint16Size + msgp.Int64Size + msgp.Int64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Attributes.Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.Pieces {
 		s += z.Pieces[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Parts {
+		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Parts[za0004].Checksum)
 	}
 	return
 }
@@ -889,6 +928,75 @@ func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Part) Msgsize() (s int) {
 	s = 1 + msgp.Int32Size + z.Object.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PartSummary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendBytes(o, z.Checksum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0002 > za5faac0flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Checksum == nil || uint32(cap(z.Checksum)) < zb0002 {
+			z.Checksum = make([]byte, zb0002)
+		} else {
+			z.Checksum = z.Checksum[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Checksum, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PartSummary) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Checksum)
 	return
 }
 

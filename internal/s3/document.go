@@ -73,9 +73,9 @@ func (d *document) addETag(tag object.ETag) {
 	d.closeElement("ETag")
 }
 
-func (d *document) addChecksum(value object.Checksum, tag object.ETag) {
+func (d *document) addChecksum(value object.Checksum, partCount uint16) {
 	if value.Algorithm != "" {
-		d.addText("Checksum"+value.Algorithm, string(appendChecksum(nil, value, tag)))
+		d.addText("Checksum"+value.Algorithm, string(appendChecksum(nil, value, partCount)))
 	}
 }
 

@@ -177,7 +177,7 @@ func (r *request) completeUpload() (err error) {
 	body.addText("Key", r.name.Key)
 	body.addETag(result.ETag)
 	if result.Checksum.Algorithm != "" {
-		body.addChecksum(result.Checksum, result.ETag)
+		body.addChecksum(result.Checksum, result.ETag.Suffix)
 		body.addText("ChecksumType", getChecksumType(result.Checksum))
 	}
 	body.closeElement("CompleteMultipartUploadResult")
@@ -282,7 +282,7 @@ func (r *request) listParts() error {
 		body.addTime("LastModified", part.ModifiedAt)
 		body.addETag(part.ETag)
 		body.addInteger("Size", part.Size)
-		body.addChecksum(part.Attributes.Checksum, part.ETag)
+		body.addChecksum(part.Attributes.Checksum, part.ETag.Suffix)
 		body.closeElement("Part")
 	}
 	body.addInteger("NextPartNumberMarker", int64(marker))

@@ -12,10 +12,12 @@ import (
 // maxReadAttempts bounds the restarts of a read whose version is replaced and reclaimed before it is opened.
 const maxReadAttempts = 8
 
-// byteRange is a part of an object. isPartial selects a 206 response.
+// byteRange is a range of an object. isPartial selects a 206 response.
 type byteRange struct {
 	offset, length int64
 	isPartial      bool
+	// partNumber is 0 unless the request selected the range by it.
+	partNumber int32
 }
 
 // getObject serves GetObject and HeadObject.
@@ -62,8 +64,9 @@ func (r *request) readCurrentVersion() error {
 		text := strconv.AppendInt(append(output.values, "bytes "...), selected.offset, 10)
 		text = strconv.AppendInt(append(text, '-'), selected.offset+selected.length-1, 10)
 		output.addAppended("Content-Range", strconv.AppendInt(append(text, '/'), version.Size, 10))
-	} else if bytes.EqualFold(r.fields[fieldChecksumMode], []byte("ENABLED")) {
-		output.addChecksum(version.Attributes.Checksum, version.ETag)
+	}
+	if bytes.EqualFold(r.fields[fieldChecksumMode], []byte("ENABLED")) {
+		output.addSelectedChecksum(version, selected)
 	}
 	if output.contentLength = selected.length; selected.length == 0 || string(r.method) == http.MethodHead {
 		return nil
@@ -102,25 +105,12 @@ func parseDate(text []byte) int64 {
 }
 
 func (r *request) selectRange(version *object.Object) (byteRange, error) {
-	whole := byteRange{length: version.Size}
 	if r.hasParameter("partNumber") {
-		number, err := r.parsePartNumber()
-		switch {
-		case err != nil:
-			return whole, err
-		case r.hasField(fieldRange):
-			return whole, newRequestError("A request cannot have both Range and partNumber.")
-		case version.ETag.Suffix > 1:
-			return whole, newUnimplementedError("Reading a multipart object by partNumber is not implemented. Use Range.")
-		case number > 1:
-			return whole, newError(416, "InvalidPartNumber", "The object has one part.")
-		}
-		whole.isPartial = version.Size > 0
-		return whole, nil
+		return r.selectPart(version)
 	}
 	// A date never satisfies If-Range, because several versions can share one second.
 	if !r.hasField(fieldRange) || (r.hasField(fieldIfRange) && !version.ETag.Matches(string(r.fields[fieldIfRange]))) {
-		return whole, nil
+		return byteRange{length: version.Size}, nil
 	}
 	return parseRange(r.fields[fieldRange], version.Size)
 }

@@ -53,10 +53,10 @@ func (r *response) addLastModified(unixMilliseconds int64) {
 	r.addAppended("Last-Modified", time.UnixMilli(unixMilliseconds).UTC().AppendFormat(r.values, http.TimeFormat))
 }
 
-// addChecksum adds nothing for an empty value. tag supplies the part count of a composite checksum.
-func (r *response) addChecksum(value object.Checksum, tag object.ETag) {
+// addChecksum adds nothing for an empty value. partCount, unless it is 0, is the suffix of a composite checksum.
+func (r *response) addChecksum(value object.Checksum, partCount uint16) {
 	if kind := findChecksumKind(value.Algorithm); kind != nil {
-		r.addAppended(fieldNames[kind.field], appendChecksum(r.values, value, tag))
+		r.addAppended(fieldNames[kind.field], appendChecksum(r.values, value, partCount))
 		r.addHeader(fieldNames[fieldChecksumType], getChecksumType(value))
 	}
 }
@@ -66,10 +66,10 @@ func appendETag(text []byte, tag object.ETag) []byte {
 	return append(text, '"')
 }
 
-func appendChecksum(text []byte, value object.Checksum, tag object.ETag) []byte {
+func appendChecksum(text []byte, value object.Checksum, partCount uint16) []byte {
 	text = base64.StdEncoding.AppendEncode(text, value.Value)
-	if value.Composite {
-		text = strconv.AppendUint(append(text, '-'), uint64(tag.Suffix), 10)
+	if value.Composite && partCount > 0 {
+		text = strconv.AppendUint(append(text, '-'), uint64(partCount), 10)
 	}
 	return text
 }

@@ -42,7 +42,7 @@ func (r *request) storeBody() error {
 		return err
 	}
 	r.response.addETag(result.ETag)
-	r.response.addChecksum(result.Checksum, result.ETag)
+	r.response.addChecksum(result.Checksum, result.ETag.Suffix)
 	return nil
 }
 
@@ -86,7 +86,7 @@ func (r *request) storeCopy(root string) error {
 	body := r.response.startDocument(root)
 	body.addTime("LastModified", result.ModifiedAt)
 	body.addETag(result.ETag)
-	body.addChecksum(result.Checksum, result.ETag)
+	body.addChecksum(result.Checksum, result.ETag.Suffix)
 	body.closeElement(root)
 	return nil
 }
