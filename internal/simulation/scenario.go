@@ -140,7 +140,7 @@ func drawOptions(random *rand.Rand) role.Options {
 	options.Metadata.FlushBytes = chooseOne[uint64](random, 1<<10, 4<<10, 1<<20)
 	options.Metadata.FlushBatches = chooseOne[uint64](random, 8, 32, 4000)
 	options.Metadata.MaintenanceInterval = chooseOne(random, 50*time.Millisecond, 100*time.Millisecond, 200*time.Millisecond)
-	options.Metadata.Log.MaxConcurrentPuts = chooseOne(random, 1, 4, 4)
+	options.Metadata.Log.MaxConcurrentPuts = chooseOne(random, 1, options.Metadata.Log.MaxConcurrentPuts, 4)
 
 	index := &options.Metadata.Index
 	index.CacheBytes = chooseOne(random, 16<<10, 1<<20)
