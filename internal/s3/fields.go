@@ -51,6 +51,9 @@ const (
 	fieldCopyIfUnmodifiedSince
 	fieldCopyRange
 	fieldObjectSize
+	fieldObjectAttributes
+	fieldMaxParts
+	fieldPartNumberMarker
 	fieldContentRange
 	fieldCount
 )
@@ -63,6 +66,7 @@ const (
 	writeConditionFields fieldSet = 1<<fieldIfMatch | 1<<fieldIfNoneMatch
 	readConditionFields  fieldSet = writeConditionFields | 1<<fieldIfModifiedSince | 1<<fieldIfUnmodifiedSince
 	copySourceFields     fieldSet = 1<<fieldCopyRange - 1<<fieldCopySource
+	attributeFields      fieldSet = 1<<fieldObjectAttributes | 1<<fieldMaxParts | 1<<fieldPartNumberMarker
 )
 
 const userMetadataPrefix = "x-amz-meta-"
@@ -107,6 +111,9 @@ var fieldNames = [fieldCount]string{
 	fieldCopyIfUnmodifiedSince: "x-amz-copy-source-if-unmodified-since",
 	fieldCopyRange:             "x-amz-copy-source-range",
 	fieldObjectSize:            "x-amz-mp-object-size",
+	fieldObjectAttributes:      "x-amz-object-attributes",
+	fieldMaxParts:              "x-amz-max-parts",
+	fieldPartNumberMarker:      "x-amz-part-number-marker",
 	fieldContentRange:          "content-range",
 }
 

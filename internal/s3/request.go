@@ -226,12 +226,17 @@ func (r *request) getParameter(name string) string {
 // parseCountParameter returns a non-negative parameter, clipped to maximum.
 func (r *request) parseCountParameter(name string, defaultValue, maximum int) (int, error) {
 	text, _ := r.findParameter(name)
+	return parseCount(name, text, defaultValue, maximum)
+}
+
+// parseCount parses the parameter or header name, whose value is text, and clips it to maximum.
+func parseCount(name string, text []byte, defaultValue, maximum int) (int, error) {
 	if len(text) == 0 {
 		return defaultValue, nil
 	}
 	value, ok := parseDecimal(text)
 	if !ok {
-		return 0, newArgumentError("The parameter %s must be a non-negative integer, not %.100q.", name, text)
+		return 0, newArgumentError("%s must be a non-negative integer, not %.100q.", name, text)
 	}
 	return int(min(value, int64(maximum))), nil
 }

@@ -56,6 +56,7 @@ var operations = [...]operation{
 	{"PutObject", "PUT", scopeObject, "", nil, writeConditionFields, permitWrite, (*request).putObject},
 	{"ListParts", "GET", scopeObject, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, 0, permitRead, (*request).listParts},
 	{"GetObjectTagging", "GET", scopeObject, "tagging", versionParameters, 0, permitRead, (*request).getObjectTagging},
+	{"GetObjectAttributes", "GET", scopeObject, "attributes", versionParameters, attributeFields, permitRead, (*request).getObjectAttributes},
 	{"GetObject", "GET", scopeObject, "", readParameters, readConditionFields, permitRead, (*request).getObject},
 	{"HeadObject", "HEAD", scopeObject, "", readParameters, readConditionFields, permitRead, (*request).getObject},
 	{"AbortMultipartUpload", "DELETE", scopeObject, "uploadId", nil, 0, permitWrite, (*request).abortUpload},
