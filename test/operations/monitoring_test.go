@@ -110,9 +110,12 @@ func checkStatusPage(t *testing.T, cluster *clustertest.Cluster, client *s3clien
 	}()
 	waitUntil(t, "the key is hot", func() bool { return len(cluster.GetAdminClient().ReadStatus().HotKeys) > 0 })
 
-	url := fmt.Sprintf("http://admin:%s@%s/", cluster.Config.Monitoring.Password, cluster.FindProcess("gateway-2").MonitoringAddress)
+	address := cluster.FindProcess("gateway-2").MonitoringAddress
+	host, _, _ := strings.Cut(address, ":")
+	url := fmt.Sprintf("http://admin:%s@%s/", cluster.Config.Monitoring.Password, address)
 	arguments := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--dump-dom", url}
+		"--disable-component-update", "--disable-sync", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE " + host,
+		"--user-data-dir=" + t.TempDir(), "--dump-dom", url}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
