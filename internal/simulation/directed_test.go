@@ -22,7 +22,8 @@ import (
 // storage server can read an older map than its predecessor did. It must still
 // catch up the volumes that the newer map allocated (R18).
 func TestDiskLossDuringPublicationIsRepaired(t *testing.T) {
-	for seed := range uint64(40) {
+	// About one seed in ten reaches the window.
+	for seed := range uint64(200) {
 		scenario := NewScenario(seed)
 		scenario.BackendModel, scenario.BackendCount, scenario.ClientTimeout = "", 0, time.Second
 		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {

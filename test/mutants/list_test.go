@@ -140,7 +140,8 @@ func listDataMutants() []mutant {
 		newMutant(18, "a restarted storage server ignores maps that are being published", "storage/server.go",
 			"= max(volumeIDLimit, latest.NextVolumeID)", "= max(min(volumeIDLimit, 0), latest.NextVolumeID)").
 			setTest(simulationPackage, "TestDiskLossDuringPublicationIsRepaired"),
-		newMutant(18, "a replica that has not caught up is a copy source", "storage/copy.go", "reply != nil && reply.CaughtUp", "reply != nil"),
+		newMutant(18, "a replica that has not caught up is a copy source", "storage/copy.go", "reply != nil && reply.CaughtUp", "reply != nil").
+			setTest("internal/storage", "TestReplicaIsNoSourceUntilCaughtUp"),
 		newMutant(18, "a seal does not wait for appends in progress", "storage/recovery.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded").
 			setTest("internal/storage", "TestSealWaitsForAppendsInProgress"),
 		newMutant(18, "a replica accepts appends after its partner has sealed it", "storage/recovery.go", "		v.sealed = true\n", "").
