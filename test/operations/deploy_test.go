@@ -32,10 +32,12 @@ func enableHTTPS(t *testing.T, path string) *tls.Config {
 	return &tls.Config{RootCAs: authorities, ServerName: certificate.NodeName}
 }
 
+// editFile replaces the file atomically, because a process that is starting may be reading it.
 func editFile(t *testing.T, path string, edit func(string) string) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path, []byte(edit(string(content))), 0o600))
+	require.NoError(t, os.WriteFile(path+".new", []byte(edit(string(content))), 0o600))
+	require.NoError(t, os.Rename(path+".new", path))
 }
 
 // TestDeployAndAddServers follows "Deploy" and "Add" in docs/operations.md, with loopback addresses as hosts.
