@@ -4,9 +4,14 @@ import (
 	"context"
 	"net"
 	"sync"
+	"syscall"
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tenure/internal/config"
+	"tenure/internal/localcluster/clustertest"
 )
 
 const (
@@ -67,6 +72,10 @@ func (n *network) closeListener(name string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if listener := n.listeners[name]; listener != nil {
+		// A child that another seed has forked holds the descriptor until its exec, so Close alone would not free the address.
+		if socket, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+			_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) })
+		}
 		_ = listener.Close()
 		delete(n.listeners, name)
 	}
@@ -139,4 +148,16 @@ func (n *network) restoreLinks() {
 	defer n.mutex.Unlock()
 	clear(n.blocked)
 	clear(n.delays)
+}
+
+func TestListenerReopensWhileItsDescriptorHasADuplicate(t *testing.T) {
+	node := config.Node{Name: "node", Address: clustertest.GenerateSubnet() + ".1:29000"}
+	n := newNetwork(t.Context(), nil)
+	require.NoError(t, n.openListener(node))
+	duplicate, err := n.listeners[node.Name].(*net.TCPListener).File()
+	require.NoError(t, err)
+	defer duplicate.Close()
+	n.closeListener(node.Name)
+	require.NoError(t, n.openListener(node))
+	n.closeListener(node.Name)
 }
