@@ -5,12 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
 	// A table or blob file may grow by baseBytesPerSecond, plus creditFactor times what the database commits
-	// meanwhile. So a flush ends before the next memtable is half full, whatever the rate of commits.
+	// meanwhile. So a flush of one memtable ends before the next is half full, whatever the rate of commits.
 	baseBytesPerSecond = 16 << 20
 	creditFactor       = 2
 	pacingInterval     = 5 * time.Millisecond
@@ -20,8 +21,16 @@ const (
 // replicas write a memtable at the same moment, and every sync waits behind it. See journal/tail-latency.md.
 type writePacer struct {
 	// isEnabled is clear while the database opens or closes, when no commit competes.
-	isEnabled      atomic.Bool
+	isEnabled atomic.Bool
+	// isStalled is set while commits wait for a flush or a compaction. They then give no credit, so pacing would prolong the wait.
+	isStalled      atomic.Bool
 	committedBytes atomic.Int64
+}
+
+// trackWriteStalls makes listener maintain isStalled.
+func (p *writePacer) trackWriteStalls(listener *pebble.EventListener) {
+	listener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { p.isStalled.Store(true) }
+	listener.WriteStallEnd = func() { p.isStalled.Store(false) }
 }
 
 // getAllowance returns a byte count that grows at the permitted rate.
@@ -50,7 +59,7 @@ type pacedFile struct {
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
-	for f.pacer.isEnabled.Load() && f.usedAllowance > f.pacer.getAllowance(time.Since(f.creationTime)) {
+	for f.pacer.isEnabled.Load() && !f.pacer.isStalled.Load() && f.usedAllowance > f.pacer.getAllowance(time.Since(f.creationTime)) {
 		time.Sleep(pacingInterval)
 	}
 	f.usedAllowance += int64(len(data))

@@ -47,6 +47,7 @@ func Open(directory string, options Options, logger *slog.Logger) (*Store, error
 		opens.Go(func() {
 			path := fileSystem.PathJoin(directory, getClassSettings(class).directoryName)
 			pebbleOptions := buildPebbleOptions(class, pacingFileSystem{fileSystem, &s.pacers[class]}, logger)
+			s.pacers[class].trackWriteStalls(pebbleOptions.EventListener)
 			if s.databases[class], errs[class] = pebble.Open(path, pebbleOptions); errs[class] != nil {
 				errs[class] = fmt.Errorf("open backend database %s: %w", path, markCorruption(errs[class]))
 			}
