@@ -3,6 +3,7 @@
 Two audits, each by a model that wrote none of the audited code, listed the promises, recorded clients' requests under
 faults, and read the code. The first covered P1 to P5 and gave findings 1 to 7. The second covered the rest of the S3
 API, reviewed the changes from `2007ed4` to `2cfa13a` to the protocol code, and gave findings 8 to 12. It wrote the fix of finding 8, which nobody else has reviewed.
+A [third audit](#third-audit) followed.
 
 ## Promises and evidence
 
@@ -99,3 +100,42 @@ Reading found no violation in the commit, seal, release, catch-up, copy or colle
 of outcomes, relayed map reads, condemnation by repair, CreateBucket's record at an owner, the catch-up throttle, the pacing of flushes
 or the timer slack. One doubt was not measured: merges share one throttle, and those with few runs charge it up to 16 times their
 bytes, so they also slow a merge whose index is at `MaxRunCount`.
+
+## Third audit
+
+A third model, which wrote none of the code, read the changes from `fe183da` to `b14c818`. It wrote the fixes of findings 13 and 14.
+
+| Run | Faults | Checked | Result |
+|---|---|---|---|
+| 7: `make test-faults` at `b14c818` | 1,032 | 805,125 attempts | no violation in 19 histories; **seed 7 failed** and stopped unchecked (finding 13); longest request 4.6 s |
+| 8: the same at `ebd8819`, after both fixes | 1,060 | 764,030 attempts | no violation; longest request 4.2 s; longest after a kill 1.13 s, of a controller |
+| 9: the multipart probe on each backend, at `b14c818` | 69 | 137,580 calls | no violation and no SDK error; longest call 2.3 s |
+| Simulation at `b14c818` | 20,000 seeds | | none failed; longest outage 6.4 s |
+| `make test-mutants` at `b14c818` | 58 mutants | | all caught |
+
+The multipart probe was a throwaway aws-sdk-go-v2 client with default retries. It killed or paused one backend, storage or metadata
+server at a time, or wiped its disk, for up to 11 s, with collection running. At the end it killed every process, and read every key again.
+
+| Promise | Evidence in run 9 |
+|---|---|
+| P1 | After the last restart, every part of 340 objects was intact, and `fsck` found two copies of each piece |
+| P2 | 1,681 races of two completions under `If-None-Match: *` or `If-Match`: one winner each, and no loser was ever read |
+| P3, reads by part number | 38,233 parts and 39,958 GetObjectAttributes replies had the expected bytes, ranges, sizes, counts and checksums, and none was stale |
+| P4 | 42,980 replayed completions returned their first status and ETag |
+
+13. **Fixed in the fault suite: a proxy could not reopen its listener.** The seeds share one process, and a child that one of them has forked holds
+    every descriptor until its exec. Beside five forking goroutines, 100 of 2,018 reopenings got "address already in use", and without them 0 of 2,075.
+    With a `shutdown` before the close, 0 of 2,759 did (`5958535`). No limit, timing, workload or seed changed.
+14. **Fixed: the backend's pacing prolonged write stalls.** Commits give a flush its credit, and stalled commits give none. After a slow write, the
+    next flush holds three memtables and gets credit for two, so the rest went at 16 MiB/s while every commit waited. On an in-memory disk with unthrottled
+    commits, a delay of 1 s held one log commit for 2.1 s, longer than a lease, against 1.0 s unpaced. Pacing now stops during a stall (`ebd8819`): 1.0 s.
+    The stall needs four full memtables, and was not seen on a cluster.
+15. **Three changed tests are as strict as before.**
+    - *Power loss.* The two moved tests differ only in the file system's constructor. Its mutex excludes a clone only during `Lock` and `ReuseForWrite`, and the crash points are drawn before it is taken.
+    - *Two R18 mutants.* The edits are the same, and the 200 seeds include the earlier 40. The named test must fail with its mutant and pass without it.
+      The random seeds no longer have to reach a copy from a replica that has not caught up, so only that storage test is known to cover it.
+    - *Deployment.* The content, the mode and every assertion are the same.
+
+Reading found no defect in the staging pages, the marker syncs, the log sweeps, the object codec or the part boundaries. Pacing ends before
+`Close` waits, and its floor lets a full disk reclaim space. One doubt was not measured: the flush throttle keeps its rate for a shard's whole flush.
+After an idle period, that is 4 MiB/s for up to 8 s. A release waits for it while the shard serves, and a burst of 128 MiB of log meanwhile would get writes refused as overload.
