@@ -65,8 +65,7 @@ Flushes are now spread over a quarter of their period. A merge runs at 8 MiB/s w
 accumulate. At 35,000 creates/s of 4 KiB, the p99 fell from 30.5, 20.6 and 20.7 ms to 18.6, 18.7 and 19.3 ms. The merges share one throttle,
 so slow ones also delay an urgent one until their own shards fall behind. That was not measured.
 
-The tail is not solved. With 10 million objects, the p99 at 50,000/s is 36–49 ms, and the baseline's sweep stays within 25 ms
-up to a rate at least as high. Pacing bought CPU time with latency.
+That left a p99 of 36–49 ms at 50,000/s with 10 million objects, which was blamed on pacing. [tail-latency.md](tail-latency.md) has the real causes.
 
 ## What did not help
 

@@ -16,6 +16,7 @@ The three were fixed together, so their separate gains are unknown. The second a
 The p99 alternated between 62 and 141 ms from one second to the next. The suspects were ours: the step of cluster time, the storage servers' heartbeats and a gateway's
 traffic samples all have a period of 2 s. But the owners' queues did not grow during a stall, and the time to refuse a TCP connection rose at the same moment on every kind
 of machine. With every Tenure process killed, that time still had a peak at the same phase. So it belongs to the machines.
+The likely cause is the guest's reporting of free pages to its host, which has a period of 2 s ([tail-latency.md](tail-latency.md)).
 
 ## Left open
 
