@@ -21,8 +21,8 @@ linters:
     - unconvert
     - wastedassign
   settings:
-    # Protocol packages must run deterministically in the simulator: see internal/sched/runtime.go.
-    # internal/sched/rules_test.go checks the statements that no linter covers.
+    # Protocol packages must run deterministically in the simulator: see internal/platform/sched/runtime.go.
+    # internal/platform/sched/rules_test.go checks the statements that no linter covers.
     depguard:
       rules:
         protocol:
@@ -66,7 +66,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [depguard, forbidigo]
-        path-except: ^internal/(backend/(client|replication|localstore|wire)|clustermap|collector|commitlog|controller|extent|gateway|index|mapstore|metadata|role|storage)/
+        path-except: ^internal/(backend/(client|replication|localstore|backendrpc)/|cluster/|controller/|gateway/[a-z_]+\.go|metadata/|node/role/|storage/)
       - linters: [depguard, forbidigo, funlen]
         path: _test\.go$
 

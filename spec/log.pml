@@ -1,6 +1,6 @@
 /*
  * Commit, truncation, seal and replay: R4-R7, R9 and R10 of docs/architecture.md.
- * The implementation is internal/commitlog.
+ * The implementation is internal/metadata/commitlog.
  *
  * Backend abstraction. A read of a key returns:
  *   - absent, if no put of the key has begun;

@@ -1,6 +1,6 @@
 /*
  * Controller election and map publication: R12 and R13 of docs/architecture.md.
- * The implementation is internal/mapstore.
+ * The implementation is internal/cluster/mapstore.
  *
  * The backend abstraction is that of log.pml. Each candidate has one ballot,
  * equal to its process ID, and the candidates start in any order. A proposal's

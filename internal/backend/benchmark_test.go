@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 )
 
 const indexValueBytes = 64 << 10

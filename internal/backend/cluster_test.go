@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/backend/placement"
 	"tenure/internal/backend/replication"
-	"tenure/internal/backend/wire"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -109,11 +109,11 @@ func (c *testCluster) restartServer(index int, disk *localstore.MemoryDisk) {
 	c.startServer(index)
 }
 
-func (c *testCluster) getStatus(index int) *wire.Status {
+func (c *testCluster) getStatus(index int) *backendrpc.Status {
 	return new(c.servers[index].server.GetStatus())
 }
 
-func (c *testCluster) waitForAllServers(timeout time.Duration, predicate func(status *wire.Status) bool) {
+func (c *testCluster) waitForAllServers(timeout time.Duration, predicate func(status *backendrpc.Status) bool) {
 	c.t.Helper()
 	isFailing := func(node *testServer) bool { return !node.IsCrashed() && !predicate(new(node.server.GetStatus())) }
 	for deadline := c.Now() + timeout; slices.ContainsFunc(c.servers, isFailing); c.Sleep(timeout / 200) {
@@ -126,7 +126,7 @@ func (c *testCluster) waitForAllServers(timeout time.Duration, predicate func(st
 
 func (c *testCluster) waitForCatchUp(timeout time.Duration) {
 	c.t.Helper()
-	c.waitForAllServers(timeout, (*wire.Status).IsCaughtUp)
+	c.waitForAllServers(timeout, (*backendrpc.Status).IsCaughtUp)
 }
 
 // isolateServer blocks every link of a server, and returns the function that unblocks them.
@@ -146,21 +146,21 @@ func (c *testCluster) isolateServer(index int) (heal func()) {
 }
 
 // getRoute returns the Route for a raw request to a server.
-func (c *testCluster) getRoute(index int) wire.Route {
+func (c *testCluster) getRoute(index int) backendrpc.Route {
 	layout, err := placement.New(c.topology)
 	require.NoError(c.t, err)
 	return layout.GetRoute(index)
 }
 
 // getFromReplica reads key from one replica.
-func (c *testCluster) getFromReplica(index int, partition backend.Partition, key string) (*wire.GetReply, error) {
-	request := &wire.GetRequest{Route: c.getRoute(index), Key: encodeKey(c.t, partition, key)}
-	return wire.Get.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].Address, time.Second, request)
+func (c *testCluster) getFromReplica(index int, partition backend.Partition, key string) (*backendrpc.GetReply, error) {
+	request := &backendrpc.GetRequest{Route: c.getRoute(index), Key: encodeKey(c.t, partition, key)}
+	return backendrpc.Get.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].Address, time.Second, request)
 }
 
 // putOnReplica writes key to one replica, as a put that then fails does.
 func (c *testCluster) putOnReplica(index int, partition backend.Partition, key string, version uint64, value string) {
 	request := newPutRequest(c.getRoute(index), encodeKey(c.t, partition, key), version, value)
-	_, err := wire.Put.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].Address, time.Second, request)
+	_, err := backendrpc.Put.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].Address, time.Second, request)
 	require.NoError(c.t, err)
 }

@@ -12,14 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/pebblestore"
 	"tenure/internal/backend/replication"
-	"tenure/internal/backend/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/rpc/tcp"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/rpc/tcp"
+	"tenure/internal/platform/sched"
 )
 
 func newTransport(t testing.TB) *tcp.Transport {
@@ -141,7 +141,7 @@ func checkListBounds(t *testing.T, store backend.Backend, partition backend.Part
 
 // checkPagingAndDeletion lists across more values, and then more tombstones, than one reply holds.
 func checkPagingAndDeletion(t *testing.T, store backend.Backend, runtime sched.Runtime, partition backend.Partition) {
-	keys := formatKeys("log/", wire.MaxPageEntries+100)
+	keys := formatKeys("log/", backendrpc.MaxPageEntries+100)
 	require.NoError(t, sched.RunParallel(runtime, len(keys), 64, func(index int) error { return store.Put(partition, keys[index], nil) }))
 	actual, err := store.List(partition, "log/", "", len(keys)+1)
 	require.NoError(t, err)

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/wire"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -67,7 +67,7 @@ func TestAntiEntropyRepairsMissedPutsAndDeletes(t *testing.T) {
 		putKeys(t, c.client, logPartition, newKeys...)
 		c.Sleep(10 * c.options.TombstoneRetention)
 		heal()
-		c.waitForAllServers(time.Minute, func(status *wire.Status) bool { return status.KeyCount == 30 && status.TombstoneCount == 0 })
+		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.KeyCount == 30 && status.TombstoneCount == 0 })
 		requireKeys(t, c.client, logPartition, newKeys)
 	})
 }
@@ -95,7 +95,7 @@ func TestTombstonesLevelOffEvenWithDeadPeer(t *testing.T) {
 		churnLog(c, "degraded/", 4*time.Minute)
 		require.Less(t, c.getStatus(1).TombstoneCount, int64(2*tombstoneLimit))
 		c.startServer(0)
-		c.waitForAllServers(time.Minute, func(status *wire.Status) bool { return status.DiskUsedBytes == emptyBytes })
+		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.DiskUsedBytes == emptyBytes })
 	})
 }
 
@@ -104,13 +104,13 @@ func TestFullDiskRefusesValuesButServesReadsAndDeletes(t *testing.T) {
 		c.servers[0].disk.SetFull(true)
 		putKeys(t, c.client, logPartition, "a", "b")
 		c.servers[1].disk.SetFull(true)
-		require.ErrorIs(t, c.client.Put(controlPartition, "c", nil), wire.ErrDiskFull)
+		require.ErrorIs(t, c.client.Put(controlPartition, "c", nil), backendrpc.ErrDiskFull)
 		require.NoError(t, c.client.Delete(logPartition, "a"))
 		requireKeys(t, c.client, logPartition, []string{"b"})
 		c.servers[0].disk.SetFull(false)
 		c.servers[1].disk.SetFull(false)
 		putKeys(t, c.client, controlPartition, "c")
-		c.waitForAllServers(time.Minute, func(status *wire.Status) bool { return status.KeyCount == 2 })
+		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.KeyCount == 2 })
 	})
 }
 
@@ -123,14 +123,14 @@ func TestCorruptValueIsAnErrorUntilPeerRepairsIt(t *testing.T) {
 			c.servers[index].disk.CorruptValues(backend.ClassIndex)
 			for _, key := range keys {
 				_, err := c.getFromReplica(index, indexPartition, key)
-				require.ErrorIs(t, err, wire.ErrCorrupt)
+				require.ErrorIs(t, err, backendrpc.ErrCorrupt)
 			}
 			require.EqualValues(t, len(keys), c.getStatus(index).CorruptKeyCount)
 		}
 		value, err := backend.GetReferenced(c.client, indexPartition, keys[0], false)
 		require.NoError(t, err)
 		require.Equal(t, keys[0], string(value))
-		c.waitForAllServers(time.Minute, func(status *wire.Status) bool { return status.CorruptKeyCount == 0 })
+		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.CorruptKeyCount == 0 })
 		c.crashServer(2)
 		requireKeys(t, c.client, indexPartition, keys)
 	})

@@ -9,9 +9,9 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
-	"tenure/internal/backend/wire"
-	"tenure/internal/rpc"
+	"tenure/internal/platform/rpc"
 )
 
 // callWithRawRequest sends message undecoded, and decodes it as a reply too.
@@ -32,15 +32,15 @@ func FuzzRequests(f *testing.F) {
 		call    func(*testCluster, string, []byte) error
 		example msgp.Marshaler
 	}{
-		{"put", callWithRawRequest[wire.WriteReply], newPutRequest(route, key, 1, "")},
-		{"delete", callWithRawRequest[wire.WriteReply], &wire.DeleteRequest{Route: route, Version: 1, Keys: []string{key}}},
-		{"get", callWithRawRequest[wire.GetReply], &wire.GetRequest{Route: route, Key: key, Offset: 1, Length: 9}},
-		{"list", callWithRawRequest[wire.ListReply], &wire.ListRequest{Route: route, Start: key, End: "\x02", Limit: 1}},
-		{"announce", callWithRawRequest[rpc.Empty], &wire.AnnounceRequest{Route: route, SenderIndex: 1}},
-		{"get_digests", callWithRawRequest[wire.DigestsReply], &wire.DigestsRequest{Route: route, Groups: []uint16{767}}},
-		{"diff", callWithRawRequest[wire.DiffReply], &wire.DiffRequest{Route: route, Group: uint16(layout.LocateGroup(key))}},
-		{"fetch", callWithRawRequest[wire.FetchReply], &wire.FetchRequest{Route: route, Keys: []string{key}}},
-		{"repair", callWithRawRequest[rpc.Empty], &wire.RepairRequest{Route: route, Tombstones: []wire.Entry{{Key: key, Stamp: wire.Stamp{Version: 1, Deleted: true}}}}},
+		{"put", callWithRawRequest[backendrpc.WriteReply], newPutRequest(route, key, 1, "")},
+		{"delete", callWithRawRequest[backendrpc.WriteReply], &backendrpc.DeleteRequest{Route: route, Version: 1, Keys: []string{key}}},
+		{"get", callWithRawRequest[backendrpc.GetReply], &backendrpc.GetRequest{Route: route, Key: key, Offset: 1, Length: 9}},
+		{"list", callWithRawRequest[backendrpc.ListReply], &backendrpc.ListRequest{Route: route, Start: key, End: "\x02", Limit: 1}},
+		{"announce", callWithRawRequest[rpc.Empty], &backendrpc.AnnounceRequest{Route: route, SenderIndex: 1}},
+		{"get_digests", callWithRawRequest[backendrpc.DigestsReply], &backendrpc.DigestsRequest{Route: route, Groups: []uint16{767}}},
+		{"diff", callWithRawRequest[backendrpc.DiffReply], &backendrpc.DiffRequest{Route: route, Group: uint16(layout.LocateGroup(key))}},
+		{"fetch", callWithRawRequest[backendrpc.FetchReply], &backendrpc.FetchRequest{Route: route, Keys: []string{key}}},
+		{"repair", callWithRawRequest[rpc.Empty], &backendrpc.RepairRequest{Route: route, Tombstones: []backendrpc.Entry{{Key: key, Stamp: backendrpc.Stamp{Version: 1, Deleted: true}}}}},
 	}
 	for index, method := range methods {
 		message, err := method.example.MarshalMsg(nil)
@@ -63,16 +63,16 @@ func FuzzRequests(f *testing.F) {
 
 func TestInvalidCallsAreRefused(t *testing.T) {
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
-		require.ErrorIs(t, c.client.Put(backend.Partition{Name: "a\x00b"}, "key", nil), wire.ErrInvalidRequest)
-		require.ErrorIs(t, c.client.Put(backend.Partition{Class: 3}, "key", nil), wire.ErrInvalidRequest)
-		require.ErrorIs(t, c.client.Delete(logPartition, strings.Repeat("k", wire.MaxKeyBytes)), wire.ErrInvalidRequest)
+		require.ErrorIs(t, c.client.Put(backend.Partition{Name: "a\x00b"}, "key", nil), backendrpc.ErrInvalidRequest)
+		require.ErrorIs(t, c.client.Put(backend.Partition{Class: 3}, "key", nil), backendrpc.ErrInvalidRequest)
+		require.ErrorIs(t, c.client.Delete(logPartition, strings.Repeat("k", backendrpc.MaxKeyBytes)), backendrpc.ErrInvalidRequest)
 		_, _, err := c.client.Get(logPartition, "key", backend.GetOptions{Length: 1})
-		require.ErrorIs(t, err, wire.ErrInvalidRequest)
+		require.ErrorIs(t, err, backendrpc.ErrInvalidRequest)
 
 		request := newPutRequest(c.getRoute(0), encodeKey(t, logPartition, "key"), 1, "value")
 		request.Entry.Stamp.Checksum++
-		_, err = wire.Put.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetName(), time.Second, request)
-		require.ErrorIs(t, err, wire.ErrCorrupt)
+		_, err = backendrpc.Put.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetName(), time.Second, request)
+		require.ErrorIs(t, err, backendrpc.ErrCorrupt)
 		require.Zero(t, c.getStatus(0).KeyCount)
 	})
 }

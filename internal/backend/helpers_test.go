@@ -7,21 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
-	"tenure/internal/backend/wire"
-	"tenure/internal/buffer"
-	"tenure/internal/rpc"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
 )
 
 func encodeKey(t testing.TB, partition backend.Partition, key string) string {
-	encoded, err := wire.EncodeKey(partition, key)
+	encoded, err := backendrpc.EncodeKey(partition, key)
 	require.NoError(t, err)
 	return encoded
 }
 
-func newPutRequest(route wire.Route, encodedKey string, version uint64, value string) *wire.PutRequest {
-	return &wire.PutRequest{
+func newPutRequest(route backendrpc.Route, encodedKey string, version uint64, value string) *backendrpc.PutRequest {
+	return &backendrpc.PutRequest{
 		Route:      route,
-		Entry:      wire.Entry{Key: encodedKey, Stamp: wire.Stamp{Version: version, Checksum: wire.ComputeChecksum([]byte(value))}},
+		Entry:      backendrpc.Entry{Key: encodedKey, Stamp: backendrpc.Stamp{Version: version, Checksum: backendrpc.ComputeChecksum([]byte(value))}},
 		Attachment: rpc.Attachment{Data: buffer.Wrap([]byte(value))},
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
-	"tenure/internal/backend/wire"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -65,7 +65,7 @@ func TestWideColumnListsOnlyWithinOneRow(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []client.Location{start}, actual)
 		_, err = c.client.ListRange(start, client.Location{Partition: indexPartition}, 10)
-		require.ErrorIs(t, err, wire.ErrInvalidRequest)
+		require.ErrorIs(t, err, backendrpc.ErrInvalidRequest)
 	})
 }
 
@@ -102,8 +102,8 @@ func TestWideColumnBreaksTiesByValue(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "c", string(reply.Data.GetBytes()))
 		}
-		request := &wire.DeleteRequest{Route: c.getRoute(0), Version: 5, Keys: []string{encodeKey(t, logPartition, "key")}}
-		_, err := wire.Delete.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetName(), time.Second, request)
+		request := &backendrpc.DeleteRequest{Route: c.getRoute(0), Version: 5, Keys: []string{encodeKey(t, logPartition, "key")}}
+		_, err := backendrpc.Delete.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetName(), time.Second, request)
 		require.NoError(t, err)
 		c.servers[1].Pause()
 		requireAbsent(t, c.client, logPartition, "key")

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/wire"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -26,10 +26,10 @@ func TestReplicaAnswersOnlyAfterMergingBothPeers(t *testing.T) {
 		for _, disk := range []*localstore.MemoryDisk{localstore.NewMemoryDisk(), oldDisk} {
 			c.restartServer(0, disk)
 			_, _, err := reader.Get(logPartition, "fence", backend.GetOptions{})
-			require.ErrorIs(t, err, wire.ErrCatchingUp)
+			require.ErrorIs(t, err, backendrpc.ErrCatchingUp)
 			_, err = reader.List(logPartition, "", "", 1)
-			require.ErrorIs(t, err, wire.ErrCatchingUp)
-			require.ErrorIs(t, reader.Put(controlPartition, "key", nil), wire.ErrCatchingUp)
+			require.ErrorIs(t, err, backendrpc.ErrCatchingUp)
+			require.ErrorIs(t, reader.Put(controlPartition, "key", nil), backendrpc.ErrCatchingUp)
 		}
 		c.servers[1].Resume()
 		c.waitForCatchUp(2 * time.Second)
@@ -62,12 +62,12 @@ func TestAcknowledgementFromLostDiskDoesNotCount(t *testing.T) {
 
 func TestDelayedAnnouncementIsNotRecorded(t *testing.T) {
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
-		announcement := &wire.AnnounceRequest{Route: c.getRoute(1), SenderIndex: 0, BootID: c.getStatus(0).BootID}
+		announcement := &backendrpc.AnnounceRequest{Route: c.getRoute(1), SenderIndex: 0, BootID: c.getStatus(0).BootID}
 		c.restartServer(0, localstore.NewMemoryDisk())
 		c.waitForCatchUp(time.Second)
 		c.servers[0].Pause()
 		for range 2 {
-			_, err := wire.Announce.Call(c.clientProcess.GetEndpoint(), c.servers[1].GetName(), 2*time.Second, announcement)
+			_, err := backendrpc.Announce.Call(c.clientProcess.GetEndpoint(), c.servers[1].GetName(), 2*time.Second, announcement)
 			require.Error(t, err)
 			reply, err := c.getFromReplica(1, logPartition, "key")
 			require.NoError(t, err)
@@ -116,7 +116,7 @@ func TestCatchUpThrottlesOnlyIndexValues(t *testing.T) {
 		require.NoError(t, err)
 		c.Sleep(4 * time.Second)
 		_, err = c.getFromReplica(0, indexPartition, "key/000000")
-		require.ErrorIs(t, err, wire.ErrCatchingUp)
+		require.ErrorIs(t, err, backendrpc.ErrCatchingUp)
 		c.waitForCatchUp(3 * time.Second)
 		require.EqualValues(t, 2*valueCount*valueBytes, c.getStatus(0).FetchedBytes)
 	})
@@ -124,7 +124,7 @@ func TestCatchUpThrottlesOnlyIndexValues(t *testing.T) {
 
 func TestCatchUpTransfersOnlyDifferences(t *testing.T) {
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
-		putKeys(t, c.client, indexPartition, formatKeys("old/", 2*wire.MaxPageEntries)...)
+		putKeys(t, c.client, indexPartition, formatKeys("old/", 2*backendrpc.MaxPageEntries)...)
 		c.Sleep(10 * time.Millisecond)
 		c.crashServer(0)
 		putKeys(t, c.client, indexPartition, formatKeys("new/", 5)...)
@@ -196,12 +196,12 @@ func TestDiskOfAnotherServerOrTopologyIsRefused(t *testing.T) {
 		ownDisk := c.servers[0].disk
 		c.crashServer(0)
 		c.servers[0].disk = c.servers[1].disk.Clone()
-		require.ErrorIs(t, c.tryStartServer(0), wire.ErrTopologyMismatch)
+		require.ErrorIs(t, c.tryStartServer(0), backendrpc.ErrTopologyMismatch)
 		c.crashServer(0)
 		c.servers[0].disk, c.topology.Model = ownDisk, backend.ModelWideColumn
-		require.ErrorIs(t, c.tryStartServer(0), wire.ErrTopologyMismatch)
+		require.ErrorIs(t, c.tryStartServer(0), backendrpc.ErrTopologyMismatch)
 		misconfigured, _ := c.startClient("misconfigured", client.GetDefaultOptions())
-		require.ErrorIs(t, misconfigured.Put(logPartition, "key", nil), wire.ErrTopologyMismatch)
+		require.ErrorIs(t, misconfigured.Put(logPartition, "key", nil), backendrpc.ErrTopologyMismatch)
 	})
 }
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/config"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/sigv4"
+	"tenure/internal/node/config"
 	"tenure/internal/object"
-	"tenure/internal/sigv4"
 )
 
 func newKeyCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/admin"
 	"tenure/internal/node"
+	"tenure/internal/node/admin"
 )
 
 // adminContext is what an administration command runs with.

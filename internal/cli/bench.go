@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tenure/internal/bench"
+	"tenure/internal/tools/bench"
 )
 
 const (

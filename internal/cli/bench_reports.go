@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/bench"
+	"tenure/internal/tools/bench"
 )
 
 func newBenchMergeCommand() *cobra.Command {

@@ -12,12 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/admin"
-	"tenure/internal/bench"
-	"tenure/internal/config"
-	"tenure/internal/localcluster"
+	"tenure/internal/cli/localcluster"
 	"tenure/internal/node"
-	"tenure/internal/s3client"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
+	"tenure/internal/tools/bench"
+	"tenure/internal/tools/s3client"
 )
 
 // targetFlags selects the S3 store that bench and verify use.

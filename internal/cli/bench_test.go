@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/s3client/s3mock"
+	"tenure/internal/tools/s3client/s3mock"
 )
 
 // runBench returns the exit status and the combined output of "tenure bench".

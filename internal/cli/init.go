@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/config"
+	"tenure/internal/node/config"
 )
 
 // defaultBackendCount limits the backend servers that --hosts places, since their number cannot change later.

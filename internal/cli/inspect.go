@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/admin"
+	"tenure/internal/node/admin"
 )
 
 const progressInterval = time.Second

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/config"
 	"tenure/internal/node"
+	"tenure/internal/node/config"
 )
 
 func newRoleCommand(role config.Role, summary string) *cobra.Command {

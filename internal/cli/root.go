@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/config"
+	"tenure/internal/node/config"
 )
 
 // defaultDirectory is where `tenure up` keeps its cluster, and where other commands look for a configuration.

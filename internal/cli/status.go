@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/admin"
-	"tenure/internal/config"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tenure/internal/config"
-	"tenure/internal/localcluster"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/node/config"
 )
 
 // upReadyTimeout is generous because backend servers compare their contents at every start.

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tenure/internal/bench"
-	"tenure/internal/verify"
+	"tenure/internal/tools/bench"
+	"tenure/internal/tools/verify"
 )
 
 type verifyFlags struct {

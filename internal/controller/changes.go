@@ -3,18 +3,18 @@ package controller
 import (
 	"fmt"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
-	metadatawire "tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
-	"tenure/internal/rpc"
+	"tenure/internal/platform/rpc"
 )
 
-// reservedOutcomeCount is the part of wire.MaxOutcomeCount that S3 requests cannot use, so that they never lock operators out.
+// reservedOutcomeCount is the part of controllerrpc.MaxOutcomeCount that S3 requests cannot use, so that they never lock operators out.
 const reservedOutcomeCount = 1000
 
 // handleChange decides change, or replays its outcome (R15).
-func (t *term) handleChange(change *wire.Change) (*wire.Reply, error) {
+func (t *term) handleChange(change *controllerrpc.Change) (*controllerrpc.Reply, error) {
 	if err := change.Validate(); err != nil {
 		return nil, err
 	}
@@ -30,20 +30,20 @@ func (t *term) handleChange(change *wire.Change) (*wire.Reply, error) {
 		return nil, fmt.Errorf("%w: the deletion of bucket %q is undecided", object.ErrUnavailable, change.Name)
 	}
 	if outcome.Request != change.Request {
-		return &wire.Reply{MapVersion: published.Version, Refusal: object.ErrRequestMismatch.Code}, nil
+		return &controllerrpc.Reply{MapVersion: published.Version, Refusal: object.ErrRequestMismatch.Code}, nil
 	}
-	isSetting := change.Kind == wire.SetWriteRules || change.Kind == wire.SetLifecycleRules
+	isSetting := change.Kind == controllerrpc.SetWriteRules || change.Kind == controllerrpc.SetLifecycleRules
 	if isSetting && outcome.ErrorCode == "" {
 		if err := t.waitForOwners(published, change); err != nil {
 			return nil, err
 		}
 	}
-	return &wire.Reply{MapVersion: published.Version, Refusal: outcome.ErrorCode}, nil
+	return &controllerrpc.Reply{MapVersion: published.Version, Refusal: outcome.ErrorCode}, nil
 }
 
 // waitForOwners returns once every owner uses a map that includes change, as published does.
 // It remembers a success, which a retry needs if the check outlasted the client's attempt.
-func (t *term) waitForOwners(published *clustermap.Map, change *wire.Change) error {
+func (t *term) waitForOwners(published *clustermap.Map, change *controllerrpc.Change) error {
 	bucket, enforced := published.FindBucketByName(change.Name), t.enforced.Load()
 	if bucket == nil || enforced != nil && enforced.FindOutcome(change.Request.ID) != nil {
 		return nil
@@ -57,7 +57,7 @@ func (t *term) waitForOwners(published *clustermap.Map, change *wire.Change) err
 
 // checkBucket succeeds once every owner uses a map of at least version.
 func (t *term) checkBucket(bucket clustermap.BucketID, version clustermap.Version) (empty bool, err error) {
-	empty, err = metadatawire.CheckBucket(t.dependencies.Endpoint, t.dependencies.Watcher, bucket, version, t.options.BarrierTimeout)
+	empty, err = metadatarpc.CheckBucket(t.dependencies.Endpoint, t.dependencies.Watcher, bucket, version, t.options.BarrierTimeout)
 	if err != nil {
 		return false, fmt.Errorf("%w: check bucket ID=%d: %s", object.ErrUnavailable, bucket, err.Error())
 	}
@@ -65,11 +65,11 @@ func (t *term) checkBucket(bucket clustermap.BucketID, version clustermap.Versio
 }
 
 // commitChange returns a published map that holds the outcome of change, unless a deletion is still undecided.
-func (t *term) commitChange(change *wire.Change) (*clustermap.Map, error) {
+func (t *term) commitChange(change *controllerrpc.Change) (*clustermap.Map, error) {
 	// Condemning a bucket pauses its requests, so a bucket that holds objects is refused without that.
 	var occupied clustermap.BucketID
 	current := t.getMap()
-	if bucket := current.FindBucketByName(change.Name); change.Kind == wire.DeleteBucket && bucket != nil && !bucket.Condemned {
+	if bucket := current.FindBucketByName(change.Name); change.Kind == controllerrpc.DeleteBucket && bucket != nil && !bucket.Condemned {
 		empty, err := t.checkBucket(bucket.ID, current.Version)
 		if err != nil {
 			return nil, err
@@ -94,9 +94,9 @@ func (t *term) commitChange(change *wire.Change) (*clustermap.Map, error) {
 }
 
 // decideChange records an outcome or condemns a bucket. It returns an error if it can do neither now.
-func (t *term) decideChange(draft *clustermap.Draft, change *wire.Change, occupied clustermap.BucketID) error {
-	outcomeLimit := wire.MaxOutcomeCount
-	if change.Kind <= wire.SetLifecycleRules {
+func (t *term) decideChange(draft *clustermap.Draft, change *controllerrpc.Change, occupied clustermap.BucketID) error {
+	outcomeLimit := controllerrpc.MaxOutcomeCount
+	if change.Kind <= controllerrpc.SetLifecycleRules {
 		outcomeLimit -= reservedOutcomeCount
 	}
 	bucket := draft.FindBucketByName(change.Name)
@@ -106,8 +106,8 @@ func (t *term) decideChange(draft *clustermap.Draft, change *wire.Change, occupi
 		return fmt.Errorf("%w: the request is older than margin=%s", object.ErrUnavailable, t.options.StampMargin)
 	case len(draft.Outcomes) >= outcomeLimit:
 		return fmt.Errorf("%w: %d bucket operations were made within the retry window", object.ErrUnavailable, len(draft.Outcomes))
-	case change.Kind == wire.DeleteBucket && bucket != nil && bucket.Condemned:
-	case change.Kind == wire.DeleteBucket && bucket != nil && bucket.ID != occupied:
+	case change.Kind == controllerrpc.DeleteBucket && bucket != nil && bucket.Condemned:
+	case change.Kind == controllerrpc.DeleteBucket && bucket != nil && bucket.ID != occupied:
 		condemned := *bucket
 		condemned.Condemned, condemned.Deletion = true, change.Request
 		draft.UpdateBucket(condemned)
@@ -127,36 +127,36 @@ func (t *term) getOutcomeCutoff(draft *clustermap.Draft) clustermap.ClusterTime 
 	return draft.ClusterTime.Add(-t.options.OutcomeRetention - t.options.StampMargin - t.options.getMaxTimeAdvance())
 }
 
-func (t *term) applyChange(draft *clustermap.Draft, change *wire.Change) *rpc.Error {
+func (t *term) applyChange(draft *clustermap.Draft, change *controllerrpc.Change) *rpc.Error {
 	if change.ExceedsTotalSettings(&draft.Map) {
-		return wire.ErrLimitReached
+		return controllerrpc.ErrLimitReached
 	}
 	switch change.Kind {
-	case wire.PutAccessKey, wire.DeleteAccessKey:
+	case controllerrpc.PutAccessKey, controllerrpc.DeleteAccessKey:
 		return applyAccessKeyChange(draft, change)
-	case wire.DrainServer, wire.CancelDrain, wire.DeclareLost:
+	case controllerrpc.DrainServer, controllerrpc.CancelDrain, controllerrpc.DeclareLost:
 		return applyDrainChange(draft, change)
 	default:
 		return applyBucketChange(draft, change, t.runtime.GetWallTime().UnixMilli())
 	}
 }
 
-func applyBucketChange(draft *clustermap.Draft, change *wire.Change, wallTime int64) *rpc.Error {
+func applyBucketChange(draft *clustermap.Draft, change *controllerrpc.Change, wallTime int64) *rpc.Error {
 	bucket := draft.FindBucketByName(change.Name)
 	switch {
-	case change.Kind == wire.CreateBucket && bucket != nil:
+	case change.Kind == controllerrpc.CreateBucket && bucket != nil:
 		return object.ErrBucketExists
-	case change.Kind == wire.CreateBucket && len(draft.Buckets) >= wire.MaxBucketCount:
+	case change.Kind == controllerrpc.CreateBucket && len(draft.Buckets) >= controllerrpc.MaxBucketCount:
 		return object.ErrTooManyBuckets
-	case change.Kind == wire.CreateBucket:
+	case change.Kind == controllerrpc.CreateBucket:
 		draft.CreateBucket(change.Name, wallTime)
 	case bucket == nil:
 		return object.ErrNoSuchBucket
-	case change.Kind == wire.DeleteBucket:
+	case change.Kind == controllerrpc.DeleteBucket:
 		return object.ErrBucketNotEmpty
 	default:
 		changed := *bucket
-		if change.Kind == wire.SetWriteRules {
+		if change.Kind == controllerrpc.SetWriteRules {
 			changed.WriteRules = change.WriteRules
 		} else {
 			changed.LifecycleRules = change.LifecycleRules
@@ -166,32 +166,32 @@ func applyBucketChange(draft *clustermap.Draft, change *wire.Change, wallTime in
 	return nil
 }
 
-func applyAccessKeyChange(draft *clustermap.Draft, change *wire.Change) *rpc.Error {
+func applyAccessKeyChange(draft *clustermap.Draft, change *controllerrpc.Change) *rpc.Error {
 	exists := draft.FindAccessKey(change.Name) != nil
 	switch {
-	case change.Kind == wire.DeleteAccessKey && !exists:
-		return wire.ErrNoSuchAccessKey
-	case change.Kind == wire.DeleteAccessKey:
+	case change.Kind == controllerrpc.DeleteAccessKey && !exists:
+		return controllerrpc.ErrNoSuchAccessKey
+	case change.Kind == controllerrpc.DeleteAccessKey:
 		draft.RemoveAccessKey(change.Name)
-	case !exists && len(draft.AccessKeys) >= wire.MaxAccessKeyCount:
-		return wire.ErrLimitReached
+	case !exists && len(draft.AccessKeys) >= controllerrpc.MaxAccessKeyCount:
+		return controllerrpc.ErrLimitReached
 	default:
 		draft.PutAccessKey(*change.AccessKey)
 	}
 	return nil
 }
 
-func applyDrainChange(draft *clustermap.Draft, change *wire.Change) *rpc.Error {
+func applyDrainChange(draft *clustermap.Draft, change *controllerrpc.Change) *rpc.Error {
 	isStorageServer, drained := draft.FindStorageServer(change.Name) != nil, draft.IsDrained(change.Name)
 	switch {
-	case !isStorageServer && (change.Kind == wire.DeclareLost || !drained && draft.FindMemberByName(change.Name) == nil):
-		return wire.ErrNoSuchServer
-	case change.Kind != wire.CancelDrain && !drained && len(draft.DrainedNames) >= wire.MaxDrainedNameCount:
-		return wire.ErrLimitReached
-	case change.Kind == wire.DeclareLost:
+	case !isStorageServer && (change.Kind == controllerrpc.DeclareLost || !drained && draft.FindMemberByName(change.Name) == nil):
+		return controllerrpc.ErrNoSuchServer
+	case change.Kind != controllerrpc.CancelDrain && !drained && len(draft.DrainedNames) >= controllerrpc.MaxDrainedNameCount:
+		return controllerrpc.ErrLimitReached
+	case change.Kind == controllerrpc.DeclareLost:
 		draft.DeclareLost(change.Name)
 	default:
-		draft.SetDrained(change.Name, change.Kind == wire.DrainServer)
+		draft.SetDrained(change.Name, change.Kind == controllerrpc.DrainServer)
 	}
 	return nil
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/object"
 )
 
@@ -54,8 +54,8 @@ func TestOutcomesExpireAfterRetentionAndStaleRequestsAreRefused(t *testing.T) {
 		c.Sleep(c.options.StampMargin + 2*c.options.ClusterTimeStep)
 		require.Empty(t, c.getMap().Outcomes)
 
-		late := &wire.Change{Request: outcome.Request, StampedAt: outcome.DecidedAt, Kind: wire.CreateBucket, Name: "late"}
-		_, err := wire.Execute.Call(c.observer.GetEndpoint(), "metadata-0", time.Second, &wire.Request{Change: late})
+		late := &controllerrpc.Change{Request: outcome.Request, StampedAt: outcome.DecidedAt, Kind: controllerrpc.CreateBucket, Name: "late"}
+		_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), "metadata-0", time.Second, &controllerrpc.Request{Change: late})
 		require.ErrorIs(t, err, object.ErrUnavailable)
 		require.Nil(t, c.getMap().FindBucketByName("late"))
 	})
@@ -71,10 +71,10 @@ func TestLatestRetryOfABucketOperationNeverAppliesTwice(t *testing.T) {
 		outcome := c.getMap().Outcomes[0]
 		require.NoError(t, c.getClient().DeleteBucket(newCaller("delete"), bucketName))
 		stamp := outcome.DecidedAt.Add(c.options.OutcomeRetention + 2*c.options.ClusterTimeStep)
-		retry := &wire.Request{Change: &wire.Change{Request: outcome.Request, StampedAt: stamp, Kind: wire.CreateBucket, Name: bucketName}}
+		retry := &controllerrpc.Request{Change: &controllerrpc.Change{Request: outcome.Request, StampedAt: stamp, Kind: controllerrpc.CreateBucket, Name: bucketName}}
 		var err error
 		for ; err == nil; c.Sleep(c.options.ClusterTimeStep / 4) {
-			_, err = wire.Execute.Call(c.observer.GetEndpoint(), "metadata-0", time.Second, retry)
+			_, err = controllerrpc.Execute.Call(c.observer.GetEndpoint(), "metadata-0", time.Second, retry)
 			require.Nil(t, c.getMap().FindBucketByName(bucketName))
 		}
 		require.ErrorContains(t, err, "older than margin")
@@ -154,22 +154,22 @@ func TestAccessKeysAndInvalidChanges(t *testing.T) {
 		require.NoError(t, caller.PutAccessKey(key))
 		require.Equal(t, &key, c.getMap().FindAccessKey(key.ID))
 		require.NoError(t, caller.DeleteAccessKey(key.ID))
-		require.ErrorIs(t, caller.DeleteAccessKey(key.ID), wire.ErrNoSuchAccessKey)
-		require.ErrorIs(t, caller.DeclareServerLost("metadata-0"), wire.ErrNoSuchServer)
+		require.ErrorIs(t, caller.DeleteAccessKey(key.ID), controllerrpc.ErrNoSuchAccessKey)
+		require.ErrorIs(t, caller.DeclareServerLost("metadata-0"), controllerrpc.ErrNoSuchServer)
 
 		for _, err := range []error{
 			caller.CreateBucket(object.Caller{}, ""),
 			caller.PutAccessKey(clustermap.AccessKey{ID: "no-salt"}),
 			caller.SetWriteRules(object.Caller{}, bucketName, []clustermap.WriteRule{{}}),
-			caller.SetLifecycleRules(object.Caller{}, bucketName, make([]clustermap.LifecycleRule, wire.MaxRuleCount+1)),
+			caller.SetLifecycleRules(object.Caller{}, bucketName, make([]clustermap.LifecycleRule, controllerrpc.MaxRuleCount+1)),
 			caller.SetLifecycleRules(object.Caller{}, bucketName, []clustermap.LifecycleRule{{ExpirationDays: -1}}),
-			caller.SetLifecycleRules(object.Caller{}, bucketName, []clustermap.LifecycleRule{{Prefix: strings.Repeat("p", wire.MaxSettingBytes+1)}}),
+			caller.SetLifecycleRules(object.Caller{}, bucketName, []clustermap.LifecycleRule{{Prefix: strings.Repeat("p", controllerrpc.MaxSettingBytes+1)}}),
 		} {
-			require.ErrorIs(t, err, wire.ErrInvalidRequest)
+			require.ErrorIs(t, err, controllerrpc.ErrInvalidRequest)
 		}
 
 		_, err := c.metadata[c.findMember(true)].Submit(func(draft *clustermap.Draft) {
-			for index := range wire.MaxBucketCount - 1 {
+			for index := range controllerrpc.MaxBucketCount - 1 {
 				draft.CreateBucket(fmt.Sprint(index), 0)
 			}
 		})

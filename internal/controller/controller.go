@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"tenure/internal/backend"
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // Owner is the metadata server of the same process.
@@ -45,7 +45,7 @@ type Controller struct {
 	dependencies Dependencies
 	runtime      sched.Runtime
 	options      Options
-	router       *wire.Router
+	router       *controllerrpc.Router
 	detector     *detector
 	handoffs     handoffHistory
 	counters     counters
@@ -61,14 +61,14 @@ type Controller struct {
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Controller {
 	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
 	c := &Controller{
-		dependencies: dependencies, runtime: runtime, options: options, router: wire.NewRouter(endpoint, dependencies.Watcher),
+		dependencies: dependencies, runtime: runtime, options: options, router: controllerrpc.NewRouter(endpoint, dependencies.Watcher),
 		wakeElection: runtime.NewSignal(), wakeReporter: runtime.NewSignal(),
 	}
 	c.detector = newDetector(c)
-	wire.HandleAnnouncements(endpoint, dependencies.Watcher)
-	wire.Execute.Handle(endpoint, c.handleRequest)
-	wire.Probe.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*wire.ProbeReply, error)) {
-		respond(&wire.ProbeReply{Incarnation: c.detector.getSelf(), Leading: c.IsLeading(), ReachesBackend: c.detector.reachesBackend()}, nil)
+	controllerrpc.HandleAnnouncements(endpoint, dependencies.Watcher)
+	controllerrpc.Execute.Handle(endpoint, c.handleRequest)
+	controllerrpc.Probe.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*controllerrpc.ProbeReply, error)) {
+		respond(&controllerrpc.ProbeReply{Incarnation: c.detector.getSelf(), Leading: c.IsLeading(), ReachesBackend: c.detector.reachesBackend()}, nil)
 	})
 	dependencies.Owner.SetReportListener(c.wakeReporter.Notify)
 	dependencies.Watcher.Subscribe(func() {
@@ -96,12 +96,12 @@ func (c *Controller) IsLeading() bool { return c.term.Load() != nil }
 
 // Submit applies transition to the next map, and returns that map once it is
 // published. transition runs on the commit goroutine and must not block. Unless
-// this process leads, Submit returns wire.ErrNotController; a transition that
+// this process leads, Submit returns controllerrpc.ErrNotController; a transition that
 // has run by then may still take effect.
 func (c *Controller) Submit(transition func(*clustermap.Draft)) (*clustermap.Map, error) {
 	term := c.term.Load()
 	if term == nil {
-		return nil, wire.ErrNotController
+		return nil, controllerrpc.ErrNotController
 	}
 	return term.submitTransition(transition)
 }
@@ -141,7 +141,7 @@ func (c *Controller) runReports(ctx context.Context) {
 		if term := c.term.Load(); term != nil {
 			_, err = term.handleMemberReport(report)
 		} else {
-			_, err = c.router.Call(wire.Request{Member: report}, c.options.getCallTimeout())
+			_, err = c.router.Call(controllerrpc.Request{Member: report}, c.options.getCallTimeout())
 		}
 		if isInvalidRequest(err) && err.Error() != lastError {
 			lastError = err.Error()
@@ -152,7 +152,7 @@ func (c *Controller) runReports(ctx context.Context) {
 }
 
 // buildReport returns nil if the map reflects everything that the owner has to report.
-func (c *Controller) buildReport() *wire.MemberReport {
+func (c *Controller) buildReport() *controllerrpc.MemberReport {
 	report := c.dependencies.Owner.GetReport()
 	c.detector.setSelf(report.Incarnation)
 	current, stopping := c.dependencies.Watcher.GetMap(), c.stopping.Load()
@@ -163,17 +163,17 @@ func (c *Controller) buildReport() *wire.MemberReport {
 	if member == nil && stopping || member != nil && member.Stopping == stopping && len(news.Opened)+len(news.Released) == 0 {
 		return nil
 	}
-	return &wire.MemberReport{Node: c.dependencies.Node, Report: news, Stopping: stopping}
+	return &controllerrpc.MemberReport{Node: c.dependencies.Node, Report: news, Stopping: stopping}
 }
 
-func (c *Controller) handleRequest(request *wire.Request) (*wire.Reply, error) {
+func (c *Controller) handleRequest(request *controllerrpc.Request) (*controllerrpc.Reply, error) {
 	if term := c.term.Load(); term != nil {
 		return term.handleRequest(request)
 	}
 	current := c.dependencies.Watcher.GetMap()
 	if !request.Relay || current == nil || current.FindMember(current.Controller) == nil {
-		return nil, wire.ErrNotController
+		return nil, controllerrpc.ErrNotController
 	}
 	request.Relay = false
-	return wire.Execute.Call(c.dependencies.Endpoint, current.FindMember(current.Controller).Address, request.Timeout, request)
+	return controllerrpc.Execute.Call(c.dependencies.Endpoint, current.FindMember(current.Controller).Address, request.Timeout, request)
 }

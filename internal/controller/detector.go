@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/controller/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/commitlog"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // standbyCount is the number of candidates that watch every member. The others
@@ -160,7 +160,7 @@ func (d *detector) startObservations(members []clustermap.Member) {
 			observed.activeAt = c.runtime.Now()
 		} else if !observed.probing {
 			observed.probing = true
-			wire.Probe.Send(c.dependencies.Endpoint, member.Address, c.options.getCallTimeout(), &rpc.Empty{}, func(reply *wire.ProbeReply, err error) {
+			controllerrpc.Probe.Send(c.dependencies.Endpoint, member.Address, c.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
 				d.updateObservation(observed, func() { d.recordProbe(observed, member.Incarnation, reply, err) })
 			})
 		}
@@ -217,7 +217,7 @@ func (d *detector) recordSequence(observed *observation, sequence uint64, err er
 	observed.expired = observed.leaseAge >= options.LeaseDuration-options.getTickInterval()/4
 }
 
-func (d *detector) recordProbe(observed *observation, incarnation clustermap.IncarnationID, reply *wire.ProbeReply, err error) {
+func (d *detector) recordProbe(observed *observation, incarnation clustermap.IncarnationID, reply *controllerrpc.ProbeReply, err error) {
 	observed.probing, observed.refused = false, errors.Is(err, rpc.ErrRefused)
 	if err != nil {
 		observed.failedProbeCount++

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/mapstore"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
 )
 
 const (

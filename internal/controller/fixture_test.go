@@ -15,18 +15,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller"
 	"tenure/internal/controller/client"
-	"tenure/internal/controller/wire"
-	"tenure/internal/extent"
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/gateway"
-	"tenure/internal/mapstore"
 	"tenure/internal/metadata"
 	"tenure/internal/object"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage"
+	"tenure/internal/storage/extent"
 	"tenure/internal/storage/storagetest"
 )
 
@@ -154,7 +154,7 @@ func (c *cluster) startGateway(name string) {
 
 func (c *cluster) getClient() *client.Client { return c.gateways[0].client }
 
-func (c *cluster) getStatus() *wire.Status {
+func (c *cluster) getStatus() *controllerrpc.Status {
 	status, err := c.getClient().GetStatus()
 	require.NoError(c.t, err)
 	return status

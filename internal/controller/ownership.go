@@ -4,16 +4,16 @@ import (
 	"fmt"
 	"slices"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/controller/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
 )
 
 // checkAdmission refuses an incarnation whose fence exists: it may have been
 // sealed, and a second seal could choose another end for the same log.
 func (t *term) checkAdmission(node clustermap.Node, incarnation clustermap.IncarnationID) error {
-	if err := wire.ValidateNode(node); err != nil {
+	if err := controllerrpc.ValidateNode(node); err != nil {
 		return err
 	}
 	fenced, err := commitlog.IsFenced(t.dependencies.Backend, incarnation)
@@ -26,11 +26,11 @@ func (t *term) checkAdmission(node clustermap.Node, incarnation clustermap.Incar
 	return nil
 }
 
-func (t *term) handleMemberReport(report *wire.MemberReport) (*wire.Reply, error) {
+func (t *term) handleMemberReport(report *controllerrpc.MemberReport) (*controllerrpc.Reply, error) {
 	current, incarnation := t.getMap(), report.Report.Incarnation
 	member, news := current.FindMember(incarnation), current.SelectNews(report.Report)
 	if member != nil && (member.Stopping || !report.Stopping) && len(news.Opened)+len(news.Released) == 0 {
-		return &wire.Reply{MapVersion: current.Version}, nil
+		return &controllerrpc.Reply{MapVersion: current.Version}, nil
 	}
 	if member == nil {
 		if err := t.checkNameConflict(current, report.Node); err != nil {
@@ -53,16 +53,16 @@ func (t *term) handleMemberReport(report *wire.MemberReport) (*wire.Reply, error
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Reply{MapVersion: published.Version}, nil
+	return &controllerrpc.Reply{MapVersion: published.Version}, nil
 }
 
 // checkNameConflict keeps two running processes with one name from sealing each other in turn.
 func (t *term) checkNameConflict(current *clustermap.Map, node clustermap.Node) error {
 	if other := current.FindMemberByName(node.Name); other != nil && other.Address != node.Address && !t.detector.getHealth(other.Incarnation).isFailed() {
-		return fmt.Errorf("%w: the name %q belongs to the running metadata server at %s", wire.ErrInvalidRequest, node.Name, other.Address)
+		return fmt.Errorf("%w: the name %q belongs to the running metadata server at %s", controllerrpc.ErrInvalidRequest, node.Name, other.Address)
 	}
-	if len(current.Members) >= wire.MaxServerCount {
-		return fmt.Errorf("%w: the cluster already has %d metadata servers", wire.ErrInvalidRequest, len(current.Members))
+	if len(current.Members) >= controllerrpc.MaxServerCount {
+		return fmt.Errorf("%w: the cluster already has %d metadata servers", controllerrpc.ErrInvalidRequest, len(current.Members))
 	}
 	return nil
 }
@@ -224,5 +224,7 @@ func (t *term) isCutOffFromGateways() bool {
 	if len(gateways) == 0 {
 		return t.runtime.Now()-t.startedAt >= 2*t.options.LeaseDuration
 	}
-	return slices.ContainsFunc(gateways, func(gateway wire.GatewayStatus) bool { return slices.Contains(gateway.Heartbeat.Unreachable, t.self) })
+	return slices.ContainsFunc(gateways, func(gateway controllerrpc.GatewayStatus) bool {
+		return slices.Contains(gateway.Heartbeat.Unreachable, t.self)
+	})
 }

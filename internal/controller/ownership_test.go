@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/controller/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/commitlog"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
 )
@@ -270,7 +270,7 @@ func TestWholeClusterRestarts(t *testing.T) {
 func TestOperatorDrainSurvivesRestartUntilCanceled(t *testing.T) {
 	t.Parallel()
 	runForEachVictim(t, func(c *cluster, victim string) {
-		require.ErrorIs(c.t, c.getClient().DrainServer("unknown"), wire.ErrNoSuchServer)
+		require.ErrorIs(c.t, c.getClient().DrainServer("unknown"), controllerrpc.ErrNoSuchServer)
 		require.Less(c.t, c.measureOutage(func() {
 			require.NoError(c.t, c.getClient().DrainServer(victim))
 			c.waitUntilBalanced(time.Second, 2)
@@ -296,8 +296,8 @@ func TestSealedLogIsDeletedAndItsIncarnationNeverRejoins(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, highest)
 
-		late := &wire.Request{Member: &wire.MemberReport{Node: victim.Node, Report: clustermap.OwnerReport{Incarnation: victim.Incarnation}}}
-		_, err = wire.Execute.Call(c.observer.GetEndpoint(), c.findMember(true), time.Second, late)
+		late := &controllerrpc.Request{Member: &controllerrpc.MemberReport{Node: victim.Node, Report: clustermap.OwnerReport{Incarnation: victim.Incarnation}}}
+		_, err = controllerrpc.Execute.Call(c.observer.GetEndpoint(), c.findMember(true), time.Second, late)
 		require.Error(t, err)
 		require.Nil(t, c.getMap().FindMember(victim.Incarnation))
 	})
@@ -307,14 +307,14 @@ func TestDuplicateNameIsRefused(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		node := clustermap.Node{Name: c.findMember(false), Address: "elsewhere", Host: "elsewhere"}
-		for _, request := range []*wire.Request{
-			{Member: &wire.MemberReport{Node: node, Report: clustermap.OwnerReport{Incarnation: 1}}},
+		for _, request := range []*controllerrpc.Request{
+			{Member: &controllerrpc.MemberReport{Node: node, Report: clustermap.OwnerReport{Incarnation: 1}}},
 			{Storage: &clustermap.Node{Name: "storage-0", Address: "elsewhere", Host: "elsewhere"}},
 			{Storage: &clustermap.Node{Name: "no-host", Address: "elsewhere"}},
 			{},
 		} {
-			_, err := wire.Execute.Call(c.observer.GetEndpoint(), c.findMember(true), time.Second, request)
-			require.ErrorIs(t, err, wire.ErrInvalidRequest)
+			_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), c.findMember(true), time.Second, request)
+			require.ErrorIs(t, err, controllerrpc.ErrInvalidRequest)
 		}
 	})
 }

@@ -3,9 +3,9 @@ package controller
 import (
 	"slices"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
-	storagewire "tenure/internal/storage/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/storage/storagerpc"
 )
 
 // The number of distinct hosts with which each storage server shares an open
@@ -19,7 +19,7 @@ const (
 
 type transition = func(*clustermap.Draft)
 
-func refusesAppends(replica storagewire.VolumeStatus) bool { return replica.Full || replica.Sealed }
+func refusesAppends(replica storagerpc.VolumeStatus) bool { return replica.Full || replica.Sealed }
 
 func isOpenVolume(current *clustermap.Map, id clustermap.VolumeID) bool {
 	volume := current.FindVolume(id)
@@ -55,7 +55,7 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 			open = append(open, *volume)
 		}
 	}
-	if !canReplace || len(current.Volumes) >= wire.MaxVolumeCount {
+	if !canReplace || len(current.Volumes) >= controllerrpc.MaxVolumeCount {
 		return transitions
 	}
 	for class, partnerCount := range []int{clustermap.ClassStable: stablePartnerCount, clustermap.ClassVolatile: volatilePartnerCount} {

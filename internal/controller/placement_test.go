@@ -9,15 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"tenure/internal/clustermap"
-	storagewire "tenure/internal/storage/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/storage/storagerpc"
 )
 
 func newStorageView(serverCount, hostCount, zoneCount int) storageView {
 	view := storageView{byName: map[string]*serverState{}}
 	for index := range serverCount {
 		host := index % hostCount
-		server := &serverState{status: &storagewire.Status{Ready: true, FreeBytes: 1 << 40}}
+		server := &serverState{status: &storagerpc.Status{Ready: true, FreeBytes: 1 << 40}}
 		server.Node = clustermap.Node{Name: fmt.Sprint(index), Host: fmt.Sprint(host), Zone: fmt.Sprint(host % zoneCount)}
 		view.servers, view.usable, view.byName[server.Name] = append(view.servers, server), append(view.usable, server), server
 	}

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
-	"tenure/internal/rpc"
-	storagewire "tenure/internal/storage/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/storage/storagerpc"
 )
 
 // copyRetryPollCount is the delay before a failed copy is tried again, in poll intervals.
@@ -28,7 +28,7 @@ type copyJob struct {
 	acceptLoss bool
 
 	// repairTable.mutex protects these fields.
-	progress storagewire.CopyReply
+	progress storagerpc.CopyReply
 	failedAt time.Duration // 0 unless the job has failed.
 }
 
@@ -174,18 +174,18 @@ func (s *storageManager) listPendingMoves(current *clustermap.Map, view storageV
 
 // runCopy polls the target until the copy is done or fails.
 func (s *storageManager) runCopy(ctx context.Context, job *copyJob) {
-	request := &storagewire.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, AcceptLoss: job.acceptLoss}
+	request := &storagerpc.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, AcceptLoss: job.acceptLoss}
 	failureCount := 0
 	for delay := minRoundInterval; ctx.Err() == nil; delay = min(2*delay, s.options.StoragePollInterval) {
-		reply, err := storagewire.Copy.Call(s.dependencies.Endpoint, job.target.Address, s.options.StorageTimeout, request)
+		reply, err := storagerpc.Copy.Call(s.dependencies.Endpoint, job.target.Address, s.options.StorageTimeout, request)
 		if failureCount++; err == nil {
 			failureCount = 0
 		}
 		// The target keeps copying after a timeout, and needs time to read a new map.
-		transient := errors.Is(err, rpc.ErrTimeout) || errors.Is(err, storagewire.ErrNotReady)
+		transient := errors.Is(err, rpc.ErrTimeout) || errors.Is(err, storagerpc.ErrNotReady)
 		if err != nil && (!transient || failureCount > copyRetryPollCount) {
 			s.dependencies.Logger.Warn("a volume copy failed and will be retried", "volume", job.volume.ID, "target", job.target.Name, "error", err)
-			if errors.Is(err, storagewire.ErrDamaged) {
+			if errors.Is(err, storagerpc.ErrDamaged) {
 				// The absent replica may hold the only valid copy of a record, so it must stay listed.
 				// Collection gives the intact objects two copies, and removes the volume if none is damaged (R19).
 				s.submitUntilEnd(func(draft *clustermap.Draft) { draft.CondemnVolume(job.volume.ID) })
@@ -209,12 +209,12 @@ func (r *repairTable) updateJob(update func()) {
 	update()
 }
 
-func (r *repairTable) listCopies() (copies []wire.CopyStatus) {
+func (r *repairTable) listCopies() (copies []controllerrpc.CopyStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
 		if job := r.jobs[id]; job.failedAt == 0 {
-			copies = append(copies, wire.CopyStatus{
+			copies = append(copies, controllerrpc.CopyStatus{
 				Volume: id, Previous: job.previous, Target: job.target.Name, CopiedBytes: job.progress.CopiedBytes, TotalBytes: job.progress.TotalBytes,
 			})
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
 )

@@ -7,15 +7,15 @@ import (
 	"sync"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
 )
 
 const maxHandoffCount = 64
 
-func (t *term) buildStatus() *wire.Status {
+func (t *term) buildStatus() *controllerrpc.Status {
 	current := t.getMap()
-	status := &wire.Status{
+	status := &controllerrpc.Status{
 		MapVersion: current.Version, ClusterTime: current.ClusterTime, Controller: t.dependencies.Node.Name,
 		LeaseDuration: t.options.LeaseDuration, Members: t.describeMembers(current), Shards: current.Shards,
 		Gateways: t.listGateways(), Copies: t.storage.repairs.listCopies(), Handoffs: t.handoffs.listHandoffs(),
@@ -25,24 +25,26 @@ func (t *term) buildStatus() *wire.Status {
 	return status
 }
 
-func (t *term) describeMembers(current *clustermap.Map) []wire.MemberStatus {
+func (t *term) describeMembers(current *clustermap.Map) []controllerrpc.MemberStatus {
 	shardCounts, movingCounts := current.CountShards(), map[clustermap.IncarnationID]int{}
 	for _, shard := range current.Shards {
 		if shard.Releasing || shard.Source.Kind != clustermap.SourceOpened {
 			movingCounts[shard.Owner]++
 		}
 	}
-	var members []wire.MemberStatus
+	var members []controllerrpc.MemberStatus
 	for _, member := range current.Members {
 		observed := t.detector.getHealth(member.Incarnation)
-		members = append(members, wire.MemberStatus{
+		members = append(members, controllerrpc.MemberStatus{
 			Member: member, ShardCount: shardCounts[member.Incarnation], MovingShardCount: movingCounts[member.Incarnation],
 			LeaseAge: observed.leaseAge, Reachable: observed.isReachable(),
 		})
 	}
-	slices.SortStableFunc(members, func(left, right wire.MemberStatus) int { return strings.Compare(left.Member.Name, right.Member.Name) })
+	slices.SortStableFunc(members, func(left, right controllerrpc.MemberStatus) int {
+		return strings.Compare(left.Member.Name, right.Member.Name)
+	})
 	for index := range members {
-		hasSuccessor := slices.ContainsFunc(members, func(other wire.MemberStatus) bool {
+		hasSuccessor := slices.ContainsFunc(members, func(other controllerrpc.MemberStatus) bool {
 			return other.Member != members[index].Member && other.Reachable && other.Member.IsEligible()
 		})
 		if !hasSuccessor && members[index].ShardCount > 0 {
@@ -52,11 +54,11 @@ func (t *term) describeMembers(current *clustermap.Map) []wire.MemberStatus {
 	return members
 }
 
-func (s *storageManager) describeStorage(current *clustermap.Map) ([]wire.StorageStatus, wire.VolumeSummary) {
+func (s *storageManager) describeStorage(current *clustermap.Map) ([]controllerrpc.StorageStatus, controllerrpc.VolumeSummary) {
 	view := s.getView(current)
-	servers, byName := make([]wire.StorageStatus, len(view.servers)), make(map[string]*wire.StorageStatus, len(view.servers))
+	servers, byName := make([]controllerrpc.StorageStatus, len(view.servers)), make(map[string]*controllerrpc.StorageStatus, len(view.servers))
 	for index, state := range view.servers {
-		servers[index] = wire.StorageStatus{Server: state.StorageServer, Reachable: state.isReady()}
+		servers[index] = controllerrpc.StorageStatus{Server: state.StorageServer, Reachable: state.isReady()}
 		server := &servers[index]
 		byName[state.Name] = server
 		if state.isDown() {
@@ -66,7 +68,7 @@ func (s *storageManager) describeStorage(current *clustermap.Map) ([]wire.Storag
 			server.CapacityBytes, server.FreeBytes, server.UsedBytes = state.status.CapacityBytes, state.status.FreeBytes, state.status.UsedBytes
 		}
 	}
-	summary := wire.VolumeSummary{PendingCopyCount: len(s.listPendingMoves(current, view))}
+	summary := controllerrpc.VolumeSummary{PendingCopyCount: len(s.listPendingMoves(current, view))}
 	stateCounts := [...]*int{clustermap.VolumeOpen: &summary.OpenCount, clustermap.VolumeSealed: &summary.SealedCount, clustermap.VolumeCondemned: &summary.CondemnedCount}
 	soleCopyCounts := map[string]int{}
 	for _, volume := range current.Volumes {
@@ -123,7 +125,7 @@ func findStopRisk(server *serverState, writable []*serverState, soleCopyCount in
 type handoffHistory struct {
 	mutex    sync.Mutex
 	previous *clustermap.Map
-	handoffs []wire.Handoff
+	handoffs []controllerrpc.Handoff
 }
 
 func (h *handoffHistory) recordMap(next *clustermap.Map, now time.Time) {
@@ -144,11 +146,11 @@ func (h *handoffHistory) recordMap(next *clustermap.Map, now time.Time) {
 		if from == shard.Owner {
 			continue
 		}
-		handoff := wire.Handoff{
+		handoff := controllerrpc.Handoff{
 			MapVersion: next.Version, ObservedAt: now.UnixMilli(), From: getName(previous, from), To: getName(next, shard.Owner),
 			ShardCount: 1, Sealed: from != 0 && next.FindMember(from) == nil,
 		}
-		index := slices.IndexFunc(h.handoffs[firstIndex:], func(other wire.Handoff) bool { return other.From == handoff.From && other.To == handoff.To })
+		index := slices.IndexFunc(h.handoffs[firstIndex:], func(other controllerrpc.Handoff) bool { return other.From == handoff.From && other.To == handoff.To })
 		if index >= 0 {
 			h.handoffs[firstIndex+index].ShardCount++
 		} else {
@@ -158,7 +160,7 @@ func (h *handoffHistory) recordMap(next *clustermap.Map, now time.Time) {
 	h.handoffs = slices.Delete(h.handoffs, 0, max(0, len(h.handoffs)-maxHandoffCount))
 }
 
-func (h *handoffHistory) listHandoffs() []wire.Handoff {
+func (h *handoffHistory) listHandoffs() []controllerrpc.Handoff {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return slices.Clone(h.handoffs)

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
-	storagewire "tenure/internal/storage/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/storagerpc"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 type serverState struct {
 	clustermap.StorageServer
 	// status is the latest reply, or nil before the first.
-	status          *storagewire.Status
+	status          *storagerpc.Status
 	failedPollCount int
 	failingSince    time.Duration
 	polling         bool
@@ -52,7 +52,7 @@ func (s *serverState) isReplicaComplete(volume clustermap.VolumeID) bool {
 	if !s.isReady() {
 		return false
 	}
-	index, found := slices.BinarySearchFunc(s.status.Volumes, volume, func(replica storagewire.VolumeStatus, id clustermap.VolumeID) int {
+	index, found := slices.BinarySearchFunc(s.status.Volumes, volume, func(replica storagerpc.VolumeStatus, id clustermap.VolumeID) int {
 		return int(replica.ID) - int(id)
 	})
 	return !found || s.status.Volumes[index].CaughtUp && !s.status.Volumes[index].Damaged
@@ -80,14 +80,14 @@ func newStorageManager(t *term) *storageManager {
 	return &storageManager{term: t, wakeRound: t.runtime.NewSignal(), servers: map[string]*serverState{}}
 }
 
-func (s *storageManager) handleRegistration(node clustermap.Node) (*wire.Reply, error) {
-	if err := wire.ValidateNode(node); err != nil {
+func (s *storageManager) handleRegistration(node clustermap.Node) (*controllerrpc.Reply, error) {
+	if err := controllerrpc.ValidateNode(node); err != nil {
 		return nil, err
 	}
 	current := s.getMap()
 	listed := current.FindStorageServer(node.Name)
-	if listed == nil && len(current.StorageServers) >= wire.MaxServerCount {
-		return nil, fmt.Errorf("%w: the cluster already has %d storage servers", wire.ErrInvalidRequest, len(current.StorageServers))
+	if listed == nil && len(current.StorageServers) >= controllerrpc.MaxServerCount {
+		return nil, fmt.Errorf("%w: the cluster already has %d storage servers", controllerrpc.ErrInvalidRequest, len(current.StorageServers))
 	}
 	if err := s.recordHeartbeat(node); err != nil {
 		return nil, err
@@ -98,7 +98,7 @@ func (s *storageManager) handleRegistration(node clustermap.Node) (*wire.Reply, 
 			return nil, err
 		}
 	}
-	return &wire.Reply{MapVersion: current.Version}, nil
+	return &controllerrpc.Reply{MapVersion: current.Version}, nil
 }
 
 func (s *storageManager) recordHeartbeat(node clustermap.Node) error {
@@ -109,7 +109,7 @@ func (s *storageManager) recordHeartbeat(node clustermap.Node) error {
 		return nil
 	}
 	if state.Address != node.Address && !state.isDown() {
-		return fmt.Errorf("%w: the name %q belongs to the running storage server at %s", wire.ErrInvalidRequest, node.Name, state.Address)
+		return fmt.Errorf("%w: the name %q belongs to the running storage server at %s", controllerrpc.ErrInvalidRequest, node.Name, state.Address)
 	}
 	state.heardAt = s.runtime.Now()
 	if state.isDown() {
@@ -172,14 +172,14 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 			continue
 		}
 		state.polling, state.nextPollAt = true, now+interval-minRoundInterval
-		request := &storagewire.StatusRequest{MapVersion: current.Version}
-		storagewire.GetStatus.Send(s.dependencies.Endpoint, server.Address, s.options.StorageTimeout, request, func(status *storagewire.Status, err error) {
+		request := &storagerpc.StatusRequest{MapVersion: current.Version}
+		storagerpc.GetStatus.Send(s.dependencies.Endpoint, server.Address, s.options.StorageTimeout, request, func(status *storagerpc.Status, err error) {
 			s.recordPoll(state, status, err)
 		})
 	}
 }
 
-func (s *storageManager) recordPoll(state *serverState, status *storagewire.Status, err error) {
+func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Status, err error) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	wasReady, wasDown := state.isReady(), state.isDown()
@@ -197,7 +197,7 @@ func (s *storageManager) recordPoll(state *serverState, status *storagewire.Stat
 	if state.isDown() != wasDown {
 		s.dependencies.Logger.Warn("a storage server's state changed", "name", state.Name, "down", state.isDown(), "error", err)
 	}
-	if state.isReady() != wasReady || err == nil && slices.ContainsFunc(status.Volumes, func(replica storagewire.VolumeStatus) bool {
+	if state.isReady() != wasReady || err == nil && slices.ContainsFunc(status.Volumes, func(replica storagerpc.VolumeStatus) bool {
 		return refusesAppends(replica) && isOpenVolume(s.getMap(), replica.ID)
 	}) {
 		s.wakeRound.Notify()

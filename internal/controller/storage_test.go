@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
 )
 
 func countVolumes(current *clustermap.Map, matches func(*clustermap.Volume) bool) (count int) {
@@ -27,8 +27,8 @@ func (c *cluster) waitUntilEmpty(name string, timeout time.Duration) {
 	})
 }
 
-func findStorageStatus(status *wire.Status, name string) wire.StorageStatus {
-	return status.StorageServers[slices.IndexFunc(status.StorageServers, func(server wire.StorageStatus) bool { return server.Server.Name == name })]
+func findStorageStatus(status *controllerrpc.Status, name string) controllerrpc.StorageStatus {
+	return status.StorageServers[slices.IndexFunc(status.StorageServers, func(server controllerrpc.StorageStatus) bool { return server.Server.Name == name })]
 }
 
 func TestFullVolumesAreReplacedWithoutDelayingWrites(t *testing.T) {

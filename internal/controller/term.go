@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/controller/wire"
-	"tenure/internal/mapstore"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -208,9 +208,9 @@ func (t *term) announceMap(published *clustermap.Map) {
 	for _, gateway := range t.listGateways() {
 		addresses = append(addresses, gateway.Heartbeat.Node.Address)
 	}
-	announcement := &wire.Announcement{MapVersion: published.Version}
+	announcement := &controllerrpc.Announcement{MapVersion: published.Version}
 	for _, address := range addresses {
-		wire.Announce.Send(t.dependencies.Endpoint, address, t.options.getCallTimeout(), announcement, func(*rpc.Empty, error) {})
+		controllerrpc.Announce.Send(t.dependencies.Endpoint, address, t.options.getCallTimeout(), announcement, func(*rpc.Empty, error) {})
 	}
 }
 
@@ -221,7 +221,7 @@ func (t *term) submitTransition(transition func(*clustermap.Draft)) (*clustermap
 	}
 	submitted.done.Wait(sched.Forever)
 	if submitted.published == nil {
-		return nil, wire.ErrNotController
+		return nil, controllerrpc.ErrNotController
 	}
 	return submitted.published, nil
 }
@@ -230,7 +230,7 @@ func (t *term) enqueueSubmission(submitted *submission) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.ended {
-		return wire.ErrNotController
+		return controllerrpc.ErrNotController
 	}
 	if len(t.queue) >= maxQueuedTransitions {
 		return fmt.Errorf("%w: %d transitions wait for the controller", object.ErrUnavailable, len(t.queue))
@@ -250,23 +250,23 @@ func (t *term) submitUntilEnd(transition func(*clustermap.Draft)) {
 	}
 }
 
-func (t *term) handleRequest(request *wire.Request) (*wire.Reply, error) {
+func (t *term) handleRequest(request *controllerrpc.Request) (*controllerrpc.Reply, error) {
 	switch {
 	case request.Member != nil:
 		return t.handleMemberReport(request.Member)
 	case request.Gateway != nil:
-		return &wire.Reply{MapVersion: t.getMap().Version}, t.gateways.recordHeartbeat(request.Gateway, t.runtime.Now())
+		return &controllerrpc.Reply{MapVersion: t.getMap().Version}, t.gateways.recordHeartbeat(request.Gateway, t.runtime.Now())
 	case request.Storage != nil:
 		return t.storage.handleRegistration(*request.Storage)
 	case request.Change != nil:
 		return t.handleChange(request.Change)
 	case request.Status:
-		return &wire.Reply{MapVersion: t.getMap().Version, Status: t.buildStatus()}, nil
+		return &controllerrpc.Reply{MapVersion: t.getMap().Version, Status: t.buildStatus()}, nil
 	}
-	return nil, fmt.Errorf("%w: it holds no known operation", wire.ErrInvalidRequest)
+	return nil, fmt.Errorf("%w: it holds no known operation", controllerrpc.ErrInvalidRequest)
 }
 
-func isInvalidRequest(err error) bool { return errors.Is(err, wire.ErrInvalidRequest) }
+func isInvalidRequest(err error) bool { return errors.Is(err, controllerrpc.ErrInvalidRequest) }
 
 // deleteGarbage deletes the sealed logs that a published map no longer names as a source (R10), and old maps.
 func (t *term) deleteGarbage() {

@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"tenure/internal/clustermap"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
@@ -15,12 +15,12 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 	if err != nil {
 		return err
 	}
-	write := &wire.Write{Operation: wire.OperationRefuse, Stamp: latest.ClusterTime, Details: &wire.WriteDetails{Refusal: wire.StatusOK}}
+	write := &metadatarpc.Write{Operation: metadatarpc.OperationRefuse, Stamp: latest.ClusterTime, Details: &metadatarpc.WriteDetails{Refusal: metadatarpc.StatusOK}}
 	if latest.FindBucketByName(name) != nil {
-		write.Details.Refusal = wire.StatusBucketExists
+		write.Details.Refusal = metadatarpc.StatusBucketExists
 	}
 	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, nameCreateBucket)
-	request := &wire.Request{Bucket: clustermap.NoBucket, Key: name, Write: write}
+	request := &metadatarpc.Request{Bucket: clustermap.NoBucket, Key: name, Write: write}
 	reply, err := g.router.Call(latest.GetShardID(request.Bucket, name), request, g.endpoint.Runtime.Now()+g.options.HoldTimeout)
 	if err != nil {
 		return err

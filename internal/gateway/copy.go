@@ -7,9 +7,9 @@ import (
 	"hash"
 	"io"
 
-	"tenure/internal/checksum"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/object/checksum"
 )
 
 // maxCopyAttempts limits how often a copy restarts because its source was replaced and reclaimed.
@@ -22,15 +22,15 @@ func (g *Gateway) copyObject(input *object.PutInput) (object.WriteResult, error)
 	}
 	write.Object.Creator.Fingerprint = computeFingerprint(&input.Write, input.Headers, encodeCopyContent(input))
 	if input.Source.Name == input.Name && input.UploadID == "" && input.ChecksumAlgorithm == "" {
-		write.Operation = wire.OperationCopyInPlace
+		write.Operation = metadatarpc.OperationCopyInPlace
 		write.Details.SourceConditions, write.Details.KeepHeaders = input.Source.Conditions, input.KeepSourceHeaders
 	} else if err := g.copyBytes(write, input); err != nil {
 		// The owner consults the request's outcome before any refusal is returned (R15).
-		refusal, refused := wire.FindRefusal(err)
+		refusal, refused := metadatarpc.FindRefusal(err)
 		if !refused {
 			return object.WriteResult{}, err
 		}
-		write.Operation, write.Details.Refusal = wire.OperationRefuse, refusal
+		write.Operation, write.Details.Refusal = metadatarpc.OperationRefuse, refusal
 	}
 	outcome, err := g.commitWrite(write)
 	return outcome.Result, err

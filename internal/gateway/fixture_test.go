@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend/backendtest"
-	"tenure/internal/clustermap"
-	"tenure/internal/clustermap/clustermaptest"
-	"tenure/internal/commitlog"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/gateway"
 	"tenure/internal/metadata"
+	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
 )

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
-	"tenure/internal/rpc"
+	"tenure/internal/platform/rpc"
 )
 
 const bucketRetryDelay = 20 * time.Millisecond
@@ -63,7 +63,7 @@ type Gateway struct {
 	endpoint rpc.Endpoint
 	watcher  clustermap.Watcher
 	data     DataStore
-	router   *wire.Router
+	router   *metadatarpc.Router
 	options  Options
 }
 
@@ -71,7 +71,7 @@ type Gateway struct {
 func New(dependencies Dependencies, options Options) *Gateway {
 	return &Gateway{
 		BucketAdministrator: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
-		data: dependencies.Data, router: wire.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
+		data: dependencies.Data, router: metadatarpc.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
 	}
 }
 
@@ -171,11 +171,11 @@ func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.Bucket
 }
 
 // callOwner sends request to the owner of name.
-func (g *Gateway) callOwner(name object.Name, request *wire.Request) (reply *wire.Reply, err error) {
+func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (reply *metadatarpc.Reply, err error) {
 	err = g.runInBucket(name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
 		request.Bucket, request.Key = bucket, name.Key
 		reply, err = g.router.Call(g.watcher.GetMap().GetShardID(bucket, name.Key), request, deadline)
-		return err == nil && reply.Status != wire.StatusBucketUnavailable, err
+		return err == nil && reply.Status != metadatarpc.StatusBucketUnavailable, err
 	})
 	return reply, err
 }

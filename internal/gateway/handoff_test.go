@@ -8,10 +8,10 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendtest"
-	"tenure/internal/clustermap"
-	"tenure/internal/clustermap/clustermaptest"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/metadata"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
@@ -133,7 +133,7 @@ func TestStaleBucketIDIsNotServed(t *testing.T) {
 		f.publishMap(func(next *clustermap.Map) { next.Buckets[0].Condemned = true })
 		f.requirePutError(object.ErrUnavailable, newPut("other", "A", "", ifAbsent))
 		for bucket, expected := range map[clustermap.BucketID]bool{1: true, 2: false} {
-			empty, err := wire.CheckBucket(f.process.GetEndpoint(), f.watcher, bucket, f.watcher.GetMap().Version, time.Second)
+			empty, err := metadatarpc.CheckBucket(f.process.GetEndpoint(), f.watcher, bucket, f.watcher.GetMap().Version, time.Second)
 			require.NoError(t, err)
 			require.Equal(t, expected, empty)
 		}
@@ -150,9 +150,9 @@ func TestBodyInCondemnedVolumeIsUploadedAgain(t *testing.T) {
 	})
 }
 
-func (f *fixture) scanEntries(key string) (entries []wire.Entry) {
+func (f *fixture) scanEntries(key string) (entries []metadatarpc.Entry) {
 	owner, _ := f.findOwner(key)
-	_, err := owner.ScanShard(f.watcher.GetMap().GetShardID(1, key), func(entry *wire.Entry) error {
+	_, err := owner.ScanShard(f.watcher.GetMap().GetShardID(1, key), func(entry *metadatarpc.Entry) error {
 		entries = append(entries, *entry)
 		return nil
 	})

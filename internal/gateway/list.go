@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
@@ -25,20 +25,20 @@ func (g *Gateway) ListEntries(input *object.ListInput) (entries []object.ListEnt
 
 // collectEntries returns more than input.Limit entries, or all that exist.
 func (g *Gateway) collectEntries(bucket clustermap.BucketID, input *object.ListInput, deadline time.Duration) (entries []object.ListEntry, accepted bool, err error) {
-	list := wire.List{Prefix: input.Prefix, Delimiter: input.Delimiter, After: input.After, AfterUploadID: input.AfterUploadID, Uploads: input.Uploads}
+	list := metadatarpc.List{Prefix: input.Prefix, Delimiter: input.Delimiter, After: input.After, AfterUploadID: input.AfterUploadID, Uploads: input.Uploads}
 	shardCount := len(g.watcher.GetMap().Shards)
 	for round := 0; len(entries) <= input.Limit; round++ {
 		missingCount := input.Limit + 1 - len(entries)
-		replies, err := g.router.Broadcast(func(shards []clustermap.ShardID) *wire.Request {
+		replies, err := g.router.Broadcast(func(shards []clustermap.ShardID) *metadatarpc.Request {
 			ownerList := list
 			ownerList.Limit = missingCount
 			if round == 0 {
 				// Keys are hashed, so an owner rarely holds much more than its share of a page.
 				ownerList.Limit = min(missingCount, missingCount*len(shards)*5/(shardCount*4)+32)
 			}
-			return &wire.Request{Bucket: bucket, Shards: shards, List: &ownerList}
+			return &metadatarpc.Request{Bucket: bucket, Shards: shards, List: &ownerList}
 		}, deadline)
-		if err != nil || slices.ContainsFunc(replies, func(reply *wire.Reply) bool { return reply.Status != wire.StatusOK }) {
+		if err != nil || slices.ContainsFunc(replies, func(reply *metadatarpc.Reply) bool { return reply.Status != metadatarpc.StatusOK }) {
 			return nil, false, err
 		}
 		merged, complete := mergePages(replies)
@@ -52,7 +52,7 @@ func (g *Gateway) collectEntries(bucket clustermap.BucketID, input *object.ListI
 }
 
 // mergePages returns the entries up to the lowest point at which an owner's page was truncated.
-func mergePages(replies []*wire.Reply) (merged []object.ListEntry, complete bool) {
+func mergePages(replies []*metadatarpc.Reply) (merged []object.ListEntry, complete bool) {
 	var bound *object.ListEntry
 	for _, reply := range replies {
 		page := reply.Page.ListEntries

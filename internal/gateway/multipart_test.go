@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/metadata/wire"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
@@ -65,7 +65,7 @@ func TestPartSizesSurviveRelocationAndTakeover(t *testing.T) {
 		}
 		owner, _ := f.findOwner("key")
 		entries := f.scanEntries("key")
-		entry := &entries[slices.IndexFunc(entries, func(entry wire.Entry) bool { return entry.Key == "key" })]
+		entry := &entries[slices.IndexFunc(entries, func(entry metadatarpc.Entry) bool { return entry.Key == "key" })]
 		require.NoError(t, owner.Relocate(entry, entry.Object.Pieces[1], replacement))
 		f.takeOver("key")
 		version := f.requireContent("key", large+"tail")

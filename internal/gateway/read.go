@@ -6,13 +6,13 @@ import (
 	"io"
 	"slices"
 
-	"tenure/internal/metadata/wire"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
 // HeadObject returns the current version of name, as confirmed by its owner (P3).
 func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
-	reply, err := g.callOwner(name, &wire.Request{Lookup: &wire.Lookup{}})
+	reply, err := g.callOwner(name, &metadatarpc.Request{Lookup: &metadatarpc.Lookup{}})
 	if err == nil {
 		err = reply.Status.GetError()
 	}

@@ -3,8 +3,8 @@ package gateway
 import (
 	"fmt"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
@@ -13,17 +13,17 @@ const maxUploadAttempts = 3
 
 // pendingWrite is a write and its envelope, in one allocation.
 type pendingWrite struct {
-	wire.Write
+	metadatarpc.Write
 	name    object.Name
-	request wire.Request
+	request metadatarpc.Request
 }
 
 // beginWrite stamps a request with its ID and the cluster time of its arrival (R16).
-func (g *Gateway) beginWrite(input *object.Write, name operationName, operation wire.Operation) (*pendingWrite, error) {
+func (g *Gateway) beginWrite(input *object.Write, name operationName, operation metadatarpc.Operation) (*pendingWrite, error) {
 	if _, err := g.resolveBucket(input.Bucket); err != nil {
 		return nil, err
 	}
-	write := &pendingWrite{name: input.Name, Write: wire.Write{
+	write := &pendingWrite{name: input.Name, Write: metadatarpc.Write{
 		Operation: operation, Stamp: g.watcher.GetMap().ClusterTime, Administrator: input.Administrator, Conditions: input.Conditions,
 	}}
 	write.Object.Creator.ID = g.deriveRequestID(input, name)
@@ -32,20 +32,20 @@ func (g *Gateway) beginWrite(input *object.Write, name operationName, operation 
 }
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
-func (g *Gateway) commitWrite(write *pendingWrite) (wire.Outcome, error) {
+func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) {
 	for attempt := 1; ; attempt++ {
 		reply, err := g.callOwner(write.name, &write.request)
 		if err != nil {
-			return wire.Outcome{}, err
+			return metadatarpc.Outcome{}, err
 		}
-		if reply.Status == wire.StatusStampExpired {
+		if reply.Status == metadatarpc.StatusStampExpired {
 			g.watcher.RequestRefresh()
 		}
-		if reply.Status != wire.StatusVolumeRejected || attempt == maxUploadAttempts {
+		if reply.Status != metadatarpc.StatusVolumeRejected || attempt == maxUploadAttempts {
 			return reply.Outcome, reply.Status.GetError()
 		}
 		if err := g.movePieces(write, reply.MapVersion); err != nil {
-			return wire.Outcome{}, fmt.Errorf("%w: move the body out of a condemned volume: %w", object.ErrUnavailable, err)
+			return metadatarpc.Outcome{}, fmt.Errorf("%w: move the body out of a condemned volume: %w", object.ErrUnavailable, err)
 		}
 	}
 }
@@ -91,9 +91,9 @@ func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) 
 }
 
 func (g *Gateway) beginPut(input *object.PutInput, objectName, partName operationName) (*pendingWrite, error) {
-	name, operation := objectName, wire.OperationPut
+	name, operation := objectName, metadatarpc.OperationPut
 	if input.UploadID != "" {
-		name, operation = partName, wire.OperationPutPart
+		name, operation = partName, metadatarpc.OperationPutPart
 	}
 	write, err := g.beginWrite(&input.Write, name, operation)
 	if err != nil {
@@ -103,7 +103,7 @@ func (g *Gateway) beginPut(input *object.PutInput, objectName, partName operatio
 		write.Object.Attributes.Headers = input.Headers
 	}
 	if input.UploadID != "" || input.Source != nil {
-		write.Details = &wire.WriteDetails{UploadID: input.UploadID, PartNumber: input.PartNumber}
+		write.Details = &metadatarpc.WriteDetails{UploadID: input.UploadID, PartNumber: input.PartNumber}
 	}
 	return write, nil
 }
@@ -121,7 +121,7 @@ func (g *Gateway) storeBody(write *pendingWrite, body object.Body, size int64) (
 
 // DeleteObject deletes a key, if its conditions hold.
 func (g *Gateway) DeleteObject(input *object.Write) error {
-	write, err := g.beginWrite(input, nameDelete, wire.OperationDelete)
+	write, err := g.beginWrite(input, nameDelete, metadatarpc.OperationDelete)
 	if err != nil {
 		return err
 	}

@@ -10,10 +10,10 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendtest"
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
 	"tenure/internal/object"
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 )
 
 var unconditional object.Conditions

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/metadata/wire"
-	"tenure/internal/rpc"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/platform/rpc"
 )
 
 const mapWaitTimeout = time.Second
@@ -18,28 +18,28 @@ var errMalformedRequest = errors.New("request names no valid operation or shard"
 // exchange is one request on its way through an owner.
 type exchange struct {
 	owner   *owner
-	request *wire.Request
-	respond func(*wire.Reply, error)
+	request *metadatarpc.Request
+	respond func(*metadatarpc.Reply, error)
 	// mapVersion is no newer than the map that the answer was computed from.
 	mapVersion clustermap.Version
 	// waitedForMap is set once the owner has tried to reach the sender's map version.
 	waitedForMap bool
-	reply        wire.Reply
+	reply        metadatarpc.Reply
 }
 
 // handleRequest runs on a transport goroutine, and never blocks.
-func (s *Server) handleRequest(request *wire.Request, respond func(*wire.Reply, error)) {
+func (s *Server) handleRequest(request *metadatarpc.Request, respond func(*metadatarpc.Reply, error)) {
 	current := s.owner.Load()
 	if current == nil {
 		s.Watcher.RequestRefresh()
-		respond(newStatusReply(wire.StatusRetry), nil)
+		respond(newStatusReply(metadatarpc.StatusRetry), nil)
 		return
 	}
 	(&exchange{owner: current, request: request, respond: respond}).dispatch()
 }
 
 // handleRelay passes a request on for a gateway that cannot reach its owner.
-func (s *Server) handleRelay(relay *wire.RelayRequest, respond func(*wire.Reply, error)) {
+func (s *Server) handleRelay(relay *metadatarpc.RelayRequest, respond func(*metadatarpc.Reply, error)) {
 	var target *clustermap.Member
 	if current := s.Watcher.GetMap(); current != nil {
 		target = current.FindMember(relay.Owner)
@@ -49,7 +49,7 @@ func (s *Server) handleRelay(relay *wire.RelayRequest, respond func(*wire.Reply,
 		return
 	}
 	s.counters.relayed.Add(1)
-	wire.Execute.WithLane(rpc.LaneData).Send(s.Endpoint, target.Address, wire.LaterAttemptTimeout, &relay.Request, respond)
+	metadatarpc.Execute.WithLane(rpc.LaneData).Send(s.Endpoint, target.Address, metadatarpc.LaterAttemptTimeout, &relay.Request, respond)
 }
 
 func (e *exchange) dispatch() {
@@ -58,7 +58,7 @@ func (e *exchange) dispatch() {
 	switch {
 	case e.owner.isOverloaded(request.Write != nil):
 		e.owner.counters.refused.Add(1)
-		e.finishWithOutcome(wire.Outcome{Status: wire.StatusOverloaded}, nil)
+		e.finishWithOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOverloaded}, nil)
 	case request.Write != nil:
 		e.dispatchWrite()
 	case request.Lookup != nil:
@@ -86,8 +86,8 @@ func (e *exchange) findKeyShard() (*shard, uint64) {
 
 func (e *exchange) dispatchWrite() {
 	write := e.request.Write
-	if write.Operation < wire.OperationPut || write.Operation > wire.OperationAbortUpload ||
-		write.Operation > wire.OperationDelete && write.Details == nil {
+	if write.Operation < metadatarpc.OperationPut || write.Operation > metadatarpc.OperationAbortUpload ||
+		write.Operation > metadatarpc.OperationDelete && write.Details == nil {
 		e.respond(nil, errMalformedRequest)
 		return
 	}
@@ -100,7 +100,7 @@ func (e *exchange) dispatchWrite() {
 	target.submit(keyHash, submission{decide: e.decideWrite, finish: e.finishWithOutcome})
 }
 
-func (e *exchange) decideWrite(t *transaction) (wire.Outcome, error) {
+func (e *exchange) decideWrite(t *transaction) (metadatarpc.Outcome, error) {
 	return decideWrite(t, e.request)
 }
 
@@ -130,11 +130,11 @@ func (e *exchange) confirmLookup(target *shard, keyHash uint64, value []byte, fo
 	// The bucket is checked after the read, since collection deletes the entries of a deleted bucket.
 	switch {
 	case findServableBucket(e.owner.Watcher.GetMap(), e.request.Bucket) == nil:
-		e.reply.Status = wire.StatusBucketUnavailable
+		e.reply.Status = metadatarpc.StatusBucketUnavailable
 	case found:
-		e.reply.Status, e.reply.Object = wire.StatusOK, value
+		e.reply.Status, e.reply.Object = metadatarpc.StatusOK, value
 	default:
-		e.reply.Status = wire.StatusNoSuchKey
+		e.reply.Status = metadatarpc.StatusNoSuchKey
 	}
 	target.confirmRead(keyHash, e.finish)
 }
@@ -158,7 +158,7 @@ func (e *exchange) executePageRead() {
 	}))
 }
 
-func (e *exchange) readPage(views []shardView) (*wire.Reply, error) {
+func (e *exchange) readPage(views []shardView) (*metadatarpc.Reply, error) {
 	request := e.request
 	administrative := request.List != nil && request.List.Administrative
 	switch {
@@ -167,7 +167,7 @@ func (e *exchange) readPage(views []shardView) (*wire.Reply, error) {
 	case administrative && views[0].clusterMap.Version < request.MapVersion:
 		return nil, errNotServing
 	case !administrative && findServableBucket(views[len(views)-1].clusterMap, request.Bucket) == nil:
-		return newStatusReply(wire.StatusBucketUnavailable), nil
+		return newStatusReply(metadatarpc.StatusBucketUnavailable), nil
 	case request.PartList != nil:
 		return readPartPage(views[0], request)
 	default:
@@ -175,7 +175,7 @@ func (e *exchange) readPage(views []shardView) (*wire.Reply, error) {
 	}
 }
 
-func (e *exchange) finishWithOutcome(outcome wire.Outcome, err error) {
+func (e *exchange) finishWithOutcome(outcome metadatarpc.Outcome, err error) {
 	e.reply.Outcome = outcome
 	e.finish(err)
 }
@@ -187,10 +187,10 @@ func (e *exchange) finish(err error) {
 		if !errors.Is(err, errNotServing) && !errors.Is(err, commitlog.ErrFenced) {
 			e.owner.logFailure("request failed", err)
 		}
-		e.reply = wire.Reply{Outcome: wire.Outcome{Status: wire.StatusRetry}}
+		e.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusRetry}}
 	}
 	status := e.reply.Status
-	dependsOnMap := errors.Is(err, errNotServing) || status == wire.StatusBucketUnavailable || status == wire.StatusVolumeRejected
+	dependsOnMap := errors.Is(err, errNotServing) || status == metadatarpc.StatusBucketUnavailable || status == metadatarpc.StatusVolumeRejected
 	if dependsOnMap && !e.waitedForMap && e.mapVersion < e.request.MapVersion {
 		e.waitedForMap = true
 		e.runBlocking(func() {

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/index"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
+	"tenure/internal/metadata/index"
+	"tenure/internal/platform/sched"
 )
 
 const openConcurrency = 64

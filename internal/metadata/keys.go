@@ -5,7 +5,7 @@ import (
 	"errors"
 	"strings"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 )
 
@@ -14,8 +14,8 @@ import (
 const (
 	rangeCompletion = 'c' // Upload ID. Value: storedOutcome.
 	rangeObject     = 'o' // Bucket ID, key. Value: object.Object.
-	rangePart       = 'p' // Upload ID, part number. Value: wire.Entry.
-	rangeUpload     = 'q' // Bucket ID, escaped key, terminator, upload ID. Value: wire.Entry.
+	rangePart       = 'p' // Upload ID, part number. Value: metadatarpc.Entry.
+	rangeUpload     = 'q' // Bucket ID, escaped key, terminator, upload ID. Value: metadatarpc.Entry.
 	rangeOutcome    = 'r' // Request ID. Value: storedOutcome.
 
 	bucketPrefixBytes = 5

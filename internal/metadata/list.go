@@ -5,11 +5,11 @@ import (
 	"container/heap"
 	"strings"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 )
 
 const seekConcurrency = 32
@@ -30,13 +30,13 @@ func (h *iteratorHeap) Pop() any {
 
 // listing merges one page from the snapshots of several shards.
 type listing struct {
-	*wire.List
+	*metadatarpc.List
 	runtime   sched.Runtime
 	bucket    clustermap.BucketID
 	iterators iteratorHeap
 }
 
-func readListPage(runtime sched.Runtime, views []shardView, request *wire.Request) (*wire.Reply, error) {
+func readListPage(runtime sched.Runtime, views []shardView, request *metadatarpc.Request) (*metadatarpc.Reply, error) {
 	merge := &listing{List: request.List, runtime: runtime, bucket: request.Bucket}
 	upper := getPrefixEnd(merge.encodePrefix(merge.Prefix))
 	for _, view := range views {
@@ -44,7 +44,7 @@ func readListPage(runtime sched.Runtime, views []shardView, request *wire.Reques
 		defer iterator.Close()
 		merge.iterators = append(merge.iterators, iterator)
 	}
-	page := &wire.Page{}
+	page := &metadatarpc.Page{}
 	err := merge.seekIterators(merge.getLowerBound(), true)
 	for err == nil && len(merge.iterators) > 0 {
 		if page.Truncated = len(page.ListEntries) >= min(merge.Limit, maxPageEntries); page.Truncated {
@@ -113,7 +113,7 @@ func (l *listing) seekIterators(target []byte, first bool) error {
 	return err
 }
 
-func (l *listing) appendNextEntry(page *wire.Page) error {
+func (l *listing) appendNextEntry(page *metadatarpc.Page) error {
 	lowest := l.iterators[0]
 	entry, err := decodeEntry(lowest.Key(), lowest.Value())
 	if err != nil {

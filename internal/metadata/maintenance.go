@@ -4,11 +4,11 @@ import (
 	"errors"
 	"slices"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 )
 
 // Errors of the maintenance calls.
@@ -53,22 +53,22 @@ func (s *Server) ListShards() []ShardStatus {
 
 // ScanShard visits every object, part and upload in one snapshot of a shard,
 // and then confirms the snapshot under R5. visit may block, and may keep a copy of *entry.
-func (s *Server) ScanShard(id clustermap.ShardID, visit func(entry *wire.Entry) error) (result ScanResult, err error) {
+func (s *Server) ScanShard(id clustermap.ShardID, visit func(entry *metadatarpc.Entry) error) (result ScanResult, err error) {
 	current := s.owner.Load()
 	if current == nil {
 		return result, errNotServing
 	}
 	err = current.readViews([]clustermap.ShardID{id}, func(views []shardView) error {
 		result = ScanResult{views[0].status, views[0].clusterMap}
-		return visitShard(views[0].snapshot, nil, func(_ []byte, entry *wire.Entry) error { return visit(entry) })
+		return visitShard(views[0].snapshot, nil, func(_ []byte, entry *metadatarpc.Entry) error { return visit(entry) })
 	})
 	return result, err
 }
 
 // Relocate replaces the piece old of entry's object or part by replacement,
 // which holds the same bytes. The ETag and the version stay. It returns after the commit.
-func (s *Server) Relocate(entry *wire.Entry, old object.Piece, replacement []object.Piece) error {
-	return s.modifyEntry(entry, func(t *transaction, indexKey []byte, current *wire.Entry) error {
+func (s *Server) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {
+	return s.modifyEntry(entry, func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error {
 		position := slices.Index(current.Object.Pieces, old)
 		if position < 0 {
 			return ErrEntryChanged
@@ -88,8 +88,8 @@ func (s *Server) Relocate(entry *wire.Entry, old object.Piece, replacement []obj
 
 // Expire deletes entry's object, or its upload with all parts, if that version
 // is still current. It ignores write rules, and returns after the commit.
-func (s *Server) Expire(entry *wire.Entry) error {
-	return s.modifyEntry(entry, func(t *transaction, _ []byte, current *wire.Entry) error {
+func (s *Server) Expire(entry *metadatarpc.Entry) error {
+	return s.modifyEntry(entry, func(t *transaction, _ []byte, current *metadatarpc.Entry) error {
 		if entry.PartNumber != 0 || current.Object.Creator != entry.Object.Creator || current.Object.WrittenAt != entry.Object.WrittenAt {
 			return ErrEntryChanged
 		}
@@ -106,7 +106,7 @@ func (s *Server) Expire(entry *wire.Entry) error {
 }
 
 // modifyEntry runs modify on the current state of entry, in its key's order.
-func (s *Server) modifyEntry(entry *wire.Entry, modify func(t *transaction, indexKey []byte, current *wire.Entry) error) (result error) {
+func (s *Server) modifyEntry(entry *metadatarpc.Entry, modify func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error) (result error) {
 	active := s.owner.Load()
 	if active == nil {
 		return errNotServing
@@ -122,21 +122,21 @@ func (s *Server) modifyEntry(entry *wire.Entry, modify func(t *transaction, inde
 	indexKey := getEntryKey(entry)
 	done := s.Endpoint.Runtime.NewSignal()
 	target.submit(keyHash, submission{
-		decide: func(t *transaction) (wire.Outcome, error) {
+		decide: func(t *transaction) (metadatarpc.Outcome, error) {
 			value, err := t.getValue(indexKey)
 			if err == nil && value == nil {
 				err = ErrEntryChanged
 			}
 			if err != nil {
-				return wire.Outcome{}, err
+				return metadatarpc.Outcome{}, err
 			}
 			current, err := decodeEntry(indexKey, value)
 			if err != nil {
-				return wire.Outcome{}, err
+				return metadatarpc.Outcome{}, err
 			}
-			return wire.Outcome{}, modify(t, indexKey, &current)
+			return metadatarpc.Outcome{}, modify(t, indexKey, &current)
 		},
-		finish: func(_ wire.Outcome, err error) {
+		finish: func(_ metadatarpc.Outcome, err error) {
 			result = err
 			done.Notify()
 		},
@@ -145,7 +145,7 @@ func (s *Server) modifyEntry(entry *wire.Entry, modify func(t *transaction, inde
 	return result
 }
 
-func getEntryKey(entry *wire.Entry) []byte {
+func getEntryKey(entry *metadatarpc.Entry) []byte {
 	switch {
 	case entry.UploadID == "":
 		return appendObjectKey(nil, entry.Bucket, entry.Key)

@@ -6,68 +6,68 @@ import (
 	"crypto/md5"
 	"slices"
 
-	"tenure/internal/checksum"
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/object/checksum"
 )
 
 // maxPieceCount keeps the log record of a completed upload below backend.MaxValueBytes.
 const maxPieceCount = 1 << 17
 
-func (w *clientWrite) decideCreateUpload() wire.Outcome {
-	upload := wire.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, Object: w.Object}
+func (w *clientWrite) decideCreateUpload() metadatarpc.Outcome {
+	upload := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, Object: w.Object}
 	w.stampVersion(&upload.Object)
 	w.stageValue(index.KindSet, getUploadKey(upload.Bucket, upload.Key, upload.UploadID), &upload)
-	return w.recordOutcome(wire.Outcome{Status: wire.StatusOK, UploadID: upload.UploadID})
+	return w.recordOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOK, UploadID: upload.UploadID})
 }
 
 // decideUploadOperation decides the operations that name an existing upload.
-func (w *clientWrite) decideUploadOperation() (wire.Outcome, error) {
-	var upload wire.Entry
+func (w *clientWrite) decideUploadOperation() (metadatarpc.Outcome, error) {
+	var upload metadatarpc.Entry
 	found, err := w.load(getUploadKey(w.bucket.ID, w.key, w.Details.UploadID), &upload)
 	switch {
 	case err != nil:
-		return wire.Outcome{}, err
-	case !found && w.Operation == wire.OperationCompleteUpload:
+		return metadatarpc.Outcome{}, err
+	case !found && w.Operation == metadatarpc.OperationCompleteUpload:
 		return w.decideRepeatedCompletion()
 	case !found:
-		return w.recordStatus(wire.StatusNoSuchUpload), nil
-	case w.Operation == wire.OperationPutPart:
+		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
+	case w.Operation == metadatarpc.OperationPutPart:
 		return w.decidePutPart(), nil
 	}
 	parts, err := w.loadParts(upload.UploadID)
 	if err != nil {
-		return wire.Outcome{}, err
+		return metadatarpc.Outcome{}, err
 	}
-	if w.Operation == wire.OperationCompleteUpload {
+	if w.Operation == metadatarpc.OperationCompleteUpload {
 		return w.decideCompletion(&upload, parts), nil
 	}
 	w.stageUploadRemoval(&upload, parts)
-	return w.recordStatus(wire.StatusOK), nil
+	return w.recordStatus(metadatarpc.StatusOK), nil
 }
 
-func (w *clientWrite) decidePutPart() wire.Outcome {
+func (w *clientWrite) decidePutPart() metadatarpc.Outcome {
 	if !w.acceptsPieces(w.Object.Pieces) {
-		return wire.Outcome{Status: wire.StatusVolumeRejected}
+		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}
 	}
-	part := wire.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, PartNumber: w.Details.PartNumber, Object: w.Object}
+	part := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, PartNumber: w.Details.PartNumber, Object: w.Object}
 	w.stampVersion(&part.Object)
 	w.stageValue(index.KindSet, getPartKey(part.UploadID, part.PartNumber), &part)
 	return w.recordOutcome(getCreatorOutcome(&part.Object).Outcome)
 }
 
 // decideCompletion is one decision on the parts' current pointers.
-func (w *clientWrite) decideCompletion(upload *wire.Entry, stored []wire.Entry) wire.Outcome {
+func (w *clientWrite) decideCompletion(upload *metadatarpc.Entry, stored []metadatarpc.Entry) metadatarpc.Outcome {
 	parts, status := selectParts(stored, w.Details.Parts)
 	var version object.Object
-	if status == wire.StatusOK {
+	if status == metadatarpc.StatusOK {
 		version, status = assembleVersion(upload.Object.Attributes, parts, &w.Object)
 	}
-	if status == wire.StatusOK {
+	if status == metadatarpc.StatusOK {
 		status = w.checkConditions()
 	}
-	if status != wire.StatusOK {
+	if status != metadatarpc.StatusOK {
 		return w.recordStatus(status)
 	}
 	w.stageUploadRemoval(upload, stored)
@@ -78,18 +78,18 @@ func (w *clientWrite) decideCompletion(upload *wire.Entry, stored []wire.Entry) 
 
 // decideRepeatedCompletion answers a client that repeats a successful Complete
 // without its request ID. The fingerprint covers the bucket, key and parts.
-func (w *clientWrite) decideRepeatedCompletion() (wire.Outcome, error) {
+func (w *clientWrite) decideRepeatedCompletion() (metadatarpc.Outcome, error) {
 	recorded, err := w.loadOutcome(getCompletionKey(w.Details.UploadID))
 	if err != nil {
-		return wire.Outcome{}, err
+		return metadatarpc.Outcome{}, err
 	}
 	if recorded == nil || recorded.Fingerprint != w.Object.Creator.Fingerprint {
-		return w.recordStatus(wire.StatusNoSuchUpload), nil
+		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
 	}
 	return w.recordOutcome(recorded.Outcome), nil
 }
 
-func (t *transaction) stageUploadRemoval(upload *wire.Entry, parts []wire.Entry) {
+func (t *transaction) stageUploadRemoval(upload *metadatarpc.Entry, parts []metadatarpc.Entry) {
 	t.stageDelete(getUploadKey(upload.Bucket, upload.Key, upload.UploadID))
 	for index := range parts {
 		t.stageDelete(getPartKey(upload.UploadID, parts[index].PartNumber))
@@ -97,27 +97,27 @@ func (t *transaction) stageUploadRemoval(upload *wire.Entry, parts []wire.Entry)
 }
 
 // selectParts returns the stored parts that the client listed.
-func selectParts(stored []wire.Entry, listed []object.CompletedPart) ([]object.Part, wire.Status) {
+func selectParts(stored []metadatarpc.Entry, listed []object.CompletedPart) ([]object.Part, metadatarpc.Status) {
 	parts := make([]object.Part, len(listed))
 	for position, reference := range listed {
-		storedIndex, found := slices.BinarySearchFunc(stored, reference.Number, func(part wire.Entry, number int32) int {
+		storedIndex, found := slices.BinarySearchFunc(stored, reference.Number, func(part metadatarpc.Entry, number int32) int {
 			return cmp.Compare(part.PartNumber, number)
 		})
 		if !found {
-			return nil, wire.StatusInvalidPart
+			return nil, metadatarpc.StatusInvalidPart
 		}
 		part := stored[storedIndex].Object
 		if reference.ETag == "*" || !part.ETag.Matches(reference.ETag) || !satisfiesChecksum(part.Attributes.Checksum, reference.Checksum) {
-			return nil, wire.StatusInvalidPart
+			return nil, metadatarpc.StatusInvalidPart
 		}
 		parts[position] = object.Part{Number: reference.Number, Object: part}
 	}
 	for position := range len(parts) - 1 {
 		if parts[position].Object.Size < object.MinPartBytes {
-			return nil, wire.StatusPartTooSmall
+			return nil, metadatarpc.StatusPartTooSmall
 		}
 	}
-	return parts, wire.StatusOK
+	return parts, metadatarpc.StatusOK
 }
 
 func satisfiesChecksum(actual, expected object.Checksum) bool {
@@ -125,7 +125,7 @@ func satisfiesChecksum(actual, expected object.Checksum) bool {
 }
 
 // assembleVersion joins parts, and verifies the size and checksum that expected declares.
-func assembleVersion(attributes object.Attributes, parts []object.Part, expected *object.Object) (object.Object, wire.Status) {
+func assembleVersion(attributes object.Attributes, parts []object.Part, expected *object.Object) (object.Object, metadatarpc.Status) {
 	version := object.Object{Attributes: attributes}
 	digests := make([]byte, 0, md5.Size*len(parts))
 	for index := range parts {
@@ -136,7 +136,7 @@ func assembleVersion(attributes object.Attributes, parts []object.Part, expected
 	}
 	version.ETag = object.ETag{Digest: md5.Sum(digests), Suffix: uint16(len(parts))}
 	if version.Size > object.MaxObjectBytes || len(version.Pieces) > maxPieceCount {
-		return version, wire.StatusTooLarge
+		return version, metadatarpc.StatusTooLarge
 	}
 	requested := attributes.Checksum
 	if requested.Algorithm == "" {
@@ -146,10 +146,10 @@ func assembleVersion(attributes object.Attributes, parts []object.Part, expected
 	version.Attributes.Checksum, err = checksum.CombineParts(requested.Algorithm, requested.Composite, parts)
 	if err != nil || !satisfiesChecksum(version.Attributes.Checksum, expected.Attributes.Checksum) ||
 		expected.Size != 0 && expected.Size != version.Size {
-		return version, wire.StatusChecksumMismatch
+		return version, metadatarpc.StatusChecksumMismatch
 	}
 	version.Parts = summarizeParts(parts, version.Attributes.Checksum.Composite)
-	return version, wire.StatusOK
+	return version, metadatarpc.StatusOK
 }
 
 func summarizeParts(parts []object.Part, includeChecksums bool) []object.PartSummary {
@@ -164,9 +164,9 @@ func summarizeParts(parts []object.Part, includeChecksums bool) []object.PartSum
 }
 
 // readParts returns the first limit parts after afterNumber, or all of them if limit is negative.
-func readParts(snapshot *index.Snapshot, uploadID string, afterNumber int32, limit int) (parts []wire.Entry, truncated bool, err error) {
+func readParts(snapshot *index.Snapshot, uploadID string, afterNumber int32, limit int) (parts []metadatarpc.Entry, truncated bool, err error) {
 	lower := append(getPartKey(uploadID, afterNumber), 0)
-	err = visitEntries(snapshot, lower, getPrefixEnd(getPartPrefix(uploadID)), false, func(_ []byte, part *wire.Entry) error {
+	err = visitEntries(snapshot, lower, getPrefixEnd(getPartPrefix(uploadID)), false, func(_ []byte, part *metadatarpc.Entry) error {
 		if truncated = len(parts) == limit; truncated {
 			return errStopVisit
 		}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
 )
 
 // unflushedLimitFactor is the multiple of FlushBytes at which writes are refused until a flush succeeds.

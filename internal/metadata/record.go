@@ -5,8 +5,8 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
@@ -16,14 +16,14 @@ import (
 // storedOutcome is the index value that answers the retries of a request (R15).
 type storedOutcome struct {
 	Fingerprint uint64
-	Outcome     wire.Outcome
+	Outcome     metadatarpc.Outcome
 }
 
 // getCreatorOutcome returns the outcome of the request that wrote version. The
 // current version needs no outcome entry, since it holds all of this (R16).
 func getCreatorOutcome(version *object.Object) storedOutcome {
-	return storedOutcome{Fingerprint: version.Creator.Fingerprint, Outcome: wire.Outcome{
-		Status: wire.StatusOK,
+	return storedOutcome{Fingerprint: version.Creator.Fingerprint, Outcome: metadatarpc.Outcome{
+		Status: metadatarpc.StatusOK,
 		Result: object.WriteResult{ETag: version.ETag, ModifiedAt: version.ModifiedAt, Checksum: version.Attributes.Checksum},
 	}}
 }
@@ -55,7 +55,7 @@ func applyRecord(record []byte, apply func(key, value []byte, kind index.Kind)) 
 }
 
 // decodeEntry returns the object, part or upload that an index entry holds.
-func decodeEntry(indexKey, value []byte) (entry wire.Entry, err error) {
+func decodeEntry(indexKey, value []byte) (entry metadatarpc.Entry, err error) {
 	if indexKey[0] != rangeObject {
 		_, err = entry.UnmarshalMsg(value)
 	} else if entry.Bucket, entry.Key, err = parseObjectKey(indexKey); err == nil {

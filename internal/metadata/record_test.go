@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
@@ -31,11 +31,11 @@ func FuzzDecodeEntry(f *testing.F) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	encoded, err := (&wire.Request{Key: "key", Write: &wire.Write{Operation: wire.OperationPut, Details: &wire.WriteDetails{}}}).MarshalMsg(nil)
+	encoded, err := (&metadatarpc.Request{Key: "key", Write: &metadatarpc.Write{Operation: metadatarpc.OperationPut, Details: &metadatarpc.WriteDetails{}}}).MarshalMsg(nil)
 	require.NoError(f, err)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var request wire.Request
+		var request metadatarpc.Request
 		if remaining, err := request.UnmarshalMsg(encoded); err == nil {
 			require.Less(t, len(remaining), len(encoded))
 		}

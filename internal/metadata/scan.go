@@ -3,8 +3,8 @@ package metadata
 import (
 	"errors"
 
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
@@ -15,10 +15,10 @@ var errStopVisit = errors.New("stop visiting entries")
 
 // visitEntries decodes the objects, parts and uploads in [lower, upper), in order.
 // The entry's slices are not reused.
-func visitEntries(snapshot *index.Snapshot, lower, upper []byte, background bool, visit func(indexKey []byte, entry *wire.Entry) error) error {
+func visitEntries(snapshot *index.Snapshot, lower, upper []byte, background bool, visit func(indexKey []byte, entry *metadatarpc.Entry) error) error {
 	iterator := snapshot.NewIterator(upper, background)
 	defer iterator.Close()
-	var entry wire.Entry
+	var entry metadatarpc.Entry
 	for valid := iterator.SeekGE(lower); valid; valid = iterator.Next() {
 		var err error
 		if entry, err = decodeEntry(iterator.Key(), iterator.Value()); err == nil {
@@ -35,7 +35,7 @@ func visitEntries(snapshot *index.Snapshot, lower, upper []byte, background bool
 }
 
 // visitShard visits every object, part and upload after cursor.
-func visitShard(snapshot *index.Snapshot, cursor []byte, visit func(indexKey []byte, entry *wire.Entry) error) error {
+func visitShard(snapshot *index.Snapshot, cursor []byte, visit func(indexKey []byte, entry *metadatarpc.Entry) error) error {
 	lower := []byte{rangeObject}
 	if len(cursor) > 0 && cursor[0] >= rangeObject {
 		lower = append(append(lower[:0], cursor...), 0)
@@ -43,9 +43,9 @@ func visitShard(snapshot *index.Snapshot, cursor []byte, visit func(indexKey []b
 	return visitEntries(snapshot, lower, []byte{rangeUpload + 1}, true, visit)
 }
 
-func readScanPage(view shardView, scan *wire.Scan) (*wire.Reply, error) {
-	page := &wire.Page{}
-	err := visitShard(view.snapshot, scan.Cursor, func(indexKey []byte, entry *wire.Entry) error {
+func readScanPage(view shardView, scan *metadatarpc.Scan) (*metadatarpc.Reply, error) {
+	page := &metadatarpc.Page{}
+	err := visitShard(view.snapshot, scan.Cursor, func(indexKey []byte, entry *metadatarpc.Entry) error {
 		if page.Truncated = len(page.Entries) >= min(scan.Limit, maxPageEntries); page.Truncated {
 			return errStopVisit
 		}
@@ -55,16 +55,16 @@ func readScanPage(view shardView, scan *wire.Scan) (*wire.Reply, error) {
 	return newPageReply(page), err
 }
 
-func readPartPage(view shardView, request *wire.Request) (*wire.Reply, error) {
-	var page *wire.Page
+func readPartPage(view shardView, request *metadatarpc.Request) (*metadatarpc.Reply, error) {
+	var page *metadatarpc.Page
 	list := request.PartList
 	uploadKey := getUploadKey(request.Bucket, request.Key, list.UploadID)
-	err := visitEntries(view.snapshot, uploadKey, append(uploadKey[:len(uploadKey):len(uploadKey)], 0), false, func(_ []byte, upload *wire.Entry) error {
-		page = &wire.Page{Upload: object.Upload{InitiatedAt: upload.Object.ModifiedAt, WrittenAt: upload.Object.WrittenAt, Attributes: upload.Object.Attributes}}
+	err := visitEntries(view.snapshot, uploadKey, append(uploadKey[:len(uploadKey):len(uploadKey)], 0), false, func(_ []byte, upload *metadatarpc.Entry) error {
+		page = &metadatarpc.Page{Upload: object.Upload{InitiatedAt: upload.Object.ModifiedAt, WrittenAt: upload.Object.WrittenAt, Attributes: upload.Object.Attributes}}
 		return nil
 	})
 	if page == nil {
-		return newStatusReply(wire.StatusNoSuchUpload), err
+		return newStatusReply(metadatarpc.StatusNoSuchUpload), err
 	}
 	parts, truncated, err := readParts(view.snapshot, list.UploadID, max(list.AfterNumber, 0), max(list.Limit, 0))
 	page.Truncated = truncated
@@ -75,10 +75,10 @@ func readPartPage(view shardView, request *wire.Request) (*wire.Reply, error) {
 	return newPageReply(page), err
 }
 
-func newStatusReply(status wire.Status) *wire.Reply {
-	return &wire.Reply{Outcome: wire.Outcome{Status: status}}
+func newStatusReply(status metadatarpc.Status) *metadatarpc.Reply {
+	return &metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: status}}
 }
 
-func newPageReply(page *wire.Page) *wire.Reply {
-	return &wire.Reply{Outcome: wire.Outcome{Status: wire.StatusOK}, Page: page}
+func newPageReply(page *metadatarpc.Page) *metadatarpc.Reply {
+	return &metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusOK}, Page: page}
 }

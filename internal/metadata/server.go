@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"tenure/internal/backend"
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -85,9 +85,9 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 		indexStore: index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger),
 	}
 	server.chooseIncarnation()
-	wire.Execute.HandleInline(endpoint, server.handleRequest)
-	wire.Relay.HandleInline(endpoint, server.handleRelay)
-	wire.GetStatistics.Handle(endpoint, func(*rpc.Empty) (*wire.Statistics, error) {
+	metadatarpc.Execute.HandleInline(endpoint, server.handleRequest)
+	metadatarpc.Relay.HandleInline(endpoint, server.handleRelay)
+	metadatarpc.GetStatistics.Handle(endpoint, func(*rpc.Empty) (*metadatarpc.Statistics, error) {
 		statistics := server.GetStatistics()
 		return &statistics, nil
 	})

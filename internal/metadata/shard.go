@@ -6,11 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/platform/sched"
 )
 
 const sequenceSlotCount = 256
@@ -31,7 +31,7 @@ const (
 type submission struct {
 	decide decision
 	// finish runs once. Without an error, the outcome is confirmed under R4 and R5.
-	finish func(wire.Outcome, error)
+	finish func(metadatarpc.Outcome, error)
 }
 
 // shard is one shard at one epoch. It orders the decisions on each key.
@@ -115,7 +115,7 @@ func (s *shard) submit(keyHash uint64, request submission) {
 // tryDecision runs under the mutex. Unless it returns errNeedsRead, request is
 // finished by the log or by the continuation, which must run without the mutex.
 func (s *shard) tryDecision(keyHash uint64, request submission, values *prefetched) (continuation func(), err error) {
-	var outcome wire.Outcome
+	var outcome metadatarpc.Outcome
 	err = errNotServing
 	if s.state == stateServing {
 		// The map is read under the mutex, so that a snapshot orders decisions against map versions (R19).
@@ -139,7 +139,7 @@ func (s *shard) tryDecision(keyHash uint64, request submission, values *prefetch
 	return nil, nil
 }
 
-func bindOutcome(finish func(wire.Outcome, error), outcome wire.Outcome) commitlog.Waiter {
+func bindOutcome(finish func(metadatarpc.Outcome, error), outcome metadatarpc.Outcome) commitlog.Waiter {
 	return func(err error) { finish(outcome, err) }
 }
 
@@ -169,7 +169,7 @@ func (s *shard) drainKeyQueue(keyHash uint64) {
 			if err = s.prefetch(values, missingKey, missingParts); err == nil {
 				continue
 			}
-			request.finish(wire.Outcome{}, err)
+			request.finish(metadatarpc.Outcome{}, err)
 		}
 		if continuation != nil {
 			continuation()

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 )
 
 const (
@@ -38,7 +38,7 @@ type hotKeySampler struct {
 	next  int
 }
 
-func (s *Server) countRequest(counter *atomic.Uint64, request *wire.Request) {
+func (s *Server) countRequest(counter *atomic.Uint64, request *metadatarpc.Request) {
 	if counter.Add(1)%samplingInterval != 0 {
 		return
 	}
@@ -49,7 +49,7 @@ func (s *Server) countRequest(counter *atomic.Uint64, request *wire.Request) {
 	sampler.next = (sampler.next + 1) % sampleCount
 }
 
-func (h *hotKeySampler) listHotKeys(now time.Duration) []wire.HotKey {
+func (h *hotKeySampler) listHotKeys(now time.Duration) []metadatarpc.HotKey {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	counts := map[sampledKey]int{}
@@ -60,22 +60,22 @@ func (h *hotKeySampler) listHotKeys(now time.Duration) []wire.HotKey {
 			window = max(window, age)
 		}
 	}
-	var hotKeys []wire.HotKey
+	var hotKeys []metadatarpc.HotKey
 	for key, count := range counts {
 		if count >= minHotKeySamples {
-			hotKeys = append(hotKeys, wire.HotKey{Bucket: key.bucket, Key: key.key, RequestsPerSecond: float64(count*samplingInterval) / window.Seconds()})
+			hotKeys = append(hotKeys, metadatarpc.HotKey{Bucket: key.bucket, Key: key.key, RequestsPerSecond: float64(count*samplingInterval) / window.Seconds()})
 		}
 	}
-	slices.SortFunc(hotKeys, func(a, b wire.HotKey) int {
+	slices.SortFunc(hotKeys, func(a, b metadatarpc.HotKey) int {
 		return cmp.Or(cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Bucket, b.Bucket))
 	})
 	return hotKeys[:min(len(hotKeys), hotKeyCount)]
 }
 
 // GetStatistics returns the server's counters and gauges.
-func (s *Server) GetStatistics() wire.Statistics {
+func (s *Server) GetStatistics() metadatarpc.Statistics {
 	report := s.GetReport()
-	statistics := wire.Statistics{
+	statistics := metadatarpc.Statistics{
 		Incarnation: report.Incarnation, MapVersion: report.MapVersion,
 		FenceCount: s.counters.fences.Load(), WriteCount: s.counters.writes.Load(), ReadCount: s.counters.reads.Load(),
 		RefusedCount: s.counters.refused.Load(), ReplayedCount: s.counters.replayed.Load(), RelayedCount: s.counters.relayed.Load(),

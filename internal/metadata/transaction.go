@@ -6,9 +6,9 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 )
 
 // errNeedsRead aborts a decision that needs a backend read. It runs again after the read.
@@ -17,7 +17,7 @@ var errNeedsRead = errors.New("decision needs a backend read")
 // decision computes a request's outcome, and stages its changes in the
 // transaction. It runs under the shard's mutex, must not block, and may run
 // several times.
-type decision func(*transaction) (wire.Outcome, error)
+type decision func(*transaction) (metadatarpc.Outcome, error)
 
 // prefetched holds what was read from the backend for one request. It stays
 // current, because the request holds its key's queue.
@@ -25,7 +25,7 @@ type prefetched struct {
 	// values maps an index key to its value, or to nil if it is absent.
 	values map[string][]byte
 	// parts holds all parts of the request's upload, once partsLoaded is set.
-	parts       []wire.Entry
+	parts       []metadatarpc.Entry
 	partsLoaded bool
 }
 
@@ -87,7 +87,7 @@ func decodeValue(indexKey, value []byte, target msgp.Unmarshaler) error {
 }
 
 // loadParts returns all parts of an upload, in ascending order of number.
-func (t *transaction) loadParts(uploadID string) ([]wire.Entry, error) {
+func (t *transaction) loadParts(uploadID string) ([]metadatarpc.Entry, error) {
 	if t.prefetched == nil || !t.prefetched.partsLoaded {
 		t.missingParts = uploadID
 		return nil, errNeedsRead

@@ -3,16 +3,16 @@ package metadata
 import (
 	"strings"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/index"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
 // clientWrite is one attempt to decide a client's Write.
 type clientWrite struct {
 	*transaction
-	*wire.Write
+	*metadatarpc.Write
 	bucket *clustermap.Bucket
 	key    string
 	// current is the key's version before the write, or nil.
@@ -20,26 +20,26 @@ type clientWrite struct {
 }
 
 // decideWrite applies R15 and R16 to request, and then its operation.
-func decideWrite(t *transaction, request *wire.Request) (wire.Outcome, error) {
+func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
 	write := clientWrite{transaction: t, Write: request.Write, bucket: findServableBucket(t.clusterMap, request.Bucket), key: request.Key}
-	if write.bucket == nil && (request.Bucket != clustermap.NoBucket || write.Operation != wire.OperationRefuse) {
-		return wire.Outcome{Status: wire.StatusBucketUnavailable}, nil
+	if write.bucket == nil && (request.Bucket != clustermap.NoBucket || write.Operation != metadatarpc.OperationRefuse) {
+		return metadatarpc.Outcome{Status: metadatarpc.StatusBucketUnavailable}, nil
 	}
 	if write.Stamp.Add(t.shard.owner.options.RequestAgeLimit) < t.clusterMap.ClusterTime {
-		return wire.Outcome{Status: wire.StatusStampExpired}, nil
+		return metadatarpc.Outcome{Status: metadatarpc.StatusStampExpired}, nil
 	}
 	var err error
 	if write.current, err = t.loadObject(request.Bucket, request.Key); err != nil {
-		return wire.Outcome{}, err
+		return metadatarpc.Outcome{}, err
 	}
 	recorded, err := write.findRecordedOutcome()
 	if err != nil {
-		return wire.Outcome{}, err
+		return metadatarpc.Outcome{}, err
 	}
 	if recorded != nil {
 		t.shard.owner.counters.replayed.Add(1)
 		if recorded.Fingerprint != write.Object.Creator.Fingerprint {
-			return wire.Outcome{Status: wire.StatusRequestMismatch}, nil
+			return metadatarpc.Outcome{Status: metadatarpc.StatusRequestMismatch}, nil
 		}
 		return recorded.Outcome, nil
 	}
@@ -103,17 +103,17 @@ func (w *clientWrite) findRecordedOutcome() (*storedOutcome, error) {
 	return w.loadOutcome(w.keyScratch)
 }
 
-func (w *clientWrite) decideOperation() (wire.Outcome, error) {
+func (w *clientWrite) decideOperation() (metadatarpc.Outcome, error) {
 	switch w.Operation {
-	case wire.OperationPut:
+	case metadatarpc.OperationPut:
 		return w.decidePut(), nil
-	case wire.OperationDelete:
+	case metadatarpc.OperationDelete:
 		return w.decideDelete(), nil
-	case wire.OperationCopyInPlace:
+	case metadatarpc.OperationCopyInPlace:
 		return w.decideCopyInPlace(), nil
-	case wire.OperationRefuse:
+	case metadatarpc.OperationRefuse:
 		return w.recordStatus(w.Details.Refusal), nil
-	case wire.OperationCreateUpload:
+	case metadatarpc.OperationCreateUpload:
 		return w.decideCreateUpload(), nil
 	default:
 		return w.decideUploadOperation()
@@ -121,41 +121,41 @@ func (w *clientWrite) decideOperation() (wire.Outcome, error) {
 }
 
 // recordOutcome stages outcome for the request's retries, and returns it.
-func (w *clientWrite) recordOutcome(outcome wire.Outcome) wire.Outcome {
+func (w *clientWrite) recordOutcome(outcome metadatarpc.Outcome) metadatarpc.Outcome {
 	w.stageOutcome(w.Object.Creator.ID, storedOutcome{Fingerprint: w.Object.Creator.Fingerprint, Outcome: outcome})
 	return outcome
 }
 
-func (w *clientWrite) recordStatus(status wire.Status) wire.Outcome {
-	return w.recordOutcome(wire.Outcome{Status: status})
+func (w *clientWrite) recordStatus(status metadatarpc.Status) metadatarpc.Outcome {
+	return w.recordOutcome(metadatarpc.Outcome{Status: status})
 }
 
-func (w *clientWrite) decidePut() wire.Outcome {
-	if status := w.checkConditions(); status != wire.StatusOK {
+func (w *clientWrite) decidePut() metadatarpc.Outcome {
+	if status := w.checkConditions(); status != metadatarpc.StatusOK {
 		return w.recordStatus(status)
 	}
 	if !w.acceptsPieces(w.Object.Pieces) {
-		return wire.Outcome{Status: wire.StatusVolumeRejected}
+		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}
 	}
 	return w.stageVersion(w.Object)
 }
 
-func (w *clientWrite) decideDelete() wire.Outcome {
+func (w *clientWrite) decideDelete() metadatarpc.Outcome {
 	status := w.checkConditions()
-	if status == wire.StatusOK && w.current != nil {
+	if status == metadatarpc.StatusOK && w.current != nil {
 		w.stageRemoval(w.bucket.ID, w.key, w.current)
 	}
 	return w.recordStatus(status)
 }
 
-func (w *clientWrite) decideCopyInPlace() wire.Outcome {
+func (w *clientWrite) decideCopyInPlace() metadatarpc.Outcome {
 	if w.current == nil {
-		return w.recordStatus(wire.StatusNoSuchKey)
+		return w.recordStatus(metadatarpc.StatusNoSuchKey)
 	}
 	if !w.Details.SourceConditions.AllowsCopy(w.current) {
-		return w.recordStatus(wire.StatusSourcePrecondition)
+		return w.recordStatus(metadatarpc.StatusSourcePrecondition)
 	}
-	if status := w.checkConditions(); status != wire.StatusOK {
+	if status := w.checkConditions(); status != metadatarpc.StatusOK {
 		return w.recordStatus(status)
 	}
 	version := *w.current
@@ -166,26 +166,26 @@ func (w *clientWrite) decideCopyInPlace() wire.Outcome {
 }
 
 // checkConditions evaluates the request's conditions and the bucket's write rules.
-func (w *clientWrite) checkConditions() wire.Status {
+func (w *clientWrite) checkConditions() metadatarpc.Status {
 	conditions := w.Conditions
 	switch {
 	case conditions.IfMatch != "" && w.current == nil:
-		return wire.StatusNoSuchKey
+		return metadatarpc.StatusNoSuchKey
 	case conditions.IfMatch != "" && !w.current.ETag.Matches(conditions.IfMatch),
 		conditions.IfNoneMatch != "" && w.current != nil && w.current.ETag.Matches(conditions.IfNoneMatch):
-		return wire.StatusPreconditionFailed
+		return metadatarpc.StatusPreconditionFailed
 	}
-	administrativeDelete := w.Administrator && w.Operation == wire.OperationDelete
+	administrativeDelete := w.Administrator && w.Operation == metadatarpc.OperationDelete
 	for _, rule := range w.bucket.WriteRules {
 		switch {
 		case !strings.HasPrefix(w.key, rule.Prefix):
 		case rule.Kind == clustermap.RuleCreateOnly && w.current != nil && !administrativeDelete:
-			return wire.StatusCreateOnly
+			return metadatarpc.StatusCreateOnly
 		case rule.Kind == clustermap.RuleConditionalOnly && !isGuarded(conditions):
-			return wire.StatusConditionRequired
+			return metadatarpc.StatusConditionRequired
 		}
 	}
-	return wire.StatusOK
+	return metadatarpc.StatusOK
 }
 
 // isGuarded reports whether conditions name the state that a write expects.
@@ -195,7 +195,7 @@ func isGuarded(conditions object.Conditions) bool {
 }
 
 // stageVersion makes version the key's current version.
-func (w *clientWrite) stageVersion(version object.Object) wire.Outcome {
+func (w *clientWrite) stageVersion(version object.Object) metadatarpc.Outcome {
 	w.stampVersion(&version)
 	if w.current != nil {
 		w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))

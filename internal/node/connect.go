@@ -7,17 +7,17 @@ import (
 	"log/slog"
 	"net"
 
-	"tenure/internal/admin"
 	"tenure/internal/backend"
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/backend/placement"
-	"tenure/internal/clustermap"
-	"tenure/internal/config"
-	"tenure/internal/extent"
-	"tenure/internal/role"
-	"tenure/internal/rpc"
-	"tenure/internal/rpc/tcp"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
+	"tenure/internal/node/role"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/rpc/tcp"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/extent"
 )
 
 // Connection is a process's access to the cluster that a configuration describes.

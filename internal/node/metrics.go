@@ -3,10 +3,10 @@ package node
 import (
 	"strconv"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller"
-	"tenure/internal/mapstore"
-	"tenure/internal/telemetry"
+	"tenure/internal/node/telemetry"
 )
 
 // docs/monitoring.md lists these metrics, and deploy/monitoring uses them. A test checks both.

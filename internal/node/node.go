@@ -15,13 +15,13 @@ import (
 	"syscall"
 	"time"
 
-	"tenure/internal/admin"
-	"tenure/internal/config"
-	"tenure/internal/datadir"
-	"tenure/internal/eventloop"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
-	"tenure/internal/telemetry"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
+	"tenure/internal/node/datadir"
+	"tenure/internal/node/telemetry"
+	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // stopTimeout limits the handover after SIGTERM. The systemd units allow more.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tenure/internal/config"
+	"tenure/internal/node/config"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"tenure/internal/admin"
 	"tenure/internal/backend/pebblestore"
 	"tenure/internal/backend/replication"
-	"tenure/internal/role"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/role"
 	"tenure/internal/storage"
 )
 

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"tenure/internal/admin"
-	"tenure/internal/s3"
-	"tenure/internal/sched"
+	"tenure/internal/gateway/s3"
+	"tenure/internal/node/admin"
+	"tenure/internal/platform/sched"
 )
 
 // A traffic window covers the last 8 to 10 seconds.

@@ -1,6 +1,6 @@
 package object
 
-import "tenure/internal/rpc"
+import "tenure/internal/platform/rpc"
 
 // Definite refusals. The request had no effect.
 var (

@@ -1,7 +1,7 @@
 // Package object defines the values that describe objects, from the S3 front end to the index.
 package object
 
-import "tenure/internal/clustermap"
+import "tenure/internal/cluster/clustermap"
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Piece ETag Header Checksum Attributes Request Object Conditions Upload Part PartSummary CompletedPart ListEntry ReadConditions WriteResult

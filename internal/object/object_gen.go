@@ -3,7 +3,7 @@
 package object
 
 import (
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 
 	"github.com/tinylib/msgp/msgp"
 )

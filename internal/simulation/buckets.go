@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/history"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/role"
+	"tenure/internal/tools/history"
 )
 
 // expiringKey is outside the history, because no client's operation deletes it.

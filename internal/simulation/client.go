@@ -10,9 +10,9 @@ import (
 	"io"
 	"time"
 
-	"tenure/internal/history"
+	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/role"
+	"tenure/internal/tools/history"
 )
 
 const (

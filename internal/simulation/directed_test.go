@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/role"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage/storagetest"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/role"
+	"tenure/internal/node/role"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
 )

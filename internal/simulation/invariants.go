@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage/record"

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"tenure/internal/backend"
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/index"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
+	"tenure/internal/metadata/index"
+	"tenure/internal/platform/sched"
 )
 
 // runRecoverabilityChecks verifies at random times that a takeover could read

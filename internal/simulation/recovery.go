@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/role"
 	"tenure/internal/object"
-	"tenure/internal/role"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
-	"tenure/internal/clustermap"
-	"tenure/internal/commitlog"
-	"tenure/internal/role"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
+	"tenure/internal/node/role"
 	"tenure/internal/simulation/simulator"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
-	"tenure/internal/history"
-	"tenure/internal/role"
+	"tenure/internal/node/role"
 	"tenure/internal/simulation/simulator"
+	"tenure/internal/tools/history"
 )
 
 // TestLargeClusterFormsAndSurvivesLosses runs every role with its production

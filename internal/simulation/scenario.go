@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tenure/internal/backend"
-	"tenure/internal/collector"
-	"tenure/internal/role"
+	"tenure/internal/metadata/collector"
+	"tenure/internal/node/role"
 )
 
 // FaultMode selects how faults are combined, and so what may be required while they last.

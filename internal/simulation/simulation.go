@@ -14,8 +14,8 @@ import (
 	"strings"
 	"time"
 
-	"tenure/internal/history"
 	"tenure/internal/simulation/simulator"
+	"tenure/internal/tools/history"
 )
 
 // Result describes one run.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 )
 
 var (

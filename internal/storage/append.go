@@ -3,9 +3,9 @@ package storage
 import (
 	"fmt"
 
-	"tenure/internal/rpc"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/storage/record"
-	"tenure/internal/storage/wire"
+	"tenure/internal/storage/storagerpc"
 )
 
 // capacityFactor bounds a replica's size, as a multiple of its volume's
@@ -40,19 +40,19 @@ func (q *writeQueue) takeGroup() []write {
 	return group
 }
 
-func (s *Server) handleAppend(request *wire.AppendRequest, respond func(*wire.AppendReply, error)) {
+func (s *Server) handleAppend(request *storagerpc.AppendRequest, respond func(*storagerpc.AppendReply, error)) {
 	records := request.Data.GetBytes()
 	count, size := int64(len(records)/record.Size), int64(len(records))
 	if !isValidRequest(request.Address, count) || !record.AreValid(records, request.Address, count) {
 		request.Data.Release()
-		respond(nil, fmt.Errorf("%w: append of %d bytes at %v has a bad address, length or checksum", wire.ErrBadRequest, size, request.Address))
+		respond(nil, fmt.Errorf("%w: append of %d bytes at %v has a bad address, length or checksum", storagerpc.ErrBadRequest, size, request.Address))
 		return
 	}
 	finish := func(err error) {
 		request.Data.Release()
 		s.mutex.Lock()
 		s.queuedAppendBytes -= size
-		reply := &wire.AppendReply{MapVersion: s.getMapVersion()}
+		reply := &storagerpc.AppendReply{MapVersion: s.getMapVersion()}
 		s.mutex.Unlock()
 		respond(reply, err)
 	}
@@ -76,10 +76,10 @@ func (s *Server) handleAppend(request *wire.AppendRequest, respond func(*wire.Ap
 }
 
 func isValidRequest(address record.Address, count int64) bool {
-	return count <= wire.MaxRecordCount && address.GetRange(count).IsValid()
+	return count <= storagerpc.MaxRecordCount && address.GetRange(count).IsValid()
 }
 
-func (s *Server) appendAfterMap(request *wire.AppendRequest, appended write) {
+func (s *Server) appendAfterMap(request *storagerpc.AppendRequest, appended write) {
 	err := s.waitForMap(request.MapVersion)
 	if err == nil {
 		s.mutex.Lock()
@@ -95,10 +95,10 @@ func (s *Server) appendAfterMap(request *wire.AppendRequest, appended write) {
 func (s *Server) admitAppend(appended write) error {
 	v := s.findVolume(appended.address.Volume)
 	if v == nil {
-		return fmt.Errorf("%w: volume=%d", wire.ErrUnknownVolume, appended.address.Volume)
+		return fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, appended.address.Volume)
 	}
 	if v.sealed || !v.listed || v.usedBytes/capacityFactor >= v.entry.CapacityBytes {
-		return fmt.Errorf("%w: volume=%d", wire.ErrSealed, v.id)
+		return fmt.Errorf("%w: volume=%d", storagerpc.ErrSealed, v.id)
 	}
 	if err := s.enqueueWrite(v, appended); err != nil {
 		return err
@@ -116,14 +116,14 @@ func (s *Server) admitAppend(appended write) error {
 func (s *Server) enqueueWrite(v *volume, added write) error {
 	size := int64(len(added.records))
 	if v.removed {
-		return fmt.Errorf("%w: volume=%d", wire.ErrUnknownVolume, v.id)
+		return fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, v.id)
 	}
 	if added.mayUseHeadroom && s.freeBytes < size && s.headroomBytes >= size {
 		s.freeBytes, s.headroomBytes = s.freeBytes+size, s.headroomBytes-size
 	}
 	if s.freeBytes < size {
 		s.freeBytes = 0
-		return fmt.Errorf("%w: ReserveBytes=%d MaxUsedBytes=%d", wire.ErrDiskFull, s.options.ReserveBytes, s.options.MaxUsedBytes)
+		return fmt.Errorf("%w: ReserveBytes=%d MaxUsedBytes=%d", storagerpc.ErrDiskFull, s.options.ReserveBytes, s.options.MaxUsedBytes)
 	}
 	s.freeBytes -= size
 	extent := added.address.Extent

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"sync"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
-	"tenure/internal/storage/wire"
+	"tenure/internal/storage/storagerpc"
 )
 
 // copyProgress is the state of the copy of a volume to this server.
@@ -21,7 +21,7 @@ type copyProgress struct {
 	err error
 }
 
-func (s *Server) handleCopy(request *wire.CopyRequest) (*wire.CopyReply, error) {
+func (s *Server) handleCopy(request *storagerpc.CopyRequest) (*storagerpc.CopyReply, error) {
 	if err := s.waitForMap(request.MapVersion); err != nil {
 		return nil, err
 	}
@@ -29,14 +29,14 @@ func (s *Server) handleCopy(request *wire.CopyRequest) (*wire.CopyReply, error) 
 	defer s.mutex.Unlock()
 	entry := s.clusterMap.FindVolume(request.Volume)
 	if entry == nil || entry.State == clustermap.VolumeOpen || entry.ChangedAt != request.ChangedAt || slices.Contains(entry.Servers[:], s.dependencies.Name) {
-		return nil, fmt.Errorf("%w: volume=%d changed_at=%d map_version=%d", wire.ErrStaleCopy, request.Volume, request.ChangedAt, s.clusterMap.Version)
+		return nil, fmt.Errorf("%w: volume=%d changed_at=%d map_version=%d", storagerpc.ErrStaleCopy, request.Volume, request.ChangedAt, s.clusterMap.Version)
 	}
 	v := s.findVolume(request.Volume)
 	if (v == nil || !v.taskRunning && v.copyProgress.doneAt != request.ChangedAt) && s.taskCounts[copyPool] >= s.options.MaxConcurrentCopies {
 		return nil, fmt.Errorf("%w: MaxConcurrentCopies=%d", rpc.ErrOverloaded, s.options.MaxConcurrentCopies)
 	}
 	if v = s.addVolume(request.Volume); v.removed {
-		return nil, fmt.Errorf("%w: an earlier replica of volume %d is being deleted", wire.ErrNotReady, v.id)
+		return nil, fmt.Errorf("%w: an earlier replica of volume %d is being deleted", storagerpc.ErrNotReady, v.id)
 	}
 	v.entry, v.assignedAt = entry, request.ChangedAt
 	progress := &v.copyProgress
@@ -48,10 +48,10 @@ func (s *Server) handleCopy(request *wire.CopyRequest) (*wire.CopyReply, error) 
 	if !done && !v.taskRunning && v.loadState == loaded {
 		s.startTask(v, task{"copy", copyPool, func(s *Server, v *volume) error { return s.runCopy(v, request) }})
 	}
-	return &wire.CopyReply{Done: done, CopiedBytes: v.usedBytes, TotalBytes: max(progress.totalBytes, v.usedBytes)}, nil
+	return &storagerpc.CopyReply{Done: done, CopiedBytes: v.usedBytes, TotalBytes: max(progress.totalBytes, v.usedBytes)}, nil
 }
 
-func (s *Server) runCopy(v *volume, request *wire.CopyRequest) error {
+func (s *Server) runCopy(v *volume, request *storagerpc.CopyRequest) error {
 	err := s.copyVolume(v, request)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -62,7 +62,7 @@ func (s *Server) runCopy(v *volume, request *wire.CopyRequest) error {
 }
 
 // copyVolume seals a caught-up replica, and copies its records (R18).
-func (s *Server) copyVolume(v *volume, request *wire.CopyRequest) error {
+func (s *Server) copyVolume(v *volume, request *storagerpc.CopyRequest) error {
 	s.mutex.Lock()
 	addresses := s.getPeerAddresses(v)
 	s.mutex.Unlock()
@@ -83,7 +83,7 @@ func (s *Server) copyVolume(v *volume, request *wire.CopyRequest) error {
 	if len(lacking) > 0 && len(addresses) > 1 {
 		// The other replica is about to be deleted, and may hold the only valid copy.
 		if lacking, err = s.fetchRecords(v, addresses[1-sourceIndex], lacking); err != nil && !request.AcceptLoss {
-			return fmt.Errorf("%w: volume=%d record_count=%d on %s, and the other replica failed: %s", wire.ErrDamaged, v.id, lacking.GetCount(), addresses[sourceIndex], err.Error())
+			return fmt.Errorf("%w: volume=%d record_count=%d on %s, and the other replica failed: %s", storagerpc.ErrDamaged, v.id, lacking.GetCount(), addresses[sourceIndex], err.Error())
 		}
 	}
 	s.mutex.Lock()
@@ -94,14 +94,14 @@ func (s *Server) copyVolume(v *volume, request *wire.CopyRequest) error {
 }
 
 // sealSource seals the replicas at addresses in parallel, and returns the first that is a valid source.
-func (s *Server) sealSource(addresses []string, request *wire.CopyRequest) (sourceIndex int, source *wire.SealReply, err error) {
+func (s *Server) sealSource(addresses []string, request *storagerpc.CopyRequest) (sourceIndex int, source *storagerpc.SealReply, err error) {
 	var mutex sync.Mutex
 	var answered sched.Condition
-	replies, errs := make([]*wire.SealReply, len(addresses)), make([]error, len(addresses))
+	replies, errs := make([]*storagerpc.SealReply, len(addresses)), make([]error, len(addresses))
 	pendingCount := len(addresses)
-	sealRequest := &wire.SealRequest{Volume: request.Volume, MapVersion: request.MapVersion}
+	sealRequest := &storagerpc.SealRequest{Volume: request.Volume, MapVersion: request.MapVersion}
 	for index, address := range addresses {
-		wire.Seal.Send(s.dependencies.Endpoint, address, s.options.PeerTimeout, sealRequest, func(reply *wire.SealReply, err error) {
+		storagerpc.Seal.Send(s.dependencies.Endpoint, address, s.options.PeerTimeout, sealRequest, func(reply *storagerpc.SealReply, err error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			replies[index], errs[index] = reply, err
@@ -112,7 +112,7 @@ func (s *Server) sealSource(addresses []string, request *wire.CopyRequest) (sour
 	answered.WaitUntil(s.runtime, sched.Forever, func() bool {
 		mutex.Lock()
 		defer mutex.Unlock()
-		sourceIndex = slices.IndexFunc(replies, func(reply *wire.SealReply) bool { return reply != nil && reply.CaughtUp })
+		sourceIndex = slices.IndexFunc(replies, func(reply *storagerpc.SealReply) bool { return reply != nil && reply.CaughtUp })
 		return sourceIndex >= 0 || pendingCount == 0
 	})
 	if sourceIndex >= 0 {
@@ -122,5 +122,5 @@ func (s *Server) sealSource(addresses []string, request *wire.CopyRequest) (sour
 	if index := slices.Index(errs, nil); request.AcceptLoss && index >= 0 && !slices.Contains(errs[index+1:], nil) {
 		return index, replies[index], nil
 	}
-	return 0, nil, fmt.Errorf("%w: volume=%d errors=%q", wire.ErrNoSource, request.Volume, errs)
+	return 0, nil, fmt.Errorf("%w: volume=%d errors=%q", storagerpc.ErrNoSource, request.Volume, errs)
 }

@@ -1,6 +1,6 @@
 package storage
 
-import "tenure/internal/clustermap"
+import "tenure/internal/cluster/clustermap"
 
 // Disk holds one server's volumes. Its methods may block, and may be called
 // concurrently. An absent extent or manifest is reported as fs.ErrNotExist.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/buffer"
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/buffer"
 	"tenure/internal/storage"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagetest"

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/extent/extenttest"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/storagetest"
 )
 

@@ -4,7 +4,7 @@ import (
 	"container/list"
 	"sync"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 )
 
 type fileKey struct {

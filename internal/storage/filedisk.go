@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 )
 
 const (

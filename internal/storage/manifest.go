@@ -1,8 +1,8 @@
 package storage
 
 import (
-	"tenure/internal/clustermap"
-	"tenure/internal/envelope"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/envelope"
 	"tenure/internal/storage/record"
 )
 

@@ -3,7 +3,7 @@
 package storage
 
 import (
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/storage/record"
 
 	"github.com/tinylib/msgp/msgp"

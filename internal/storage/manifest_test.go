@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/envelope"
+	"tenure/internal/platform/envelope"
 	"tenure/internal/storage/record"
 )
 

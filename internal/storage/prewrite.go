@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"tenure/internal/buffer"
+	"tenure/internal/platform/buffer"
 	"tenure/internal/storage/record"
 )
 

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 
-	"tenure/internal/buffer"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
-	"tenure/internal/storage/wire"
+	"tenure/internal/storage/storagerpc"
 )
 
-func (s *Server) handleRead(request *wire.ReadRequest, respond func(*wire.ReadReply, error)) {
+func (s *Server) handleRead(request *storagerpc.ReadRequest, respond func(*storagerpc.ReadReply, error)) {
 	v, err := s.admitRead(request)
 	if err != nil {
 		respond(nil, err)
@@ -20,7 +20,7 @@ func (s *Server) handleRead(request *wire.ReadRequest, respond func(*wire.ReadRe
 	}
 	s.runtime.Go(func() {
 		records, err := s.serveRead(v, request)
-		respond(&wire.ReadReply{Attachment: rpc.Attachment{Data: records}}, err)
+		respond(&storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}}, err)
 		records.Release()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -29,16 +29,16 @@ func (s *Server) handleRead(request *wire.ReadRequest, respond func(*wire.ReadRe
 	})
 }
 
-func (s *Server) admitRead(request *wire.ReadRequest) (*volume, error) {
+func (s *Server) admitRead(request *storagerpc.ReadRequest) (*volume, error) {
 	if !isValidRequest(request.Address, request.RecordCount) {
-		return nil, fmt.Errorf("%w: read of %d records at %v", wire.ErrBadRequest, request.RecordCount, request.Address)
+		return nil, fmt.Errorf("%w: read of %d records at %v", storagerpc.ErrBadRequest, request.RecordCount, request.Address)
 	}
 	size := request.RecordCount * record.Size
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	v := s.findVolume(request.Address.Volume)
 	if v == nil {
-		return nil, fmt.Errorf("%w: volume=%d", wire.ErrUnknownVolume, request.Address.Volume)
+		return nil, fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, request.Address.Volume)
 	}
 	if s.queuedReadBytes+size > s.options.MaxQueuedReadBytes {
 		s.statistics.OverloadCount++
@@ -51,7 +51,7 @@ func (s *Server) admitRead(request *wire.ReadRequest) (*volume, error) {
 	return v, nil
 }
 
-func (s *Server) serveRead(v *volume, request *wire.ReadRequest) (*buffer.Buffer, error) {
+func (s *Server) serveRead(v *volume, request *storagerpc.ReadRequest) (*buffer.Buffer, error) {
 	s.readSlots.Acquire(1, sched.Forever)
 	defer s.readSlots.Release(1)
 	records, invalid, err := s.readRecords(v, request.Address.GetRange(request.RecordCount))
@@ -65,7 +65,7 @@ func (s *Server) serveRead(v *volume, request *wire.ReadRequest) (*buffer.Buffer
 		return records, err
 	}
 	records.Release()
-	return nil, fmt.Errorf("%w: volume=%d ranges=%+v", wire.ErrDamaged, v.id, invalid[:1])
+	return nil, fmt.Errorf("%w: volume=%d ranges=%+v", storagerpc.ErrDamaged, v.id, invalid[:1])
 }
 
 // readRecords returns the bytes of selected, and the records among them that

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"tenure/internal/storage/record"
-	"tenure/internal/storage/wire"
+	"tenure/internal/storage/storagerpc"
 )
 
 // chunkRecordCount is the size of one read by a scan, scrub or transfer.
@@ -112,25 +112,25 @@ func (s *Server) scanVolume(v *volume) error {
 
 // handleSeal waits for the appends in progress, so that its reply includes
 // every record that this replica has acknowledged or ever will.
-func (s *Server) handleSeal(request *wire.SealRequest) (*wire.SealReply, error) {
+func (s *Server) handleSeal(request *storagerpc.SealRequest) (*storagerpc.SealReply, error) {
 	if err := s.waitForMap(request.MapVersion); err != nil {
 		return nil, err
 	}
-	var reply *wire.SealReply
-	err := fmt.Errorf("%w: volume=%d", wire.ErrNotReady, request.Volume)
+	var reply *storagerpc.SealReply
+	err := fmt.Errorf("%w: volume=%d", storagerpc.ErrNotReady, request.Volume)
 	s.volumeChanged.WaitUntil(s.runtime, s.options.PeerTimeout/2, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		v := s.findVolume(request.Volume)
 		if v == nil || !v.listed {
-			err = fmt.Errorf("%w: volume=%d", wire.ErrUnknownVolume, request.Volume)
+			err = fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, request.Volume)
 			return true
 		}
 		v.sealed = true
 		if v.loadState != loaded || v.pendingAppendCount > 0 {
 			return false
 		}
-		reply, err = &wire.SealReply{CaughtUp: v.caughtUp, Ranges: slices.Clone(v.stored)}, nil
+		reply, err = &storagerpc.SealReply{CaughtUp: v.caughtUp, Ranges: slices.Clone(v.stored)}, nil
 		return true
 	})
 	return reply, err
@@ -145,9 +145,9 @@ func (s *Server) catchUpVolume(v *volume) error {
 		return err
 	}
 	s.mutex.Lock()
-	request := &wire.SealRequest{Volume: v.id, MapVersion: s.getMapVersion()}
+	request := &storagerpc.SealRequest{Volume: v.id, MapVersion: s.getMapVersion()}
 	s.mutex.Unlock()
-	reply, err := wire.Seal.Call(s.dependencies.Endpoint, address, s.options.PeerTimeout, request)
+	reply, err := storagerpc.Seal.Call(s.dependencies.Endpoint, address, s.options.PeerTimeout, request)
 	if err != nil {
 		return err
 	}
@@ -201,7 +201,7 @@ func (s *Server) getPartnerAddress(v *volume) (string, error) {
 	defer s.mutex.Unlock()
 	addresses := s.getPeerAddresses(v)
 	if len(addresses) == 0 {
-		return "", fmt.Errorf("%w: the map lists no other server for volume %d", wire.ErrNoSource, v.id)
+		return "", fmt.Errorf("%w: the map lists no other server for volume %d", storagerpc.ErrNoSource, v.id)
 	}
 	return addresses[v.failureCount%len(addresses)], nil // An unlisted copy has two.
 }

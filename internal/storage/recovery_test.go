@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/extent/extenttest"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/storage/extent/extenttest"
+	"tenure/internal/storage/storagerpc"
 	"tenure/internal/storage/storagetest"
-	"tenure/internal/storage/wire"
 )
 
 func waitUntilCaughtUp(c *extenttest.Cluster) {
@@ -51,11 +51,11 @@ func TestRestartSealsBothReplicasAndCatchesUp(t *testing.T) {
 				c.Servers[0].Process.Crash()
 				inject(c, old)
 				c.StartServer(c.Servers[0])
-				require.ErrorIs(t, sendAppend(c, c.Servers[0], createAppend(c, volume, 0)), wire.ErrSealed)
+				require.ErrorIs(t, sendAppend(c, c.Servers[0], createAppend(c, volume, 0)), storagerpc.ErrSealed)
 				c.RequireReadable()
 				waitUntilCaughtUp(c)
 				require.True(t, c.HasTwoCopies(c.Bodies...))
-				require.ErrorIs(t, sendAppend(c, c.Servers[1], createAppend(c, volume, 0)), wire.ErrSealed)
+				require.ErrorIs(t, sendAppend(c, c.Servers[1], createAppend(c, volume, 0)), storagerpc.ErrSealed)
 			})
 		})
 	}
@@ -75,7 +75,7 @@ func TestReplicaIsNoSourceUntilCaughtUp(t *testing.T) {
 		data, err := c.Read(c.Bodies[0].Pieces, 0, 5000)
 		require.NoError(t, err, "a dead partner must not block reads of what is present")
 		require.Equal(t, c.Bodies[0].Data, data)
-		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2], false), wire.ErrNoSource)
+		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2], false), storagerpc.ErrNoSource)
 
 		c.StartServer(c.Servers[1])
 		waitUntilCaughtUp(c)
@@ -126,7 +126,7 @@ func TestCopyNeverDropsTheOnlyValidRecord(t *testing.T) {
 		c.SealVolume(volume)
 		c.Servers[0].Device.CorruptRecord(c.Gateway.Random)
 		c.Servers[1].Process.Pause()
-		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2], false), wire.ErrDamaged)
+		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2], false), storagerpc.ErrDamaged)
 		c.Servers[1].Process.Resume()
 		require.NoError(t, c.CopyVolume(volume, c.Servers[2], false))
 		require.True(t, c.Servers[2].HasPiece(body.Pieces[0]))
@@ -139,7 +139,7 @@ func TestCopyIsThrottled(t *testing.T) {
 		c.StartServer(c.Servers[2])
 		volume := c.AddVolume(0, 1)
 		c.Write(4 << 20)
-		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2], false), wire.ErrStaleCopy, "the volume is open")
+		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2], false), storagerpc.ErrStaleCopy, "the volume is open")
 		c.SealVolume(volume)
 		startedAt := c.Now()
 		require.NoError(t, c.CopyVolume(volume, c.Servers[2], false))

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
 

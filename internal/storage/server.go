@@ -21,10 +21,10 @@ import (
 	"sync"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
-	"tenure/internal/storage/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/storagerpc"
 )
 
 const (
@@ -84,12 +84,12 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 		transferThrottle: sched.NewThrottle(endpoint.Runtime, options.TransferBytesPerSecond),
 		maintenanceWake:  endpoint.Runtime.NewSignal(),
 	}
-	wire.Append.HandleInline(endpoint, s.handleAppend)
-	wire.Read.HandleInline(endpoint, s.handleRead)
-	wire.Ping.HandleInline(endpoint, s.handlePing)
-	wire.GetStatus.HandleInline(endpoint, s.handleGetStatus)
-	wire.Seal.Handle(endpoint, s.handleSeal)
-	wire.Copy.Handle(endpoint, s.handleCopy)
+	storagerpc.Append.HandleInline(endpoint, s.handleAppend)
+	storagerpc.Read.HandleInline(endpoint, s.handleRead)
+	storagerpc.Ping.HandleInline(endpoint, s.handlePing)
+	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)
+	storagerpc.Seal.Handle(endpoint, s.handleSeal)
+	storagerpc.Copy.Handle(endpoint, s.handleCopy)
 	dependencies.Watcher.Subscribe(s.maintenanceWake.Notify)
 	s.runtime.Go(s.run)
 	return s
@@ -157,7 +157,7 @@ func (s *Server) applyFirstMap() error {
 		return err
 	}
 	if latest == nil {
-		return fmt.Errorf("%w: no map is published", wire.ErrNotReady)
+		return fmt.Errorf("%w: no map is published", storagerpc.ErrNotReady)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -182,7 +182,7 @@ func (s *Server) waitForMap(minimum clustermap.Version) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.getMapVersion() < max(minimum, 1) {
-		return fmt.Errorf("%w: map version is %d, expected at least %d", wire.ErrNotReady, s.getMapVersion(), minimum)
+		return fmt.Errorf("%w: map version is %d, expected at least %d", storagerpc.ErrNotReady, s.getMapVersion(), minimum)
 	}
 	return nil
 }

@@ -7,25 +7,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/buffer"
-	"tenure/internal/clustermap"
-	"tenure/internal/extent/extenttest"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/record"
+	"tenure/internal/storage/storagerpc"
 	"tenure/internal/storage/storagetest"
-	"tenure/internal/storage/wire"
 )
 
-func createAppend(c *extenttest.Cluster, volume clustermap.VolumeID, index int64) *wire.AppendRequest {
+func createAppend(c *extenttest.Cluster, volume clustermap.VolumeID, index int64) *storagerpc.AppendRequest {
 	address := record.Address{Volume: volume, Extent: 7, Index: index}
 	records := c.GenerateData(record.Size)
 	record.PutChecksums(records, address)
-	return &wire.AppendRequest{Attachment: rpc.Attachment{Data: buffer.Wrap(records)}, Address: address, MapVersion: c.Maps.GetMap().Version}
+	return &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: buffer.Wrap(records)}, Address: address, MapVersion: c.Maps.GetMap().Version}
 }
 
-func sendAppend(c *extenttest.Cluster, server *extenttest.Server, request *wire.AppendRequest) error {
-	_, err := wire.Append.Call(c.Gateway.GetEndpoint(), server.Name, 5*time.Second, request)
+func sendAppend(c *extenttest.Cluster, server *extenttest.Server, request *storagerpc.AppendRequest) error {
+	_, err := storagerpc.Append.Call(c.Gateway.GetEndpoint(), server.Name, 5*time.Second, request)
 	return err
 }
 
@@ -41,22 +41,22 @@ func setSyncHook(server *extenttest.Server, hook func() error) {
 func TestServerRejectsMalformedRequests(t *testing.T) {
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 		volume, server := c.AddVolume(0, 1), c.Servers[0]
-		for _, edit := range []func(*wire.AppendRequest){
-			func(request *wire.AppendRequest) { request.Data.Bytes[9] ^= 1 },
-			func(request *wire.AppendRequest) { request.Data.Bytes = append(request.Data.Bytes, 0) },
-			func(request *wire.AppendRequest) { request.Data = nil },
-			func(request *wire.AppendRequest) { request.Address.Index++ },
+		for _, edit := range []func(*storagerpc.AppendRequest){
+			func(request *storagerpc.AppendRequest) { request.Data.Bytes[9] ^= 1 },
+			func(request *storagerpc.AppendRequest) { request.Data.Bytes = append(request.Data.Bytes, 0) },
+			func(request *storagerpc.AppendRequest) { request.Data = nil },
+			func(request *storagerpc.AppendRequest) { request.Address.Index++ },
 		} {
 			request := createAppend(c, volume, 0)
 			edit(request)
-			require.ErrorIs(t, sendAppend(c, server, request), wire.ErrBadRequest)
+			require.ErrorIs(t, sendAppend(c, server, request), storagerpc.ErrBadRequest)
 		}
-		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, -1)), wire.ErrBadRequest)
-		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, record.MaxIndex)), wire.ErrBadRequest)
-		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume+1, 0)), wire.ErrUnknownVolume)
-		for _, count := range []int64{-1, 0, wire.MaxRecordCount + 1} {
-			_, err := wire.Read.Call(c.Gateway.GetEndpoint(), server.Name, time.Second, &wire.ReadRequest{Address: record.Address{Volume: volume}, RecordCount: count})
-			require.ErrorIs(t, err, wire.ErrBadRequest)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, -1)), storagerpc.ErrBadRequest)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, record.MaxIndex)), storagerpc.ErrBadRequest)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume+1, 0)), storagerpc.ErrUnknownVolume)
+		for _, count := range []int64{-1, 0, storagerpc.MaxRecordCount + 1} {
+			_, err := storagerpc.Read.Call(c.Gateway.GetEndpoint(), server.Name, time.Second, &storagerpc.ReadRequest{Address: record.Address{Volume: volume}, RecordCount: count})
+			require.ErrorIs(t, err, storagerpc.ErrBadRequest)
 		}
 	})
 }
@@ -74,8 +74,8 @@ func TestFailedSyncSealsReplica(t *testing.T) {
 			require.Error(t, sendAppend(c, server, createAppend(c, volume, int64(index))))
 			return nil
 		}))
-		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 0)), wire.ErrSealed)
-		require.Equal(t, wire.VolumeStatus{ID: volume, Sealed: true, CaughtUp: true}, server.GetVolumeStatus(volume))
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 0)), storagerpc.ErrSealed)
+		require.Equal(t, storagerpc.VolumeStatus{ID: volume, Sealed: true, CaughtUp: true}, server.GetVolumeStatus(volume))
 	})
 }
 
@@ -85,10 +85,10 @@ func TestSealWaitsForAppendsInProgress(t *testing.T) {
 		setSyncHook(server, func() error { server.Process.Sleep(200 * time.Millisecond); return nil })
 		c.Gateway.Go(func() { require.NoError(t, sendAppend(c, server, createAppend(c, volume, 5))) })
 		c.Sleep(50 * time.Millisecond)
-		reply, err := wire.Seal.Call(c.Gateway.GetEndpoint(), server.Name, time.Second, &wire.SealRequest{Volume: volume})
+		reply, err := storagerpc.Seal.Call(c.Gateway.GetEndpoint(), server.Name, time.Second, &storagerpc.SealRequest{Volume: volume})
 		require.NoError(t, err)
-		require.Equal(t, &wire.SealReply{CaughtUp: true, Ranges: []record.Range{{Extent: 7, Start: 5, End: 6}}}, reply)
-		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 6)), wire.ErrSealed)
+		require.Equal(t, &storagerpc.SealReply{CaughtUp: true, Ranges: []record.Range{{Extent: 7, Start: 5, End: 6}}}, reply)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 6)), storagerpc.ErrSealed)
 	})
 }
 
@@ -100,7 +100,7 @@ func TestFullVolumeAcceptsBoundedExcess(t *testing.T) {
 			require.NoError(t, sendAppend(c, server, createAppend(c, volume, index)))
 			require.Equal(t, index >= 1, server.GetVolumeStatus(volume).Full)
 		}
-		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 8)), wire.ErrSealed)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 8)), storagerpc.ErrSealed)
 	})
 }
 
@@ -114,7 +114,7 @@ func TestFullDiskRefusesAppendsUntilSpaceIsFreed(t *testing.T) {
 			require.NoError(t, sendAppend(c, server, createAppend(c, first, int64(server.GetStatistics().AppendCount))))
 		}
 		c.Sleep(2 * time.Second)
-		require.ErrorIs(t, sendAppend(c, server, createAppend(c, second, 0)), wire.ErrDiskFull)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, second, 0)), storagerpc.ErrDiskFull)
 		require.Zero(t, server.GetStatus(false).FreeBytes)
 		c.RemoveVolume(first)
 		c.RequireSoon("space is free", func() bool { return server.GetStatus(false).FreeBytes == 3*record.Size })

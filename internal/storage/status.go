@@ -1,8 +1,8 @@
 package storage
 
 import (
-	"tenure/internal/rpc"
-	"tenure/internal/storage/wire"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/storage/storagerpc"
 )
 
 // headroomDivisor is the lowest ratio of the capacity to the headroom.
@@ -13,13 +13,13 @@ func (s *Server) handlePing(_ *rpc.Empty, respond func(*rpc.Empty, error)) {
 	ready := s.clusterMap != nil
 	s.mutex.Unlock()
 	if !ready {
-		respond(nil, wire.ErrNotReady)
+		respond(nil, storagerpc.ErrNotReady)
 		return
 	}
 	respond(&rpc.Empty{}, nil)
 }
 
-func (s *Server) handleGetStatus(request *wire.StatusRequest, respond func(*wire.Status, error)) {
+func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
 	status := s.GetStatus(request.AllVolumes)
 	if status.MapVersion < request.MapVersion {
 		s.dependencies.Watcher.RequestRefresh()
@@ -27,18 +27,18 @@ func (s *Server) handleGetStatus(request *wire.StatusRequest, respond func(*wire
 	respond(&status, nil)
 }
 
-// GetStatus returns what wire.GetStatus reports.
-func (s *Server) GetStatus(allVolumes bool) wire.Status {
+// GetStatus returns what storagerpc.GetStatus reports.
+func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	status := wire.Status{Ready: s.clusterMap != nil, MapVersion: s.getMapVersion(), CapacityBytes: s.capacityBytes, FreeBytes: s.freeBytes, HeadroomBytes: s.headroomBytes}
+	status := storagerpc.Status{Ready: s.clusterMap != nil, MapVersion: s.getMapVersion(), CapacityBytes: s.capacityBytes, FreeBytes: s.freeBytes, HeadroomBytes: s.headroomBytes}
 	for _, v := range s.volumes {
 		status.UsedBytes += v.usedBytes
 		if v.entry == nil || v.removed {
 			continue
 		}
 		if allVolumes || v.isOpenInMap() || !v.caughtUp || len(v.damaged) > 0 || !v.listed {
-			status.Volumes = append(status.Volumes, wire.VolumeStatus{
+			status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{
 				ID: v.id, UsedBytes: v.usedBytes, Full: v.usedBytes >= v.entry.CapacityBytes,
 				Sealed: v.sealed, CaughtUp: v.caughtUp, Damaged: len(v.damaged) > 0, Unlisted: !v.listed,
 			})

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tenure/internal/buffer"
-	"tenure/internal/sched"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/sched"
 )
 
 type syncMethod struct {

@@ -4,16 +4,16 @@ import (
 	"fmt"
 	"sync"
 
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
-	"tenure/internal/storage/wire"
+	"tenure/internal/storage/storagerpc"
 )
 
 const transferConcurrency = 2
 
 // findLackingRecords returns the records that peer lists and v does not hold intact.
-func (s *Server) findLackingRecords(v *volume, peer *wire.SealReply) (record.Set, error) {
+func (s *Server) findLackingRecords(v *volume, peer *storagerpc.SealReply) (record.Set, error) {
 	listed, err := record.NewSet(peer.Ranges)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -51,8 +51,8 @@ func (s *Server) fetchChunk(v *volume, address string, chunk record.Range) (reco
 		return nil, err
 	}
 	s.transferThrottle.WaitForBytes(chunk.GetCount() * record.Size)
-	request := &wire.ReadRequest{Address: chunk.GetAddress(v.id), RecordCount: chunk.GetCount(), Unverified: true}
-	reply, err := wire.Read.WithLane(rpc.LaneBackground).Call(s.dependencies.Endpoint, address, s.options.PeerTimeout, request)
+	request := &storagerpc.ReadRequest{Address: chunk.GetAddress(v.id), RecordCount: chunk.GetCount(), Unverified: true}
+	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(s.dependencies.Endpoint, address, s.options.PeerTimeout, request)
 	if err != nil {
 		return nil, err
 	}

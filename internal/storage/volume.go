@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/storage/record"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/cli/localcluster/clustertest"
 )
 
 func TestAWSCommandLine(t *testing.T) {

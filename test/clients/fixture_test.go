@@ -19,8 +19,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/localcluster"
-	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
 )
 
 var runClients = flag.Bool("clients", false, "run the tools that `make test-clients` installs")

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/config"
-	"tenure/internal/localcluster"
-	"tenure/internal/metadata/wire"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/node"
+	"tenure/internal/node/config"
 	"tenure/internal/object"
 )
 
@@ -127,43 +127,43 @@ func TestCountersThroughPause(t *testing.T) {
 	runForOwnerAndController(t, func(t *testing.T, f *fixture, victim *localcluster.Process) {
 		f.runCounters(victim, func(key string, waitForProgress func()) {
 			sendToVictim := f.connectToOwner(key)
-			require.Equal(t, wire.StatusOK, sendToVictim(&wire.Request{Lookup: &wire.Lookup{}})())
+			require.Equal(t, metadatarpc.StatusOK, sendToVictim(&metadatarpc.Request{Lookup: &metadatarpc.Lookup{}})())
 			victim.Pause()
 			waitForProgress()
 			require.NotSame(t, victim, f.FindOwner(bucket, key))
 
 			// These wait in the victim's socket, as requests from a gateway with a stale map would.
-			getReadStatus := sendToVictim(&wire.Request{Lookup: &wire.Lookup{}})
-			getWriteStatus := sendToVictim(&wire.Request{Write: &wire.Write{
-				Operation: wire.OperationPut, Conditions: object.Conditions{IfNoneMatch: "*"},
+			getReadStatus := sendToVictim(&metadatarpc.Request{Lookup: &metadatarpc.Lookup{}})
+			getWriteStatus := sendToVictim(&metadatarpc.Request{Write: &metadatarpc.Write{
+				Operation: metadatarpc.OperationPut, Conditions: object.Conditions{IfNoneMatch: "*"},
 			}})
 			victim.Resume()
-			require.Equal(t, wire.StatusRetry, getReadStatus())
-			require.Equal(t, wire.StatusRetry, getWriteStatus())
+			require.Equal(t, metadatarpc.StatusRetry, getReadStatus())
+			require.Equal(t, metadatarpc.StatusRetry, getWriteStatus())
 			f.WaitForBalance()
 		})
 	})
 }
 
 // connectToOwner returns a function that sends a request about key straight to its present owner.
-func (f *fixture) connectToOwner(key string) func(*wire.Request) (waitForStatus func() wire.Status) {
+func (f *fixture) connectToOwner(key string) func(*metadatarpc.Request) (waitForStatus func() metadatarpc.Status) {
 	current := f.WaitForMap(func(*clustermap.Map) bool { return true })
 	bucketID := current.FindBucketByName(bucket).ID
 	address := current.FindMember(current.Shards[current.GetShardID(bucketID, key)].Owner).Address
 	connection, err := node.Connect(f.Config, config.Node{}, slog.New(slog.DiscardHandler))
 	require.NoError(f.t, err)
 	f.t.Cleanup(connection.Transport.Close)
-	return func(request *wire.Request) func() wire.Status {
+	return func(request *metadatarpc.Request) func() metadatarpc.Status {
 		request.Bucket, request.Key = bucketID, key
 		var answered sync.WaitGroup
-		var reply *wire.Reply
+		var reply *metadatarpc.Reply
 		var callErr error
 		answered.Add(1)
-		wire.Execute.Send(connection.Environment.Endpoint, address, time.Minute, request, func(received *wire.Reply, err error) {
+		metadatarpc.Execute.Send(connection.Environment.Endpoint, address, time.Minute, request, func(received *metadatarpc.Reply, err error) {
 			reply, callErr = received, err
 			answered.Done()
 		})
-		return func() wire.Status {
+		return func() metadatarpc.Status {
 			answered.Wait()
 			require.NoError(f.t, callErr)
 			return reply.Status

@@ -9,7 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/localcluster/sdktest"
+	"tenure/internal/cli/localcluster/sdktest"
 )
 
 // replyDropper discards the first reply, runs beforeRetry, and sends the SDK's retry to another gateway.

@@ -21,9 +21,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/localcluster/sdktest"
-	"tenure/internal/verify"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cli/localcluster/sdktest"
+	"tenure/internal/tools/verify"
 )
 
 var (

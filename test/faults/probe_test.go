@@ -17,7 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/middleware"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/config"
-	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/config"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/config"
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/s3client"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/config"
+	"tenure/internal/tools/s3client"
 )
 
 const (

@@ -22,7 +22,7 @@ func (m mutant) setTest(testPackage, testName string) mutant {
 
 func listBackendMutants() []mutant {
 	return []mutant{
-		newMutant(1, "a retried batch has a new header", "commitlog/commit.go",
+		newMutant(1, "a retried batch has a new header", "metadata/commitlog/commit.go",
 			"return l.store.Put(l.partition, key, value)",
 			"batchHeader.Committed = l.committed; _ = value; return l.store.Put(l.partition, key, encodeBatch(batchHeader, closed.records))"),
 		newMutant(3, "a replica answers before it has caught up", "backend/replication/group.go",
@@ -37,55 +37,55 @@ func listBackendMutants() []mutant {
 
 func listLogMutants() []mutant {
 	return []mutant{
-		newMutant(4, "a fence get commits batches that were put after it started", "commitlog/commit.go",
+		newMutant(4, "a fence get commits batches that were put after it started", "metadata/commitlog/commit.go",
 			"l.committed, l.committedReplayStart = coveredPrefix, coveredReplayStart",
 			"_, _ = coveredPrefix, coveredReplayStart; l.committed, l.committedReplayStart = l.writtenPrefix, l.writtenReplayStart; waiters, l.unchecked = append(waiters, l.unchecked...), nil"),
-		newMutant(4, "a batch commits before the earlier ones are put", "commitlog/commit.go",
+		newMutant(4, "a batch commits before the earlier ones are put", "metadata/commitlog/commit.go",
 			"written.written = true", "written.written = true; l.unchecked, written.waiters = append(l.unchecked, written.waiters...), nil"),
-		newMutant(5, "a read needs no fence get", "commitlog/log.go",
+		newMutant(5, "a read needs no fence get", "metadata/commitlog/log.go",
 			"	l.unchecked = append(l.unchecked, waiter)\n",
 			"	if sequence <= l.committed { l.statistics.WaiterCount--; l.runtime.Go(func() { waiter(nil) }); return }\n	l.unchecked = append(l.unchecked, waiter)\n"),
-		newMutant(5, "a read does not wait for the commit of what it saw", "commitlog/log.go",
+		newMutant(5, "a read does not wait for the commit of what it saw", "metadata/commitlog/log.go",
 			"if sequence > l.writtenPrefix {", "if false {"),
-		newMutant(6, "an incarnation ignores its fence", "commitlog/commit.go", "return succeeded && !fenced", "_ = fenced; return succeeded"),
-		newMutant(6, "a fence is deleted with its log", "commitlog/garbage.go", `Name: name}, batchPrefix, "")`, `Name: name}, "", "")`),
-		newMutant(7, "truncation ignores the checkpoints", "commitlog/garbage.go", "limit := l.committedReplayStart", "limit := l.committed"),
-		newMutant(7, "a sweep deletes the first batch that a replay needs", "commitlog/garbage.go", "batchPrefix, getBatchKey(next))", "batchPrefix, getBatchKey(next+1))").
-			setTest("internal/commitlog", "TestSweepDeletesOnlyTruncatedBatches"),
+		newMutant(6, "an incarnation ignores its fence", "metadata/commitlog/commit.go", "return succeeded && !fenced", "_ = fenced; return succeeded"),
+		newMutant(6, "a fence is deleted with its log", "metadata/commitlog/garbage.go", `Name: name}, batchPrefix, "")`, `Name: name}, "", "")`),
+		newMutant(7, "truncation ignores the checkpoints", "metadata/commitlog/garbage.go", "limit := l.committedReplayStart", "limit := l.committed"),
+		newMutant(7, "a sweep deletes the first batch that a replay needs", "metadata/commitlog/garbage.go", "batchPrefix, getBatchKey(next))", "batchPrefix, getBatchKey(next+1))").
+			setTest("internal/metadata/commitlog", "TestSweepDeletesOnlyTruncatedBatches"),
 		newMutant(7, "replay starts after the flush", "metadata/checkpoint.go",
 			"	checkpoint := clustermap.Checkpoint{", "	replayStart = max(replayStart, log.GetOpenSequence())\n	checkpoint := clustermap.Checkpoint{"),
-		newMutant(7, "a first checkpoint lowers replay_start", "commitlog/log.go",
+		newMutant(7, "a first checkpoint lowers replay_start", "metadata/commitlog/log.go",
 			"checkpoint.ReplayStart = max(checkpoint.ReplayStart, l.getOpenSequence())", ""),
-		newMutant(9, "a seal puts the fence last", "commitlog/seal.go",
+		newMutant(9, "a seal puts the fence last", "metadata/commitlog/seal.go",
 			"	if err := store.Put(partition, fenceKey, envelope.Wrap(formatVersion)); err != nil {\n		return SealResult{}, err\n	}\n",
 			"	defer func() { for store.Put(partition, fenceKey, envelope.Wrap(formatVersion)) != nil {} }()\n"),
-		newMutant(9, "a seal does not put the tail again", "commitlog/seal.go",
+		newMutant(9, "a seal does not put the tail again", "metadata/commitlog/seal.go",
 			"return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])", "return nil"),
-		newMutant(9, "a seal does not walk past committed", "commitlog/seal.go", "		if !found {\n			break", "		if !found || true {\n			break"),
+		newMutant(9, "a seal does not walk past committed", "metadata/commitlog/seal.go", "		if !found {\n			break", "		if !found || true {\n			break"),
 		newMutant(10, "an open replays no decisions", "metadata/handoff.go", "target.open(state.Manifest, state.Payloads)", "target.open(state.Manifest, nil)"),
 	}
 }
 
 func listOwnershipMutants() []mutant {
 	return []mutant{
-		newMutant(8, "a shard moves when its release is requested", "clustermap/ownership.go",
+		newMutant(8, "a shard moves when its release is requested", "cluster/clustermap/ownership.go",
 			"d.editShard(ShardID(index)).Releasing = true",
 			"*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest}}"),
-		newMutant(9, "a sealed log becomes the source without a checkpoint", "clustermap/ownership.go", "if inLog {", "if inLog || true {"),
+		newMutant(9, "a sealed log becomes the source without a checkpoint", "cluster/clustermap/ownership.go", "if inLog {", "if inLog || true {"),
 		newMutant(10, "a sealed log is deleted while it is a source", "controller/term.go", "if current.IsLogReferenced(incarnation) {", "if false {"),
 		newMutant(10, "an owner serves before its checkpoint is committed", "metadata/handoff.go",
 			"err = s.commitCheckpoint(opened, false, nil)", "s.checkpointLock.Acquire(1, sched.Forever); s.owner.Endpoint.Runtime.Go(func() { _ = s.commitCheckpoint(opened, false, nil); s.checkpointLock.Release(1) })"),
 		newMutant(11, "a shard admits requests during its final flush", "metadata/handoff.go", "		s.setState(stateReleasing)\n", ""),
-		newMutant(11, "a release report of another epoch is accepted", "clustermap/ownership.go",
+		newMutant(11, "a release report of another epoch is accepted", "cluster/clustermap/ownership.go",
 			"		if isCurrent(checkpoint) {\n			news.Released", "		if true {\n			news.Released"),
-		newMutant(12, "a proposal commits without a list of ballots", "mapstore/writer.go", "if highest != w.ballot {", "if highest != w.ballot && false {"),
-		newMutant(12, "a candidate adopts the published map instead of the highest proposal", "mapstore/writer.go",
+		newMutant(12, "a proposal commits without a list of ballots", "cluster/mapstore/writer.go", "if highest != w.ballot {", "if highest != w.ballot && false {"),
+		newMutant(12, "a candidate adopts the published map instead of the highest proposal", "cluster/mapstore/writer.go",
 			"	if proposal != \"\" {\n", "	if w.current.Version > 0 {\n		return nil\n	}\n	if proposal != \"\" {\n"),
-		newMutant(13, "a process goes back to a lower map version", "mapstore/store.go",
+		newMutant(13, "a process goes back to a lower map version", "cluster/mapstore/store.go",
 			"	case version <= known.Version:\n", "	case version < known.Version && version > 0:\n		known = new(clustermap.Map)\n	case version <= known.Version:\n"),
 		newMutant(13, "a stale map proves that a bucket is absent", "gateway/gateway.go",
 			"			return bucket.ID, nil\n		}\n", "			return bucket.ID, nil\n		}\n		return 0, object.ErrNoSuchBucket\n"),
-		newMutant(13, "a gateway reads maps only from the backend", "mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {"),
+		newMutant(13, "a gateway reads maps only from the backend", "cluster/mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {"),
 		newMutant(13, "a gateway trusts an access key from a map of any age", "gateway/gateway.go", "if g.watcher.IsRecent() {", "if true {").
 			setTest("internal/simulation", "TestStaleGatewayAcceptsNoDeletedAccessKey"),
 		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "if isSetting && ", "if false && isSetting && "),
@@ -94,17 +94,17 @@ func listOwnershipMutants() []mutant {
 
 func listIndexMutants() []mutant {
 	return []mutant{
-		newMutant(14, "an owner deletes keys of a higher epoch", "index/garbage.go", "case epoch > x.epoch || referenced[name]:", "case epoch == 0 || referenced[name]:"),
-		newMutant(14, "the committed checkpoint protects nothing", "index/garbage.go",
+		newMutant(14, "an owner deletes keys of a higher epoch", "metadata/index/garbage.go", "case epoch > x.epoch || referenced[name]:", "case epoch == 0 || referenced[name]:"),
+		newMutant(14, "the committed checkpoint protects nothing", "metadata/index/garbage.go",
 			"for _, manifest := range x.inventory.manifests {", "for _, manifest := range x.inventory.manifests[len(x.inventory.manifests)-1:] {"),
-		newMutant(14, "unfinished runs are collected", "index/garbage.go", "for _, name := range x.inventory.unfinished {", "for _, name := range x.inventory.unfinished[:0] {"),
+		newMutant(14, "unfinished runs are collected", "metadata/index/garbage.go", "for _, name := range x.inventory.unfinished {", "for _, name := range x.inventory.unfinished[:0] {"),
 	}
 }
 
 func listOutcomeMutants() []mutant {
 	return []mutant{
 		newMutant(15, "refusals are not recorded", "metadata/write.go",
-			"return w.recordOutcome(wire.Outcome{Status: status})", "if status != wire.StatusOK { return wire.Outcome{Status: status} }; return w.recordOutcome(wire.Outcome{Status: status})"),
+			"return w.recordOutcome(metadatarpc.Outcome{Status: status})", "if status != metadatarpc.StatusOK { return metadatarpc.Outcome{Status: status} }; return w.recordOutcome(metadatarpc.Outcome{Status: status})"),
 		newMutant(15, "fingerprints are not compared", "metadata/write.go", "if recorded.Fingerprint != write.Object.Creator.Fingerprint {", "if false {"),
 		newMutant(15, "a copy is refused before its outcome is consulted", "gateway/copy.go", "if !refused {", "if !refused || true {"),
 		newMutant(16, "an overwrite drops the displaced outcome", "metadata/write.go", "w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))", ""),
@@ -124,14 +124,14 @@ func listDataMutants() []mutant {
 		newMutant(17, "a gateway erases a body after an unknown outcome", "gateway/write.go",
 			"		reply, err := g.callOwner(write.name, &write.request)\n",
 			"		reply, err := g.callOwner(write.name, &write.request)\n		if err != nil { g.data.(interface{ Erase([]object.Piece) }).Erase(write.Object.Pieces) }\n").
-			addEdit("extent/upload.go", "// copyPayloads releases source.", `func (c *Client) Erase(pieces []object.Piece) {
+			addEdit("storage/extent/upload.go", "// copyPayloads releases source.", `func (c *Client) Erase(pieces []object.Piece) {
 	for _, piece := range pieces {
 		address := record.Address{Volume: piece.Volume, Extent: piece.Extent, Index: piece.Offset / record.PayloadSize}
 		zeros := buffer.Wrap(make([]byte, record.Size))
 		record.PutChecksums(zeros.Bytes, address)
 		if volume := c.watcher.GetMap().FindVolume(piece.Volume); volume != nil {
 			for _, name := range volume.Servers {
-				_, _ = wire.Append.Call(c.endpoint, name, time.Second, &wire.AppendRequest{Attachment: rpc.Attachment{Data: zeros}, Address: address})
+				_, _ = storagerpc.Append.Call(c.endpoint, name, time.Second, &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: zeros}, Address: address})
 			}
 		}
 	}
@@ -146,11 +146,11 @@ func listDataMutants() []mutant {
 			setTest("internal/storage", "TestSealWaitsForAppendsInProgress"),
 		newMutant(18, "a replica accepts appends after its partner has sealed it", "storage/recovery.go", "		v.sealed = true\n", "").
 			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
-		newMutant(18, "one synced copy acknowledges an append", "extent/upload.go", "!answered.failed && !answered.pending[1-index]", "!answered.failed"),
+		newMutant(18, "one synced copy acknowledges an append", "storage/extent/upload.go", "!answered.failed && !answered.pending[1-index]", "!answered.failed"),
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",
 			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil"),
-		newMutant(19, "a count from before the condemnation deletes a volume", "collector/census.go", "volume.ChangedAt <= c.mapVersion && ", ""),
-		newMutant(19, "a count need not cover every shard", "collector/census.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {"),
+		newMutant(19, "a count from before the condemnation deletes a volume", "metadata/collector/census.go", "volume.ChangedAt <= c.mapVersion && ", ""),
+		newMutant(19, "a count need not cover every shard", "metadata/collector/census.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {"),
 		newMutant(19, "a relocation replaces any version's pointer", "metadata/maintenance.go",
 			"position := slices.Index(current.Object.Pieces, old)", "position := 0"),
 		newMutant(19, "a reader continues in another version", "gateway/read.go",

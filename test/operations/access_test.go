@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/localcluster"
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/s3client"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/tools/s3client"
 )
 
 func TestAccessKeysAndWriteRules(t *testing.T) {

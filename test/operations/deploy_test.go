@@ -14,10 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/certificate"
-	"tenure/internal/config"
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/s3client"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/certificate"
+	"tenure/internal/node/config"
+	"tenure/internal/tools/s3client"
 )
 
 // enableHTTPS edits the file at path as an operator would, and returns a client configuration that trusts the gateways.

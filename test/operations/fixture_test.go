@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/config"
-	"tenure/internal/datadir"
-	"tenure/internal/localcluster"
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/s3client"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/config"
+	"tenure/internal/node/datadir"
+	"tenure/internal/tools/s3client"
 )
 
 var writeFixtures = flag.Bool("write-fixtures", false, "replace the fixtures of the current format; never use it on a released format")

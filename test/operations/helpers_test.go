@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/s3client"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/tools/s3client"
 )
 
 const (

@@ -13,11 +13,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/admin"
-	"tenure/internal/clustermap"
-	"tenure/internal/config"
-	"tenure/internal/localcluster"
-	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
 )
 
 // The tests in this file follow the procedures in docs/operations.md.

@@ -17,10 +17,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/config"
-	"tenure/internal/datadir"
-	"tenure/internal/localcluster"
-	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/config"
+	"tenure/internal/node/datadir"
 )
 
 // upPortCount is the number of ports that the default cluster uses.

@@ -17,11 +17,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/config"
-	"tenure/internal/localcluster"
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/localcluster/sdktest"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cli/localcluster/sdktest"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/config"
 )
 
 func startFaultFixture(t *testing.T, configure func(*config.Config), edits ...func(*s3.Options)) *fixture {

@@ -18,10 +18,10 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/config"
-	"tenure/internal/localcluster"
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/localcluster/sdktest"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cli/localcluster/sdktest"
+	"tenure/internal/node/config"
 )
 
 const partBytes = 5 << 20

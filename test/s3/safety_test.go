@@ -16,10 +16,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/certificate"
-	"tenure/internal/config"
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/localcluster/sdktest"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cli/localcluster/sdktest"
+	"tenure/internal/node/certificate"
+	"tenure/internal/node/config"
 )
 
 func TestAccessControl(t *testing.T) {

@@ -18,10 +18,10 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/bench"
-	"tenure/internal/config"
-	"tenure/internal/localcluster"
-	"tenure/internal/localcluster/clustertest"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/config"
+	"tenure/internal/tools/bench"
 )
 
 var (

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/config"
-	"tenure/internal/localcluster"
-	"tenure/internal/localcluster/clustertest"
-	"tenure/internal/s3client"
-	"tenure/internal/sched"
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/config"
+	"tenure/internal/platform/sched"
+	"tenure/internal/tools/s3client"
 )
 
 // BenchmarkReclaim deletes 90% of 4 GB from a cluster with the default settings,

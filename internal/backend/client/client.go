@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
-	"tenure/internal/backend/wire"
-	"tenure/internal/buffer"
-	"tenure/internal/rpc"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
 )
 
 // Options tunes a Client.
@@ -93,19 +93,19 @@ func (c *Client) GetStatistics() Statistics {
 }
 
 // GetServerStatus asks the server with name for its status.
-func (c *Client) GetServerStatus(name string) (*wire.Status, error) {
+func (c *Client) GetServerStatus(name string) (*backendrpc.Status, error) {
 	index, err := c.placement.FindServer(name)
 	if err != nil {
 		return nil, err
 	}
-	return wire.GetStatus.Call(c.endpoint, c.placement.Servers[index].Address, c.options.Timeout, &rpc.Empty{})
+	return backendrpc.GetStatus.Call(c.endpoint, c.placement.Servers[index].Address, c.options.Timeout, &rpc.Empty{})
 }
 
 // Put implements backend.Backend.
 func (c *Client) Put(partition backend.Partition, key string, value []byte) error {
-	encodedKey, err := wire.EncodeKey(partition, key)
+	encodedKey, err := backendrpc.EncodeKey(partition, key)
 	if err == nil && len(value) > backend.MaxValueBytes {
-		err = fmt.Errorf("%w: value has %d bytes, limit is %d", wire.ErrInvalidRequest, len(value), backend.MaxValueBytes)
+		err = fmt.Errorf("%w: value has %d bytes, limit is %d", backendrpc.ErrInvalidRequest, len(value), backend.MaxValueBytes)
 	}
 	if err != nil {
 		return err
@@ -118,29 +118,29 @@ func (c *Client) Put(partition backend.Partition, key string, value []byte) erro
 	} else if len(value) > c.options.MaxInteractiveBytes {
 		lane = rpc.LaneData
 	}
-	request := &wire.PutRequest{
-		Entry:      wire.Entry{Key: encodedKey, Stamp: wire.Stamp{Checksum: wire.ComputeChecksum(value)}},
+	request := &backendrpc.PutRequest{
+		Entry:      backendrpc.Entry{Key: encodedKey, Stamp: backendrpc.Stamp{Checksum: backendrpc.ComputeChecksum(value)}},
 		Attachment: rpc.Attachment{Data: buffer.Wrap(value)},
 	}
-	return c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[wire.PutRequest, wire.WriteReply]{
-		method: wire.Put, lane: lane, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
-		getBootIDs: getWriteBootIDs, initialCount: wire.ReplicaCount,
+	return c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[backendrpc.PutRequest, backendrpc.WriteReply]{
+		method: backendrpc.Put, lane: lane, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
+		getBootIDs: getWriteBootIDs, initialCount: backendrpc.ReplicaCount,
 	})
 }
 
 // Delete implements backend.Backend.
 func (c *Client) Delete(partition backend.Partition, keys ...string) error {
-	for chunk := range slices.Chunk(keys, wire.MaxDeleteKeys) {
-		request := &wire.DeleteRequest{Keys: make([]string, len(chunk))}
+	for chunk := range slices.Chunk(keys, backendrpc.MaxDeleteKeys) {
+		request := &backendrpc.DeleteRequest{Keys: make([]string, len(chunk))}
 		for index, key := range chunk {
 			var err error
-			if request.Keys[index], err = wire.EncodeKey(partition, key); err != nil {
+			if request.Keys[index], err = backendrpc.EncodeKey(partition, key); err != nil {
 				return err
 			}
 		}
-		err := c.writeVersion(&request.Version, true, &quorumCall[wire.DeleteRequest, wire.WriteReply]{
-			method: wire.Delete, lane: rpc.LaneBackground, group: c.placement.LocateGroup(request.Keys[0]), request: request, route: &request.Route,
-			getBootIDs: getWriteBootIDs, initialCount: wire.ReplicaCount,
+		err := c.writeVersion(&request.Version, true, &quorumCall[backendrpc.DeleteRequest, backendrpc.WriteReply]{
+			method: backendrpc.Delete, lane: rpc.LaneBackground, group: c.placement.LocateGroup(request.Keys[0]), request: request, route: &request.Route,
+			getBootIDs: getWriteBootIDs, initialCount: backendrpc.ReplicaCount,
 		})
 		if err != nil {
 			return err
@@ -150,10 +150,10 @@ func (c *Client) Delete(partition backend.Partition, keys ...string) error {
 	return nil
 }
 
-func getWriteBootIDs(reply *wire.WriteReply) wire.BootIDs { return reply.BootIDs }
+func getWriteBootIDs(reply *backendrpc.WriteReply) backendrpc.BootIDs { return reply.BootIDs }
 
 type quorumWrite interface {
-	waitForQuorum(client *Client) (first, second *wire.WriteReply, err error)
+	waitForQuorum(client *Client) (first, second *backendrpc.WriteReply, err error)
 }
 
 // writeVersion sets the request's version and runs call. One repetition above a
@@ -173,20 +173,20 @@ func (c *Client) writeVersion(version *uint64, deleted bool, call quorumWrite) e
 
 // Get implements backend.Backend.
 func (c *Client) Get(partition backend.Partition, key string, options backend.GetOptions) ([]byte, bool, error) {
-	encodedKey, err := wire.EncodeKey(partition, key)
+	encodedKey, err := backendrpc.EncodeKey(partition, key)
 	if err != nil {
 		return nil, false, err
 	}
 	if options.Offset < 0 || options.Length < 0 || (!options.KnownToExist && options.Offset|options.Length != 0) {
-		return nil, false, fmt.Errorf("%w: a range must not be negative, and requires KnownToExist: %+v", wire.ErrInvalidRequest, options)
+		return nil, false, fmt.Errorf("%w: a range must not be negative, and requires KnownToExist: %+v", backendrpc.ErrInvalidRequest, options)
 	}
 	c.getCount.Add(1)
-	request := &wire.GetRequest{
+	request := &backendrpc.GetRequest{
 		Key: encodedKey, Offset: uint32(min(options.Offset, backend.MaxValueBytes)), Length: uint32(min(options.Length, backend.MaxValueBytes)),
 	}
-	call := quorumCall[wire.GetRequest, wire.GetReply]{
-		method: wire.Get, lane: rpc.LaneInteractive, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
-		getBootIDs: func(reply *wire.GetReply) wire.BootIDs { return reply.BootIDs }, initialCount: quorumSize,
+	call := quorumCall[backendrpc.GetRequest, backendrpc.GetReply]{
+		method: backendrpc.Get, lane: rpc.LaneInteractive, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
+		getBootIDs: func(reply *backendrpc.GetReply) backendrpc.BootIDs { return reply.BootIDs }, initialCount: quorumSize,
 	}
 	if options.Background {
 		call.lane = rpc.LaneBackground
@@ -195,14 +195,14 @@ func (c *Client) Get(partition backend.Partition, key string, options backend.Ge
 	}
 	if options.KnownToExist {
 		call.initialCount = 1
-		call.isSufficient = func(reply *wire.GetReply) bool { return reply.Stamp.HasValue() }
+		call.isSufficient = func(reply *backendrpc.GetReply) bool { return reply.Stamp.HasValue() }
 	}
 	winner, other, err := call.waitForQuorum(c)
 	if err != nil {
 		return nil, false, err
 	}
 	if other != nil {
-		if wire.CompareRecords(other.Stamp, other.Data.GetBytes(), winner.Stamp, winner.Data.GetBytes()) > 0 {
+		if backendrpc.CompareRecords(other.Stamp, other.Data.GetBytes(), winner.Stamp, winner.Data.GetBytes()) > 0 {
 			winner, other = other, winner
 		}
 		other.Data.Release()
@@ -211,8 +211,8 @@ func (c *Client) Get(partition backend.Partition, key string, options backend.Ge
 	if !winner.Stamp.HasValue() {
 		return nil, false, nil
 	}
-	if wire.ComputeChecksum(winner.Data.GetBytes()) != winner.Stamp.Checksum {
-		return nil, false, fmt.Errorf("%w: received value of key %q fails its checksum", wire.ErrCorrupt, key)
+	if backendrpc.ComputeChecksum(winner.Data.GetBytes()) != winner.Stamp.Checksum {
+		return nil, false, fmt.Errorf("%w: received value of key %q fails its checksum", backendrpc.ErrCorrupt, key)
 	}
 	return bytes.Clone(winner.Data.GetBytes()), true, nil
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"tenure/internal/backend"
-	"tenure/internal/backend/wire"
-	"tenure/internal/rpc"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/rpc"
 )
 
 // maxInteractiveListLimit is the limit above which a list leaves the lane of the fence gets.
@@ -19,17 +19,17 @@ type Location struct {
 
 // List implements backend.Backend.
 func (c *Client) List(partition backend.Partition, prefix, after string, limit int) ([]string, error) {
-	encodedPrefix, err := wire.EncodeKey(partition, prefix)
+	encodedPrefix, err := backendrpc.EncodeKey(partition, prefix)
 	if err != nil {
 		return nil, err
 	}
-	encodedAfter, err := wire.EncodeKey(partition, after)
+	encodedAfter, err := backendrpc.EncodeKey(partition, after)
 	if err != nil {
 		return nil, err
 	}
 	keys, err := c.listEncodedKeys(max(encodedPrefix, getSuccessor(encodedAfter)), getPrefixEnd(encodedPrefix), limit)
 	for index, key := range keys {
-		_, keys[index] = wire.DecodeKey(key)
+		_, keys[index] = backendrpc.DecodeKey(key)
 	}
 	return keys, err
 }
@@ -37,25 +37,25 @@ func (c *Client) List(partition backend.Partition, prefix, after string, limit i
 // ListRange returns the first limit keys in [start, end). Only the ordered
 // model accepts a range that spans partitions.
 func (c *Client) ListRange(start, end Location, limit int) ([]Location, error) {
-	encodedStart, err := wire.EncodeKey(start.Partition, start.Key)
+	encodedStart, err := backendrpc.EncodeKey(start.Partition, start.Key)
 	if err != nil {
 		return nil, err
 	}
-	encodedEnd, err := wire.EncodeKey(end.Partition, end.Key)
+	encodedEnd, err := backendrpc.EncodeKey(end.Partition, end.Key)
 	if err != nil {
 		return nil, err
 	}
 	keys, err := c.listEncodedKeys(encodedStart, encodedEnd, limit)
 	locations := make([]Location, len(keys))
 	for index, key := range keys {
-		locations[index].Partition, locations[index].Key = wire.DecodeKey(key)
+		locations[index].Partition, locations[index].Key = backendrpc.DecodeKey(key)
 	}
 	return locations, err
 }
 
 // getSuccessor returns the least valid key that is greater than the encoded key.
 func getSuccessor(key string) string {
-	if len(key) == wire.MaxKeyBytes {
+	if len(key) == backendrpc.MaxKeyBytes {
 		return getPrefixEnd(key)
 	}
 	return key + "\x00"
@@ -82,16 +82,16 @@ func (c *Client) listEncodedKeys(start, end string, limit int) ([]string, error)
 		if err != nil {
 			return nil, err
 		}
-		request := &wire.ListRequest{Start: start, End: pageEnd, Limit: limit - len(keys)}
-		call := quorumCall[wire.ListRequest, wire.ListReply]{
-			method: wire.List, lane: lane, group: c.placement.LocateGroup(start), request: request, route: &request.Route,
-			getBootIDs: func(reply *wire.ListReply) wire.BootIDs { return reply.BootIDs }, initialCount: quorumSize,
+		request := &backendrpc.ListRequest{Start: start, End: pageEnd, Limit: limit - len(keys)}
+		call := quorumCall[backendrpc.ListRequest, backendrpc.ListReply]{
+			method: backendrpc.List, lane: lane, group: c.placement.LocateGroup(start), request: request, route: &request.Route,
+			getBootIDs: func(reply *backendrpc.ListReply) backendrpc.BootIDs { return reply.BootIDs }, initialCount: quorumSize,
 		}
 		first, second, err := call.waitForQuorum(c)
 		if err != nil {
 			return nil, err
 		}
-		for _, reply := range [...]*wire.ListReply{first, second} {
+		for _, reply := range [...]*backendrpc.ListReply{first, second} {
 			if !reply.Truncated {
 				continue
 			}
@@ -106,7 +106,7 @@ func (c *Client) listEncodedKeys(start, end string, limit int) ([]string, error)
 }
 
 // appendMergedKeys appends the keys below end whose greater state has a value.
-func appendMergedKeys(keys []string, left, right []wire.Entry, end string) []string {
+func appendMergedKeys(keys []string, left, right []backendrpc.Entry, end string) []string {
 	for len(left) > 0 || len(right) > 0 {
 		if len(left) == 0 || (len(right) > 0 && right[0].Key < left[0].Key) {
 			left, right = right, left
@@ -117,7 +117,7 @@ func appendMergedKeys(keys []string, left, right []wire.Entry, end string) []str
 			break
 		}
 		if len(right) > 0 && right[0].Key == winner.Key {
-			if wire.ComparePrecedence(right[0].Stamp, winner.Stamp) > 0 {
+			if backendrpc.ComparePrecedence(right[0].Stamp, winner.Stamp) > 0 {
 				winner = right[0]
 			}
 			right = right[1:]

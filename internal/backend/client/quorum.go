@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
-	"tenure/internal/backend/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const quorumSize = 2
@@ -29,9 +29,9 @@ type quorumCall[Request, Reply any] struct {
 	group   placement.GroupID
 	request *Request
 	// route points into request, and is set before each send.
-	route      *wire.Route
-	getBootIDs func(*Reply) wire.BootIDs
-	// initialCount replicas are asked at once. It is wire.ReplicaCount for a write.
+	route      *backendrpc.Route
+	getBootIDs func(*Reply) backendrpc.BootIDs
+	// initialCount replicas are asked at once. It is backendrpc.ReplicaCount for a write.
 	initialCount int
 	// isSufficient, if set, reports whether a reply answers the call alone.
 	isSufficient func(*Reply) bool
@@ -55,7 +55,7 @@ type quorumState[Request, Reply any] struct {
 	wake     sched.Signal
 
 	mutex         sync.Mutex
-	attempts      [wire.ReplicaCount]attempt[Reply]
+	attempts      [backendrpc.ReplicaCount]attempt[Reply]
 	first, second *Reply
 	// isDegraded means that the replicas that were asked at first cannot answer the call.
 	isDegraded bool
@@ -93,7 +93,7 @@ func (q *quorumCall[Request, Reply]) waitForQuorum(client *Client) (first, secon
 	}
 }
 
-func (s *quorumState[Request, Reply]) isRead() bool { return s.initialCount < wire.ReplicaCount }
+func (s *quorumState[Request, Reply]) isRead() bool { return s.initialCount < backendrpc.ReplicaCount }
 
 func (s *quorumState[Request, Reply]) getEstimate(position int) *latencyEstimate {
 	return &s.client.estimates[s.replicas[position]][s.lane]
@@ -103,7 +103,7 @@ func (s *quorumState[Request, Reply]) getEstimate(position int) *latencyEstimate
 func (s *quorumState[Request, Reply]) sendInitialRequests(now, timeout time.Duration) {
 	positions := [...]int{0, 1, 2}
 	if s.isRead() {
-		var latencies [wire.ReplicaCount]time.Duration
+		var latencies [backendrpc.ReplicaCount]time.Duration
 		for position := range latencies {
 			latencies[position] = s.getEstimate(position).getLatency()
 		}

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tenure/internal/backend"
-	"tenure/internal/backend/wire"
-	"tenure/internal/buffer"
-	"tenure/internal/sched"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/sched"
 )
 
 // memoryAvailableBytes is what a MemoryDisk reports unless it is full.
@@ -20,7 +20,7 @@ const memoryAvailableBytes = 1 << 40
 // Stores that are opened on it.
 type MemoryDisk struct {
 	mutex      sync.Mutex
-	classes    [wire.ClassCount]map[string][]byte
+	classes    [backendrpc.ClassCount]map[string][]byte
 	generation int
 	isFull     bool
 }
@@ -140,7 +140,7 @@ func (s *memoryStore) CheckSpace(backend.Class) error {
 	s.disk.mutex.Lock()
 	defer s.disk.mutex.Unlock()
 	if s.disk.isFull {
-		return wire.ErrDiskFull
+		return backendrpc.ErrDiskFull
 	}
 	return nil
 }

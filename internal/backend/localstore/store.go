@@ -5,10 +5,10 @@ import (
 	"errors"
 
 	"tenure/internal/backend"
-	"tenure/internal/buffer"
+	"tenure/internal/platform/buffer"
 )
 
-// Errors that a Store reports, besides wire.ErrDiskFull and wire.ErrCorrupt.
+// Errors that a Store reports, besides backendrpc.ErrDiskFull and backendrpc.ErrCorrupt.
 var (
 	ErrNotFound = errors.New("local store has no such key")
 	ErrClosed   = errors.New("local store is closed")
@@ -36,7 +36,7 @@ type Store interface {
 	Read(class backend.Class, key []byte) (*buffer.Buffer, error)
 	// Commit applies mutations in order and atomically, and returns after they are synced.
 	Commit(class backend.Class, mutations []Mutation) error
-	// CheckSpace returns wire.ErrDiskFull if class may store no more values. It never blocks.
+	// CheckSpace returns backendrpc.ErrDiskFull if class may store no more values. It never blocks.
 	CheckSpace(class backend.Class) error
 	// GetUsage returns a recent measurement. It never blocks.
 	GetUsage() Usage

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/wire"
 )
 
 // crashableMemory is a MemFS that can be cloned while it is in use. MemFS.Lock and MemFS.ReuseForWrite
@@ -50,7 +50,7 @@ func TestCommitsSurvivePowerLoss(t *testing.T) {
 	store, err := openStore("data/backend", newSizedFileSystem(memory))
 	require.NoError(t, err)
 	last := buildMutation(testKeyCount - 1)
-	for class := range wire.ClassCount {
+	for class := range backendrpc.ClassCount {
 		fillClass(t, store, backend.Class(class))
 		require.NoError(t, store.Commit(backend.Class(class), []localstore.Mutation{{Key: last.Key, Remove: true}}))
 	}
@@ -60,7 +60,7 @@ func TestCommitsSurvivePowerLoss(t *testing.T) {
 
 	store, err = openStore("data/backend", newSizedFileSystem(synced))
 	require.NoError(t, err)
-	for class := range wire.ClassCount {
+	for class := range backendrpc.ClassCount {
 		keyCount, err := readClass(t, store, backend.Class(class))
 		require.NoError(t, err)
 		require.Equal(t, testKeyCount-1, keyCount)

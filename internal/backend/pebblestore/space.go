@@ -7,15 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/wire"
 )
 
 // CheckSpace implements localstore.Store.
 func (s *Store) CheckSpace(class backend.Class) error {
 	availableBytes, reservedBytes := s.availableBytes.Load(), s.options.ReservedBytes/getClassSettings(class).reserveDivisor
 	if availableBytes < reservedBytes {
-		return fmt.Errorf("%w: %d bytes are available, and %d are reserved", wire.ErrDiskFull, availableBytes, reservedBytes)
+		return fmt.Errorf("%w: %d bytes are available, and %d are reserved", backendrpc.ErrDiskFull, availableBytes, reservedBytes)
 	}
 	return nil
 }
@@ -36,7 +36,7 @@ func (s *Store) measureAvailableBytes() error {
 
 func (s *Store) measureUsage() error {
 	var usedBytes int64
-	for class := range wire.ClassCount {
+	for class := range backendrpc.ClassCount {
 		// A closed database uses no space.
 		_ = s.useDatabase(backend.Class(class), func(database *pebble.DB) error {
 			usedBytes += int64(database.Metrics().DiskSpaceUsage())
@@ -68,7 +68,7 @@ func (s *Store) monitorUsage() {
 // flushRemovals lets a database that receives few writes, or none on a full disk, reclaim space.
 func (s *Store) flushRemovals() {
 	for s.waitForInterval(s.options.FlushInterval) {
-		for class := range wire.ClassCount {
+		for class := range backendrpc.ClassCount {
 			if s.hasRemovals[class].Swap(false) {
 				// It fails only on a closed database.
 				_ = s.useDatabase(backend.Class(class), func(database *pebble.DB) error {

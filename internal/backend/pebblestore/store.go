@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/wire"
-	"tenure/internal/buffer"
+	"tenure/internal/platform/buffer"
 )
 
 // Store implements localstore.Store.
@@ -28,19 +28,19 @@ type Store struct {
 	usedBytes      atomic.Int64
 	availableBytes atomic.Int64
 	// hasRemovals is set, per class, by a removal since the last periodic flush.
-	hasRemovals [wire.ClassCount]atomic.Bool
-	pacers      [wire.ClassCount]writePacer
+	hasRemovals [backendrpc.ClassCount]atomic.Bool
+	pacers      [backendrpc.ClassCount]writePacer
 
 	// closeMutex is held for reading during every use of a database.
 	closeMutex sync.RWMutex
-	databases  [wire.ClassCount]*pebble.DB
+	databases  [backendrpc.ClassCount]*pebble.DB
 }
 
 // Open opens or creates the databases below directory. On a full disk it waits for space.
 func Open(directory string, options Options, logger *slog.Logger) (*Store, error) {
 	s := &Store{directory: directory, options: options, logger: logger, closing: make(chan struct{})}
 	fileSystem := vfs.OnDiskFull(options.FileSystem, s.waitForSpace)
-	var errs [wire.ClassCount]error
+	var errs [backendrpc.ClassCount]error
 	var opens sync.WaitGroup
 	for index := range s.databases {
 		class := backend.Class(index)
@@ -92,7 +92,7 @@ func (s *Store) useDatabase(class backend.Class, use func(database *pebble.DB) e
 
 func markCorruption(err error) error {
 	if err != nil && pebble.IsCorruptionError(err) {
-		return fmt.Errorf("%w: %w", wire.ErrCorrupt, err)
+		return fmt.Errorf("%w: %w", backendrpc.ErrCorrupt, err)
 	}
 	return err
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/wire"
 )
 
 const testKeyCount = 20
@@ -91,7 +91,7 @@ func TestCorruptFileIsAnError(t *testing.T) {
 			_, err = readClass(t, store, backend.ClassLog)
 			err = errors.Join(err, store.Close())
 		}
-		require.ErrorIs(t, err, wire.ErrCorrupt, pattern)
+		require.ErrorIs(t, err, backendrpc.ErrCorrupt, pattern)
 	}
 }
 
@@ -100,7 +100,7 @@ func TestIndexIsRefusedBeforeLogAndControl(t *testing.T) {
 	fileSystem.availableBytes.Store(uint64(GetDefaultOptions().ReservedBytes) - 1)
 	store, err := openStore("data", fileSystem)
 	require.NoError(t, err)
-	require.ErrorIs(t, store.CheckSpace(backend.ClassIndex), wire.ErrDiskFull)
+	require.ErrorIs(t, store.CheckSpace(backend.ClassIndex), backendrpc.ErrDiskFull)
 	require.NoError(t, store.CheckSpace(backend.ClassLog))
 	require.NoError(t, store.CheckSpace(backend.ClassControl))
 	require.NoError(t, store.Close())
@@ -130,7 +130,7 @@ func TestCommitResumesAfterENOSPC(t *testing.T) {
 		committed <- store.Commit(backend.ClassLog, []localstore.Mutation{buildMutation(testKeyCount)})
 	}()
 	<-failed
-	require.Eventually(t, func() bool { return errors.Is(store.CheckSpace(backend.ClassControl), wire.ErrDiskFull) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return errors.Is(store.CheckSpace(backend.ClassControl), backendrpc.ErrDiskFull) }, time.Minute, time.Millisecond)
 	_, err = store.Read(backend.ClassLog, buildMutation(testKeyCount-1).Key)
 	require.NoError(t, err)
 	isFull.Store(false)

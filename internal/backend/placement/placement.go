@@ -15,20 +15,20 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/ordered"
 	"tenure/internal/backend/widecolumn"
-	"tenure/internal/backend/wire"
 )
 
 const slotCount = 256
 
 // GroupCount is the number of groups. Their IDs ascend by class.
-const GroupCount = wire.ClassCount * slotCount
+const GroupCount = backendrpc.ClassCount * slotCount
 
 // MaxServerCount is the number of servers above which some would hold no replica.
-const MaxServerCount = slotCount * wire.ReplicaCount
+const MaxServerCount = slotCount * backendrpc.ReplicaCount
 
-// Model is everything in which the backends differ. Keys are encoded, and pass wire.ValidateKey.
+// Model is everything in which the backends differ. Keys are encoded, and pass backendrpc.ValidateKey.
 type Model interface {
 	// LocateSlot returns the slot of key within its class.
 	LocateSlot(key string) uint8
@@ -47,7 +47,7 @@ type GroupID uint16
 func (g GroupID) GetClass() backend.Class { return backend.Class(g / slotCount) }
 
 // Replicas holds indexes into Placement.Servers.
-type Replicas [wire.ReplicaCount]int
+type Replicas [backendrpc.ReplicaCount]int
 
 // Placement is immutable.
 type Placement struct {
@@ -97,10 +97,10 @@ func (p *Placement) assignSlots() error {
 	replicaCounts := make([]int, len(p.Servers))
 	for slot := range p.slots {
 		chosen := p.slots[slot][:0]
-		for range wire.ReplicaCount {
+		for range backendrpc.ReplicaCount {
 			best := p.chooseServer(chosen, replicaCounts)
 			if best < 0 {
-				return fmt.Errorf("backend servers are on %d distinct hosts, at least %d are required", len(chosen), wire.ReplicaCount)
+				return fmt.Errorf("backend servers are on %d distinct hosts, at least %d are required", len(chosen), backendrpc.ReplicaCount)
 			}
 			chosen = append(chosen, best)
 			replicaCounts[best]++
@@ -128,7 +128,7 @@ func (p *Placement) chooseServer(chosen, replicaCounts []int) int {
 	return best
 }
 
-// LocateGroup returns the group of key, which must pass wire.ValidateKey.
+// LocateGroup returns the group of key, which must pass backendrpc.ValidateKey.
 func (p *Placement) LocateGroup(key string) GroupID {
 	return GroupID(key[0])*slotCount + GroupID(p.Model.LocateSlot(key))
 }
@@ -146,6 +146,6 @@ func (p *Placement) FindServer(name string) (int, error) {
 }
 
 // GetRoute returns the Route of a request to the server at serverIndex.
-func (p *Placement) GetRoute(serverIndex int) wire.Route {
-	return wire.Route{Fingerprint: p.Fingerprint, ServerIndex: serverIndex}
+func (p *Placement) GetRoute(serverIndex int) backendrpc.Route {
+	return backendrpc.Route{Fingerprint: p.Fingerprint, ServerIndex: serverIndex}
 }

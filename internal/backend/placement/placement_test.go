@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
-	"tenure/internal/backend/wire"
 )
 
 func buildTopology(model backend.Model, serverCount, hostCount, zoneCount int) backend.Topology {
@@ -60,7 +60,7 @@ func TestLoadIsEven(t *testing.T) {
 			for _, partitions := range [][]backend.Partition{indexes, logs} {
 				counts := make([]int, serverCount)
 				for _, partition := range partitions {
-					key, err := wire.EncodeKey(partition, "key")
+					key, err := backendrpc.EncodeKey(partition, "key")
 					require.NoError(t, err)
 					for _, index := range layout.GetReplicas(layout.LocateGroup(key)) {
 						counts[index]++
@@ -75,7 +75,7 @@ func TestLoadIsEven(t *testing.T) {
 
 // A different result here moves stored keys, so it needs a new format version.
 func TestPlacementIsStable(t *testing.T) {
-	key, err := wire.EncodeKey(backend.Partition{Class: backend.ClassLog, Name: "5f3a9c0d11e2b478"}, "fence")
+	key, err := backendrpc.EncodeKey(backend.Partition{Class: backend.ClassLog, Name: "5f3a9c0d11e2b478"}, "fence")
 	require.NoError(t, err)
 	for model, expected := range map[backend.Model]string{backend.ModelOrdered: "30384533f7ed5ca1/351", backend.ModelWideColumn: "1d95aaf13f2e036d/483"} {
 		topology := buildTopology(model, 13, 7, 4)

@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/wire"
-	"tenure/internal/envelope"
+	"tenure/internal/platform/envelope"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // appendStoredKey appends the local store's key for entry. It includes the
 // stamp, so a start reads no value and a stored key never changes its value.
-func appendStoredKey(stored []byte, entry wire.Entry) []byte {
+func appendStoredKey(stored []byte, entry backendrpc.Entry) []byte {
 	stored = append(stored, entry.Key...)
 	stored = binary.BigEndian.AppendUint64(stored, entry.Stamp.Version)
 	stored = binary.BigEndian.AppendUint64(stored, entry.Stamp.Checksum)
@@ -32,13 +32,13 @@ func appendStoredKey(stored []byte, entry wire.Entry) []byte {
 	return append(stored, 0)
 }
 
-func decodeStoredKey(stored []byte) (wire.Entry, error) {
+func decodeStoredKey(stored []byte) (backendrpc.Entry, error) {
 	keyLength := len(stored) - stampBytes
 	if keyLength < 1 || stored[len(stored)-1] > 1 {
-		return wire.Entry{}, fmt.Errorf("%w: stored key %q is malformed", wire.ErrCorrupt, stored)
+		return backendrpc.Entry{}, fmt.Errorf("%w: stored key %q is malformed", backendrpc.ErrCorrupt, stored)
 	}
 	stamp := stored[keyLength:]
-	return wire.Entry{Key: string(stored[:keyLength]), Stamp: wire.Stamp{
+	return backendrpc.Entry{Key: string(stored[:keyLength]), Stamp: backendrpc.Stamp{
 		Version:  binary.BigEndian.Uint64(stamp),
 		Checksum: binary.BigEndian.Uint64(stamp[8:]),
 		Deleted:  stamp[16] == 1,
@@ -59,7 +59,7 @@ func (s *Server) checkIdentity() error {
 	actual, err := envelope.Unwrap(formatVersion, stored.Bytes)
 	if err == nil && string(actual) != expected {
 		err = fmt.Errorf("%w: the disk has %s and the configuration has %s; the model, the server names and their failure domains cannot change",
-			wire.ErrTopologyMismatch, actual, expected)
+			backendrpc.ErrTopologyMismatch, actual, expected)
 	}
 	return err
 }
@@ -67,7 +67,7 @@ func (s *Server) checkIdentity() error {
 // loadKeys fills the groups from the local store.
 func (s *Server) loadKeys() error {
 	now := s.endpoint.Runtime.Now()
-	for class := range wire.ClassCount {
+	for class := range backendrpc.ClassCount {
 		err := s.store.ScanKeys(backend.Class(class), func(stored []byte) error {
 			if string(stored) == identityKey {
 				return nil

@@ -10,16 +10,16 @@ import (
 	"github.com/RaduBerinde/btreemap"
 	"github.com/zeebo/xxh3"
 
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
-	"tenure/internal/backend/wire"
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 )
 
 const treeDegree = 16
 
 // keyState is what a replica keeps in memory for a key. Times are Runtime.Now.
 type keyState struct {
-	stamp wire.Stamp
+	stamp backendrpc.Stamp
 	// valueTime is when this replica stored the value, or the value that the tombstone replaced.
 	valueTime time.Duration
 	// deleteTime is when this replica stored the tombstone.
@@ -44,7 +44,7 @@ type group struct {
 	mutex  sync.Mutex
 	states *btreemap.BTreeMap[string, keyState]
 	// buckets holds, per bucket, the sum of the hashes of the entries that have a value.
-	buckets [wire.BucketCount]uint64
+	buckets [backendrpc.BucketCount]uint64
 	counts  keyCounts
 }
 
@@ -55,7 +55,7 @@ func newGroup(runtime sched.Runtime, id placement.GroupID, replicas placement.Re
 		id: id, replicas: replicas, mergeLock: sched.NewSemaphore(runtime, 1),
 		states: btreemap.New[string, keyState](treeDegree, strings.Compare),
 	}
-	g.unmergedPeerCount.Store(wire.ReplicaCount - 1)
+	g.unmergedPeerCount.Store(backendrpc.ReplicaCount - 1)
 	return g
 }
 
@@ -71,11 +71,11 @@ func (g *group) getState(key string) keyState {
 // setState stores state, or removes key if state has the zero stamp.
 func (g *group) setState(key string, state keyState) {
 	keyHash := xxh3.HashString(key)
-	state.bucket = uint8(keyHash % wire.BucketCount)
+	state.bucket = uint8(keyHash % backendrpc.BucketCount)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var previous keyState
-	if state.stamp == (wire.Stamp{}) {
+	if state.stamp == (backendrpc.Stamp{}) {
 		_, previous, _ = g.states.Delete(key)
 	} else {
 		_, previous, _ = g.states.ReplaceOrInsert(key, state)
@@ -85,7 +85,7 @@ func (g *group) setState(key string, state keyState) {
 }
 
 // markCorrupt returns false if key no longer has stamp.
-func (g *group) markCorrupt(key string, stamp wire.Stamp) bool {
+func (g *group) markCorrupt(key string, stamp backendrpc.Stamp) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	_, state, _ := g.states.Get(key)
@@ -124,7 +124,7 @@ func (g *group) getCounts() keyCounts {
 	return g.counts
 }
 
-func (g *group) getBuckets() [wire.BucketCount]uint64 {
+func (g *group) getBuckets() [backendrpc.BucketCount]uint64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.buckets
@@ -139,14 +139,14 @@ func (g *group) computeDigest() uint64 {
 }
 
 // scanPage calls visit, under the mutex, for the keys from start on. It stops
-// after wire.MaxPageEntries keys or when visit returns false, and returns the
+// after backendrpc.MaxPageEntries keys or when visit returns false, and returns the
 // key at which it stopped, or "" after the last key.
 func (g *group) scanPage(start string, visit func(key string, state keyState) bool) (nextStart string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	visitCount := 0
 	g.states.AscendFunc(btreemap.GE(start), btreemap.Max[string](), func(key string, state keyState) bool {
-		if visitCount++; visitCount > wire.MaxPageEntries || !visit(key, state) {
+		if visitCount++; visitCount > backendrpc.MaxPageEntries || !visit(key, state) {
 			nextStart = key
 		}
 		return nextStart == ""
@@ -154,13 +154,13 @@ func (g *group) scanPage(start string, visit func(key string, state keyState) bo
 	return nextStart
 }
 
-// listEntries implements wire.List.
-func (g *group) listEntries(start, end string, limit int) (entries []wire.Entry, isTruncated bool) {
+// listEntries implements backendrpc.List.
+func (g *group) listEntries(start, end string, limit int) (entries []backendrpc.Entry, isTruncated bool) {
 	nextStart := g.scanPage(start, func(key string, state keyState) bool {
 		if limit == 0 || key >= end {
 			return false
 		}
-		entries = append(entries, wire.Entry{Key: key, Stamp: state.stamp})
+		entries = append(entries, backendrpc.Entry{Key: key, Stamp: state.stamp})
 		if state.stamp.HasValue() {
 			limit--
 		}
@@ -169,12 +169,12 @@ func (g *group) listEntries(start, end string, limit int) (entries []wire.Entry,
 	return entries, nextStart != "" && nextStart < end
 }
 
-// listDifferences implements wire.Diff.
-func (g *group) listDifferences(start string, peerBuckets *[wire.BucketCount]uint64) *wire.DiffReply {
-	reply := &wire.DiffReply{}
+// listDifferences implements backendrpc.Diff.
+func (g *group) listDifferences(start string, peerBuckets *[backendrpc.BucketCount]uint64) *backendrpc.DiffReply {
+	reply := &backendrpc.DiffReply{}
 	reply.NextStart = g.scanPage(start, func(key string, state keyState) bool {
 		if state.stamp.HasValue() && g.buckets[state.bucket] != peerBuckets[state.bucket] {
-			reply.Entries = append(reply.Entries, wire.Entry{Key: key, Stamp: state.stamp})
+			reply.Entries = append(reply.Entries, backendrpc.Entry{Key: key, Stamp: state.stamp})
 		}
 		return true
 	})

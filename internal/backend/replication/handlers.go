@@ -4,27 +4,27 @@ import (
 	"fmt"
 
 	"tenure/internal/backend"
-	"tenure/internal/backend/wire"
-	"tenure/internal/buffer"
-	"tenure/internal/rpc"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
 )
 
 func (s *Server) registerClientHandlers() {
-	wire.Put.HandleInline(s.endpoint, s.handlePut)
-	wire.Delete.HandleInline(s.endpoint, s.handleDelete)
-	wire.Get.HandleInline(s.endpoint, s.handleGet)
-	wire.List.HandleInline(s.endpoint, func(request *wire.ListRequest, respond func(*wire.ListReply, error)) {
+	backendrpc.Put.HandleInline(s.endpoint, s.handlePut)
+	backendrpc.Delete.HandleInline(s.endpoint, s.handleDelete)
+	backendrpc.Get.HandleInline(s.endpoint, s.handleGet)
+	backendrpc.List.HandleInline(s.endpoint, func(request *backendrpc.ListRequest, respond func(*backendrpc.ListReply, error)) {
 		respond(s.handleList(request))
 	})
-	wire.GetStatus.HandleInline(s.endpoint, func(_ *rpc.Empty, respond func(*wire.Status, error)) {
+	backendrpc.GetStatus.HandleInline(s.endpoint, func(_ *rpc.Empty, respond func(*backendrpc.Status, error)) {
 		respond(new(s.GetStatus()), nil)
 	})
 }
 
 // validateRecords returns the one group to which all records belong.
-func (s *Server) validateRecords(records []wire.Record) (*group, error) {
+func (s *Server) validateRecords(records []backendrpc.Record) (*group, error) {
 	if len(records) == 0 {
-		return nil, fmt.Errorf("%w: the write has no keys", wire.ErrInvalidRequest)
+		return nil, fmt.Errorf("%w: the write has no keys", backendrpc.ErrInvalidRequest)
 	}
 	var common *group
 	for _, record := range records {
@@ -34,11 +34,11 @@ func (s *Server) validateRecords(records []wire.Record) (*group, error) {
 		case err != nil:
 			return nil, err
 		case common != nil && replica != common:
-			return nil, fmt.Errorf("%w: the write spans groups %d and %d", wire.ErrInvalidRequest, common.id, replica.id)
+			return nil, fmt.Errorf("%w: the write spans groups %d and %d", backendrpc.ErrInvalidRequest, common.id, replica.id)
 		case stamp.Version == 0 || len(record.Value) > backend.MaxValueBytes || (stamp.Deleted && stamp.Checksum != 0):
-			return nil, fmt.Errorf("%w: key=%q stamp=%+v value_bytes=%d", wire.ErrInvalidRequest, key, stamp, len(record.Value))
-		case !stamp.Deleted && wire.ComputeChecksum(record.Value) != stamp.Checksum:
-			return nil, fmt.Errorf("%w: received value of key %q fails its checksum", wire.ErrCorrupt, key)
+			return nil, fmt.Errorf("%w: key=%q stamp=%+v value_bytes=%d", backendrpc.ErrInvalidRequest, key, stamp, len(record.Value))
+		case !stamp.Deleted && backendrpc.ComputeChecksum(record.Value) != stamp.Checksum:
+			return nil, fmt.Errorf("%w: received value of key %q fails its checksum", backendrpc.ErrCorrupt, key)
 		}
 		common = replica
 	}
@@ -47,7 +47,7 @@ func (s *Server) validateRecords(records []wire.Record) (*group, error) {
 
 // submitClientWrite stores records even while the group catches up, which
 // shortens the next merge, but it acknowledges them only if it had caught up.
-func (s *Server) submitClientWrite(route wire.Route, records []wire.Record, value *buffer.Buffer, respond func(*wire.WriteReply, error)) {
+func (s *Server) submitClientWrite(route backendrpc.Route, records []backendrpc.Record, value *buffer.Buffer, respond func(*backendrpc.WriteReply, error)) {
 	if err := s.checkRoute(route); err != nil {
 		respond(nil, err)
 		return
@@ -61,40 +61,40 @@ func (s *Server) submitClientWrite(route wire.Route, records []wire.Record, valu
 	s.submitWrite(write{group: replica, records: records, done: func(conflictVersion uint64, err error) {
 		value.Release()
 		if err == nil && !wasCaughtUp {
-			err = wire.ErrCatchingUp
+			err = backendrpc.ErrCatchingUp
 		}
-		respond(&wire.WriteReply{BootIDs: s.getBootIDs(replica), ConflictVersion: conflictVersion}, err)
+		respond(&backendrpc.WriteReply{BootIDs: s.getBootIDs(replica), ConflictVersion: conflictVersion}, err)
 	}})
 }
 
-func (s *Server) handlePut(request *wire.PutRequest, respond func(*wire.WriteReply, error)) {
+func (s *Server) handlePut(request *backendrpc.PutRequest, respond func(*backendrpc.WriteReply, error)) {
 	s.counters.putCount.Add(1)
 	s.counters.putBytes.Add(int64(len(request.Data.GetBytes())))
-	s.submitClientWrite(request.Route, []wire.Record{{Entry: request.Entry, Value: request.Data.GetBytes()}}, request.Data, respond)
+	s.submitClientWrite(request.Route, []backendrpc.Record{{Entry: request.Entry, Value: request.Data.GetBytes()}}, request.Data, respond)
 }
 
-func (s *Server) handleDelete(request *wire.DeleteRequest, respond func(*wire.WriteReply, error)) {
+func (s *Server) handleDelete(request *backendrpc.DeleteRequest, respond func(*backendrpc.WriteReply, error)) {
 	s.counters.deletedKeyCount.Add(int64(len(request.Keys)))
-	records := make([]wire.Record, len(request.Keys))
+	records := make([]backendrpc.Record, len(request.Keys))
 	for index, key := range request.Keys {
-		records[index].Entry = wire.Entry{Key: key, Stamp: wire.Stamp{Version: request.Version, Deleted: true}}
+		records[index].Entry = backendrpc.Entry{Key: key, Stamp: backendrpc.Stamp{Version: request.Version, Deleted: true}}
 	}
 	s.submitClientWrite(request.Route, records, nil, respond)
 }
 
-func (s *Server) locateCaughtUpGroup(route wire.Route, key string) (*group, error) {
+func (s *Server) locateCaughtUpGroup(route backendrpc.Route, key string) (*group, error) {
 	if err := s.checkRoute(route); err != nil {
 		return nil, err
 	}
 	replica, err := s.locateGroup(key)
 	if err == nil && !replica.isCaughtUp() {
-		err = wire.ErrCatchingUp
+		err = backendrpc.ErrCatchingUp
 	}
 	return replica, err
 }
 
 // handleGet answers for a key with no value, such as a fence, without leaving the transport's goroutine.
-func (s *Server) handleGet(request *wire.GetRequest, respond func(*wire.GetReply, error)) {
+func (s *Server) handleGet(request *backendrpc.GetRequest, respond func(*backendrpc.GetReply, error)) {
 	s.counters.getCount.Add(1)
 	replica, err := s.locateCaughtUpGroup(request.Route, request.Key)
 	if err != nil {
@@ -102,7 +102,7 @@ func (s *Server) handleGet(request *wire.GetRequest, respond func(*wire.GetReply
 		return
 	}
 	if stamp := replica.getState(request.Key).stamp; !stamp.HasValue() {
-		respond(&wire.GetReply{BootIDs: s.getBootIDs(replica), Stamp: stamp}, nil)
+		respond(&backendrpc.GetReply{BootIDs: s.getBootIDs(replica), Stamp: stamp}, nil)
 		return
 	}
 	slots := s.readSlots[replica.id.GetClass()]
@@ -115,22 +115,22 @@ func (s *Server) handleGet(request *wire.GetRequest, respond func(*wire.GetReply
 		stamp, value, err := s.readRecord(replica, request.Key)
 		if value != nil && (request.Offset != 0 || request.Length != 0) {
 			value.Bytes = backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)}.ClipValue(value.Bytes)
-			stamp.Checksum = wire.ComputeChecksum(value.Bytes)
+			stamp.Checksum = backendrpc.ComputeChecksum(value.Bytes)
 		}
-		respond(&wire.GetReply{BootIDs: s.getBootIDs(replica), Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
+		respond(&backendrpc.GetReply{BootIDs: s.getBootIDs(replica), Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
 		value.Release()
 	})
 }
 
-func (s *Server) handleList(request *wire.ListRequest) (*wire.ListReply, error) {
+func (s *Server) handleList(request *backendrpc.ListRequest) (*backendrpc.ListReply, error) {
 	s.counters.listCount.Add(1)
 	replica, err := s.locateCaughtUpGroup(request.Route, request.Start)
 	if err != nil {
 		return nil, err
 	}
 	if request.Limit < 1 {
-		return nil, fmt.Errorf("%w: list limit is %d, expected at least 1", wire.ErrInvalidRequest, request.Limit)
+		return nil, fmt.Errorf("%w: list limit is %d, expected at least 1", backendrpc.ErrInvalidRequest, request.Limit)
 	}
 	entries, isTruncated := replica.listEntries(request.Start, request.End, request.Limit)
-	return &wire.ListReply{BootIDs: s.getBootIDs(replica), Entries: entries, Truncated: isTruncated}, nil
+	return &backendrpc.ListReply{BootIDs: s.getBootIDs(replica), Entries: entries, Truncated: isTruncated}, nil
 }

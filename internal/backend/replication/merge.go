@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"tenure/internal/backend"
-	"tenure/internal/backend/wire"
-	"tenure/internal/rpc"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/rpc"
 )
 
 // mergeGroup copies the peer's newer values, and sends it tombstones for the
@@ -20,24 +20,24 @@ func (p *peer) mergeGroup(replica *group) error {
 	}
 	defer replica.mergeLock.Release(1)
 	var deferredErr error
-	request := &wire.DiffRequest{Route: p.route, Group: uint16(replica.id), Buckets: replica.getBuckets()}
+	request := &backendrpc.DiffRequest{Route: p.route, Group: uint16(replica.id), Buckets: replica.getBuckets()}
 	for {
-		page, err := callPeer(p, wire.Diff, s.options.FetchTimeout, request)
+		page, err := callPeer(p, backendrpc.Diff, s.options.FetchTimeout, request)
 		if err != nil {
 			return err
 		}
 		missingKeys, tombstones := classifyEntries(replica, page.Entries)
-		for chunk := range slices.Chunk(tombstones, wire.MaxDeleteKeys) {
-			if _, err := callPeer(p, wire.Repair, s.options.FetchTimeout, &wire.RepairRequest{Route: p.route, Tombstones: chunk}); err != nil {
+		for chunk := range slices.Chunk(tombstones, backendrpc.MaxDeleteKeys) {
+			if _, err := callPeer(p, backendrpc.Repair, s.options.FetchTimeout, &backendrpc.RepairRequest{Route: p.route, Tombstones: chunk}); err != nil {
 				return err
 			}
 		}
 		for len(missingKeys) > 0 {
 			keyCount, err := p.fetchValues(replica, missingKeys)
 			switch {
-			case errors.Is(err, wire.ErrCorrupt):
+			case errors.Is(err, backendrpc.ErrCorrupt):
 				deferredErr, keyCount = err, 1
-			case errors.Is(err, wire.ErrDiskFull):
+			case errors.Is(err, backendrpc.ErrDiskFull):
 				deferredErr, keyCount = err, len(missingKeys)
 			case err != nil:
 				return err
@@ -52,14 +52,14 @@ func (p *peer) mergeGroup(replica *group) error {
 
 // classifyEntries returns the keys for which the peer may have a greater value
 // than replica, and the local tombstones that supersede the peer's values.
-func classifyEntries(replica *group, peerEntries []wire.Entry) (missingKeys []string, tombstones []wire.Entry) {
+func classifyEntries(replica *group, peerEntries []backendrpc.Entry) (missingKeys []string, tombstones []backendrpc.Entry) {
 	for _, entry := range peerEntries {
 		local := replica.getState(entry.Key)
-		switch order := wire.ComparePrecedence(entry.Stamp, local.stamp); {
+		switch order := backendrpc.ComparePrecedence(entry.Stamp, local.stamp); {
 		case order > 0, order == 0 && (entry.Stamp != local.stamp || local.isCorrupt):
 			missingKeys = append(missingKeys, entry.Key)
 		case order < 0 && local.stamp.Deleted:
-			tombstones = append(tombstones, wire.Entry{Key: entry.Key, Stamp: local.stamp})
+			tombstones = append(tombstones, backendrpc.Entry{Key: entry.Key, Stamp: local.stamp})
 		}
 	}
 	return missingKeys, tombstones
@@ -71,7 +71,7 @@ func (p *peer) fetchValues(replica *group, keys []string) (int, error) {
 	if err := s.store.CheckSpace(replica.id.GetClass()); err != nil {
 		return 0, err
 	}
-	reply, err := callPeer(p, wire.Fetch, s.options.FetchTimeout, &wire.FetchRequest{Route: p.route, Keys: keys})
+	reply, err := callPeer(p, backendrpc.Fetch, s.options.FetchTimeout, &backendrpc.FetchRequest{Route: p.route, Keys: keys})
 	if err != nil {
 		return 0, err
 	}

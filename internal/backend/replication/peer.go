@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
-	"tenure/internal/backend/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // peer synchronizes the groups that this server shares with one other server.
@@ -19,7 +19,7 @@ type peer struct {
 	index   int
 	name    string
 	address string
-	route   wire.Route
+	route   backendrpc.Route
 	// groups ascends by ID, so control and log groups catch up first.
 	groups []*group
 	// bootIDLock serializes fetches, so only the reply to the latest one is recorded (R3).
@@ -54,7 +54,7 @@ func (p *peer) addGroup(replica *group) {
 
 func callPeer[Request, Reply any](p *peer, method rpc.Method[Request, Reply], timeout time.Duration, request *Request) (*Reply, error) {
 	if p.server.ctx.Err() != nil {
-		return nil, wire.ErrStopped
+		return nil, backendrpc.ErrStopped
 	}
 	reply, err := method.Call(p.server.endpoint, p.address, timeout, request)
 	if err == nil {
@@ -69,7 +69,7 @@ func (p *peer) fetchBootID() error {
 		return fmt.Errorf("wait for an earlier fetch of the boot ID of %s: %w", p.name, rpc.ErrTimeout)
 	}
 	defer p.bootIDLock.Release(1)
-	reply, err := callPeer(p, wire.GetBootID, timeout, &wire.PeerRequest{Route: p.route})
+	reply, err := callPeer(p, backendrpc.GetBootID, timeout, &backendrpc.PeerRequest{Route: p.route})
 	if err == nil {
 		p.server.bootIDs[p.index].Store(reply.BootID)
 	}
@@ -100,8 +100,8 @@ func (p *peer) synchronizeGroups() error {
 		return err
 	}
 	if !p.isAnnounced {
-		request := &wire.AnnounceRequest{Route: p.route, SenderIndex: s.selfIndex, BootID: s.bootIDs[s.selfIndex].Load()}
-		if _, err := callPeer(p, wire.Announce, s.options.PeerTimeout, request); err != nil {
+		request := &backendrpc.AnnounceRequest{Route: p.route, SenderIndex: s.selfIndex, BootID: s.bootIDs[s.selfIndex].Load()}
+		if _, err := callPeer(p, backendrpc.Announce, s.options.PeerTimeout, request); err != nil {
 			return err
 		}
 		p.isAnnounced = true
@@ -121,11 +121,11 @@ func (p *peer) synchronizeGroups() error {
 // failure that concerns only one group.
 func (p *peer) mergeGroups(groups []*group, onMerged func(*group)) error {
 	startTime := p.server.endpoint.Runtime.Now()
-	request := &wire.DigestsRequest{Route: p.route, Groups: make([]uint16, len(groups))}
+	request := &backendrpc.DigestsRequest{Route: p.route, Groups: make([]uint16, len(groups))}
 	for index, replica := range groups {
 		request.Groups[index] = uint16(replica.id)
 	}
-	reply, err := callPeer(p, wire.GetDigests, p.server.options.PeerTimeout, request)
+	reply, err := callPeer(p, backendrpc.GetDigests, p.server.options.PeerTimeout, request)
 	if err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (p *peer) mergeGroups(groups []*group, onMerged func(*group)) error {
 		switch err := p.mergeGroup(replica); {
 		case err == nil:
 			completeMerge(replica)
-		case errors.Is(err, wire.ErrCorrupt) || errors.Is(err, wire.ErrDiskFull):
+		case errors.Is(err, backendrpc.ErrCorrupt) || errors.Is(err, backendrpc.ErrDiskFull):
 			groupErr = fmt.Errorf("merge group %d: %w", replica.id, err)
 		default:
 			return fmt.Errorf("merge group %d: %w", replica.id, err)

@@ -3,31 +3,31 @@ package replication
 import (
 	"fmt"
 
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
-	"tenure/internal/backend/wire"
-	"tenure/internal/buffer"
-	"tenure/internal/rpc"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
 )
 
 func (s *Server) registerPeerHandlers() {
-	wire.GetBootID.HandleInline(s.endpoint, func(request *wire.PeerRequest, respond func(*wire.BootIDReply, error)) {
-		respond(&wire.BootIDReply{BootID: s.bootIDs[s.selfIndex].Load()}, s.checkRoute(request.Route))
+	backendrpc.GetBootID.HandleInline(s.endpoint, func(request *backendrpc.PeerRequest, respond func(*backendrpc.BootIDReply, error)) {
+		respond(&backendrpc.BootIDReply{BootID: s.bootIDs[s.selfIndex].Load()}, s.checkRoute(request.Route))
 	})
-	wire.Announce.Handle(s.endpoint, s.handleAnnounce)
-	wire.GetDigests.Handle(s.endpoint, s.handleGetDigests)
-	wire.Diff.Handle(s.endpoint, s.handleDiff)
-	wire.Fetch.Handle(s.endpoint, s.handleFetch)
-	wire.Repair.Handle(s.endpoint, s.handleRepair)
+	backendrpc.Announce.Handle(s.endpoint, s.handleAnnounce)
+	backendrpc.GetDigests.Handle(s.endpoint, s.handleGetDigests)
+	backendrpc.Diff.Handle(s.endpoint, s.handleDiff)
+	backendrpc.Fetch.Handle(s.endpoint, s.handleFetch)
+	backendrpc.Repair.Handle(s.endpoint, s.handleRepair)
 }
 
 // handleAnnounce never records the announced ID, because the announcement may
 // be a delayed one from an earlier boot (R3).
-func (s *Server) handleAnnounce(request *wire.AnnounceRequest) (*rpc.Empty, error) {
+func (s *Server) handleAnnounce(request *backendrpc.AnnounceRequest) (*rpc.Empty, error) {
 	if err := s.checkRoute(request.Route); err != nil {
 		return nil, err
 	}
 	if request.SenderIndex < 0 || request.SenderIndex >= len(s.peers) || s.peers[request.SenderIndex] == nil {
-		return nil, fmt.Errorf("%w: server %d is not a peer of %s", wire.ErrInvalidRequest, request.SenderIndex, s.getName())
+		return nil, fmt.Errorf("%w: server %d is not a peer of %s", backendrpc.ErrInvalidRequest, request.SenderIndex, s.getName())
 	}
 	sender := s.peers[request.SenderIndex]
 	if err := sender.fetchBootID(); err != nil {
@@ -40,11 +40,11 @@ func (s *Server) handleAnnounce(request *wire.AnnounceRequest) (*rpc.Empty, erro
 	return &rpc.Empty{}, nil
 }
 
-func (s *Server) handleGetDigests(request *wire.DigestsRequest) (*wire.DigestsReply, error) {
+func (s *Server) handleGetDigests(request *backendrpc.DigestsRequest) (*backendrpc.DigestsReply, error) {
 	if err := s.checkRoute(request.Route); err != nil {
 		return nil, err
 	}
-	reply := &wire.DigestsReply{Digests: make([]uint64, len(request.Groups))}
+	reply := &backendrpc.DigestsReply{Digests: make([]uint64, len(request.Groups))}
 	for index, id := range request.Groups {
 		replica, err := s.getGroup(placement.GroupID(id))
 		if err != nil {
@@ -55,7 +55,7 @@ func (s *Server) handleGetDigests(request *wire.DigestsRequest) (*wire.DigestsRe
 	return reply, nil
 }
 
-func (s *Server) handleDiff(request *wire.DiffRequest) (*wire.DiffReply, error) {
+func (s *Server) handleDiff(request *backendrpc.DiffRequest) (*backendrpc.DiffReply, error) {
 	if err := s.checkRoute(request.Route); err != nil {
 		return nil, err
 	}
@@ -66,14 +66,14 @@ func (s *Server) handleDiff(request *wire.DiffRequest) (*wire.DiffReply, error) 
 	return replica.listDifferences(request.Start, &request.Buckets), nil
 }
 
-func (s *Server) handleFetch(request *wire.FetchRequest) (*wire.FetchReply, error) {
+func (s *Server) handleFetch(request *backendrpc.FetchRequest) (*backendrpc.FetchReply, error) {
 	if err := s.checkRoute(request.Route); err != nil {
 		return nil, err
 	}
-	reply, size := &wire.FetchReply{}, 0
+	reply, size := &backendrpc.FetchReply{}, 0
 	for _, key := range request.Keys {
 		replica, err := s.locateGroup(key)
-		var stamp wire.Stamp
+		var stamp backendrpc.Stamp
 		var value *buffer.Buffer
 		if err == nil {
 			stamp, value, err = s.readRecord(replica, key)
@@ -86,7 +86,7 @@ func (s *Server) handleFetch(request *wire.FetchRequest) (*wire.FetchReply, erro
 		}
 		reply.KeyCount++
 		if stamp.HasValue() {
-			reply.Records = append(reply.Records, wire.Record{Entry: wire.Entry{Key: key, Stamp: stamp}, Value: value.Bytes})
+			reply.Records = append(reply.Records, backendrpc.Record{Entry: backendrpc.Entry{Key: key, Stamp: stamp}, Value: value.Bytes})
 		}
 		if size += cap(value.GetBytes()); size >= s.options.MaxFetchBytes {
 			break
@@ -95,11 +95,11 @@ func (s *Server) handleFetch(request *wire.FetchRequest) (*wire.FetchReply, erro
 	return reply, nil
 }
 
-func (s *Server) handleRepair(request *wire.RepairRequest) (*rpc.Empty, error) {
+func (s *Server) handleRepair(request *backendrpc.RepairRequest) (*rpc.Empty, error) {
 	if err := s.checkRoute(request.Route); err != nil {
 		return nil, err
 	}
-	records := make([]wire.Record, len(request.Tombstones))
+	records := make([]backendrpc.Record, len(request.Tombstones))
 	for index, tombstone := range request.Tombstones {
 		records[index].Entry = tombstone
 	}

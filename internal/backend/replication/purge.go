@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/backend/wire"
+	"tenure/internal/backend/backendrpc"
 )
 
 // peerProgress is what a replica knows about one peer of a group.
@@ -53,14 +53,14 @@ func (s *Server) purgeGroup(replica *group) error {
 		})
 	}
 	for start := ""; ; {
-		var records []wire.Record
+		var records []backendrpc.Record
 		start = replica.scanPage(start, func(key string, state keyState) bool {
 			if isPurgeable(state) {
-				records = append(records, wire.Record{Entry: wire.Entry{Key: key, Stamp: state.stamp}})
+				records = append(records, backendrpc.Record{Entry: backendrpc.Entry{Key: key, Stamp: state.stamp}})
 			}
 			return true
 		})
-		for chunk := range slices.Chunk(records, wire.MaxDeleteKeys) {
+		for chunk := range slices.Chunk(records, backendrpc.MaxDeleteKeys) {
 			if err := s.applyWrite(write{group: replica, records: chunk, isPurge: true}); err != nil {
 				return err
 			}

@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/backend/placement"
-	"tenure/internal/backend/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // Options tunes a Server.
@@ -75,8 +75,8 @@ type Server struct {
 	groups        [placement.GroupCount]*group
 	peers         []*peer
 	localGroups   []*group
-	writers       [wire.ClassCount]*writer
-	readSlots     [wire.ClassCount]*sched.Semaphore
+	writers       [backendrpc.ClassCount]*writer
+	readSlots     [backendrpc.ClassCount]*sched.Semaphore
 	fetchThrottle *sched.Throttle
 	counters      counters
 }
@@ -107,7 +107,7 @@ func Start(ctx context.Context, endpoint rpc.Endpoint, topology backend.Topology
 	if err := s.loadKeys(); err != nil {
 		return nil, fmt.Errorf("load backend keys (a damaged disk can be emptied, and is then refilled from the peers): %w", err)
 	}
-	for class := range wire.ClassCount {
+	for class := range backendrpc.ClassCount {
 		s.writers[class] = startWriter(s, backend.Class(class))
 		s.readSlots[class] = sched.NewSemaphore(endpoint.Runtime, int64(options.MaxPendingReads))
 	}
@@ -146,33 +146,33 @@ func (s *Server) createGroups() {
 
 func (s *Server) getName() string { return s.placement.Servers[s.selfIndex].Name }
 
-func (s *Server) checkRoute(route wire.Route) error {
+func (s *Server) checkRoute(route backendrpc.Route) error {
 	if s.ctx.Err() != nil {
-		return wire.ErrStopped
+		return backendrpc.ErrStopped
 	}
 	if route != s.placement.GetRoute(s.selfIndex) {
 		return fmt.Errorf("%w: the request is for server %d of topology %016x, but %s is server %d of topology %016x",
-			wire.ErrTopologyMismatch, route.ServerIndex, route.Fingerprint, s.getName(), s.selfIndex, s.placement.Fingerprint)
+			backendrpc.ErrTopologyMismatch, route.ServerIndex, route.Fingerprint, s.getName(), s.selfIndex, s.placement.Fingerprint)
 	}
 	return nil
 }
 
 func (s *Server) getGroup(id placement.GroupID) (*group, error) {
 	if int(id) >= len(s.groups) || s.groups[id] == nil {
-		return nil, fmt.Errorf("%w: %s holds no replica of group %d", wire.ErrInvalidRequest, s.getName(), id)
+		return nil, fmt.Errorf("%w: %s holds no replica of group %d", backendrpc.ErrInvalidRequest, s.getName(), id)
 	}
 	return s.groups[id], nil
 }
 
 func (s *Server) locateGroup(key string) (*group, error) {
-	if err := wire.ValidateKey(key); err != nil {
+	if err := backendrpc.ValidateKey(key); err != nil {
 		return nil, err
 	}
 	return s.getGroup(s.placement.LocateGroup(key))
 }
 
 // getBootIDs must be called after the reply's write is visible to merges (R3).
-func (s *Server) getBootIDs(replica *group) (bootIDs wire.BootIDs) {
+func (s *Server) getBootIDs(replica *group) (bootIDs backendrpc.BootIDs) {
 	for position, serverIndex := range replica.replicas {
 		bootIDs[position] = s.bootIDs[serverIndex].Load()
 	}

@@ -3,7 +3,7 @@ package replication
 import (
 	"sync/atomic"
 
-	"tenure/internal/backend/wire"
+	"tenure/internal/backend/backendrpc"
 )
 
 type counters struct {
@@ -38,10 +38,10 @@ func (s *Server) GetStatistics() Statistics {
 	}
 }
 
-// GetStatus returns the reply of wire.GetStatus. It never blocks.
-func (s *Server) GetStatus() wire.Status {
+// GetStatus returns the reply of backendrpc.GetStatus. It never blocks.
+func (s *Server) GetStatus() backendrpc.Status {
 	usage := s.store.GetUsage()
-	status := wire.Status{
+	status := backendrpc.Status{
 		Name: s.getName(), BootID: s.bootIDs[s.selfIndex].Load(), GroupCount: len(s.localGroups),
 		FetchedKeyCount: s.counters.fetchedKeyCount.Load(), FetchedBytes: s.counters.fetchedBytes.Load(),
 		DiskUsedBytes: usage.UsedBytes, DiskAvailableBytes: usage.AvailableBytes,

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 // write is a request to merge records into a group.
 type write struct {
 	group   *group
-	records []wire.Record
+	records []backendrpc.Record
 	// isPurge removes the records, which are tombstones, instead.
 	isPurge bool
 	// done runs once, on the writer's goroutine or inside submitWrite, and must not block.
@@ -98,7 +98,7 @@ func (w *writer) enqueueWrite(request write) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isStopped {
-		return wire.ErrStopped
+		return backendrpc.ErrStopped
 	}
 	if len(w.queue) > 0 && w.queuedBytes+size > w.server.options.MaxQueuedBytes {
 		return fmt.Errorf("%w: %d bytes of class %d wait for a commit", rpc.ErrOverloaded, w.queuedBytes, w.class)
@@ -120,7 +120,7 @@ func (w *writer) runCommits() {
 		writes, w.queue = w.queue, writes[:0]
 		w.queuedBytes, w.isStopped = 0, isStopped
 		w.mutex.Unlock()
-		var err error = wire.ErrStopped
+		var err error = backendrpc.ErrStopped
 		if !isStopped {
 			err = w.commitWrites(writes)
 		}
@@ -169,7 +169,7 @@ func (w *writer) resetCommit() {
 }
 
 // prepareRecord adds record to the commit, unless the key already has the same or a greater state.
-func (w *writer) prepareRecord(request *write, record wire.Record, now time.Duration) error {
+func (w *writer) prepareRecord(request *write, record backendrpc.Record, now time.Duration) error {
 	key, stamp := record.Entry.Key, record.Entry.Stamp
 	changeIndex, isChanged := w.changeIndexes[key]
 	var current change
@@ -190,15 +190,15 @@ func (w *writer) prepareRecord(request *write, record wire.Record, now time.Dura
 	}
 	if held != stamp && held.Version >= stamp.Version {
 		request.conflictVersion = max(request.conflictVersion, held.Version)
-		if !isChanged && wire.ComparePrecedence(held, stamp) == 0 {
-			value, err := w.server.readValue(request.group, wire.Entry{Key: key, Stamp: held})
+		if !isChanged && backendrpc.ComparePrecedence(held, stamp) == 0 {
+			value, err := w.server.readValue(request.group, backendrpc.Entry{Key: key, Stamp: held})
 			if err != nil {
 				return err
 			}
 			defer value.Release()
 			current.value = value.GetBytes()
 		}
-		if wire.CompareRecords(stamp, record.Value, held, current.value) <= 0 {
+		if backendrpc.CompareRecords(stamp, record.Value, held, current.value) <= 0 {
 			return nil
 		}
 	}
@@ -211,10 +211,10 @@ func (w *writer) prepareRecord(request *write, record wire.Record, now time.Dura
 }
 
 func (w *writer) addChange(current change, next keyState, value []byte) {
-	if current.state.stamp != (wire.Stamp{}) {
+	if current.state.stamp != (backendrpc.Stamp{}) {
 		w.mutations = append(w.mutations, localstore.Mutation{Key: w.encodeStoredKey(current.key, current.state.stamp), Remove: true})
 	}
-	if next.stamp != (wire.Stamp{}) {
+	if next.stamp != (backendrpc.Stamp{}) {
 		w.mutations = append(w.mutations, localstore.Mutation{Key: w.encodeStoredKey(current.key, next.stamp), Value: value})
 	}
 	current.state, current.value = next, value
@@ -222,8 +222,8 @@ func (w *writer) addChange(current change, next keyState, value []byte) {
 	w.changes = append(w.changes, current)
 }
 
-func (w *writer) encodeStoredKey(key string, stamp wire.Stamp) []byte {
+func (w *writer) encodeStoredKey(key string, stamp backendrpc.Stamp) []byte {
 	start := len(w.storedKeys)
-	w.storedKeys = appendStoredKey(w.storedKeys, wire.Entry{Key: key, Stamp: stamp})
+	w.storedKeys = appendStoredKey(w.storedKeys, backendrpc.Entry{Key: key, Stamp: stamp})
 	return w.storedKeys[start:]
 }

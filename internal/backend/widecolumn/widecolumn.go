@@ -12,7 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tenure/internal/backend/wire"
+	"tenure/internal/backend/backendrpc"
 )
 
 // Model implements placement.Model.
@@ -20,15 +20,15 @@ type Model struct{}
 
 // LocateSlot implements placement.Model.
 func (Model) LocateSlot(key string) uint8 {
-	row, _ := wire.DecodeKey(key)
+	row, _ := backendrpc.DecodeKey(key)
 	return uint8(xxh3.HashString(row.Name))
 }
 
 // ClipRange implements placement.Model. It accepts only a range within one row.
 func (Model) ClipRange(start, end string) (string, error) {
-	row, _ := wire.DecodeKey(start)
+	row, _ := backendrpc.DecodeKey(start)
 	if rowEnd := start[:1+len(row.Name)] + "\x01"; end > rowEnd {
-		return "", fmt.Errorf("%w: the widecolumn model cannot list past the end of row %q", wire.ErrInvalidRequest, row.Name)
+		return "", fmt.Errorf("%w: the widecolumn model cannot list past the end of row %q", backendrpc.ErrInvalidRequest, row.Name)
 	}
 	return end, nil
 }

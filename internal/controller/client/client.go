@@ -10,11 +10,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/object"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -49,72 +49,72 @@ type Client struct {
 	endpoint rpc.Endpoint
 	runtime  sched.Runtime
 	watcher  clustermap.Watcher
-	router   *wire.Router
+	router   *controllerrpc.Router
 	options  Options
 	logger   *slog.Logger
 }
 
 // New returns a Client. It starts nothing.
 func New(endpoint rpc.Endpoint, watcher clustermap.Watcher, options Options, logger *slog.Logger) *Client {
-	return &Client{endpoint: endpoint, runtime: endpoint.Runtime, watcher: watcher, router: wire.NewRouter(endpoint, watcher), options: options, logger: logger}
+	return &Client{endpoint: endpoint, runtime: endpoint.Runtime, watcher: watcher, router: controllerrpc.NewRouter(endpoint, watcher), options: options, logger: logger}
 }
 
 // CreateBucket creates an empty bucket.
 func (c *Client) CreateBucket(caller object.Caller, name string) error {
-	return c.applyChange(caller, wire.Change{Kind: wire.CreateBucket, Name: name})
+	return c.applyChange(caller, controllerrpc.Change{Kind: controllerrpc.CreateBucket, Name: name})
 }
 
 // DeleteBucket deletes a bucket that holds no object.
 func (c *Client) DeleteBucket(caller object.Caller, name string) error {
-	return c.applyChange(caller, wire.Change{Kind: wire.DeleteBucket, Name: name})
+	return c.applyChange(caller, controllerrpc.Change{Kind: controllerrpc.DeleteBucket, Name: name})
 }
 
 // SetLifecycleRules replaces the lifecycle rules of bucket, and returns once every owner uses them.
 func (c *Client) SetLifecycleRules(caller object.Caller, bucket string, rules []clustermap.LifecycleRule) error {
-	return c.applyChange(caller, wire.Change{Kind: wire.SetLifecycleRules, Name: bucket, LifecycleRules: rules})
+	return c.applyChange(caller, controllerrpc.Change{Kind: controllerrpc.SetLifecycleRules, Name: bucket, LifecycleRules: rules})
 }
 
 // SetWriteRules replaces the write rules of bucket, and returns once every owner enforces them.
 func (c *Client) SetWriteRules(caller object.Caller, bucket string, rules []clustermap.WriteRule) error {
-	return c.applyChange(caller, wire.Change{Kind: wire.SetWriteRules, Name: bucket, WriteRules: rules})
+	return c.applyChange(caller, controllerrpc.Change{Kind: controllerrpc.SetWriteRules, Name: bucket, WriteRules: rules})
 }
 
 // PutAccessKey adds or replaces an access key. Each gateway uses it from its next map on.
 func (c *Client) PutAccessKey(key clustermap.AccessKey) error {
-	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.PutAccessKey, Name: key.ID, AccessKey: &key})
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.PutAccessKey, Name: key.ID, AccessKey: &key})
 }
 
 // DeleteAccessKey deletes an access key. Each gateway refuses it from its next map on.
 func (c *Client) DeleteAccessKey(id string) error {
-	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.DeleteAccessKey, Name: id})
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DeleteAccessKey, Name: id})
 }
 
 // DrainServer starts moving the shards or volumes off a server, and keeps it empty until CancelDrain.
 func (c *Client) DrainServer(name string) error {
-	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.DrainServer, Name: name})
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DrainServer, Name: name})
 }
 
 // CancelDrain undoes DrainServer and DeclareServerLost.
 func (c *Client) CancelDrain(name string) error {
-	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.CancelDrain, Name: name})
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.CancelDrain, Name: name})
 }
 
 // DeclareServerLost drains a storage server whose disk is permanently lost.
 // Its volumes are then copied even from partners that lack records.
 func (c *Client) DeclareServerLost(name string) error {
-	return c.applyChange(object.Caller{}, wire.Change{Kind: wire.DeclareLost, Name: name})
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DeclareLost, Name: name})
 }
 
 // GetStatus returns the controller's view of the cluster.
-func (c *Client) GetStatus() (*wire.Status, error) {
-	reply, err := c.callUntil(c.runtime.Now()+c.options.RequestTimeout, wire.Request{Status: true})
+func (c *Client) GetStatus() (*controllerrpc.Status, error) {
+	reply, err := c.callUntil(c.runtime.Now()+c.options.RequestTimeout, controllerrpc.Request{Status: true})
 	if err != nil {
 		return nil, err
 	}
 	return reply.Status, nil
 }
 
-func (c *Client) applyChange(caller object.Caller, change wire.Change) error {
+func (c *Client) applyChange(caller object.Caller, change controllerrpc.Change) error {
 	parameters, err := change.MarshalMsg(nil)
 	if err != nil {
 		return fmt.Errorf("encode change of %q: %w", change.Name, err)
@@ -133,14 +133,14 @@ func (c *Client) applyChange(caller object.Caller, change wire.Change) error {
 		return err
 	}
 	change.StampedAt = current.ClusterTime
-	reply, err := c.callUntil(deadline, wire.Request{Change: &change})
+	reply, err := c.callUntil(deadline, controllerrpc.Request{Change: &change})
 	if err != nil {
 		return err
 	}
 	if _, err := c.waitForVersion(reply.MapVersion, max(deadline, c.runtime.Now()+c.options.AttemptTimeout)); err != nil {
 		return err
 	}
-	return wire.FindRefusal(reply.Refusal)
+	return controllerrpc.FindRefusal(reply.Refusal)
 }
 
 func (c *Client) waitForVersion(minimum clustermap.Version, deadline time.Duration) (*clustermap.Map, error) {
@@ -151,11 +151,11 @@ func (c *Client) waitForVersion(minimum clustermap.Version, deadline time.Durati
 	return current, nil
 }
 
-func (c *Client) callUntil(deadline time.Duration, request wire.Request) (*wire.Reply, error) {
+func (c *Client) callUntil(deadline time.Duration, request controllerrpc.Request) (*controllerrpc.Reply, error) {
 	timeout := c.options.AttemptTimeout
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		reply, err := c.router.Call(request, max(minRetryDelay, min(timeout, deadline-c.runtime.Now())))
-		if err == nil || errors.Is(err, wire.ErrInvalidRequest) {
+		if err == nil || errors.Is(err, controllerrpc.ErrInvalidRequest) {
 			return reply, err
 		}
 		if c.runtime.Now()+delay >= deadline {

@@ -6,27 +6,27 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/clustermap"
-	"tenure/internal/controller/wire"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // StartStorageRegistration keeps node listed as a storage server until ctx is canceled.
 func (c *Client) StartStorageRegistration(ctx context.Context, node clustermap.Node) {
-	c.startHeartbeats(ctx, c.options.StorageHeartbeatInterval, func(*clustermap.Map) wire.Request {
-		return wire.Request{Storage: &node}
+	c.startHeartbeats(ctx, c.options.StorageHeartbeatInterval, func(*clustermap.Map) controllerrpc.Request {
+		return controllerrpc.Request{Storage: &node}
 	})
 }
 
 // StartGatewayRegistration reports node and the members that it cannot reach
 // until ctx is canceled, and follows the controller's announcements of maps.
 func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.Node, getUnreachableOwners func() []clustermap.IncarnationID) {
-	wire.HandleAnnouncements(c.endpoint, c.watcher)
+	controllerrpc.HandleAnnouncements(c.endpoint, c.watcher)
 	var unreachable []clustermap.IncarnationID
-	c.startHeartbeats(ctx, c.options.GatewayHeartbeatInterval, func(current *clustermap.Map) wire.Request {
+	c.startHeartbeats(ctx, c.options.GatewayHeartbeatInterval, func(current *clustermap.Map) controllerrpc.Request {
 		unreachable = c.confirmUnreachable(current, slices.Concat(unreachable, getUnreachableOwners()))
-		return wire.Request{Gateway: &wire.GatewayHeartbeat{Node: node, MapVersion: current.Version, Unreachable: unreachable}}
+		return controllerrpc.Request{Gateway: &controllerrpc.GatewayHeartbeat{Node: node, MapVersion: current.Version, Unreachable: unreachable}}
 	})
 }
 
@@ -41,7 +41,7 @@ func (c *Client) confirmUnreachable(current *clustermap.Map, suspects []clusterm
 	}
 	unreachable := make([]clustermap.IncarnationID, len(probed))
 	_ = sched.RunParallel(c.runtime, len(probed), len(probed), func(index int) error {
-		if _, err := wire.Probe.Call(c.endpoint, probed[index].Address, c.options.AttemptTimeout, &rpc.Empty{}); err != nil {
+		if _, err := controllerrpc.Probe.Call(c.endpoint, probed[index].Address, c.options.AttemptTimeout, &rpc.Empty{}); err != nil {
 			unreachable[index] = probed[index].Incarnation
 		}
 		return nil
@@ -50,10 +50,10 @@ func (c *Client) confirmUnreachable(current *clustermap.Map, suspects []clusterm
 }
 
 // startHeartbeats sends a request every interval, and sooner after a failure.
-func (c *Client) startHeartbeats(ctx context.Context, interval time.Duration, buildRequest func(*clustermap.Map) wire.Request) {
+func (c *Client) startHeartbeats(ctx context.Context, interval time.Duration, buildRequest func(*clustermap.Map) controllerrpc.Request) {
 	c.runtime.Go(func() {
 		// Heartbeats have their own Router. The timeout of a slow operation would otherwise divert them to a relay.
-		router, retryDelay := wire.NewRouter(c.endpoint, c.watcher), minRetryDelay
+		router, retryDelay := controllerrpc.NewRouter(c.endpoint, c.watcher), minRetryDelay
 		for ctx.Err() == nil {
 			current := c.watcher.GetMap()
 			if current == nil {
@@ -65,7 +65,7 @@ func (c *Client) startHeartbeats(ctx context.Context, interval time.Duration, bu
 			case err == nil:
 				retryDelay = minRetryDelay
 				c.runtime.Sleep(interval)
-			case errors.Is(err, wire.ErrInvalidRequest):
+			case errors.Is(err, controllerrpc.ErrInvalidRequest):
 				c.logger.Error("the controller refuses this server's registration", "error", err)
 				c.runtime.Sleep(c.options.RequestTimeout)
 			default:

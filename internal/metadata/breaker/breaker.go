@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"tenure/internal/backend"
-	"tenure/internal/clustermap"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const (

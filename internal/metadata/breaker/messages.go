@@ -1,6 +1,6 @@
 package breaker
 
-import "tenure/internal/rpc"
+import "tenure/internal/platform/rpc"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 	"tenure/internal/simulation/simulator"
 )
 

@@ -6,9 +6,9 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"tenure/internal/buffer"
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // poisonByte overwrites a message after its receiver returns, which exposes a receiver that retains it.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // wallTimeOrigin is the Unix time, in seconds, at which every run starts.

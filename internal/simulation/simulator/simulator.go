@@ -16,7 +16,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 )
 
 // Options bounds a run and sets its initial conditions.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/rpc"
-	"tenure/internal/sched"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 var ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("simulator.ping", rpc.LaneInteractive)

@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tenure/internal/sched"
+	"tenure/internal/platform/sched"
 )
 
 // task is a coroutine. It is reused for later functions, which saves the cost of growing a stack.

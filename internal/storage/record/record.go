@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 )
 
 //go:generate go tool msgp -io=false -tests=false

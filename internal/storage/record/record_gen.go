@@ -3,7 +3,7 @@
 package record
 
 import (
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 
 	"github.com/tinylib/msgp/msgp"
 )

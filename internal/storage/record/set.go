@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 )
 
 // Set is a set of one volume's records, as sorted ranges that neither overlap nor touch.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/storage"
 	"tenure/internal/storage/record"
 )

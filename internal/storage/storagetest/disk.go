@@ -7,7 +7,7 @@ import (
 	"slices"
 	"syscall"
 
-	"tenure/internal/clustermap"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/storage"
 	"tenure/internal/storage/record"
 )

@@ -1,0 +1,115 @@
+package localcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+
+	"tenure/internal/node/config"
+)
+
+// The defaults of Options.
+const (
+	DefaultBasePort     = 9000
+	DefaultGatewayCount = 2
+	DefaultServerCount  = 3
+	defaultShardCount   = 32
+	shardsPerServer     = 4
+)
+
+// prepareConfig writes the configuration at path. It keeps an existing file's
+// secrets and settings, and generates its nodes anew apart from their zones and quotas.
+func prepareConfig(path string, options Options) (*config.Config, error) {
+	settings, err := config.Load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		settings = config.Generate()
+		settings.Cluster.Backend = cmp.Or(options.Backend, settings.Cluster.Backend)
+		settings.Cluster.ShardCount = max(defaultShardCount, min(shardsPerServer*options.MetadataServers, 1024))
+	} else if err != nil {
+		return nil, err
+	}
+	counts := map[config.Role]int{
+		config.RoleGateway:  cmp.Or(options.Gateways, len(settings.GetNodes(config.RoleGateway)), DefaultGatewayCount),
+		config.RoleMetadata: cmp.Or(options.MetadataServers, len(settings.GetNodes(config.RoleMetadata)), DefaultServerCount),
+		config.RoleStorage:  cmp.Or(options.StorageServers, len(settings.GetNodes(config.RoleStorage)), DefaultServerCount),
+		config.RoleBackend:  cmp.Or(options.BackendServers, len(settings.GetNodes(config.RoleBackend)), DefaultServerCount),
+	}
+	if err := checkCompatibility(settings, options.Backend, counts); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	previousNodes := settings.Nodes
+	settings.Nodes = buildNodes(counts, cmp.Or(options.BasePort, getBasePort(settings)))
+	for _, previous := range previousNodes {
+		if index := slices.IndexFunc(settings.Nodes, func(node config.Node) bool { return node.Name == previous.Name }); index >= 0 {
+			settings.Nodes[index].DiskQuota, settings.Nodes[index].Zone = previous.DiskQuota, previous.Zone
+		}
+	}
+	if options.Configure != nil {
+		options.Configure(settings)
+	}
+	if err := settings.Save(path); err != nil {
+		return nil, err
+	}
+	return config.Load(path)
+}
+
+func getBasePort(settings *config.Config) int {
+	for _, gateway := range settings.GetNodes(config.RoleGateway) {
+		_, text, _ := net.SplitHostPort(gateway.S3Address)
+		if port, err := strconv.Atoi(text); err == nil {
+			return port
+		}
+	}
+	return DefaultBasePort
+}
+
+// checkCompatibility refuses changes that would make stored data unreachable.
+func checkCompatibility(existing *config.Config, backend string, counts map[config.Role]int) error {
+	if slices.ContainsFunc(existing.Nodes, func(node config.Node) bool { return node.Host != node.Name }) {
+		return errors.New("it was not written by 'tenure up', which would replace its nodes; pass another --dir")
+	}
+	if backend != "" && backend != existing.Cluster.Backend {
+		return fmt.Errorf("the cluster was created with --backend %s, which cannot change; omit the flag or pass another --dir", existing.Cluster.Backend)
+	}
+	if count := len(existing.GetNodes(config.RoleBackend)); count != 0 && count != counts[config.RoleBackend] {
+		return fmt.Errorf("the cluster was created with --backend-servers %d, which cannot change; omit the flag or pass another --dir", count)
+	}
+	for index, node := range existing.GetNodes(config.RoleStorage) {
+		if _, err := os.Stat(node.DataDirectory); err == nil && index >= counts[config.RoleStorage] {
+			return fmt.Errorf("--storage-servers %d omits %s, which may hold data; run 'tenure drain %s' and delete %s first", counts[config.RoleStorage], node.Name, node.Name, node.DataDirectory)
+		}
+	}
+	return nil
+}
+
+func buildNodes(counts map[config.Role]int, basePort int) []config.Node {
+	const ip = "127.0.0.1"
+	var nodes []config.Node
+	for _, role := range config.GetRoles() {
+		for index := range counts[role] {
+			name, port := config.FormatNodeName(role, index), basePort+counts[config.RoleGateway]+2*len(nodes)
+			node := config.Node{
+				Name: name, Role: role, Host: name, DataDirectory: name, MaxProcs: computeMaxProcs(role, counts[role]),
+				Address: config.JoinAddress(ip, port), MonitoringAddress: config.JoinAddress(ip, port+1),
+			}
+			if role == config.RoleGateway {
+				node.S3Address = config.JoinAddress(ip, basePort+index)
+			}
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// computeMaxProcs divides the machine among the nodes, because a Go process
+// with more processors than work spends CPU time on spinning and wake-ups.
+func computeMaxProcs(role config.Role, nodeCount int) int {
+	sharePercent := map[config.Role]int{config.RoleGateway: 50, config.RoleMetadata: 30, config.RoleStorage: 50, config.RoleBackend: 50}[role]
+	return max(2, runtime.GOMAXPROCS(0)*sharePercent/100/nodeCount)
+}

@@ -1,0 +1,157 @@
+// Package mapstore stores cluster maps in the backend: it elects their writer
+// (R12), commits and publishes them, and follows the published ones (R13).
+//
+// A proposal and a published map hold the same record: the deltas that lead to
+// the map from its base, an earlier map whose publication has succeeded.
+// Snapshots only shorten the chain of records that a reader follows.
+package mapstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/envelope"
+)
+
+const (
+	formatVersion  = 1
+	ballotPrefix   = "ballot/"
+	proposalPrefix = "proposal/"
+	mapPrefix      = "map/"
+	snapshotPrefix = "snapshot/"
+	// snapshotInterval is the number of versions between snapshots.
+	snapshotInterval = 128
+)
+
+// ErrNoMap reports that no map has been published yet.
+var ErrNoMap = errors.New("no cluster map has been published yet")
+
+func getPartition() backend.Partition {
+	return backend.Partition{Class: backend.ClassControl, Name: "cluster"}
+}
+
+func formatVersionKey(prefix string, version clustermap.Version) string {
+	return prefix + backend.EncodeDescending(uint64(version))
+}
+
+// listFirstKey returns the first key under prefix without the prefix, or "" if there is none.
+func listFirstKey(store backend.Backend, prefix string) (string, error) {
+	keys, err := store.List(getPartition(), prefix, "", 1)
+	if err != nil {
+		return "", fmt.Errorf("list prefix=%q: %w", prefix, err)
+	}
+	if len(keys) == 0 {
+		return "", nil
+	}
+	return strings.TrimPrefix(keys[0], prefix), nil
+}
+
+// listHighestVersion returns the highest version under prefix, or 0 if there is none.
+func listHighestVersion(store backend.Backend, prefix string) (clustermap.Version, error) {
+	encoded, err := listFirstKey(store, prefix)
+	if encoded == "" {
+		return 0, err
+	}
+	version, err := backend.DecodeDescending(encoded)
+	return clustermap.Version(version), err
+}
+
+func encodeValue(value msgp.Marshaler) ([]byte, error) {
+	payload, err := value.MarshalMsg(nil)
+	if err != nil {
+		return nil, fmt.Errorf("encode %T: %w", value, err)
+	}
+	return envelope.Wrap(formatVersion, payload), nil
+}
+
+func decodeValue(encoded []byte, value msgp.Unmarshaler) error {
+	payload, err := envelope.Unwrap(formatVersion, encoded)
+	if err != nil {
+		return err
+	}
+	// Skipping proves that every declared array length is backed by input, before any is allocated.
+	if _, err := msgp.Skip(payload); err != nil {
+		return err
+	}
+	_, err = value.UnmarshalMsg(payload)
+	return err
+}
+
+func readValue(store backend.Backend, key string, value msgp.Unmarshaler) error {
+	encoded, err := backend.GetReferenced(store, getPartition(), key, false)
+	if err != nil {
+		return err
+	}
+	if err := decodeValue(encoded, value); err != nil {
+		return fmt.Errorf("decode key=%q: %w", key, err)
+	}
+	return nil
+}
+
+func readRecord(store backend.Backend, key string) (clustermap.Deltas, error) {
+	var record clustermap.Deltas
+	if err := readValue(store, key, &record); err != nil {
+		return nil, err
+	}
+	if len(record) == 0 || record[0].Version == 0 || !strings.HasSuffix(key, backend.EncodeDescending(uint64(record[0].Version)+uint64(len(record))-1)) {
+		return nil, fmt.Errorf("the %d deltas in key=%q do not end at its version", len(record), key)
+	}
+	return record, nil
+}
+
+// resolveRecord returns the map that record leads to. known is a published map
+// (or the map at version 0) whose version is not above the record's.
+func resolveRecord(store backend.Backend, known *clustermap.Map, record clustermap.Deltas) (*clustermap.Map, error) {
+	target := record[len(record)-1].Version
+	if target-known.Version > snapshotInterval {
+		// Records are collected only up to an older snapshot than the newest, so a short chain is intact.
+		version, err := listHighestVersion(store, snapshotPrefix)
+		if err != nil {
+			return nil, err
+		}
+		if version > known.Version && version <= target {
+			known = new(clustermap.Map)
+			if err := readValue(store, formatVersionKey(snapshotPrefix, version), known); err != nil {
+				return nil, err
+			}
+		}
+	}
+	records := []clustermap.Deltas{record}
+	for base := record[0].Version - 1; base > known.Version; {
+		parent, err := readRecord(store, formatVersionKey(mapPrefix, base))
+		if err != nil {
+			return nil, err
+		}
+		records, base = append(records, parent), parent[0].Version-1
+	}
+	slices.Reverse(records)
+	return known.ApplyDeltas(slices.Concat(records...))
+}
+
+// LoadMap returns the newest published map, reading only what known lacks.
+// known may be nil. It returns ErrNoMap if there is none.
+func LoadMap(store backend.Backend, known *clustermap.Map) (*clustermap.Map, error) {
+	if known == nil {
+		known = new(clustermap.Map)
+	}
+	version, err := listHighestVersion(store, mapPrefix)
+	switch {
+	case err != nil:
+		return nil, err
+	case version == 0 && known.Version == 0:
+		return nil, ErrNoMap
+	case version <= known.Version:
+		return known, nil
+	}
+	record, err := readRecord(store, formatVersionKey(mapPrefix, version))
+	if err != nil {
+		return nil, err
+	}
+	return resolveRecord(store, known, record)
+}

@@ -1,0 +1,240 @@
+package mapstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/sched"
+)
+
+// Options holds the tunables of a Watcher.
+type Options struct {
+	// PollInterval is the longest time between two reads of the newest version.
+	PollInterval time.Duration
+	// MinimumInterval is the shortest time between two reads that no Refresh call waits for.
+	MinimumInterval time.Duration
+	// StartupInterval replaces PollInterval until the first map is known.
+	StartupInterval time.Duration
+	// RefreshTimeout limits a Refresh call.
+	RefreshTimeout time.Duration
+	// MaxStaleness is the time since the last successful read after which a failed read makes CheckFreshness fail.
+	MaxStaleness time.Duration
+}
+
+// GetDefaultOptions returns the default Options.
+func GetDefaultOptions() Options {
+	return Options{
+		PollInterval: time.Second, MinimumInterval: 20 * time.Millisecond, StartupInterval: 100 * time.Millisecond,
+		RefreshTimeout: 5 * time.Second, MaxStaleness: 5 * time.Second,
+	}
+}
+
+// Statistics is a snapshot of a Watcher's counters.
+type Statistics struct {
+	MapVersion      uint64
+	ReadCount       uint64
+	FailedReadCount uint64
+}
+
+// Watcher implements clustermap.Watcher on the backend. One goroutine performs all reads.
+type Watcher struct {
+	runtime sched.Runtime
+	store   backend.Backend
+	options Options
+	logger  *slog.Logger
+
+	current   atomic.Pointer[clustermap.Map]
+	requested atomic.Bool // A background read is requested.
+	// recentUntil is the start of the latest successful read, plus two poll intervals.
+	recentUntil atomic.Int64
+	wake        sched.Signal
+	progress    sched.Condition
+
+	mutex         sync.Mutex
+	listeners     []func()
+	startedCount  uint64
+	finishedCount uint64
+	requiredCount uint64 // The number of started reads that Refresh calls need.
+	succeededRead uint64 // The number of the latest successful read.
+	succeededAt   time.Duration
+	failedCount   uint64
+	lastError     error
+}
+
+// NewWatcher starts following the maps in store until ctx is canceled. It does not block.
+func NewWatcher(ctx context.Context, runtime sched.Runtime, store backend.Backend, options Options, logger *slog.Logger) *Watcher {
+	watcher := newWatcher(runtime, options, logger)
+	watcher.startReads(ctx, store)
+	return watcher
+}
+
+func newWatcher(runtime sched.Runtime, options Options, logger *slog.Logger) *Watcher {
+	return &Watcher{runtime: runtime, options: options, logger: logger, wake: runtime.NewSignal()}
+}
+
+func (w *Watcher) startReads(ctx context.Context, store backend.Backend) {
+	w.store = store
+	w.runtime.Go(func() {
+		for ctx.Err() == nil {
+			w.readNewestMap()
+			w.waitForNextRead()
+		}
+	})
+}
+
+func (w *Watcher) waitForNextRead() {
+	start := w.runtime.Now()
+	for {
+		w.mutex.Lock()
+		required, failing := w.requiredCount > w.startedCount, w.lastError != nil
+		w.mutex.Unlock()
+		interval := w.options.PollInterval
+		switch {
+		case required && !failing:
+			return
+		case required || w.requested.Load() && !failing:
+			interval = w.options.MinimumInterval
+		case w.requested.Load() || w.GetMap() == nil:
+			interval = w.options.StartupInterval
+		}
+		remaining := interval - (w.runtime.Now() - start)
+		if remaining <= 0 {
+			return
+		}
+		w.wake.Wait(remaining)
+	}
+}
+
+func (w *Watcher) readNewestMap() {
+	w.requested.Store(false)
+	w.mutex.Lock()
+	w.startedCount++
+	w.mutex.Unlock()
+	known, startedAt := w.GetMap(), w.runtime.Now()
+	loaded, err := LoadMap(w.store, known)
+	if errors.Is(err, backend.ErrMissing) { // The listed map was not durable, or was collected.
+		loaded, err = LoadMap(w.store, known)
+	}
+	if err == nil && loaded != known {
+		w.current.Store(loaded)
+		w.mutex.Lock()
+		listeners := w.listeners
+		w.mutex.Unlock()
+		for _, listener := range listeners {
+			listener()
+		}
+	}
+	w.mutex.Lock()
+	firstFailure := err != nil && w.lastError == nil && known != nil
+	w.finishedCount, w.lastError = w.startedCount, err
+	if err == nil {
+		w.succeededRead, w.succeededAt = w.finishedCount, w.runtime.Now()
+		w.recentUntil.Store(int64(startedAt + 2*w.options.PollInterval))
+	} else {
+		w.failedCount++
+	}
+	w.mutex.Unlock()
+	w.progress.Broadcast()
+	if firstFailure {
+		w.logger.Warn("cannot read the cluster map", "error", err)
+	}
+}
+
+// GetMap implements clustermap.Watcher.
+func (w *Watcher) GetMap() *clustermap.Map { return w.current.Load() }
+
+// Refresh implements clustermap.Watcher. It returns ErrNoMap if no map is published.
+func (w *Watcher) Refresh() (*clustermap.Map, error) {
+	w.mutex.Lock()
+	required := w.startedCount + 1
+	w.requiredCount = required
+	w.mutex.Unlock()
+	w.wake.Notify()
+	var err error
+	finished := w.progress.WaitUntil(w.runtime, w.options.RefreshTimeout, func() bool {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if err = w.lastError; w.succeededRead >= required {
+			err = nil
+		}
+		return w.finishedCount >= required
+	})
+	if !finished {
+		return nil, fmt.Errorf("refresh the cluster map: no reply from the backend within timeout=%s", w.options.RefreshTimeout)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("refresh the cluster map: %w", err)
+	}
+	return w.GetMap(), nil
+}
+
+// IsRecent implements clustermap.Watcher.
+func (w *Watcher) IsRecent() bool { return w.runtime.Now() < time.Duration(w.recentUntil.Load()) }
+
+// ReadVolumeIDLimit implements clustermap.Watcher. A map's proposal is durable
+// before its publication starts, and every higher proposal derives from it (R12).
+func (w *Watcher) ReadVolumeIDLimit() (clustermap.VolumeID, error) {
+	proposal, err := listFirstKey(w.store, proposalPrefix)
+	if proposal == "" {
+		return 0, err
+	}
+	record, err := readRecord(w.store, proposalPrefix+proposal)
+	if err != nil {
+		return 0, err
+	}
+	return record[len(record)-1].NextVolumeID, nil
+}
+
+// RequestRefresh implements clustermap.Watcher.
+func (w *Watcher) RequestRefresh() {
+	if !w.requested.Load() && !w.requested.Swap(true) {
+		w.wake.Notify()
+	}
+}
+
+// WaitForVersion implements clustermap.Watcher.
+func (w *Watcher) WaitForVersion(minimum clustermap.Version, timeout time.Duration) *clustermap.Map {
+	w.progress.WaitUntil(w.runtime, timeout, func() bool {
+		if current := w.GetMap(); current != nil && current.Version >= minimum {
+			return true
+		}
+		w.RequestRefresh()
+		return false
+	})
+	return w.GetMap()
+}
+
+// Subscribe implements clustermap.Watcher.
+func (w *Watcher) Subscribe(listener func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.listeners = append(w.listeners, listener)
+}
+
+// CheckFreshness returns an error if the latest read has failed, and none has succeeded within MaxStaleness.
+func (w *Watcher) CheckFreshness() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if age := w.runtime.Now() - w.succeededAt; w.lastError != nil && age > w.options.MaxStaleness {
+		return fmt.Errorf("the cluster map has been unreadable for %s: %w", age.Round(time.Second), w.lastError)
+	}
+	return nil
+}
+
+// GetStatistics returns a snapshot of the counters.
+func (w *Watcher) GetStatistics() Statistics {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	statistics := Statistics{ReadCount: w.finishedCount, FailedReadCount: w.failedCount}
+	if current := w.GetMap(); current != nil {
+		statistics.MapVersion = uint64(current.Version)
+	}
+	return statistics
+}

@@ -1,0 +1,148 @@
+package mapstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/envelope"
+)
+
+const (
+	putAttemptCount = 3
+	// retainedVersionCount is how many versions below a new snapshot are kept for readers in progress.
+	retainedVersionCount = 2 * snapshotInterval
+)
+
+// ErrDeposed reports that a higher ballot exists.
+var ErrDeposed = errors.New("another candidate has a higher ballot")
+
+// Writer commits maps under one ballot. After Commit fails, it must not be used again.
+type Writer struct {
+	store  backend.Backend
+	ballot string
+	// current is the adopted or last committed map.
+	current *clustermap.Map
+	// unpublished leads from a published map to current.
+	unpublished clustermap.Deltas
+}
+
+// Elect puts a ballot above all listed ones and adopts the highest proposal
+// (R12). known is a published map or nil. The caller leads only once Commit has succeeded.
+func Elect(store backend.Backend, candidate clustermap.IncarnationID, known *clustermap.Map) (*Writer, error) {
+	counter, err := listHighestCounter(store)
+	if err != nil {
+		return nil, err
+	}
+	writer := &Writer{store: store, current: new(clustermap.Map)}
+	writer.ballot = backend.EncodeDescending(counter+1) + "-" + backend.EncodeDescending(uint64(candidate))
+	if err := putWithRetries(store, ballotPrefix+writer.ballot, envelope.Wrap(formatVersion)); err != nil {
+		return nil, err
+	}
+	if known != nil {
+		writer.current = known
+	}
+	if err := writer.adoptHighestProposal(); err != nil {
+		return nil, fmt.Errorf("adopt the highest proposal: %w", err)
+	}
+	return writer, nil
+}
+
+func listHighestCounter(store backend.Backend) (uint64, error) {
+	ballot, err := listFirstKey(store, ballotPrefix)
+	if ballot == "" {
+		return 0, err
+	}
+	return backend.DecodeDescending(ballot[:min(len(ballot), len(backend.EncodeDescending(0)))])
+}
+
+func (w *Writer) adoptHighestProposal() error {
+	proposal, err := listFirstKey(w.store, proposalPrefix)
+	if err != nil {
+		return err
+	}
+	if proposal != "" {
+		if w.unpublished, err = readRecord(w.store, proposalPrefix+proposal); err != nil {
+			return err
+		}
+	}
+	if proposal == "" && w.current.Version == 0 {
+		return nil
+	}
+	if proposal == "" || w.unpublished[len(w.unpublished)-1].Version < w.current.Version {
+		return fmt.Errorf("no listed proposal reaches published version=%d: %w", w.current.Version, backend.ErrMissing)
+	}
+	w.current, err = resolveRecord(w.store, w.current, w.unpublished)
+	return err
+}
+
+// GetBase returns the map from which the next one must be derived. Before the
+// first Commit it may be uncommitted, so nobody may act on it; its Version is 0 in a new cluster.
+func (w *Writer) GetBase() *clustermap.Map { return w.current }
+
+// Commit proposes, commits and publishes next, which is derived from GetBase.
+// After an error, next may still be adopted by a later ballot.
+func (w *Writer) Commit(next *clustermap.Map) error {
+	if next.Version != w.current.Version+1 {
+		panic(fmt.Sprintf("mapstore: version=%d does not follow base version=%d", next.Version, w.current.Version))
+	}
+	record := slices.Concat(w.unpublished, clustermap.Deltas{clustermap.ComputeDelta(w.current, next)})
+	value, err := encodeValue(record)
+	if err != nil {
+		return err
+	}
+	if err := putWithRetries(w.store, w.formatProposalKey(next.Version), value); err != nil {
+		return err
+	}
+	highest, err := listFirstKey(w.store, ballotPrefix)
+	if err != nil {
+		return err
+	}
+	if highest != w.ballot {
+		return ErrDeposed
+	}
+	if err := putWithRetries(w.store, formatVersionKey(mapPrefix, next.Version), value); err != nil {
+		return err
+	}
+	w.current, w.unpublished = next, nil
+	return nil
+}
+
+func (w *Writer) formatProposalKey(version clustermap.Version) string {
+	return formatVersionKey(proposalPrefix+w.ballot+"/", version)
+}
+
+// Compact stores a snapshot of committed if one is due, and then deletes old
+// proposals, maps and snapshots. committed is a map for which Commit has
+// succeeded. Compact may run concurrently with Commit, and after deposition.
+func (w *Writer) Compact(committed *clustermap.Map) error {
+	snapshotVersion, err := listHighestVersion(w.store, snapshotPrefix)
+	if err != nil || committed.Version < snapshotVersion+snapshotInterval {
+		return err
+	}
+	value, err := encodeValue(committed)
+	if err != nil {
+		return err
+	}
+	if err := putWithRetries(w.store, formatVersionKey(snapshotPrefix, committed.Version), value); err != nil {
+		return err
+	}
+	oldestRetained := max(committed.Version, retainedVersionCount) - retainedVersionCount
+	// The keys that sort after a version's key are the older ones.
+	return errors.Join(
+		backend.DeleteAll(w.store, getPartition(), proposalPrefix, w.formatProposalKey(committed.Version)),
+		backend.DeleteAll(w.store, getPartition(), mapPrefix, formatVersionKey(mapPrefix, oldestRetained)),
+		backend.DeleteAll(w.store, getPartition(), snapshotPrefix, formatVersionKey(snapshotPrefix, oldestRetained)),
+	)
+}
+
+func putWithRetries(store backend.Backend, key string, value []byte) (err error) {
+	for range putAttemptCount {
+		if err = store.Put(getPartition(), key, value); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("put key=%q: %w", key, err)
+}

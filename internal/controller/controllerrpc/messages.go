@@ -1,0 +1,201 @@
+// Package controllerrpc declares the calls to and from the controller.
+package controllerrpc
+
+import (
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:replace clustermap.Version with:uint64
+//msgp:replace clustermap.IncarnationID with:uint64
+//msgp:replace clustermap.ClusterTime with:int64
+//msgp:replace clustermap.VolumeID with:uint32
+//msgp:limit arrays:65536
+
+// The methods.
+var (
+	// Execute is answered by the controller. Other metadata servers relay or refuse it.
+	Execute = rpc.NewMethod[Request, Reply]("controller.execute", rpc.LaneInteractive)
+	// Probe is answered by every metadata server.
+	Probe = rpc.NewMethod[rpc.Empty, ProbeReply]("controller.probe", rpc.LaneInteractive)
+	// Announce tells a metadata server or gateway that a map is published. Losing it only costs time.
+	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneInteractive)
+)
+
+// Errors that the controller reports, besides those of package object.
+var (
+	ErrNotController   = rpc.NewError("controller.not_controller", "the server is not the controller")
+	ErrInvalidRequest  = rpc.NewError("controller.invalid_request", "the request is invalid")
+	ErrNoSuchServer    = rpc.NewError("controller.no_such_server", "the cluster has no metadata or storage server with that name")
+	ErrNoSuchAccessKey = rpc.NewError("controller.no_such_access_key", "the access key does not exist")
+	ErrLimitReached    = rpc.NewError("controller.limit_reached", "the cluster has reached its limit of access keys, rules, servers or drained names")
+)
+
+// Request holds exactly one of Member, Gateway, Storage, Change and Status.
+type Request struct {
+	// Relay asks a metadata server that is not the controller to forward the request, within Timeout.
+	Relay   bool
+	Timeout time.Duration
+	Member  *MemberReport     `msg:",omitempty"`
+	Gateway *GatewayHeartbeat `msg:",omitempty"`
+	Storage *clustermap.Node  `msg:",omitempty"`
+	Change  *Change           `msg:",omitempty"`
+	Status  bool              `msg:",omitempty"`
+}
+
+// Reply answers a Request.
+type Reply struct {
+	// MapVersion is the version of a published map that reflects the request.
+	MapVersion clustermap.Version
+	// Refusal is the error code of a Change's outcome, or empty for a success.
+	Refusal string  `msg:",omitempty"`
+	Status  *Status `msg:",omitempty"`
+}
+
+// MemberReport joins an incarnation, and reports its opened and released shards.
+type MemberReport struct {
+	Node     clustermap.Node
+	Report   clustermap.OwnerReport
+	Stopping bool
+}
+
+// GatewayHeartbeat states that a gateway is running, and which members it cannot reach.
+type GatewayHeartbeat struct {
+	Node        clustermap.Node
+	MapVersion  clustermap.Version
+	Unreachable []clustermap.IncarnationID
+}
+
+// ChangeKind selects what a Change does.
+type ChangeKind uint8
+
+// The change kinds.
+const (
+	CreateBucket ChangeKind = iota + 1
+	DeleteBucket
+	SetLifecycleRules
+	SetWriteRules
+	PutAccessKey
+	DeleteAccessKey
+	DrainServer
+	CancelDrain
+	DeclareLost
+)
+
+// Change is a change of configuration. It applies at most once for each Request.ID (P4).
+type Change struct {
+	Request clustermap.Request
+	// StampedAt is the cluster time at which the request arrived (R16).
+	StampedAt clustermap.ClusterTime
+	Kind      ChangeKind
+	// Name is the bucket, access key or server to change.
+	Name           string
+	LifecycleRules []clustermap.LifecycleRule `msg:",omitempty"`
+	WriteRules     []clustermap.WriteRule     `msg:",omitempty"`
+	AccessKey      *clustermap.AccessKey      `msg:",omitempty"`
+}
+
+// ProbeReply identifies the incarnation that runs at an address.
+type ProbeReply struct {
+	Incarnation    clustermap.IncarnationID
+	Leading        bool
+	ReachesBackend bool
+}
+
+// Announcement names a published map.
+type Announcement struct {
+	MapVersion clustermap.Version
+}
+
+// Status is the controller's view of the cluster.
+type Status struct {
+	MapVersion  clustermap.Version
+	ClusterTime clustermap.ClusterTime
+	// Controller is the name of the metadata server that answered.
+	Controller    string
+	LeaseDuration time.Duration
+	Members       []MemberStatus
+	// Shards is indexed by shard ID.
+	Shards         []clustermap.Shard
+	Gateways       []GatewayStatus
+	StorageServers []StorageStatus
+	Volumes        VolumeSummary
+	Copies         []CopyStatus
+	// Handoffs lists recent changes of ownership, oldest first.
+	Handoffs     []Handoff
+	DrainedNames []string
+	BucketCount  int
+}
+
+// MemberStatus is the state of one metadata server.
+type MemberStatus struct {
+	Member     clustermap.Member
+	ShardCount int
+	// MovingShardCount counts the shards that the member is opening or releasing.
+	MovingShardCount int
+	// LeaseAge is how long the member's log has been observed not to grow.
+	LeaseAge  time.Duration
+	Reachable bool
+	// StopRisk states why the server should not be stopped now, or is empty if that is safe.
+	StopRisk string
+}
+
+// GatewayStatus is the state of one gateway.
+type GatewayStatus struct {
+	Heartbeat    GatewayHeartbeat
+	HeartbeatAge time.Duration
+}
+
+// StorageStatus is the state of one storage server.
+type StorageStatus struct {
+	Server clustermap.StorageServer
+	// Reachable is set if the server answers, and has loaded the map.
+	Reachable     bool
+	DownFor       time.Duration
+	CapacityBytes int64
+	FreeBytes     int64
+	UsedBytes     int64
+	// VolumeCount falls to 0 during a drain.
+	VolumeCount     int
+	OpenVolumeCount int
+	// IncompleteVolumeCount counts the replicas that are catching up or damaged.
+	IncompleteVolumeCount int
+	// StopRisk states why the server should not be stopped now, or is empty if that is safe.
+	StopRisk string
+}
+
+// VolumeSummary counts volumes by state.
+type VolumeSummary struct {
+	OpenCount      int
+	SealedCount    int
+	CondemnedCount int
+	// DegradedCount counts the volumes with one complete, reachable replica, and UnavailableCount those with none.
+	DegradedCount    int
+	UnavailableCount int
+	// PendingCopyCount counts the volumes with a replica that is due to be moved by repair or drain.
+	PendingCopyCount int
+}
+
+// CopyStatus is the progress of moving one replica from the server Previous to the server Target.
+type CopyStatus struct {
+	Volume      clustermap.VolumeID
+	Previous    string
+	Target      string
+	CopiedBytes int64
+	TotalBytes  int64
+}
+
+// Handoff is the move of ShardCount shards between two metadata servers, given by name.
+type Handoff struct {
+	MapVersion clustermap.Version
+	// ObservedAt is in Unix milliseconds.
+	ObservedAt int64
+	// From or To is empty if the shards had or have no owner.
+	From, To   string
+	ShardCount int
+	// Sealed is set for a takeover, and clear for a release.
+	Sealed bool
+}

@@ -1,0 +1,103 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/xml"
+	"sync/atomic"
+
+	"tenure/internal/object"
+	"tenure/internal/platform/sched"
+)
+
+type deleteDocument struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Objects []deleteEntry `xml:"Object"`
+}
+
+type deleteEntry struct {
+	Key       string
+	VersionID string `xml:"VersionId"`
+	ETag      *string
+	Unknown   []unknownElement `xml:",any"`
+}
+
+func (r *request) deleteObject() error {
+	write := r.getWrite()
+	r.response.status = 204
+	return r.server.store.DeleteObject(&write)
+}
+
+func (r *request) deleteObjects() error {
+	var input deleteDocument
+	if err := r.decodeBody(true, &input); err != nil {
+		return err
+	}
+	if len(input.Objects) == 0 || len(input.Objects) > maxPageSize {
+		return newDocumentError("Delete lists %d objects; it must list from 1 to %d.", len(input.Objects), maxPageSize)
+	}
+	results, err := r.deleteEntries(input.Objects)
+	if err != nil {
+		return err
+	}
+	body := r.response.startDocument("DeleteResult")
+	for index, entry := range input.Objects {
+		element := "Deleted"
+		if results[index] != nil {
+			element = "Error"
+		} else if input.Quiet {
+			continue
+		}
+		body.openElement(element)
+		body.addText("Key", entry.Key)
+		body.addOptionalText("VersionId", entry.VersionID)
+		if results[index] != nil {
+			body.addError(results[index])
+		}
+		body.closeElement(element)
+	}
+	body.closeElement("DeleteResult")
+	return nil
+}
+
+// deleteEntries returns each entry's refusal, or nil. If any outcome is unknown the
+// whole request fails, because SDKs retry a 503 with its request ID but never retry an entry.
+func (r *request) deleteEntries(entries []deleteEntry) ([]*apiError, error) {
+	if _, err := r.server.store.GetBucket(r.name.Bucket); err != nil {
+		return nil, err
+	}
+	if err := r.reserveMemory(int64(min(len(entries), r.server.options.DeleteConcurrency)) * deletionBytes); err != nil {
+		return nil, err
+	}
+	caller := r.getCaller()
+	results := make([]*apiError, len(entries))
+	var failed atomic.Bool
+	return results, sched.RunParallel(r.server.loops, len(entries), r.server.options.DeleteConcurrency, func(index int) error {
+		if failed.Load() {
+			return nil
+		}
+		if err := r.deleteEntry(caller, &entries[index]); err != nil {
+			if results[index] = convertError(err); results[index] == errUnavailable {
+				failed.Store(true)
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (r *request) deleteEntry(caller object.Caller, entry *deleteEntry) error {
+	write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entry.Key}}
+	if err := cmp.Or(validateKey(entry.Key), checkVersionID(entry.VersionID), rejectUnknownElements(entry.Unknown)); err != nil {
+		return err
+	}
+	if !hasKeyGrant(r.accessKey, write.Name, true) {
+		return errAccessDenied
+	}
+	if entry.ETag != nil {
+		if write.Conditions.IfMatch = *entry.ETag; *entry.ETag == "" || len(*entry.ETag) > maxKeyBytes {
+			return newArgumentError("The ETag element must have from 1 to %d bytes.", maxKeyBytes)
+		}
+	}
+	return r.server.store.DeleteObject(&write)
+}

@@ -1,0 +1,105 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/object"
+)
+
+// apiError is an S3 error response. It is immutable.
+type apiError struct {
+	status  int
+	code    string
+	message string
+	// detailName and detailValue are an optional extra element of the error document.
+	detailName, detailValue string
+}
+
+func (e *apiError) Error() string { return e.code + ": " + e.message }
+
+func newError(status int, code, format string, arguments ...any) *apiError {
+	return &apiError{status: status, code: code, message: fmt.Sprintf(format, arguments...)}
+}
+
+func newArgumentError(format string, arguments ...any) *apiError {
+	return newError(400, "InvalidArgument", format, arguments...)
+}
+
+func newRequestError(format string, arguments ...any) *apiError {
+	return newError(400, "InvalidRequest", format, arguments...)
+}
+
+func newUnimplementedError(format string, arguments ...any) *apiError {
+	return newError(501, "NotImplemented", format, arguments...)
+}
+
+func newHeaderError(name string) *apiError {
+	quoted := strconv.QuoteToASCII(name)
+	return newUnimplementedError("The header %s, with the given value, is not implemented for this operation.", quoted).
+		addDetail("Header", quoted[1:len(quoted)-1])
+}
+
+func (e apiError) addDetail(name, value string) *apiError {
+	e.detailName, e.detailValue = name, value
+	return &e
+}
+
+var (
+	errAccessDenied      = newError(403, "AccessDenied", "The access key has no grant for this operation on this resource.")
+	errSignatureMismatch = newError(403, "SignatureDoesNotMatch", "The signature does not match the request. Check the secret key.")
+	errUnavailable       = newError(503, "SlowDown", "The resource is temporarily unavailable. Retry with the same request ID.")
+	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections, requests or memory. Retry later.")
+	errRequestTimeout    = newError(400, "RequestTimeout", "The request was not received within the timeout.")
+	errIncompleteBody    = newError(400, "IncompleteBody", "The body's length differs from its declared length.")
+	errInvalidURI        = newError(400, "InvalidURI", "The request target is not a percent-encoded absolute path and query.")
+	errInvalidRange      = newError(416, "InvalidRange", "The requested range is not satisfiable.")
+	errNoSuchKey         = newError(404, "NoSuchKey", "The specified key does not exist.")
+	errTooLarge          = newError(400, "EntityTooLarge", "The size exceeds 5 GiB for one request, or 5 TiB for an object.")
+	errPrecondition      = newError(412, "PreconditionFailed", "At least one of the pre-conditions you specified did not hold.")
+	errIfMatch           = errPrecondition.addDetail("Condition", "If-Match")
+	errIfNoneMatch       = errPrecondition.addDetail("Condition", "If-None-Match")
+	errIfUnmodifiedSince = errPrecondition.addDetail("Condition", "If-Unmodified-Since")
+)
+
+// storeErrors maps the Store's definite refusals, the most frequent first.
+var storeErrors = []struct {
+	cause    error
+	response *apiError
+}{
+	{object.ErrNoSuchKey, errNoSuchKey},
+	{object.ErrPreconditionFailed, errPrecondition},
+	{object.ErrSourcePrecondition, errPrecondition.addDetail("Condition", "x-amz-copy-source-if-*")},
+	{object.ErrNoSuchBucket, newError(404, "NoSuchBucket", "The specified bucket does not exist.")},
+	{object.ErrBucketExists, newError(409, "BucketAlreadyOwnedByYou", "The bucket already exists.")},
+	{object.ErrBucketNotEmpty, newError(409, "BucketNotEmpty", "The bucket holds objects.")},
+	{object.ErrTooManyBuckets, newError(400, "TooManyBuckets", "The cluster has reached its bucket limit.")},
+	{object.ErrRequestMismatch, newError(400, "IdempotencyParameterMismatch", "The request ID was already used with other parameters.")},
+	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids overwriting or deleting the key.")},
+	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.")},
+	{object.ErrNoSuchUpload, newError(404, "NoSuchUpload", "The multipart upload does not exist, or was completed or aborted.")},
+	{object.ErrInvalidPart, newError(400, "InvalidPart", "A listed part does not exist, or has another ETag or checksum.")},
+	{object.ErrPartTooSmall, newError(400, "EntityTooSmall", "A part other than the last is smaller than 5 MiB.")},
+	{object.ErrTooLarge, errTooLarge},
+	{object.ErrInvalidRange, newArgumentError("x-amz-copy-source-range is outside the source object.")},
+	{object.ErrChecksumMismatch, newError(400, "BadDigest", "The object's checksum or size differs from the expected value.")},
+	{controllerrpc.ErrInvalidRequest, newRequestError("The bucket name exceeds %d bytes, or the rules' IDs and prefixes together exceed %d.",
+		controllerrpc.MaxNameBytes, controllerrpc.MaxSettingBytes)},
+	{controllerrpc.ErrLimitReached, newRequestError("The cluster has reached its limit of rules and grants.")},
+}
+
+// convertError returns the response for err. An error that is not a definite
+// refusal becomes 503, because the request may have taken effect.
+func convertError(err error) *apiError {
+	if response, ok := errors.AsType[*apiError](err); ok {
+		return response
+	}
+	for _, entry := range storeErrors {
+		if errors.Is(err, entry.cause) {
+			return entry.response
+		}
+	}
+	return errUnavailable
+}

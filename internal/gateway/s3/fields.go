@@ -1,0 +1,172 @@
+package s3
+
+import (
+	"bytes"
+
+	"tenure/internal/object/checksum"
+)
+
+// field identifies a request header that the server interprets.
+type field uint8
+
+// The fields from fieldCacheControl to fieldExpires are stored with an object.
+// An operation must declare each field from fieldIfMatch on that it implements.
+const (
+	fieldCacheControl field = iota
+	fieldContentDisposition
+	fieldContentEncoding
+	fieldContentLanguage
+	fieldContentType
+	fieldExpires
+	fieldHost
+	fieldAuthorization
+	fieldDate
+	fieldAmzDate
+	fieldPayloadHash
+	fieldContentMD5
+	fieldDecodedLength
+	fieldTrailer
+	fieldIdempotencyKey
+	fieldInvocationID
+	fieldRange
+	fieldIfRange
+	fieldChecksumMode
+	fieldChecksumAlgorithm
+	fieldChecksumType
+	fieldChecksumCRC32
+	fieldChecksumCRC32C
+	fieldChecksumCRC64NVME
+	fieldChecksumSHA1
+	fieldChecksumSHA256
+	fieldMetadataDirective
+	fieldStorageClass
+	fieldIfMatch
+	fieldIfNoneMatch
+	fieldIfModifiedSince
+	fieldIfUnmodifiedSince
+	fieldCopySource
+	fieldCopyIfMatch
+	fieldCopyIfNoneMatch
+	fieldCopyIfModifiedSince
+	fieldCopyIfUnmodifiedSince
+	fieldCopyRange
+	fieldObjectSize
+	fieldObjectAttributes
+	fieldMaxParts
+	fieldPartNumberMarker
+	fieldContentRange
+	fieldCount
+)
+
+// fieldSet is a bit set of fields.
+type fieldSet uint64
+
+const (
+	guardedFields        fieldSet = 1<<fieldCount - 1<<fieldIfMatch
+	writeConditionFields fieldSet = 1<<fieldIfMatch | 1<<fieldIfNoneMatch
+	readConditionFields  fieldSet = writeConditionFields | 1<<fieldIfModifiedSince | 1<<fieldIfUnmodifiedSince
+	copySourceFields     fieldSet = 1<<fieldCopyRange - 1<<fieldCopySource
+	attributeFields      fieldSet = 1<<fieldObjectAttributes | 1<<fieldMaxParts | 1<<fieldPartNumberMarker
+)
+
+const userMetadataPrefix = "x-amz-meta-"
+
+var fieldNames = [fieldCount]string{
+	fieldCacheControl:          "cache-control",
+	fieldContentDisposition:    "content-disposition",
+	fieldContentEncoding:       "content-encoding",
+	fieldContentLanguage:       "content-language",
+	fieldContentType:           "content-type",
+	fieldExpires:               "expires",
+	fieldHost:                  "host",
+	fieldAuthorization:         "authorization",
+	fieldDate:                  "date",
+	fieldAmzDate:               "x-amz-date",
+	fieldPayloadHash:           "x-amz-content-sha256",
+	fieldContentMD5:            "content-md5",
+	fieldDecodedLength:         "x-amz-decoded-content-length",
+	fieldTrailer:               "x-amz-trailer",
+	fieldIdempotencyKey:        "idempotency-key",
+	fieldInvocationID:          "amz-sdk-invocation-id",
+	fieldRange:                 "range",
+	fieldIfRange:               "if-range",
+	fieldChecksumMode:          "x-amz-checksum-mode",
+	fieldChecksumAlgorithm:     "x-amz-checksum-algorithm",
+	fieldChecksumType:          "x-amz-checksum-type",
+	fieldChecksumCRC32:         "x-amz-checksum-crc32",
+	fieldChecksumCRC32C:        "x-amz-checksum-crc32c",
+	fieldChecksumCRC64NVME:     "x-amz-checksum-crc64nvme",
+	fieldChecksumSHA1:          "x-amz-checksum-sha1",
+	fieldChecksumSHA256:        "x-amz-checksum-sha256",
+	fieldMetadataDirective:     "x-amz-metadata-directive",
+	fieldStorageClass:          "x-amz-storage-class",
+	fieldIfMatch:               "if-match",
+	fieldIfNoneMatch:           "if-none-match",
+	fieldIfModifiedSince:       "if-modified-since",
+	fieldIfUnmodifiedSince:     "if-unmodified-since",
+	fieldCopySource:            "x-amz-copy-source",
+	fieldCopyIfMatch:           "x-amz-copy-source-if-match",
+	fieldCopyIfNoneMatch:       "x-amz-copy-source-if-none-match",
+	fieldCopyIfModifiedSince:   "x-amz-copy-source-if-modified-since",
+	fieldCopyIfUnmodifiedSince: "x-amz-copy-source-if-unmodified-since",
+	fieldCopyRange:             "x-amz-copy-source-range",
+	fieldObjectSize:            "x-amz-mp-object-size",
+	fieldObjectAttributes:      "x-amz-object-attributes",
+	fieldMaxParts:              "x-amz-max-parts",
+	fieldPartNumberMarker:      "x-amz-part-number-marker",
+	fieldContentRange:          "content-range",
+}
+
+var fieldsByName = func() map[string]field {
+	fields := make(map[string]field, fieldCount)
+	for index, name := range fieldNames {
+		fields[name] = field(index)
+	}
+	return fields
+}()
+
+// checksumKind relates a checksum algorithm to its header.
+type checksumKind struct {
+	algorithm string
+	field     field
+	size      int
+}
+
+var checksumKinds = [...]checksumKind{
+	{checksum.CRC32, fieldChecksumCRC32, 4},
+	{checksum.CRC32C, fieldChecksumCRC32C, 4},
+	{checksum.CRC64NVME, fieldChecksumCRC64NVME, 8},
+	{checksum.SHA1, fieldChecksumSHA1, 20},
+	{checksum.SHA256, fieldChecksumSHA256, 32},
+}
+
+// findChecksumKind returns nil if algorithm is not supported.
+func findChecksumKind(algorithm string) *checksumKind {
+	for index := range checksumKinds {
+		if checksumKinds[index].algorithm == algorithm {
+			return &checksumKinds[index]
+		}
+	}
+	return nil
+}
+
+func isAmzHeader(name []byte) bool { return bytes.HasPrefix(name, []byte("x-amz-")) }
+
+// isIgnorable reports whether an x-amz header that is not a field leaves the
+// request's meaning unchanged. Any other gets 501, so that a feature which this
+// server does not know is never silently dropped.
+func isIgnorable(name, value []byte) bool {
+	switch string(name) {
+	case "x-amz-sdk-checksum-algorithm", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-security-token",
+		"x-amz-request-payer", "x-amz-optional-object-attributes", "x-amz-object-ownership", "x-amz-tagging-directive",
+		"x-amz-bypass-governance-retention", "x-amz-transition-default-minimum-object-size", "x-amz-object-annotation-directive":
+		return true
+	case "x-amz-acl":
+		return len(value) == 0 || string(value) == "private" || string(value) == "bucket-owner-full-control"
+	case "x-amz-bucket-object-lock-enabled":
+		return bytes.EqualFold(value, []byte("false"))
+	case "x-amz-tagging":
+		return len(value) == 0
+	}
+	return false
+}

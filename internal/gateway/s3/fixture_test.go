@@ -1,0 +1,287 @@
+package s3
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/xml"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+	"tenure/internal/platform/eventloop"
+)
+
+const testRegion = "eu-west-3"
+
+var rootCredentials = aws.Credentials{AccessKeyID: "ROOT", SecretAccessKey: "root-secret"}
+
+// memoryStore stores unconditional puts. Its other operations succeed without effect.
+type memoryStore struct {
+	mutex      sync.Mutex
+	versions   map[object.Name]*object.Object
+	contents   map[object.Name][]byte
+	accessKeys map[string]*clustermap.AccessKey
+	lastWrite  object.Write
+	// intercept, if set, runs first in each object operation, and may fail it.
+	intercept func(operation string, name object.Name) error
+}
+
+func newMemoryStore() *memoryStore {
+	return &memoryStore{versions: map[object.Name]*object.Object{}, contents: map[object.Name][]byte{}, accessKeys: map[string]*clustermap.AccessKey{}}
+}
+
+func (m *memoryStore) runLocked(action func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	action()
+}
+
+func (m *memoryStore) setIntercept(intercept func(string, object.Name) error) {
+	m.runLocked(func() { m.intercept = intercept })
+}
+
+func (m *memoryStore) runIntercept(operation string, name object.Name) error {
+	var intercept func(string, object.Name) error
+	if m.runLocked(func() { intercept = m.intercept }); intercept != nil {
+		return intercept(operation, name)
+	}
+	return nil
+}
+
+func (m *memoryStore) recordWrite(operation string, write *object.Write) error {
+	m.runLocked(func() { m.lastWrite = *write })
+	return m.runIntercept(operation, write.Name)
+}
+
+func (m *memoryStore) getLastWrite() (write object.Write) {
+	m.runLocked(func() { write = m.lastWrite })
+	return write
+}
+
+func (m *memoryStore) FindAccessKey(id string) (key *clustermap.AccessKey, err error) {
+	m.runLocked(func() { key = m.accessKeys[id] })
+	return key, nil
+}
+
+func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, error) {
+	if err := m.recordWrite("put", &input.Write); err != nil || input.Body == nil {
+		return object.WriteResult{}, err
+	}
+	content, err := io.ReadAll(input.Body)
+	if err != nil {
+		return object.WriteResult{}, err
+	}
+	version := &object.Object{Size: input.Size, ModifiedAt: 1e12, Attributes: object.Attributes{Headers: input.Headers}}
+	version.ETag.Digest, version.Attributes.Checksum = input.Body.GetDigests()
+	m.runLocked(func() { m.versions[input.Name], m.contents[input.Name] = version, content })
+	return object.WriteResult{ETag: version.ETag, Checksum: version.Attributes.Checksum}, nil
+}
+
+func (m *memoryStore) HeadObject(name object.Name) (version *object.Object, err error) {
+	if err := m.runIntercept("head", name); err != nil {
+		return nil, err
+	}
+	if m.runLocked(func() { version = m.versions[name] }); version == nil {
+		return nil, object.ErrNoSuchKey
+	}
+	return version, nil
+}
+
+func (m *memoryStore) OpenObject(name object.Name, _ *object.Object, offset, length int64) (io.ReadCloser, error) {
+	var content []byte
+	m.runLocked(func() { content = m.contents[name] })
+	return io.NopCloser(io.NewSectionReader(bytes.NewReader(content), offset, length)), m.runIntercept("open", name)
+}
+
+func (m *memoryStore) DeleteObject(input *object.Write) error { return m.recordWrite("delete", input) }
+func (*memoryStore) CreateBucket(object.Caller, string) error { return nil }
+func (*memoryStore) DeleteBucket(object.Caller, string) error { return nil }
+func (*memoryStore) AbortUpload(*object.Write, string) error  { return nil }
+
+func (*memoryStore) GetBucket(name string) (*clustermap.Bucket, error) {
+	return &clustermap.Bucket{Name: name}, nil
+}
+
+func (*memoryStore) ListBuckets() ([]clustermap.Bucket, error) {
+	return []clustermap.Bucket{{Name: "other"}, {Name: "bucket"}}, nil
+}
+
+func (*memoryStore) SetLifecycleRules(object.Caller, string, []clustermap.LifecycleRule) error {
+	return nil
+}
+
+func (*memoryStore) ListEntries(*object.ListInput) ([]object.ListEntry, bool, error) {
+	return []object.ListEntry{{Key: "a"}, {Key: "b/", IsPrefix: true}}, true, nil
+}
+
+func (*memoryStore) CreateUpload(*object.Write, object.Attributes) (string, error) {
+	return "upload", nil
+}
+
+func (m *memoryStore) CompleteUpload(input *object.CompleteInput) (object.WriteResult, error) {
+	return object.WriteResult{}, m.recordWrite("complete", &input.Write)
+}
+
+func (*memoryStore) ListParts(object.Name, string, int32, int) (*object.Upload, []object.Part, bool, error) {
+	return &object.Upload{}, nil, false, nil
+}
+
+// fixture is a Server on a loopback port. Its requests are signed by the AWS SDK's signer.
+type fixture struct {
+	t           testing.TB
+	store       *memoryStore
+	server      *Server
+	address     string
+	client      *http.Client
+	credentials aws.Credentials
+}
+
+func getTestOptions() Options {
+	options := GetDefaultOptions()
+	options.RootAccessKeyID, options.RootSecretKey = rootCredentials.AccessKeyID, rootCredentials.SecretAccessKey
+	options.ClusterSecret, options.Domain = []byte("cluster secret"), "s3.test"
+	return options
+}
+
+func startFixture(t testing.TB, edits ...func(*Options)) *fixture {
+	options := getTestOptions()
+	for _, edit := range edits {
+		edit(&options)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	f := &fixture{t: t, store: newMemoryStore(), address: listener.Addr().String(), credentials: rootCredentials}
+	f.client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
+	loops, err := eventloop.Start(2)
+	require.NoError(t, err)
+	t.Cleanup(loops.Close)
+	f.server = NewServer(f.store, loops, options, slog.New(slog.DiscardHandler))
+	served := make(chan error, 1)
+	go func() { served <- f.server.Serve(listener) }()
+	t.Cleanup(func() {
+		f.client.CloseIdleConnections()
+		require.NoError(t, f.server.Shutdown(context.Background()))
+		_ = listener.Close()
+		require.NoError(t, <-served)
+		require.Zero(t, f.server.requestCount.Load())
+		require.Zero(t, f.server.bufferedBytes.Load())
+	})
+	return f
+}
+
+func hashPayload(body string) string {
+	digest := sha256.Sum256([]byte(body))
+	return hex.EncodeToString(digest[:])
+}
+
+func newSigner() *v4.Signer {
+	return v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+}
+
+// buildRequest returns an unsigned request. Each header has the form "name: value".
+func (f *fixture) buildRequest(method, target, body string, headers ...string) *http.Request {
+	request, err := http.NewRequest(method, "http://"+f.address+target, strings.NewReader(body))
+	require.NoError(f.t, err)
+	for _, header := range headers {
+		name, value, _ := strings.Cut(header, ":")
+		request.Header.Add(name, strings.TrimSpace(value))
+	}
+	if request.Header.Get("x-amz-content-sha256") == "" {
+		request.Header.Set("x-amz-content-sha256", hashPayload(body))
+	}
+	return request
+}
+
+func (f *fixture) signRequest(request *http.Request, now time.Time) *http.Request {
+	require.NoError(f.t, newSigner().SignHTTP(context.Background(), f.credentials, request, request.Header.Get("x-amz-content-sha256"), "s3", testRegion, now))
+	return request
+}
+
+type reply struct {
+	status int
+	// code is the S3 error code, if any.
+	code   string
+	header http.Header
+	body   string
+}
+
+func (f *fixture) readReply(response *http.Response, err error) reply {
+	f.t.Helper()
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	var failure struct{ Code string }
+	if response.StatusCode >= 400 && len(body) > 0 {
+		require.NoError(f.t, xml.Unmarshal(body, &failure), "%s", body)
+	}
+	return reply{status: response.StatusCode, code: failure.Code, header: response.Header, body: string(body)}
+}
+
+func (f *fixture) sendRequest(request *http.Request) reply {
+	f.t.Helper()
+	return f.readReply(f.client.Do(request))
+}
+
+func (f *fixture) sendSigned(method, target, body string, headers ...string) reply {
+	f.t.Helper()
+	return f.sendRequest(f.signRequest(f.buildRequest(method, target, body, headers...), time.Now()))
+}
+
+func (r reply) requireStatus(t testing.TB, status int, code string) reply {
+	t.Helper()
+	require.Equal(t, status, r.status, r.body)
+	require.Equal(t, code, r.code, r.body)
+	return r
+}
+
+// rawConnection lets a test control when each byte of a request is sent.
+type rawConnection struct {
+	*net.TCPConn
+	fixture *fixture
+	reader  *bufio.Reader
+}
+
+func (f *fixture) openConnection() *rawConnection {
+	connection, err := net.Dial("tcp", f.address)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = connection.Close() })
+	return &rawConnection{TCPConn: connection.(*net.TCPConn), fixture: f, reader: bufio.NewReader(connection)}
+}
+
+// encodeSigned returns the bytes of a signed request.
+func (f *fixture) encodeSigned(method, target, body string, headers ...string) string {
+	var text strings.Builder
+	require.NoError(f.t, f.signRequest(f.buildRequest(method, target, body, headers...), time.Now()).Write(&text))
+	return text.String()
+}
+
+func (c *rawConnection) sendText(text string) *rawConnection {
+	_, err := io.WriteString(c, text)
+	require.NoError(c.fixture.t, err)
+	return c
+}
+
+func (c *rawConnection) readReply() reply {
+	c.fixture.t.Helper()
+	return c.fixture.readReply(http.ReadResponse(c.reader, nil))
+}
+
+func waitUntil(t testing.TB, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, 30*time.Second, time.Millisecond)
+}

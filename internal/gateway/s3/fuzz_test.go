@@ -1,0 +1,120 @@
+package s3
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/xml"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/sched"
+
+	"tenure/internal/gateway/sigv4"
+)
+
+// noDeadlines is a connection that ignores deadlines.
+type noDeadlines struct{ net.Conn }
+
+func (noDeadlines) SetReadDeadline(time.Time) error  { return nil }
+func (noDeadlines) SetWriteDeadline(time.Time) error { return nil }
+
+const fuzzTimestamp = "20270101T000000Z"
+
+func newFuzzRequest(method, target, body string) *request {
+	r := NewServer(newMemoryStore(), &eventloop.Pool{System: sched.NewSystem()}, getTestOptions(), slog.New(slog.DiscardHandler)).acquireRequest(noDeadlines{})
+	r.method, r.target, r.body, r.contentLength = []byte(method), []byte(target), strings.NewReader(body), int64(len(body))
+	r.startedAt, _ = time.Parse(sigv4.TimeFormat, fuzzTimestamp)
+	return r
+}
+
+// FuzzAuthentication checks that no request is accepted without the secret.
+func FuzzAuthentication(f *testing.F) {
+	const credential = "ROOT/20270101/r/s3/aws4_request"
+	f.Add("/bucket/a%20b?b=1&a", "Host: h\r\nX-Amz-Date: "+fuzzTimestamp+"\r\nAuthorization: AWS4-HMAC-SHA256 Credential="+
+		credential+", SignedHeaders=host;x-amz-date, Signature="+strings.Repeat("0", 64)+"\r\n")
+	f.Add("/bucket?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Expires=9&X-Amz-SignedHeaders=host&X-Amz-Signature=0&X-Amz-Date="+
+		fuzzTimestamp+"&X-Amz-Credential="+credential, "Host: bucket.s3.test\r\n")
+	f.Fuzz(func(t *testing.T, target, headers string) {
+		r := newFuzzRequest("GET", target, "")
+		if r.parseHeaderBlock([]byte(headers)) == nil && r.parseTarget() == nil {
+			require.Error(t, r.authenticate())
+		}
+	})
+}
+
+// FuzzOperations checks that an authenticated request never fails for an unclassified reason, and that errors are valid XML.
+func FuzzOperations(f *testing.F) {
+	f.Add("PUT", "/bucket/key", "x-amz-meta-a: b\nx-amz-checksum-crc32: NhCmhg==\nContent-Encoding: aws-chunked\n", "hello")
+	f.Add("PUT", "/bucket/key", "x-amz-content-sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER\nx-amz-decoded-content-length: 1\n", "1\r\na\r\n0\r\n\r\n")
+	f.Add("PUT", "/bucket/key?uploadId=a&partNumber=1", "x-amz-copy-source: a/b?versionId=null\nx-amz-copy-source-range: bytes=0-1\n", "")
+	f.Add("POST", "/bucket?delete", "", "<Delete><Quiet>true</Quiet><Object><Key>a</Key><ETag>b</ETag></Object></Delete>")
+	f.Add("POST", "/bucket/key?uploadId=a.Cio", "x-amz-checksum-crc32: NhCmhg==-1\n",
+		"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ChecksumCRC32>NhCmhg==</ChecksumCRC32></Part></CompleteMultipartUpload>")
+	f.Add("PUT", "/bucket?lifecycle", "",
+		"<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter><Prefix>a</Prefix></Filter><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
+	f.Add("GET", "/bucket?list-type=2&encoding-type=url&continuation-token=YQ&max-keys=5", "", "")
+	f.Fuzz(func(t *testing.T, method, target, headers, body string) {
+		r := newFuzzRequest(method, target, body)
+		if r.parseHeaderBlock([]byte(headers)) != nil || r.parseTarget() != nil {
+			return
+		}
+		r.accessKey, r.signer = &r.server.rootKey, chunkSigner{key: sigv4.NewKey("", "", "")}
+		err := r.selectOperation()
+		if err == nil {
+			err = operations[r.operation].serve(r)
+		}
+		r.finishResponse(err)
+		require.NotEqual(t, 503, r.response.status, "%v", err)
+		if err != nil {
+			require.NoError(t, xml.Unmarshal(r.response.document.text, new(struct{})), "%q", r.response.document.text)
+		}
+	})
+}
+
+// FuzzSignedChunks checks that a changed encoding either fails or decodes to the original content.
+func FuzzSignedChunks(f *testing.F) {
+	f.Add("hello, chunks", uint8(4), uint16(70), uint8(1), "0")
+	f.Fuzz(func(t *testing.T, content string, chunkSize uint8, position uint16, removedCount uint8, inserted string) {
+		seed := chunkSigner{key: sigv4.NewKey("secret", fuzzTimestamp[:8], testRegion), timestamp: []byte(fuzzTimestamp)}
+		decodeChunks := func(encoded string) (string, error) {
+			var reader chunkReader
+			reader.reset(iotest.HalfReader(strings.NewReader(encoded)), new(seed), sha256.New(), true)
+			reader.trailerName = "x-amz-checksum-crc32"
+			decoded, err := io.ReadAll(&reader)
+			return string(decoded) + string(reader.trailerValue), err
+		}
+		encoded := encodeChunks(content, int(chunkSize)+1, new(seed), "x-amz-checksum-crc32:YWJjZA==")
+		decoded, err := decodeChunks(encoded)
+		require.NoError(t, err)
+		require.Equal(t, content+"abcd", decoded)
+		start := int(position) % len(encoded)
+		if decoded, err = decodeChunks(encoded[:start] + inserted + encoded[min(start+int(removedCount), len(encoded)):]); err == nil {
+			require.Equal(t, content+"abcd", decoded)
+		}
+	})
+}
+
+func FuzzRange(f *testing.F) {
+	f.Add([]byte("bytes=1-9223372036854775807"), uint32(10))
+	f.Add([]byte("bytes=-5"), uint32(0))
+	f.Fuzz(func(t *testing.T, header []byte, size uint32) {
+		selected, err := parseRange(header, int64(size))
+		switch {
+		case err != nil:
+			require.Same(t, errInvalidRange, err)
+		case selected.isPartial:
+			require.True(t, selected.offset >= 0 && selected.length > 0 && selected.length <= int64(size)-selected.offset)
+			require.True(t, bytes.HasPrefix(header, []byte("bytes=")))
+		default:
+			require.Equal(t, byteRange{length: int64(size)}, selected)
+		}
+	})
+}

@@ -1,0 +1,135 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/xml"
+	"slices"
+	"strconv"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+)
+
+const maxRuleIDBytes = 255
+
+var errNoLifecycle = newError(404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
+
+type lifecycleDocument struct {
+	XMLName xml.Name        `xml:"LifecycleConfiguration"`
+	Rules   []lifecycleRule `xml:"Rule"`
+}
+
+// lifecycleRule collects unknown elements at every level: ignoring a filter would expire too many objects.
+type lifecycleRule struct {
+	ID, Status, Prefix string
+	Filter             struct {
+		Prefix  string
+		Unknown []unknownElement `xml:",any"`
+	}
+	Expiration struct {
+		Days    *int32
+		Unknown []unknownElement `xml:",any"`
+	}
+	AbortIncompleteMultipartUpload struct {
+		DaysAfterInitiation *int32
+		Unknown             []unknownElement `xml:",any"`
+	}
+	Unknown []unknownElement `xml:",any"`
+}
+
+func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, err error) {
+	abort := &l.AbortIncompleteMultipartUpload
+	if err := rejectUnknownElements(slices.Concat(l.Unknown, l.Filter.Unknown, l.Expiration.Unknown, abort.Unknown)); err != nil {
+		return rule, err
+	}
+	rule.ID = cmp.Or(l.ID, "rule-"+strconv.Itoa(index+1))
+	rule.Enabled, rule.Prefix = l.Status == "Enabled", l.Prefix+l.Filter.Prefix
+	if l.Expiration.Days != nil {
+		rule.ExpirationDays = *l.Expiration.Days
+	}
+	if abort.DaysAfterInitiation != nil {
+		rule.AbortUploadDays = *abort.DaysAfterInitiation
+	}
+	switch {
+	case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > maxKeyBytes:
+		return rule, newArgumentError("Rule %d exceeds %d bytes of ID or %d bytes of Prefix.", index+1, maxRuleIDBytes, maxKeyBytes)
+	case !rule.Enabled && l.Status != "Disabled":
+		return rule, newDocumentError("The Status of rule %q must be Enabled or Disabled.", rule.ID)
+	case l.Prefix != "" && l.Filter.Prefix != "":
+		return rule, newDocumentError("Rule %q has both Prefix and Filter.", rule.ID)
+	case l.Expiration.Days == nil && abort.DaysAfterInitiation == nil:
+		return rule, newRequestError("Rule %q needs Expiration or AbortIncompleteMultipartUpload.", rule.ID)
+	case l.Expiration.Days != nil && rule.ExpirationDays < 1, abort.DaysAfterInitiation != nil && rule.AbortUploadDays < 1:
+		return rule, newArgumentError("The counts of days in rule %q must be positive.", rule.ID)
+	}
+	return rule, nil
+}
+
+func (l *lifecycleDocument) convertRules() (rules []clustermap.LifecycleRule, err error) {
+	if len(l.Rules) == 0 || len(l.Rules) > controllerrpc.MaxRuleCount {
+		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), controllerrpc.MaxRuleCount)
+	}
+	for index := range l.Rules {
+		rule, err := l.Rules[index].convertRule(index)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(rules, func(other clustermap.LifecycleRule) bool { return other.ID == rule.ID }) {
+			return nil, newArgumentError("The rule ID %q is not unique.", rule.ID)
+		}
+		rules = append(rules, rule)
+	}
+	return rules, nil
+}
+
+func (r *request) putLifecycle() error {
+	var configuration lifecycleDocument
+	if err := r.decodeBody(true, &configuration); err != nil {
+		return err
+	}
+	rules, err := configuration.convertRules()
+	if err != nil {
+		return err
+	}
+	return r.server.store.SetLifecycleRules(r.getCaller(), r.name.Bucket, rules)
+}
+
+func (r *request) deleteLifecycle() error {
+	r.response.status = 204
+	return r.server.store.SetLifecycleRules(r.getCaller(), r.name.Bucket, nil)
+}
+
+func (r *request) getLifecycle() error {
+	bucket, err := r.server.store.GetBucket(r.name.Bucket)
+	if err != nil {
+		return err
+	}
+	if len(bucket.LifecycleRules) == 0 {
+		return errNoLifecycle
+	}
+	body := r.response.startDocument("LifecycleConfiguration")
+	addDays := func(parent, name string, days int32) {
+		if days > 0 {
+			body.openElement(parent)
+			body.addInteger(name, int64(days))
+			body.closeElement(parent)
+		}
+	}
+	for _, rule := range bucket.LifecycleRules {
+		status := "Disabled"
+		if rule.Enabled {
+			status = "Enabled"
+		}
+		body.openElement("Rule")
+		body.addText("ID", rule.ID)
+		body.addText("Status", status)
+		body.openElement("Filter")
+		body.addText("Prefix", rule.Prefix)
+		body.closeElement("Filter")
+		addDays("Expiration", "Days", rule.ExpirationDays)
+		addDays("AbortIncompleteMultipartUpload", "DaysAfterInitiation", rule.AbortUploadDays)
+		body.closeElement("Rule")
+	}
+	body.closeElement("LifecycleConfiguration")
+	return nil
+}

@@ -1,0 +1,192 @@
+package s3
+
+import (
+	"encoding/base64"
+
+	"tenure/internal/gateway/sigv4"
+	"tenure/internal/object"
+)
+
+const storageClass = "STANDARD"
+
+// listing is one page of a bucket listing, and the document that presents it.
+type listing struct {
+	*document
+	input       object.ListInput
+	entries     []object.ListEntry
+	isTruncated bool
+	isEncoded   bool
+}
+
+// startListing fetches the page after input's markers, and writes the elements that all listings share.
+func (r *request) startListing(root, limitParameter string, input object.ListInput) (page *listing, err error) {
+	input.Bucket, input.Prefix, input.Delimiter = r.name.Bucket, r.getParameter("prefix"), r.getParameter("delimiter")
+	if input.Limit, err = r.parseCountParameter(limitParameter, maxPageSize, maxPageSize); err != nil {
+		return nil, err
+	}
+	encoding := r.getParameter("encoding-type")
+	if encoding != "" && encoding != "url" {
+		return nil, newArgumentError(`encoding-type must be "url", not %.100q.`, encoding)
+	}
+	if err := r.reserveMemory(int64(input.Limit) * listEntryBytes); err != nil {
+		return nil, err
+	}
+	page = &listing{input: input, isEncoded: encoding != ""}
+	if input.Limit == 0 {
+		_, err = r.server.store.GetBucket(input.Bucket)
+	} else {
+		page.entries, page.isTruncated, err = r.server.store.ListEntries(&input)
+	}
+	if err != nil {
+		return nil, err
+	}
+	page.document = r.response.startDocument(root)
+	if input.Uploads {
+		page.addText("Bucket", input.Bucket)
+		page.addInteger("MaxUploads", int64(input.Limit))
+	} else {
+		page.addText("Name", input.Bucket)
+		page.addInteger("MaxKeys", int64(input.Limit))
+	}
+	page.addKey("Prefix", input.Prefix)
+	if input.Delimiter != "" {
+		page.addKey("Delimiter", input.Delimiter)
+	}
+	page.addOptionalText("EncodingType", encoding)
+	page.addBoolean("IsTruncated", page.isTruncated)
+	return page, nil
+}
+
+func (l *listing) addKey(name, key string) {
+	if !l.isEncoded {
+		l.addText(name, key)
+		return
+	}
+	l.openElement(name)
+	l.text = sigv4.AppendEncodedPath(l.text, key)
+	l.closeElement(name)
+}
+
+// getLastEntry is valid if the page is truncated.
+func (l *listing) getLastEntry() *object.ListEntry { return &l.entries[len(l.entries)-1] }
+
+// finishListing writes an element for each entry, then the common prefixes, and closes root.
+func (l *listing) finishListing(root, element string, addDetails func(*object.ListEntry)) {
+	for index := range l.entries {
+		if entry := &l.entries[index]; !entry.IsPrefix {
+			l.openElement(element)
+			l.addKey("Key", entry.Key)
+			addDetails(entry)
+			l.addText("StorageClass", storageClass)
+			l.closeElement(element)
+		}
+	}
+	for index := range l.entries {
+		if entry := &l.entries[index]; entry.IsPrefix {
+			l.openElement("CommonPrefixes")
+			l.addKey("Prefix", entry.Key)
+			l.closeElement("CommonPrefixes")
+		}
+	}
+	l.closeElement(root)
+}
+
+func (l *listing) addObjectDetails(entry *object.ListEntry, hasOwner bool) {
+	l.addTime("LastModified", entry.ModifiedAt)
+	l.addETag(entry.ETag)
+	l.addInteger("Size", entry.Size)
+	if hasOwner {
+		l.addOwner("Owner")
+	}
+}
+
+func (r *request) listObjectsV1() error {
+	const root = "ListBucketResult"
+	page, err := r.startListing(root, "max-keys", object.ListInput{After: r.getParameter("marker")})
+	if err != nil {
+		return err
+	}
+	page.addKey("Marker", page.input.After)
+	if page.isTruncated {
+		page.addKey("NextMarker", page.getLastEntry().Key)
+	}
+	page.finishListing(root, "Contents", func(entry *object.ListEntry) { page.addObjectDetails(entry, true) })
+	return nil
+}
+
+func (r *request) listObjectsV2() error {
+	const root = "ListBucketResult"
+	if listType := r.getParameter("list-type"); listType != "2" {
+		return newArgumentError("list-type must be 2, not %.100q.", listType)
+	}
+	startAfter, token := r.getParameter("start-after"), r.getParameter("continuation-token")
+	input := object.ListInput{After: startAfter}
+	if token != "" {
+		lastKey, err := base64.RawURLEncoding.DecodeString(token)
+		if err != nil {
+			return newArgumentError("continuation-token is not a token that this server returned.")
+		}
+		input.After = string(lastKey)
+	}
+	page, err := r.startListing(root, "max-keys", input)
+	if err != nil {
+		return err
+	}
+	page.addInteger("KeyCount", int64(len(page.entries)))
+	page.addOptionalText("ContinuationToken", token)
+	if startAfter != "" {
+		page.addKey("StartAfter", startAfter)
+	}
+	if page.isTruncated {
+		page.addText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.getLastEntry().Key)))
+	}
+	hasOwner := r.getParameter("fetch-owner") == "true"
+	page.finishListing(root, "Contents", func(entry *object.ListEntry) { page.addObjectDetails(entry, hasOwner) })
+	return nil
+}
+
+// listVersions presents each object as the only version, "null", of its key.
+func (r *request) listVersions() error {
+	const root = "ListVersionsResult"
+	page, err := r.startListing(root, "max-keys", object.ListInput{After: r.getParameter("key-marker")})
+	if err != nil {
+		return err
+	}
+	page.addKey("KeyMarker", page.input.After)
+	page.addText("VersionIdMarker", r.getParameter("version-id-marker"))
+	if page.isTruncated {
+		page.addKey("NextKeyMarker", page.getLastEntry().Key)
+		page.addText("NextVersionIdMarker", "null")
+	}
+	page.finishListing(root, "Version", func(entry *object.ListEntry) {
+		page.addText("VersionId", "null")
+		page.addBoolean("IsLatest", true)
+		page.addObjectDetails(entry, true)
+	})
+	return nil
+}
+
+func (r *request) listUploads() error {
+	const root = "ListMultipartUploadsResult"
+	input := object.ListInput{Uploads: true, After: r.getParameter("key-marker")}
+	if input.After != "" {
+		input.AfterUploadID = r.getParameter("upload-id-marker")
+	}
+	page, err := r.startListing(root, "max-uploads", input)
+	if err != nil {
+		return err
+	}
+	page.addKey("KeyMarker", input.After)
+	page.addText("UploadIdMarker", input.AfterUploadID)
+	if page.isTruncated {
+		page.addKey("NextKeyMarker", page.getLastEntry().Key)
+		page.addText("NextUploadIdMarker", page.getLastEntry().UploadID)
+	}
+	page.finishListing(root, "Upload", func(entry *object.ListEntry) {
+		page.addText("UploadId", entry.UploadID)
+		page.addTime("Initiated", entry.ModifiedAt)
+		page.addOwner("Initiator")
+		page.addOwner("Owner")
+	})
+	return nil
+}

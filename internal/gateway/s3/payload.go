@@ -1,0 +1,298 @@
+package s3
+
+import (
+	"bytes"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"os"
+	"slices"
+
+	"tenure/internal/gateway/sigv4"
+	"tenure/internal/object"
+	"tenure/internal/object/checksum"
+)
+
+var (
+	errMissingLength = newError(411, "MissingContentLength", "The request needs Content-Length, or x-amz-decoded-content-length for a streaming payload.")
+	errPayloadHash   = newError(400, "XAmzContentSHA256Mismatch", "The body's SHA-256 differs from x-amz-content-sha256.")
+	errContentMD5    = newError(400, "BadDigest", "The body's MD5 differs from Content-MD5.")
+)
+
+// payload is a request body that decodes and verifies itself. It implements object.Body.
+type payload struct {
+	payloadState
+	// The hashes and the decoder's buffer are reused between requests.
+	md5Hash, sha256Hash hash.Hash
+	checksumHashes      [len(checksumKinds)]hash.Hash
+	chunks              chunkReader
+	digest              [sha256.Size]byte
+}
+
+type payloadState struct {
+	source io.Reader
+	// size is the declared length after decoding, or -1 if there is none.
+	size, readCount int64
+	// err is the sticky result of Read.
+	err error
+
+	expectedSHA256, expectedMD5, expectedChecksum []byte
+	checksumKind                                  *checksumKind
+	checksumHash                                  hash.Hash
+	hasTrailer                                    bool
+}
+
+// wireReader reads a request's undecoded body under the pacer's deadlines.
+type wireReader request
+
+func (w *wireReader) Read(data []byte) (int, error) {
+	if w.body == nil {
+		return 0, io.EOF
+	}
+	if err := w.pacer.connection.SetReadDeadline(w.pacer.beginTransfer()); err != nil {
+		return 0, errIncompleteBody
+	}
+	count, err := w.body.Read(data)
+	w.pacer.endTransfer(count)
+	switch {
+	case err == nil:
+		return count, nil
+	case errors.Is(err, io.EOF):
+		w.body = nil
+		return count, io.EOF
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return count, errRequestTimeout
+	}
+	return count, errIncompleteBody
+}
+
+// openPayload selects the decoder and the digests. If hasChecksum is false, the
+// x-amz-checksum headers describe something other than the body.
+func (r *request) openPayload(hasChecksum bool) (*payload, error) {
+	p := &r.payload
+	p.payloadState = payloadState{source: (*wireReader)(r), size: r.contentLength}
+	if p.md5Hash == nil {
+		p.md5Hash, p.sha256Hash = md5.New(), sha256.New()
+	}
+	p.md5Hash.Reset()
+	p.sha256Hash.Reset()
+	if err := r.selectPayloadFormat(); err != nil {
+		return nil, err
+	}
+	if r.hasField(fieldContentMD5) {
+		if p.expectedMD5 = r.decodeBase64(r.fields[fieldContentMD5], md5.Size); p.expectedMD5 == nil {
+			return nil, newError(400, "InvalidDigest", "Content-MD5 is not the base64 encoding of 16 bytes.")
+		}
+	}
+	if hasChecksum || r.hasField(fieldTrailer) {
+		return p, r.selectPayloadChecksum()
+	}
+	return p, nil
+}
+
+func (r *request) selectPayloadFormat() (err error) {
+	p := &r.payload
+	var signer *chunkSigner
+	switch format := r.fields[fieldPayloadHash]; string(format) {
+	case "", sigv4.UnsignedPayload:
+		return nil
+	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
+		p.hasTrailer = true
+	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD":
+		signer = &r.signer
+	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
+		signer, p.hasTrailer = &r.signer, true
+	default:
+		if bytes.HasPrefix(format, []byte("STREAMING-")) {
+			return newHeaderError(fieldNames[fieldPayloadHash])
+		}
+		start := len(r.arena)
+		if r.arena, err = hex.AppendDecode(r.arena, format); err != nil || len(format) != 2*sha256.Size {
+			return newArgumentError("x-amz-content-sha256 must be a hexadecimal SHA-256, UNSIGNED-PAYLOAD or a streaming format.")
+		}
+		p.expectedSHA256 = r.arena[start:]
+		return nil
+	}
+	var ok bool
+	if p.size, ok = parseDecimal(r.fields[fieldDecodedLength]); !ok {
+		return errMissingLength
+	}
+	p.chunks.reset(p.source, signer, p.sha256Hash, p.hasTrailer)
+	p.source = &p.chunks
+	return nil
+}
+
+func (r *request) selectPayloadChecksum() (err error) {
+	p := &r.payload
+	if p.checksumKind, err = r.findChecksumHeader(); err != nil {
+		return err
+	}
+	if r.hasField(fieldTrailer) {
+		if p.checksumKind != nil || !p.hasTrailer {
+			return newRequestError("x-amz-trailer needs a payload format with a trailer, and no x-amz-checksum header.")
+		}
+		for index, kind := range checksumKinds {
+			if bytes.EqualFold(r.fields[fieldTrailer], []byte(fieldNames[kind.field])) {
+				p.checksumKind = &checksumKinds[index]
+			}
+		}
+		if p.checksumKind == nil {
+			return newHeaderError(fieldNames[fieldTrailer])
+		}
+		p.chunks.trailerName = fieldNames[p.checksumKind.field]
+	} else if p.checksumKind == nil {
+		return nil
+	} else if p.expectedChecksum = r.decodeBase64(r.fields[p.checksumKind.field], p.checksumKind.size); p.expectedChecksum == nil {
+		return newChecksumFormatError(p.checksumKind)
+	}
+	cached := &p.checksumHashes[p.checksumKind.field-fieldChecksumCRC32]
+	if *cached == nil {
+		*cached, _ = checksum.New(p.checksumKind.algorithm)
+	}
+	p.checksumHash = *cached
+	p.checksumHash.Reset()
+	return nil
+}
+
+// findChecksumHeader returns the kind of the request's only checksum header, or nil.
+func (r *request) findChecksumHeader() (found *checksumKind, err error) {
+	for index := range checksumKinds {
+		if kind := &checksumKinds[index]; r.hasField(kind.field) {
+			if found != nil {
+				return nil, newRequestError("The request has more than one x-amz-checksum header.")
+			}
+			found = kind
+		}
+	}
+	return found, nil
+}
+
+func newChecksumFormatError(kind *checksumKind) error {
+	return newRequestError("The %s checksum is not the base64 encoding of %d bytes.", kind.algorithm, kind.size)
+}
+
+// decodeBase64 returns nil unless text encodes exactly size bytes.
+func (r *request) decodeBase64(text []byte, size int) []byte {
+	decoded, err := base64.StdEncoding.AppendDecode(r.arena, text)
+	if err != nil || len(decoded)-len(r.arena) != size {
+		return nil
+	}
+	r.arena = decoded
+	return decoded[len(decoded)-size:]
+}
+
+// Read withholds the last bytes of the body unless the whole body is valid.
+func (p *payload) Read(data []byte) (int, error) {
+	if p.err != nil {
+		return 0, p.err
+	}
+	var count int
+	var err error
+	if p.size >= 0 {
+		data = data[:min(int64(len(data)), p.size-p.readCount)]
+	}
+	if len(data) > 0 {
+		count, err = p.source.Read(data)
+		p.readCount += int64(count)
+		p.updateHashes(data[:count])
+	}
+	if err == nil && p.readCount == p.size {
+		err = p.readEnd()
+	}
+	if errors.Is(err, io.EOF) {
+		if err = p.verifyDigests(); err == nil {
+			p.err = io.EOF
+			return count, io.EOF
+		}
+	}
+	if p.err = err; err != nil {
+		return 0, err
+	}
+	return count, nil
+}
+
+func (p *payload) updateHashes(data []byte) {
+	p.md5Hash.Write(data)
+	if p.expectedSHA256 != nil {
+		p.sha256Hash.Write(data)
+	}
+	if p.checksumHash != nil {
+		p.checksumHash.Write(data)
+	}
+}
+
+// readEnd consumes the framing after the last byte, and returns io.EOF if no data follows.
+func (p *payload) readEnd() error {
+	count, err := io.ReadFull(p.source, p.digest[:1])
+	if count > 0 {
+		return errIncompleteBody
+	}
+	return err
+}
+
+func (p *payload) verifyDigests() error {
+	if p.size >= 0 && p.readCount != p.size {
+		return errIncompleteBody
+	}
+	if p.expectedSHA256 != nil && !bytes.Equal(p.sha256Hash.Sum(p.digest[:0]), p.expectedSHA256) {
+		return errPayloadHash
+	}
+	if p.checksumHash != nil {
+		if p.expectedChecksum == nil {
+			p.expectedChecksum = p.chunks.trailerValue
+		}
+		if !bytes.Equal(p.checksumHash.Sum(p.digest[:0]), p.expectedChecksum) {
+			return newError(400, "BadDigest", "The body's %s differs from the declared checksum.", p.checksumKind.algorithm)
+		}
+	}
+	// The MD5 is last, and stays in digest for GetDigests.
+	if digest := p.md5Hash.Sum(p.digest[:0]); p.expectedMD5 != nil && !bytes.Equal(digest, p.expectedMD5) {
+		return errContentMD5
+	}
+	return nil
+}
+
+// GetDigests implements object.Body.
+func (p *payload) GetDigests() ([md5.Size]byte, object.Checksum) {
+	var result object.Checksum
+	if p.checksumKind != nil {
+		result = object.Checksum{Algorithm: p.checksumKind.algorithm, Value: slices.Clone(p.expectedChecksum)}
+	}
+	return [md5.Size]byte(p.digest[:md5.Size]), result
+}
+
+// readDocument returns the verified XML body.
+func (r *request) readDocument(hasChecksum bool) ([]byte, error) {
+	body, err := r.openPayload(hasChecksum)
+	if err != nil {
+		return nil, err
+	}
+	size := body.size
+	if size < 0 {
+		size = maxDocumentBytes
+	}
+	var text []byte
+	if size <= maxDocumentBytes {
+		if err := r.reserveMemory(size * documentExpansionFactor); err != nil {
+			return nil, err
+		}
+		text, err = io.ReadAll(io.LimitReader(body, maxDocumentBytes+1))
+	}
+	if size > maxDocumentBytes || len(text) > maxDocumentBytes {
+		return nil, newError(400, "MaxMessageLengthExceeded", "The XML body exceeds %d bytes.", maxDocumentBytes)
+	}
+	return text, err
+}
+
+// decodeBody unmarshals the verified XML body into target.
+func (r *request) decodeBody(hasChecksum bool, target any) error {
+	text, err := r.readDocument(hasChecksum)
+	if err != nil {
+		return err
+	}
+	return decodeDocument(text, target)
+}

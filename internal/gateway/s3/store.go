@@ -1,0 +1,41 @@
+package s3
+
+import (
+	"io"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+)
+
+// Store executes authenticated, validated operations. Its errors wrap the
+// sentinels of package object, or an error that the request's Body returned.
+// Any other error is retryable. Methods may keep the strings and slices that they
+// are given, but not the input structs or a Body.
+type Store interface {
+	// FindAccessKey returns nil if no key has the given ID.
+	FindAccessKey(id string) (*clustermap.AccessKey, error)
+
+	CreateBucket(caller object.Caller, name string) error
+	DeleteBucket(caller object.Caller, name string) error
+	GetBucket(name string) (*clustermap.Bucket, error)
+	ListBuckets() ([]clustermap.Bucket, error)
+	// SetLifecycleRules replaces the bucket's rules. An empty list removes them.
+	SetLifecycleRules(caller object.Caller, bucket string, rules []clustermap.LifecycleRule) error
+
+	// PutObject serves PutObject, CopyObject, UploadPart and UploadPartCopy.
+	PutObject(input *object.PutInput) (object.WriteResult, error)
+	DeleteObject(input *object.Write) error
+	// HeadObject returns the current version of name.
+	HeadObject(name object.Name) (*object.Object, error)
+	// OpenObject returns length bytes of version from offset. It reads the first
+	// bytes before it returns. If version was replaced and its space reclaimed, it
+	// returns an error that wraps object.ErrSuperseded: call HeadObject again.
+	OpenObject(name object.Name, version *object.Object, offset, length int64) (io.ReadCloser, error)
+	// ListEntries returns a page in ascending order of key, then upload ID.
+	ListEntries(input *object.ListInput) (entries []object.ListEntry, truncated bool, err error)
+
+	CreateUpload(input *object.Write, attributes object.Attributes) (uploadID string, err error)
+	CompleteUpload(input *object.CompleteInput) (object.WriteResult, error)
+	AbortUpload(input *object.Write, uploadID string) error
+	ListParts(name object.Name, uploadID string, afterNumber int32, limit int) (upload *object.Upload, parts []object.Part, truncated bool, err error)
+}

@@ -1,0 +1,132 @@
+package s3
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/object"
+	"tenure/internal/platform/sched"
+)
+
+func TestExpectContinue(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.StallTimeout = 500 * time.Millisecond })
+	connection := f.openConnection()
+	for index := range 2 {
+		// The second request arrives after the first response's write deadline.
+		time.Sleep(time.Duration(index) * 600 * time.Millisecond)
+		text := f.encodeSigned("PUT", "/bucket/key", "body", "Expect: 100-continue")
+		connection.sendText(strings.TrimSuffix(text, "body")).readReply().requireStatus(t, 100, "")
+		connection.sendText("body").readReply().requireStatus(t, 200, "")
+	}
+	f.credentials.SecretAccessKey = "incorrect"
+	text := f.encodeSigned("PUT", "/bucket/key", "body", "Expect: 100-continue")
+	connection.sendText(strings.TrimSuffix(text, "body")).readReply().requireStatus(t, 403, "SignatureDoesNotMatch")
+}
+
+func TestEarlyErrorKeepsTheConnectionUsable(t *testing.T) {
+	f := startFixture(t)
+	connection := f.openConnection()
+	connection.sendText(f.encodeSigned("PUT", "/bucket/key?acl", strings.Repeat("a", 8<<20))).readReply().requireStatus(t, 501, "NotImplemented")
+	connection.sendText(f.encodeSigned("GET", "/bucket/key", "")).readReply().requireStatus(t, 404, "NoSuchKey")
+}
+
+func TestMalformedHTTP(t *testing.T) {
+	f := startFixture(t)
+	const start = "GET / HTTP/1.1\r\nHost: a\r\n"
+	f.openConnection().sendText("not HTTP\r\n\r\n").readReply().requireStatus(t, 400, "BadRequest")
+	f.openConnection().sendText(start+strings.Repeat("a: b\r\n", 300)+"\r\n").readReply().requireStatus(t, 400, "RequestHeaderSectionTooLarge")
+	f.openConnection().sendText((start + "a: " + strings.Repeat("b", maxHeaderBytes))[:maxHeaderBytes]).readReply().requireStatus(t, 400, "RequestHeaderSectionTooLarge")
+	f.openConnection().sendText("GET /bucket/%zz HTTP/1.1\r\nHost: a\r\n\r\n").readReply().requireStatus(t, 400, "InvalidURI")
+}
+
+func TestSlowClientsTimeOut(t *testing.T) {
+	f := startFixture(t, func(options *Options) {
+		options.HeaderTimeout, options.StallTimeout = 500*time.Millisecond, 500*time.Millisecond
+	})
+	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 32<<20), "x-amz-content-sha256: UNSIGNED-PAYLOAD").requireStatus(t, 200, "")
+	text := f.encodeSigned("PUT", "/bucket/key", strings.Repeat("a", 100_000))
+	inHeaders, inBody := f.openConnection().sendText(text[:40]), f.openConnection().sendText(text[:2000])
+	trickling := f.openConnection().sendText(text[:2000])
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(20 * time.Millisecond) {
+			_, err = io.WriteString(trickling, "a")
+		}
+	}()
+	notReading := f.openConnection().sendText(f.encodeSigned("GET", "/bucket/large", ""))
+	_, err := notReading.reader.Peek(1)
+	require.NoError(t, err)
+	_, err = inHeaders.reader.ReadByte()
+	require.ErrorIs(t, err, io.EOF)
+	inBody.readReply().requireStatus(t, 400, "RequestTimeout")
+	waitUntil(t, func() bool { return f.server.requestCount.Load() == 0 })
+	f.sendSigned("GET", "/bucket/key", "").requireStatus(t, 404, "NoSuchKey")
+}
+
+func TestRequestTimeoutEndsAnActiveUpload(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.RequestTimeout, options.StallTimeout = 100*time.Millisecond, time.Hour })
+	text := f.encodeSigned("PUT", "/bucket/key", "body")
+	f.openConnection().sendText(text[:len(text)-1]).readReply().requireStatus(t, 400, "RequestTimeout")
+}
+
+// holdKey blocks one operation on key "held" until release is called.
+func (f *fixture) holdKey() (release func()) {
+	released := f.server.loops.NewSignal()
+	f.store.setIntercept(func(_ string, name object.Name) error {
+		if name.Key == "held" {
+			released.Wait(sched.Forever)
+		}
+		return nil
+	})
+	return released.Notify
+}
+
+func TestRequestLimit(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.MaxRequests = 1 })
+	release := f.holdKey()
+	held := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/held", "body"))
+	waitUntil(t, func() bool { return f.server.GetStatistics().RequestsInFlight == 1 })
+	f.sendSigned("PUT", "/bucket/key", "body").requireStatus(t, 503, "SlowDown")
+	release()
+	held.readReply().requireStatus(t, 200, "")
+	f.sendSigned("PUT", "/bucket/key", "body").requireStatus(t, 200, "")
+	require.EqualValues(t, 1, f.server.GetStatistics().RejectedRequests)
+}
+
+func TestLargeReadsLeaveMemoryForSmallOnes(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = 2 * maxReadBufferBytes })
+	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 32<<20), "x-amz-content-sha256: UNSIGNED-PAYLOAD")
+	f.openConnection().sendText(f.encodeSigned("GET", "/bucket/large", ""))
+	waitUntil(t, func() bool { return f.server.bufferedBytes.Load() > 0 })
+	f.sendSigned("GET", "/bucket/large", "").requireStatus(t, 503, "SlowDown")
+	f.sendSigned("GET", "/bucket/large", "", "Range: bytes=0-9").requireStatus(t, 206, "")
+}
+
+func TestConnectionLimit(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.MaxConnections = 1 })
+	text := f.encodeSigned("GET", "/", "")
+	first := f.openConnection()
+	first.sendText(text).readReply().requireStatus(t, 200, "")
+	f.openConnection().sendText(text).readReply().requireStatus(t, 503, "SlowDown")
+	first.sendText(text).readReply().requireStatus(t, 200, "")
+	waitUntil(t, func() bool { return f.server.GetStatistics().OpenConnections == 1 })
+}
+
+func TestShutdownFinishesRequestsInFlight(t *testing.T) {
+	f := startFixture(t)
+	release := f.holdKey()
+	idle := f.openConnection()
+	idle.sendText(f.encodeSigned("GET", "/", "")).readReply()
+	held := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/held", "body"))
+	waitUntil(t, func() bool { return f.store.getLastWrite().Key == "held" })
+	stopped := make(chan error)
+	go func() { stopped <- f.server.Shutdown(t.Context()) }()
+	_, err := idle.reader.ReadByte()
+	require.ErrorIs(t, err, io.EOF)
+	release()
+	held.readReply().requireStatus(t, 200, "")
+	require.NoError(t, <-stopped)
+}

@@ -1,0 +1,48 @@
+package collector
+
+import (
+	"math"
+	"slices"
+
+	"tenure/internal/cluster/clustermap"
+)
+
+// census is the sum of usage reports that together cover every shard.
+type census struct {
+	liveBytes map[clustermap.VolumeID]int64
+	// countedAt and mapVersion are the lowest of any shard.
+	countedAt  clustermap.ClusterTime
+	mapVersion clustermap.Version
+}
+
+// buildCensus sums the reports whose shards all have their epochs in current. It
+// returns nil unless those cover every shard.
+func buildCensus(current *clustermap.Map, reports []*usageReport) *census {
+	sum := &census{liveBytes: map[clustermap.VolumeID]int64{}, countedAt: math.MaxInt64, mapVersion: math.MaxUint64}
+	isCovered := make([]bool, len(current.Shards))
+	for _, report := range reports {
+		if slices.ContainsFunc(report.Shards, func(scanned scannedShard) bool {
+			return int(scanned.ID) >= len(current.Shards) || current.Shards[scanned.ID].Epoch != scanned.Epoch
+		}) {
+			continue
+		}
+		for _, scanned := range report.Shards {
+			isCovered[scanned.ID], sum.mapVersion = true, min(sum.mapVersion, scanned.MapVersion)
+		}
+		sum.countedAt = min(sum.countedAt, report.CountedAt)
+		for _, volume := range report.Volumes {
+			sum.liveBytes[volume.ID] += volume.LiveBytes
+		}
+	}
+	if slices.Contains(isCovered, false) {
+		return nil
+	}
+	return sum
+}
+
+// isRemovable is the condition of R19: every shard had no pointer into volume in
+// a snapshot after which its owner knew of the condemnation. Later owners know of
+// it too, since their epochs are higher versions, so a true result stays true.
+func (c *census) isRemovable(volume clustermap.Volume) bool {
+	return volume.State == clustermap.VolumeCondemned && volume.ChangedAt <= c.mapVersion && c.liveBytes[volume.ID] == 0
+}

@@ -1,0 +1,254 @@
+package collector
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
+	"tenure/internal/metadata"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/storagerpc"
+)
+
+const (
+	testBucket  = clustermap.BucketID(1)
+	objectBytes = 1024
+)
+
+var errUnreadable = errors.New("piece is unreadable")
+
+// fakeCluster runs two collectors in a simulator. Each has one shard. The cluster
+// is their DataStore and Controller, and fails the test if a pointer dangles.
+type fakeCluster struct {
+	*simulator.Simulator
+	t       *testing.T
+	current *clustermap.Map
+	owners  [2]*fakeOwner
+	volumes map[clustermap.VolumeID][]byte
+	// unreadable makes Open fail for that piece.
+	unreadable object.Piece
+	// beforeOpen, if set, is called by each Open.
+	beforeOpen func()
+}
+
+// fakeOwner is the Owner of one shard.
+type fakeOwner struct {
+	collector *Collector
+	watcher   *clustermaptest.Watcher
+	status    metadata.ShardStatus
+	entries   map[string]metadatarpc.Entry
+	// isMapStale stops the delivery of maps.
+	isMapStale bool
+	// afterSnapshot, if set, is called by each scan before it visits entries.
+	afterSnapshot func() error
+}
+
+func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) {
+	simulation := simulator.GetDefaultOptions()
+	simulation.TimeLimit = 24 * time.Hour
+	require.NoError(t, simulator.Run(1, simulation, func(s *simulator.Simulator) {
+		c := &fakeCluster{Simulator: s, t: t, volumes: map[clustermap.VolumeID][]byte{}, current: &clustermap.Map{
+			Version: 1, Controller: 1, NextVolumeID: 2, NextBucketID: testBucket + 1,
+			Volumes:        []clustermap.Volume{{ID: 1}},
+			Buckets:        []clustermap.Bucket{{ID: testBucket}},
+			StorageServers: []clustermap.StorageServer{{Node: clustermap.Node{Name: "storage", Address: "storage"}}},
+		}}
+		storage := s.StartProcess("storage")
+		storagerpc.GetStatus.Handle(storage.GetEndpoint(), c.getStorageStatus)
+		for index := range c.owners {
+			name, incarnation := fmt.Sprint("metadata-", index), clustermap.IncarnationID(index+1)
+			c.current.Members = append(c.current.Members, clustermap.Member{Node: clustermap.Node{Name: name, Address: name}, Incarnation: incarnation})
+			c.current.Shards = append(c.current.Shards, clustermap.Shard{Owner: incarnation, Epoch: 1})
+		}
+		for index, member := range c.current.Members {
+			process := s.StartProcess(member.Name)
+			owner := &fakeOwner{
+				watcher: clustermaptest.NewWatcher(process, c.current),
+				status:  metadata.ShardStatus{ID: clustermap.ShardID(index), Epoch: 1},
+				entries: map[string]metadatarpc.Entry{},
+			}
+			c.owners[index], owner.collector = owner, Start(context.Background(), Dependencies{
+				Endpoint: process.GetEndpoint(), Watcher: owner.watcher, Owner: owner, Data: c, Controller: c,
+				Name: member.Name, Logger: slog.New(slog.DiscardHandler),
+			}, options)
+		}
+		storage.Go(func() {
+			for {
+				storage.Sleep(time.Second)
+				c.changeMap(func(draft *clustermap.Map) { draft.ClusterTime += 1000 })
+			}
+		})
+		scenario(c)
+		c.verifyObjects()
+	}))
+}
+
+func (c *fakeCluster) getStorageStatus(*storagerpc.StatusRequest) (*storagerpc.Status, error) {
+	status := &storagerpc.Status{FreeBytes: 1 << 30}
+	for _, volume := range c.current.Volumes {
+		status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{ID: volume.ID, UsedBytes: int64(len(c.volumes[volume.ID]))})
+	}
+	return status, nil
+}
+
+func (c *fakeCluster) Submit(transition func(*clustermap.Draft)) (*clustermap.Map, error) {
+	c.changeMap(func(next *clustermap.Map) {
+		draft := clustermap.NewDraft(c.current)
+		transition(draft)
+		*next = draft.Map
+	})
+	return c.current, nil
+}
+
+// changeMap publishes the next map, in which the last volume is open.
+func (c *fakeCluster) changeMap(change func(draft *clustermap.Map)) {
+	draft := *c.current
+	draft.Version++
+	draft.Volumes, draft.Buckets, draft.Shards = slices.Clone(draft.Volumes), slices.Clone(draft.Buckets), slices.Clone(draft.Shards)
+	change(&draft)
+	if len(draft.Volumes) == 0 || draft.Volumes[len(draft.Volumes)-1].State != clustermap.VolumeOpen {
+		draft.Volumes, draft.NextVolumeID = append(draft.Volumes, clustermap.Volume{ID: draft.NextVolumeID}), draft.NextVolumeID+1
+	}
+	c.current = &draft
+	for _, owner := range c.owners {
+		if !owner.isMapStale {
+			owner.watcher.SetMap(c.current)
+		}
+		for _, entry := range owner.entries {
+			for _, piece := range entry.Object.Pieces {
+				if draft.FindVolume(piece.Volume) == nil {
+					c.t.Errorf("R19 violation: key %q points into removed volume %d", entry.Key, piece.Volume)
+				}
+			}
+		}
+	}
+}
+
+func (c *fakeCluster) getOpenVolume() clustermap.VolumeID { return c.current.NextVolumeID - 1 }
+
+func (c *fakeCluster) sealOpenVolume() clustermap.VolumeID {
+	id := c.getOpenVolume()
+	c.changeMap(func(draft *clustermap.Map) {
+		volume := draft.FindVolume(id)
+		volume.State, volume.ChangedAt = clustermap.VolumeSealed, draft.Version
+	})
+	return id
+}
+
+func (c *fakeCluster) Open(pieces []object.Piece, _, _ int64) (io.ReadCloser, error) {
+	if c.beforeOpen != nil {
+		c.beforeOpen()
+	}
+	piece := pieces[0]
+	if piece == c.unreadable {
+		return nil, errUnreadable
+	}
+	return io.NopCloser(bytes.NewReader(c.volumes[piece.Volume][piece.Offset:][:piece.Length])), nil
+}
+
+func (c *fakeCluster) Write(body io.Reader, size int64, _ clustermap.VolumeClass) ([]object.Piece, error) {
+	data, err := io.ReadAll(body)
+	piece := object.Piece{Volume: c.getOpenVolume(), Offset: int64(len(c.volumes[c.getOpenVolume()])), Length: size}
+	c.volumes[piece.Volume] = append(c.volumes[piece.Volume], data...)
+	return []object.Piece{piece}, err
+}
+
+func getBody(key string) []byte { return bytes.Repeat([]byte(key), objectBytes)[:objectBytes] }
+
+// uploadBody stores the body of key, and returns an entry that is not committed yet.
+func (c *fakeCluster) uploadBody(key string) metadatarpc.Entry {
+	pieces, err := c.Write(bytes.NewReader(getBody(key)), objectBytes, clustermap.ClassStable)
+	require.NoError(c.t, err)
+	return metadatarpc.Entry{Bucket: testBucket, Key: key, Object: object.Object{WrittenAt: c.current.ClusterTime, Pieces: pieces}}
+}
+
+// fillVolume uploads 100 bodies to the open volume, and commits liveCount of them.
+func (c *fakeCluster) fillVolume(liveCount int) clustermap.VolumeID {
+	for number := range 100 {
+		if entry := c.uploadBody(fmt.Sprintf("%d/%d", c.getOpenVolume(), number)); number < liveCount {
+			c.owners[number%len(c.owners)].putEntry(entry)
+		}
+	}
+	return c.getOpenVolume()
+}
+
+func (c *fakeCluster) fillSealedVolume(liveCount int) clustermap.VolumeID {
+	c.fillVolume(liveCount)
+	return c.sealOpenVolume()
+}
+
+func (c *fakeCluster) verifyObjects() {
+	for _, owner := range c.owners {
+		for _, entry := range owner.entries {
+			for _, piece := range entry.Object.Pieces {
+				require.Equal(c.t, getBody(entry.Key), c.volumes[piece.Volume][piece.Offset:][:piece.Length])
+			}
+		}
+	}
+}
+
+func (c *fakeCluster) waitForState(id clustermap.VolumeID, expected clustermap.VolumeState) {
+	require.True(c.t, c.WaitUntil(5*time.Minute, func() bool { return c.current.FindVolume(id).State == expected }))
+}
+
+func (c *fakeCluster) waitForRemoval(id clustermap.VolumeID) {
+	require.True(c.t, c.WaitUntil(5*time.Minute, func() bool { return c.current.FindVolume(id) == nil }), "volume %d", id)
+}
+
+// requireLastingState requires that the volume has the expected state after many rounds.
+func (c *fakeCluster) requireLastingState(id clustermap.VolumeID, expected clustermap.VolumeState) {
+	c.Sleep(5 * time.Minute)
+	require.NotNil(c.t, c.current.FindVolume(id))
+	require.Equal(c.t, expected, c.current.FindVolume(id).State)
+}
+
+func (o *fakeOwner) putEntry(entry metadatarpc.Entry) {
+	o.entries[entry.Key] = entry
+	o.status.MutationCount++
+}
+
+func (o *fakeOwner) ListShards() []metadata.ShardStatus { return []metadata.ShardStatus{o.status} }
+
+func (o *fakeOwner) ScanShard(_ clustermap.ShardID, visit func(*metadatarpc.Entry) error) (metadata.ScanResult, error) {
+	result, snapshot := metadata.ScanResult{ShardStatus: o.status, Map: o.watcher.GetMap()}, maps.Clone(o.entries)
+	if o.afterSnapshot != nil {
+		if err := o.afterSnapshot(); err != nil {
+			return result, err
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(snapshot)) {
+		if err := visit(new(snapshot[key])); err != nil {
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+func (o *fakeOwner) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {
+	current := o.entries[entry.Key]
+	if !slices.Contains(current.Object.Pieces, old) {
+		return metadata.ErrEntryChanged
+	}
+	current.Object.Pieces = replacement
+	o.putEntry(current)
+	return nil
+}
+
+func (o *fakeOwner) Expire(entry *metadatarpc.Entry) error {
+	delete(o.entries, entry.Key)
+	o.status.MutationCount++
+	return nil
+}

@@ -1,0 +1,138 @@
+package collector
+
+import (
+	"log/slog"
+	"sync"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/storagerpc"
+)
+
+// statusConcurrency limits the requests for volume sizes that are in flight.
+const statusConcurrency = 32
+
+// planner seals, condemns and removes volumes while its server runs the controller.
+type planner struct {
+	*Collector
+	// activity is used only by runRound's goroutine.
+	activity map[clustermap.VolumeID]volumeActivity
+
+	mutex sync.Mutex
+	// reports has the latest report of each server.
+	reports map[string]*usageReport
+	// uploadVolumes has the volumes in the upload reports since the previous round.
+	uploadVolumes map[clustermap.VolumeID]bool
+}
+
+func newPlanner(collector *Collector) *planner {
+	return &planner{Collector: collector, reports: map[string]*usageReport{}, uploadVolumes: map[clustermap.VolumeID]bool{}}
+}
+
+func (p *planner) handleUsageReport(report *usageReport) (*rpc.Empty, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.reports[report.Server] = report
+	return &rpc.Empty{}, nil
+}
+
+func (p *planner) handleUploadReport(report *uploadReport) (*rpc.Empty, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, volume := range report.Volumes {
+		p.uploadVolumes[volume] = true
+	}
+	return &rpc.Empty{}, nil
+}
+
+// takeReports returns the reports of members, and discards those of all other servers.
+func (p *planner) takeReports(members []clustermap.Member) (reports []*usageReport, uploadVolumes map[clustermap.VolumeID]bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	retained := make(map[string]*usageReport, len(members))
+	for _, member := range members {
+		if report := p.reports[member.Name]; report != nil && retained[member.Name] == nil {
+			retained[member.Name], reports = report, append(reports, report)
+		}
+	}
+	uploadVolumes = p.uploadVolumes
+	p.reports, p.uploadVolumes = retained, map[clustermap.VolumeID]bool{}
+	return reports, uploadVolumes
+}
+
+func (p *planner) runRound() {
+	current := p.Watcher.GetMap()
+	if leader := findController(current); leader == nil || leader.Name != p.Name {
+		p.takeReports(nil)
+		p.activity = nil
+		p.counters.storedBytes.Store(0)
+		p.counters.liveBytes.Store(0)
+		return
+	}
+	sizes, availableBytes := p.fetchVolumeSizes(current)
+	current = p.Watcher.GetMap()
+	reports, uploadVolumes := p.takeReports(current.Members)
+	p.updateActivity(current, sizes, uploadVolumes)
+	counts := buildCensus(current, reports)
+	if counts == nil {
+		return
+	}
+	next := buildPlan(current, counts, p.activity, availableBytes, &p.options)
+	p.counters.storedBytes.Store(next.storedBytes)
+	p.counters.liveBytes.Store(next.liveBytes)
+	if len(next.sealed)+len(next.condemned)+len(next.removed) == 0 {
+		return
+	}
+	if _, err := p.Controller.Submit(next.applyPlan); err != nil {
+		p.recordFailure(slog.LevelInfo, "publishing collected volumes failed", err)
+		return
+	}
+	p.counters.condemnedVolumeCount.Add(int64(len(next.condemned)))
+	p.counters.removedVolumeCount.Add(int64(len(next.removed)))
+	p.Logger.Info("collected volumes", "sealed_count", len(next.sealed), "condemned_count", len(next.condemned),
+		"removed_count", len(next.removed), "stored_bytes", next.storedBytes, "live_bytes", next.liveBytes)
+}
+
+// fetchVolumeSizes returns the size of the larger replica of each volume that a reachable storage server lists,
+// and the space on those servers that relocation may use.
+func (p *planner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clustermap.VolumeID]int64, availableBytes int64) {
+	statuses := make([]*storagerpc.Status, len(current.StorageServers))
+	request := &storagerpc.StatusRequest{MapVersion: current.Version, AllVolumes: true}
+	err := sched.RunParallel(p.Endpoint.Runtime, len(statuses), statusConcurrency, func(index int) (err error) {
+		statuses[index], err = storagerpc.GetStatus.WithLane(rpc.LaneBackground).
+			Call(p.Endpoint, current.StorageServers[index].Address, p.options.CallTimeout, request)
+		return err
+	})
+	if err != nil {
+		p.Logger.Debug("reading volume sizes failed", "error", err)
+	}
+	sizes = make(map[clustermap.VolumeID]int64, len(current.Volumes))
+	for _, status := range statuses {
+		if status == nil {
+			continue
+		}
+		availableBytes += status.FreeBytes + status.HeadroomBytes
+		for _, replica := range status.Volumes {
+			sizes[replica.ID] = max(sizes[replica.ID], replica.UsedBytes)
+		}
+	}
+	return sizes, availableBytes
+}
+
+func (p *planner) updateActivity(current *clustermap.Map, sizes map[clustermap.VolumeID]int64, uploadVolumes map[clustermap.VolumeID]bool) {
+	updated := make(map[clustermap.VolumeID]volumeActivity, len(current.Volumes))
+	for _, volume := range current.Volumes {
+		observed := p.activity[volume.ID]
+		storedBytes, isListed := sizes[volume.ID]
+		if !observed.isMeasured || storedBytes > observed.storedBytes || uploadVolumes[volume.ID] {
+			observed = volumeActivity{
+				storedBytes: max(observed.storedBytes, storedBytes),
+				isMeasured:  observed.isMeasured || isListed,
+				lastActive:  current.ClusterTime,
+			}
+		}
+		updated[volume.ID] = observed
+	}
+	p.activity = updated
+}

@@ -1,0 +1,165 @@
+package commitlog
+
+import (
+	"time"
+
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// maxUncommittedBatches bounds the walk of Seal, and stops lease renewal while fence gets fail.
+	maxUncommittedBatches = 16
+	// saturationRate is the rate of decisions per second at which batches are MaxBatchInterval apart.
+	saturationRate = 14000
+	retryDelay     = 20 * time.Millisecond
+)
+
+func (l *Log) requireOpenBatch() {
+	l.getOpenBatch().required = true
+	l.startWriter()
+}
+
+// startWriter starts the put of the open batch, if it is required and the limits allow.
+func (l *Log) startWriter() {
+	if l.writerStarting || !l.getOpenBatch().required || l.putCount >= l.options.MaxConcurrentPuts ||
+		l.getOpenSequence()-l.committed > maxUncommittedBatches {
+		return
+	}
+	l.writerStarting = true
+	l.putCount++
+	delay := l.pacer.GetDelay(l.runtime.Now(), l.statistics.RecordCount)
+	l.runtime.Go(func() {
+		if delay > 0 {
+			l.runtime.Sleep(delay)
+		}
+		l.writeBatch()
+	})
+}
+
+func (l *Log) writeBatch() {
+	closed, batchHeader := l.closeOpenBatch()
+	key, value := getBatchKey(batchHeader.Sequence), encodeBatch(batchHeader, closed.records)
+	if l.retryUntilStopped("put log batch", func() error { return l.store.Put(l.partition, key, value) }) &&
+		l.markWritten(closed) {
+		l.runFenceChecks()
+	}
+}
+
+// closeOpenBatch builds the header of the open batch by R7, and opens the next batch.
+func (l *Log) closeOpenBatch() (*pendingBatch, *header) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	closed := l.getOpenBatch()
+	batchHeader := &header{
+		Sequence: l.getOpenSequence(), Committed: l.committed,
+		ReplayStart: max(l.committed, 1), TableSequence: l.tableSequence,
+	}
+	if l.tableSequence != 0 {
+		batchHeader.ReplayStart = min(batchHeader.ReplayStart, l.tableSequence)
+	}
+	for index := range l.table {
+		batchHeader.ReplayStart = min(batchHeader.ReplayStart, l.table[index].ReplayStart)
+	}
+	if l.tableSequence == batchHeader.Sequence {
+		batchHeader.Table = append(batchHeader.Table, l.table...)
+	}
+	closed.replayStart = batchHeader.ReplayStart
+	l.pending = append(l.pending, &pendingBatch{
+		records: make([]byte, 0, min(len(closed.records)*3/2, 1<<20)),
+		waiters: make([]Waiter, 0, len(closed.waiters)*3/2),
+	})
+	l.writerStarting = false
+	return closed, batchHeader
+}
+
+// markWritten records a successful put, and reports whether the caller must run the fence checks.
+func (l *Log) markWritten(written *pendingBatch) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	written.written = true
+	l.putCount--
+	for l.pending[0].written {
+		first := l.pending[0]
+		l.pending = l.pending[1:]
+		l.writtenPrefix++
+		l.writtenReplayStart = first.replayStart
+		l.pendingBytes -= len(first.records)
+		l.unchecked = append(l.unchecked, first.waiters...)
+	}
+	l.startWriter()
+	if l.checkerRunning {
+		return false
+	}
+	l.checkerRunning = true
+	return true
+}
+
+// runFenceChecks commits written batches and confirms reads, until none waits.
+// Each get covers only what was written or waiting before it started (R4, R5).
+func (l *Log) runFenceChecks() {
+	var waiters []Waiter
+	for {
+		l.mutex.Lock()
+		if l.committed == l.writtenPrefix && len(l.unchecked) == 0 {
+			l.checkerRunning = false
+			l.mutex.Unlock()
+			return
+		}
+		waiters, l.unchecked = l.unchecked, waiters[:0]
+		coveredPrefix, coveredReplayStart := l.writtenPrefix, l.writtenReplayStart
+		l.mutex.Unlock()
+
+		if !l.checkFenceAbsent() {
+			l.Stop()
+			notifyWaiters(waiters, ErrFenced)
+			return
+		}
+
+		l.mutex.Lock()
+		l.committed, l.committedReplayStart = coveredPrefix, coveredReplayStart
+		l.statistics.FenceCheckCount++
+		l.statistics.WaiterCount -= len(waiters)
+		l.startWriter()
+		l.mutex.Unlock()
+		notifyWaiters(waiters, nil)
+		clear(waiters)
+	}
+}
+
+func (l *Log) checkFenceAbsent() bool {
+	var fenced bool
+	succeeded := l.retryUntilStopped("get fence", func() (err error) {
+		fenced, err = isFenced(l.store, l.partition)
+		return err
+	})
+	return succeeded && !fenced
+}
+
+// retryUntilStopped repeats call until it succeeds, or returns false once the log has stopped.
+func (l *Log) retryUntilStopped(description string, call func() error) bool {
+	for attempt := 0; l.ctx.Err() == nil; attempt++ {
+		err := call()
+		if err == nil {
+			return true
+		}
+		if attempt == 0 {
+			l.logger.Warn("backend call failed; retrying", "call", description, "error", err)
+		}
+		l.runtime.Sleep(retryDelay)
+	}
+	l.Stop()
+	return false
+}
+
+// startRenewal writes an empty batch whenever the log has been idle for RenewalInterval.
+func (l *Log) startRenewal() {
+	var previousSequence uint64
+	sched.RunPeriodically(l.ctx, l.runtime, l.options.RenewalInterval/2, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.committed == previousSequence && l.getOpenSequence() == l.committed+1 {
+			l.requireOpenBatch()
+		}
+		previousSequence = l.committed
+	})
+}

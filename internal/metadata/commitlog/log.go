@@ -1,0 +1,247 @@
+package commitlog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/sched"
+)
+
+// ErrFenced means that the incarnation has ended. A decision that was waiting may or may not be replayed.
+var ErrFenced = errors.New("incarnation is fenced")
+
+// Options tunes a Log.
+type Options struct {
+	// RenewalInterval is the longest time between batches, which renew the lease.
+	RenewalInterval time.Duration
+	// MaxConcurrentPuts limits the batches that are being put.
+	MaxConcurrentPuts int
+	// MaxBatchInterval limits how long a batch is held open under load.
+	MaxBatchInterval time.Duration
+	// MaxPendingBytes and MaxWaiters are the limits of IsOverloaded.
+	MaxPendingBytes int
+	MaxWaiters      int
+}
+
+// GetDefaultOptions returns the options for a lease of 2 s.
+func GetDefaultOptions() Options {
+	return Options{
+		RenewalInterval:   250 * time.Millisecond,
+		MaxConcurrentPuts: 2,
+		MaxBatchInterval:  3 * time.Millisecond,
+		MaxPendingBytes:   8 << 20,
+		MaxWaiters:        1 << 16,
+	}
+}
+
+// Statistics is a snapshot of a Log's counters.
+type Statistics struct {
+	CommittedSequence uint64
+	RecordCount       uint64
+	AppendedBytes     uint64
+	FenceCheckCount   uint64
+	WaiterCount       int
+}
+
+// Waiter receives nil once its answer may be sent, or ErrFenced. It must not block.
+type Waiter func(error)
+
+// pendingBatch is a batch that is open, or is not yet part of the prefix of successful puts.
+type pendingBatch struct {
+	records     []byte
+	waiters     []Waiter
+	replayStart uint64
+	// required is set once the batch must be written, even if it has no records.
+	required bool
+	written  bool
+}
+
+// Log is the writer of one incarnation's log. It is safe for concurrent use.
+type Log struct {
+	runtime   sched.Runtime
+	store     backend.Backend
+	partition backend.Partition
+	options   Options
+	logger    *slog.Logger
+	// ctx ends when the incarnation is fenced.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex sync.Mutex
+	// writtenPrefix is the highest n such that batches 1..n have all been put.
+	writtenPrefix uint64
+	// pending[i] is batch writtenPrefix+1+i. The last element is the open batch.
+	pending []*pendingBatch
+	// unchecked holds the waiters that need only a fence get that has not yet started.
+	unchecked []Waiter
+	// writtenReplayStart and committedReplayStart are from the headers of batches writtenPrefix and committed.
+	writtenReplayStart, committedReplayStart uint64
+	committed                                uint64
+	table                                    []Checkpoint // Sorted by Shard.
+	tableSequence                            uint64
+	pendingBytes, putCount                   int
+	writerStarting, checkerRunning           bool
+	pacer                                    sched.Pacer
+	statistics                               Statistics
+}
+
+// Start returns the log of incarnation, and renews its lease until ctx ends or it is fenced.
+func Start(ctx context.Context, runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, options Options, logger *slog.Logger) *Log {
+	log := &Log{
+		runtime: runtime, store: store, partition: getPartition(incarnation), options: options, logger: logger,
+		pending: []*pendingBatch{{}},
+		pacer:   sched.Pacer{MaxInterval: options.MaxBatchInterval, SaturationRate: saturationRate},
+	}
+	log.ctx, log.cancel = context.WithCancel(ctx)
+	log.startRenewal()
+	log.startTruncation()
+	return log
+}
+
+// GetContext returns a context that ends when the log is fenced or stopped.
+func (l *Log) GetContext() context.Context { return l.ctx }
+
+// Append adds a decision to the open batch and returns the batch's sequence. It
+// calls waiter from another goroutine once the batch is committed (R4). If it
+// returns an error, it never calls waiter.
+func (l *Log) Append(shard clustermap.ShardID, payload []byte, waiter Waiter) (uint64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.ctx.Err() != nil {
+		return 0, ErrFenced
+	}
+	open := l.getOpenBatch()
+	previousSize := len(open.records)
+	open.records = appendRecord(open.records, shard, payload)
+	open.waiters = append(open.waiters, waiter)
+	l.pendingBytes += len(open.records) - previousSize
+	l.statistics.AppendedBytes += uint64(len(open.records) - previousSize)
+	l.statistics.RecordCount++
+	l.statistics.WaiterCount++
+	l.requireOpenBatch()
+	return l.getOpenSequence(), nil
+}
+
+// Confirm calls waiter once batch sequence is committed and a fence get that
+// started after this call has returned absent (R5). sequence is 0, or a result
+// of Append or SetCheckpoint.
+func (l *Log) Confirm(sequence uint64, waiter Waiter) {
+	l.mutex.Lock()
+	if l.ctx.Err() != nil {
+		l.mutex.Unlock()
+		waiter(ErrFenced)
+		return
+	}
+	defer l.mutex.Unlock()
+	l.statistics.WaiterCount++
+	if sequence > l.writtenPrefix {
+		target := l.pending[sequence-l.writtenPrefix-1]
+		target.waiters = append(target.waiters, waiter)
+		return
+	}
+	l.unchecked = append(l.unchecked, waiter)
+	// While batches are paced, the fence get of the next one serves reads too.
+	pacedPutFollows := l.putCount > 0 && l.pacer.GetInterval(l.runtime.Now(), l.statistics.RecordCount) > 0
+	if !l.checkerRunning && !pacedPutFollows {
+		l.checkerRunning = true
+		l.runtime.Go(l.runFenceChecks)
+	}
+}
+
+// WaitForCommit is the blocking form of Confirm.
+func (l *Log) WaitForCommit(sequence uint64) (err error) {
+	done := l.runtime.NewSignal()
+	l.Confirm(sequence, func(result error) {
+		err = result
+		done.Notify()
+	})
+	done.Wait(sched.Forever)
+	return err
+}
+
+// GetOpenSequence returns the lowest sequence that a later Append can return.
+func (l *Log) GetOpenSequence() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getOpenSequence()
+}
+
+// SetCheckpoint replaces a shard's checkpoint, and returns the batch that will record it.
+// A shard needs a checkpoint before its first Append.
+func (l *Log) SetCheckpoint(checkpoint Checkpoint) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index, found := l.findCheckpoint(checkpoint.Shard); found {
+		l.table[index] = checkpoint
+	} else {
+		// No earlier batch has a decision of this shard, and nothing has kept those batches from truncation (R7).
+		checkpoint.ReplayStart = max(checkpoint.ReplayStart, l.getOpenSequence())
+		l.table = slices.Insert(l.table, index, checkpoint)
+	}
+	l.tableSequence = l.getOpenSequence()
+	l.requireOpenBatch()
+	return l.tableSequence
+}
+
+// RemoveCheckpoint forgets a shard that a published map has moved away.
+func (l *Log) RemoveCheckpoint(shard clustermap.ShardID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index, found := l.findCheckpoint(shard); found {
+		l.table = slices.Delete(l.table, index, index+1)
+		l.tableSequence = l.getOpenSequence()
+	}
+}
+
+// IsOverloaded reports whether new requests should be refused to bound memory.
+func (l *Log) IsOverloaded() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.pendingBytes > l.options.MaxPendingBytes || l.statistics.WaiterCount > l.options.MaxWaiters
+}
+
+// GetStatistics returns the log's counters.
+func (l *Log) GetStatistics() Statistics {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	statistics := l.statistics
+	statistics.CommittedSequence = l.committed
+	return statistics
+}
+
+// Stop ends the log, and gives every waiter ErrFenced (R6).
+func (l *Log) Stop() {
+	l.mutex.Lock()
+	l.cancel()
+	waiters := l.unchecked
+	l.unchecked = nil
+	for _, pending := range l.pending {
+		waiters = append(waiters, pending.waiters...)
+		pending.waiters = nil
+	}
+	l.mutex.Unlock()
+	notifyWaiters(waiters, ErrFenced)
+}
+
+func notifyWaiters(waiters []Waiter, err error) {
+	for _, waiter := range waiters {
+		waiter(err)
+	}
+}
+
+func (l *Log) getOpenBatch() *pendingBatch { return l.pending[len(l.pending)-1] }
+
+func (l *Log) getOpenSequence() uint64 { return l.writtenPrefix + uint64(len(l.pending)) }
+
+func (l *Log) findCheckpoint(shard clustermap.ShardID) (int, bool) {
+	return slices.BinarySearchFunc(l.table, shard, func(checkpoint Checkpoint, shard clustermap.ShardID) int {
+		return cmp.Compare(checkpoint.Shard, shard)
+	})
+}

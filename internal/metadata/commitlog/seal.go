@@ -1,0 +1,108 @@
+package commitlog
+
+import (
+	"fmt"
+	"strings"
+
+	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/sched"
+)
+
+const maxListAttempts = 8
+
+// SealResult describes a sealed log. It counts only once a committed map records it.
+type SealResult struct {
+	// End is the last batch to replay. Every committed batch is at or below it.
+	End uint64
+	// Checkpoints lists the shards that the log through End holds.
+	Checkpoints []clustermap.Checkpoint
+}
+
+// Seal fences incarnation and finds the end of its log, by steps (a) to (d) of R9.
+func Seal(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID) (SealResult, error) {
+	result, err := sealLog(runtime, store, incarnation)
+	if err != nil {
+		return SealResult{}, fmt.Errorf("seal log of incarnation %s: %w", incarnation, err)
+	}
+	return result, nil
+}
+
+func sealLog(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID) (SealResult, error) {
+	partition := getPartition(incarnation)
+	if err := store.Put(partition, fenceKey, envelope.Wrap(formatVersion)); err != nil {
+		return SealResult{}, err
+	}
+	committed, err := readHighestCommitted(store, incarnation)
+	if err != nil {
+		return SealResult{}, err
+	}
+	var tail [][]byte
+	for {
+		value, found, err := store.Get(partition, getBatchKey(committed+uint64(len(tail))+1), backend.GetOptions{})
+		if err != nil {
+			return SealResult{}, err
+		}
+		if !found {
+			break
+		}
+		tail = append(tail, value)
+	}
+	// A walked batch may be on one replica only, where a later read could miss it.
+	err = sched.RunParallel(runtime, len(tail), len(tail), func(index int) error {
+		return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])
+	})
+	result := SealResult{End: committed + uint64(len(tail))}
+	if err != nil || result.End == 0 {
+		return result, err
+	}
+	table, err := readTable(store, partition, result.End)
+	for _, checkpoint := range table {
+		result.Checkpoints = append(result.Checkpoints, checkpoint.Checkpoint)
+	}
+	return result, err
+}
+
+// readHighestCommitted returns Committed from the header of the highest batch, or 0 for an empty log.
+func readHighestCommitted(store backend.Backend, incarnation clustermap.IncarnationID) (uint64, error) {
+	for range maxListAttempts {
+		highest, err := GetHighestSequence(store, incarnation)
+		if err != nil || highest == 0 {
+			return 0, err
+		}
+		value, found, err := store.Get(getPartition(incarnation), getBatchKey(highest), backend.GetOptions{})
+		if err != nil {
+			return 0, err
+		}
+		if !found {
+			continue
+		}
+		highestBatch, err := decodeBatch(highest, value)
+		if err != nil {
+			return 0, err
+		}
+		return highestBatch.Committed, nil
+	}
+	return 0, fmt.Errorf("the highest listed batch read absent %d times: %w", maxListAttempts, backend.ErrMissing)
+}
+
+// GetHighestSequence returns the highest batch that a list of the log shows, or
+// 0 if it shows none. It increases while the incarnation renews its lease.
+func GetHighestSequence(store backend.Backend, incarnation clustermap.IncarnationID) (uint64, error) {
+	keys, err := store.List(getPartition(incarnation), batchPrefix, "", 1)
+	if err != nil || len(keys) == 0 {
+		return 0, err
+	}
+	return backend.DecodeDescending(strings.TrimPrefix(keys[0], batchPrefix))
+}
+
+// IsFenced reports whether a seal of incarnation has put its fence.
+func IsFenced(store backend.Backend, incarnation clustermap.IncarnationID) (bool, error) {
+	return isFenced(store, getPartition(incarnation))
+}
+
+func isFenced(store backend.Backend, partition backend.Partition) (bool, error) {
+	_, fenced, err := store.Get(partition, fenceKey, backend.GetOptions{})
+	return fenced, err
+}

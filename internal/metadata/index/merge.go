@@ -1,0 +1,171 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/sched"
+)
+
+// shadowingSampleInterval is the number of entries for each sample of runRecord.ShadowingCount.
+const shadowingSampleInterval = 16
+
+// rewrite describes a flush or a merge: the replacement of adjacent memtables or runs by one run.
+type rewrite struct {
+	sources []cursor
+	// olderRuns holds every run that is older than the sources.
+	olderRuns []*run
+	// updateEntry may change the date or the kind of each entry.
+	updateEntry func(item *entry)
+	// beforePut is as in runWriter.
+	beforePut func(byteCount int) error
+	// replaceSources returns the state in which output, one run or none, replaces the sources.
+	replaceSources func(current state, output []*run) *state
+}
+
+// Flush writes the frozen memtables as one run, and dates their KindSetExpiring
+// entries now. throttle may be nil. After an error nothing has changed, and Flush may be called again.
+func (x *Index) Flush(now clustermap.ClusterTime, throttle *sched.Throttle) error {
+	x.flushMutex.Acquire(1, sched.Forever)
+	defer x.flushMutex.Release(1)
+	start := x.getState()
+	if len(start.frozen) == 0 {
+		return nil
+	}
+	byteCount, err := x.executeRewrite(&rewrite{
+		sources:     appendMemtableCursors(nil, start.frozen),
+		olderRuns:   start.runs,
+		updateEntry: func(item *entry) { item.date = now },
+		beforePut: func(byteCount int) error {
+			if throttle != nil {
+				throttle.WaitForBytes(int64(byteCount))
+			}
+			return x.checkOpen()
+		},
+		replaceSources: func(current state, output []*run) *state {
+			current.frozen = slices.Clone(current.frozen[:len(current.frozen)-len(start.frozen)])
+			current.runs = slices.Concat(output, current.runs)
+			return &current
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("flush index of shard=%s: %w", x.partition.Name, err)
+	}
+	x.store.counters.flushCount.Add(1)
+	x.store.counters.flushedBytes.Add(byteCount)
+	return nil
+}
+
+// NeedsMerge reports whether Merge has work. It never blocks.
+func (x *Index) NeedsMerge(expireBefore clustermap.ClusterTime) bool {
+	first, end := selectMerge(x.getState().runs, expireBefore, &x.store.options)
+	return first < end
+}
+
+// Merge replaces some adjacent runs by one, if NeedsMerge. It drops overwritten
+// entries, tombstones that hide nothing, and KindSetExpiring entries dated before
+// expireBefore. Lookups and flushes proceed meanwhile. After an error nothing has changed.
+func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) error {
+	x.mergeMutex.Acquire(1, sched.Forever)
+	defer x.mergeMutex.Release(1)
+	x.store.mergeSlots.Acquire(1, sched.Forever)
+	defer x.store.mergeSlots.Release(1)
+	// Only a merge removes runs, so these stay referenced without a pin.
+	runs := x.getState().runs
+	first, end := selectMerge(runs, expireBefore, &x.store.options)
+	if first == end {
+		return nil
+	}
+	job := &rewrite{
+		olderRuns: runs[end:],
+		updateEntry: func(item *entry) {
+			if item.kind == KindSetExpiring && item.date < expireBefore {
+				item.kind, item.value = KindDelete, nil
+			}
+		},
+		beforePut: func(byteCount int) error {
+			x.store.mergeThrottle.WaitForBytes(int64(float64(byteCount) * x.getMergeSlowdown()))
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return x.checkOpen()
+		},
+		replaceSources: func(current state, output []*run) *state {
+			flushedCount := len(current.runs) - len(runs)
+			current.runs = slices.Concat(current.runs[:flushedCount+first], output, runs[end:])
+			return &current
+		},
+	}
+	for _, source := range runs[first:end] {
+		job.sources = append(job.sources, &runCursor{run: source, background: true})
+	}
+	startTime := x.store.runtime.Now()
+	byteCount, err := x.executeRewrite(job)
+	if err != nil {
+		return fmt.Errorf("merge %d runs of shard=%s: %w", end-first, x.partition.Name, err)
+	}
+	x.store.counters.mergeCount.Add(1)
+	x.store.counters.mergedBytes.Add(byteCount)
+	x.store.logger.Debug("merged runs", "shard", x.partition.Name, "run_count", end-first, "bytes", byteCount, "duration", x.store.runtime.Now()-startTime)
+	return nil
+}
+
+// getMergeSlowdown falls from 16 to 1 as the run count rises from a quarter of MaxRunCount to MaxRunCount.
+func (x *Index) getMergeSlowdown() float64 {
+	ratio := min(4, max(1, float64(x.store.options.MaxRunCount)/float64(len(x.getState().runs))))
+	return ratio * ratio
+}
+
+func (x *Index) checkOpen() error {
+	if x.closed.Load() {
+		return ErrClosed
+	}
+	return nil
+}
+
+// executeRewrite writes and installs the output of job, and returns its size.
+func (x *Index) executeRewrite(job *rewrite) (int64, error) {
+	writer := &runWriter{index: x, beforePut: job.beforePut, record: runRecord{Name: x.beginWrite(runNamePrefix)}}
+	output, err := job.writeRun(writer)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.inventory.finishWrite(writer.record.Name, writer.valueCount)
+	if err == nil {
+		x.state = job.replaceSources(*x.state, output)
+	}
+	return writer.record.ByteCount, err
+}
+
+func (r *rewrite) writeRun(writer *runWriter) ([]*run, error) {
+	merged := mergingCursor{runtime: writer.index.store.runtime, sources: r.sources}
+	var sampleCount, shadowingSampleCount int64
+	item, err := merged.seekEntry(nil)
+	for ; item != nil; item, err = merged.readEntry() {
+		r.updateEntry(item)
+		hash := hashKey(item.key)
+		if item.kind == KindDelete && !r.mayShadow(item.key, hash) {
+			continue
+		}
+		if writer.record.EntryCount%shadowingSampleInterval == 0 {
+			sampleCount++
+			if r.mayShadow(item.key, hash) {
+				shadowingSampleCount++
+			}
+		}
+		if err := writer.addEntry(item, hash); err != nil {
+			return nil, err
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	writer.record.ShadowingCount = writer.record.EntryCount * shadowingSampleCount / max(sampleCount, 1)
+	return writer.finishRun()
+}
+
+// mayShadow returns false only if no older run holds key. It never blocks.
+func (r *rewrite) mayShadow(key []byte, hash uint64) bool {
+	return slices.ContainsFunc(r.olderRuns, func(older *run) bool { return older.findSegment(key).mayContain(hash) })
+}

@@ -1,0 +1,57 @@
+package index
+
+import (
+	"math"
+
+	"tenure/internal/cluster/clustermap"
+)
+
+// selectMerge returns the bounds of the runs to merge next. They are equal if no merge is due.
+func selectMerge(runs []*run, expireBefore clustermap.ClusterTime, options *Options) (first, end int) {
+	var entryCount, garbageCount int64
+	for _, candidate := range runs {
+		entryCount += candidate.EntryCount
+		garbageCount += candidate.TombstoneCount + candidate.ShadowingCount + candidate.estimateExpiredCount(int64(expireBefore))
+	}
+	if garbageCount*100 >= entryCount*options.MaxGarbagePercent {
+		return 0, len(runs)
+	}
+	// The longest sequence that multiplies the size of each input by MergeRatio. An
+	// entry is thus rewritten at most once for each such factor of the index's size.
+	for start := range runs {
+		var totalBytes, largestBytes int64
+		for last := start; last < len(runs); last++ {
+			size := max(runs[last].ByteCount, options.MinRunBytes)
+			totalBytes, largestBytes = totalBytes+size, max(largestBytes, size)
+			if totalBytes >= largestBytes*int64(options.MergeRatio) && last+1-start > end-first {
+				first, end = start, last+1
+			}
+		}
+	}
+	if first == end && len(runs) > options.MaxRunCount {
+		return selectSmallestPair(runs)
+	}
+	return first, end
+}
+
+func selectSmallestPair(runs []*run) (first, end int) {
+	smallestBytes := int64(math.MaxInt64)
+	for index := range len(runs) - 1 {
+		if size := runs[index].ByteCount + runs[index+1].ByteCount; size < smallestBytes {
+			first, smallestBytes = index, size
+		}
+	}
+	return first, first + 2
+}
+
+// estimateExpiredCount assumes that the run's dates are uniformly distributed.
+func (r *runRecord) estimateExpiredCount(expireBefore int64) int64 {
+	switch {
+	case expireBefore <= r.OldestDate:
+		return 0
+	case expireBefore > r.NewestDate:
+		return r.ExpiringCount
+	default:
+		return int64(float64(r.ExpiringCount) * float64(expireBefore-r.OldestDate) / float64(r.NewestDate-r.OldestDate+1))
+	}
+}

@@ -1,0 +1,176 @@
+package index
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/FastFilter/xorfilter"
+
+	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// maxSegmentBytes bounds the size of a summary when entries are large.
+	maxSegmentBytes = 16 << 20
+	// putBatchSize is the number of values that a runWriter buffers and then puts in parallel.
+	putBatchSize = 8
+)
+
+// runWriter streams ascending entries into a new run, with bounded memory.
+type runWriter struct {
+	index *Index
+	// beforePut is called with the size of each batch of values. Its error aborts the run.
+	beforePut func(byteCount int) error
+
+	record runRecord
+	// valueCount counts the values whose put has started.
+	valueCount        uint32
+	bufferedValues    [][]byte
+	segmentSeparators [][]byte
+	summaries         []*summary
+
+	// The unfinished segment.
+	hashes          []uint64
+	blockSeparators [][]byte
+	blockOffsets    []uint32
+	chunkEnds       []uint32
+	chunkBlocks     [][]byte
+	chunkBytes      int
+	block           []byte
+	filterBuilder   xorfilter.BinaryFuseBuilder
+}
+
+// addEntry appends item, whose key has the given hash and is greater than every earlier key.
+func (w *runWriter) addEntry(item *entry, hash uint64) error {
+	previousKey := w.record.LastKey
+	if len(w.block) == 0 {
+		separator := item.key
+		if w.record.EntryCount > 0 {
+			separator = getSeparator(previousKey, item.key)
+		}
+		w.blockSeparators, previousKey = append(w.blockSeparators, bytes.Clone(separator)), nil
+	}
+	w.block = appendBlockEntry(w.block, previousKey, item)
+	w.hashes = append(w.hashes, hash)
+	w.record.countEntry(item)
+
+	options := &w.index.store.options
+	if len(w.block) < options.BlockBytes {
+		return nil
+	}
+	w.finishBlock()
+	switch {
+	case len(w.hashes) >= options.SegmentEntryCount || w.blockOffsets[len(w.blockOffsets)-1] >= maxSegmentBytes:
+		if err := w.finishSegment(); err != nil {
+			return err
+		}
+	case w.chunkBytes+options.BlockBytes > options.ChunkBytes:
+		w.finishChunk()
+	}
+	if len(w.bufferedValues) < putBatchSize {
+		return nil
+	}
+	return w.putBufferedValues()
+}
+
+func (r *runRecord) countEntry(item *entry) {
+	r.LastKey = append(r.LastKey[:0], item.key...)
+	r.EntryCount++
+	switch date := int64(item.date); {
+	case item.kind == KindDelete:
+		r.TombstoneCount++
+	case item.kind == KindSetExpiring && r.ExpiringCount == 0:
+		r.ExpiringCount, r.OldestDate, r.NewestDate = 1, date, date
+	case item.kind == KindSetExpiring:
+		r.ExpiringCount, r.OldestDate, r.NewestDate = r.ExpiringCount+1, min(r.OldestDate, date), max(r.NewestDate, date)
+	}
+}
+
+func (w *runWriter) finishBlock() {
+	if len(w.block) == 0 {
+		return
+	}
+	wrapped := envelope.Wrap(formatVersion, w.block)
+	if len(w.blockOffsets) == 0 {
+		w.blockOffsets = append(w.blockOffsets, 0)
+	}
+	w.blockOffsets = append(w.blockOffsets, w.blockOffsets[len(w.blockOffsets)-1]+uint32(len(wrapped)))
+	w.chunkBlocks, w.chunkBytes, w.block = append(w.chunkBlocks, wrapped), w.chunkBytes+len(wrapped), w.block[:0]
+}
+
+func (w *runWriter) finishChunk() {
+	w.finishBlock()
+	if len(w.chunkBlocks) == 0 {
+		return
+	}
+	w.bufferedValues = append(w.bufferedValues, bytes.Join(w.chunkBlocks, nil))
+	w.chunkEnds = append(w.chunkEnds, uint32(len(w.blockSeparators)))
+	w.chunkBlocks, w.chunkBytes = w.chunkBlocks[:0], 0
+}
+
+func (w *runWriter) finishSegment() error {
+	w.finishChunk()
+	if len(w.hashes) == 0 {
+		return nil
+	}
+	filter, err := buildFilter(&w.filterBuilder, w.hashes)
+	if err != nil {
+		return err
+	}
+	finished := &summary{
+		filter:       filter,
+		blocks:       newSeparatorTable(w.blockSeparators),
+		blockOffsets: slices.Clone(w.blockOffsets),
+		chunkEnds:    slices.Clone(w.chunkEnds),
+	}
+	value, err := encodeSummary(finished)
+	if err != nil {
+		return err
+	}
+	w.record.SummaryNumbers = append(w.record.SummaryNumbers, w.valueCount+uint32(len(w.bufferedValues)))
+	w.bufferedValues = append(w.bufferedValues, value)
+	w.segmentSeparators, w.summaries = append(w.segmentSeparators, w.blockSeparators[0]), append(w.summaries, finished)
+	w.hashes, w.blockSeparators, w.blockOffsets, w.chunkEnds = w.hashes[:0], w.blockSeparators[:0], w.blockOffsets[:0], w.chunkEnds[:0]
+	return nil
+}
+
+func (w *runWriter) putBufferedValues() error {
+	values, firstNumber, byteCount := w.bufferedValues, w.valueCount, 0
+	for _, value := range values {
+		byteCount += len(value)
+	}
+	if err := w.beforePut(byteCount); err != nil {
+		return err
+	}
+	w.bufferedValues, w.valueCount = nil, firstNumber+uint32(len(values))
+	w.record.ByteCount += int64(byteCount)
+	store := w.index.store
+	return sched.RunParallel(store.runtime, len(values), transferConcurrency, func(index int) error {
+		key := getValueKey(w.record.Name, firstNumber+uint32(index))
+		if err := store.backend.Put(w.index.partition, key, values[index]); err != nil {
+			return fmt.Errorf("put partition=%q key=%q: %w", w.index.partition.Name, key, err)
+		}
+		return nil
+	})
+}
+
+// finishRun writes what is buffered. It returns the run with its summaries loaded, or no run if there is no entry.
+func (w *runWriter) finishRun() ([]*run, error) {
+	if w.record.EntryCount == 0 {
+		return nil, nil
+	}
+	if err := w.finishSegment(); err != nil {
+		return nil, err
+	}
+	if err := w.putBufferedValues(); err != nil {
+		return nil, err
+	}
+	w.record.Segments = newSeparatorTable(w.segmentSeparators)
+	finished := w.index.newRun(w.record)
+	for index, built := range w.summaries {
+		finished.segments[index].summary.Store(built)
+	}
+	return []*run{finished}, nil
+}

@@ -1,0 +1,103 @@
+package index
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/FastFilter/xorfilter"
+
+	"tenure/internal/platform/envelope"
+)
+
+// summary is the immutable in-memory form of a summaryRecord.
+type summary struct {
+	// filter has a false-positive rate of 1 in 65,536.
+	filter       xorfilter.BinaryFuse[uint16]
+	blocks       separatorTable
+	blockOffsets []uint32
+	chunkEnds    []uint32
+}
+
+// buildFilter returns a filter of hashes, which it reorders.
+func buildFilter(builder *xorfilter.BinaryFuseBuilder, hashes []uint64) (xorfilter.BinaryFuse[uint16], error) {
+	// Construction can fail on duplicates, and a client can choose keys with equal hashes.
+	slices.Sort(hashes)
+	filter, err := xorfilter.BuildBinaryFuse[uint16](builder, slices.Compact(hashes))
+	if err != nil {
+		return filter, fmt.Errorf("build filter of %d keys: %w", len(hashes), err)
+	}
+	filter.Fingerprints = slices.Clone(filter.Fingerprints)
+	return filter, nil
+}
+
+func encodeSummary(source *summary) ([]byte, error) {
+	fingerprints, err := binary.Append(nil, binary.LittleEndian, source.filter.Fingerprints)
+	if err != nil {
+		return nil, err
+	}
+	record := summaryRecord{
+		FilterSeed:          source.filter.Seed,
+		FilterSegmentLength: source.filter.SegmentLength,
+		FilterSegmentCount:  source.filter.SegmentCount,
+		Fingerprints:        fingerprints,
+		Blocks:              source.blocks,
+		BlockOffsets:        source.blockOffsets,
+		ChunkEnds:           source.chunkEnds,
+	}
+	payload, err := record.MarshalMsg(nil)
+	return envelope.Wrap(formatVersion, payload), err
+}
+
+func decodeSummary(value []byte) (*summary, error) {
+	var record summaryRecord
+	if err := unwrapRecord(value, &record); err != nil {
+		return nil, err
+	}
+	length, count := record.FilterSegmentLength, record.FilterSegmentCount
+	fingerprintCount := len(record.Fingerprints) / 2
+	// A binary fuse filter of arity 3 has two more segments than its segment count.
+	if bits.OnesCount32(length) != 1 || count == 0 || (uint64(count)+2)*uint64(length) != uint64(fingerprintCount) {
+		return nil, fmt.Errorf("%w: filter has segmentLength=%d segmentCount=%d fingerprintCount=%d", ErrMalformed, length, count, fingerprintCount)
+	}
+	blockCount, chunkCount := len(record.Blocks.Ends), len(record.ChunkEnds)
+	if !record.Blocks.isValid() || len(record.BlockOffsets) != blockCount+1 || !slices.IsSorted(record.BlockOffsets) ||
+		chunkCount == 0 || !slices.IsSorted(record.ChunkEnds) || int(record.ChunkEnds[chunkCount-1]) != blockCount {
+		return nil, fmt.Errorf("%w: inconsistent block index with blockCount=%d chunkCount=%d", ErrMalformed, blockCount, chunkCount)
+	}
+	decoded := &summary{blocks: record.Blocks, blockOffsets: record.BlockOffsets, chunkEnds: record.ChunkEnds}
+	decoded.filter = xorfilter.BinaryFuse[uint16]{
+		Seed:               record.FilterSeed,
+		SegmentLength:      length,
+		SegmentLengthMask:  length - 1,
+		SegmentCount:       count,
+		SegmentCountLength: count * length,
+		Fingerprints:       make([]uint16, fingerprintCount),
+	}
+	_, err := binary.Decode(record.Fingerprints, binary.LittleEndian, decoded.filter.Fingerprints)
+	return decoded, err
+}
+
+// unwrapRecord verifies the envelope of value and decodes its payload into record.
+func unwrapRecord(value []byte, record interface{ UnmarshalMsg([]byte) ([]byte, error) }) error {
+	payload, err := envelope.Unwrap(formatVersion, value)
+	if err != nil {
+		return err
+	}
+	if _, err := record.UnmarshalMsg(payload); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return nil
+}
+
+func (s *summary) getBlockCount() int { return len(s.blocks.Ends) }
+
+// findChunk returns the index of the chunk that holds the block at blockIndex, and the range of that chunk's blocks.
+func (s *summary) findChunk(blockIndex int) (chunkIndex, firstBlock, endBlock int) {
+	chunkIndex, _ = slices.BinarySearch(s.chunkEnds, uint32(blockIndex)+1)
+	if chunkIndex > 0 {
+		firstBlock = int(s.chunkEnds[chunkIndex-1])
+	}
+	return chunkIndex, firstBlock, int(s.chunkEnds[chunkIndex])
+}

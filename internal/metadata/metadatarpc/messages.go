@@ -1,0 +1,175 @@
+// Package metadatarpc defines the protocol of metadata servers, and routes requests to the owners of shards.
+package metadatarpc
+
+import (
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Request Reply Write WriteDetails Outcome Lookup List PartList Scan Entry Page RelayRequest
+//msgp:replace clustermap.Version with:uint64
+//msgp:replace clustermap.ClusterTime with:int64
+//msgp:replace clustermap.ShardID with:uint16
+//msgp:replace clustermap.BucketID with:uint32
+//msgp:replace clustermap.IncarnationID with:uint64
+//msgp:limit arrays:65536
+
+// Request is one operation at an owner. Exactly one of its pointers is set.
+type Request struct {
+	// MapVersion is the sender's. An owner that lacks something waits for this version before it refuses.
+	MapVersion clustermap.Version
+	// Bucket and Key select the shard of Write, Lookup and PartList.
+	Bucket clustermap.BucketID
+	Key    string
+	// Shards selects the shards of List and Scan.
+	Shards   []clustermap.ShardID
+	Write    *Write
+	Lookup   *Lookup
+	List     *List
+	PartList *PartList
+	Scan     *Scan
+}
+
+// Reply answers a Request.
+type Reply struct {
+	Outcome
+	// MapVersion is the owner's.
+	MapVersion clustermap.Version
+	// Object is the encoded object.Object that a Lookup found.
+	Object []byte `msg:",limit=67108864"`
+	Page   *Page
+}
+
+// Status is the result of a Request. The values of final statuses are part of the stored format.
+type Status uint8
+
+// Operation is the kind of a Write.
+type Operation uint8
+
+// The operations.
+const (
+	OperationPut Operation = iota + 1
+	OperationDelete
+	OperationCopyInPlace // Replaces the headers and dates of the current version.
+	OperationRefuse      // Records Details.Refusal, unless the request already has an outcome. It accepts clustermap.NoBucket.
+	OperationCreateUpload
+	OperationPutPart
+	OperationCompleteUpload
+	OperationAbortUpload
+)
+
+// Write is a client's mutation of one key.
+type Write struct {
+	Operation Operation
+	// Stamp is the cluster time at which the request reached the gateway (R16).
+	Stamp         clustermap.ClusterTime
+	Administrator bool
+	Conditions    object.Conditions
+	// Object is the content to store. Its Creator identifies the request for every operation.
+	Object object.Object
+	// Details is nil for OperationPut and OperationDelete.
+	Details *WriteDetails
+}
+
+// WriteDetails holds the parameters of copies and multipart uploads.
+type WriteDetails struct {
+	UploadID         string
+	PartNumber       int32
+	Parts            []object.CompletedPart
+	SourceConditions object.ReadConditions
+	KeepHeaders      bool
+	Refusal          Status
+}
+
+// Outcome is the answer to a Write. It is stored with the decision, and repeated for retries (R15).
+type Outcome struct {
+	Status   Status
+	Result   object.WriteResult
+	UploadID string
+}
+
+// Lookup reads the current version of a key.
+type Lookup struct{}
+
+// List reads the first Limit entries of Request.Shards, with the meaning of object.ListInput.
+type List struct {
+	Prefix        string
+	Delimiter     string
+	After         string
+	AfterUploadID string
+	Uploads       bool
+	Limit         int
+	// Administrative makes the owner wait for Request.MapVersion, and answer whatever the bucket's state.
+	Administrative bool
+}
+
+// PartList reads an upload and the first Limit of its parts after AfterNumber.
+type PartList struct {
+	UploadID    string
+	AfterNumber int32
+	Limit       int
+}
+
+// Scan reads the first Limit entries of one shard after Cursor, which is empty at the start.
+type Scan struct {
+	Cursor []byte
+	Limit  int
+}
+
+// Page is the answer to a List, PartList or Scan.
+type Page struct {
+	Truncated   bool
+	ListEntries []object.ListEntry
+	Upload      object.Upload
+	Parts       []object.Part
+	Entries     []Entry
+	Cursor      []byte
+}
+
+// Entry is an object, an upload (UploadID is set) or a part (PartNumber is set too).
+type Entry struct {
+	Bucket     clustermap.BucketID
+	Key        string
+	UploadID   string
+	PartNumber int32
+	// Object has only ModifiedAt, WrittenAt and Attributes for an upload.
+	Object object.Object
+}
+
+// RelayRequest asks a metadata server to pass Request to Owner.
+type RelayRequest struct {
+	Owner   clustermap.IncarnationID
+	Request Request
+}
+
+// Statistics describes a metadata server. Its counters start at process start.
+type Statistics struct {
+	Incarnation   clustermap.IncarnationID
+	MapVersion    clustermap.Version
+	ServingShards int
+	FenceCount    uint64
+	WriteCount    uint64
+	ReadCount     uint64
+	RefusedCount  uint64
+	ReplayedCount uint64
+	RelayedCount  uint64
+	// BatchCount, LogBytes and FenceCheckCount start with the incarnation.
+	BatchCount      uint64
+	LogBytes        uint64
+	FenceCheckCount uint64
+	WaitingRequests int
+	UnflushedBytes  uint64
+	IndexEntries    int64
+	IndexRuns       int64
+	IndexBytes      int64
+	// HotKeys is in descending order of rate.
+	HotKeys []HotKey
+}
+
+// HotKey is a key and its estimated recent rate of requests.
+type HotKey struct {
+	Bucket            clustermap.BucketID
+	Key               string
+	RequestsPerSecond float64
+}

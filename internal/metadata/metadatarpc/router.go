@@ -1,0 +1,221 @@
+package metadatarpc
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// firstAttemptTimeout is enforced by the transport, so the common case needs no timer.
+	firstAttemptTimeout = 400 * time.Millisecond
+	// LaterAttemptTimeout limits an attempt that also watches the map for a new owner.
+	LaterAttemptTimeout = 2 * time.Second
+	mapPollInterval     = 50 * time.Millisecond
+	minRetryDelay       = 4 * time.Millisecond
+	maxRetryDelay       = 64 * time.Millisecond
+	maxHeldRequests     = 16384
+	relayCount          = 2
+	broadcastFanOut     = 64
+)
+
+var (
+	errNoOwner      = errors.New("the shard has no owner")
+	errOwnerChanged = errors.New("the shard moved during the call")
+	errNotServing   = errors.New("the owner is not serving the shard, or is overloaded")
+)
+
+// Router sends requests to the owners of shards, and holds them through
+// handoffs. Every resend of a Write carries the same request ID.
+type Router struct {
+	endpoint     rpc.Endpoint
+	watcher      clustermap.Watcher
+	reachability reachability
+	heldCount    atomic.Int64
+	retryCount   atomic.Uint64
+}
+
+// NewRouter returns a Router. watcher must know a map before the first call.
+func NewRouter(endpoint rpc.Endpoint, watcher clustermap.Watcher) *Router {
+	return &Router{endpoint: endpoint, watcher: watcher, reachability: reachability{runtime: endpoint.Runtime}}
+}
+
+// GetCounts returns the number of requests being held, and the number of resends so far.
+func (r *Router) GetCounts() (heldCount int64, retryCount uint64) {
+	return r.heldCount.Load(), r.retryCount.Load()
+}
+
+// GetUnreachableOwners returns the owners whose direct calls keep failing.
+func (r *Router) GetUnreachableOwners() []clustermap.IncarnationID {
+	return r.reachability.listUnreachable()
+}
+
+// Call sends request to the owner of shard until it gets a status other than
+// StatusRetry and StatusOverloaded. At deadline it returns object.ErrUnavailable.
+func (r *Router) Call(shard clustermap.ShardID, request *Request, deadline time.Duration) (reply *Reply, err error) {
+	err = r.retryUntil(deadline, func(first bool) (err error) {
+		reply, err = r.callOwner(shard, request, first)
+		return err
+	})
+	return reply, err
+}
+
+// Broadcast covers every shard with one call per owner. buildRequest receives
+// the shards of one call, and may be called concurrently.
+func (r *Router) Broadcast(buildRequest func(shards []clustermap.ShardID) *Request, deadline time.Duration) ([]*Reply, error) {
+	var replies []*Reply
+	answered := make([]bool, len(r.watcher.GetMap().Shards))
+	err := r.retryUntil(deadline, func(first bool) error {
+		groups := groupShardsByOwner(r.watcher.GetMap(), answered)
+		groupReplies := make([]*Reply, len(groups))
+		err := sched.RunParallel(r.endpoint.Runtime, len(groups), broadcastFanOut, func(index int) (err error) {
+			groupReplies[index], err = r.callOwner(groups[index][0], buildRequest(groups[index]), first)
+			return err
+		})
+		for index, reply := range groupReplies {
+			if reply != nil {
+				replies = append(replies, reply)
+				for _, shard := range groups[index] {
+					answered[shard] = true
+				}
+			}
+		}
+		return err
+	})
+	return replies, err
+}
+
+func groupShardsByOwner(current *clustermap.Map, excluded []bool) [][]clustermap.ShardID {
+	var groups [][]clustermap.ShardID
+	for shard, assignment := range current.Shards {
+		if excluded[shard] {
+			continue
+		}
+		index := slices.IndexFunc(groups, func(group []clustermap.ShardID) bool { return current.Shards[group[0]].Owner == assignment.Owner })
+		if index < 0 {
+			index, groups = len(groups), append(groups, nil)
+		}
+		groups[index] = append(groups[index], clustermap.ShardID(shard))
+	}
+	return groups
+}
+
+func (r *Router) retryUntil(deadline time.Duration, attempt func(first bool) error) error {
+	err := attempt(true)
+	if err == nil {
+		return nil
+	}
+	defer r.heldCount.Add(-1)
+	if r.heldCount.Add(1) > maxHeldRequests {
+		return fmt.Errorf("%w: %d requests already wait for owners: %w", object.ErrUnavailable, maxHeldRequests, err)
+	}
+	runtime := r.endpoint.Runtime
+	for delay := minRetryDelay; err != nil; delay = min(2*delay, maxRetryDelay) {
+		if runtime.Now() >= deadline {
+			return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+		}
+		r.watcher.RequestRefresh()
+		runtime.Sleep(delay/2 + time.Duration(runtime.Random()%uint64(delay/2)))
+		r.retryCount.Add(1)
+		err = attempt(false)
+	}
+	return nil
+}
+
+// callOwner makes one attempt. It returns an error if the request should be sent again.
+func (r *Router) callOwner(shard clustermap.ShardID, request *Request, first bool) (reply *Reply, err error) {
+	current := r.watcher.GetMap()
+	owner := current.FindMember(current.Shards[shard].Owner)
+	if owner == nil {
+		return nil, errNoOwner
+	}
+	request.MapVersion = current.Version
+	if first && !r.reachability.isFailing(owner.Incarnation) {
+		reply, err = selectMethod(request).Call(r.endpoint, owner.Address, firstAttemptTimeout, request)
+		r.reachability.recordResult(owner.Incarnation, err)
+	} else {
+		reply, err = r.callWhileOwner(current, owner, shard, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if reply.Status == StatusRetry || reply.Status == StatusOverloaded {
+		return nil, errNotServing
+	}
+	return reply, nil
+}
+
+func selectMethod(request *Request) rpc.Method[Request, Reply] {
+	if request.Write == nil && request.Lookup == nil {
+		return Execute.WithLane(rpc.LaneData)
+	}
+	return Execute
+}
+
+// callWhileOwner sends request to owner, and through other members as well if
+// direct calls fail. It stops waiting once a map moves shard.
+func (r *Router) callWhileOwner(current *clustermap.Map, owner *clustermap.Member, shard clustermap.ShardID, request *Request) (*Reply, error) {
+	relays := r.selectRelays(current, owner)
+	attempt := rpc.NewRace[Reply](r.endpoint.Runtime, 1+len(relays))
+	for _, relay := range relays {
+		Relay.Send(r.endpoint, relay.Address, LaterAttemptTimeout, &RelayRequest{Owner: owner.Incarnation, Request: *request}, attempt.ReceiveReply)
+	}
+	selectMethod(request).Send(r.endpoint, owner.Address, LaterAttemptTimeout, request, func(reply *Reply, err error) {
+		r.reachability.recordResult(owner.Incarnation, err)
+		attempt.ReceiveReply(reply, err)
+	})
+	for !attempt.Done.Wait(mapPollInterval) {
+		r.watcher.RequestRefresh()
+		if r.watcher.GetMap().Shards[shard].Owner != owner.Incarnation {
+			return nil, errOwnerChanged
+		}
+	}
+	return attempt.Reply, attempt.Err
+}
+
+// selectRelays returns the members to relay through, if direct calls to owner
+// fail. There are two, so that one that is dead or shares the fault costs no timeout.
+func (r *Router) selectRelays(current *clustermap.Map, owner *clustermap.Member) (relays []*clustermap.Member) {
+	if !r.reachability.needsRelay(owner.Incarnation) {
+		return nil
+	}
+	start := int(r.endpoint.Runtime.Random() % uint64(len(current.Members)))
+	for offset := range current.Members {
+		member := &current.Members[(start+offset)%len(current.Members)]
+		if len(relays) < relayCount && member != owner && !r.reachability.isFailing(member.Incarnation) {
+			relays = append(relays, member)
+		}
+	}
+	return relays
+}
+
+// CheckBucket reports whether bucket has no objects. It succeeds once the owner
+// of every shard has answered under R5 with a map of at least minimumVersion,
+// so every later decision uses such a map.
+func CheckBucket(endpoint rpc.Endpoint, watcher clustermap.Watcher, bucket clustermap.BucketID, minimumVersion clustermap.Version, timeout time.Duration) (empty bool, err error) {
+	deadline := endpoint.Runtime.Now() + timeout
+	if current := watcher.WaitForVersion(minimumVersion, timeout); current == nil || current.Version < minimumVersion {
+		return false, fmt.Errorf("%w: map version %d is not known yet", object.ErrUnavailable, minimumVersion)
+	}
+	replies, err := NewRouter(endpoint, watcher).Broadcast(func(shards []clustermap.ShardID) *Request {
+		return &Request{Bucket: bucket, Shards: shards, List: &List{Limit: 1, Administrative: true}}
+	}, deadline)
+	if err != nil {
+		return false, err
+	}
+	empty = true
+	for _, reply := range replies {
+		if err := reply.Status.GetError(); err != nil {
+			return false, err
+		}
+		empty = empty && len(reply.Page.ListEntries) == 0
+	}
+	return empty, nil
+}

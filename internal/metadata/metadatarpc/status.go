@@ -1,0 +1,88 @@
+package metadatarpc
+
+import (
+	"errors"
+	"fmt"
+
+	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
+)
+
+// The methods of a metadata server.
+var (
+	Execute       = rpc.NewMethod[Request, Reply]("metadata.execute", rpc.LaneInteractive)
+	Relay         = rpc.NewMethod[RelayRequest, Reply]("metadata.relay", rpc.LaneInteractive)
+	GetStatistics = rpc.NewMethod[rpc.Empty, Statistics]("metadata.get_statistics", rpc.LaneInteractive)
+)
+
+// Final statuses, which a client receives.
+const (
+	StatusOK Status = iota + 1
+	StatusNoSuchKey
+	StatusPreconditionFailed
+	StatusSourcePrecondition
+	StatusRequestMismatch
+	StatusCreateOnly
+	StatusConditionRequired
+	StatusNoSuchUpload
+	StatusInvalidPart
+	StatusPartTooSmall
+	StatusTooLarge
+	StatusInvalidRange
+	StatusChecksumMismatch
+	StatusNoSuchCopyBucket
+	StatusBucketExists
+)
+
+// Statuses that record nothing.
+const (
+	// StatusRetry means that the receiver does not serve the shard now, or does not know the outcome.
+	StatusRetry Status = iota + 128
+	// StatusOverloaded means that the owner's queues are full.
+	StatusOverloaded
+	// StatusBucketUnavailable means that the owner's map lacks the bucket or has condemned it.
+	StatusBucketUnavailable
+	// StatusVolumeRejected means that a piece is in a volume that the owner's map lacks or has condemned (R19).
+	StatusVolumeRejected
+	// StatusStampExpired means that the request is too old for its outcome to be known (R16).
+	StatusStampExpired
+)
+
+var refusalErrors = [...]error{
+	StatusNoSuchKey:          object.ErrNoSuchKey,
+	StatusPreconditionFailed: object.ErrPreconditionFailed,
+	StatusSourcePrecondition: object.ErrSourcePrecondition,
+	StatusRequestMismatch:    object.ErrRequestMismatch,
+	StatusCreateOnly:         object.ErrCreateOnly,
+	StatusConditionRequired:  object.ErrConditionRequired,
+	StatusNoSuchUpload:       object.ErrNoSuchUpload,
+	StatusInvalidPart:        object.ErrInvalidPart,
+	StatusPartTooSmall:       object.ErrPartTooSmall,
+	StatusTooLarge:           object.ErrTooLarge,
+	StatusInvalidRange:       object.ErrInvalidRange,
+	StatusChecksumMismatch:   object.ErrChecksumMismatch,
+	StatusNoSuchCopyBucket:   object.ErrNoSuchBucket,
+	StatusBucketExists:       object.ErrBucketExists,
+}
+
+// GetError returns nil for StatusOK, the sentinel of a refusal, or else object.ErrUnavailable.
+func (s Status) GetError() error {
+	switch {
+	case s == StatusOK:
+		return nil
+	case s > StatusOK && int(s) < len(refusalErrors):
+		return refusalErrors[s]
+	default:
+		return fmt.Errorf("%w: the owner answered status %d", object.ErrUnavailable, s)
+	}
+}
+
+// FindRefusal returns the status of the refusal that err wraps.
+func FindRefusal(err error) (Status, bool) {
+	for status, refusal := range refusalErrors {
+		if refusal != nil && errors.Is(err, refusal) {
+			return Status(status), true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,193 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	scanPageSize     = 1000
+	shardConcurrency = 4
+	// MaxListedProblems limits CheckReport.Problems. The counts include every problem.
+	MaxListedProblems = 1000
+)
+
+// CheckReport is the result of CheckPointers, or its progress.
+type CheckReport struct {
+	ShardCount        int   `json:"shard_count"`
+	CheckedShardCount int   `json:"checked_shard_count"`
+	ObjectCount       int64 `json:"object_count"`
+	PartCount         int64 `json:"part_count"`
+	PieceCount        int64 `json:"piece_count"`
+	CheckedBytes      int64 `json:"checked_bytes"`
+	// DegradedCount counts the pieces with fewer than two good copies that are not lost.
+	DegradedCount int64 `json:"degraded_count"`
+	// LostCount counts the pieces whose copies are both damaged.
+	LostCount int64     `json:"lost_count"`
+	Problems  []Problem `json:"problems"`
+}
+
+// Problem is a live piece with fewer than two good copies.
+type Problem struct {
+	Bucket     string `json:"bucket"`
+	Key        string `json:"key"`
+	UploadID   string `json:"upload_id,omitempty"`
+	PartNumber int32  `json:"part_number,omitempty"`
+	Piece      Piece  `json:"piece"`
+}
+
+type pointerCheck struct {
+	*Client
+	concurrency    int
+	reportProgress func(CheckReport)
+	mutex          sync.Mutex
+	report         CheckReport
+}
+
+// pageItem is one piece of an entry in a page.
+type pageItem struct {
+	entry    *metadatarpc.Entry
+	pointer  object.Piece
+	verified Piece
+}
+
+// CheckPointers reads both copies of every piece of every object and part, with
+// about concurrency pieces in progress. It is safe under load, and covers each
+// version that exists throughout the call. reportProgress is called after each page.
+func (c *Client) CheckPointers(concurrency int, reportProgress func(CheckReport)) (CheckReport, error) {
+	current, err := c.ReadMap()
+	if err != nil {
+		return CheckReport{}, err
+	}
+	if err := c.checkStorageResponds(current); err != nil {
+		return CheckReport{ShardCount: len(current.Shards)}, err
+	}
+	var failed atomic.Bool
+	workerCount := min(shardConcurrency, concurrency)
+	check := &pointerCheck{Client: c, concurrency: concurrency / workerCount, reportProgress: reportProgress}
+	check.report = CheckReport{ShardCount: len(current.Shards), Problems: []Problem{}}
+	err = sched.RunParallel(c.Endpoint.Runtime, len(current.Shards), workerCount, func(shard int) error {
+		if failed.Load() {
+			return nil
+		}
+		err := check.checkShard(clustermap.ShardID(shard))
+		failed.CompareAndSwap(false, err != nil)
+		return err
+	})
+	return check.report, err
+}
+
+// checkStorageResponds fails if a server neither answers nor refuses, because each of its pieces would then take a timeout.
+func (c *Client) checkStorageResponds(current *clustermap.Map) error {
+	return sched.RunParallel(c.Endpoint.Runtime, len(current.StorageServers), probeConcurrency, func(index int) error {
+		server := current.StorageServers[index]
+		if _, err := ProbeNode.Call(c.Endpoint, server.Address, probeTimeout, &rpc.Empty{}); err != nil && !errors.Is(err, rpc.ErrRefused) {
+			return fmt.Errorf("storage server %s does not answer; bring it back or drain it first: %w", server.Name, err)
+		}
+		return nil
+	})
+}
+
+func (c *pointerCheck) checkShard(shard clustermap.ShardID) error {
+	for cursor := []byte(nil); ; {
+		page, items, err := c.readPage(shard, cursor)
+		if err != nil {
+			return err
+		}
+		err = sched.RunParallel(c.Endpoint.Runtime, len(items), c.concurrency, func(index int) (err error) {
+			items[index].verified, err = c.verifyPiece(items[index].pointer)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		failed := slices.DeleteFunc(items, func(item pageItem) bool { return item.verified.countCopies(CopyGood) == 2 })
+		if failed, err = c.selectLive(shard, cursor, page, failed); err != nil {
+			return err
+		}
+		c.recordPage(page, failed)
+		if cursor = page.Cursor; !page.Truncated {
+			return nil
+		}
+	}
+}
+
+func (c *pointerCheck) readPage(shard clustermap.ShardID, cursor []byte) (*metadatarpc.Page, []pageItem, error) {
+	reply, err := c.callOwner(shard, &metadatarpc.Request{Shards: []clustermap.ShardID{shard}, Scan: &metadatarpc.Scan{Cursor: cursor, Limit: scanPageSize}})
+	if err != nil {
+		return nil, nil, err
+	}
+	var items []pageItem
+	for index := range reply.Page.Entries {
+		entry := &reply.Page.Entries[index]
+		for _, pointer := range entry.Object.Pieces {
+			items = append(items, pageItem{entry: entry, pointer: pointer})
+		}
+	}
+	return reply.Page, items, nil
+}
+
+// selectLive reads the key range of checked again, and returns the failed items
+// that are still referenced. The others were deleted or relocated meanwhile.
+func (c *pointerCheck) selectLive(shard clustermap.ShardID, cursor []byte, checked *metadatarpc.Page, failed []pageItem) ([]pageItem, error) {
+	live := map[object.Piece]bool{}
+	for more := len(failed) > 0; more; {
+		page, items, err := c.readPage(shard, cursor)
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range items {
+			live[item.pointer] = true
+		}
+		cursor, more = page.Cursor, page.Truncated && string(page.Cursor) < string(checked.Cursor)
+	}
+	return slices.DeleteFunc(failed, func(item pageItem) bool { return !live[item.pointer] }), nil
+}
+
+func (c *pointerCheck) recordPage(page *metadatarpc.Page, failed []pageItem) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	report := &c.report
+	for _, entry := range page.Entries {
+		if entry.PartNumber != 0 {
+			report.PartCount++
+		} else if entry.UploadID == "" {
+			report.ObjectCount++
+		}
+		report.PieceCount += int64(len(entry.Object.Pieces))
+		report.CheckedBytes += entry.Object.Size
+	}
+	for _, item := range failed {
+		if item.verified.countCopies(CopyDamaged) == 2 {
+			report.LostCount++
+		} else {
+			report.DegradedCount++
+		}
+		if len(report.Problems) < MaxListedProblems {
+			report.Problems = append(report.Problems, Problem{
+				Bucket: getBucketName(c.Watcher.GetMap(), item.entry.Bucket), Key: item.entry.Key,
+				UploadID: item.entry.UploadID, PartNumber: item.entry.PartNumber, Piece: item.verified,
+			})
+		}
+	}
+	if !page.Truncated {
+		report.CheckedShardCount++
+	}
+	c.reportProgress(*report)
+}
+
+func getBucketName(current *clustermap.Map, id clustermap.BucketID) string {
+	if bucket := current.FindBucket(id); bucket != nil {
+		return bucket.Name
+	}
+	return ""
+}

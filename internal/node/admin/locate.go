@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/extent"
+)
+
+// The states of a Copy.
+const (
+	CopyGood        = "good"
+	CopyDamaged     = "damaged"
+	CopyUnreachable = "unreachable"
+)
+
+// Location names a key's owner, and its current version if it has one.
+type Location struct {
+	Bucket  string             `json:"bucket"`
+	Key     string             `json:"key"`
+	Shard   clustermap.ShardID `json:"shard"`
+	Owner   string             `json:"owner"`
+	Epoch   clustermap.Version `json:"epoch"`
+	Version *Version           `json:"version"`
+}
+
+// Version is the current version of a key.
+type Version struct {
+	ETag       string    `json:"etag"`
+	SizeBytes  int64     `json:"size_bytes"`
+	ModifiedAt time.Time `json:"modified_at"`
+	RequestID  string    `json:"request_id"`
+	Pieces     []Piece   `json:"pieces"`
+}
+
+// Piece is a verified pointer.
+type Piece struct {
+	Volume      clustermap.VolumeID `json:"volume"`
+	Extent      string              `json:"extent"`
+	Offset      int64               `json:"offset"`
+	LengthBytes int64               `json:"length_bytes"`
+	Copies      [2]Copy             `json:"copies"`
+}
+
+// Copy is the state of a Piece on one storage server.
+type Copy struct {
+	Server string `json:"server"`
+	State  string `json:"state"`
+	Error  string `json:"error,omitempty"`
+}
+
+// Locate asks the owner of key for its current version, and reads both copies of each piece.
+func (c *Client) Locate(bucketName, key string) (*Location, error) {
+	bucket, current, err := c.FindBucket(bucketName)
+	if err != nil {
+		return nil, err
+	}
+	location := &Location{Bucket: bucketName, Key: key, Shard: current.GetShardID(bucket.ID, key)}
+	reply, err := c.callOwner(location.Shard, &metadatarpc.Request{Bucket: bucket.ID, Key: key, Lookup: &metadatarpc.Lookup{}})
+	current = c.Watcher.GetMap()
+	shard := current.Shards[location.Shard]
+	location.Owner, location.Epoch = getMemberName(current, shard.Owner), shard.Epoch
+	if errors.Is(err, object.ErrNoSuchKey) {
+		return location, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("ask owner %q: %w", location.Owner, err)
+	}
+	var found object.Object
+	if _, err := found.UnmarshalMsg(reply.Object); err != nil {
+		return nil, fmt.Errorf("decode the version of %q: %w", key, err)
+	}
+	location.Version = &Version{
+		ETag: found.ETag.String(), SizeBytes: found.Size, ModifiedAt: time.UnixMilli(found.ModifiedAt).UTC(),
+		RequestID: hex.EncodeToString(found.Creator.ID[:]), Pieces: make([]Piece, len(found.Pieces)),
+	}
+	return location, sched.RunParallel(c.Endpoint.Runtime, len(found.Pieces), 4, func(index int) (err error) {
+		location.Version.Pieces[index], err = c.verifyPiece(found.Pieces[index])
+		return err
+	})
+}
+
+func getMemberName(current *clustermap.Map, incarnation clustermap.IncarnationID) string {
+	if member := current.FindMember(incarnation); member != nil {
+		return member.Name
+	}
+	return ""
+}
+
+func (c *Client) verifyPiece(pointer object.Piece) (Piece, error) {
+	piece := Piece{Volume: pointer.Volume, Extent: fmt.Sprintf("%016x", pointer.Extent), Offset: pointer.Offset, LengthBytes: pointer.Length}
+	copies, err := c.Data.VerifyPiece(pointer)
+	if errors.Is(err, extent.ErrGone) {
+		copies[0].Err, copies[1].Err = err, err
+	} else if err != nil {
+		return piece, err
+	}
+	for index, status := range copies {
+		piece.Copies[index] = Copy{Server: status.Server, State: CopyGood}
+		if status.Err != nil {
+			piece.Copies[index].State, piece.Copies[index].Error = CopyUnreachable, status.Err.Error()
+		}
+		if errors.Is(status.Err, extent.ErrCorrupt) || errors.Is(status.Err, extent.ErrGone) {
+			piece.Copies[index].State = CopyDamaged
+		}
+	}
+	return piece, nil
+}
+
+func (p *Piece) countCopies(state string) (count int) {
+	for _, replica := range p.Copies {
+		if replica.State == state {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,197 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"tenure/internal/node/datadir"
+)
+
+const fileHeader = "# Tenure cluster configuration. Every node uses the same file. It holds secrets: keep it at mode 0600.\n\n"
+
+// Load reads and validates the file at path, or FileName in it if path is a
+// directory. Relative paths in the file are resolved against the file's directory.
+func Load(path string) (*Config, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, FileName)
+	}
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the configuration: %w", err)
+	}
+	config, err := Parse(path, document)
+	if err != nil {
+		return nil, err
+	}
+	paths := []*string{&config.S3.CertificateFile, &config.S3.KeyFile}
+	for index := range config.Nodes {
+		paths = append(paths, &config.Nodes[index].DataDirectory)
+	}
+	for _, value := range paths {
+		if *value != "" && !filepath.IsAbs(*value) {
+			*value = filepath.Join(filepath.Dir(path), *value)
+		}
+	}
+	return config, nil
+}
+
+// Parse decodes and validates document. Each line of an error starts with name and a line number, and quotes no secret.
+func Parse(name string, document []byte) (*Config, error) {
+	document = bytes.TrimPrefix(document, []byte("\ufeff"))
+	config := getDefaults()
+	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(config)
+	if err != nil {
+		return nil, describeDecodeError(name, document, err)
+	}
+	lines := indexLines(document)
+	if len(lines) == 0 {
+		return nil, fmt.Errorf("%s:1: the file has no keys; copy the cluster's configuration here, or write a new one with 'tenure init'", name)
+	}
+	var errs []error
+	for _, problem := range config.findProblems() {
+		errs = append(errs, fmt.Errorf("%s:%d: %w", name, findLine(lines, problem.path), problem))
+	}
+	if len(errs) > 0 {
+		return nil, errors.Join(errs...)
+	}
+	return config, nil
+}
+
+// Save validates c and atomically writes it to path with mode 0600.
+func (c *Config) Save(path string) error {
+	var errs []error
+	for _, problem := range c.findProblems() {
+		errs = append(errs, problem)
+	}
+	document, err := toml.Marshal(c)
+	if err := errors.Join(append(errs, err)...); err != nil {
+		return err
+	}
+	return datadir.WriteFile(path, append([]byte(fileHeader), document...))
+}
+
+func describeDecodeError(name string, document []byte, err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var errs []error
+		for _, unknownKey := range unknown.Errors {
+			line, _ := unknownKey.Position()
+			key := unknownKey.Key()
+			parent, depth := findType(key)
+			errs = append(errs, fmt.Errorf("%s:%d: unknown key %q; remove it or use one of: %s", name, line, strings.Join(key[:min(depth+1, len(key))], "."), listKeys(parent)))
+		}
+		return errors.Join(errs...)
+	}
+	invalid, ok := errors.AsType[*toml.DecodeError](err)
+	if !ok {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	line, column := invalid.Position()
+	// The decoder reports only the first byte of a multi-byte character.
+	if character := getCharacter(document, line, column); character > unicode.MaxASCII && character != utf8.RuneError {
+		return fmt.Errorf("%s:%d: unexpected character %#U at column %d; replace it with an ASCII space, quote or letter", name, line, character, column)
+	}
+	if expected, depth := findType(invalid.Key()); depth > 0 && depth == len(invalid.Key()) {
+		if example := describeType(expected); example != "" {
+			return fmt.Errorf("%s:%d: %s: expected %s, given once (%w)", name, line, strings.Join(invalid.Key(), "."), example, err)
+		}
+	}
+	return fmt.Errorf("%s:%d: invalid syntax at column %d (%w); write UTF-8 lines of the form key = \"value\"", name, line, column, err)
+}
+
+// getCharacter returns the character at a line and byte column, both counted from 1, or utf8.RuneError.
+func getCharacter(document []byte, line, column int) rune {
+	lines := bytes.Split(document, []byte("\n"))
+	if line < 1 || line > len(lines) || column < 1 || column > len(lines[line-1]) {
+		return utf8.RuneError
+	}
+	character, _ := utf8.DecodeRune(lines[line-1][column-1:])
+	return character
+}
+
+// findType returns the type of the longest known prefix of key, and that prefix's length.
+func findType(key toml.Key) (current reflect.Type, depth int) {
+	current = reflect.TypeFor[Config]()
+	for ; depth < len(key) && current.Kind() == reflect.Struct; depth++ {
+		fields := reflect.VisibleFields(current)
+		index := slices.IndexFunc(fields, func(field reflect.StructField) bool { return strings.EqualFold(getKeyName(field), key[depth]) })
+		if index < 0 {
+			break
+		}
+		if current = fields[index].Type; current.Kind() == reflect.Slice {
+			current = current.Elem()
+		}
+	}
+	return current, depth
+}
+
+func getKeyName(field reflect.StructField) string {
+	name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+	return name
+}
+
+func listKeys(table reflect.Type) string {
+	var names []string
+	if table.Kind() == reflect.Struct {
+		for field := range table.Fields() {
+			names = append(names, getKeyName(field))
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func describeType(value reflect.Type) string {
+	switch {
+	case value == reflect.TypeFor[Duration]():
+		return `a quoted duration such as "2s"`
+	case value == reflect.TypeFor[ByteSize]():
+		return `a quoted size such as "256MiB"`
+	}
+	return map[reflect.Kind]string{reflect.String: "a quoted string", reflect.Int: "an integer without quotes", reflect.Bool: "true or false without quotes"}[value.Kind()]
+}
+
+// indexLines maps the path of each table and key of a valid document, such as "node.2.address", to its line.
+func indexLines(document []byte) map[string]int {
+	lines, tableCounts, table := map[string]int{}, map[string]int{}, ""
+	var parser unstable.Parser
+	parser.Reset(document)
+	line, offset := 1, 0
+	for parser.NextExpression() {
+		expression := parser.Expression()
+		var parts []string
+		for keys := expression.Key(); keys.Next(); {
+			parts = append(parts, string(keys.Node().Data))
+			keyOffset := int(keys.Node().Raw.Offset)
+			line, offset = line+bytes.Count(document[offset:keyOffset], []byte("\n")), keyOffset
+		}
+		path := strings.ToLower(strings.Join(parts, "."))
+		if expression.Kind == unstable.KeyValue {
+			lines[strings.TrimPrefix(table+"."+path, ".")] = line
+			continue
+		}
+		if table = path; expression.Kind == unstable.ArrayTable {
+			table = fmt.Sprintf("%s.%d", path, tableCounts[path])
+			tableCounts[path]++
+		}
+		lines[table] = line
+	}
+	return lines
+}
+
+// findLine returns the line of path, or else of the nearest table that contains it.
+func findLine(lines map[string]int, path string) int {
+	for lines[path] == 0 && strings.Contains(path, ".") {
+		path = path[:strings.LastIndexByte(path, '.')]
+	}
+	return max(lines[path], 1)
+}

@@ -1,0 +1,155 @@
+// Package role assembles the protocol components of each role. Real processes
+// and the simulator share it, so it takes every source of I/O as a parameter.
+// A backend server is one component: see package replication.
+package role
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
+	"tenure/internal/controller"
+	controllerclient "tenure/internal/controller/client"
+	"tenure/internal/gateway"
+	"tenure/internal/metadata"
+	"tenure/internal/metadata/breaker"
+	"tenure/internal/metadata/collector"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/storage"
+	"tenure/internal/storage/extent"
+)
+
+// renewalsPerLease is how many batches an idle owner commits within one lease.
+const renewalsPerLease = 8
+
+// Environment is a node's identity and its access to the cluster.
+type Environment struct {
+	Endpoint rpc.Endpoint
+	Backend  backend.Backend
+	Node     clustermap.Node
+	Logger   *slog.Logger
+}
+
+// Options holds the tunables of every component.
+type Options struct {
+	Watcher          mapstore.Options
+	Controller       controller.Options
+	ControllerClient controllerclient.Options
+	Metadata         metadata.Options
+	Storage          storage.Options
+	Extent           extent.Options
+	Gateway          gateway.Options
+	Collector        collector.Options
+}
+
+// GetDefaultOptions returns the production options.
+func GetDefaultOptions() Options {
+	return Options{
+		Watcher:          mapstore.GetDefaultOptions(),
+		Controller:       controller.GetDefaultOptions(),
+		ControllerClient: controllerclient.GetDefaultOptions(),
+		Metadata:         metadata.GetDefaultOptions(),
+		Storage:          storage.GetDefaultOptions(),
+		Extent:           extent.GetDefaultOptions(),
+		Gateway:          gateway.GetDefaultOptions(),
+		Collector:        collector.GetDefaultOptions(),
+	}
+}
+
+// SetLeaseDuration sets the lease, and the renewal interval that depends on it.
+func (o *Options) SetLeaseDuration(duration time.Duration) {
+	o.Controller.LeaseDuration = duration
+	o.Metadata.Log.RenewalInterval = duration / renewalsPerLease
+}
+
+// SetRetryWindow sets how long the outcomes of object and bucket operations are kept (P4).
+func (o *Options) SetRetryWindow(window time.Duration) {
+	o.Metadata.RetryWindow = window
+	o.Controller.OutcomeRetention = window
+}
+
+// Follower follows the cluster map and can call the controller. Every role in this package has one.
+type Follower struct {
+	Watcher          *mapstore.Watcher
+	ControllerClient *controllerclient.Client
+}
+
+// StartFollower starts a Follower that runs until ctx is canceled.
+func StartFollower(ctx context.Context, environment Environment, options Options) Follower {
+	return newFollower(environment, mapstore.NewWatcher(ctx, environment.Endpoint.Runtime, environment.Backend, options.Watcher, environment.Logger), options)
+}
+
+func newFollower(environment Environment, watcher *mapstore.Watcher, options Options) Follower {
+	return Follower{Watcher: watcher, ControllerClient: controllerclient.New(environment.Endpoint, watcher, options.ControllerClient, environment.Logger)}
+}
+
+// Metadata is a running metadata server.
+type Metadata struct {
+	Follower
+	Server     *metadata.Server
+	Controller *controller.Controller
+	Collector  *collector.Collector
+}
+
+// StartMetadata starts an owner, a controller candidate and a collector, which run until ctx is canceled.
+func StartMetadata(ctx context.Context, environment Environment, options Options) *Metadata {
+	store := breaker.New(environment.Endpoint, environment.Backend, environment.Logger)
+	environment.Backend = store
+	started := &Metadata{Follower: StartFollower(ctx, environment, options)}
+	store.Start(ctx, started.Watcher, environment.Node.Name)
+	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
+	started.Server = metadata.Start(ctx, metadata.Dependencies{
+		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher, Logger: environment.Logger,
+	}, options.Metadata)
+	started.Controller = controller.Start(ctx, controller.Dependencies{
+		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
+		Node: environment.Node, Owner: started.Server, Logger: environment.Logger,
+	}, options.Controller)
+	// Relocation reads each body once.
+	options.Extent.CacheBytes, options.Extent.MayUseHeadroom = 0, true
+	started.Collector = collector.Start(ctx, collector.Dependencies{
+		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Controller: started.Controller,
+		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger),
+		Name: environment.Node.Name, Logger: environment.Logger,
+	}, options.Collector)
+	return started
+}
+
+// Storage is a running storage server.
+type Storage struct {
+	Follower
+	Server *storage.Server
+}
+
+// StartStorage starts a storage server on disk, which runs until ctx is canceled.
+func StartStorage(ctx context.Context, environment Environment, disk storage.Disk, options Options) *Storage {
+	started := &Storage{Follower: StartFollower(ctx, environment, options)}
+	started.Server = storage.Start(ctx, storage.Dependencies{
+		Endpoint: environment.Endpoint, Watcher: started.Watcher, Disk: disk, Name: environment.Node.Name, Logger: environment.Logger,
+	}, options.Storage)
+	started.ControllerClient.StartStorageRegistration(ctx, environment.Node)
+	return started
+}
+
+// Gateway is a running gateway, without its S3 front end.
+type Gateway struct {
+	Follower
+	Data  *extent.Client
+	Store *gateway.Gateway
+}
+
+// StartGateway starts a gateway, which runs until ctx is canceled.
+func StartGateway(ctx context.Context, environment Environment, options Options) *Gateway {
+	watcher := mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, options.Watcher, environment.Logger)
+	started := &Gateway{Follower: newFollower(environment, watcher, options)}
+	started.Data = extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger)
+	started.Store = gateway.New(gateway.Dependencies{
+		Endpoint: environment.Endpoint, Watcher: started.Watcher, Data: started.Data, Buckets: started.ControllerClient,
+	}, options.Gateway)
+	started.ControllerClient.StartGatewayRegistration(ctx, environment.Node, started.Store.GetUnreachableOwners)
+	collector.StartUploadReports(ctx, environment.Endpoint, started.Watcher, started.Data.GetStreamingVolumes, options.Collector, environment.Logger)
+	return started
+}

@@ -1,0 +1,131 @@
+package rpc
+
+import (
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/sched"
+)
+
+// Attachment carries bulk bytes beside a message without encoding or copying
+// them. Embed it in a request or reply type with the tag `msg:"-"`. The sender
+// keeps its reference to Data, and the receiver owns a new one.
+type Attachment struct{ Data *buffer.Buffer }
+
+func (a *Attachment) getAttachment() *Attachment { return a }
+
+type attachmentCarrier interface{ getAttachment() *Attachment }
+
+// Empty is a request or reply with no fields.
+type Empty struct{}
+
+// MarshalMsg implements msgp.Marshaler.
+func (*Empty) MarshalMsg(data []byte) ([]byte, error) { return data, nil }
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (*Empty) UnmarshalMsg(data []byte) ([]byte, error) { return data, nil }
+
+type codec interface {
+	msgp.Marshaler
+	msgp.Unmarshaler
+}
+
+// Method is a typed remote procedure. *Request and *Reply must have msgp methods.
+type Method[Request, Reply any] struct {
+	name string
+	id   MethodID
+	lane Lane
+}
+
+// NewMethod declares a method. name is part of the wire format.
+func NewMethod[Request, Reply any](name string, lane Lane) Method[Request, Reply] {
+	_, _ = any(new(Request)).(codec), any(new(Reply)).(codec) // Panics at start-up if a codec is missing.
+	return Method[Request, Reply]{name: name, id: MethodID(crc32.ChecksumIEEE([]byte(name))), lane: lane}
+}
+
+// WithLane returns the same method, sent on lane.
+func (m Method[Request, Reply]) WithLane(lane Lane) Method[Request, Reply] {
+	m.lane = lane
+	return m
+}
+
+// Send starts a call without blocking. done follows the rules of Call.Done.
+func (m Method[Request, Reply]) Send(endpoint Endpoint, address string, timeout time.Duration, request *Request, done func(*Reply, error)) {
+	endpoint.Transport.Send(Call{
+		Address: address, Method: m.id, Lane: m.lane, Timeout: timeout,
+		Message: any(request).(codec), Attachment: getAttachedData(request),
+		Done: func(message []byte, attachment *buffer.Buffer, err error) {
+			if err != nil {
+				done(nil, fmt.Errorf("call %s at %s: %w", m.name, address, err))
+				return
+			}
+			done(decodeMessage[Reply](message, attachment))
+		},
+	})
+}
+
+// Call sends request and waits for the reply.
+func (m Method[Request, Reply]) Call(endpoint Endpoint, address string, timeout time.Duration, request *Request) (reply *Reply, err error) {
+	done := endpoint.Runtime.NewSignal()
+	m.Send(endpoint, address, timeout, request, func(received *Reply, callErr error) {
+		reply, err = received, callErr
+		done.Notify()
+	})
+	done.Wait(sched.Forever)
+	return reply, err
+}
+
+// HandleInline registers a handler that runs on a transport goroutine and must
+// not block. It calls respond once, at any time and from any goroutine.
+func (m Method[Request, Reply]) HandleInline(endpoint Endpoint, handler func(request *Request, respond func(*Reply, error))) {
+	endpoint.Transport.Handle(m.id, func(message []byte, attachment *buffer.Buffer, responder Responder) {
+		request, err := decodeMessage[Request](message, attachment)
+		if err != nil {
+			responder.Respond(nil, nil, err)
+			return
+		}
+		handler(request, func(reply *Reply, err error) {
+			if err != nil {
+				responder.Respond(nil, nil, err)
+				return
+			}
+			responder.Respond(any(reply).(codec), getAttachedData(reply), nil)
+		})
+	})
+}
+
+// Handle registers a handler that runs in its own goroutine and may block. A
+// reply's attachment is released after it is sent.
+func (m Method[Request, Reply]) Handle(endpoint Endpoint, handler func(request *Request) (*Reply, error)) {
+	m.HandleInline(endpoint, func(request *Request, respond func(*Reply, error)) {
+		endpoint.Runtime.Go(func() {
+			reply, err := handler(request)
+			respond(reply, err)
+			if err == nil {
+				getAttachedData(reply).Release()
+			}
+		})
+	})
+}
+
+func getAttachedData(message any) *buffer.Buffer {
+	if carrier, ok := message.(attachmentCarrier); ok {
+		return carrier.getAttachment().Data
+	}
+	return nil
+}
+
+func decodeMessage[Message any](encoded []byte, attachment *buffer.Buffer) (*Message, error) {
+	message := new(Message)
+	if _, err := any(message).(codec).UnmarshalMsg(encoded); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", message, err)
+	}
+	if carrier, ok := any(message).(attachmentCarrier); ok {
+		carrier.getAttachment().Data = attachment
+	}
+	return message, nil
+}

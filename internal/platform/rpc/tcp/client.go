@@ -1,0 +1,233 @@
+package tcp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	maxCallTimeout = 365 * 24 * time.Hour
+	// A scan for expired calls is followed by a pause of at least minScanInterval
+	// plus scanIntervalPerCall for each pending call, which bounds its CPU share.
+	minScanInterval     = time.Millisecond
+	scanIntervalPerCall = time.Microsecond
+	// saturationRate is the rate of requests per second at which a connection's writes are maxWriteInterval apart.
+	saturationRate   = 6000
+	maxWriteInterval = time.Millisecond
+)
+
+// peer is the sequence of connections to one address on one lane.
+type peer struct {
+	transport *Transport
+	address   string
+	current   atomic.Pointer[clientConnection]
+}
+
+// send queues call on the current connection, and starts one if there is none.
+// A call waits out the redial delay instead of receiving an earlier error, so
+// rpc.ErrRefused always describes a dial that failed after the call started.
+func (p *peer) send(call *rpc.Call) error {
+	for p.transport.ctx.Err() == nil {
+		connection := p.current.Load()
+		var redialTime time.Duration
+		if connection != nil {
+			if open, err := connection.startCall(call); open {
+				return err
+			}
+			redialTime = connection.redialTime
+		}
+		next := newClientConnection(p.transport, p.address)
+		if p.current.CompareAndSwap(connection, next) {
+			open, err := next.startCall(call)
+			go next.run(redialTime)
+			if open {
+				return err
+			}
+		}
+	}
+	return errClosed
+}
+
+type pendingCall struct {
+	deadline time.Duration
+	done     func(message []byte, attachment *buffer.Buffer, err error)
+}
+
+// clientConnection sends requests and receives their replies. Its one timer
+// expires calls and closes the connection when it is idle.
+type clientConnection struct {
+	sendQueue
+	address string
+
+	pending      map[uint64]pendingCall
+	lastCallID   uint64
+	lastCallTime time.Duration
+	timer        *time.Timer
+	timerTime    time.Duration
+	socket       net.Conn
+	// redialTime is constant once the queue is closed.
+	redialTime time.Duration
+}
+
+func newClientConnection(transport *Transport, address string) *clientConnection {
+	connection := &clientConnection{address: address, pending: map[uint64]pendingCall{}}
+	connection.initialize(transport)
+	connection.pacer = sched.Pacer{MaxInterval: maxWriteInterval, SaturationRate: saturationRate}
+	return connection
+}
+
+// startCall queues call. It returns open == false if the connection is closed.
+func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
+	now, options := c.transport.getTime(), &c.transport.options
+	deadline := now + min(call.Timeout, maxCallTimeout)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed {
+		return false, nil
+	}
+	c.lastCallTime = now
+	if wakeTime := min(deadline, now+options.IdleTimeout); c.timer == nil {
+		c.timer, c.timerTime = time.AfterFunc(wakeTime-now, c.expireCalls), wakeTime
+	} else if wakeTime < c.timerTime {
+		c.timerTime = wakeTime
+		c.timer.Reset(wakeTime - now)
+	}
+	if c.queuedBytes >= options.MaxQueuedBytes || len(c.pending) >= options.MaxPendingCalls ||
+		c.queuedBytes >= maxInlineBytes && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
+		return true, rpc.ErrOverloaded
+	}
+	c.lastCallID++
+	if err := c.enqueueLocked(c.lastCallID, uint32(call.Method), call.Message, call.Attachment); err != nil {
+		return true, err
+	}
+	c.pending[c.lastCallID] = pendingCall{deadline: deadline, done: call.Done}
+	c.flushLocked(now)
+	return true, nil
+}
+
+func (c *clientConnection) expireCalls() {
+	var expired []pendingCall
+	c.mutex.Lock()
+	now, idleTimeout := c.transport.getTime(), c.transport.options.IdleTimeout
+	wakeTime := now + idleTimeout
+	for callID, call := range c.pending {
+		if call.deadline <= now {
+			expired = append(expired, call)
+			delete(c.pending, callID)
+		} else {
+			wakeTime = min(wakeTime, call.deadline)
+		}
+	}
+	if len(c.pending) == 0 {
+		wakeTime = c.lastCallTime + idleTimeout
+	}
+	if wakeTime <= now {
+		c.shutDownLocked(0)
+	} else if !c.closed {
+		c.timerTime = max(wakeTime, now+minScanInterval+time.Duration(len(c.pending))*scanIntervalPerCall)
+		c.timer.Reset(c.timerTime - now)
+	}
+	c.mutex.Unlock()
+	c.transport.counters.timedOutCalls.Add(uint64(len(expired)))
+	for _, call := range expired {
+		call.done(nil, nil, rpc.ErrTimeout)
+	}
+}
+
+// run dials at dialTime, and reads replies until the connection fails.
+func (c *clientConnection) run(dialTime time.Duration) {
+	transport := c.transport
+	defer context.AfterFunc(transport.ctx, func() { c.fail(net.ErrClosed) })()
+	time.Sleep(dialTime - transport.getTime())
+	transport.counters.dials.Add(1)
+	dialer := net.Dialer{Timeout: transport.options.DialTimeout, KeepAlive: -1}
+	if transport.options.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
+	}
+	socket, err := dialer.DialContext(transport.ctx, "tcp", c.address)
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	defer socket.Close()
+	c.mutex.Lock()
+	c.socket = socket
+	closed := c.closed
+	c.mutex.Unlock()
+	if closed {
+		return
+	}
+	connection, err := transport.openStream(socket.(*net.TCPConn), sideClient)
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	transport.counters.openConnections.Add(1)
+	defer transport.counters.openConnections.Add(-1)
+	go func() {
+		if err := c.runWriter(connection); err != nil {
+			c.fail(err)
+		}
+	}()
+	c.fail(readFrames(connection, c.completeCall))
+}
+
+func (c *clientConnection) completeCall(reply frame) error {
+	if reply.tag != tagSuccess && reply.tag != tagError {
+		return fmt.Errorf("%w: reply tag=%d", errInvalidFrame, reply.tag)
+	}
+	c.mutex.Lock()
+	call, found := c.pending[reply.callID]
+	delete(c.pending, reply.callID)
+	c.mutex.Unlock()
+	switch {
+	case !found:
+		reply.attachment.Release()
+	case reply.tag == tagError:
+		call.done(nil, nil, decodeError(reply.message))
+	default:
+		call.done(reply.message, reply.attachment, nil)
+	}
+	return nil
+}
+
+// fail closes the connection, and completes every pending call with an error that describes cause.
+func (c *clientConnection) fail(cause error) {
+	sentinel, redialDelay := rpc.ErrDisconnected, c.transport.options.RedialDelay
+	if errors.Is(cause, syscall.ECONNREFUSED) {
+		sentinel = rpc.ErrRefused
+	} else if errors.Is(cause, ErrRejected) {
+		redialDelay = c.transport.options.RejectedRedialDelay
+	}
+	c.mutex.Lock()
+	pending := c.pending
+	c.pending = nil
+	c.shutDownLocked(c.transport.getTime() + redialDelay)
+	c.mutex.Unlock()
+	c.transport.counters.disconnectedCalls.Add(uint64(len(pending)))
+	err := fmt.Errorf("%w: %w", sentinel, cause)
+	for _, call := range pending {
+		call.done(nil, nil, err)
+	}
+}
+
+func (c *clientConnection) shutDownLocked(redialTime time.Duration) {
+	if c.closed {
+		return
+	}
+	c.redialTime = redialTime
+	c.closeLocked()
+	c.timer.Stop()
+	if c.socket != nil {
+		_ = c.socket.Close()
+	}
+}

@@ -1,0 +1,129 @@
+package tcp
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
+)
+
+const (
+	headerBytes     = 20
+	readBufferBytes = 64 << 10
+	// noAttachment is the attachment length that distinguishes a nil attachment from an empty one.
+	noAttachment = ^uint32(0)
+)
+
+// The tags of reply frames. The tag of a request frame is its method.
+const (
+	tagSuccess uint32 = iota
+	tagError
+)
+
+var errInvalidFrame = errors.New("invalid frame")
+
+// frame is one received request or reply.
+type frame struct {
+	callID     uint64
+	tag        uint32
+	message    []byte
+	attachment *buffer.Buffer
+}
+
+// appendFrame appends a header and message to data. The attachment's bytes belong between the two.
+func appendFrame(data []byte, callID uint64, tag uint32, message msgp.Marshaler, attachment *buffer.Buffer) ([]byte, error) {
+	start := len(data)
+	attachmentLength := noAttachment
+	if attachment != nil {
+		attachmentLength = uint32(len(attachment.Bytes))
+	}
+	data = binary.LittleEndian.AppendUint64(data, callID)
+	data = binary.LittleEndian.AppendUint32(data, tag)
+	data = binary.LittleEndian.AppendUint32(data, attachmentLength)
+	data = binary.LittleEndian.AppendUint32(data, 0)
+	if message != nil {
+		var err error
+		if data, err = message.MarshalMsg(data); err != nil {
+			return nil, fmt.Errorf("encode %T: %w", message, err)
+		}
+	}
+	messageLength := len(data) - start - headerBytes
+	if size := max(messageLength, len(attachment.GetBytes())); size > rpc.MaxPayloadBytes {
+		return nil, fmt.Errorf("encode %T: payload of %d bytes exceeds the limit of %d", message, size, rpc.MaxPayloadBytes)
+	}
+	binary.LittleEndian.PutUint32(data[start+16:], uint32(messageLength))
+	return data, nil
+}
+
+// readFrames calls deliver for each frame of source until either fails. A
+// frame's message is valid only until deliver returns.
+func readFrames(source io.Reader, deliver func(frame) error) error {
+	reader := bufio.NewReaderSize(source, readBufferBytes)
+	for {
+		header, err := takeBytes(reader, headerBytes)
+		if err != nil {
+			return err
+		}
+		received := frame{callID: binary.LittleEndian.Uint64(header), tag: binary.LittleEndian.Uint32(header[8:])}
+		attachmentLength, messageLength := binary.LittleEndian.Uint32(header[12:]), binary.LittleEndian.Uint32(header[16:])
+		if messageLength > rpc.MaxPayloadBytes || (attachmentLength > rpc.MaxPayloadBytes && attachmentLength != noAttachment) {
+			return fmt.Errorf("%w: message_length=%d attachment_length=%d", errInvalidFrame, messageLength, attachmentLength)
+		}
+		if attachmentLength != noAttachment {
+			if received.attachment, err = readBuffer(reader, int(attachmentLength)); err != nil {
+				return err
+			}
+		}
+		var largeMessage *buffer.Buffer
+		if messageLength <= readBufferBytes {
+			received.message, err = takeBytes(reader, int(messageLength))
+		} else {
+			largeMessage, err = readBuffer(reader, int(messageLength))
+			received.message = largeMessage.GetBytes()
+		}
+		if err != nil {
+			return err
+		}
+		if err := deliver(received); err != nil {
+			return err
+		}
+		largeMessage.Release()
+	}
+}
+
+// takeBytes consumes size bytes without copying them. They are valid until the next read.
+func takeBytes(reader *bufio.Reader, size int) ([]byte, error) {
+	data, err := reader.Peek(size)
+	if err == nil {
+		_, err = reader.Discard(size)
+	}
+	return data, err
+}
+
+func readBuffer(reader io.Reader, size int) (*buffer.Buffer, error) {
+	data := buffer.Allocate(size)
+	_, err := io.ReadFull(reader, data.Bytes)
+	return data, err
+}
+
+// errorMessage is the message of a frame with tagError.
+type errorMessage rpc.Error
+
+func (e *errorMessage) MarshalMsg(data []byte) ([]byte, error) {
+	return msgp.AppendString(msgp.AppendString(data, e.Code), e.Message), nil
+}
+
+func decodeError(message []byte) error {
+	code, rest, codeErr := msgp.ReadStringBytes(message)
+	text, _, textErr := msgp.ReadStringBytes(rest)
+	if err := errors.Join(codeErr, textErr); err != nil {
+		return fmt.Errorf("%w: decode error reply: %w", errInvalidFrame, err)
+	}
+	return rpc.NewError(code, text)
+}

@@ -1,0 +1,40 @@
+package tcp
+
+import (
+	"bytes"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/buffer"
+)
+
+type rawMessage []byte
+
+func (m rawMessage) MarshalMsg(data []byte) ([]byte, error) { return append(data, m...), nil }
+
+// FuzzReadFrames checks that the frames accepted from any input encode to a prefix of that input.
+func FuzzReadFrames(f *testing.F) {
+	request, _ := appendFrame(nil, 1, 7, rawMessage("message"), nil)
+	failure, _ := appendFrame(nil, 2, tagError, &errorMessage{Code: "code", Message: "text"}, buffer.Wrap(nil))
+	f.Add(append(request, failure...))
+	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		queue := sendQueue{transport: &Transport{}}
+		require.Error(t, readFrames(iotest.HalfReader(bytes.NewReader(input)), func(received frame) error {
+			require.Error(t, decodeError(received.message))
+			require.NoError(t, queue.enqueueLocked(received.callID, received.tag, rawMessage(received.message), received.attachment))
+			return nil
+		}))
+		require.True(t, bytes.HasPrefix(input, bytes.Join(queue.batch.appendSegments(nil), nil)))
+	})
+}
+
+// FuzzAuthenticate checks that no input authenticates a peer that lacks the secret.
+func FuzzAuthenticate(f *testing.F) {
+	f.Add(append([]byte(magic+"\x01\x00"), make([]byte, 2*nonceBytes)...))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		require.Error(t, authenticate(bytes.NewBuffer(input), []byte("secret"), sideServer))
+	})
+}

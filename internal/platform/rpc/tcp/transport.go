@@ -1,0 +1,181 @@
+// Package tcp implements rpc.Transport with length-prefixed frames over TCP.
+//
+// A process dials one connection per (peer, lane) on first use. Each connection
+// has one reader goroutine, which runs handlers and completions inline, and one
+// writer goroutine, which sends all queued frames in one system call.
+// docs/formats/rpc.md specifies the handshake and the frames.
+package tcp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/platform/rpc"
+)
+
+// Options configures a Transport.
+type Options struct {
+	// Secret authenticates both ends of every connection.
+	Secret []byte
+	// TLS, if not nil, encrypts every connection. It is used for both the client and the server side.
+	TLS *tls.Config
+	// SourceIP, if set, is the local address of outgoing connections.
+	SourceIP net.IP
+	// DialTimeout limits the TCP handshake. It is short so that a new attempt replaces the kernel's exponential SYN back-off.
+	DialTimeout time.Duration
+	// HandshakeTimeout limits the TLS and authentication handshakes.
+	HandshakeTimeout time.Duration
+	// RedialDelay is the minimum time between a connection's failure and the next dial. Calls queue meanwhile.
+	RedialDelay time.Duration
+	// RejectedRedialDelay replaces RedialDelay after a secret, certificate or version mismatch.
+	RejectedRedialDelay time.Duration
+	// AcknowledgementTimeout closes a connection whose data the peer's kernel has not accepted for this long.
+	AcknowledgementTimeout time.Duration
+	// IdleTimeout closes a connection that has carried no call for this long.
+	IdleTimeout time.Duration
+	// MaxQueuedBytes limits the unsent bytes of one connection, in each direction. One frame may exceed it.
+	MaxQueuedBytes int
+	// MaxTotalQueuedBytes limits the unsent bytes of all connections together. Above
+	// it, a call is accepted only by a connection that has almost nothing queued.
+	MaxTotalQueuedBytes int64
+	// MaxPendingCalls limits the unanswered calls of one connection.
+	MaxPendingCalls int
+	// MaxHandshakes limits the accepted connections that have not authenticated yet.
+	MaxHandshakes int
+}
+
+// GetDefaultOptions returns Options that lack only Secret.
+func GetDefaultOptions() Options {
+	return Options{
+		DialTimeout:            time.Second,
+		HandshakeTimeout:       5 * time.Second,
+		RedialDelay:            10 * time.Millisecond,
+		RejectedRedialDelay:    250 * time.Millisecond,
+		AcknowledgementTimeout: 2 * time.Second,
+		IdleTimeout:            time.Minute,
+		MaxTotalQueuedBytes:    512 << 20,
+		MaxQueuedBytes:         64 << 20,
+		MaxPendingCalls:        1 << 16,
+		MaxHandshakes:          4096,
+	}
+}
+
+// Statistics is a snapshot of a Transport's counters.
+type Statistics struct {
+	FramesSent         uint64
+	BytesSent          uint64
+	Writes             uint64
+	Dials              uint64
+	RejectedHandshakes uint64
+	TimedOutCalls      uint64
+	OverloadedCalls    uint64
+	DisconnectedCalls  uint64
+	OpenConnections    int
+}
+
+type counters struct {
+	framesSent, bytesSent, writes, dials, rejectedHandshakes atomic.Uint64
+	timedOutCalls, overloadedCalls, disconnectedCalls        atomic.Uint64
+	openConnections                                          atomic.Int64
+}
+
+// Transport implements rpc.Transport.
+type Transport struct {
+	// queuedBytes is the sum over the open connections.
+	queuedBytes atomic.Int64
+	options     Options
+	logger      *slog.Logger
+	origin      time.Time
+	// ctx is canceled by Close, which closes every listener and connection.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	handlers        sync.Map                // rpc.MethodID to rpc.Handler.
+	peers           [rpc.LaneCount]sync.Map // Address to *peer.
+	handshakeCount  atomic.Int64
+	nextWarningTime atomic.Int64
+	counters        counters
+}
+
+var errClosed = fmt.Errorf("%w: the transport is closed", rpc.ErrDisconnected)
+
+// New returns a Transport that can make calls. It receives calls after Serve.
+func New(options Options, logger *slog.Logger) *Transport {
+	if len(options.Secret) == 0 {
+		panic("tcp: Options.Secret is empty")
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{options: options, logger: logger, origin: time.Now(), ctx: ctx, cancel: cancel}
+}
+
+// Close closes every listener and connection, and fails every pending call.
+func (t *Transport) Close() { t.cancel() }
+
+// Handle implements rpc.Transport.
+func (t *Transport) Handle(method rpc.MethodID, handler rpc.Handler) {
+	if _, loaded := t.handlers.LoadOrStore(method, handler); loaded {
+		panic(fmt.Sprintf("tcp: method %#x already has a handler", method))
+	}
+}
+
+// Send implements rpc.Transport.
+func (t *Transport) Send(call rpc.Call) {
+	entry, found := t.peers[call.Lane].Load(call.Address)
+	if !found {
+		entry, _ = t.peers[call.Lane].LoadOrStore(call.Address, &peer{transport: t, address: call.Address})
+	}
+	if err := entry.(*peer).send(&call); err != nil {
+		if errors.Is(err, rpc.ErrOverloaded) {
+			t.counters.overloadedCalls.Add(1)
+		}
+		go call.Done(nil, nil, err)
+	}
+}
+
+// GetStatistics returns a snapshot of the counters.
+func (t *Transport) GetStatistics() Statistics {
+	c := &t.counters
+	return Statistics{
+		FramesSent: c.framesSent.Load(), BytesSent: c.bytesSent.Load(), Writes: c.writes.Load(),
+		Dials: c.dials.Load(), RejectedHandshakes: c.rejectedHandshakes.Load(),
+		TimedOutCalls: c.timedOutCalls.Load(), OverloadedCalls: c.overloadedCalls.Load(),
+		DisconnectedCalls: c.disconnectedCalls.Load(), OpenConnections: int(c.openConnections.Load()),
+	}
+}
+
+// Serve accepts connections from listener until it or the Transport is closed.
+func (t *Transport) Serve(listener net.Listener) {
+	defer context.AfterFunc(t.ctx, func() { _ = listener.Close() })()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			t.logWarning("accept failed", listener.Addr().String(), err)
+			time.Sleep(t.options.RedialDelay)
+		case t.handshakeCount.Load() >= int64(t.options.MaxHandshakes):
+			_ = socket.Close()
+		default:
+			t.handshakeCount.Add(1)
+			go t.serveConnection(socket.(*net.TCPConn))
+		}
+	}
+}
+
+func (t *Transport) getTime() time.Duration { return time.Since(t.origin) }
+
+// logWarning logs at most one message per second, since peers retry continually.
+func (t *Transport) logWarning(message, address string, err error) {
+	now, next := t.getTime(), t.nextWarningTime.Load()
+	if int64(now) >= next && t.nextWarningTime.CompareAndSwap(next, int64(now+time.Second)) {
+		t.logger.Warn(message, "address", address, "error", err)
+	}
+}

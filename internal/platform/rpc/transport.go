@@ -1,0 +1,70 @@
+// Package rpc defines typed calls between nodes over an exchangeable Transport.
+// Package tcp implements the real transport, and the simulator another.
+package rpc
+
+import (
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/sched"
+)
+
+// MaxPayloadBytes limits the message, and separately the attachment, of one request or reply.
+const MaxPayloadBytes = 64 << 20
+
+// Lane selects one of a peer's connections, so that large transfers do not delay small calls.
+type Lane uint8
+
+// The lanes.
+const (
+	LaneInteractive Lane = iota // Small, latency-critical messages.
+	LaneData                    // Object bodies that a client waits for.
+	LaneBackground              // Merges, repair and catch-up.
+	LaneCount
+)
+
+// MethodID identifies a Method on the wire.
+type MethodID uint32
+
+// Call is one untyped request.
+type Call struct {
+	Address string
+	Method  MethodID
+	Lane    Lane
+	Timeout time.Duration
+	// Message is encoded before Send returns.
+	Message msgp.Marshaler
+	// Attachment may be nil. The transport takes its own reference.
+	Attachment *buffer.Buffer
+	// Done runs exactly once, on a transport goroutine and never inside Send. It
+	// must not block. It owns attachment; message is valid only until it returns.
+	Done func(message []byte, attachment *buffer.Buffer, err error)
+}
+
+// Handler receives one request on a transport goroutine, and must not block. It
+// owns attachment; message is valid only until it returns.
+type Handler func(message []byte, attachment *buffer.Buffer, responder Responder)
+
+// Responder answers one request.
+type Responder interface {
+	// Respond never blocks, and may be called once from any goroutine. It encodes
+	// message before it returns, and takes its own reference to attachment.
+	Respond(message msgp.Marshaler, attachment *buffer.Buffer, err error)
+}
+
+// Transport carries one process's calls. A request may be lost, delayed without
+// bound or reordered. It may execute although its call failed.
+type Transport interface {
+	// Send starts call, and never blocks.
+	Send(call Call)
+	// Handle registers the handler of method. It panics if method has one.
+	Handle(method MethodID, handler Handler)
+}
+
+// Endpoint is a process's access to other nodes.
+type Endpoint struct {
+	Runtime   sched.Runtime
+	Transport Transport
+}

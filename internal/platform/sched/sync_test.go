@@ -1,0 +1,60 @@
+package sched_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/sched"
+	"tenure/internal/simulation/simulator"
+)
+
+func runSimulated(t *testing.T, test func(runtime sched.Runtime)) {
+	t.Helper()
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) { test(s.StartProcess("process")) }))
+}
+
+func TestRunParallelLimitsConcurrencyAndReturnsFirstError(t *testing.T) {
+	runSimulated(t, func(runtime sched.Runtime) {
+		errs := []error{nil, errors.New("first"), nil, errors.New("second"), nil}
+		var runningCount, peakCount, finishedCount int
+		err := sched.RunParallel(runtime, len(errs), 2, func(index int) error {
+			runningCount++
+			peakCount = max(peakCount, runningCount)
+			runtime.Sleep(time.Second)
+			runningCount--
+			finishedCount++
+			return errs[index]
+		})
+		require.Equal(t, []any{errs[1], 2, 5}, []any{err, peakCount, finishedCount})
+	})
+}
+
+func TestSemaphoreTimeoutUnblocksLaterWaiters(t *testing.T) {
+	runSimulated(t, func(runtime sched.Runtime) {
+		semaphore := sched.NewSemaphore(runtime, 2)
+		require.True(t, semaphore.Acquire(1, 0))
+		runtime.Go(func() { require.False(t, semaphore.Acquire(2, time.Second)) })
+		runtime.Sleep(time.Millisecond)
+		require.False(t, semaphore.Acquire(1, 0), "an earlier waiter has priority")
+		require.True(t, semaphore.Acquire(1, 2*time.Second))
+	})
+}
+
+func TestSystemSignalKeepsOneNotification(t *testing.T) {
+	signal := sched.NewSystem().NewSignal()
+	signal.Notify()
+	signal.Notify()
+	require.True(t, signal.Wait(time.Minute))
+	require.False(t, signal.Wait(time.Millisecond))
+}
+
+func TestPacerDelaysOnlyUnderLoad(t *testing.T) {
+	pacer := sched.Pacer{MaxInterval: 2 * time.Millisecond, SaturationRate: 10000}
+	require.Zero(t, pacer.GetDelay(time.Second, 1000))
+	require.Zero(t, pacer.GetDelay(time.Second, 1001))
+	require.Zero(t, pacer.GetDelay(2*time.Second, 50000))
+	require.Equal(t, 2*time.Millisecond, pacer.GetDelay(2*time.Second, 50001))
+}

@@ -1,0 +1,122 @@
+// Package extent is the gateway's side of the data path. It stores bodies on
+// pairs of storage servers, and reads them back with end-to-end verification.
+//
+// A Piece's Offset counts payload bytes from the start of its extent. Its
+// Checksum is the CRC-32C of its first 256 KiB. The client never writes two
+// different records to one address, and never deletes data (R17).
+package extent
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/record"
+)
+
+const (
+	// smallBodyBytes is the size up to which a body is batched with others, and
+	// the length of the prefix that Piece.Checksum covers.
+	smallBodyBytes = 256 << 10
+	// chunkRecordCount is the largest append or read.
+	chunkRecordCount  = 256
+	chunkPayloadBytes = chunkRecordCount * record.PayloadSize
+
+	classCount = int(clustermap.ClassVolatile) + 1
+)
+
+// Errors that a Client reports, beside rpc.ErrOverloaded, object.ErrUnavailable and those of a body.
+var (
+	// ErrGone means that the latest map does not list a piece's volume. The owner may have a newer pointer.
+	ErrGone = rpc.NewError("extent.gone", "the volume is no longer in the cluster map")
+	// ErrCorrupt means that stored data is missing or fails its checksum.
+	ErrCorrupt = rpc.NewError("extent.corrupt", "stored data is missing or fails its checksum")
+)
+
+// Client writes and reads bodies. It is safe for concurrent use.
+type Client struct {
+	endpoint rpc.Endpoint
+	runtime  sched.Runtime
+	watcher  clustermap.Watcher
+	options  Options
+	logger   *slog.Logger
+
+	batchMemory     *sched.Semaphore
+	streamMemory    *sched.Semaphore
+	streamWindow    *sched.Semaphore
+	readAheadMemory *sched.Semaphore
+	cache           *bodyCache
+	batcher         batcher
+	writePool       sync.Pool // Of *batchedWrite.
+	monitorWake     sched.Signal
+
+	mutex sync.Mutex
+	// routedMap is the map that targets was built from.
+	routedMap      *clustermap.Map
+	targets        [classCount][]*target
+	peers          map[string]*peer // By address.
+	failedPeers    []*peer          // Those that await a successful ping.
+	reservations   []*reservation   // One for each large Write that has not returned.
+	uploads        []*upload
+	hedgeDebt      int
+	monitorIdle    bool
+	monitorStopped bool
+	appendLatency  meanLatency
+	readLatency    meanLatency
+	statistics     Statistics
+}
+
+// NewClient returns a Client, whose background work ends after ctx is canceled.
+func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Watcher, options Options, logger *slog.Logger) *Client {
+	runtime := endpoint.Runtime
+	c := &Client{
+		endpoint: endpoint, runtime: runtime, watcher: watcher, options: options, logger: logger,
+		batchMemory:     sched.NewSemaphore(runtime, options.MaxBatchedBytes),
+		streamMemory:    sched.NewSemaphore(runtime, options.MaxStreamedBytes),
+		streamWindow:    sched.NewSemaphore(runtime, options.StreamWindowBytes),
+		readAheadMemory: sched.NewSemaphore(runtime, options.MaxReadAheadBytes),
+		cache:           newBodyCache(options.CacheBytes),
+		monitorWake:     runtime.NewSignal(),
+		peers:           map[string]*peer{},
+	}
+	c.writePool.New = func() any { return &batchedWrite{done: runtime.NewSignal()} }
+	c.batcher.client, c.batcher.pacer = c, sched.Pacer{MaxInterval: options.MaxBatchInterval, SaturationRate: saturationRate}
+	runtime.Go(func() { c.runMonitor(ctx) })
+	return c
+}
+
+// GetStatistics returns a snapshot of the client's counters and gauges.
+func (c *Client) GetStatistics() Statistics {
+	c.mutex.Lock()
+	statistics, now := c.statistics, c.runtime.Now()
+	for _, server := range c.peers {
+		if server.getHealth(now) != healthy {
+			statistics.AvoidedServers++
+		}
+	}
+	c.mutex.Unlock()
+	c.cache.addStatistics(&statistics)
+	return statistics
+}
+
+// selectLane keeps the transfers of large bodies from delaying those of small ones.
+func selectLane(recordCount int64) rpc.Lane {
+	if recordCount < chunkRecordCount {
+		return rpc.LaneInteractive
+	}
+	return rpc.LaneData
+}
+
+// meanLatency is an exponentially weighted mean.
+type meanLatency time.Duration
+
+func (m *meanLatency) addSample(sample time.Duration) { *m += (meanLatency(sample) - *m) / 32 }
+
+// getHedgeDelay returns the latency beyond which a call counts as slow.
+func (m *meanLatency) getHedgeDelay(minimum, maximum time.Duration) time.Duration {
+	return min(max(8*time.Duration(*m), minimum), maximum)
+}

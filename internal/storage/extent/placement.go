@@ -1,0 +1,149 @@
+package extent
+
+import (
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/storage/record"
+)
+
+// target is an open volume. Client.mutex guards it.
+type target struct {
+	volume  clustermap.VolumeID
+	servers [2]*peer
+	// closed is set once a replica has refused the volume, or a map has sealed it.
+	closed bool
+	// Batches and large bodies use separate extents, so that a small append never queues behind a large one.
+	batchExtent, streamExtent record.Address
+}
+
+// reservation is the unused part of a range of addresses that keeps the chunks of a large body adjacent.
+type reservation struct {
+	target *target
+	next   record.Address
+	end    int64
+	// unplacedCount is the number of the body's records that have no address yet.
+	unplacedCount int64
+	// volumes lists every volume that the body has had a reservation in.
+	volumes []clustermap.VolumeID
+}
+
+func (t *target) getHealth(now time.Duration) health {
+	return max(t.servers[0].getHealth(now), t.servers[1].getHealth(now))
+}
+
+// The methods below require Client.mutex.
+
+// updateTargets follows the watcher's map.
+func (c *Client) updateTargets() {
+	current := c.watcher.GetMap()
+	if current == c.routedMap {
+		return
+	}
+	previous := map[clustermap.VolumeID]*target{}
+	for _, targets := range c.targets {
+		for _, known := range targets {
+			previous[known.volume] = known
+			if volume := current.FindVolume(known.volume); volume == nil || volume.State != clustermap.VolumeOpen {
+				known.closed = true
+			}
+		}
+	}
+	c.routedMap, c.targets = current, [classCount][]*target{}
+	for index := range current.Volumes {
+		volume := &current.Volumes[index]
+		if volume.State != clustermap.VolumeOpen || int(volume.Class) >= classCount {
+			continue
+		}
+		first, second := current.FindStorageServer(volume.Servers[0]), current.FindStorageServer(volume.Servers[1])
+		if first == nil || second == nil {
+			continue
+		}
+		open := previous[volume.ID]
+		if open == nil {
+			open = &target{volume: volume.ID}
+		}
+		open.servers = [2]*peer{c.getPeer(first.Address), c.getPeer(second.Address)}
+		c.targets[volume.Class] = append(c.targets[volume.Class], open)
+	}
+}
+
+// selectTarget returns a random one of the healthiest open volumes, preferring
+// class. It returns nil if none is at least as healthy as worst.
+func (c *Client) selectTarget(class clustermap.VolumeClass, worst health, now time.Duration) *target {
+	const sampleCount = 4
+	if preferred := c.targets[class]; len(preferred) > 0 {
+		for range sampleCount {
+			if sample := preferred[c.runtime.Random()%uint64(len(preferred))]; !sample.closed && sample.getHealth(now) == healthy {
+				return sample
+			}
+		}
+	}
+	var best *target
+	bestHealth := worst + 1
+	for classOffset := range classCount {
+		targets := c.targets[(int(class)+classOffset)%classCount]
+		firstIndex := int(c.runtime.Random() >> 33)
+		for index := range targets {
+			if candidate := targets[(firstIndex+index)%len(targets)]; !candidate.closed && candidate.getHealth(now) < bestHealth {
+				best, bestHealth = candidate, candidate.getHealth(now)
+			}
+		}
+	}
+	return best
+}
+
+// placeUpload returns a new address for u, or a nil target if no volume is at least as healthy as worst.
+func (c *Client) placeUpload(u *upload, worst health, now time.Duration) (*target, record.Address) {
+	c.updateTargets()
+	reserved := u.reservation
+	if reserved == nil {
+		selected := c.selectTarget(u.class, worst, now)
+		if selected == nil {
+			return nil, record.Address{}
+		}
+		return selected, c.allocateAddresses(selected, &selected.batchExtent, u.recordCount)
+	}
+	requiredCount := reserved.unplacedCount
+	if u.attemptCount > 0 {
+		requiredCount += u.recordCount
+	}
+	if !c.canContinuePiece(u, now) {
+		selected := c.selectTarget(u.class, worst, now)
+		if selected == nil {
+			return nil, record.Address{}
+		}
+		pieceRecordCount := max(record.GetCount(c.options.MaxPieceBytes)/chunkRecordCount, 1) * chunkRecordCount
+		count := min(requiredCount, pieceRecordCount)
+		reserved.target, reserved.next = selected, c.allocateAddresses(selected, &selected.streamExtent, count)
+		reserved.end = reserved.next.Index + count
+		reserved.volumes = append(reserved.volumes, selected.volume)
+	}
+	address := reserved.next
+	reserved.next = address.Add(u.recordCount)
+	reserved.unplacedCount = requiredCount - u.recordCount
+	return reserved.target, address
+}
+
+// canContinuePiece reports whether u should use its reservation. A slow volume is
+// left only for a healthy one, or a loaded cluster would store large bodies in many pieces.
+func (c *Client) canContinuePiece(u *upload, now time.Duration) bool {
+	reserved := u.reservation
+	if reserved.target == nil || reserved.target.closed || reserved.target == u.lastTarget || reserved.next.Index+u.recordCount > reserved.end {
+		return false
+	}
+	if reserved.target.servers[0].failed || reserved.target.servers[1].failed {
+		return false
+	}
+	return reserved.target.getHealth(now) != unresponsive || c.selectTarget(u.class, healthy, now) == nil
+}
+
+// allocateAddresses returns the first of count addresses that were never returned before.
+func (c *Client) allocateAddresses(selected *target, next *record.Address, count int64) record.Address {
+	if next.Volume == 0 || next.Index+count > record.MaxIndex {
+		*next = record.Address{Volume: selected.volume, Extent: c.runtime.Random()}
+	}
+	address := *next
+	*next = address.Add(count)
+	return address
+}

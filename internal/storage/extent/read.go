@@ -1,0 +1,236 @@
+package extent
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"tenure/internal/object"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/envelope"
+	"tenure/internal/storage/record"
+	"tenure/internal/storage/storagerpc"
+)
+
+// segment is length bytes of piece, starting at offset within it. It spans at most chunkRecordCount records.
+type segment struct {
+	piece          object.Piece
+	offset, length int64
+}
+
+// getSegment returns the first segment of the length bytes at offset within piece, of at most maxRecordCount records.
+func getSegment(piece object.Piece, offset, length, maxRecordCount int64) segment {
+	limit := maxRecordCount*record.PayloadSize - (piece.Offset+offset)%record.PayloadSize
+	return segment{piece: piece, offset: offset, length: min(length, piece.Length-offset, limit)}
+}
+
+func (s segment) getRequest() storagerpc.ReadRequest {
+	start := s.piece.Offset + s.offset
+	return storagerpc.ReadRequest{
+		Address:     record.Address{Volume: s.piece.Volume, Extent: s.piece.Extent, Index: start / record.PayloadSize},
+		RecordCount: record.GetCount(start%record.PayloadSize + s.length),
+	}
+}
+
+// extractPayload fills data with the segment's bytes, and verifies Piece.Checksum if they cover it.
+func (s segment) extractPayload(data, records []byte) error {
+	record.GetPayload(data, records, int((s.piece.Offset+s.offset)%record.PayloadSize))
+	covered := min(s.piece.Length, smallBodyBytes)
+	if s.offset == 0 && s.length >= covered && envelope.ComputeChecksum(data[:covered]) != s.piece.Checksum {
+		return fmt.Errorf("%w: the records are valid, but do not match piece %+v", ErrCorrupt, s.piece)
+	}
+	return nil
+}
+
+func validatePiece(piece object.Piece) error {
+	const maxOffset = record.MaxIndex * record.PayloadSize
+	if piece.Offset < 0 || piece.Length <= 0 || piece.Length > maxOffset-piece.Offset {
+		return fmt.Errorf("%w: piece %+v is outside any extent", ErrCorrupt, piece)
+	}
+	return nil
+}
+
+// Open returns a reader of length bytes at offset within the concatenation of
+// pieces. It fetches the first bytes before it returns, so most failures come
+// before a response has begun. The reader returns only verified bytes, and
+// implements io.WriterTo. The caller must close it.
+func (c *Client) Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error) {
+	var size int64
+	for _, piece := range pieces {
+		if err := validatePiece(piece); err != nil {
+			return nil, err
+		}
+		size += piece.Length
+	}
+	if offset < 0 || length < 0 || length > size-offset {
+		return nil, fmt.Errorf("read a body: offset=%d length=%d is outside size=%d", offset, length, size)
+	}
+	if length == 0 {
+		return &memoryReader{}, nil
+	}
+	if len(pieces) == 1 && c.cache.isCacheable(pieces[0]) {
+		body, err := c.readCached(pieces[0])
+		if err != nil {
+			return nil, err
+		}
+		reader := &memoryReader{}
+		reader.Reset(body[offset : offset+length])
+		return reader, nil
+	}
+	reader := &streamReader{client: c, pieces: pieces, offset: offset, unrequestedBytes: length}
+	if err := reader.loadSegment(); err != nil {
+		_ = reader.Close()
+		return nil, err
+	}
+	return reader, nil
+}
+
+func (c *Client) readCached(piece object.Piece) ([]byte, error) {
+	if body := c.cache.getBody(piece); body != nil {
+		return body, nil
+	}
+	whole := segment{piece: piece, length: piece.Length}
+	started, err := c.startFetch(whole.getRequest(), false)
+	if err != nil {
+		return nil, err
+	}
+	records, err := c.finishFetch(started)
+	if err != nil {
+		return nil, err
+	}
+	defer records.Release()
+	body := make([]byte, piece.Length)
+	if err := whole.extractPayload(body, records.Bytes); err != nil {
+		return nil, err
+	}
+	c.cache.addBody(piece, body)
+	return body, nil
+}
+
+type memoryReader struct{ bytes.Reader }
+
+func (*memoryReader) Close() error { return nil }
+
+// minSegmentRecordCount covers Piece.Checksum at any alignment.
+const minSegmentRecordCount = smallBodyBytes/record.PayloadSize + 2
+
+type pendingSegment struct {
+	segment
+	fetch *fetch
+	// memoryBytes is the share of Client.readAheadMemory that the segment holds.
+	memoryBytes int64
+}
+
+// streamReader reads segments ahead as far as the client's memory budget
+// allows. Without budget it continues with one small segment at a time, so slow
+// consumers cannot stall the others.
+type streamReader struct {
+	client *Client
+	// The next segment to request starts at offset within the concatenation of pieces.
+	pieces           []object.Piece
+	offset           int64
+	unrequestedBytes int64
+	pending          []pendingSegment
+
+	current            *buffer.Buffer
+	currentMemoryBytes int64
+	unread             []byte
+	err                error
+}
+
+func (r *streamReader) requestSegments() error {
+	c := r.client
+	for r.unrequestedBytes > 0 && len(r.pending) < c.options.StreamDepth {
+		for r.offset >= r.pieces[0].Length {
+			r.offset, r.pieces = r.offset-r.pieces[0].Length, r.pieces[1:]
+		}
+		next := pendingSegment{segment: getSegment(r.pieces[0], r.offset, r.unrequestedBytes, chunkRecordCount)}
+		switch {
+		case c.readAheadMemory.Acquire(next.length, 0):
+			next.memoryBytes = next.length
+		case len(r.pending) > 0:
+			return nil
+		default:
+			next.segment = getSegment(r.pieces[0], r.offset, r.unrequestedBytes, minSegmentRecordCount)
+		}
+		var err error
+		if next.fetch, err = c.startFetch(next.getRequest(), false); err != nil {
+			c.readAheadMemory.Release(next.memoryBytes)
+			return err
+		}
+		r.pending = append(r.pending, next)
+		r.offset, r.unrequestedBytes = r.offset+next.length, r.unrequestedBytes-next.length
+	}
+	return nil
+}
+
+// loadSegment makes the next segment's bytes unread, or returns io.EOF.
+func (r *streamReader) loadSegment() error {
+	r.releaseCurrent()
+	if err := r.requestSegments(); err != nil {
+		return err
+	}
+	if len(r.pending) == 0 {
+		return io.EOF
+	}
+	next := r.pending[0]
+	r.pending, r.currentMemoryBytes = r.pending[1:], next.memoryBytes
+	records, err := r.client.finishFetch(next.fetch)
+	if err != nil {
+		return err
+	}
+	r.current = records
+	data := records.Bytes[:next.length] // The payloads move toward the start of their own buffer.
+	if err := next.extractPayload(data, records.Bytes); err != nil {
+		return err
+	}
+	r.unread = data
+	return nil
+}
+
+func (r *streamReader) releaseCurrent() {
+	r.current.Release()
+	r.client.readAheadMemory.Release(r.currentMemoryBytes)
+	r.current, r.currentMemoryBytes, r.unread = nil, 0, nil
+}
+
+func (r *streamReader) hasUnread() bool {
+	if len(r.unread) == 0 && r.err == nil {
+		r.err = r.loadSegment()
+	}
+	return r.err == nil
+}
+
+func (r *streamReader) Read(data []byte) (int, error) {
+	if !r.hasUnread() {
+		return 0, r.err
+	}
+	count := copy(data, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+func (r *streamReader) WriteTo(writer io.Writer) (int64, error) {
+	var total int64
+	for r.hasUnread() {
+		count, err := writer.Write(r.unread)
+		if total, r.unread = total+int64(count), r.unread[count:]; err != nil {
+			return total, err
+		}
+	}
+	if errors.Is(r.err, io.EOF) {
+		return total, nil
+	}
+	return total, r.err
+}
+
+func (r *streamReader) Close() error {
+	r.releaseCurrent()
+	for _, abandoned := range r.pending {
+		r.client.readAheadMemory.Release(abandoned.memoryBytes)
+	}
+	r.pending, r.err = nil, fs.ErrClosed
+	return nil
+}

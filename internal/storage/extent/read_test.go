@@ -1,0 +1,155 @@
+package extent_test
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+	"tenure/internal/storage/extent"
+	"tenure/internal/storage/extent/extenttest"
+)
+
+func TestRangedReadsSpanPieces(t *testing.T) {
+	for _, readAheadBytes := range []int64{0, 1 << 20, 64 << 20} {
+		extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+			c.AddVolume(0, 1)
+			c.ConfigureClient(func(options *extent.Options) { options.MaxReadAheadBytes = readAheadBytes })
+			var whole extenttest.Body
+			for _, size := range []int{5, 2500 << 10, 9000, 300 << 10} {
+				part := c.Write(size)
+				whole.Data, whole.Pieces = append(whole.Data, part.Data...), append(whole.Pieces, part.Pieces...)
+			}
+			for range 30 {
+				offset := c.GetRandom().IntN(len(whole.Data))
+				length := c.GetRandom().IntN(len(whole.Data)-offset) >> c.GetRandom().IntN(12)
+				reader, err := c.Client.Open(whole.Pieces, int64(offset), int64(length))
+				require.NoError(t, err)
+				var received bytes.Buffer
+				_, err = io.Copy(&received, reader)
+				require.NoError(t, err)
+				require.NoError(t, reader.Close())
+				require.True(t, bytes.Equal(whole.Data[offset:offset+length], received.Bytes()), "offset=%d length=%d", offset, length)
+			}
+			_, err := c.Read(whole.Pieces, 1, len(whole.Data))
+			require.ErrorContains(t, err, "outside")
+		})
+	}
+}
+
+func TestRangedReadFetchesOnlyItsRecords(t *testing.T) {
+	extenttest.Run(t, 2, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		body := c.Write(4 << 20)
+		data, err := c.Read(body.Pieces, 3<<20, 10)
+		require.NoError(t, err)
+		require.Equal(t, body.Data[3<<20:][:10], data)
+		require.EqualValues(t, 4096, c.Servers[0].GetStatistics().ReadBytes+c.Servers[1].GetStatistics().ReadBytes)
+	})
+}
+
+func TestReadRepairsCorruptCopy(t *testing.T) {
+	extenttest.Run(t, 3, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		body := c.Write(20000)
+		require.True(t, c.Servers[0].Device.CorruptRecord(c.Gateway.Random))
+		for range 20 {
+			c.RequireReadable()
+			c.Sleep(10 * time.Millisecond)
+		}
+		require.True(t, c.HasTwoCopies(body))
+		require.EqualValues(t, 1, c.Servers[0].GetStatistics().RepairedRecordCount)
+	})
+}
+
+func TestReadReportsLossAndWrongPointers(t *testing.T) {
+	extenttest.Run(t, 4, 2, func(c *extenttest.Cluster) {
+		volume := c.AddVolume(0, 1)
+		body := c.Write(100)
+		for _, edit := range []func(*object.Piece){
+			func(piece *object.Piece) { piece.Offset++ },
+			func(piece *object.Piece) { piece.Offset = -1 },
+			func(piece *object.Piece) { piece.Extent++ },
+		} {
+			pieces := slices.Clone(body.Pieces)
+			edit(&pieces[0])
+			_, err := c.Read(pieces, 0, 100)
+			require.ErrorIs(t, err, extent.ErrCorrupt)
+		}
+		for _, server := range c.Servers {
+			server.Device.CorruptRecord(c.Gateway.Random)
+		}
+		_, err := c.Read(body.Pieces, 0, 100)
+		require.ErrorIs(t, err, extent.ErrCorrupt)
+		for _, server := range c.Servers {
+			server.Process.Crash()
+		}
+		_, err = c.Read(body.Pieces, 0, 100)
+		require.ErrorIs(t, err, object.ErrUnavailable)
+		c.RemoveVolume(volume)
+		_, err = c.Read(body.Pieces, 0, 100)
+		require.ErrorIs(t, err, extent.ErrGone)
+	})
+}
+
+func TestReadHedgesToOtherReplica(t *testing.T) {
+	extenttest.Run(t, 5, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		c.Write(100)
+		c.Servers[1].Process.Pause()
+		startedAt := c.Now()
+		for range 50 {
+			c.RequireReadable()
+		}
+		require.Less(t, c.Now()-startedAt, 200*time.Millisecond)
+		require.EqualValues(t, 1, c.Client.GetStatistics().ReadRetryCount)
+	})
+}
+
+func TestCacheKeepsHotBodiesWithinItsLimit(t *testing.T) {
+	const cacheBytes = 1 << 20
+	extenttest.Run(t, 6, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		c.ConfigureClient(func(options *extent.Options) { options.CacheBytes = cacheBytes })
+		data := c.GenerateData(3000)
+		hot, err := c.Client.Write(bytes.NewReader(data), 3000, clustermap.ClassVolatile)
+		require.NoError(t, err)
+		const coldCount = 800
+		for range coldCount {
+			received, err := c.Read(hot, 5, 2000)
+			require.NoError(t, err)
+			require.Equal(t, data[5:2005], received)
+			cold := c.Write(4000)
+			received, err = c.Read(cold.Pieces, 0, 4000)
+			require.NoError(t, err)
+			require.Equal(t, cold.Data, received)
+		}
+		statistics := c.Client.GetStatistics()
+		require.EqualValues(t, coldCount, statistics.CacheHitCount)
+		require.EqualValues(t, coldCount, statistics.ReadCount)
+		require.LessOrEqual(t, statistics.CacheBytes, int64(cacheBytes))
+	})
+}
+
+func TestVerifyPieceReportsEachCopy(t *testing.T) {
+	extenttest.Run(t, 7, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		piece := c.Write(2 << 20).Pieces[0]
+		copies, err := c.Client.VerifyPiece(piece)
+		require.NoError(t, err)
+		require.Equal(t, [2]extent.CopyStatus{{Server: c.Servers[0].Name}, {Server: c.Servers[1].Name}}, copies)
+
+		c.Servers[0].Device.CorruptRecord(c.Gateway.Random)
+		c.Servers[1].Process.Crash()
+		copies, err = c.Client.VerifyPiece(piece)
+		require.NoError(t, err)
+		require.ErrorIs(t, copies[0].Err, extent.ErrCorrupt)
+		require.Error(t, copies[1].Err)
+		require.NotErrorIs(t, copies[1].Err, extent.ErrCorrupt)
+	})
+}

@@ -1,0 +1,72 @@
+package extent
+
+import (
+	"errors"
+	"fmt"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/storagerpc"
+)
+
+// CopyStatus is the result of verifying one copy of a piece.
+type CopyStatus struct {
+	Server string
+	// Err is nil for a good copy. It wraps ErrCorrupt for a missing or corrupt
+	// one, and is any other error if the server did not answer.
+	Err error
+}
+
+// VerifyPiece reads both copies of piece from disk, bypassing the cache. A server
+// that finds its copy damaged starts to repair it. The error is ErrGone, or a failure to read the map.
+func (c *Client) VerifyPiece(piece object.Piece) ([2]CopyStatus, error) {
+	if err := validatePiece(piece); err != nil {
+		return [2]CopyStatus{}, err
+	}
+	copies, err := c.verifyCopies(piece, false)
+	if err == nil && (copies[0].Err != nil || copies[1].Err != nil) { // The cached map may name a former replica.
+		return c.verifyCopies(piece, true)
+	}
+	return copies, err
+}
+
+func (c *Client) verifyCopies(piece object.Piece, refresh bool) (copies [2]CopyStatus, err error) {
+	replicas, err := c.findReplicas(piece.Volume, refresh)
+	if err != nil {
+		return copies, err
+	}
+	err = sched.RunParallel(c.runtime, len(replicas), len(replicas), func(index int) error {
+		copies[index] = c.verifyCopy(piece, replicas[index])
+		return nil
+	})
+	return copies, err
+}
+
+func (c *Client) verifyCopy(piece object.Piece, replica *clustermap.StorageServer) CopyStatus {
+	if replica == nil {
+		return CopyStatus{Err: fmt.Errorf("%w: a server of volume %d has left the cluster", ErrCorrupt, piece.Volume)}
+	}
+	status := CopyStatus{Server: replica.Name}
+	for offset := int64(0); offset < piece.Length && status.Err == nil; {
+		next := getSegment(piece, offset, piece.Length-offset, chunkRecordCount)
+		status.Err = c.verifySegment(next, replica.Address)
+		offset += next.length
+	}
+	return status
+}
+
+func (c *Client) verifySegment(selected segment, address string) error {
+	request := selected.getRequest()
+	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(c.endpoint, address, c.options.CallTimeout, &request)
+	records, err := verifyReadReply(&request, reply, err)
+	if errors.Is(err, storagerpc.ErrDamaged) || errors.Is(err, storagerpc.ErrUnknownVolume) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if err != nil {
+		return err
+	}
+	defer records.Release()
+	return selected.extractPayload(records.Bytes[:selected.length], records.Bytes)
+}

@@ -1,0 +1,82 @@
+package extent
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/record"
+)
+
+// Write reads body, which must hold exactly size bytes, to io.EOF. It returns
+// once two storage servers have synced each byte (P1). An empty body has no
+// pieces. An error of body is returned wrapped.
+func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
+	switch {
+	case size < 0 || int(class) >= classCount:
+		return nil, fmt.Errorf("write a body: size=%d or class=%d is out of range", size, class)
+	case size == 0:
+		return nil, readEnd(body, make([]byte, 1))
+	case size > smallBodyBytes:
+		return c.writeStream(body, size, class)
+	}
+	weight := max(size, record.Size)
+	if !c.batchMemory.Acquire(weight, c.options.AdmissionTimeout) {
+		return nil, fmt.Errorf("%w: MaxBatchedBytes=%d", rpc.ErrOverloaded, c.options.MaxBatchedBytes)
+	}
+	defer c.batchMemory.Release(weight)
+	data := buffer.Allocate(int(size))
+	defer data.Release()
+	write := c.writePool.Get().(*batchedWrite)
+	defer c.writePool.Put(write)
+	if err := readFull(body, data.Bytes); err != nil {
+		return nil, err
+	}
+	if err := readEnd(body, write.scratch[:]); err != nil {
+		return nil, err
+	}
+	write.data = data.Bytes
+	piece := object.Piece{Length: size, Checksum: envelope.ComputeChecksum(data.Bytes)}
+	c.batcher.addWrite(class, write)
+	write.done.Wait(sched.Forever)
+	if write.data = nil; write.err != nil {
+		return nil, write.err
+	}
+	piece.Volume, piece.Extent, piece.Offset = write.address.Volume, write.address.Extent, write.address.Index*record.PayloadSize+int64(write.offset)
+	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) { // The next writer of a manifest reads it first.
+		c.cache.addBody(piece, append([]byte(nil), data.Bytes...))
+	}
+	return []object.Piece{piece}, nil
+}
+
+// readFull differs from io.ReadFull in keeping an error that arrives with the last bytes.
+func readFull(body io.Reader, data []byte) error {
+	for len(data) > 0 {
+		count, err := body.Read(data)
+		if data = data[count:]; errors.Is(err, io.EOF) && len(data) > 0 {
+			return fmt.Errorf("read the body: %w", io.ErrUnexpectedEOF)
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return fmt.Errorf("read the body: %w", err)
+		}
+	}
+	return nil
+}
+
+// readEnd returns nil if body is at io.EOF, which is when a request body has verified its digests.
+func readEnd(body io.Reader, scratch []byte) error {
+	count, err := io.ReadAtLeast(body, scratch, 1)
+	switch {
+	case count > 0:
+		return errors.New("read the body: it is longer than its declared size")
+	case errors.Is(err, io.EOF):
+		return nil
+	}
+	return fmt.Errorf("read the body: %w", err)
+}

@@ -1,0 +1,148 @@
+// Package storagerpc declares the calls that a storage server answers.
+package storagerpc
+
+import (
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/storage/record"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple AppendRequest AppendReply ReadRequest VolumeStatus
+//msgp:replace clustermap.VolumeID with:uint32
+//msgp:replace clustermap.Version with:uint64
+//msgp:limit arrays:1048576
+
+// MaxRecordCount limits the records of one append or read.
+const MaxRecordCount = 2048
+
+// The methods. Each is idempotent.
+var (
+	// Append stores records at an explicit address, and replies after they are synced.
+	Append = rpc.NewMethod[AppendRequest, AppendReply]("storage.append", rpc.LaneData)
+	// Read returns consecutive records.
+	Read = rpc.NewMethod[ReadRequest, ReadReply]("storage.read", rpc.LaneData)
+	// Ping succeeds if the server has read a map since it started.
+	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("storage.ping", rpc.LaneInteractive)
+	// GetStatus reports space and volume states from memory.
+	GetStatus = rpc.NewMethod[StatusRequest, Status]("storage.get_status", rpc.LaneInteractive)
+	// Seal makes a replica refuse appends permanently, and returns its contents.
+	Seal = rpc.NewMethod[SealRequest, SealReply]("storage.seal", rpc.LaneBackground)
+	// Copy starts or polls the copy of a sealed volume to the called server. It
+	// returns the error of a failed attempt once; the next call starts another.
+	Copy = rpc.NewMethod[CopyRequest, CopyReply]("storage.copy", rpc.LaneInteractive)
+)
+
+// Errors that a storage server reports.
+var (
+	ErrNotReady      = rpc.NewError("storage.not_ready", "the storage server has not loaded the map or the volume yet")
+	ErrUnknownVolume = rpc.NewError("storage.unknown_volume", "the storage server holds no replica of the volume")
+	ErrSealed        = rpc.NewError("storage.sealed", "the volume accepts no more appends")
+	ErrDiskFull      = rpc.NewError("storage.disk_full", "the storage server's disk is full")
+	ErrDamaged       = rpc.NewError("storage.damaged", "a record is missing or fails its checksum")
+	ErrNoSource      = rpc.NewError("storage.no_source", "no caught-up replica of the volume is reachable")
+	ErrStaleCopy     = rpc.NewError("storage.stale_copy", "the volume is open, removed or changed since the copy was requested")
+	ErrBadRequest    = rpc.NewError("storage.bad_request", "the request is malformed")
+)
+
+// AppendRequest carries whole records as its attachment.
+type AppendRequest struct {
+	rpc.Attachment `msg:"-"`
+	Address        record.Address
+	// MapVersion is the version of a map that lists the volume.
+	MapVersion clustermap.Version
+	// MayUseHeadroom is set for relocation, which must succeed on a full server.
+	MayUseHeadroom bool
+}
+
+// AppendReply tells the gateway the server's map version, so that it learns of new volumes early.
+type AppendReply struct {
+	MapVersion clustermap.Version
+}
+
+// ReadRequest selects RecordCount records, starting at Address.
+type ReadRequest struct {
+	Address     record.Address
+	RecordCount int64
+	// Unverified returns the bytes on disk, with zeros for missing records, instead of ErrDamaged.
+	Unverified bool
+}
+
+// ReadReply carries the records as its attachment.
+type ReadReply struct {
+	rpc.Attachment `msg:"-"`
+}
+
+// StatusRequest selects the volumes that a Status lists.
+type StatusRequest struct {
+	// MapVersion makes a server with an older map refresh it in the background.
+	MapVersion clustermap.Version
+	// AllVolumes includes the volumes that are sealed in the map, caught up and undamaged.
+	AllVolumes bool
+}
+
+// Status is the state of one storage server.
+type Status struct {
+	// Ready is set once the server has read the latest map and sealed the volumes
+	// in it. A volume that is allocated earlier may be sealed at once.
+	Ready      bool
+	MapVersion clustermap.Version
+	// CapacityBytes is the size of the disk, and FreeBytes what remains of it above the reserve.
+	CapacityBytes int64
+	FreeBytes     int64
+	// HeadroomBytes is the space beyond FreeBytes that only relocation may use.
+	HeadroomBytes int64
+	// UsedBytes is the sum over all of the server's replicas.
+	UsedBytes int64
+	// Volumes is sorted by ID.
+	Volumes []VolumeStatus
+}
+
+// VolumeStatus is the state of one replica.
+type VolumeStatus struct {
+	ID        clustermap.VolumeID
+	UsedBytes int64
+	// Full is set once UsedBytes has reached the volume's capacity. The replica
+	// accepts a bounded excess, so that writes continue until a map replaces the volume.
+	Full bool
+	// Sealed is set if the replica refuses appends, whatever the map says.
+	Sealed bool
+	// CaughtUp is set if the replica has received every acknowledged record. Only then is it a copy source.
+	CaughtUp bool
+	// Damaged is set while records that are missing or corrupt await repair from the partner.
+	Damaged bool
+	// Unlisted is set for a copy that the server's map does not list.
+	Unlisted bool
+}
+
+// SealRequest names a volume that the map of MapVersion lists.
+type SealRequest struct {
+	Volume     clustermap.VolumeID
+	MapVersion clustermap.Version
+}
+
+// SealReply lists the records that a sealed replica has stored.
+type SealReply struct {
+	CaughtUp bool
+	Ranges   []record.Range
+}
+
+// CopyRequest names a volume that the map of MapVersion lists as sealed or condemned.
+type CopyRequest struct {
+	Volume     clustermap.VolumeID
+	MapVersion clustermap.Version
+	// ChangedAt is the volume's ChangedAt in that map. The target keeps its copy
+	// until a map with a higher ChangedAt, or without the volume, does not list it.
+	ChangedAt clustermap.Version
+	// AcceptLoss permits a source that is damaged or not caught up. Set it only
+	// after an operator has declared the other replica permanently lost.
+	AcceptLoss bool
+}
+
+// CopyReply is the progress of a copy.
+type CopyReply struct {
+	// Done is set once every record is synced on the target.
+	Done        bool
+	CopiedBytes int64
+	TotalBytes  int64
+}
