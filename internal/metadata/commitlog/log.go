@@ -17,6 +17,12 @@ import (
 // ErrFenced means that the incarnation has ended. A decision that was waiting may or may not be replayed.
 var ErrFenced = errors.New("incarnation is fenced")
 
+// ErrBatchFull means that the open batch has no room for a record. Nothing was appended.
+var ErrBatchFull = errors.New("the open log batch is full")
+
+// maxBatchRecordBytes leaves room in one backend value for a header with the checkpoints of 16,384 shards.
+const maxBatchRecordBytes = backend.MaxValueBytes - 2<<20
+
 // Options tunes a Log.
 type Options struct {
 	// RenewalInterval is the longest time between batches, which renew the lease.
@@ -119,6 +125,9 @@ func (l *Log) Append(shard clustermap.ShardID, payload []byte, waiter Waiter) (u
 	}
 	open := l.getOpenBatch()
 	previousSize := len(open.records)
+	if previousSize+len(payload) > maxBatchRecordBytes {
+		return 0, ErrBatchFull
+	}
 	open.records = appendRecord(open.records, shard, payload)
 	open.waiters = append(open.waiters, waiter)
 	l.pendingBytes += len(open.records) - previousSize

@@ -4,6 +4,8 @@ package index
 //msgp:vartuple manifestRecord runRecord summaryRecord separatorTable
 //msgp:limit arrays:1048576
 
+// msgp applies the limit on arrays to byte slices too. Each byte slice therefore has its own limit, backend.MaxValueBytes.
+
 // formatVersion is the envelope version of blocks, summaries and manifests.
 const formatVersion = 1
 
@@ -19,7 +21,7 @@ type runRecord struct {
 	Name string
 	// Segments has the lower bound of each segment. The first is the run's first key.
 	Segments separatorTable
-	LastKey  []byte
+	LastKey  []byte `msg:",limit=16777216"`
 	// SummaryNumbers has the value number of each segment's summary.
 	SummaryNumbers []uint32
 	ByteCount      int64
@@ -39,7 +41,7 @@ type summaryRecord struct {
 	FilterSegmentLength uint32
 	FilterSegmentCount  uint32
 	// Fingerprints holds the binary fuse filter's 16-bit little-endian fingerprints.
-	Fingerprints []byte
+	Fingerprints []byte `msg:",limit=16777216"`
 	// Blocks has the lower bound of each block.
 	Blocks separatorTable
 	// BlockOffsets has the offset of each block in the concatenation of the segment's chunks, and then the total length.
@@ -50,7 +52,7 @@ type summaryRecord struct {
 
 // separatorTable is a non-empty ascending list of keys. Key i is Prefix followed by Suffixes[Ends[i-1]:Ends[i]].
 type separatorTable struct {
-	Prefix   []byte
-	Suffixes []byte
+	Prefix   []byte `msg:",limit=16777216"`
+	Suffixes []byte `msg:",limit=16777216"`
 	Ends     []uint32
 }

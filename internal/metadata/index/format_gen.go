@@ -139,7 +139,7 @@ func (z *runRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "LastKey")
 			return
 		}
-		if zb0002 > z95d4eaf5limitArrays {
+		if zb0002 > 16777216 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
@@ -285,7 +285,7 @@ func (z *separatorTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Prefix")
 			return
 		}
-		if zb0002 > z95d4eaf5limitArrays {
+		if zb0002 > 16777216 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
@@ -309,7 +309,7 @@ func (z *separatorTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Suffixes")
 			return
 		}
-		if zb0003 > z95d4eaf5limitArrays {
+		if zb0003 > 16777216 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
@@ -434,7 +434,7 @@ func (z *summaryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Fingerprints")
 			return
 		}
-		if zb0002 > z95d4eaf5limitArrays {
+		if zb0002 > 16777216 {
 			err = msgp.ErrLimitExceeded
 			return
 		}

@@ -1,0 +1,142 @@
+// Package formats checks that every stored and wire type decodes whatever a writer can produce.
+package formats
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+	"tenure/internal/storage/storagerpc"
+)
+
+const (
+	// defaultLengthLimit covers a page of keys, and a key. lengthLimits has the slices that can be longer.
+	defaultLengthLimit = 1024
+	maxShardCount      = 16384
+	maxPartCount       = 10000
+	maxPieceCount      = 1 << 17
+)
+
+type codec interface {
+	msgp.Marshaler
+	msgp.Unmarshaler
+}
+
+// lengthLimits has the documented maximum length of a slice, by "Type.Field" or by the field's name alone.
+var lengthLimits = map[string]int{
+	"Shards": maxShardCount, "Opened": maxShardCount, "Released": maxShardCount,
+	"Members": controllerrpc.MaxServerCount, "StorageServers": controllerrpc.MaxServerCount, "Gateways": controllerrpc.MaxServerCount,
+	"Unreachable": controllerrpc.MaxServerCount, "DrainedNames": controllerrpc.MaxDrainedNameCount,
+	"Volumes": controllerrpc.MaxVolumeCount, "RemovedVolumes": controllerrpc.MaxVolumeCount,
+	"Outcomes": controllerrpc.MaxOutcomeCount, "RemovedOutcomes": controllerrpc.MaxOutcomeCount,
+	"Pieces": maxPieceCount, "Parts": maxPartCount, "ListEntries": maxPartCount, "Page.Entries": maxPartCount,
+	"Cursor": 4096, "Ranges": 1 << 18, "Reply.Object": backend.MaxValueBytes, "Record.Value": backend.MaxValueBytes,
+}
+
+func listMessages() []codec {
+	return []codec{
+		&object.Object{}, &object.Upload{}, &object.Part{}, &object.WriteResult{},
+		&metadatarpc.Request{}, &metadatarpc.Reply{}, &metadatarpc.Entry{}, &metadatarpc.RelayRequest{}, &metadatarpc.Statistics{},
+		&clustermap.Map{}, &clustermap.Delta{}, &clustermap.OwnerReport{},
+		&controllerrpc.Request{}, &controllerrpc.Reply{}, &controllerrpc.Status{}, &controllerrpc.Announcement{},
+		&storagerpc.AppendRequest{}, &storagerpc.ReadRequest{}, &storagerpc.Status{}, &storagerpc.SealRequest{}, &storagerpc.SealReply{}, &storagerpc.CopyRequest{},
+		&backendrpc.PutRequest{}, &backendrpc.DeleteRequest{}, &backendrpc.ListReply{}, &backendrpc.DigestsRequest{}, &backendrpc.DigestsReply{},
+		&backendrpc.DiffReply{}, &backendrpc.FetchRequest{}, &backendrpc.FetchReply{}, &backendrpc.RepairRequest{}, &backendrpc.Status{},
+	}
+}
+
+// generator fills a value at random. The slice at longPath gets its maximum length, and every other gets one element.
+type generator struct {
+	random   *rand.Rand
+	longPath string
+	// slicePaths collects the path of each slice that was filled.
+	slicePaths []string
+}
+
+func (g *generator) fillValue(value reflect.Value, path string, lengthLimit int) {
+	switch value.Kind() {
+	case reflect.Bool:
+		value.SetBool(g.random.IntN(2) == 0)
+	case reflect.String:
+		value.SetString(strings.Repeat("\xff", 1+g.random.IntN(8)))
+	case reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		g.fillValue(value.Elem(), path, lengthLimit)
+	case reflect.Struct:
+		g.fillStruct(value, path)
+	case reflect.Array:
+		for index := range value.Len() {
+			g.fillValue(value.Index(index), path, defaultLengthLimit)
+		}
+	case reflect.Slice:
+		g.fillSlice(value, path, lengthLimit)
+	default:
+		if value.CanInt() {
+			value.SetInt(int64(g.random.Uint64()))
+		} else if value.CanUint() {
+			value.SetUint(g.random.Uint64())
+		} else if value.CanFloat() {
+			value.SetFloat(g.random.NormFloat64())
+		}
+	}
+}
+
+func (g *generator) fillStruct(value reflect.Value, path string) {
+	for field := range value.Type().Fields() {
+		if !field.IsExported() || field.Tag.Get("msg") == "-" {
+			continue
+		}
+		limit := max(defaultLengthLimit, lengthLimits[field.Name], lengthLimits[value.Type().Name()+"."+field.Name])
+		g.fillValue(value.FieldByIndex(field.Index), path+"."+field.Name, limit)
+	}
+}
+
+func (g *generator) fillSlice(value reflect.Value, path string, lengthLimit int) {
+	g.slicePaths = append(g.slicePaths, path)
+	length := 1
+	if path == g.longPath {
+		length = lengthLimit
+	}
+	value.Set(reflect.MakeSlice(value.Type(), length, length))
+	g.fillValue(value.Index(0), path+"[]", defaultLengthLimit)
+	for filled := 1; filled < length; {
+		filled += reflect.Copy(value.Slice(filled, length), value.Slice(0, filled))
+	}
+}
+
+// checkRoundTrip returns the paths of the slices in messageType.
+func checkRoundTrip(t *testing.T, messageType reflect.Type, seed uint64, longPath string) []string {
+	source := &generator{random: rand.New(rand.NewPCG(seed, 0)), longPath: longPath}
+	original, decoded := reflect.New(messageType), reflect.New(messageType).Interface().(codec)
+	source.fillValue(original.Elem(), "", defaultLengthLimit)
+	encoded, err := original.Interface().(codec).MarshalMsg(nil)
+	require.NoError(t, err)
+	remaining, err := decoded.UnmarshalMsg(encoded)
+	require.NoError(t, err, "seed=%d, longest slice %q", seed, longPath)
+	require.Empty(t, remaining)
+	require.True(t, reflect.DeepEqual(original.Interface(), decoded), "the value changed: seed=%d, longest slice %q", seed, longPath)
+	return source.slicePaths
+}
+
+func TestEveryMessageRoundTripsAtItsLimits(t *testing.T) {
+	for _, message := range listMessages() {
+		t.Run(fmt.Sprintf("%T", message), func(t *testing.T) {
+			t.Parallel()
+			messageType := reflect.TypeOf(message).Elem()
+			for seed, path := range checkRoundTrip(t, messageType, 0, "none") {
+				checkRoundTrip(t, messageType, uint64(seed), path)
+			}
+		})
+	}
+}
