@@ -89,7 +89,7 @@ func (c *testCluster) startClient(name string, options client.Options) (*client.
 
 func (c *testCluster) tryStartServer(index int) (err error) {
 	node, description := c.servers[index], c.topology.Servers[index]
-	node.Process = c.StartProcess(description.Address)
+	node.Process = c.StartPeer(description.GetPeer())
 	node.server, err = replication.Start(c.t.Context(), node.GetEndpoint(), c.topology, description.Name,
 		node.disk.Open(node.Process, syncDuration), c.options, slog.New(slog.DiscardHandler))
 	return err
@@ -155,12 +155,12 @@ func (c *testCluster) getRoute(index int) backendrpc.Route {
 // getFromReplica reads key from one replica.
 func (c *testCluster) getFromReplica(index int, partition backend.Partition, key string) (*backendrpc.GetReply, error) {
 	request := &backendrpc.GetRequest{Route: c.getRoute(index), Key: encodeKey(c.t, partition, key)}
-	return backendrpc.Get.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].Address, time.Second, request)
+	return backendrpc.Get.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].GetPeer(), time.Second, request)
 }
 
 // putOnReplica writes key to one replica, as a put that then fails does.
 func (c *testCluster) putOnReplica(index int, partition backend.Partition, key string, version uint64, value string) {
 	request := newPutRequest(c.getRoute(index), encodeKey(c.t, partition, key), version, value)
-	_, err := backendrpc.Put.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].Address, time.Second, request)
+	_, err := backendrpc.Put.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].GetPeer(), time.Second, request)
 	require.NoError(c.t, err)
 }

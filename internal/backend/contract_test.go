@@ -22,9 +22,9 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-func newTransport(t testing.TB) *tcp.Transport {
+func newTransport(t testing.TB, nodeName string) *tcp.Transport {
 	options := tcp.GetDefaultOptions()
-	options.Secret = bytes.Repeat([]byte("test"), 8)
+	options.NodeName, options.Secret = nodeName, bytes.Repeat([]byte("test"), 8)
 	transport := tcp.New(options, slog.New(slog.DiscardHandler))
 	t.Cleanup(transport.Close)
 	return transport
@@ -37,7 +37,7 @@ func startPebbleCluster(t testing.TB, model backend.Model, fileSystem vfs.FS) *c
 	for index := range transports {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		topology.Servers[index].Address, transports[index] = listener.Addr().String(), newTransport(t)
+		topology.Servers[index].Address, transports[index] = listener.Addr().String(), newTransport(t, topology.Servers[index].Name)
 		go transports[index].Serve(listener)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -53,7 +53,7 @@ func startPebbleCluster(t testing.TB, model backend.Model, fileSystem vfs.FS) *c
 	}
 	options := client.GetDefaultOptions()
 	options.Timeout = options.IndexTimeout
-	store, err := client.New(rpc.Endpoint{Runtime: runtime, Transport: newTransport(t)}, topology, options)
+	store, err := client.New(rpc.Endpoint{Runtime: runtime, Transport: newTransport(t, "")}, topology, options)
 	require.NoError(t, err)
 	return store
 }

@@ -18,7 +18,7 @@ import (
 func callWithRawRequest[Reply any](c *testCluster, method string, message []byte) error {
 	_, _ = any(new(Reply)).(msgp.Unmarshaler).UnmarshalMsg(message)
 	_, err := rpc.NewMethod[msgp.Raw, Reply]("backend."+method, rpc.LaneInteractive).
-		Call(c.clientProcess.GetEndpoint(), c.servers[0].GetName(), 5*time.Second, new(msgp.Raw(message)))
+		Call(c.clientProcess.GetEndpoint(), c.servers[0].GetPeer(), 5*time.Second, new(msgp.Raw(message)))
 	return err
 }
 
@@ -71,7 +71,7 @@ func TestInvalidCallsAreRefused(t *testing.T) {
 
 		request := newPutRequest(c.getRoute(0), encodeKey(t, logPartition, "key"), 1, "value")
 		request.Entry.Stamp.Checksum++
-		_, err = backendrpc.Put.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetName(), time.Second, request)
+		_, err = backendrpc.Put.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetPeer(), time.Second, request)
 		require.ErrorIs(t, err, backendrpc.ErrCorrupt)
 		require.Zero(t, c.getStatus(0).KeyCount)
 	})

@@ -103,7 +103,7 @@ func TestWideColumnBreaksTiesByValue(t *testing.T) {
 			require.Equal(t, "c", string(reply.Data.GetBytes()))
 		}
 		request := &backendrpc.DeleteRequest{Route: c.getRoute(0), Version: 5, Keys: []string{encodeKey(t, logPartition, "key")}}
-		_, err := backendrpc.Delete.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetName(), time.Second, request)
+		_, err := backendrpc.Delete.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetPeer(), time.Second, request)
 		require.NoError(t, err)
 		c.servers[1].Pause()
 		requireAbsent(t, c.client, logPartition, "key")

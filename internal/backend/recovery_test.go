@@ -67,7 +67,7 @@ func TestDelayedAnnouncementIsNotRecorded(t *testing.T) {
 		c.waitForCatchUp(time.Second)
 		c.servers[0].Pause()
 		for range 2 {
-			_, err := backendrpc.Announce.Call(c.clientProcess.GetEndpoint(), c.servers[1].GetName(), 2*time.Second, announcement)
+			_, err := backendrpc.Announce.Call(c.clientProcess.GetEndpoint(), c.servers[1].GetPeer(), 2*time.Second, announcement)
 			require.Error(t, err)
 			reply, err := c.getFromReplica(1, logPartition, "key")
 			require.NoError(t, err)

@@ -1,5 +1,7 @@
 package backend
 
+import "tenure/internal/platform/rpc"
+
 // Model names the data model of a backend.
 type Model string
 
@@ -18,6 +20,9 @@ type Server struct {
 	Host string
 	Zone string
 }
+
+// GetPeer returns the destination of calls to the server.
+func (s Server) GetPeer() rpc.Peer { return rpc.Peer{Name: s.Name, Address: s.Address} }
 
 // Topology is the static configuration of a backend. The order of Servers has no effect.
 type Topology struct {

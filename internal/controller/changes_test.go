@@ -11,6 +11,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/object"
+	"tenure/internal/simulation/simulator"
 )
 
 func newCaller(idempotencyKey string) object.Caller {
@@ -55,7 +56,7 @@ func TestOutcomesExpireAfterRetentionAndStaleRequestsAreRefused(t *testing.T) {
 		require.Empty(t, c.getMap().Outcomes)
 
 		late := &controllerrpc.Change{Request: outcome.Request, StampedAt: outcome.DecidedAt, Kind: controllerrpc.CreateBucket, Name: "late"}
-		_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), "metadata-0", time.Second, &controllerrpc.Request{Change: late})
+		_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), simulator.GetDefaultPeer("metadata-0"), time.Second, &controllerrpc.Request{Change: late})
 		require.ErrorIs(t, err, object.ErrUnavailable)
 		require.Nil(t, c.getMap().FindBucketByName("late"))
 	})
@@ -74,7 +75,7 @@ func TestLatestRetryOfABucketOperationNeverAppliesTwice(t *testing.T) {
 		retry := &controllerrpc.Request{Change: &controllerrpc.Change{Request: outcome.Request, StampedAt: stamp, Kind: controllerrpc.CreateBucket, Name: bucketName}}
 		var err error
 		for ; err == nil; c.Sleep(c.options.ClusterTimeStep / 4) {
-			_, err = controllerrpc.Execute.Call(c.observer.GetEndpoint(), "metadata-0", time.Second, retry)
+			_, err = controllerrpc.Execute.Call(c.observer.GetEndpoint(), simulator.GetDefaultPeer("metadata-0"), time.Second, retry)
 			require.Nil(t, c.getMap().FindBucketByName(bucketName))
 		}
 		require.ErrorContains(t, err, "older than margin")

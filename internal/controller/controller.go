@@ -175,5 +175,5 @@ func (c *Controller) handleRequest(request *controllerrpc.Request) (*controllerr
 		return nil, controllerrpc.ErrNotController
 	}
 	request.Relay = false
-	return controllerrpc.Execute.Call(c.dependencies.Endpoint, current.FindMember(current.Controller).Address, request.Timeout, request)
+	return controllerrpc.Execute.Call(c.dependencies.Endpoint, current.FindMember(current.Controller).GetPeer(), request.Timeout, request)
 }

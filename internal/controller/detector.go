@@ -160,7 +160,7 @@ func (d *detector) startObservations(members []clustermap.Member) {
 			observed.activeAt = c.runtime.Now()
 		} else if !observed.probing {
 			observed.probing = true
-			controllerrpc.Probe.Send(c.dependencies.Endpoint, member.Address, c.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
+			controllerrpc.Probe.Send(c.dependencies.Endpoint, member.GetPeer(), c.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
 				d.updateObservation(observed, func() { d.recordProbe(observed, member.Incarnation, reply, err) })
 			})
 		}

@@ -297,7 +297,7 @@ func TestSealedLogIsDeletedAndItsIncarnationNeverRejoins(t *testing.T) {
 		require.Zero(t, highest)
 
 		late := &controllerrpc.Request{Member: &controllerrpc.MemberReport{Node: victim.Node, Report: clustermap.OwnerReport{Incarnation: victim.Incarnation}}}
-		_, err = controllerrpc.Execute.Call(c.observer.GetEndpoint(), c.findMember(true), time.Second, late)
+		_, err = controllerrpc.Execute.Call(c.observer.GetEndpoint(), simulator.GetDefaultPeer(c.findMember(true)), time.Second, late)
 		require.Error(t, err)
 		require.Nil(t, c.getMap().FindMember(victim.Incarnation))
 	})
@@ -313,7 +313,7 @@ func TestDuplicateNameIsRefused(t *testing.T) {
 			{Storage: &clustermap.Node{Name: "no-host", Address: "elsewhere"}},
 			{},
 		} {
-			_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), c.findMember(true), time.Second, request)
+			_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), simulator.GetDefaultPeer(c.findMember(true)), time.Second, request)
 			require.ErrorIs(t, err, controllerrpc.ErrInvalidRequest)
 		}
 	})

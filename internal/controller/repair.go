@@ -177,7 +177,7 @@ func (s *storageManager) runCopy(ctx context.Context, job *copyJob) {
 	request := &storagerpc.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, AcceptLoss: job.acceptLoss}
 	failureCount := 0
 	for delay := minRoundInterval; ctx.Err() == nil; delay = min(2*delay, s.options.StoragePollInterval) {
-		reply, err := storagerpc.Copy.Call(s.dependencies.Endpoint, job.target.Address, s.options.StorageTimeout, request)
+		reply, err := storagerpc.Copy.Call(s.dependencies.Endpoint, job.target.GetPeer(), s.options.StorageTimeout, request)
 		if failureCount++; err == nil {
 			failureCount = 0
 		}

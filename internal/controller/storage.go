@@ -3,14 +3,12 @@ package controller
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/storagerpc"
@@ -80,45 +78,6 @@ func newStorageManager(t *term) *storageManager {
 	return &storageManager{term: t, wakeRound: t.runtime.NewSignal(), servers: map[string]*serverState{}}
 }
 
-func (s *storageManager) handleRegistration(node clustermap.Node) (*controllerrpc.Reply, error) {
-	if err := controllerrpc.ValidateNode(node); err != nil {
-		return nil, err
-	}
-	current := s.getMap()
-	listed := current.FindStorageServer(node.Name)
-	if listed == nil && len(current.StorageServers) >= controllerrpc.MaxServerCount {
-		return nil, fmt.Errorf("%w: the cluster already has %d storage servers", controllerrpc.ErrInvalidRequest, len(current.StorageServers))
-	}
-	if err := s.recordHeartbeat(node); err != nil {
-		return nil, err
-	}
-	if listed == nil || listed.Node != node {
-		var err error
-		if current, err = s.submitTransition(func(draft *clustermap.Draft) { draft.RegisterStorageServer(node) }); err != nil {
-			return nil, err
-		}
-	}
-	return &controllerrpc.Reply{MapVersion: current.Version}, nil
-}
-
-func (s *storageManager) recordHeartbeat(node clustermap.Node) error {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	state := s.servers[node.Name]
-	if state == nil {
-		return nil
-	}
-	if state.Address != node.Address && !state.isDown() {
-		return fmt.Errorf("%w: the name %q belongs to the running storage server at %s", controllerrpc.ErrInvalidRequest, node.Name, state.Address)
-	}
-	state.heardAt = s.runtime.Now()
-	if state.isDown() {
-		state.nextPollAt = 0
-		s.wakeRound.Notify()
-	}
-	return nil
-}
-
 // isCutOff reports whether more storage servers run without answering this process than answer it.
 func (s *storageManager) isCutOff() bool {
 	s.stateMutex.Lock()
@@ -173,7 +132,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 		}
 		state.polling, state.nextPollAt = true, now+interval-minRoundInterval
 		request := &storagerpc.StatusRequest{MapVersion: current.Version}
-		storagerpc.GetStatus.Send(s.dependencies.Endpoint, server.Address, s.options.StorageTimeout, request, func(status *storagerpc.Status, err error) {
+		storagerpc.GetStatus.Send(s.dependencies.Endpoint, server.GetPeer(), s.options.StorageTimeout, request, func(status *storagerpc.Status, err error) {
 			s.recordPoll(state, status, err)
 		})
 	}

@@ -201,16 +201,16 @@ func (t *term) commitDraft(draft *clustermap.Draft) error {
 
 // announceMap prompts members and gateways to read published. Storage servers learn of it from status calls.
 func (t *term) announceMap(published *clustermap.Map) {
-	var addresses []string
+	var peers []rpc.Peer
 	for _, member := range published.Members {
-		addresses = append(addresses, member.Address)
+		peers = append(peers, member.GetPeer())
 	}
 	for _, gateway := range t.listGateways() {
-		addresses = append(addresses, gateway.Heartbeat.Node.Address)
+		peers = append(peers, gateway.Heartbeat.Node.GetPeer())
 	}
 	announcement := &controllerrpc.Announcement{MapVersion: published.Version}
-	for _, address := range addresses {
-		controllerrpc.Announce.Send(t.dependencies.Endpoint, address, t.options.getCallTimeout(), announcement, func(*rpc.Empty, error) {})
+	for _, peer := range peers {
+		controllerrpc.Announce.Send(t.dependencies.Endpoint, peer, t.options.getCallTimeout(), announcement, func(*rpc.Empty, error) {})
 	}
 }
 

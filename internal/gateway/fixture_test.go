@@ -110,7 +110,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 		f.startServer("metadata-1")
 		f.publishMap(func(next *clustermap.Map) {
 			for _, server := range f.servers {
-				next.Members = append(next.Members, clustermap.Member{Node: clustermap.Node{Address: server.process.GetName()}, Incarnation: server.GetReport().Incarnation})
+				next.Members = append(next.Members, clustermap.Member{Node: clustermap.Node{Name: server.process.GetName(), Address: server.process.GetName()}, Incarnation: server.GetReport().Incarnation})
 			}
 			for id := range next.Shards {
 				next.Shards[id] = clustermap.Shard{Owner: next.Members[id%2].Incarnation, Epoch: next.Version}

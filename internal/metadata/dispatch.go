@@ -49,7 +49,7 @@ func (s *Server) handleRelay(relay *metadatarpc.RelayRequest, respond func(*meta
 		return
 	}
 	s.counters.relayed.Add(1)
-	metadatarpc.Execute.WithLane(rpc.LaneData).Send(s.Endpoint, target.Address, metadatarpc.LaterAttemptTimeout, &relay.Request, respond)
+	metadatarpc.Execute.WithLane(rpc.LaneData).Send(s.Endpoint, target.GetPeer(), metadatarpc.LaterAttemptTimeout, &relay.Request, respond)
 }
 
 func (e *exchange) dispatch() {

@@ -38,7 +38,8 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (*C
 
 func connectWithRuntime(settings *config.Config, self config.Node, runtime sched.Runtime, logger *slog.Logger) (connection *Connection, err error) {
 	transportOptions := tcp.GetDefaultOptions()
-	transportOptions.Secret = []byte(settings.Cluster.ID + "\n" + settings.Cluster.Secret)
+	transportOptions.ClusterID, transportOptions.NodeName = settings.Cluster.ID, self.Name
+	transportOptions.Secret = []byte(settings.Cluster.Secret)
 	if transportOptions.TLS, err = settings.TLS.NewConfig(); err != nil {
 		return nil, err
 	}

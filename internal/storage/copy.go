@@ -64,9 +64,9 @@ func (s *Server) runCopy(v *volume, request *storagerpc.CopyRequest) error {
 // copyVolume seals a caught-up replica, and copies its records (R18).
 func (s *Server) copyVolume(v *volume, request *storagerpc.CopyRequest) error {
 	s.mutex.Lock()
-	addresses := s.getPeerAddresses(v)
+	peers := s.listPeers(v)
 	s.mutex.Unlock()
-	sourceIndex, source, err := s.sealSource(addresses, request)
+	sourceIndex, source, err := s.sealSource(peers, request)
 	if err != nil {
 		return err
 	}
@@ -77,13 +77,13 @@ func (s *Server) copyVolume(v *volume, request *storagerpc.CopyRequest) error {
 	s.mutex.Lock()
 	v.copyProgress.totalBytes = v.usedBytes + lacking.GetCount()*record.Size
 	s.mutex.Unlock()
-	if lacking, err = s.fetchRecords(v, addresses[sourceIndex], lacking); err != nil {
+	if lacking, err = s.fetchRecords(v, peers[sourceIndex], lacking); err != nil {
 		return err
 	}
-	if len(lacking) > 0 && len(addresses) > 1 {
+	if len(lacking) > 0 && len(peers) > 1 {
 		// The other replica is about to be deleted, and may hold the only valid copy.
-		if lacking, err = s.fetchRecords(v, addresses[1-sourceIndex], lacking); err != nil && !request.AcceptLoss {
-			return fmt.Errorf("%w: volume=%d record_count=%d on %s, and the other replica failed: %s", storagerpc.ErrDamaged, v.id, lacking.GetCount(), addresses[sourceIndex], err.Error())
+		if lacking, err = s.fetchRecords(v, peers[1-sourceIndex], lacking); err != nil && !request.AcceptLoss {
+			return fmt.Errorf("%w: volume=%d record_count=%d on %s, and the other replica failed: %s", storagerpc.ErrDamaged, v.id, lacking.GetCount(), peers[sourceIndex], err.Error())
 		}
 	}
 	s.mutex.Lock()
@@ -93,15 +93,15 @@ func (s *Server) copyVolume(v *volume, request *storagerpc.CopyRequest) error {
 	return s.saveManifest(v)
 }
 
-// sealSource seals the replicas at addresses in parallel, and returns the first that is a valid source.
-func (s *Server) sealSource(addresses []string, request *storagerpc.CopyRequest) (sourceIndex int, source *storagerpc.SealReply, err error) {
+// sealSource seals the replicas at peers in parallel, and returns the first that is a valid source.
+func (s *Server) sealSource(peers []rpc.Peer, request *storagerpc.CopyRequest) (sourceIndex int, source *storagerpc.SealReply, err error) {
 	var mutex sync.Mutex
 	var answered sched.Condition
-	replies, errs := make([]*storagerpc.SealReply, len(addresses)), make([]error, len(addresses))
-	pendingCount := len(addresses)
+	replies, errs := make([]*storagerpc.SealReply, len(peers)), make([]error, len(peers))
+	pendingCount := len(peers)
 	sealRequest := &storagerpc.SealRequest{Volume: request.Volume, MapVersion: request.MapVersion}
-	for index, address := range addresses {
-		storagerpc.Seal.Send(s.dependencies.Endpoint, address, s.options.PeerTimeout, sealRequest, func(reply *storagerpc.SealReply, err error) {
+	for index, peer := range peers {
+		storagerpc.Seal.Send(s.dependencies.Endpoint, peer, s.options.PeerTimeout, sealRequest, func(reply *storagerpc.SealReply, err error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			replies[index], errs[index] = reply, err

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"tenure/internal/platform/rpc"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
@@ -140,14 +141,14 @@ func (s *Server) handleSeal(request *storagerpc.SealRequest) (*storagerpc.SealRe
 // has (R18). The partner need not be caught up: after a restart of both, each
 // acknowledged record is on at least one of them.
 func (s *Server) catchUpVolume(v *volume) error {
-	address, err := s.getPartnerAddress(v)
+	partner, err := s.getPartner(v)
 	if err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	request := &storagerpc.SealRequest{Volume: v.id, MapVersion: s.getMapVersion()}
 	s.mutex.Unlock()
-	reply, err := storagerpc.Seal.Call(s.dependencies.Endpoint, address, s.options.PeerTimeout, request)
+	reply, err := storagerpc.Seal.Call(s.dependencies.Endpoint, partner, s.options.PeerTimeout, request)
 	if err != nil {
 		return err
 	}
@@ -155,7 +156,7 @@ func (s *Server) catchUpVolume(v *volume) error {
 	if err != nil {
 		return err
 	}
-	lost, err := s.fetchRecords(v, address, lacking)
+	lost, err := s.fetchRecords(v, partner, lacking)
 	if err != nil {
 		return err
 	}
@@ -168,14 +169,14 @@ func (s *Server) catchUpVolume(v *volume) error {
 
 // repairVolume replaces the damaged records with the partner's.
 func (s *Server) repairVolume(v *volume) error {
-	address, err := s.getPartnerAddress(v)
+	partner, err := s.getPartner(v)
 	if err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	damaged := slices.Clone(v.damaged)
 	s.mutex.Unlock()
-	unrepaired, err := s.fetchRecords(v, address, damaged)
+	unrepaired, err := s.fetchRecords(v, partner, damaged)
 	if err != nil {
 		return err
 	}
@@ -196,14 +197,14 @@ func (s *Server) repairVolume(v *volume) error {
 	return nil
 }
 
-func (s *Server) getPartnerAddress(v *volume) (string, error) {
+func (s *Server) getPartner(v *volume) (rpc.Peer, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	addresses := s.getPeerAddresses(v)
-	if len(addresses) == 0 {
-		return "", fmt.Errorf("%w: the map lists no other server for volume %d", storagerpc.ErrNoSource, v.id)
+	peers := s.listPeers(v)
+	if len(peers) == 0 {
+		return rpc.Peer{}, fmt.Errorf("%w: the map lists no other server for volume %d", storagerpc.ErrNoSource, v.id)
 	}
-	return addresses[v.failureCount%len(addresses)], nil // An unlisted copy has two.
+	return peers[v.failureCount%len(peers)], nil // An unlisted copy has two.
 }
 
 // reportLostRecords requires s.mutex. A lost record may belong to no object.

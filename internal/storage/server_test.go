@@ -11,6 +11,7 @@ import (
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
+	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
@@ -25,7 +26,7 @@ func createAppend(c *extenttest.Cluster, volume clustermap.VolumeID, index int64
 }
 
 func sendAppend(c *extenttest.Cluster, server *extenttest.Server, request *storagerpc.AppendRequest) error {
-	_, err := storagerpc.Append.Call(c.Gateway.GetEndpoint(), server.Name, 5*time.Second, request)
+	_, err := storagerpc.Append.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(server.Name), 5*time.Second, request)
 	return err
 }
 
@@ -55,7 +56,7 @@ func TestServerRejectsMalformedRequests(t *testing.T) {
 		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, record.MaxIndex)), storagerpc.ErrBadRequest)
 		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume+1, 0)), storagerpc.ErrUnknownVolume)
 		for _, count := range []int64{-1, 0, storagerpc.MaxRecordCount + 1} {
-			_, err := storagerpc.Read.Call(c.Gateway.GetEndpoint(), server.Name, time.Second, &storagerpc.ReadRequest{Address: record.Address{Volume: volume}, RecordCount: count})
+			_, err := storagerpc.Read.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(server.Name), time.Second, &storagerpc.ReadRequest{Address: record.Address{Volume: volume}, RecordCount: count})
 			require.ErrorIs(t, err, storagerpc.ErrBadRequest)
 		}
 	})
@@ -85,7 +86,7 @@ func TestSealWaitsForAppendsInProgress(t *testing.T) {
 		setSyncHook(server, func() error { server.Process.Sleep(200 * time.Millisecond); return nil })
 		c.Gateway.Go(func() { require.NoError(t, sendAppend(c, server, createAppend(c, volume, 5))) })
 		c.Sleep(50 * time.Millisecond)
-		reply, err := storagerpc.Seal.Call(c.Gateway.GetEndpoint(), server.Name, time.Second, &storagerpc.SealRequest{Volume: volume})
+		reply, err := storagerpc.Seal.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(server.Name), time.Second, &storagerpc.SealRequest{Volume: volume})
 		require.NoError(t, err)
 		require.Equal(t, &storagerpc.SealReply{CaughtUp: true, Ranges: []record.Range{{Extent: 7, Start: 5, End: 6}}}, reply)
 		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 6)), storagerpc.ErrSealed)

@@ -20,9 +20,9 @@ func (s *Server) findLackingRecords(v *volume, peer *storagerpc.SealReply) (reco
 	return listed.Subtract(v.stored.Subtract(v.damaged)), err
 }
 
-// fetchRecords copies the selected records from the server at address, and
+// fetchRecords copies the selected records from source, and
 // syncs them. It returns those that are invalid there.
-func (s *Server) fetchRecords(v *volume, address string, selected record.Set) (invalid record.Set, err error) {
+func (s *Server) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (invalid record.Set, err error) {
 	chunks := selected.Split(chunkRecordCount)
 	var mutex sync.Mutex
 	var fetched record.Set
@@ -34,7 +34,7 @@ func (s *Server) fetchRecords(v *volume, address string, selected record.Set) (i
 		if failed {
 			return nil
 		}
-		valid, err := s.fetchChunk(v, address, chunks[index])
+		valid, err := s.fetchChunk(v, source, chunks[index])
 		mutex.Lock()
 		defer mutex.Unlock()
 		fetched.AddAll(valid)
@@ -46,20 +46,20 @@ func (s *Server) fetchRecords(v *volume, address string, selected record.Set) (i
 	return selected.Subtract(fetched), firstErr
 }
 
-func (s *Server) fetchChunk(v *volume, address string, chunk record.Range) (record.Set, error) {
+func (s *Server) fetchChunk(v *volume, source rpc.Peer, chunk record.Range) (record.Set, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
 	s.transferThrottle.WaitForBytes(chunk.GetCount() * record.Size)
 	request := &storagerpc.ReadRequest{Address: chunk.GetAddress(v.id), RecordCount: chunk.GetCount(), Unverified: true}
-	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(s.dependencies.Endpoint, address, s.options.PeerTimeout, request)
+	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(s.dependencies.Endpoint, source, s.options.PeerTimeout, request)
 	if err != nil {
 		return nil, err
 	}
 	defer reply.Data.Release()
 	records := reply.Data.GetBytes()
 	if expectedSize := chunk.GetCount() * record.Size; int64(len(records)) != expectedSize {
-		return nil, fmt.Errorf("read %v at %s: reply has %d bytes, expected %d", request.Address, address, len(records), expectedSize)
+		return nil, fmt.Errorf("read %v on %s: reply has %d bytes, expected %d", request.Address, source, len(records), expectedSize)
 	}
 	valid := record.FindValid(records, request.Address)
 	for _, run := range valid {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/storage/record"
 )
 
@@ -119,18 +120,18 @@ func (s *Server) isObsolete(v *volume) bool {
 	return !v.listed && v.loadState != manifestUnread && v.entry.ChangedAt > v.assignedAt
 }
 
-// getPeerAddresses returns the addresses of the volume's replicas on other servers.
-func (s *Server) getPeerAddresses(v *volume) []string {
+// listPeers returns the other servers that hold the volume's replicas.
+func (s *Server) listPeers(v *volume) []rpc.Peer {
 	if v.entry == nil {
 		return nil
 	}
-	var addresses []string
+	var peers []rpc.Peer
 	for _, name := range v.entry.Servers {
 		if server := s.clusterMap.FindStorageServer(name); server != nil && name != s.dependencies.Name {
-			addresses = append(addresses, server.Address)
+			peers = append(peers, server.GetPeer())
 		}
 	}
-	return addresses
+	return peers
 }
 
 // releaseVolume ends one use of the replica's files.

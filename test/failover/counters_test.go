@@ -149,7 +149,7 @@ func TestCountersThroughPause(t *testing.T) {
 func (f *fixture) connectToOwner(key string) func(*metadatarpc.Request) (waitForStatus func() metadatarpc.Status) {
 	current := f.WaitForMap(func(*clustermap.Map) bool { return true })
 	bucketID := current.FindBucketByName(bucket).ID
-	address := current.FindMember(current.Shards[current.GetShardID(bucketID, key)].Owner).Address
+	owner := current.FindMember(current.Shards[current.GetShardID(bucketID, key)].Owner).GetPeer()
 	connection, err := node.Connect(f.Config, config.Node{}, slog.New(slog.DiscardHandler))
 	require.NoError(f.t, err)
 	f.t.Cleanup(connection.Transport.Close)
@@ -159,7 +159,7 @@ func (f *fixture) connectToOwner(key string) func(*metadatarpc.Request) (waitFor
 		var reply *metadatarpc.Reply
 		var callErr error
 		answered.Add(1)
-		metadatarpc.Execute.Send(connection.Environment.Endpoint, address, time.Minute, request, func(received *metadatarpc.Reply, err error) {
+		metadatarpc.Execute.Send(connection.Environment.Endpoint, owner, time.Minute, request, func(received *metadatarpc.Reply, err error) {
 			reply, callErr = received, err
 			answered.Done()
 		})

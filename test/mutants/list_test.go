@@ -131,7 +131,7 @@ func listDataMutants() []mutant {
 		record.PutChecksums(zeros.Bytes, address)
 		if volume := c.watcher.GetMap().FindVolume(piece.Volume); volume != nil {
 			for _, name := range volume.Servers {
-				_, _ = storagerpc.Append.Call(c.endpoint, name, time.Second, &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: zeros}, Address: address})
+				_, _ = storagerpc.Append.Call(c.endpoint, rpc.Peer{Name: name, Address: name}, time.Second, &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: zeros}, Address: address})
 			}
 		}
 	}

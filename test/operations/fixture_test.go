@@ -19,7 +19,15 @@ import (
 
 var writeFixtures = flag.Bool("write-fixtures", false, "replace the fixtures of the current format; never use it on a released format")
 
-const fixtureObjectCount = 20
+const (
+	fixtureObjectCount = 20
+	// releasedFormatVersion is the newest format that can no longer change, and so must have fixtures.
+	releasedFormatVersion = 1
+)
+
+func getFixturePath(version int, backend string) string {
+	return fmt.Sprintf("testdata/format-%d-%s.tar.gz", version, backend)
+}
 
 // buildCreateRequest returns a request that must get its original outcome when it is repeated after the fixture is opened (P4).
 func buildCreateRequest() s3client.Request {
@@ -52,11 +60,12 @@ func writeFixture(t *testing.T, backend, path string) {
 // TestOpenFixtures starts clusters from the data directories that earlier versions wrote.
 func TestOpenFixtures(t *testing.T) {
 	for _, backend := range []string{config.BackendOrdered, config.BackendWideColumn} {
-		path := fmt.Sprintf("testdata/format-%d-%s.tar.gz", datadir.FormatVersion, backend)
 		if *writeFixtures {
-			writeFixture(t, backend, path)
+			writeFixture(t, backend, getFixturePath(datadir.FormatVersion, backend))
 		}
-		require.FileExists(t, path, "write the fixture of a new format with -write-fixtures")
+		for version := 1; version <= releasedFormatVersion; version++ {
+			require.FileExists(t, getFixturePath(version, backend), "write the fixture of a new format with -write-fixtures")
+		}
 	}
 	paths, err := filepath.Glob("testdata/format-*.tar.gz")
 	require.NoError(t, err)

@@ -98,7 +98,7 @@ func (c *Client) GetServerStatus(name string) (*backendrpc.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	return backendrpc.GetStatus.Call(c.endpoint, c.placement.Servers[index].Address, c.options.Timeout, &rpc.Empty{})
+	return backendrpc.GetStatus.Call(c.endpoint, c.placement.Servers[index].GetPeer(), c.options.Timeout, &rpc.Empty{})
 }
 
 // Put implements backend.Backend.

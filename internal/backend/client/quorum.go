@@ -127,7 +127,7 @@ func (s *quorumState[Request, Reply]) sendRequest(position int, now, timeout tim
 		s.getEstimate(position).requestTime.Store(int64(now))
 	}
 	*s.route = layout.GetRoute(serverIndex)
-	s.method.WithLane(s.lane).Send(s.client.endpoint, layout.Servers[serverIndex].Address, timeout, s.request, func(reply *Reply, err error) {
+	s.method.WithLane(s.lane).Send(s.client.endpoint, layout.Servers[serverIndex].GetPeer(), timeout, s.request, func(reply *Reply, err error) {
 		s.receiveReply(position, now, reply, err)
 	})
 }

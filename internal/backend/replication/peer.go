@@ -56,7 +56,7 @@ func callPeer[Request, Reply any](p *peer, method rpc.Method[Request, Reply], ti
 	if p.server.ctx.Err() != nil {
 		return nil, backendrpc.ErrStopped
 	}
-	reply, err := method.Call(p.server.endpoint, p.address, timeout, request)
+	reply, err := method.Call(p.server.endpoint, rpc.Peer{Name: p.name, Address: p.address}, timeout, request)
 	if err == nil {
 		p.contactTime.Store(int64(p.server.endpoint.Runtime.Now()))
 	}

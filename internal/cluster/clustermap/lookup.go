@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"tenure/internal/platform/rpc"
 )
 
 func (id IncarnationID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
@@ -118,11 +120,14 @@ func findSorted[Item any, Key cmp.Ordered](items []Item, key Key, getKey func(It
 	return &items[index]
 }
 
-// DrawAddresses returns the addresses of up to count consecutive members, from an index that random selects.
-func DrawAddresses(members []Member, count int, random uint64) []string {
-	addresses := make([]string, min(count, len(members)))
-	for offset := range addresses {
-		addresses[offset] = members[(int(random>>33)+offset)%len(members)].Address
+// GetPeer returns the destination of calls to the node.
+func (n Node) GetPeer() rpc.Peer { return rpc.Peer{Name: n.Name, Address: n.Address} }
+
+// DrawPeers returns up to count consecutive members, from an index that random selects.
+func DrawPeers(members []Member, count int, random uint64) []rpc.Peer {
+	peers := make([]rpc.Peer, min(count, len(members)))
+	for offset := range peers {
+		peers[offset] = members[(int(random>>33)+offset)%len(members)].GetPeer()
 	}
-	return addresses
+	return peers
 }

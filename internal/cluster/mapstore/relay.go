@@ -82,8 +82,8 @@ func (s *relayingStore) routeRead(request *readRequest) (*readReply, error) {
 			return reply, nil
 		}
 	}
-	addresses := clustermap.DrawAddresses(current.Members, relayCount, runtime.Random())
-	callCount, isProbe := len(addresses), wasFailing && !s.probing.Swap(true)
+	peers := clustermap.DrawPeers(current.Members, relayCount, runtime.Random())
+	callCount, isProbe := len(peers), wasFailing && !s.probing.Swap(true)
 	if isProbe {
 		callCount++
 	}
@@ -95,8 +95,8 @@ func (s *relayingStore) routeRead(request *readRequest) (*readReply, error) {
 			race.ReceiveReply(reply, err)
 		})
 	}
-	for _, address := range addresses {
-		relayRead.Send(s.endpoint, address, relayTimeout, request, race.ReceiveReply)
+	for _, peer := range peers {
+		relayRead.Send(s.endpoint, peer, relayTimeout, request, race.ReceiveReply)
 	}
 	race.Done.Wait(sched.Forever)
 	return race.Reply, race.Err

@@ -41,7 +41,7 @@ func (c *Client) confirmUnreachable(current *clustermap.Map, suspects []clusterm
 	}
 	unreachable := make([]clustermap.IncarnationID, len(probed))
 	_ = sched.RunParallel(c.runtime, len(probed), len(probed), func(index int) error {
-		if _, err := controllerrpc.Probe.Call(c.endpoint, probed[index].Address, c.options.AttemptTimeout, &rpc.Empty{}); err != nil {
+		if _, err := controllerrpc.Probe.Call(c.endpoint, probed[index].GetPeer(), c.options.AttemptTimeout, &rpc.Empty{}); err != nil {
 			unreachable[index] = probed[index].Incarnation
 		}
 		return nil

@@ -48,7 +48,7 @@ func (r *Router) Call(request Request, timeout time.Duration) (*Reply, error) {
 		}
 		target, request.Relay, request.Timeout = relay, true, timeout
 	}
-	reply, err := Execute.Call(r.endpoint, target.Address, timeout, &request)
+	reply, err := Execute.Call(r.endpoint, target.GetPeer(), timeout, &request)
 	switch {
 	case err == nil:
 		if reply.MapVersion > r.watcher.GetMap().Version {

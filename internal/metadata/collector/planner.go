@@ -101,7 +101,7 @@ func (p *planner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clusterma
 	request := &storagerpc.StatusRequest{MapVersion: current.Version, AllVolumes: true}
 	err := sched.RunParallel(p.Endpoint.Runtime, len(statuses), statusConcurrency, func(index int) (err error) {
 		statuses[index], err = storagerpc.GetStatus.WithLane(rpc.LaneBackground).
-			Call(p.Endpoint, current.StorageServers[index].Address, p.options.CallTimeout, request)
+			Call(p.Endpoint, current.StorageServers[index].GetPeer(), p.options.CallTimeout, request)
 		return err
 	})
 	if err != nil {

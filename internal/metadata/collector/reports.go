@@ -35,7 +35,7 @@ func sendReport[Report any](method rpc.Method[Report, rpc.Empty], endpoint rpc.E
 	if leader == nil {
 		return errNoController
 	}
-	_, err := method.Call(endpoint, leader.Address, options.CallTimeout, report)
+	_, err := method.Call(endpoint, leader.GetPeer(), options.CallTimeout, report)
 	return err
 }
 

@@ -27,9 +27,9 @@ const backendShardCount = 85
 // startBackendCluster runs three backend servers on Pebble and TCP in this process, and returns a client.
 func startBackendCluster(b *testing.B) backend.Backend {
 	logger := slog.New(slog.DiscardHandler)
-	newTransport := func() (*tcp.Transport, rpc.Endpoint) {
+	newTransport := func(nodeName string) (*tcp.Transport, rpc.Endpoint) {
 		options := tcp.GetDefaultOptions()
-		options.Secret = []byte("benchmark secret")
+		options.NodeName, options.Secret = nodeName, []byte("benchmark secret")
 		transport := tcp.New(options, logger)
 		b.Cleanup(transport.Close)
 		return transport, rpc.Endpoint{Runtime: sched.NewSystem(), Transport: transport}
@@ -46,12 +46,12 @@ func startBackendCluster(b *testing.B) backend.Backend {
 		store, err := pebblestore.Open(b.TempDir(), pebblestore.GetDefaultOptions(), logger)
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, store.Close()) })
-		transport, endpoint := newTransport()
+		transport, endpoint := newTransport(topology.Servers[index].Name)
 		_, err = replication.Start(b.Context(), endpoint, topology, topology.Servers[index].Name, store, replication.GetDefaultOptions(), logger)
 		require.NoError(b, err)
 		go transport.Serve(listener)
 	}
-	_, endpoint := newTransport()
+	_, endpoint := newTransport("")
 	created, err := client.New(endpoint, topology, client.GetDefaultOptions())
 	require.NoError(b, err)
 	return created

@@ -138,7 +138,7 @@ func (r *Router) callOwner(shard clustermap.ShardID, request *Request, first boo
 	}
 	request.MapVersion = current.Version
 	if first && !r.reachability.isFailing(owner.Incarnation) {
-		reply, err = selectMethod(request).Call(r.endpoint, owner.Address, firstAttemptTimeout, request)
+		reply, err = selectMethod(request).Call(r.endpoint, owner.GetPeer(), firstAttemptTimeout, request)
 		r.reachability.recordResult(owner.Incarnation, err)
 	} else {
 		reply, err = r.callWhileOwner(current, owner, shard, request)
@@ -165,9 +165,9 @@ func (r *Router) callWhileOwner(current *clustermap.Map, owner *clustermap.Membe
 	relays := r.selectRelays(current, owner)
 	attempt := rpc.NewRace[Reply](r.endpoint.Runtime, 1+len(relays))
 	for _, relay := range relays {
-		Relay.Send(r.endpoint, relay.Address, LaterAttemptTimeout, &RelayRequest{Owner: owner.Incarnation, Request: *request}, attempt.ReceiveReply)
+		Relay.Send(r.endpoint, relay.GetPeer(), LaterAttemptTimeout, &RelayRequest{Owner: owner.Incarnation, Request: *request}, attempt.ReceiveReply)
 	}
-	selectMethod(request).Send(r.endpoint, owner.Address, LaterAttemptTimeout, request, func(reply *Reply, err error) {
+	selectMethod(request).Send(r.endpoint, owner.GetPeer(), LaterAttemptTimeout, request, func(reply *Reply, err error) {
 		r.reachability.recordResult(owner.Incarnation, err)
 		attempt.ReceiveReply(reply, err)
 	})

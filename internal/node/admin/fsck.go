@@ -90,7 +90,7 @@ func (c *Client) CheckPointers(concurrency int, reportProgress func(CheckReport)
 func (c *Client) checkStorageResponds(current *clustermap.Map) error {
 	return sched.RunParallel(c.Endpoint.Runtime, len(current.StorageServers), probeConcurrency, func(index int) error {
 		server := current.StorageServers[index]
-		if _, err := ProbeNode.Call(c.Endpoint, server.Address, probeTimeout, &rpc.Empty{}); err != nil && !errors.Is(err, rpc.ErrRefused) {
+		if _, err := ProbeNode.Call(c.Endpoint, server.GetPeer(), probeTimeout, &rpc.Empty{}); err != nil && !errors.Is(err, rpc.ErrRefused) {
 			return fmt.Errorf("storage server %s does not answer; bring it back or drain it first: %w", server.Name, err)
 		}
 		return nil

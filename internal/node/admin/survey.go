@@ -85,20 +85,18 @@ func (s *survey) addUnconfiguredNodes() {
 }
 
 func (c *Client) probeNode(answer *nodeAnswer) error {
-	report, err := ProbeNode.Call(c.Endpoint, answer.Address, probeTimeout, &rpc.Empty{})
+	report, err := ProbeNode.Call(c.Endpoint, answer.GetPeer(), probeTimeout, &rpc.Empty{})
 	switch {
-	case errors.Is(err, rpc.ErrRefused):
+	case errors.Is(err, rpc.ErrRefused) && !errors.Is(err, rpc.ErrWrongNode):
 		return fmt.Errorf("nothing listens at %s", answer.Address)
 	case errors.Is(err, rpc.ErrTimeout):
 		return fmt.Errorf("no answer from %s within %s", answer.Address, probeTimeout)
 	case err != nil:
 		return err
-	case report.Name != answer.Name:
-		return fmt.Errorf("%s belongs to node %q", answer.Address, report.Name)
 	case answer.Role == config.RoleMetadata:
-		answer.owner, err = metadatarpc.GetStatistics.Call(c.Endpoint, answer.Address, probeTimeout, &rpc.Empty{})
+		answer.owner, err = metadatarpc.GetStatistics.Call(c.Endpoint, answer.GetPeer(), probeTimeout, &rpc.Empty{})
 	case answer.Role == config.RoleBackend:
-		answer.backend, err = backendrpc.GetStatus.Call(c.Endpoint, answer.Address, probeTimeout, &rpc.Empty{})
+		answer.backend, err = backendrpc.GetStatus.Call(c.Endpoint, answer.GetPeer(), probeTimeout, &rpc.Empty{})
 	}
 	if err == nil {
 		answer.report = report

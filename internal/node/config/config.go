@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tenure/internal/node/certificate"
+	"tenure/internal/platform/rpc"
 )
 
 // FileName is the name of the configuration file in a directory.
@@ -123,6 +124,9 @@ type Node struct {
 	// MaxProcs sets GOMAXPROCS, unless it is 0.
 	MaxProcs int `toml:"max_procs,omitempty"`
 }
+
+// GetPeer returns the destination of calls to the node.
+func (n Node) GetPeer() rpc.Peer { return rpc.Peer{Name: n.Name, Address: n.Address} }
 
 // GetListenAddress returns the address to bind for calls from other nodes.
 func (n Node) GetListenAddress() string { return cmp.Or(n.ListenAddress, n.Address) }

@@ -14,7 +14,7 @@ import (
 )
 
 // FormatVersion is the newest layout of a data directory that this program can open.
-const FormatVersion = 1
+const FormatVersion = 2
 
 const (
 	identityFileName = "identity.json"
@@ -89,6 +89,9 @@ func verifyIdentity(path string, expected Identity) error {
 			ErrForeign, found.Role, found.Node, found.ClusterID, expected.Role, expected.Node, expected.ClusterID)
 	case found.Layout != expected.Layout:
 		return fmt.Errorf("%w: it was created for backend layout %q, and the configuration has %q; restore cluster.backend and the list of backend nodes", ErrForeign, found.Layout, expected.Layout)
+	case found.FormatVersion < FormatVersion:
+		// The role's files of every earlier format are readable. The new version excludes the releases that cannot read what follows.
+		return WriteJSON(filepath.Join(path, identityFileName), expected)
 	}
 	return nil
 }

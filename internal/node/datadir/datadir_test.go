@@ -36,7 +36,7 @@ func TestOpenAcceptsOnlyTheRecordedIdentity(t *testing.T) {
 func TestOpenRefusesUnknownContent(t *testing.T) {
 	for _, test := range []struct{ fileName, content, expected string }{
 		{"photo.jpg", "", `holds "photo.jpg"`},
-		{identityFileName, `{"format_version": 2, "node": 7}`, "newer format: found version 2"},
+		{identityFileName, `{"format_version": 3, "node": 7}`, "newer format: found version 3"},
 		{identityFileName, `{"format_ver`, "is corrupt"},
 	} {
 		path := t.TempDir()
@@ -54,4 +54,17 @@ func TestOpenAcceptsNewFileSystemAndInterruptedClaim(t *testing.T) {
 	directory, err := Open(path, testIdentity)
 	require.NoError(t, err)
 	require.NoError(t, directory.Close())
+}
+
+func TestOpenMigratesFormat1(t *testing.T) {
+	path := t.TempDir()
+	previous := testIdentity
+	previous.FormatVersion = 1
+	require.NoError(t, WriteJSON(filepath.Join(path, identityFileName), previous))
+	directory, err := Open(path, testIdentity)
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
+	encoded, err := os.ReadFile(filepath.Join(path, identityFileName))
+	require.NoError(t, err)
+	require.Contains(t, string(encoded), `"format_version": 2`)
 }

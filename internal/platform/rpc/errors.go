@@ -33,8 +33,10 @@ func ConvertError(err error) *Error {
 var (
 	// ErrTimeout means that no reply arrived within Call.Timeout.
 	ErrTimeout = NewError("rpc.timeout", "call timed out")
-	// ErrRefused means that the peer's machine answered, and no process listens at the address.
+	// ErrRefused means that the peer's machine answered, and the called node does not listen at the address.
 	ErrRefused = NewError("rpc.refused", "connection refused")
+	// ErrWrongNode accompanies ErrRefused if another node listens at the address. The request was not executed.
+	ErrWrongNode = NewError("rpc.wrong_node", "the address belongs to another node")
 	// ErrDisconnected means that the connection could not be established, or broke before the reply.
 	ErrDisconnected = NewError("rpc.disconnected", "connection lost")
 	// ErrOverloaded means that a bounded queue is full. The request was not executed.

@@ -54,13 +54,13 @@ func (m Method[Request, Reply]) WithLane(lane Lane) Method[Request, Reply] {
 }
 
 // Send starts a call without blocking. done follows the rules of Call.Done.
-func (m Method[Request, Reply]) Send(endpoint Endpoint, address string, timeout time.Duration, request *Request, done func(*Reply, error)) {
+func (m Method[Request, Reply]) Send(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request, done func(*Reply, error)) {
 	endpoint.Transport.Send(Call{
-		Address: address, Method: m.id, Lane: m.lane, Timeout: timeout,
+		Peer: peer, Method: m.id, Lane: m.lane, Timeout: timeout,
 		Message: any(request).(codec), Attachment: getAttachedData(request),
 		Done: func(message []byte, attachment *buffer.Buffer, err error) {
 			if err != nil {
-				done(nil, fmt.Errorf("call %s at %s: %w", m.name, address, err))
+				done(nil, fmt.Errorf("call %s on %s: %w", m.name, peer, err))
 				return
 			}
 			done(decodeMessage[Reply](message, attachment))
@@ -69,9 +69,9 @@ func (m Method[Request, Reply]) Send(endpoint Endpoint, address string, timeout 
 }
 
 // Call sends request and waits for the reply.
-func (m Method[Request, Reply]) Call(endpoint Endpoint, address string, timeout time.Duration, request *Request) (reply *Reply, err error) {
+func (m Method[Request, Reply]) Call(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request) (reply *Reply, err error) {
 	done := endpoint.Runtime.NewSignal()
-	m.Send(endpoint, address, timeout, request, func(received *Reply, callErr error) {
+	m.Send(endpoint, peer, timeout, request, func(received *Reply, callErr error) {
 		reply, err = received, callErr
 		done.Notify()
 	})

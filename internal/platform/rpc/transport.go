@@ -28,9 +28,18 @@ const (
 // MethodID identifies a Method on the wire.
 type MethodID uint32
 
+// Peer is the destination of a call. Addresses are reused, so the process at
+// Address executes the call only if it is the node with Name (R23).
+type Peer struct {
+	Name    string
+	Address string
+}
+
+func (p Peer) String() string { return p.Name + " at " + p.Address }
+
 // Call is one untyped request.
 type Call struct {
-	Address string
+	Peer    Peer
 	Method  MethodID
 	Lane    Lane
 	Timeout time.Duration

@@ -129,7 +129,7 @@ func (p *Process) Handle(method rpc.MethodID, handler rpc.Handler) {
 func (p *Process) Send(call rpc.Call) {
 	s := p.simulator
 	if s.network.observer != nil && !p.isCrashed {
-		s.network.observer(Message{Source: p, Destination: call.Address, Method: call.Method})
+		s.network.observer(Message{Source: p, Destination: call.Peer.Address, Method: call.Method})
 	}
 	e := &exchange{caller: p, call: call, request: encodeMessage(call.Message)}
 	e.call.Message = nil
@@ -142,16 +142,18 @@ func (p *Process) Send(call rpc.Call) {
 	}
 	call.Attachment.Retain()
 	s.MixTrace(uint64(call.Method)<<32 | uint64(len(e.request)))
-	s.transmit(e, link{p.name, call.Address}, e.deliverRequest)
+	s.transmit(e, link{p.name, call.Peer.Address}, e.deliverRequest)
 }
 
 func (e *exchange) deliverRequest() {
 	s := e.caller.simulator
-	callee := s.network.listeners[e.call.Address]
+	callee := s.network.listeners[e.call.Peer.Address]
 	switch {
 	case callee != nil && callee.isPowerLost:
 	case callee == nil || callee.isCrashed:
 		e.sendReply(nil, nil, rpc.ErrRefused)
+	case callee.nodeName != e.call.Peer.Name:
+		e.sendReply(nil, nil, fmt.Errorf("%w: %w", rpc.ErrRefused, rpc.ErrWrongNode))
 	default:
 		e.callee, e.index = callee, len(callee.openRequests)
 		callee.openRequests = append(callee.openRequests, e)
@@ -194,7 +196,7 @@ func (e *exchange) Respond(message msgp.Marshaler, attachment *buffer.Buffer, er
 func (e *exchange) sendReply(reply []byte, attachment *buffer.Buffer, err error) {
 	s := e.caller.simulator
 	s.MixTrace(uint64(len(reply)))
-	s.transmit(e, link{e.call.Address, e.caller.name}, func() {
+	s.transmit(e, link{e.call.Peer.Address, e.caller.name}, func() {
 		s.runStep(step{process: e.caller, callback: func() { e.finish(reply, attachment, err) }})
 	})
 }

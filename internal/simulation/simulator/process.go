@@ -17,7 +17,9 @@ const wallTimeOrigin = 1_800_000_000
 type Process struct {
 	simulator *Simulator
 	name      string
-	id        uint64
+	// nodeName is the name that calls to the process must carry.
+	nodeName string
+	id       uint64
 
 	tasks       []*task
 	parkedSteps []step
@@ -35,14 +37,21 @@ type Process struct {
 	openRequests []*exchange
 }
 
-// StartProcess returns a process that listens at the address name. It panics if
-// the previous process with that name has not crashed.
-func (s *Simulator) StartProcess(name string) *Process {
+// GetDefaultPeer returns the destination of calls to the process that StartProcess(name) returns.
+func GetDefaultPeer(name string) rpc.Peer { return rpc.Peer{Name: name, Address: name} }
+
+// StartProcess returns a process whose node name and address are both name.
+func (s *Simulator) StartProcess(name string) *Process { return s.StartPeer(GetDefaultPeer(name)) }
+
+// StartPeer returns a process that answers the calls to peer. It panics if the
+// previous process at peer.Address has not crashed.
+func (s *Simulator) StartPeer(peer rpc.Peer) *Process {
+	name := peer.Address
 	if previous := s.network.listeners[name]; previous != nil && !previous.isCrashed {
 		panic(fmt.Sprintf("simulator: process %q is already running", name))
 	}
 	process := &Process{
-		simulator: s, name: name, id: uint64(len(s.processes)),
+		simulator: s, name: name, nodeName: peer.Name, id: uint64(len(s.processes)),
 		clockBaseTime: s.now, clockRate: 1, handlers: map[rpc.MethodID]rpc.Handler{},
 	}
 	s.processes = append(s.processes, process)
@@ -57,6 +66,9 @@ func (p *Process) GetName() string {
 	}
 	return p.name
 }
+
+// GetPeer returns the destination of calls to the process.
+func (p *Process) GetPeer() rpc.Peer { return rpc.Peer{Name: p.nodeName, Address: p.name} }
 
 // GetEndpoint returns the process's runtime and transport.
 func (p *Process) GetEndpoint() rpc.Endpoint { return rpc.Endpoint{Runtime: p, Transport: p} }

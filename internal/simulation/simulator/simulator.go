@@ -6,7 +6,7 @@
 //	err := simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 //		server, client := s.StartProcess("server"), s.StartProcess("client")
 //		method.Handle(server.GetEndpoint(), handler)
-//		reply, err := method.Call(client.GetEndpoint(), "server", time.Second, request)
+//		reply, err := method.Call(client.GetEndpoint(), server.GetPeer(), time.Second, request)
 //	})
 package simulator
 

@@ -24,7 +24,7 @@ func startServer(s *Simulator, delay time.Duration, callCount *int) *Process {
 }
 
 func callServer(client *Process) error {
-	_, err := ping.Call(client.GetEndpoint(), "server", time.Second, &rpc.Empty{})
+	_, err := ping.Call(client.GetEndpoint(), GetDefaultPeer("server"), time.Second, &rpc.Empty{})
 	return err
 }
 

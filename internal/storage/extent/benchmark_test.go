@@ -39,9 +39,9 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 	c := &benchmarkCluster{runtime: sched.NewSystem(), data: make([]byte, 64<<20)}
 	_, _ = rand.Read(c.data)
 	logger, watcher := slog.New(slog.DiscardHandler), clustermaptest.NewWatcher(c.runtime, &clustermap.Map{Version: 1, NextVolumeID: 1})
-	createTransport := func() *tcp.Transport {
+	createTransport := func(nodeName string) *tcp.Transport {
 		options := tcp.GetDefaultOptions()
-		options.Secret = c.data[:32]
+		options.NodeName, options.Secret = nodeName, c.data[:32]
 		transport := tcp.New(options, logger)
 		b.Cleanup(transport.Close)
 		return transport
@@ -52,7 +52,7 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 		require.NoError(b, err)
 		disk, err := storage.OpenFileDisk(b.TempDir())
 		require.NoError(b, err)
-		transport, name := createTransport(), fmt.Sprint(index)
+		transport, name := createTransport(fmt.Sprint(index)), fmt.Sprint(index)
 		server := storage.Start(b.Context(), storage.Dependencies{
 			Endpoint: rpc.Endpoint{Runtime: c.runtime, Transport: transport}, Watcher: watcher, Disk: disk, Name: name, Logger: logger,
 		}, storage.GetDefaultOptions())
@@ -69,7 +69,7 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 	for index := range c.clients {
 		options := extent.GetDefaultOptions()
 		configure(&options)
-		c.clients[index] = extent.NewClient(b.Context(), rpc.Endpoint{Runtime: c.runtime, Transport: createTransport()}, watcher, options, logger)
+		c.clients[index] = extent.NewClient(b.Context(), rpc.Endpoint{Runtime: c.runtime, Transport: createTransport("")}, watcher, options, logger)
 	}
 	return c
 }

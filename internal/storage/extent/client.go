@@ -58,9 +58,9 @@ type Client struct {
 	// routedMap is the map that targets was built from.
 	routedMap      *clustermap.Map
 	targets        [classCount][]*target
-	peers          map[string]*peer // By address.
-	failedPeers    []*peer          // Those that await a successful ping.
-	reservations   []*reservation   // One for each large Write that has not returned.
+	peers          map[rpc.Peer]*peer
+	failedPeers    []*peer        // Those that await a successful ping.
+	reservations   []*reservation // One for each large Write that has not returned.
 	uploads        []*upload
 	hedgeDebt      int
 	monitorIdle    bool
@@ -81,7 +81,7 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 		readAheadMemory: sched.NewSemaphore(runtime, options.MaxReadAheadBytes),
 		cache:           newBodyCache(options.CacheBytes),
 		monitorWake:     runtime.NewSignal(),
-		peers:           map[string]*peer{},
+		peers:           map[rpc.Peer]*peer{},
 	}
 	c.writePool.New = func() any { return &batchedWrite{done: runtime.NewSignal()} }
 	c.batcher.client, c.batcher.pacer = c, sched.Pacer{MaxInterval: options.MaxBatchInterval, SaturationRate: saturationRate}

@@ -61,7 +61,7 @@ func (c *Client) startFetch(request storagerpc.ReadRequest, refresh bool) (*fetc
 	c.mutex.Lock()
 	for index := range replicas {
 		if replica := replicas[index^firstIndex]; replica != nil {
-			f.servers = append(f.servers, c.getPeer(replica.Address))
+			f.servers = append(f.servers, c.getPeer(replica.GetPeer()))
 		}
 	}
 	if len(f.servers) == 2 && f.servers[1].getHealth(f.sentAt) < f.servers[0].getHealth(f.sentAt) {
@@ -85,7 +85,7 @@ func (c *Client) sendRead(f *fetch) {
 	c.statistics.ReadRetryCount += uint64(index)
 	c.mutex.Unlock()
 	server, sentAt := f.servers[index], c.runtime.Now()
-	storagerpc.Read.WithLane(selectLane(f.request.RecordCount)).Send(c.endpoint, server.address, c.options.CallTimeout, &f.request, func(reply *storagerpc.ReadReply, err error) {
+	storagerpc.Read.WithLane(selectLane(f.request.RecordCount)).Send(c.endpoint, server.destination, c.options.CallTimeout, &f.request, func(reply *storagerpc.ReadReply, err error) {
 		records, err := verifyReadReply(&f.request, reply, err)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

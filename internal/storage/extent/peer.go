@@ -30,7 +30,7 @@ const (
 
 // peer is what the client has observed of one storage server. Client.mutex guards it.
 type peer struct {
-	address      string
+	destination  rpc.Peer
 	overdueCount int
 	// acknowledgedAt is when the server last acknowledged an append.
 	acknowledgedAt time.Duration
@@ -76,11 +76,11 @@ func (p *peer) compareWithPartner(latency, partnerLatency, now time.Duration) {
 }
 
 // getPeer requires c.mutex.
-func (c *Client) getPeer(address string) *peer {
-	server := c.peers[address]
+func (c *Client) getPeer(destination rpc.Peer) *peer {
+	server := c.peers[destination]
 	if server == nil {
-		server = &peer{address: address}
-		c.peers[address] = server
+		server = &peer{destination: destination}
+		c.peers[destination] = server
 	}
 	return server
 }
@@ -90,7 +90,7 @@ func (c *Client) markFailed(server *peer, err error) {
 	now := c.runtime.Now()
 	server.addPenalty(now)
 	if !server.failed {
-		c.logger.Debug("avoiding a storage server", "address", server.address, "error", err)
+		c.logger.Debug("avoiding a storage server", "server", server.destination.String(), "error", err)
 		server.failed, server.pingAt = true, now
 		c.failedPeers = append(c.failedPeers, server)
 		c.wakeMonitor()
@@ -111,11 +111,11 @@ func (c *Client) pingFailedPeers() {
 	}
 	c.mutex.Unlock()
 	for _, server := range due {
-		if !slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.Address == server.address }) {
+		if !slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.GetPeer() == server.destination }) {
 			c.finishPing(server, nil) // The server has left the cluster, so nothing selects it.
 			continue
 		}
-		storagerpc.Ping.Send(c.endpoint, server.address, pingTimeout, &rpc.Empty{}, func(_ *rpc.Empty, err error) { c.finishPing(server, err) })
+		storagerpc.Ping.Send(c.endpoint, server.destination, pingTimeout, &rpc.Empty{}, func(_ *rpc.Empty, err error) { c.finishPing(server, err) })
 	}
 }
 

@@ -63,7 +63,7 @@ func (c *Client) updateTargets() {
 		if open == nil {
 			open = &target{volume: volume.ID}
 		}
-		open.servers = [2]*peer{c.getPeer(first.Address), c.getPeer(second.Address)}
+		open.servers = [2]*peer{c.getPeer(first.GetPeer()), c.getPeer(second.GetPeer())}
 		c.targets[volume.Class] = append(c.targets[volume.Class], open)
 	}
 }

@@ -106,7 +106,7 @@ func (c *Client) prepareAttempt(u *upload, worst health, now time.Duration) (sen
 		record.PutChecksums(records.Bytes, address)
 		request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion, MayUseHeadroom: c.options.MayUseHeadroom}
 		for index, server := range started.servers {
-			storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(c.endpoint, server.address, c.options.CallTimeout, request, func(reply *storagerpc.AppendReply, err error) {
+			storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(c.endpoint, server.destination, c.options.CallTimeout, request, func(reply *storagerpc.AppendReply, err error) {
 				if err == nil && reply.MapVersion > mapVersion && reply.MapVersion > c.watcher.GetMap().Version {
 					c.watcher.RequestRefresh()
 				}

@@ -51,15 +51,15 @@ func (c *Client) verifyCopy(piece object.Piece, replica *clustermap.StorageServe
 	status := CopyStatus{Server: replica.Name}
 	for offset := int64(0); offset < piece.Length && status.Err == nil; {
 		next := getSegment(piece, offset, piece.Length-offset, chunkRecordCount)
-		status.Err = c.verifySegment(next, replica.Address)
+		status.Err = c.verifySegment(next, replica.GetPeer())
 		offset += next.length
 	}
 	return status
 }
 
-func (c *Client) verifySegment(selected segment, address string) error {
+func (c *Client) verifySegment(selected segment, server rpc.Peer) error {
 	request := selected.getRequest()
-	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(c.endpoint, address, c.options.CallTimeout, &request)
+	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(c.endpoint, server, c.options.CallTimeout, &request)
 	records, err := verifyReadReply(&request, reply, err)
 	if errors.Is(err, storagerpc.ErrDamaged) || errors.Is(err, storagerpc.ErrUnknownVolume) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -42,7 +42,7 @@ func BenchmarkCall(b *testing.B) {
 				for range load.callerCount {
 					group.Go(func() {
 						for startedCount.Add(1) <= int64(b.N) {
-							if _, err := otherMethod.Call(client.Endpoint, server.address, testTimeout, request); err != nil {
+							if _, err := otherMethod.Call(client.Endpoint, server.peer, testTimeout, request); err != nil {
 								b.Error(err)
 							}
 						}

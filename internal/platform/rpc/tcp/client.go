@@ -25,10 +25,10 @@ const (
 	maxWriteInterval = time.Millisecond
 )
 
-// peer is the sequence of connections to one address on one lane.
+// peer is the sequence of connections to one node on one lane.
 type peer struct {
 	transport *Transport
-	address   string
+	target    rpc.Peer
 	current   atomic.Pointer[clientConnection]
 }
 
@@ -45,7 +45,7 @@ func (p *peer) send(call *rpc.Call) error {
 			}
 			redialTime = connection.redialTime
 		}
-		next := newClientConnection(p.transport, p.address)
+		next := newClientConnection(p.transport, p.target)
 		if p.current.CompareAndSwap(connection, next) {
 			open, err := next.startCall(call)
 			go next.run(redialTime)
@@ -66,7 +66,7 @@ type pendingCall struct {
 // expires calls and closes the connection when it is idle.
 type clientConnection struct {
 	sendQueue
-	address string
+	target rpc.Peer
 
 	pending      map[uint64]pendingCall
 	lastCallID   uint64
@@ -78,8 +78,8 @@ type clientConnection struct {
 	redialTime time.Duration
 }
 
-func newClientConnection(transport *Transport, address string) *clientConnection {
-	connection := &clientConnection{address: address, pending: map[uint64]pendingCall{}}
+func newClientConnection(transport *Transport, target rpc.Peer) *clientConnection {
+	connection := &clientConnection{target: target, pending: map[uint64]pendingCall{}}
 	connection.initialize(transport)
 	connection.pacer = sched.Pacer{MaxInterval: maxWriteInterval, SaturationRate: saturationRate}
 	return connection
@@ -153,7 +153,7 @@ func (c *clientConnection) run(dialTime time.Duration) {
 	if transport.options.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
 	}
-	socket, err := dialer.DialContext(transport.ctx, "tcp", c.address)
+	socket, err := dialer.DialContext(transport.ctx, "tcp", c.target.Address)
 	if err != nil {
 		c.fail(err)
 		return
@@ -166,7 +166,7 @@ func (c *clientConnection) run(dialTime time.Duration) {
 	if closed {
 		return
 	}
-	connection, err := transport.openStream(socket.(*net.TCPConn), sideClient)
+	connection, err := transport.openStream(socket.(*net.TCPConn), sideClient, c.target.Name)
 	if err != nil {
 		c.fail(err)
 		return
@@ -205,6 +205,8 @@ func (c *clientConnection) fail(cause error) {
 	sentinel, redialDelay := rpc.ErrDisconnected, c.transport.options.RedialDelay
 	if errors.Is(cause, syscall.ECONNREFUSED) {
 		sentinel = rpc.ErrRefused
+	} else if errors.Is(cause, rpc.ErrWrongNode) {
+		sentinel, redialDelay = rpc.ErrRefused, c.transport.options.RejectedRedialDelay
 	} else if errors.Is(cause, ErrRejected) {
 		redialDelay = c.transport.options.RejectedRedialDelay
 	}

@@ -35,6 +35,6 @@ func FuzzReadFrames(f *testing.F) {
 func FuzzAuthenticate(f *testing.F) {
 	f.Add(append([]byte(magic+"\x01\x00"), make([]byte, 2*nonceBytes)...))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		require.Error(t, authenticate(bytes.NewBuffer(input), []byte("secret"), sideServer))
+		require.Error(t, authenticate(bytes.NewBuffer(input), []byte("secret"), sideServer, testDestination))
 	})
 }

@@ -8,18 +8,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
+
+	"tenure/internal/platform/rpc"
 )
 
 // ProtocolVersion covers the frames and every message. Nodes with different versions refuse each other.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 const (
 	magic      = "TENURE"
 	nonceBytes = 32
 	helloBytes = len(magic) + 2 + nonceBytes
+	// nameBytes is the size of the field for a cluster ID or node name. The configuration allows 32 bytes.
+	nameBytes = 64
 )
 
-// ErrRejected means that the two ends of a connection have incompatible secrets, certificates or versions.
+// ErrRejected means that the two ends of a connection have incompatible names, secrets, certificates or versions.
 var ErrRejected = errors.New("peer rejected")
 
 type side string
@@ -29,9 +34,23 @@ const (
 	sideServer side = "server"
 )
 
-// authenticate proves to each end that the other knows secret. Both ends send
-// a hello, and then an HMAC of their own side and both hellos.
-func authenticate(connection io.ReadWriter, secret []byte, local side) error {
+// destination names the server side of a connection.
+type destination struct{ clusterID, nodeName string }
+
+func (d destination) encode() []byte {
+	encoded := make([]byte, 2*nameBytes)
+	copy(encoded[:nameBytes], d.clusterID)
+	copy(encoded[nameBytes:], d.nodeName)
+	return encoded
+}
+
+func decodeDestination(encoded []byte) destination {
+	return destination{clusterID: strings.TrimRight(string(encoded[:nameBytes]), "\x00"), nodeName: strings.TrimRight(string(encoded[nameBytes:]), "\x00")}
+}
+
+// authenticate proves to each end that the other knows secret and expects the same destination (R23).
+// Both ends send a hello, and then the destination with an HMAC of their own side, both hellos and the destination.
+func authenticate(connection io.ReadWriter, secret []byte, local side, expected destination) error {
 	localHello := append(binary.LittleEndian.AppendUint16([]byte(magic), ProtocolVersion), make([]byte, nonceBytes)...)
 	_, _ = rand.Read(localHello[helloBytes-nonceBytes:]) // rand.Read never fails.
 	remoteHello, err := exchangeBytes(connection, localHello)
@@ -44,18 +63,32 @@ func authenticate(connection io.ReadWriter, secret []byte, local side) error {
 	if version := binary.LittleEndian.Uint16(remoteHello[len(magic):]); version != ProtocolVersion {
 		return fmt.Errorf("%w: the peer has protocol version %d, expected %d", ErrRejected, version, ProtocolVersion)
 	}
+	return exchangeProofs(connection, secret, local, expected, localHello, remoteHello)
+}
+
+func exchangeProofs(connection io.ReadWriter, secret []byte, local side, expected destination, localHello, remoteHello []byte) error {
 	remote := sideClient
 	if local == sideClient {
 		remote = sideServer
 	}
-	remoteProof, err := exchangeBytes(connection, computeProof(secret, local, localHello, remoteHello))
+	localNames := expected.encode()
+	received, err := exchangeBytes(connection, append(localNames, computeProof(secret, local, localHello, remoteHello, localNames)...))
 	if err != nil {
 		return err
 	}
-	if !hmac.Equal(remoteProof, computeProof(secret, remote, remoteHello, localHello)) {
-		return fmt.Errorf("%w: the peer has a different cluster.id or cluster.secret", ErrRejected)
+	remoteNames, remoteProof := received[:2*nameBytes], received[2*nameBytes:]
+	switch found := decodeDestination(remoteNames); {
+	case found.clusterID != expected.clusterID:
+		return fmt.Errorf("%w: the peer has cluster.id %q, expected %q", ErrRejected, found.clusterID, expected.clusterID)
+	case !hmac.Equal(remoteProof, computeProof(secret, remote, remoteHello, localHello, remoteNames)):
+		return fmt.Errorf("%w: the peer has a different cluster.secret", ErrRejected)
+	case found.nodeName == expected.nodeName:
+		return nil
+	case local == sideClient:
+		return fmt.Errorf("%w: %w: %q answers in place of %q", ErrRejected, rpc.ErrWrongNode, found.nodeName, expected.nodeName)
+	default:
+		return fmt.Errorf("%w: the connection is meant for node %q, and this is node %q", ErrRejected, found.nodeName, expected.nodeName)
 	}
-	return nil
 }
 
 // exchangeBytes sends data, and receives as many bytes.
@@ -68,10 +101,11 @@ func exchangeBytes(connection io.ReadWriter, data []byte) ([]byte, error) {
 	return received, err
 }
 
-func computeProof(secret []byte, prover side, proverHello, verifierHello []byte) []byte {
+func computeProof(secret []byte, prover side, proverHello, verifierHello, names []byte) []byte {
 	digest := hmac.New(sha256.New, secret)
 	digest.Write([]byte("tenure handshake " + prover))
 	digest.Write(proverHello)
 	digest.Write(verifierHello)
+	digest.Write(names)
 	return digest.Sum(nil)
 }

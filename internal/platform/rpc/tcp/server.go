@@ -37,7 +37,7 @@ func (t *Transport) serveConnection(socket *net.TCPConn) {
 	c.initialize(t)
 	defer c.shutDown()
 	defer context.AfterFunc(t.ctx, c.shutDown)()
-	connection, err := t.openStream(socket, sideServer)
+	connection, err := t.openStream(socket, sideServer, t.options.NodeName)
 	t.handshakeCount.Add(-1)
 	if err != nil {
 		return

@@ -25,8 +25,8 @@ type stream struct {
 	buffered *bufferedSocket
 }
 
-// openStream configures socket and performs the handshakes.
-func (t *Transport) openStream(socket *net.TCPConn, local side) (*stream, error) {
+// openStream configures socket and performs the handshakes. Both ends must pass the same serverName.
+func (t *Transport) openStream(socket *net.TCPConn, local side, serverName string) (*stream, error) {
 	raw, err := newRawSocket(socket)
 	connection := &stream{Conn: raw, socket: raw}
 	if err == nil {
@@ -39,7 +39,7 @@ func (t *Transport) openStream(socket *net.TCPConn, local side) (*stream, error)
 		err = connection.startTLS(t.options.TLS, local)
 	}
 	if err == nil {
-		err = authenticate(connection, t.options.Secret, local)
+		err = authenticate(connection, t.options.Secret, local, destination{clusterID: t.options.ClusterID, nodeName: serverName})
 	}
 	if err != nil {
 		if errors.Is(err, ErrRejected) {

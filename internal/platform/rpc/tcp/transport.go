@@ -22,6 +22,9 @@ import (
 
 // Options configures a Transport.
 type Options struct {
+	// ClusterID and NodeName identify the process. It accepts only the connections that name both.
+	ClusterID string
+	NodeName  string
 	// Secret authenticates both ends of every connection.
 	Secret []byte
 	// TLS, if not nil, encrypts every connection. It is used for both the client and the server side.
@@ -34,7 +37,7 @@ type Options struct {
 	HandshakeTimeout time.Duration
 	// RedialDelay is the minimum time between a connection's failure and the next dial. Calls queue meanwhile.
 	RedialDelay time.Duration
-	// RejectedRedialDelay replaces RedialDelay after a secret, certificate or version mismatch.
+	// RejectedRedialDelay replaces RedialDelay after a name, secret, certificate or version mismatch.
 	RejectedRedialDelay time.Duration
 	// AcknowledgementTimeout closes a connection whose data the peer's kernel has not accepted for this long.
 	AcknowledgementTimeout time.Duration
@@ -51,7 +54,7 @@ type Options struct {
 	MaxHandshakes int
 }
 
-// GetDefaultOptions returns Options that lack only Secret.
+// GetDefaultOptions returns Options that lack only ClusterID, NodeName and Secret.
 func GetDefaultOptions() Options {
 	return Options{
 		DialTimeout:            time.Second,
@@ -98,7 +101,7 @@ type Transport struct {
 	cancel context.CancelFunc
 
 	handlers        sync.Map                // rpc.MethodID to rpc.Handler.
-	peers           [rpc.LaneCount]sync.Map // Address to *peer.
+	peers           [rpc.LaneCount]sync.Map // rpc.Peer to *peer.
 	handshakeCount  atomic.Int64
 	nextWarningTime atomic.Int64
 	counters        counters
@@ -127,9 +130,9 @@ func (t *Transport) Handle(method rpc.MethodID, handler rpc.Handler) {
 
 // Send implements rpc.Transport.
 func (t *Transport) Send(call rpc.Call) {
-	entry, found := t.peers[call.Lane].Load(call.Address)
+	entry, found := t.peers[call.Lane].Load(call.Peer)
 	if !found {
-		entry, _ = t.peers[call.Lane].LoadOrStore(call.Address, &peer{transport: t, address: call.Address})
+		entry, _ = t.peers[call.Lane].LoadOrStore(call.Peer, &peer{transport: t, target: call.Peer})
 	}
 	if err := entry.(*peer).send(&call); err != nil {
 		if errors.Is(err, rpc.ErrOverloaded) {

@@ -44,15 +44,17 @@ var (
 	otherMethod = rpc.NewMethod[testMessage, testMessage]("test.other", rpc.LaneInteractive)
 )
 
+var testDestination = destination{clusterID: "test-cluster", nodeName: "test-node"}
+
 type testNode struct {
 	rpc.Endpoint
 	transport *Transport
-	address   string
+	peer      rpc.Peer
 }
 
 func startNodeAt(t testing.TB, address string, adjust ...func(*Options)) testNode {
 	options := GetDefaultOptions()
-	options.Secret = []byte("test secret")
+	options.ClusterID, options.NodeName, options.Secret = testDestination.clusterID, testDestination.nodeName, []byte("test secret")
 	for _, apply := range adjust {
 		apply(&options)
 	}
@@ -60,7 +62,7 @@ func startNodeAt(t testing.TB, address string, adjust ...func(*Options)) testNod
 	require.NoError(t, err)
 	transport := New(options, slog.New(slog.DiscardHandler))
 	t.Cleanup(transport.Close)
-	node := testNode{Endpoint: rpc.Endpoint{Runtime: sched.NewSystem(), Transport: transport}, transport: transport, address: listener.Addr().String()}
+	node := testNode{Endpoint: rpc.Endpoint{Runtime: sched.NewSystem(), Transport: transport}, transport: transport, peer: rpc.Peer{Name: options.NodeName, Address: listener.Addr().String()}}
 	echoMethod.HandleInline(node.Endpoint, func(request *testMessage, respond func(*testMessage, error)) {
 		respond(request, nil)
 		request.Data.Release()
@@ -73,8 +75,8 @@ func startNode(t testing.TB, adjust ...func(*Options)) testNode {
 	return startNodeAt(t, "127.0.0.1:0", adjust...)
 }
 
-func (n testNode) callEcho(address string) error {
-	_, err := echoMethod.Call(n.Endpoint, address, testTimeout, &testMessage{})
+func (n testNode) callEcho(peer rpc.Peer) error {
+	_, err := echoMethod.Call(n.Endpoint, peer, testTimeout, &testMessage{})
 	return err
 }
 
@@ -88,15 +90,15 @@ func newTLSOption(t testing.TB) func(*Options) {
 
 // dialRaw returns an authenticated connection that no Transport reads.
 func dialRaw(t *testing.T, server testNode) net.Conn {
-	socket, err := net.Dial("tcp", server.address)
+	socket, err := net.Dial("tcp", server.peer.Address)
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
-	require.NoError(t, authenticate(socket, server.transport.options.Secret, sideClient))
+	require.NoError(t, authenticate(socket, server.transport.options.Secret, sideClient, testDestination))
 	return socket
 }
 
-// listenRaw returns the address of a server that passes each connection to serve.
-func listenRaw(t *testing.T, serve func(net.Conn)) string {
+// listenRaw returns a server that passes each connection to serve.
+func listenRaw(t *testing.T, serve func(net.Conn)) rpc.Peer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -109,7 +111,7 @@ func listenRaw(t *testing.T, serve func(net.Conn)) string {
 			}()
 		}
 	}()
-	return listener.Addr().String()
+	return rpc.Peer{Name: testDestination.nodeName, Address: listener.Addr().String()}
 }
 
 func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
@@ -129,7 +131,7 @@ func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
 							request.Data = buffer.Allocate(sizes[random.IntN(len(sizes))])
 							_, _ = source.Read(request.Data.Bytes)
 						}
-						reply, err := echoMethod.WithLane(rpc.Lane(worker%2)).Call(client.Endpoint, server.address, testTimeout, request)
+						reply, err := echoMethod.WithLane(rpc.Lane(worker%2)).Call(client.Endpoint, server.peer, testTimeout, request)
 						if !assert.NoError(t, err) {
 							return
 						}
@@ -149,17 +151,17 @@ func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
 
 func TestCallToOwnAddress(t *testing.T) {
 	node := startNode(t)
-	require.NoError(t, node.callEcho(node.address))
+	require.NoError(t, node.callEcho(node.peer))
 }
 
 func TestErrorsKeepTheirIdentity(t *testing.T) {
 	client, server := startNode(t), startNode(t)
-	_, err := otherMethod.Call(client.Endpoint, server.address, testTimeout, &testMessage{})
+	_, err := otherMethod.Call(client.Endpoint, server.peer, testTimeout, &testMessage{})
 	require.ErrorIs(t, err, rpc.ErrUnknownMethod)
 
 	sentinel := rpc.NewError("test.sentinel", "sentinel")
 	otherMethod.Handle(server.Endpoint, func(*testMessage) (*testMessage, error) { return nil, fmt.Errorf("shard=7: %w", sentinel) })
-	_, err = otherMethod.Call(client.Endpoint, server.address, testTimeout, &testMessage{})
+	_, err = otherMethod.Call(client.Endpoint, server.peer, testTimeout, &testMessage{})
 	require.ErrorIs(t, err, sentinel)
 	require.ErrorContains(t, err, "shard=7")
 }
@@ -169,26 +171,26 @@ func TestShortTimeoutExpiresBeforeLongOne(t *testing.T) {
 	responders := make(chan func(*testMessage, error), 2)
 	otherMethod.HandleInline(server.Endpoint, func(_ *testMessage, respond func(*testMessage, error)) { responders <- respond })
 	longResult := make(chan error, 1)
-	otherMethod.Send(client.Endpoint, server.address, sched.Forever, &testMessage{}, func(_ *testMessage, err error) { longResult <- err })
-	_, err := otherMethod.Call(client.Endpoint, server.address, 10*time.Millisecond, &testMessage{})
+	otherMethod.Send(client.Endpoint, server.peer, sched.Forever, &testMessage{}, func(_ *testMessage, err error) { longResult <- err })
+	_, err := otherMethod.Call(client.Endpoint, server.peer, 10*time.Millisecond, &testMessage{})
 	require.ErrorIs(t, err, rpc.ErrTimeout)
 
 	(<-responders)(&testMessage{}, nil)
 	(<-responders)(&testMessage{}, nil)
 	require.NoError(t, <-longResult)
-	require.NoError(t, client.callEcho(server.address), "a late reply must not break the connection")
+	require.NoError(t, client.callEcho(server.peer), "a late reply must not break the connection")
 }
 
 func TestPeerStopAndRestart(t *testing.T) {
 	client, server := startNode(t), startNode(t)
 	otherMethod.HandleInline(server.Endpoint, func(*testMessage, func(*testMessage, error)) { server.transport.Close() })
-	_, err := otherMethod.Call(client.Endpoint, server.address, testTimeout, &testMessage{})
+	_, err := otherMethod.Call(client.Endpoint, server.peer, testTimeout, &testMessage{})
 	require.ErrorIs(t, err, rpc.ErrDisconnected)
 	require.NotErrorIs(t, err, rpc.ErrRefused)
-	require.Eventually(t, func() bool { return errors.Is(client.callEcho(server.address), rpc.ErrRefused) }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return errors.Is(client.callEcho(server.peer), rpc.ErrRefused) }, testTimeout, time.Millisecond)
 
-	startNodeAt(t, server.address)
-	require.NoError(t, client.callEcho(server.address), "the first call after the restart must not see a cached refusal")
+	startNodeAt(t, server.peer.Address)
+	require.NoError(t, client.callEcho(server.peer), "the first call after the restart must not see a cached refusal")
 }
 
 func TestIncompatiblePeersAreRejected(t *testing.T) {
@@ -203,7 +205,7 @@ func TestIncompatiblePeersAreRejected(t *testing.T) {
 			client, server := startNode(t, options[0]), startNode(t, options[1])
 			var executed atomic.Bool
 			otherMethod.HandleInline(server.Endpoint, func(*testMessage, func(*testMessage, error)) { executed.Store(true) })
-			_, err := otherMethod.Call(client.Endpoint, server.address, testTimeout, &testMessage{})
+			_, err := otherMethod.Call(client.Endpoint, server.peer, testTimeout, &testMessage{})
 			require.ErrorIs(t, err, rpc.ErrDisconnected)
 			require.Eventually(t, func() bool {
 				return client.transport.GetStatistics().RejectedHandshakes+server.transport.GetStatistics().RejectedHandshakes > 0
@@ -214,40 +216,40 @@ func TestIncompatiblePeersAreRejected(t *testing.T) {
 }
 
 func TestOtherProtocolVersionIsRejected(t *testing.T) {
-	address := listenRaw(t, func(socket net.Conn) {
+	peer := listenRaw(t, func(socket net.Conn) {
 		_, _ = socket.Write(append([]byte(magic+"\x63\x00"), make([]byte, nonceBytes)...))
 	})
-	err := startNode(t).callEcho(address)
+	err := startNode(t).callEcho(peer)
 	require.ErrorIs(t, err, ErrRejected)
 	require.ErrorContains(t, err, "protocol version 99")
 }
 
 func TestReflectedHandshakeIsRejected(t *testing.T) {
-	address := listenRaw(t, func(socket net.Conn) { _, _ = io.Copy(socket, socket) })
-	require.ErrorIs(t, startNode(t).callEcho(address), ErrRejected)
+	peer := listenRaw(t, func(socket net.Conn) { _, _ = io.Copy(socket, socket) })
+	require.ErrorIs(t, startNode(t).callEcho(peer), ErrRejected)
 }
 
 func TestPausedServerBoundsTheRequestQueue(t *testing.T) {
 	client := startNode(t, func(options *Options) { options.MaxQueuedBytes = 4 << 20 })
-	address := listenRaw(t, func(net.Conn) {})
+	peer := listenRaw(t, func(net.Conn) {})
 	request := &testMessage{Attachment: rpc.Attachment{Data: buffer.Allocate(1 << 20)}}
 	for range 4 {
-		echoMethod.Send(client.Endpoint, address, testTimeout, request, func(*testMessage, error) {})
+		echoMethod.Send(client.Endpoint, peer, testTimeout, request, func(*testMessage, error) {})
 	}
-	require.ErrorIs(t, client.callEcho(address), rpc.ErrOverloaded)
+	require.ErrorIs(t, client.callEcho(peer), rpc.ErrOverloaded)
 }
 
 func TestTotalQueueLimitRefusesOnlyBackloggedConnections(t *testing.T) {
 	client := startNode(t, func(options *Options) { options.MaxTotalQueuedBytes = 4 << 20 })
-	pausedAddresses := []string{listenRaw(t, func(net.Conn) {}), listenRaw(t, func(net.Conn) {})}
+	pausedPeers := []rpc.Peer{listenRaw(t, func(net.Conn) {}), listenRaw(t, func(net.Conn) {})}
 	request := &testMessage{Attachment: rpc.Attachment{Data: buffer.Allocate(1 << 20)}}
 	for index := range 4 {
-		echoMethod.Send(client.Endpoint, pausedAddresses[index%2], testTimeout, request, func(*testMessage, error) {})
+		echoMethod.Send(client.Endpoint, pausedPeers[index%2], testTimeout, request, func(*testMessage, error) {})
 	}
-	for _, address := range pausedAddresses {
-		require.ErrorIs(t, client.callEcho(address), rpc.ErrOverloaded)
+	for _, peer := range pausedPeers {
+		require.ErrorIs(t, client.callEcho(peer), rpc.ErrOverloaded)
 	}
-	_, err := echoMethod.Call(client.Endpoint, startNode(t).address, testTimeout, request)
+	_, err := echoMethod.Call(client.Endpoint, startNode(t).peer, testTimeout, request)
 	require.NoError(t, err)
 	client.transport.Close()
 	require.Eventually(t, func() bool { return client.transport.queuedBytes.Load() == 0 }, testTimeout, time.Millisecond,
@@ -256,8 +258,10 @@ func TestTotalQueueLimitRefusesOnlyBackloggedConnections(t *testing.T) {
 
 func TestUnacknowledgedConnectionIsClosed(t *testing.T) {
 	client := startNode(t, func(options *Options) { options.AcknowledgementTimeout = 200 * time.Millisecond })
-	address := listenRaw(t, func(socket net.Conn) { _ = authenticate(socket, client.transport.options.Secret, sideServer) })
-	_, err := echoMethod.Call(client.Endpoint, address, testTimeout, &testMessage{Attachment: rpc.Attachment{Data: buffer.Allocate(48 << 20)}})
+	peer := listenRaw(t, func(socket net.Conn) {
+		_ = authenticate(socket, client.transport.options.Secret, sideServer, testDestination)
+	})
+	_, err := echoMethod.Call(client.Endpoint, peer, testTimeout, &testMessage{Attachment: rpc.Attachment{Data: buffer.Allocate(48 << 20)}})
 	require.ErrorIs(t, err, rpc.ErrDisconnected)
 }
 
@@ -294,27 +298,44 @@ func TestPausedClientBoundsTheReplyQueue(t *testing.T) {
 func TestOversizedPayloadFailsOnlyItsCall(t *testing.T) {
 	client, server := startNode(t), startNode(t)
 	oversized := &testMessage{Attachment: rpc.Attachment{Data: buffer.Wrap(make([]byte, rpc.MaxPayloadBytes+1))}}
-	_, err := echoMethod.Call(client.Endpoint, server.address, testTimeout, oversized)
+	_, err := echoMethod.Call(client.Endpoint, server.peer, testTimeout, oversized)
 	require.ErrorContains(t, err, "exceeds the limit")
 	otherMethod.HandleInline(server.Endpoint, func(_ *testMessage, respond func(*testMessage, error)) { respond(oversized, nil) })
-	_, err = otherMethod.Call(client.Endpoint, server.address, testTimeout, &testMessage{})
+	_, err = otherMethod.Call(client.Endpoint, server.peer, testTimeout, &testMessage{})
 	require.ErrorContains(t, err, "exceeds the limit")
-	require.NoError(t, client.callEcho(server.address))
+	require.NoError(t, client.callEcho(server.peer))
 	require.EqualValues(t, 1, client.transport.GetStatistics().Dials)
 }
 
 func TestIdleConnectionIsClosedAndRedialed(t *testing.T) {
 	client, server := startNode(t, func(options *Options) { options.IdleTimeout = 20 * time.Millisecond }), startNode(t)
-	require.NoError(t, client.callEcho(server.address))
+	require.NoError(t, client.callEcho(server.peer))
 	require.Eventually(t, func() bool { return server.transport.GetStatistics().OpenConnections == 0 }, testTimeout, time.Millisecond)
-	require.NoError(t, client.callEcho(server.address))
+	require.NoError(t, client.callEcho(server.peer))
 	require.EqualValues(t, 2, client.transport.GetStatistics().Dials)
 }
 
 func TestCloseFailsPendingAndLaterCalls(t *testing.T) {
 	client, server := startNode(t), startNode(t)
 	otherMethod.HandleInline(server.Endpoint, func(*testMessage, func(*testMessage, error)) { client.transport.Close() })
-	_, err := otherMethod.Call(client.Endpoint, server.address, sched.Forever, &testMessage{})
+	_, err := otherMethod.Call(client.Endpoint, server.peer, sched.Forever, &testMessage{})
 	require.ErrorIs(t, err, rpc.ErrDisconnected)
-	require.ErrorIs(t, client.callEcho(server.address), rpc.ErrDisconnected)
+	require.ErrorIs(t, client.callEcho(server.peer), rpc.ErrDisconnected)
+}
+
+func TestProcessAtReusedAddressExecutesNoCall(t *testing.T) {
+	client, server := startNode(t), startNode(t)
+	otherMethod.Handle(server.Endpoint, func(request *testMessage) (*testMessage, error) {
+		t.Error("the server executed a call for another node or cluster")
+		return request, nil
+	})
+	require.NoError(t, client.callEcho(server.peer))
+	_, err := otherMethod.Call(client.Endpoint, rpc.Peer{Name: "previous-node", Address: server.peer.Address}, testTimeout, &testMessage{})
+	require.ErrorIs(t, err, rpc.ErrRefused)
+	require.ErrorIs(t, err, rpc.ErrWrongNode)
+	require.ErrorContains(t, err, `"test-node" answers in place of "previous-node"`)
+
+	foreignClient := startNode(t, func(options *Options) { options.ClusterID = "other-cluster" })
+	_, err = otherMethod.Call(foreignClient.Endpoint, server.peer, testTimeout, &testMessage{})
+	require.ErrorContains(t, err, `the peer has cluster.id "test-cluster", expected "other-cluster"`)
 }

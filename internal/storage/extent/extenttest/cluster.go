@@ -163,7 +163,7 @@ func (c *Cluster) CopyVolume(id clustermap.VolumeID, target *Server, acceptLoss 
 	current := c.Maps.GetMap()
 	request := &storagerpc.CopyRequest{Volume: id, MapVersion: current.Version, ChangedAt: current.FindVolume(id).ChangedAt, AcceptLoss: acceptLoss}
 	for {
-		reply, err := storagerpc.Copy.Call(c.Gateway.GetEndpoint(), target.Name, time.Second, request)
+		reply, err := storagerpc.Copy.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(target.Name), time.Second, request)
 		if err != nil || reply.Done {
 			return err
 		}
