@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -32,10 +33,12 @@ const (
 	roleBackend  roleName = "backend"
 )
 
-// node is one machine. Its name is also its address and its host.
+// node is one server. Its name is also its address.
 type node struct {
 	name string
 	role roleName
+	// host is the node's machine. If it is empty, the node has a machine of its own.
+	host string
 	// process is the latest process, which may have crashed.
 	process *simulator.Process
 	// One of these is set once the latest process has started.
@@ -52,6 +55,8 @@ type node struct {
 	// restoreSnapshot rolls the node's disk back to an earlier state.
 	restoreSnapshot func()
 }
+
+func (n *node) getHost() string { return cmp.Or(n.host, n.name) }
 
 func (n *node) isRunning() bool { return !n.process.IsCrashed() }
 
@@ -71,6 +76,8 @@ type cluster struct {
 	lossyStorageNode *node
 	// lossyBackendNode is the backend server that most recently lost synced data.
 	lossyBackendNode *node
+	// lostHost, if set, never runs again.
+	lostHost string
 }
 
 func startCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger) *cluster {
@@ -96,26 +103,29 @@ func startCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger
 func (c *cluster) addNodes(role roleName, count int) {
 	for index := range count {
 		n := &node{name: fmt.Sprintf("%s-%d", role, index), role: role}
+		if c.scenario.HostCount > 0 {
+			n.host = fmt.Sprintf("host-%d", index%c.scenario.HostCount)
+		}
 		switch role {
 		case roleStorage:
 			n.device = storagetest.NewDevice(deviceCapacityBytes)
 		case roleBackend:
 			n.replicaDisk = localstore.NewMemoryDisk()
-			c.topology.Servers = append(c.topology.Servers, backend.Server{Name: n.name, Address: n.name, Host: n.name})
+			c.topology.Servers = append(c.topology.Servers, backend.Server{Name: n.name, Address: n.name, Host: n.getHost()})
 		case roleGateway, roleMetadata:
 		}
 		c.nodes = append(c.nodes, n)
 	}
 }
 
-// listNodes returns the nodes that have one of roles.
+// listNodes returns the nodes that have one of roles, apart from those of lostHost.
 func (c *cluster) listNodes(roles ...roleName) []*node {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !slices.Contains(roles, n.role) })
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !slices.Contains(roles, n.role) || n.getHost() == c.lostHost })
 }
 
-// startNode starts a new process on n, unless one is running.
+// startNode starts a new process on n, unless one is running or its host is lost.
 func (c *cluster) startNode(n *node) {
-	if n.process != nil && n.isRunning() {
+	if n.process != nil && n.isRunning() || n.getHost() == c.lostHost {
 		return
 	}
 	process := c.StartProcess(n.name)
@@ -130,7 +140,7 @@ func (c *cluster) startNode(n *node) {
 func (c *cluster) startRole(n *node) (err error) {
 	ctx, process, options := context.Background(), n.process, c.scenario.Options
 	environment := role.Environment{
-		Endpoint: process.GetEndpoint(), Node: clustermap.Node{Name: n.name, Address: n.name, Host: n.name}, Logger: c.logger.With("node", n.name),
+		Endpoint: process.GetEndpoint(), Node: clustermap.Node{Name: n.name, Address: n.name, Host: n.getHost()}, Logger: c.logger.With("node", n.name),
 	}
 	if n.role == roleBackend {
 		store := n.replicaDisk.Open(process, diskLatency)

@@ -27,7 +27,15 @@ type faultKind struct {
 	inject func(c *cluster, target *node) (heal func())
 }
 
-func listFaultKinds() []faultKind {
+// faultKinds is constant after initialization.
+var faultKinds []faultKind
+
+// registerFaultKinds adds kinds to those that a seed draws from. Call it from an init function.
+func registerFaultKinds(kinds ...faultKind) { faultKinds = append(faultKinds, kinds...) }
+
+func init() { registerFaultKinds(listProcessFaultKinds()...) }
+
+func listProcessFaultKinds() []faultKind {
 	anyRole := []roleName{roleMetadata, roleMetadata, roleMetadata, roleGateway, roleStorage, roleBackend}
 	metadata, storage := []roleName{roleMetadata}, []roleName{roleStorage}
 	disks := []roleName{roleStorage, roleBackend}

@@ -67,7 +67,7 @@ type injector struct {
 func newInjector(c *cluster) *injector {
 	i := &injector{cluster: c}
 	for len(i.kinds) == 0 {
-		i.kinds = slices.DeleteFunc(listFaultKinds(), func(kind faultKind) bool {
+		i.kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool {
 			return !c.DrawChance(c.scenario.FaultSelectionProbability) || c.scenario.Mode == ModeSingle && !kind.isSingle ||
 				c.scenario.FocusRole != "" && !slices.Contains(kind.roles, c.scenario.FocusRole)
 		})
@@ -89,7 +89,7 @@ func newInjector(c *cluster) *injector {
 // runFaults injects faults for Scenario.FaultDuration, and then ends them all.
 func (i *injector) runFaults() {
 	i.setBackgroundFaults()
-	for end := i.Now() + i.scenario.FaultDuration; i.Now() < end; {
+	for end := i.Now() + i.scenario.FaultDuration; i.Now() < end && (i.scenario.Mode != ModeSingle || i.lostHost == ""); {
 		for _, n := range i.listNodes(roleStorage, roleBackend) {
 			if n.restoreSnapshot == nil || i.DrawChance(0.1) {
 				n.takeSnapshot()

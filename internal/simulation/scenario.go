@@ -33,6 +33,9 @@ type Scenario struct {
 
 	GatewayCount, MetadataCount, StorageCount, BackendCount int
 	ClientCount, HotKeyCount                                int
+	// HostCount, if positive, distributes each role's nodes over that many hosts, as `tenure init --hosts` does.
+	// Otherwise each node has its own host.
+	HostCount int
 	// MaxThinkTime bounds the delay between a client's requests.
 	MaxThinkTime time.Duration
 	// LargeBodyProbability is the share of the bodies that are streamed in several chunks.
@@ -62,8 +65,8 @@ type Scenario struct {
 
 // String summarizes the scenario in one line.
 func (s *Scenario) String() string {
-	return fmt.Sprintf("seed=%d backend=%q mode=%s gateways=%d metadata=%d storage=%d shards=%d clients=%d lease=%v retry_window=%v",
-		s.Seed, s.BackendModel, s.Mode, s.GatewayCount, s.MetadataCount, s.StorageCount,
+	return fmt.Sprintf("seed=%d backend=%q mode=%s hosts=%d gateways=%d metadata=%d storage=%d shards=%d clients=%d lease=%v retry_window=%v",
+		s.Seed, s.BackendModel, s.Mode, s.HostCount, s.GatewayCount, s.MetadataCount, s.StorageCount,
 		s.Options.Controller.ShardCount, s.ClientCount, s.Options.Controller.LeaseDuration, s.Options.Metadata.RetryWindow)
 }
 
@@ -108,7 +111,18 @@ func NewScenario(seed uint64) Scenario {
 	if random.IntN(2) == 0 {
 		drawCollectionOptions(random, &scenario.Options.Collector, scenario.Mode)
 	}
+	if hostCount := chooseOne(random, 0, 0, 0, 3, 3, 4); hostCount > 0 {
+		scenario.setHostCount(hostCount)
+	}
 	return scenario
+}
+
+// setHostCount gives each of count hosts one node of every role.
+func (s *Scenario) setHostCount(count int) {
+	s.HostCount, s.GatewayCount, s.MetadataCount, s.StorageCount = count, count, count, count
+	if s.BackendModel != "" {
+		s.BackendCount = count
+	}
 }
 
 // drawCollectionOptions makes volumes be condemned while pointers into them are still being committed.

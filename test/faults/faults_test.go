@@ -47,7 +47,7 @@ func TestFaults(t *testing.T) {
 	}
 	for seed := *firstSeed; seed < *firstSeed+clusterCount; seed++ {
 		var scenarios []scenario
-		for index, candidate := range listScenarios() {
+		for index, candidate := range registeredScenarios {
 			if pattern.MatchString(candidate.name) && (*seedCount > 0 || uint64(index)%shortSeedCount == seed%shortSeedCount) {
 				scenarios = append(scenarios, candidate)
 			}

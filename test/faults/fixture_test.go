@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
@@ -51,8 +52,11 @@ type fixture struct {
 func startFixture(t *testing.T, seed uint64, directory string) *fixture {
 	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	f.Cluster = clustertest.Create(t, localcluster.Options{
-		Directory: directory, Backend: getBackend(seed), StorageServers: 4, BackendServers: 3 + int(seed/2%2),
-		Configure: configureCluster,
+		Directory: directory, Backend: getBackend(seed), Gateways: 3, StorageServers: 4, BackendServers: getHostCount(seed),
+		Configure: func(settings *config.Config) {
+			configureCluster(settings)
+			assignHosts(settings, getHostCount(seed))
+		},
 		OnExit: func(exited *process, err error) {
 			if exited != f.corruptProcess.Load() {
 				t.Errorf("%s exited unexpectedly: %v\n%s", exited.Name, err, exited.ReadLogTail(100))
@@ -70,6 +74,18 @@ func startFixture(t *testing.T, seed uint64, directory string) *fixture {
 
 func getBackend(seed uint64) string {
 	return []string{config.BackendOrdered, config.BackendWideColumn}[seed%2]
+}
+
+func getHostCount(seed uint64) int { return 3 + int(seed/2%2) }
+
+// assignHosts distributes each role's nodes over hostCount hosts, as `tenure init --hosts` does.
+func assignHosts(settings *config.Config, hostCount int) {
+	nodeCounts := map[config.Role]int{}
+	for index := range settings.Nodes {
+		node := &settings.Nodes[index]
+		node.Host = fmt.Sprintf("host-%d", 1+nodeCounts[node.Role]%hostCount)
+		nodeCounts[node.Role]++
+	}
 }
 
 // configureCluster keeps the default lease. Volumes are small, so that collection and repair overlap with the faults.

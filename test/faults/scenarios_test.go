@@ -44,16 +44,28 @@ func newRoleTarget(role config.Role) target {
 	return target{string(role), func(f *fixture) *process { return f.drawProcess(role) }}
 }
 
-func listScenarios() (scenarios []scenario) {
-	gateway, storage, backend := newRoleTarget(config.RoleGateway), newRoleTarget(config.RoleStorage), newRoleTarget(config.RoleBackend)
-	controller := target{"controller", func(f *fixture) *process { return f.FindController() }}
-	owner := target{"owner", func(f *fixture) *process { return f.drawProcess(config.RoleMetadata, f.FindController()) }}
-	cluster := target{"cluster", func(*fixture) *process { return nil }}
-	addScenarios := func(name string, isPlanned bool, run func(*fixture, *process), targets ...target) {
-		for _, selected := range targets {
-			scenarios = append(scenarios, scenario{name: name + ": " + selected.name, target: selected, run: run, isPlanned: isPlanned})
-		}
+var (
+	gatewayTarget    = newRoleTarget(config.RoleGateway)
+	storageTarget    = newRoleTarget(config.RoleStorage)
+	backendTarget    = newRoleTarget(config.RoleBackend)
+	controllerTarget = target{"controller", func(f *fixture) *process { return f.FindController() }}
+	ownerTarget      = target{"owner", func(f *fixture) *process { return f.drawProcess(config.RoleMetadata, f.FindController()) }}
+	clusterTarget    = target{"cluster", func(*fixture) *process { return nil }}
+
+	// registeredScenarios is constant after initialization.
+	registeredScenarios []scenario
+)
+
+// addScenarios registers one scenario for each of targets. Call it from an init function.
+func addScenarios(name string, isPlanned bool, run func(*fixture, *process), targets ...target) {
+	for _, selected := range targets {
+		registeredScenarios = append(registeredScenarios, scenario{name: name + ": " + selected.name, target: selected, run: run, isPlanned: isPlanned})
 	}
+}
+
+func init() {
+	gateway, storage, backend := gatewayTarget, storageTarget, backendTarget
+	controller, owner, cluster := controllerTarget, ownerTarget, clusterTarget
 	addScenarios("kill", false, runKill, gateway, owner, controller, storage, backend)
 	addScenarios("pause", false, runPause, gateway, owner, controller, storage, backend)
 	addScenarios("kill and restart at once", false, (*fixture).restartProcess, owner, controller, storage, backend)
@@ -77,7 +89,6 @@ func listScenarios() (scenarios []scenario) {
 	addScenarios("drain and join", true, runDrainAndJoin, owner, controller, storage)
 	addScenarios("rolling restart", true, runRollingRestart, cluster)
 	addScenarios("drain with a gateway cut from backend servers", false, runDrainWithGatewayCutOff, owner)
-	return scenarios
 }
 
 func runKill(f *fixture, victim *process) {

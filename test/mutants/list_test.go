@@ -2,8 +2,8 @@ package mutants
 
 import "slices"
 
-func listMutants() []mutant {
-	return slices.Concat(listBackendMutants(), listLogMutants(), listOwnershipMutants(), listIndexMutants(), listOutcomeMutants(), listDataMutants())
+func init() {
+	registerMutants(slices.Concat(listBackendMutants(), listLogMutants(), listOwnershipMutants(), listIndexMutants(), listOutcomeMutants(), listDataMutants())...)
 }
 
 func newMutant(rule int, name, file, search, replacement string) mutant {

@@ -40,6 +40,12 @@ type mutant struct {
 	testPackage, testName string
 }
 
+// registeredMutants is constant after initialization.
+var registeredMutants []mutant
+
+// registerMutants adds mutants to the suite. Call it from an init function.
+func registerMutants(mutants ...mutant) { registeredMutants = append(registeredMutants, mutants...) }
+
 func (m mutant) getTitle() string { return fmt.Sprintf("R%d %s", m.rule, m.name) }
 
 // applyEdits returns the mutated contents by absolute path.
@@ -54,7 +60,7 @@ func (m mutant) applyEdits(t *testing.T) map[string]string {
 			contents[path] = string(original)
 		}
 		require.Equal(t, 1, strings.Count(contents[path], e.search),
-			"mutant %q needs exactly one %q in internal/%s; update it in test/mutants/list_test.go", m.getTitle(), e.search, e.file)
+			"mutant %q needs exactly one %q in internal/%s; update it in test/mutants", m.getTitle(), e.search, e.file)
 		contents[path] = strings.Replace(contents[path], e.search, e.replacement, 1)
 	}
 	return contents
@@ -85,7 +91,7 @@ func runTest(t *testing.T, binary, testPackage string, arguments ...string) (out
 
 func TestEveryRuleHasAMutantThatApplies(t *testing.T) {
 	mutantCounts := map[int]int{}
-	for _, m := range listMutants() {
+	for _, m := range registeredMutants {
 		m.applyEdits(t)
 		mutantCounts[m.rule]++
 	}
@@ -100,7 +106,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 		t.Skip("needs the flag -mutants; run make test-mutants")
 	}
 	originalSimulation := buildTest(t, simulationPackage, nil)
-	for _, m := range listMutants() {
+	for _, m := range registeredMutants {
 		t.Run(m.getTitle(), func(t *testing.T) {
 			t.Parallel()
 			if m.testName != "" {
