@@ -133,8 +133,10 @@ type Volume struct {
 	// Servers holds the names of the two replicas.
 	Servers       [2]string
 	CapacityBytes int64
-	// ChangedAt is the version of the map that last changed State or Servers.
+	// ChangedAt is the version of the map that last changed State, Servers or FormerServer.
 	ChangedAt Version
+	// FormerServer is empty, or names a replaced server that may hold records which both replicas lack (R27).
+	FormerServer string
 }
 
 // Bucket is one bucket and its settings.

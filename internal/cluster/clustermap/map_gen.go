@@ -3074,8 +3074,8 @@ func (z Version) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Volume) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint8(o, uint8(z.Class))
@@ -3085,6 +3085,7 @@ func (z *Volume) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.CapacityBytes)
 	o = msgp.AppendUint64(o, uint64(z.ChangedAt))
+	o = msgp.AppendString(o, z.FormerServer)
 	return
 }
 
@@ -3173,6 +3174,14 @@ func (z *Volume) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FormerServer, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerServer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3191,7 +3200,7 @@ func (z *Volume) Msgsize() (s int) {
 	for za0001 := range z.Servers {
 		s += msgp.StringPrefixSize + len(z.Servers[za0001])
 	}
-	s += msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerServer)
 	return
 }
 

@@ -163,8 +163,19 @@ type StorageStatus struct {
 	OpenVolumeCount int
 	// IncompleteVolumeCount counts the replicas that are catching up or damaged.
 	IncompleteVolumeCount int
+	// DiskError is the failure of the server's disk probe, or is empty. While it is set, no replica on the server counts as a copy.
+	DiskError string
+	// Relayed is set while the controller reaches the server only through another storage server.
+	Relayed bool
+	// RepairStartsIn is the rest of repair_delay for a server that is down or has a DiskError, and otherwise 0.
+	RepairStartsIn time.Duration
+	// ScrubAge is the longest time for which a replica on the server has not been verified. ScrubPeriod is its intended limit.
+	ScrubAge    time.Duration
+	ScrubPeriod time.Duration
 	// StopRisk states why the server should not be stopped now, or is empty if that is safe.
 	StopRisk string
+	// HostStopRisk is StopRisk for all storage servers on the server's host together.
+	HostStopRisk string
 }
 
 // VolumeSummary counts volumes by state.
@@ -175,15 +186,27 @@ type VolumeSummary struct {
 	// DegradedCount counts the volumes with one complete, reachable replica, and UnavailableCount those with none.
 	DegradedCount    int
 	UnavailableCount int
+	// SharedHostCount counts the volumes whose two servers are on one host. DegradedCount includes them.
+	SharedHostCount int
+	// UnmergedCount counts the volumes that have a FormerServer, which may hold records that both replicas lack.
+	UnmergedCount int
 	// PendingCopyCount counts the volumes with a replica that is due to be moved by repair or drain.
 	PendingCopyCount int
+	// DelayedCopyCount counts the volumes whose repair waits for repair_delay.
+	DelayedCopyCount int
+	// RebalanceCopyCount counts the running copies that only even out free space. PendingCopyCount excludes them.
+	RebalanceCopyCount int
 }
 
 // CopyStatus is the progress of moving one replica from the server Previous to the server Target.
 type CopyStatus struct {
-	Volume      clustermap.VolumeID
-	Previous    string
-	Target      string
+	Volume   clustermap.VolumeID
+	Previous string
+	// Source is the server whose replica is being read.
+	Source string
+	Target string
+	// Reason is "server down", "disk failed", "replica incomplete", "shared host", "drain" or "rebalance".
+	Reason      string
 	CopiedBytes int64
 	TotalBytes  int64
 }

@@ -325,16 +325,22 @@ func (z ChangeKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 7
 	// string "Volume"
-	o = append(o, 0x85, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
+	o = append(o, 0x87, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
 	o = msgp.AppendUint32(o, uint32(z.Volume))
 	// string "Previous"
 	o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73)
 	o = msgp.AppendString(o, z.Previous)
+	// string "Source"
+	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Source)
 	// string "Target"
 	o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 	o = msgp.AppendString(o, z.Target)
+	// string "Reason"
+	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Reason)
 	// string "CopiedBytes"
 	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.CopiedBytes)
@@ -378,10 +384,22 @@ func (z *CopyStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Previous")
 				return
 			}
+		case "Source":
+			z.Source, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
 		case "Target":
 			z.Target, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Target")
+				return
+			}
+		case "Reason":
+			z.Reason, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reason")
 				return
 			}
 		case "CopiedBytes":
@@ -410,7 +428,7 @@ func (z *CopyStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatus) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint32Size + 9 + msgp.StringPrefixSize + len(z.Previous) + 7 + msgp.StringPrefixSize + len(z.Target) + 12 + msgp.Int64Size + 11 + msgp.Int64Size
+	s = 1 + 7 + msgp.Uint32Size + 9 + msgp.StringPrefixSize + len(z.Previous) + 7 + msgp.StringPrefixSize + len(z.Source) + 7 + msgp.StringPrefixSize + len(z.Target) + 7 + msgp.StringPrefixSize + len(z.Reason) + 12 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 
@@ -1749,9 +1767,9 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 16
 	// string "Server"
-	o = append(o, 0x8a, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x10, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 	o, err = z.Server.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Server")
@@ -1781,9 +1799,27 @@ func (z *StorageStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IncompleteVolumeCount"
 	o = append(o, 0xb5, 0x49, 0x6e, 0x63, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.IncompleteVolumeCount)
+	// string "DiskError"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
+	o = msgp.AppendString(o, z.DiskError)
+	// string "Relayed"
+	o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Relayed)
+	// string "RepairStartsIn"
+	o = append(o, 0xae, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72, 0x53, 0x74, 0x61, 0x72, 0x74, 0x73, 0x49, 0x6e)
+	o = msgp.AppendDuration(o, z.RepairStartsIn)
+	// string "ScrubAge"
+	o = append(o, 0xa8, 0x53, 0x63, 0x72, 0x75, 0x62, 0x41, 0x67, 0x65)
+	o = msgp.AppendDuration(o, z.ScrubAge)
+	// string "ScrubPeriod"
+	o = append(o, 0xab, 0x53, 0x63, 0x72, 0x75, 0x62, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
+	o = msgp.AppendDuration(o, z.ScrubPeriod)
 	// string "StopRisk"
 	o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x52, 0x69, 0x73, 0x6b)
 	o = msgp.AppendString(o, z.StopRisk)
+	// string "HostStopRisk"
+	o = append(o, 0xac, 0x48, 0x6f, 0x73, 0x74, 0x53, 0x74, 0x6f, 0x70, 0x52, 0x69, 0x73, 0x6b)
+	o = msgp.AppendString(o, z.HostStopRisk)
 	return
 }
 
@@ -1859,10 +1895,46 @@ func (z *StorageStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IncompleteVolumeCount")
 				return
 			}
+		case "DiskError":
+			z.DiskError, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskError")
+				return
+			}
+		case "Relayed":
+			z.Relayed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Relayed")
+				return
+			}
+		case "RepairStartsIn":
+			z.RepairStartsIn, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepairStartsIn")
+				return
+			}
+		case "ScrubAge":
+			z.ScrubAge, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ScrubAge")
+				return
+			}
+		case "ScrubPeriod":
+			z.ScrubPeriod, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ScrubPeriod")
+				return
+			}
 		case "StopRisk":
 			z.StopRisk, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StopRisk")
+				return
+			}
+		case "HostStopRisk":
+			z.HostStopRisk, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HostStopRisk")
 				return
 			}
 		default:
@@ -1879,16 +1951,16 @@ func (z *StorageStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageStatus) Msgsize() (s int) {
-	s = 1 + 7 + z.Server.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.DurationSize + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 12 + msgp.IntSize + 16 + msgp.IntSize + 22 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.StopRisk)
+	s = 3 + 7 + z.Server.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.DurationSize + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 12 + msgp.IntSize + 16 + msgp.IntSize + 22 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 8 + msgp.BoolSize + 15 + msgp.DurationSize + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 9 + msgp.StringPrefixSize + len(z.StopRisk) + 13 + msgp.StringPrefixSize + len(z.HostStopRisk)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VolumeSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 10
 	// string "OpenCount"
-	o = append(o, 0x86, 0xa9, 0x4f, 0x70, 0x65, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = append(o, 0x8a, 0xa9, 0x4f, 0x70, 0x65, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.OpenCount)
 	// string "SealedCount"
 	o = append(o, 0xab, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -1902,9 +1974,21 @@ func (z *VolumeSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UnavailableCount"
 	o = append(o, 0xb0, 0x55, 0x6e, 0x61, 0x76, 0x61, 0x69, 0x6c, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.UnavailableCount)
+	// string "SharedHostCount"
+	o = append(o, 0xaf, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x48, 0x6f, 0x73, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.SharedHostCount)
+	// string "UnmergedCount"
+	o = append(o, 0xad, 0x55, 0x6e, 0x6d, 0x65, 0x72, 0x67, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.UnmergedCount)
 	// string "PendingCopyCount"
 	o = append(o, 0xb0, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.PendingCopyCount)
+	// string "DelayedCopyCount"
+	o = append(o, 0xb0, 0x44, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.DelayedCopyCount)
+	// string "RebalanceCopyCount"
+	o = append(o, 0xb2, 0x52, 0x65, 0x62, 0x61, 0x6c, 0x61, 0x6e, 0x63, 0x65, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.RebalanceCopyCount)
 	return
 }
 
@@ -1956,10 +2040,34 @@ func (z *VolumeSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UnavailableCount")
 				return
 			}
+		case "SharedHostCount":
+			z.SharedHostCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SharedHostCount")
+				return
+			}
+		case "UnmergedCount":
+			z.UnmergedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnmergedCount")
+				return
+			}
 		case "PendingCopyCount":
 			z.PendingCopyCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PendingCopyCount")
+				return
+			}
+		case "DelayedCopyCount":
+			z.DelayedCopyCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DelayedCopyCount")
+				return
+			}
+		case "RebalanceCopyCount":
+			z.RebalanceCopyCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RebalanceCopyCount")
 				return
 			}
 		default:
@@ -1976,6 +2084,6 @@ func (z *VolumeSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VolumeSummary) Msgsize() (s int) {
-	s = 1 + 10 + msgp.IntSize + 12 + msgp.IntSize + 15 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 17 + msgp.IntSize
+	s = 1 + 10 + msgp.IntSize + 12 + msgp.IntSize + 15 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 16 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 17 + msgp.IntSize + 19 + msgp.IntSize
 	return
 }

@@ -195,9 +195,14 @@ func (s *Status) addOwnership(controller *controllerrpc.Status) {
 }
 
 func (s *Status) addStorage(controller *controllerrpc.Status) {
-	s.Volumes = VolumeCounts(controller.Volumes)
+	s.Volumes = VolumeCounts{
+		OpenCount: controller.Volumes.OpenCount, SealedCount: controller.Volumes.SealedCount, CondemnedCount: controller.Volumes.CondemnedCount,
+		DegradedCount: controller.Volumes.DegradedCount, UnavailableCount: controller.Volumes.UnavailableCount, PendingCopyCount: controller.Volumes.PendingCopyCount,
+	}
 	for _, progress := range controller.Copies {
-		s.Copies = append(s.Copies, CopyProgress(progress))
+		s.Copies = append(s.Copies, CopyProgress{
+			Volume: progress.Volume, Previous: progress.Previous, Target: progress.Target, CopiedBytes: progress.CopiedBytes, TotalBytes: progress.TotalBytes,
+		})
 	}
 	for _, server := range controller.StorageServers {
 		node := s.FindNode(server.Server.Name)
