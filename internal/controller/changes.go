@@ -5,7 +5,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
-	"tenure/internal/metadata/metadatarpc"
+	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
 )
@@ -57,7 +57,7 @@ func (t *term) waitForOwners(published *clustermap.Map, change *controllerrpc.Ch
 
 // checkBucket succeeds once every owner uses a map of at least version.
 func (t *term) checkBucket(bucket clustermap.BucketID, version clustermap.Version) (empty bool, err error) {
-	empty, err = metadatarpc.CheckBucket(t.dependencies.Endpoint, t.dependencies.Watcher, bucket, version, t.options.BarrierTimeout)
+	empty, err = metadataclient.CheckBucket(t.dependencies.Endpoint, t.dependencies.Watcher, bucket, version, t.options.BarrierTimeout)
 	if err != nil {
 		return false, fmt.Errorf("%w: check bucket ID=%d: %s", object.ErrUnavailable, bucket, err.Error())
 	}

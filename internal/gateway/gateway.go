@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
@@ -63,7 +64,7 @@ type Gateway struct {
 	endpoint rpc.Endpoint
 	watcher  clustermap.Watcher
 	data     DataStore
-	router   *metadatarpc.Router
+	router   *metadataclient.Router
 	options  Options
 }
 
@@ -71,7 +72,7 @@ type Gateway struct {
 func New(dependencies Dependencies, options Options) *Gateway {
 	return &Gateway{
 		BucketAdministrator: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
-		data: dependencies.Data, router: metadatarpc.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
+		data: dependencies.Data, router: metadataclient.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
 	}
 }
 

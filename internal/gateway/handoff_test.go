@@ -11,6 +11,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/metadata"
+	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
@@ -133,7 +134,7 @@ func TestStaleBucketIDIsNotServed(t *testing.T) {
 		f.publishMap(func(next *clustermap.Map) { next.Buckets[0].Condemned = true })
 		f.requirePutError(object.ErrUnavailable, newPut("other", "A", "", ifAbsent))
 		for bucket, expected := range map[clustermap.BucketID]bool{1: true, 2: false} {
-			empty, err := metadatarpc.CheckBucket(f.process.GetEndpoint(), f.watcher, bucket, f.watcher.GetMap().Version, time.Second)
+			empty, err := metadataclient.CheckBucket(f.process.GetEndpoint(), f.watcher, bucket, f.watcher.GetMap().Version, time.Second)
 			require.NoError(t, err)
 			require.Equal(t, expected, empty)
 		}

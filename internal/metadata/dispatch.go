@@ -15,8 +15,8 @@ const mapWaitTimeout = time.Second
 
 var errMalformedRequest = errors.New("request names no valid operation or shard")
 
-// exchange is one request on its way through an owner.
-type exchange struct {
+// inboundCall is a request that an owner has received and not yet answered.
+type inboundCall struct {
 	owner   *owner
 	request *metadatarpc.Request
 	respond func(*metadatarpc.Reply, error)
@@ -35,7 +35,7 @@ func (s *Server) handleRequest(request *metadatarpc.Request, respond func(*metad
 		respond(newStatusReply(metadatarpc.StatusRetry), nil)
 		return
 	}
-	(&exchange{owner: current, request: request, respond: respond}).dispatch()
+	(&inboundCall{owner: current, request: request, respond: respond}).dispatch()
 }
 
 // handleRelay passes a request on for a gateway that cannot reach its owner.
@@ -52,114 +52,114 @@ func (s *Server) handleRelay(relay *metadatarpc.RelayRequest, respond func(*meta
 	metadatarpc.Execute.WithLane(rpc.LaneData).Send(s.Endpoint, target.GetPeer(), metadatarpc.LaterAttemptTimeout, &relay.Request, respond)
 }
 
-func (e *exchange) dispatch() {
-	request := e.request
-	e.mapVersion = e.owner.Watcher.GetMap().Version
+func (c *inboundCall) dispatch() {
+	request := c.request
+	c.mapVersion = c.owner.Watcher.GetMap().Version
 	switch {
-	case e.owner.isOverloaded(request.Write != nil):
-		e.owner.counters.refused.Add(1)
-		e.finishWithOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOverloaded}, nil)
+	case c.owner.isOverloaded(request.Write != nil):
+		c.owner.counters.refused.Add(1)
+		c.finishWithOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOverloaded}, nil)
 	case request.Write != nil:
-		e.dispatchWrite()
+		c.dispatchWrite()
 	case request.Lookup != nil:
-		e.dispatchLookup()
+		c.dispatchLookup()
 	case request.List != nil || request.PartList != nil || request.Scan != nil:
-		e.runBlocking(e.executePageRead)
+		c.runBlocking(c.executePageRead)
 	default:
-		e.respond(nil, errMalformedRequest)
+		c.respond(nil, errMalformedRequest)
 	}
 }
 
-func (e *exchange) runBlocking(task func()) {
-	e.owner.blockedCount.Add(1)
-	e.owner.Endpoint.Runtime.Go(func() {
-		defer e.owner.blockedCount.Add(-1)
+func (c *inboundCall) runBlocking(task func()) {
+	c.owner.blockedCount.Add(1)
+	c.owner.Endpoint.Runtime.Go(func() {
+		defer c.owner.blockedCount.Add(-1)
 		task()
 	})
 }
 
 // findKeyShard returns nil if the key's shard is not assigned to the owner.
-func (e *exchange) findKeyShard() (*shard, uint64) {
-	keyHash := clustermap.HashKey(e.request.Bucket, e.request.Key)
-	return e.owner.findShardByHash(keyHash), keyHash
+func (c *inboundCall) findKeyShard() (*shard, uint64) {
+	keyHash := clustermap.HashKey(c.request.Bucket, c.request.Key)
+	return c.owner.findShardByHash(keyHash), keyHash
 }
 
-func (e *exchange) dispatchWrite() {
-	write := e.request.Write
+func (c *inboundCall) dispatchWrite() {
+	write := c.request.Write
 	if write.Operation < metadatarpc.OperationPut || write.Operation > metadatarpc.OperationAbortUpload ||
 		write.Operation > metadatarpc.OperationDelete && write.Details == nil {
-		e.respond(nil, errMalformedRequest)
+		c.respond(nil, errMalformedRequest)
 		return
 	}
-	target, keyHash := e.findKeyShard()
+	target, keyHash := c.findKeyShard()
 	if target == nil {
-		e.finish(errNotServing)
+		c.finish(errNotServing)
 		return
 	}
-	e.owner.countRequest(&e.owner.counters.writes, e.request)
-	target.submit(keyHash, submission{decide: e.decideWrite, finish: e.finishWithOutcome})
+	c.owner.countRequest(&c.owner.counters.writes, c.request)
+	target.submit(keyHash, submission{decide: c.decideWrite, finish: c.finishWithOutcome})
 }
 
-func (e *exchange) decideWrite(t *transaction) (metadatarpc.Outcome, error) {
-	return decideWrite(t, e.request)
+func (c *inboundCall) decideWrite(t *transaction) (metadatarpc.Outcome, error) {
+	return decideWrite(t, c.request)
 }
 
-func (e *exchange) dispatchLookup() {
-	target, keyHash := e.findKeyShard()
+func (c *inboundCall) dispatchLookup() {
+	target, keyHash := c.findKeyShard()
 	if target == nil || target.getState() != stateServing {
-		e.finish(errNotServing)
+		c.finish(errNotServing)
 		return
 	}
-	e.owner.countRequest(&e.owner.counters.reads, e.request)
-	indexKey := appendObjectKey(make([]byte, 0, bucketPrefixBytes+len(e.request.Key)), e.request.Bucket, e.request.Key)
+	c.owner.countRequest(&c.owner.counters.reads, c.request)
+	indexKey := appendObjectKey(make([]byte, 0, bucketPrefixBytes+len(c.request.Key)), c.request.Bucket, c.request.Key)
 	if value, found, ready := target.index.TryGet(indexKey); ready {
-		e.confirmLookup(target, keyHash, value, found)
+		c.confirmLookup(target, keyHash, value, found)
 		return
 	}
-	e.runBlocking(func() {
+	c.runBlocking(func() {
 		value, found, err := target.index.Get(indexKey)
 		if err != nil {
-			e.finish(err)
+			c.finish(err)
 			return
 		}
-		e.confirmLookup(target, keyHash, value, found)
+		c.confirmLookup(target, keyHash, value, found)
 	})
 }
 
-func (e *exchange) confirmLookup(target *shard, keyHash uint64, value []byte, found bool) {
+func (c *inboundCall) confirmLookup(target *shard, keyHash uint64, value []byte, found bool) {
 	// The bucket is checked after the read, since collection deletes the entries of a deleted bucket.
 	switch {
-	case findServableBucket(e.owner.Watcher.GetMap(), e.request.Bucket) == nil:
-		e.reply.Status = metadatarpc.StatusBucketUnavailable
+	case findServableBucket(c.owner.Watcher.GetMap(), c.request.Bucket) == nil:
+		c.reply.Status = metadatarpc.StatusBucketUnavailable
 	case found:
-		e.reply.Status, e.reply.Object = metadatarpc.StatusOK, value
+		c.reply.Status, c.reply.Object = metadatarpc.StatusOK, value
 	default:
-		e.reply.Status = metadatarpc.StatusNoSuchKey
+		c.reply.Status = metadatarpc.StatusNoSuchKey
 	}
-	target.confirmRead(keyHash, e.finish)
+	target.confirmRead(keyHash, c.finish)
 }
 
-func (e *exchange) executePageRead() {
-	e.owner.counters.reads.Add(1)
-	shards := e.request.Shards
-	if e.request.PartList != nil {
-		shards = []clustermap.ShardID{e.owner.Watcher.GetMap().GetShardID(e.request.Bucket, e.request.Key)}
+func (c *inboundCall) executePageRead() {
+	c.owner.counters.reads.Add(1)
+	shards := c.request.Shards
+	if c.request.PartList != nil {
+		shards = []clustermap.ShardID{c.owner.Watcher.GetMap().GetShardID(c.request.Bucket, c.request.Key)}
 	}
 	if len(shards) == 0 {
-		e.respond(nil, errMalformedRequest)
+		c.respond(nil, errMalformedRequest)
 		return
 	}
-	e.finish(e.owner.readViews(shards, func(views []shardView) error {
-		reply, err := e.readPage(views)
+	c.finish(c.owner.readViews(shards, func(views []shardView) error {
+		reply, err := c.readPage(views)
 		if err == nil {
-			e.reply = *reply
+			c.reply = *reply
 		}
 		return err
 	}))
 }
 
-func (e *exchange) readPage(views []shardView) (*metadatarpc.Reply, error) {
-	request := e.request
+func (c *inboundCall) readPage(views []shardView) (*metadatarpc.Reply, error) {
+	request := c.request
 	administrative := request.List != nil && request.List.Administrative
 	switch {
 	case request.Scan != nil:
@@ -171,34 +171,34 @@ func (e *exchange) readPage(views []shardView) (*metadatarpc.Reply, error) {
 	case request.PartList != nil:
 		return readPartPage(views[0], request)
 	default:
-		return readListPage(e.owner.Endpoint.Runtime, views, request)
+		return readListPage(c.owner.Endpoint.Runtime, views, request)
 	}
 }
 
-func (e *exchange) finishWithOutcome(outcome metadatarpc.Outcome, err error) {
-	e.reply.Outcome = outcome
-	e.finish(err)
+func (c *inboundCall) finishWithOutcome(outcome metadatarpc.Outcome, err error) {
+	c.reply.Outcome = outcome
+	c.finish(err)
 }
 
 // finish sends the reply, or StatusRetry if err is set. If the sender has a
 // newer map that might change the answer, it waits for that map and starts again.
-func (e *exchange) finish(err error) {
+func (c *inboundCall) finish(err error) {
 	if err != nil {
 		if !errors.Is(err, errNotServing) && !errors.Is(err, commitlog.ErrFenced) {
-			e.owner.logFailure("request failed", err)
+			c.owner.logFailure("request failed", err)
 		}
-		e.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusRetry}}
+		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusRetry}}
 	}
-	status := e.reply.Status
+	status := c.reply.Status
 	dependsOnMap := errors.Is(err, errNotServing) || status == metadatarpc.StatusBucketUnavailable || status == metadatarpc.StatusVolumeRejected
-	if dependsOnMap && !e.waitedForMap && e.mapVersion < e.request.MapVersion {
-		e.waitedForMap = true
-		e.runBlocking(func() {
-			e.owner.Watcher.WaitForVersion(e.request.MapVersion, mapWaitTimeout)
-			e.dispatch()
+	if dependsOnMap && !c.waitedForMap && c.mapVersion < c.request.MapVersion {
+		c.waitedForMap = true
+		c.runBlocking(func() {
+			c.owner.Watcher.WaitForVersion(c.request.MapVersion, mapWaitTimeout)
+			c.dispatch()
 		})
 		return
 	}
-	e.reply.MapVersion = e.mapVersion
-	e.respond(&e.reply, nil)
+	c.reply.MapVersion = c.mapVersion
+	c.respond(&c.reply, nil)
 }

@@ -13,7 +13,8 @@ const unflushedLimitFactor = 8
 
 // owner is one incarnation: a commit log and the shards that maps have assigned to it.
 type owner struct {
-	*Server
+	Dependencies
+	*serverState
 	incarnation clustermap.IncarnationID
 	log         *commitlog.Log
 	// ctx ends when the incarnation is fenced.
@@ -26,14 +27,14 @@ type owner struct {
 	unflushedBytes atomic.Uint64
 }
 
-func startOwner(server *Server, incarnation clustermap.IncarnationID) *owner {
-	log := commitlog.Start(server.ctx, server.Endpoint.Runtime, server.Backend, incarnation, server.options.Log, server.Logger)
+func startOwner(ctx context.Context, dependencies Dependencies, state *serverState, incarnation clustermap.IncarnationID) *owner {
+	log := commitlog.Start(ctx, dependencies.Endpoint.Runtime, dependencies.Backend, incarnation, state.options.Log, dependencies.Logger)
 	started := &owner{
-		Server: server, incarnation: incarnation, log: log, ctx: log.GetContext(),
-		shards: make([]atomic.Pointer[shard], len(server.Watcher.GetMap().Shards)),
+		Dependencies: dependencies, serverState: state, incarnation: incarnation, log: log, ctx: log.GetContext(),
+		shards: make([]atomic.Pointer[shard], len(dependencies.Watcher.GetMap().Shards)),
 	}
 	started.startMaintenance()
-	server.Logger.Info("joined the cluster", "incarnation", incarnation)
+	dependencies.Logger.Info("joined the cluster", "incarnation", incarnation)
 	return started
 }
 

@@ -61,29 +61,32 @@ type Dependencies struct {
 	Logger   *slog.Logger
 }
 
+// serverState is what the successive incarnations of one process share.
+type serverState struct {
+	options        Options
+	indexStore     *index.Store
+	counters       counters
+	hotKeys        hotKeySampler
+	reportListener atomic.Pointer[func()]
+	lastFailureLog atomic.Int64
+}
+
 // Server runs one incarnation after another, until its context ends.
 type Server struct {
 	Dependencies
-	ctx        context.Context
-	options    Options
-	indexStore *index.Store
-	counters   counters
-	hotKeys    hotKeySampler
+	*serverState
+	ctx context.Context
 
 	// incarnation is the current ID. owner is nil until a map lists that ID as a member.
-	incarnation    atomic.Uint64
-	owner          atomic.Pointer[owner]
-	reportListener atomic.Pointer[func()]
-	lastFailureLog atomic.Int64
+	incarnation atomic.Uint64
+	owner       atomic.Pointer[owner]
 }
 
 // Start registers the server's methods and follows the published maps.
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Server {
 	endpoint := dependencies.Endpoint
-	server := &Server{
-		Dependencies: dependencies, ctx: ctx, options: options,
-		indexStore: index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger),
-	}
+	indexStore := index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger)
+	server := &Server{Dependencies: dependencies, serverState: &serverState{options: options, indexStore: indexStore}, ctx: ctx}
 	server.chooseIncarnation()
 	metadatarpc.Execute.HandleInline(endpoint, server.handleRequest)
 	metadatarpc.Relay.HandleInline(endpoint, server.handleRelay)
@@ -111,7 +114,7 @@ func (s *Server) GetReport() clustermap.OwnerReport {
 // the incarnation changes or a shard is opened or released.
 func (s *Server) SetReportListener(listener func()) { s.reportListener.Store(&listener) }
 
-func (s *Server) notifyReportListener() {
+func (s *serverState) notifyReportListener() {
 	if listener := s.reportListener.Load(); listener != nil {
 		(*listener)()
 	}
@@ -129,7 +132,7 @@ func (s *Server) followMap() {
 	isMember := current.FindMember(incarnation) != nil
 	active := s.owner.Load()
 	if active == nil && isMember {
-		active = startOwner(s, incarnation)
+		active = startOwner(s.ctx, s.Dependencies, s.serverState, incarnation)
 		s.owner.Store(active)
 	}
 	if active != nil && (!isMember || active.ctx.Err() != nil || !active.applyMap(current)) {
@@ -163,9 +166,9 @@ func (s *Server) retireOwner(fenced *owner) {
 }
 
 // logFailure logs at most one retryable failure per failureLogInterval.
-func (s *Server) logFailure(message string, err error) {
-	now, previous := int64(s.Endpoint.Runtime.Now()+failureLogInterval), s.lastFailureLog.Load()
-	if now-previous >= int64(failureLogInterval) && s.lastFailureLog.CompareAndSwap(previous, now) {
-		s.Logger.Warn(message, "error", err)
+func (o *owner) logFailure(message string, err error) {
+	now, previous := int64(o.Endpoint.Runtime.Now()+failureLogInterval), o.lastFailureLog.Load()
+	if now-previous >= int64(failureLogInterval) && o.lastFailureLog.CompareAndSwap(previous, now) {
+		o.Logger.Warn(message, "error", err)
 	}
 }

@@ -38,14 +38,14 @@ type hotKeySampler struct {
 	next  int
 }
 
-func (s *Server) countRequest(counter *atomic.Uint64, request *metadatarpc.Request) {
+func (o *owner) countRequest(counter *atomic.Uint64, request *metadatarpc.Request) {
 	if counter.Add(1)%samplingInterval != 0 {
 		return
 	}
-	sampler := &s.hotKeys
+	sampler := &o.hotKeys
 	sampler.mutex.Lock()
 	defer sampler.mutex.Unlock()
-	sampler.keys[sampler.next], sampler.times[sampler.next] = sampledKey{request.Bucket, request.Key}, s.Endpoint.Runtime.Now()
+	sampler.keys[sampler.next], sampler.times[sampler.next] = sampledKey{request.Bucket, request.Key}, o.Endpoint.Runtime.Now()
 	sampler.next = (sampler.next + 1) % sampleCount
 }
 

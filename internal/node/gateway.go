@@ -14,7 +14,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/s3"
-	"tenure/internal/metadata/metadatarpc"
+	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/role"
 	"tenure/internal/platform/rpc"
@@ -105,7 +105,7 @@ func (g *gatewayService) probeWritePath() error {
 	if g.Watcher.GetMap() == nil {
 		return errNoMap
 	}
-	if _, err := metadatarpc.CheckBucket(g.Endpoint, g.Watcher, 0, 0, writeProbeTimeout); err != nil {
+	if _, err := metadataclient.CheckBucket(g.Endpoint, g.Watcher, 0, 0, writeProbeTimeout); err != nil {
 		return fmt.Errorf("a shard is not served: %w", err)
 	}
 	if _, err := g.Data.Write(strings.NewReader("0"), 1, clustermap.ClassStable); err != nil {

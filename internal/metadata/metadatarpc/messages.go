@@ -1,4 +1,4 @@
-// Package metadatarpc defines the protocol of metadata servers, and routes requests to the owners of shards.
+// Package metadatarpc defines the protocol of metadata servers.
 package metadatarpc
 
 import (

@@ -3,10 +3,14 @@ package metadatarpc
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
 )
+
+// LaterAttemptTimeout limits a relayed call, and each attempt of a request after the first.
+const LaterAttemptTimeout = 2 * time.Second
 
 // The methods of a metadata server.
 var (

@@ -7,6 +7,7 @@ import (
 
 	"tenure/internal/backend/placement"
 	"tenure/internal/cluster/clustermap"
+	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/node/config"
 	"tenure/internal/node/role"
@@ -48,7 +49,7 @@ func (c *Client) FindBucket(name string) (*clustermap.Bucket, *clustermap.Map, e
 }
 
 func (c *Client) callOwner(shard clustermap.ShardID, request *metadatarpc.Request) (*metadatarpc.Reply, error) {
-	reply, err := metadatarpc.NewRouter(c.Endpoint, c.Watcher).Call(shard, request, c.Endpoint.Runtime.Now()+ownerTimeout)
+	reply, err := metadataclient.NewRouter(c.Endpoint, c.Watcher).Call(shard, request, c.Endpoint.Runtime.Now()+ownerTimeout)
 	if err == nil {
 		err = reply.Status.GetError()
 	}

@@ -1,24 +1,17 @@
 package rpc
 
-import "errors"
+import (
+	"errors"
+
+	"tenure/internal/platform/errorcode"
+)
 
 // Error is a sentinel error that keeps its identity across a call: if a handler
 // returns an error that wraps one, errors.Is matches it at the caller.
-type Error struct {
-	Code    string
-	Message string
-}
+type Error = errorcode.Error
 
 // NewError returns a sentinel. code must be unique in the program.
-func NewError(code, message string) *Error { return &Error{Code: code, Message: message} }
-
-func (e *Error) Error() string { return e.Message }
-
-// Is reports whether target is an Error with the same Code.
-func (e *Error) Is(target error) bool {
-	other, ok := target.(*Error)
-	return ok && other.Code == e.Code
-}
+func NewError(code, message string) *Error { return errorcode.New(code, message) }
 
 // ConvertError returns the form in which a transport delivers a handler's error.
 func ConvertError(err error) *Error {

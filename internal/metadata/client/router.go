@@ -1,4 +1,5 @@
-package metadatarpc
+// Package client sends requests to the owners of shards, and resends them through handoffs.
+package client
 
 import (
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
@@ -16,8 +18,6 @@ import (
 const (
 	// firstAttemptTimeout is enforced by the transport, so the common case needs no timer.
 	firstAttemptTimeout = 400 * time.Millisecond
-	// LaterAttemptTimeout limits an attempt that also watches the map for a new owner.
-	LaterAttemptTimeout = 2 * time.Second
 	mapPollInterval     = 50 * time.Millisecond
 	minRetryDelay       = 4 * time.Millisecond
 	maxRetryDelay       = 64 * time.Millisecond
@@ -59,7 +59,7 @@ func (r *Router) GetUnreachableOwners() []clustermap.IncarnationID {
 
 // Call sends request to the owner of shard until it gets a status other than
 // StatusRetry and StatusOverloaded. At deadline it returns object.ErrUnavailable.
-func (r *Router) Call(shard clustermap.ShardID, request *Request, deadline time.Duration) (reply *Reply, err error) {
+func (r *Router) Call(shard clustermap.ShardID, request *metadatarpc.Request, deadline time.Duration) (reply *metadatarpc.Reply, err error) {
 	err = r.retryUntil(deadline, func(first bool) (err error) {
 		reply, err = r.callOwner(shard, request, first)
 		return err
@@ -69,12 +69,12 @@ func (r *Router) Call(shard clustermap.ShardID, request *Request, deadline time.
 
 // Broadcast covers every shard with one call per owner. buildRequest receives
 // the shards of one call, and may be called concurrently.
-func (r *Router) Broadcast(buildRequest func(shards []clustermap.ShardID) *Request, deadline time.Duration) ([]*Reply, error) {
-	var replies []*Reply
+func (r *Router) Broadcast(buildRequest func(shards []clustermap.ShardID) *metadatarpc.Request, deadline time.Duration) ([]*metadatarpc.Reply, error) {
+	var replies []*metadatarpc.Reply
 	answered := make([]bool, len(r.watcher.GetMap().Shards))
 	err := r.retryUntil(deadline, func(first bool) error {
 		groups := groupShardsByOwner(r.watcher.GetMap(), answered)
-		groupReplies := make([]*Reply, len(groups))
+		groupReplies := make([]*metadatarpc.Reply, len(groups))
 		err := sched.RunParallel(r.endpoint.Runtime, len(groups), broadcastFanOut, func(index int) (err error) {
 			groupReplies[index], err = r.callOwner(groups[index][0], buildRequest(groups[index]), first)
 			return err
@@ -130,7 +130,7 @@ func (r *Router) retryUntil(deadline time.Duration, attempt func(first bool) err
 }
 
 // callOwner makes one attempt. It returns an error if the request should be sent again.
-func (r *Router) callOwner(shard clustermap.ShardID, request *Request, first bool) (reply *Reply, err error) {
+func (r *Router) callOwner(shard clustermap.ShardID, request *metadatarpc.Request, first bool) (reply *metadatarpc.Reply, err error) {
 	current := r.watcher.GetMap()
 	owner := current.FindMember(current.Shards[shard].Owner)
 	if owner == nil {
@@ -146,28 +146,28 @@ func (r *Router) callOwner(shard clustermap.ShardID, request *Request, first boo
 	if err != nil {
 		return nil, err
 	}
-	if reply.Status == StatusRetry || reply.Status == StatusOverloaded {
+	if reply.Status == metadatarpc.StatusRetry || reply.Status == metadatarpc.StatusOverloaded {
 		return nil, errNotServing
 	}
 	return reply, nil
 }
 
-func selectMethod(request *Request) rpc.Method[Request, Reply] {
+func selectMethod(request *metadatarpc.Request) rpc.Method[metadatarpc.Request, metadatarpc.Reply] {
 	if request.Write == nil && request.Lookup == nil {
-		return Execute.WithLane(rpc.LaneData)
+		return metadatarpc.Execute.WithLane(rpc.LaneData)
 	}
-	return Execute
+	return metadatarpc.Execute
 }
 
 // callWhileOwner sends request to owner, and through other members as well if
 // direct calls fail. It stops waiting once a map moves shard.
-func (r *Router) callWhileOwner(current *clustermap.Map, owner *clustermap.Member, shard clustermap.ShardID, request *Request) (*Reply, error) {
+func (r *Router) callWhileOwner(current *clustermap.Map, owner *clustermap.Member, shard clustermap.ShardID, request *metadatarpc.Request) (*metadatarpc.Reply, error) {
 	relays := r.selectRelays(current, owner)
-	attempt := rpc.NewRace[Reply](r.endpoint.Runtime, 1+len(relays))
+	attempt := rpc.NewRace[metadatarpc.Reply](r.endpoint.Runtime, 1+len(relays))
 	for _, relay := range relays {
-		Relay.Send(r.endpoint, relay.GetPeer(), LaterAttemptTimeout, &RelayRequest{Owner: owner.Incarnation, Request: *request}, attempt.ReceiveReply)
+		metadatarpc.Relay.Send(r.endpoint, relay.GetPeer(), metadatarpc.LaterAttemptTimeout, &metadatarpc.RelayRequest{Owner: owner.Incarnation, Request: *request}, attempt.ReceiveReply)
 	}
-	selectMethod(request).Send(r.endpoint, owner.GetPeer(), LaterAttemptTimeout, request, func(reply *Reply, err error) {
+	selectMethod(request).Send(r.endpoint, owner.GetPeer(), metadatarpc.LaterAttemptTimeout, request, func(reply *metadatarpc.Reply, err error) {
 		r.reachability.recordResult(owner.Incarnation, err)
 		attempt.ReceiveReply(reply, err)
 	})
@@ -204,8 +204,8 @@ func CheckBucket(endpoint rpc.Endpoint, watcher clustermap.Watcher, bucket clust
 	if current := watcher.WaitForVersion(minimumVersion, timeout); current == nil || current.Version < minimumVersion {
 		return false, fmt.Errorf("%w: map version %d is not known yet", object.ErrUnavailable, minimumVersion)
 	}
-	replies, err := NewRouter(endpoint, watcher).Broadcast(func(shards []clustermap.ShardID) *Request {
-		return &Request{Bucket: bucket, Shards: shards, List: &List{Limit: 1, Administrative: true}}
+	replies, err := NewRouter(endpoint, watcher).Broadcast(func(shards []clustermap.ShardID) *metadatarpc.Request {
+		return &metadatarpc.Request{Bucket: bucket, Shards: shards, List: &metadatarpc.List{Limit: 1, Administrative: true}}
 	}, deadline)
 	if err != nil {
 		return false, err

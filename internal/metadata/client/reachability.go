@@ -1,4 +1,4 @@
-package metadatarpc
+package client
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -17,7 +18,7 @@ const (
 	// unreachableAfter is how long calls must fail before an owner is reported.
 	unreachableAfter = time.Second
 	// failureRetention is how long a failure counts without a later one.
-	failureRetention = 2 * LaterAttemptTimeout
+	failureRetention = 2 * metadatarpc.LaterAttemptTimeout
 )
 
 // failurePeriod is a sequence of failed direct calls with no success between them.
