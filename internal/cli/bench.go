@@ -41,6 +41,7 @@ func newBenchCommand() *cobra.Command {
 
 Workloads:
   publish    create-if-absent, with racing duplicates and manifest updates
+  steady     publish and lookups, in a bucket that evicts or expires its objects
   cache      ten lookups for each create, misses included
   manifests  replace-if-match on --keys manifests
   read       GET, HEAD and misses over existing objects, with Zipf popularity
@@ -118,7 +119,7 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 
 func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	o := &f.options
-	flags.StringVarP(&o.Workload, "workload", "w", o.Workload, "publish, cache, manifests, read, list or churn")
+	flags.StringVarP(&o.Workload, "workload", "w", o.Workload, "publish, steady, cache, manifests, read, list or churn")
 	flags.Func("size", "mean body `size`, such as 64 or 64MiB (default 8KiB)", func(text string) error {
 		size, err := humanize.ParseBytes(text)
 		o.Sizes.MeanBytes = int(size)
@@ -129,6 +130,8 @@ func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.existingPaths, "objects-from", nil, "read or list the objects of these earlier `reports` instead of a prefill")
 	flags.Float64Var(&o.DuplicateRatio, "duplicate-ratio", o.DuplicateRatio, "share of new keys for which two creates race")
 	flags.Float64Var(&o.ManifestRatio, "manifest-ratio", o.ManifestRatio, "share of publish operations that update a manifest")
+	flags.Float64Var(&o.ReadRatio, "read-ratio", o.ReadRatio, "share of steady operations that look up an artifact")
+	flags.DurationVar(&o.MinimumAge, "min-age", 0, "time for which the bucket of a steady run keeps every object")
 	flags.IntVar(&o.KeyCount, "keys", o.KeyCount, "number of manifests, or the bound on live objects for churn")
 	flags.BoolVar(&o.ExclusiveWriters, "one-writer-each", false, "give each manifest one writer, which needs no read before a replace")
 	flags.Float64Var(&o.ZipfExponent, "zipf", o.ZipfExponent, "exponent of key popularity, above 1")

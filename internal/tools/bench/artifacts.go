@@ -20,6 +20,8 @@ type ArtifactSet struct {
 	ClientIndex    uint64  `json:"client_index"`
 	Sizes          Sizes   `json:"sizes"`
 	DuplicateRatio float64 `json:"duplicate_ratio"`
+	// MayBeRemoved is set if the store may have evicted or expired any of the artifacts.
+	MayBeRemoved bool `json:"may_be_removed,omitempty"`
 	// KeyCount bounds the key numbers, which start at 0.
 	KeyCount uint64 `json:"key_count"`
 	// Unacknowledged lists, in ascending order, the key numbers that may or may not exist.

@@ -45,7 +45,7 @@ func GetDefaultCheckOptions() CheckOptions {
 
 // CheckResult is the result of one share of Check. The counts of all shares add up.
 type CheckResult struct {
-	// Summary has the figures verified, manifests_verified, acknowledged, listed_acknowledged,
+	// Summary has the figures verified, removed, manifests_verified, acknowledged, listed_acknowledged,
 	// listed_unacknowledged, listed_other, wrong, failed and duration_s.
 	Summary    Summary  `json:"summary"`
 	Violations Problems `json:"violations"`
@@ -68,7 +68,7 @@ type checker struct {
 	sourceByID map[artifactID]*artifactSource
 	problems   recorder
 
-	verifiedCount, manifestCount, acknowledgedCount                      atomic.Uint64
+	verifiedCount, removedCount, manifestCount, acknowledgedCount        atomic.Uint64
 	listedAcknowledgedCount, listedUnacknowledgedCount, listedOtherCount atomic.Uint64
 }
 
@@ -124,7 +124,7 @@ func (c *checker) loadReports(reports []*Report) ([]ManifestSet, error) {
 
 func (c *checker) getSummary() Summary {
 	return Summary{
-		"verified": float64(c.verifiedCount.Load()), "manifests_verified": float64(c.manifestCount.Load()),
+		"verified": float64(c.verifiedCount.Load()), "removed": float64(c.removedCount.Load()), "manifests_verified": float64(c.manifestCount.Load()),
 		"acknowledged": float64(c.acknowledgedCount.Load()), "listed_acknowledged": float64(c.listedAcknowledgedCount.Load()),
 		"listed_unacknowledged": float64(c.listedUnacknowledgedCount.Load()), "listed_other": float64(c.listedOtherCount.Load()),
 	}
@@ -168,8 +168,8 @@ func (c *checker) visitShare(ctx context.Context, count uint64, concurrency int,
 }
 
 // getObject returns an error unless the response has status 200 or 404.
-func (c *checker) getObject(ctx context.Context, key string, response *s3client.Response) error {
-	err := c.client.Do(ctx, &s3client.Request{Method: http.MethodGet, Key: key, EndpointIndex: rand.IntN(1 << 30)}, response)
+func getObject(ctx context.Context, client *s3client.Client, key string, response *s3client.Response) error {
+	err := client.Do(ctx, &s3client.Request{Method: http.MethodGet, Key: key, EndpointIndex: rand.IntN(1 << 30)}, response)
 	if err == nil && response.Status != http.StatusOK && response.Status != http.StatusNotFound {
 		return fmt.Errorf("GET %q: %w", key, response.GetError())
 	}
@@ -206,8 +206,12 @@ func (c *checker) readArtifacts(ctx context.Context) {
 		if !source.isAcknowledged(number) {
 			return nil
 		}
-		if err := c.getObject(ctx, source.getKey(number), &buffers.response); err != nil {
+		if err := getObject(ctx, c.client, source.getKey(number), &buffers.response); err != nil {
 			return err
+		}
+		if source.MayBeRemoved && buffers.response.Status == http.StatusNotFound {
+			c.removedCount.Add(1)
+			return nil
 		}
 		c.countResult(&c.verifiedCount, source.checkRead(http.MethodGet, number, &buffers.response, "", &buffers.scratch))
 		return nil
@@ -215,9 +219,9 @@ func (c *checker) readArtifacts(ctx context.Context) {
 }
 
 func (c *checker) readManifests(ctx context.Context, set ManifestSet) {
-	source := newManifestSource(set.Seed, set.Sizes)
+	source, client := newManifestSource(set.Seed, set.Sizes), getManifestClient(c.client, set.Workload)
 	c.visitShare(ctx, uint64(len(set.AcknowledgedCounts)), c.options.Concurrency, func(index uint64, buffers *checkBuffers) error {
-		if err := c.getObject(ctx, source.getKey(index), &buffers.response); err != nil {
+		if err := getObject(ctx, client, source.getKey(index), &buffers.response); err != nil {
 			return err
 		}
 		version, violation := source.parseVersion(index, &buffers.response, &buffers.scratch)
@@ -272,7 +276,8 @@ func (c *checker) reconcilePrefix(ctx context.Context, prefixIndex, expectedCoun
 		previousKey = entry.Key
 	})
 	c.listedAcknowledgedCount.Add(listedCount)
-	if err == nil && listedCount != expectedCount {
+	mayBeRemoved := slices.ContainsFunc(c.sources, func(source *artifactSource) bool { return source.MayBeRemoved })
+	if err == nil && listedCount != expectedCount && !mayBeRemoved {
 		c.problems.recordViolation(fmt.Errorf("prefix %q lists %d of its %d acknowledged keys", prefix, listedCount, expectedCount))
 	}
 	return err

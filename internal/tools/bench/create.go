@@ -35,12 +35,17 @@ type creator struct {
 	recent         [recentArtifactCount]atomic.Pointer[knownArtifact]
 	mutex          sync.Mutex
 	unacknowledged []uint64
+	// lifetimes is set if the store may remove artifacts.
+	lifetimes *lifetimeTable
 }
 
 func newCreator(options *Options) *creator {
 	c := &creator{numberLimit: math.MaxUint64, source: newArtifactSource(ArtifactSet{
 		Seed: options.Seed, ClientIndex: uint64(options.ClientIndex), Sizes: options.Sizes, DuplicateRatio: options.DuplicateRatio,
 	})}
+	if options.Workload == WorkloadSteady {
+		c.lifetimes, c.source.MayBeRemoved = &lifetimeTable{}, true
+	}
 	if options.Count > 0 {
 		c.numberLimit = options.getShare(options.Prefill) + options.getShare(options.Count)
 	}
@@ -67,8 +72,15 @@ func (c *creator) prefill(r *run) error {
 	return nil
 }
 
+func (c *creator) allocateNumber() uint64 {
+	if c.lifetimes != nil {
+		return c.lifetimes.allocateNumber(&c.nextNumber)
+	}
+	return c.nextNumber.Add(1) - 1
+}
+
 func (c *creator) createNext(w *worker) {
-	number := c.nextNumber.Add(1) - 1
+	number := c.allocateNumber()
 	if number >= c.numberLimit {
 		w.stopped.Store(true)
 		return
@@ -85,6 +97,9 @@ func (c *creator) createNext(w *worker) {
 	}
 	if etag != "" {
 		c.recent[number%recentArtifactCount].Store(&knownArtifact{number: number, etag: etag})
+		if c.lifetimes != nil {
+			c.lifetimes.addState(number, stateAcknowledged)
+		}
 		return
 	}
 	c.mutex.Lock()

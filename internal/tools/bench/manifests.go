@@ -22,6 +22,8 @@ const (
 type ManifestSet struct {
 	Seed  uint64 `json:"seed"`
 	Sizes Sizes  `json:"sizes"`
+	// Workload selects the bucket.
+	Workload string `json:"workload"`
 	// The counts cover ReportCount of the run's ClientCount processes.
 	ClientCount        int      `json:"client_count"`
 	ReportCount        int      `json:"report_count"`
@@ -94,7 +96,7 @@ func newManifestTable(options *Options) *manifestTable {
 		manifestSource: newManifestSource(options.Seed, options.Sizes),
 		latest:         make([]manifestVersion, options.KeyCount),
 		set: ManifestSet{
-			Seed: options.Seed, Sizes: options.Sizes, ClientCount: options.ClientCount, ReportCount: 1,
+			Seed: options.Seed, Sizes: options.Sizes, Workload: options.Workload, ClientCount: options.ClientCount, ReportCount: 1,
 			AcknowledgedCounts: make([]uint64, options.KeyCount), UnknownCounts: make([]uint64, options.KeyCount),
 		},
 	}

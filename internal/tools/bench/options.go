@@ -13,6 +13,7 @@ import (
 // The workloads.
 const (
 	WorkloadPublish   = "publish"
+	WorkloadSteady    = "steady"
 	WorkloadCache     = "cache"
 	WorkloadManifests = "manifests"
 	WorkloadRead      = "read"
@@ -58,6 +59,10 @@ type Options struct {
 	DuplicateRatio float64 `json:"duplicate_ratio"`
 	// ManifestRatio is the share of the publish workload's operations that update a manifest.
 	ManifestRatio float64 `json:"manifest_ratio"`
+	// ReadRatio is the share of the steady workload's operations that look up an artifact.
+	ReadRatio float64 `json:"read_ratio"`
+	// MinimumAge is how long the store must keep each artifact of the steady workload.
+	MinimumAge time.Duration `json:"minimum_age_ns"`
 	// KeyCount is the number of manifests, or the bound on live objects in the churn workload.
 	KeyCount int `json:"key_count"`
 	// ExclusiveWriters gives each manifest one writer, which remembers the ETag instead of reading it.
@@ -88,7 +93,7 @@ func GetDefaultOptions() Options {
 		Workload: WorkloadPublish, ClientCount: 1,
 		Concurrency: 256, MaximumInFlight: 8192, MaximumSendDelay: 5 * time.Second,
 		Warmup: 2 * time.Second, Duration: 10 * time.Second,
-		Sizes: Sizes{MeanBytes: 8192}, DuplicateRatio: 0.01, ManifestRatio: 0.025,
+		Sizes: Sizes{MeanBytes: 8192}, DuplicateRatio: 0.01, ManifestRatio: 0.025, ReadRatio: 0.2,
 		KeyCount: 1000, ZipfExponent: 1.01, MissRatio: 0.3, HeadRatio: 0.2,
 		Interval: time.Second, WaitThreshold: 250 * time.Millisecond,
 	}
@@ -99,9 +104,13 @@ func (o *Options) getShare(total uint64) uint64 {
 	return (total + uint64(o.ClientCount-1-o.ClientIndex)) / uint64(o.ClientCount)
 }
 
+func (o *Options) hasPublishMix() bool {
+	return o.Workload == WorkloadPublish || o.Workload == WorkloadSteady
+}
+
 func (o *Options) validate() error {
-	workloads := []string{WorkloadPublish, WorkloadCache, WorkloadManifests, WorkloadRead, WorkloadList, WorkloadChurn}
-	createsArtifacts := o.Workload == WorkloadPublish && o.ManifestRatio < 1 || o.Workload == WorkloadCache
+	workloads := []string{WorkloadPublish, WorkloadSteady, WorkloadCache, WorkloadManifests, WorkloadRead, WorkloadList, WorkloadChurn}
+	createsArtifacts := o.hasPublishMix() && o.ManifestRatio < 1 || o.Workload == WorkloadCache
 	readsArtifacts := o.Workload == WorkloadCache || o.Workload == WorkloadRead || o.Workload == WorkloadList
 	switch {
 	case !slices.Contains(workloads, o.Workload):
@@ -109,9 +118,11 @@ func (o *Options) validate() error {
 	case o.Duration <= 0 && o.Count == 0:
 		return errors.New("duration or count must be positive")
 	case o.Count > 0 && !createsArtifacts:
-		return fmt.Errorf("count %d requires a workload that creates artifacts: publish or cache", o.Count)
+		return fmt.Errorf("count %d requires a workload that creates artifacts: publish, steady or cache", o.Count)
 	case readsArtifacts && len(o.Existing) == 0 && o.Prefill < uint64(o.ClientCount):
 		return fmt.Errorf("workload %s requires a prefill or the objects of an earlier run", o.Workload)
+	case o.Workload == WorkloadSteady && o.MinimumAge <= 0:
+		return errors.New("workload steady requires a minimum age: the time for which the bucket keeps every object")
 	case o.ExclusiveWriters && (o.Workload != WorkloadManifests || o.Rate > 0 || o.KeyCount < o.ClientCount):
 		return errors.New("exclusive writers require the manifests workload, a closed loop and at least one key for each client")
 	case o.Interval < 10*time.Millisecond || o.Warmup < 0 || o.MaximumSendDelay <= 0:
@@ -130,6 +141,7 @@ func (o *Options) validate() error {
 		checkRange("mean body size", o.Sizes.MeanBytes, 0, maximumBodySize),
 		checkRange("duplicate ratio", o.DuplicateRatio, 0, 1),
 		checkRange("manifest ratio", o.ManifestRatio, 0, 1),
+		checkRange("read ratio", o.ReadRatio, 0, 1),
 		checkRange("miss ratio", o.MissRatio, 0, 1),
 		checkRange("head ratio", o.HeadRatio, 0, 1),
 	)

@@ -21,10 +21,12 @@ const setupConcurrency = 512
 
 // run is the state that the workers of one process share.
 type run struct {
-	ctx      context.Context
-	options  Options
-	client   *s3client.Client
-	recorder *recorder
+	ctx     context.Context
+	options Options
+	client  *s3client.Client
+	// manifestClient differs from client in a steady run, whose bucket may evict any object.
+	manifestClient *s3client.Client
+	recorder       *recorder
 	// stopped ends the load. Requests in flight finish.
 	stopped   atomic.Bool
 	creator   *creator
@@ -42,10 +44,11 @@ func Run(ctx context.Context, client *s3client.Client, options Options) (*Report
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	if err := client.EnsureBucket(ctx); err != nil {
+	manifestClient := getManifestClient(client, options.Workload)
+	if err := errors.Join(client.EnsureBucket(ctx), manifestClient.EnsureBucket(ctx)); err != nil {
 		return nil, err
 	}
-	r := &run{ctx: context.WithoutCancel(ctx), options: options, client: client, recorder: newRecorder(options)}
+	r := &run{ctx: context.WithoutCancel(ctx), options: options, client: client, manifestClient: manifestClient, recorder: newRecorder(options)}
 	r.racers.New = func() any { return newWorker(r) }
 	defer context.AfterFunc(ctx, func() { r.stopped.Store(true) })()
 	if err := r.prepareWorkload(); err != nil {
@@ -65,6 +68,13 @@ func Run(ctx context.Context, client *s3client.Client, options Options) (*Report
 	r.recorder.copyProblems(report)
 	report.computeSummary()
 	return report, nil
+}
+
+func getManifestClient(client *s3client.Client, workload string) *s3client.Client {
+	if workload == WorkloadSteady {
+		return client.WithBucket(client.GetBucket() + manifestBucketSuffix)
+	}
+	return client
 }
 
 func (r *run) prepareWorkload() error {
@@ -88,7 +98,7 @@ func (r *run) prepareWorkload() error {
 		}
 	case WorkloadChurn:
 		r.churn = newChurnTable(options)
-	case WorkloadManifests, WorkloadPublish:
+	case WorkloadManifests, WorkloadPublish, WorkloadSteady:
 		if options.Workload == WorkloadManifests || options.ManifestRatio > 0 {
 			r.manifests = newManifestTable(options)
 			r.runUnmeasured(uint64(options.KeyCount), r.manifests.createManifest)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"tenure/internal/tools/s3client"
@@ -58,9 +59,11 @@ func (w *worker) selectZipf(count uint64) uint64 {
 
 func (w *worker) runOperation() {
 	switch workload := w.options.Workload; {
-	case workload == WorkloadManifests, workload == WorkloadPublish && w.random.Float64() < w.options.ManifestRatio:
+	case workload == WorkloadSteady && w.random.Float64() < w.options.ReadRatio && w.creator.nextNumber.Load() > 0:
+		w.creator.lifetimes.lookUpKey(w)
+	case workload == WorkloadManifests, w.options.hasPublishMix() && w.random.Float64() < w.options.ManifestRatio:
 		w.manifests.updateManifest(w)
-	case workload == WorkloadPublish, workload == WorkloadCache && w.random.Float64() < cacheWriteRatio:
+	case w.options.hasPublishMix(), workload == WorkloadCache && w.random.Float64() < cacheWriteRatio:
 		w.creator.createNext(w)
 	case workload == WorkloadList:
 		w.lister.listPages(w)
@@ -82,7 +85,11 @@ func (w *worker) sendRequest(operation string, request *s3client.Request) bool {
 		w.sample.scheduledTime = w.sample.sendTime
 	}
 	w.scheduledTime = time.Time{}
-	err := w.client.Do(w.ctx, request, &w.response)
+	client := w.client
+	if strings.HasPrefix(request.Key, manifestPrefix) {
+		client = w.manifestClient
+	}
+	err := client.Do(w.ctx, request, &w.response)
 	w.sample.endTime = time.Now()
 	w.sample.retryCount = w.response.AttemptCount - 1
 	w.sample.byteCount = len(request.Body) + len(w.response.Body)

@@ -113,6 +113,13 @@ func New(options Options) (*Client, error) {
 	return client, nil
 }
 
+// WithBucket returns a client of another bucket that shares c's connections.
+func (c *Client) WithBucket(bucket string) *Client {
+	other := &Client{options: c.options, endpoints: c.endpoints}
+	other.options.Bucket = bucket
+	return other
+}
+
 // GetBucket returns the name of the client's bucket.
 func (c *Client) GetBucket() string { return c.options.Bucket }
 
