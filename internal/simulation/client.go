@@ -106,6 +106,8 @@ type client struct {
 	*workload
 	id           int
 	gatewayIndex int
+	// pinnedGateway, if set, receives every attempt.
+	pinnedGateway *node
 }
 
 // request is a call and its retries.
@@ -127,7 +129,9 @@ func (c *client) newRequest(operation history.Operation, execute func(*role.Gate
 func (c *client) sendAttempt(r *request) error {
 	c.Sleep(clientLatency)
 	gateways := c.listNodes(roleGateway)
-	if c.scenario.UsesOneGateway {
+	if c.pinnedGateway != nil {
+		gateways = []*node{c.pinnedGateway}
+	} else if c.scenario.UsesOneGateway {
 		gateways = gateways[:1]
 	}
 	gatewayIndex := c.gatewayIndex % len(gateways)

@@ -57,8 +57,14 @@ func (c *cluster) waitForFormation() error {
 // checkOwnership returns nil if exactly the running servers are members, and they serve equal shares of the shards.
 func (c *cluster) checkOwnership() error {
 	current, servers := c.maps.latest, c.listNodes(roleMetadata)
-	if len(current.Members) != len(servers) || len(current.SealedLogs) > 0 || len(current.StorageServers) != c.scenario.StorageCount {
-		return fmt.Errorf("map %d has members %+v, sealed logs %v and %d storage servers", current.Version, current.Members, current.SealedLogs, len(current.StorageServers))
+	storageCount := len(current.StorageServers)
+	for _, n := range c.listHostNodes(c.lostHost) {
+		if current.FindStorageServer(n.name) != nil {
+			storageCount--
+		}
+	}
+	if len(current.Members) != len(servers) || len(current.SealedLogs) > 0 || storageCount != len(c.listNodes(roleStorage)) {
+		return fmt.Errorf("map %d has members %+v, sealed logs %v and %d storage servers", current.Version, current.Members, current.SealedLogs, storageCount)
 	}
 	shardCounts := current.CountShards()
 	for _, n := range servers {

@@ -32,13 +32,17 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// getLogOutput returns nil without the flag -log.
+func getLogOutput() io.Writer {
+	if *printLog {
+		return os.Stdout
+	}
+	return nil
+}
+
 func TestSeeds(t *testing.T) {
 	var mutex sync.Mutex
 	var summary Summary
-	var logOutput io.Writer
-	if *printLog {
-		logOutput = os.Stdout
-	}
 	_ = sched.RunParallel(sched.NewSystem(), *seedCount, *workerCount, func(index int) error {
 		mutex.Lock()
 		isStopped := len(summary.Errors) >= *maxFailures
@@ -47,7 +51,7 @@ func TestSeeds(t *testing.T) {
 			return nil
 		}
 		scenario := NewScenario(*firstSeed + uint64(index))
-		result := Run(scenario, logOutput)
+		result := Run(scenario, getLogOutput())
 		if result.Err != nil {
 			t.Error(result.Err)
 		}
