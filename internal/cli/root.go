@@ -45,6 +45,7 @@ func Run(version string, arguments []string, stdout, stderr io.Writer) int {
 		newFsckCommand(),
 		newKeyCommand(),
 		newRuleCommand(),
+		newPublicCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

@@ -1,13 +1,16 @@
 package controller
 
 import (
+	"cmp"
+	"context"
+	"encoding/hex"
 	"fmt"
+	"log/slog"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/object"
-	"tenure/internal/platform/rpc"
 )
 
 // reservedOutcomeCount is the part of controllerrpc.MaxOutcomeCount that S3 requests cannot use, so that they never lock operators out.
@@ -15,11 +18,17 @@ const reservedOutcomeCount = 1000
 
 // handleChange decides change, or replays its outcome (R15).
 func (t *term) handleChange(change *controllerrpc.Change) (*controllerrpc.Reply, error) {
+	handler, isKnown := changeHandlers[change.Kind]
+	if !isKnown {
+		return nil, fmt.Errorf("%w: unknown change kind=%d", controllerrpc.ErrInvalidRequest, change.Kind)
+	}
 	if err := change.Validate(); err != nil {
 		return nil, err
 	}
 	published := t.getMap()
 	if published.FindOutcome(change.Request.ID) == nil {
+		// A controller that fails after the commit logs no outcome, so the request is logged before it.
+		t.logChange("administrative change requested", change)
 		var err error
 		if published, err = t.commitChange(change); err != nil {
 			return nil, err
@@ -29,16 +38,26 @@ func (t *term) handleChange(change *controllerrpc.Change) (*controllerrpc.Reply,
 	if outcome == nil {
 		return nil, fmt.Errorf("%w: the deletion of bucket %q is undecided", object.ErrUnavailable, change.Name)
 	}
+	refusal := outcome.ErrorCode
 	if outcome.Request != change.Request {
-		return &controllerrpc.Reply{MapVersion: published.Version, Refusal: object.ErrRequestMismatch.Code}, nil
+		refusal = object.ErrRequestMismatch.Code
 	}
-	isSetting := change.Kind == controllerrpc.SetWriteRules || change.Kind == controllerrpc.SetLifecycleRules
-	if isSetting && outcome.ErrorCode == "" {
+	t.logChange("administrative change decided", change, "outcome", cmp.Or(refusal, "applied"), "map_version", published.Version)
+	if handler.waitsForOwners && refusal == "" {
 		if err := t.waitForOwners(published, change); err != nil {
 			return nil, err
 		}
 	}
-	return &controllerrpc.Reply{MapVersion: published.Version, Refusal: outcome.ErrorCode}, nil
+	return &controllerrpc.Reply{MapVersion: published.Version, Refusal: refusal}, nil
+}
+
+// logChange calls the log handler directly, so that no log level suppresses the record.
+func (t *term) logChange(message string, change *controllerrpc.Change, attributes ...any) {
+	record := slog.NewRecord(t.runtime.GetWallTime(), slog.LevelInfo, message, 0)
+	record.Add("change", changeHandlers[change.Kind].name, "request_id", hex.EncodeToString([]byte(change.Request.ID)))
+	record.Add(change.ListLogAttributes()...)
+	record.Add(attributes...)
+	_ = t.dependencies.Logger.Handler().Handle(context.Background(), record)
 }
 
 // waitForOwners returns once every owner uses a map that includes change, as published does.
@@ -95,8 +114,8 @@ func (t *term) commitChange(change *controllerrpc.Change) (*clustermap.Map, erro
 
 // decideChange records an outcome or condemns a bucket. It returns an error if it can do neither now.
 func (t *term) decideChange(draft *clustermap.Draft, change *controllerrpc.Change, occupied clustermap.BucketID) error {
-	outcomeLimit := controllerrpc.MaxOutcomeCount
-	if change.Kind <= controllerrpc.SetLifecycleRules {
+	handler, outcomeLimit := changeHandlers[change.Kind], controllerrpc.MaxOutcomeCount
+	if handler.isS3Operation {
 		outcomeLimit -= reservedOutcomeCount
 	}
 	bucket := draft.FindBucketByName(change.Name)
@@ -113,7 +132,7 @@ func (t *term) decideChange(draft *clustermap.Draft, change *controllerrpc.Chang
 		draft.UpdateBucket(condemned)
 	default:
 		errorCode := ""
-		if refusal := t.applyChange(draft, change); refusal != nil {
+		if refusal := handler.apply(draft, change, t.runtime.GetWallTime()); refusal != nil {
 			errorCode = refusal.Code
 		}
 		draft.RecordOutcome(change.Request, errorCode)
@@ -125,75 +144,6 @@ func (t *term) decideChange(draft *clustermap.Draft, change *controllerrpc.Chang
 // The first advance after a decision may count time from before it, so a retry's stamp can exceed the window by that much.
 func (t *term) getOutcomeCutoff(draft *clustermap.Draft) clustermap.ClusterTime {
 	return draft.ClusterTime.Add(-t.options.OutcomeRetention - t.options.StampMargin - t.options.getMaxTimeAdvance())
-}
-
-func (t *term) applyChange(draft *clustermap.Draft, change *controllerrpc.Change) *rpc.Error {
-	if change.ExceedsTotalSettings(&draft.Map) {
-		return controllerrpc.ErrLimitReached
-	}
-	switch change.Kind {
-	case controllerrpc.PutAccessKey, controllerrpc.DeleteAccessKey:
-		return applyAccessKeyChange(draft, change)
-	case controllerrpc.DrainServer, controllerrpc.CancelDrain, controllerrpc.DeclareLost:
-		return applyDrainChange(draft, change)
-	default:
-		return applyBucketChange(draft, change, t.runtime.GetWallTime().UnixMilli())
-	}
-}
-
-func applyBucketChange(draft *clustermap.Draft, change *controllerrpc.Change, wallTime int64) *rpc.Error {
-	bucket := draft.FindBucketByName(change.Name)
-	switch {
-	case change.Kind == controllerrpc.CreateBucket && bucket != nil:
-		return object.ErrBucketExists
-	case change.Kind == controllerrpc.CreateBucket && len(draft.Buckets) >= controllerrpc.MaxBucketCount:
-		return object.ErrTooManyBuckets
-	case change.Kind == controllerrpc.CreateBucket:
-		draft.CreateBucket(change.Name, wallTime)
-	case bucket == nil:
-		return object.ErrNoSuchBucket
-	case change.Kind == controllerrpc.DeleteBucket:
-		return object.ErrBucketNotEmpty
-	default:
-		changed := *bucket
-		if change.Kind == controllerrpc.SetWriteRules {
-			changed.WriteRules = change.WriteRules
-		} else {
-			changed.LifecycleRules = change.LifecycleRules
-		}
-		draft.UpdateBucket(changed)
-	}
-	return nil
-}
-
-func applyAccessKeyChange(draft *clustermap.Draft, change *controllerrpc.Change) *rpc.Error {
-	exists := draft.FindAccessKey(change.Name) != nil
-	switch {
-	case change.Kind == controllerrpc.DeleteAccessKey && !exists:
-		return controllerrpc.ErrNoSuchAccessKey
-	case change.Kind == controllerrpc.DeleteAccessKey:
-		draft.RemoveAccessKey(change.Name)
-	case !exists && len(draft.AccessKeys) >= controllerrpc.MaxAccessKeyCount:
-		return controllerrpc.ErrLimitReached
-	default:
-		draft.PutAccessKey(*change.AccessKey)
-	}
-	return nil
-}
-
-func applyDrainChange(draft *clustermap.Draft, change *controllerrpc.Change) *rpc.Error {
-	isStorageServer, drained := draft.FindStorageServer(change.Name) != nil, draft.IsDrained(change.Name)
-	switch {
-	case !isStorageServer && (change.Kind == controllerrpc.DeclareLost || !drained && draft.FindMemberByName(change.Name) == nil):
-		return controllerrpc.ErrNoSuchServer
-	case change.Kind != controllerrpc.CancelDrain && !drained && len(draft.DrainedNames) >= controllerrpc.MaxDrainedNameCount:
-		return controllerrpc.ErrLimitReached
-	case change.Kind == controllerrpc.DeclareLost:
-		draft.DeclareLost(change.Name)
-	default:
-		draft.SetDrained(change.Name, change.Kind == controllerrpc.DrainServer)
-	}
-	return nil
 }
 
 // startBucketDeletions resolves each condemned bucket, whichever controller condemned it (R19).

@@ -140,7 +140,7 @@ func TestWriteRulesBindEveryOwnerOnceAcknowledged(t *testing.T) {
 		// This owner misses the announcement, and would use its old map until its next poll.
 		c.BlockLink(c.findMember(true), c.findMember(false))
 		c.BlockLink(c.findMember(true), "gateway-1")
-		require.NoError(t, c.getClient().SetWriteRules(object.Caller{}, bucketName, []clustermap.WriteRule{{Kind: clustermap.RuleConditionalOnly}}))
+		require.NoError(t, c.getClient().SetWriteRule(object.Caller{}, bucketName, clustermap.WriteRule{Kind: clustermap.RuleConditionalOnly}))
 		for index := range 3 * shardCount {
 			require.ErrorIs(t, c.putObject(1, bucketName, fmt.Sprint(index)), object.ErrConditionRequired)
 		}
@@ -152,7 +152,7 @@ func TestAccessKeysAndInvalidChanges(t *testing.T) {
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		caller := c.getClient()
 		key := clustermap.AccessKey{ID: "reader", Salt: []byte("salt"), Grants: []clustermap.Grant{{Bucket: bucketName}}}
-		require.NoError(t, caller.PutAccessKey(key))
+		require.NoError(t, caller.CreateAccessKey(key))
 		require.Equal(t, &key, c.getMap().FindAccessKey(key.ID))
 		require.NoError(t, caller.DeleteAccessKey(key.ID))
 		require.ErrorIs(t, caller.DeleteAccessKey(key.ID), controllerrpc.ErrNoSuchAccessKey)
@@ -160,8 +160,8 @@ func TestAccessKeysAndInvalidChanges(t *testing.T) {
 
 		for _, err := range []error{
 			caller.CreateBucket(object.Caller{}, ""),
-			caller.PutAccessKey(clustermap.AccessKey{ID: "no-salt"}),
-			caller.SetWriteRules(object.Caller{}, bucketName, []clustermap.WriteRule{{}}),
+			caller.CreateAccessKey(clustermap.AccessKey{ID: "no-salt"}),
+			caller.SetWriteRule(object.Caller{}, bucketName, clustermap.WriteRule{}),
 			caller.SetLifecycleRules(object.Caller{}, bucketName, make([]clustermap.LifecycleRule, controllerrpc.MaxRuleCount+1)),
 			caller.SetLifecycleRules(object.Caller{}, bucketName, []clustermap.LifecycleRule{{ExpirationDays: -1}}),
 			caller.SetLifecycleRules(object.Caller{}, bucketName, []clustermap.LifecycleRule{{Prefix: strings.Repeat("p", controllerrpc.MaxSettingBytes+1)}}),

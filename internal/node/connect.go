@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"os/user"
+	"strconv"
 
 	"tenure/internal/backend"
 	backendclient "tenure/internal/backend/client"
@@ -102,6 +105,7 @@ func ConnectAdmin(ctx context.Context, settings *config.Config) (client *admin.C
 	if err != nil {
 		return nil, nil, err
 	}
+	connection.Options.ControllerClient.Operator = describeOperator()
 	ctx, cancel := context.WithCancel(ctx)
 	client = connection.newAdminClient(role.StartFollower(ctx, connection.Environment, connection.Options))
 	client.Data = extent.NewClient(ctx, client.Endpoint, client.Watcher, connection.Options.Extent, client.Logger)
@@ -109,6 +113,16 @@ func ConnectAdmin(ctx context.Context, settings *config.Config) (client *admin.C
 		cancel()
 		connection.Transport.Close()
 	}, nil
+}
+
+// describeOperator returns "user@host" for the log of administrative changes.
+func describeOperator() string {
+	name := strconv.Itoa(os.Getuid())
+	if current, err := user.Current(); err == nil {
+		name = current.Username
+	}
+	host, _ := os.Hostname()
+	return cmp.Or(os.Getenv("SUDO_USER"), name) + "@" + host
 }
 
 // newAdminClient returns a client that can read the status. It lacks Data.

@@ -116,9 +116,9 @@ func (r *bucketRound) racePutWithDeletion() (putErr, deletionErr error) {
 func (r *bucketRound) checkCreateOnlyRule() (isFinished bool) {
 	bucket := r.name.Bucket
 	setRule := r.newStep(func(gateway *role.Gateway, caller object.Caller) error {
-		return gateway.ControllerClient.SetWriteRules(caller, bucket, []clustermap.WriteRule{{Kind: clustermap.RuleCreateOnly}})
+		return gateway.ControllerClient.SetWriteRule(caller, bucket, clustermap.WriteRule{Kind: clustermap.RuleCreateOnly})
 	})
-	return r.expectResult("SetWriteRules", setRule(), nil) &&
+	return r.expectResult("SetWriteRule", setRule(), nil) &&
 		r.expectResult("R13: an overwrite after a create-only rule was set", r.newPutStep()(), object.ErrCreateOnly)
 }
 

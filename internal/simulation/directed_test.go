@@ -85,7 +85,7 @@ func TestGatewayFollowsMapsThroughMetadataServers(t *testing.T) {
 		watcher := cutOff.gateway.Watcher
 		hasKey := func() bool { return watcher.GetMap().FindAccessKey("key") != nil }
 		requireCall(cutOff, func(gateway *role.Gateway) error {
-			return gateway.ControllerClient.PutAccessKey(clustermap.AccessKey{ID: "key", Salt: []byte("salt")})
+			return gateway.ControllerClient.CreateAccessKey(clustermap.AccessKey{ID: "key", Salt: []byte("salt")})
 		})
 		require.True(t, hasKey())
 
@@ -128,7 +128,7 @@ func TestStaleGatewayAcceptsNoDeletedAccessKey(t *testing.T) {
 			require.NoError(t, c.waitForFormation())
 			stale, connected := c.listNodes(roleGateway)[0], c.listNodes(roleGateway)[1]
 			require.NoError(t, c.callGateway(stale, faultDuration, func(gateway *role.Gateway) error {
-				return gateway.ControllerClient.PutAccessKey(clustermap.AccessKey{ID: "key", Salt: []byte("salt")})
+				return gateway.ControllerClient.CreateAccessKey(clustermap.AccessKey{ID: "key", Salt: []byte("salt")})
 			}))
 			s.Schedule(faultDuration, inject(c, stale))
 			require.NoError(t, c.callGateway(connected, faultDuration, func(gateway *role.Gateway) error { return gateway.ControllerClient.DeleteAccessKey("key") }))

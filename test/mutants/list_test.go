@@ -82,13 +82,13 @@ func listOwnershipMutants() []mutant {
 		newMutant(12, "a candidate adopts the published map instead of the highest proposal", "cluster/mapstore/writer.go",
 			"	if proposal != \"\" {\n", "	if w.current.Version > 0 {\n		return nil\n	}\n	if proposal != \"\" {\n"),
 		newMutant(13, "a process goes back to a lower map version", "cluster/mapstore/store.go",
-			"	case version <= known.Version:\n", "	case version < known.Version && version > 0:\n		known = new(clustermap.Map)\n	case version <= known.Version:\n"),
+			"	if known == nil {\n", "	if true {\n"),
 		newMutant(13, "a stale map proves that a bucket is absent", "gateway/gateway.go",
 			"			return bucket.ID, nil\n		}\n", "			return bucket.ID, nil\n		}\n		return 0, object.ErrNoSuchBucket\n"),
 		newMutant(13, "a gateway reads maps only from the backend", "cluster/mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {"),
 		newMutant(13, "a gateway trusts an access key from a map of any age", "gateway/gateway.go", "if g.watcher.IsRecent() {", "if true {").
 			setTest("internal/simulation", "TestStaleGatewayAcceptsNoDeletedAccessKey"),
-		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "if isSetting && ", "if false && isSetting && "),
+		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "if handler.waitsForOwners && ", "if false && handler.waitsForOwners && "),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 )
 
@@ -21,8 +22,8 @@ func ComputeDelta(previous, next *Map) Delta {
 	delta.Members, delta.RemovedMembers = diffSorted(previous.Members, next.Members, getMemberKey, isEqual)
 	delta.StorageServers, delta.RemovedStorageServers = diffSorted(previous.StorageServers, next.StorageServers, getStorageServerKey, isEqual)
 	delta.Volumes, delta.RemovedVolumes = diffSorted(previous.Volumes, next.Volumes, getVolumeKey, isEqual)
-	delta.Buckets, delta.RemovedBuckets = diffSorted(previous.Buckets, next.Buckets, getBucketKey, isEqualBucket)
-	delta.AccessKeys, delta.RemovedAccessKeys = diffSorted(previous.AccessKeys, next.AccessKeys, getAccessKeyKey, isEqualAccessKey)
+	delta.Buckets, delta.RemovedBuckets = diffSorted(previous.Buckets, next.Buckets, getBucketKey, isDeepEqual)
+	delta.AccessKeys, delta.RemovedAccessKeys = diffSorted(previous.AccessKeys, next.AccessKeys, getAccessKeyKey, isDeepEqual)
 	delta.SealedLogs, delta.RemovedSealedLogs = diffSorted(previous.SealedLogs, next.SealedLogs, getIdentityKey, isEqual)
 	delta.DrainedNames, delta.RemovedDrainedNames = diffSorted(previous.DrainedNames, next.DrainedNames, getIdentityKey, isEqual)
 	delta.Outcomes, delta.RemovedOutcomes = diffSorted(previous.Outcomes, next.Outcomes, getOutcomeKey, isEqual)
@@ -75,14 +76,7 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 
 func isEqual[Item comparable](left, right *Item) bool { return *left == *right }
 
-func isEqualBucket(left, right *Bucket) bool {
-	return left.Name == right.Name && left.CreatedAt == right.CreatedAt && left.Condemned == right.Condemned && left.Deletion == right.Deletion &&
-		slices.Equal(left.WriteRules, right.WriteRules) && slices.Equal(left.LifecycleRules, right.LifecycleRules)
-}
-
-func isEqualAccessKey(left, right *AccessKey) bool {
-	return left.Administrator == right.Administrator && slices.Equal(left.Salt, right.Salt) && slices.Equal(left.Grants, right.Grants)
-}
+func isDeepEqual[Item any](left, right *Item) bool { return reflect.DeepEqual(left, right) }
 
 func isSameList[Item any](left, right []Item) bool {
 	return len(left) == len(right) && (len(left) == 0 || &left[0] == &right[0])

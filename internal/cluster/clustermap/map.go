@@ -152,6 +152,8 @@ type Bucket struct {
 	Deletion       Request
 	WriteRules     []WriteRule
 	LifecycleRules []LifecycleRule
+	// PublicPrefixes lists the prefixes whose objects can be read without credentials.
+	PublicPrefixes []string `msg:",omitempty"`
 }
 
 // Request identifies a change of configuration and its retries, and summarizes its parameters.
@@ -192,13 +194,27 @@ type LifecycleRule struct {
 	AbortUploadDays int32
 }
 
-// AccessKey is an S3 credential. Its secret is derived from the cluster secret,
-// ID and Salt, so the map holds no secret.
+// AccessKey is an S3 credential.
 type AccessKey struct {
-	ID            string
+	ID string
+	// Salt and Ciphertext are those of the current Secret.
 	Salt          []byte
+	Ciphertext    []byte `msg:",omitempty"`
 	Administrator bool
 	Grants        []Grant
+	// ExpiresAt is in Unix milliseconds, or 0 if the key never expires.
+	ExpiresAt int64 `msg:",omitempty"`
+	// Previous is the secret that the latest rotation replaced. It is valid until PreviousExpiresAt, in Unix milliseconds.
+	Previous          *Secret `msg:",omitempty"`
+	PreviousExpiresAt int64   `msg:",omitempty"`
+}
+
+// Secret determines the secret of an access key together with the cluster secret, so the map alone reveals none.
+type Secret struct {
+	// Salt is random, and identifies the secret.
+	Salt []byte
+	// Ciphertext is an imported secret in encrypted form. It is empty for a secret that is derived from Salt.
+	Ciphertext []byte `msg:",omitempty"`
 }
 
 // Grant permits access to the keys that start with Prefix in Bucket. The bucket "*" matches every bucket.

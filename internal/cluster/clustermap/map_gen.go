@@ -15,30 +15,100 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "ID"
-	o = append(o, 0x84, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ID)
-	// string "Salt"
-	o = append(o, 0xa4, 0x53, 0x61, 0x6c, 0x74)
-	o = msgp.AppendBytes(o, z.Salt)
-	// string "Administrator"
-	o = append(o, 0xad, 0x41, 0x64, 0x6d, 0x69, 0x6e, 0x69, 0x73, 0x74, 0x72, 0x61, 0x74, 0x6f, 0x72)
-	o = msgp.AppendBool(o, z.Administrator)
-	// string "Grants"
-	o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
-	for za0001 := range z.Grants {
-		// map header, size 3
-		// string "Bucket"
-		o = append(o, 0x83, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
-		o = msgp.AppendString(o, z.Grants[za0001].Bucket)
-		// string "Prefix"
-		o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
-		o = msgp.AppendString(o, z.Grants[za0001].Prefix)
-		// string "Writable"
-		o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x61, 0x62, 0x6c, 0x65)
-		o = msgp.AppendBool(o, z.Grants[za0001].Writable)
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.Ciphertext == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.ExpiresAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Previous == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.PreviousExpiresAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, z.ID)
+		// string "Salt"
+		o = append(o, 0xa4, 0x53, 0x61, 0x6c, 0x74)
+		o = msgp.AppendBytes(o, z.Salt)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Ciphertext"
+			o = append(o, 0xaa, 0x43, 0x69, 0x70, 0x68, 0x65, 0x72, 0x74, 0x65, 0x78, 0x74)
+			o = msgp.AppendBytes(o, z.Ciphertext)
+		}
+		// string "Administrator"
+		o = append(o, 0xad, 0x41, 0x64, 0x6d, 0x69, 0x6e, 0x69, 0x73, 0x74, 0x72, 0x61, 0x74, 0x6f, 0x72)
+		o = msgp.AppendBool(o, z.Administrator)
+		// string "Grants"
+		o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+		for za0001 := range z.Grants {
+			// map header, size 3
+			// string "Bucket"
+			o = append(o, 0x83, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+			o = msgp.AppendString(o, z.Grants[za0001].Bucket)
+			// string "Prefix"
+			o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+			o = msgp.AppendString(o, z.Grants[za0001].Prefix)
+			// string "Writable"
+			o = append(o, 0xa8, 0x57, 0x72, 0x69, 0x74, 0x61, 0x62, 0x6c, 0x65)
+			o = msgp.AppendBool(o, z.Grants[za0001].Writable)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "ExpiresAt"
+			o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+			o = msgp.AppendInt64(o, z.ExpiresAt)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Previous"
+			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73)
+			if z.Previous == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0003Len := uint32(2)
+				var zb0003Mask uint8 /* 2 bits */
+				_ = zb0003Mask
+				if z.Previous.Ciphertext == nil {
+					zb0003Len--
+					zb0003Mask |= 0x2
+				}
+				// variable map header, size zb0003Len
+				o = append(o, 0x80|uint8(zb0003Len))
+
+				// skip if no fields are to be emitted
+				if zb0003Len != 0 {
+					// string "Salt"
+					o = append(o, 0xa4, 0x53, 0x61, 0x6c, 0x74)
+					o = msgp.AppendBytes(o, z.Previous.Salt)
+					if (zb0003Mask & 0x2) == 0 { // if not omitted
+						// string "Ciphertext"
+						o = append(o, 0xaa, 0x43, 0x69, 0x70, 0x68, 0x65, 0x72, 0x74, 0x65, 0x78, 0x74)
+						o = msgp.AppendBytes(o, z.Previous.Ciphertext)
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "PreviousExpiresAt"
+			o = append(o, 0xb1, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+			o = msgp.AppendInt64(o, z.PreviousExpiresAt)
+		}
 	}
 	return
 }
@@ -93,6 +163,28 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			copy(z.Salt, bts[:zb0002])
 			bts = bts[zb0002:]
+		case "Ciphertext":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ciphertext")
+				return
+			}
+			if zb0003 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Ciphertext == nil || uint32(cap(z.Ciphertext)) < zb0003 {
+				z.Ciphertext = make([]byte, zb0003)
+			} else {
+				z.Ciphertext = z.Ciphertext[:zb0003]
+			}
+			if uint32(len(bts)) < zb0003 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.Ciphertext, bts[:zb0003])
+			bts = bts[zb0003:]
 		case "Administrator":
 			z.Administrator, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -100,34 +192,34 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Grants":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Grants")
 				return
 			}
-			if zb0003 > zaffed733limitArrays {
+			if zb0004 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Grants) >= int(zb0003) {
-				z.Grants = (z.Grants)[:zb0003]
+			if cap(z.Grants) >= int(zb0004) {
+				z.Grants = (z.Grants)[:zb0004]
 			} else {
-				z.Grants = make([]Grant, zb0003)
+				z.Grants = make([]Grant, zb0004)
 			}
 			for za0001 := range z.Grants {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Grants", za0001)
 					return
 				}
-				if zb0004 > zaffed733limitMaps {
+				if zb0005 > zaffed733limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Grants", za0001)
@@ -161,6 +253,100 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "ExpiresAt":
+			z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+		case "Previous":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Previous = nil
+			} else {
+				if z.Previous == nil {
+					z.Previous = new(Secret)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Previous")
+					return
+				}
+				if zb0006 > zaffed733limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Previous")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Salt":
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadBytesHeader(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Previous", "Salt")
+							return
+						}
+						if zb0007 > zaffed733limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if z.Previous.Salt == nil || uint32(cap(z.Previous.Salt)) < zb0007 {
+							z.Previous.Salt = make([]byte, zb0007)
+						} else {
+							z.Previous.Salt = z.Previous.Salt[:zb0007]
+						}
+						if uint32(len(bts)) < zb0007 {
+							err = msgp.ErrShortBytes
+							return
+						}
+						copy(z.Previous.Salt, bts[:zb0007])
+						bts = bts[zb0007:]
+					case "Ciphertext":
+						var zb0008 uint32
+						zb0008, bts, err = msgp.ReadBytesHeader(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Previous", "Ciphertext")
+							return
+						}
+						if zb0008 > zaffed733limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if z.Previous.Ciphertext == nil || uint32(cap(z.Previous.Ciphertext)) < zb0008 {
+							z.Previous.Ciphertext = make([]byte, zb0008)
+						} else {
+							z.Previous.Ciphertext = z.Previous.Ciphertext[:zb0008]
+						}
+						if uint32(len(bts)) < zb0008 {
+							err = msgp.ErrShortBytes
+							return
+						}
+						copy(z.Previous.Ciphertext, bts[:zb0008])
+						bts = bts[zb0008:]
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Previous")
+							return
+						}
+					}
+				}
+			}
+		case "PreviousExpiresAt":
+			z.PreviousExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PreviousExpiresAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -175,55 +361,83 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccessKey) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 5 + msgp.BytesPrefixSize + len(z.Salt) + 14 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 5 + msgp.BytesPrefixSize + len(z.Salt) + 11 + msgp.BytesPrefixSize + len(z.Ciphertext) + 14 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Grants {
 		s += 1 + 7 + msgp.StringPrefixSize + len(z.Grants[za0001].Bucket) + 7 + msgp.StringPrefixSize + len(z.Grants[za0001].Prefix) + 9 + msgp.BoolSize
 	}
+	s += 10 + msgp.Int64Size + 9
+	if z.Previous == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + msgp.BytesPrefixSize + len(z.Previous.Salt) + 11 + msgp.BytesPrefixSize + len(z.Previous.Ciphertext)
+	}
+	s += 18 + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "ID"
-	o = append(o, 0x87, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint32(o, uint32(z.ID))
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "CreatedAt"
-	o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.CreatedAt)
-	// string "Condemned"
-	o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x65, 0x6d, 0x6e, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Condemned)
-	// string "Deletion"
-	o = append(o, 0xa8, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x69, 0x6f, 0x6e)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Deletion.ID)
-	o = msgp.AppendUint64(o, z.Deletion.Fingerprint)
-	// string "WriteRules"
-	o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x65, 0x52, 0x75, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.WriteRules)))
-	for za0001 := range z.WriteRules {
-		// map header, size 2
-		// string "Prefix"
-		o = append(o, 0x82, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
-		o = msgp.AppendString(o, z.WriteRules[za0001].Prefix)
-		// string "Kind"
-		o = append(o, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
-		o = msgp.AppendUint8(o, uint8(z.WriteRules[za0001].Kind))
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.PublicPrefixes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "LifecycleRules"
-	o = append(o, 0xae, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65, 0x52, 0x75, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.LifecycleRules)))
-	for za0002 := range z.LifecycleRules {
-		o, err = z.LifecycleRules[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "LifecycleRules", za0002)
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.ID))
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "CreatedAt"
+		o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
+		o = msgp.AppendInt64(o, z.CreatedAt)
+		// string "Condemned"
+		o = append(o, 0xa9, 0x43, 0x6f, 0x6e, 0x64, 0x65, 0x6d, 0x6e, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Condemned)
+		// string "Deletion"
+		o = append(o, 0xa8, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x69, 0x6f, 0x6e)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Deletion.ID)
+		o = msgp.AppendUint64(o, z.Deletion.Fingerprint)
+		// string "WriteRules"
+		o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x65, 0x52, 0x75, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.WriteRules)))
+		for za0001 := range z.WriteRules {
+			// map header, size 2
+			// string "Prefix"
+			o = append(o, 0x82, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+			o = msgp.AppendString(o, z.WriteRules[za0001].Prefix)
+			// string "Kind"
+			o = append(o, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
+			o = msgp.AppendUint8(o, uint8(z.WriteRules[za0001].Kind))
+		}
+		// string "LifecycleRules"
+		o = append(o, 0xae, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65, 0x52, 0x75, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.LifecycleRules)))
+		for za0002 := range z.LifecycleRules {
+			o, err = z.LifecycleRules[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "LifecycleRules", za0002)
+				return
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "PublicPrefixes"
+			o = append(o, 0xae, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PublicPrefixes)))
+			for za0003 := range z.PublicPrefixes {
+				o = msgp.AppendString(o, z.PublicPrefixes[za0003])
+			}
 		}
 	}
 	return
@@ -394,6 +608,29 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "PublicPrefixes":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PublicPrefixes")
+				return
+			}
+			if zb0008 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PublicPrefixes) >= int(zb0008) {
+				z.PublicPrefixes = (z.PublicPrefixes)[:zb0008]
+			} else {
+				z.PublicPrefixes = make([]string, zb0008)
+			}
+			for za0003 := range z.PublicPrefixes {
+				z.PublicPrefixes[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PublicPrefixes", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -415,6 +652,10 @@ func (z *Bucket) Msgsize() (s int) {
 	s += 15 + msgp.ArrayHeaderSize
 	for za0002 := range z.LifecycleRules {
 		s += z.LifecycleRules[za0002].Msgsize()
+	}
+	s += 15 + msgp.ArrayHeaderSize
+	for za0003 := range z.PublicPrefixes {
+		s += msgp.StringPrefixSize + len(z.PublicPrefixes[za0003])
 	}
 	return
 }
@@ -2671,6 +2912,118 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Request) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Secret) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Ciphertext == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Salt"
+		o = append(o, 0xa4, 0x53, 0x61, 0x6c, 0x74)
+		o = msgp.AppendBytes(o, z.Salt)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Ciphertext"
+			o = append(o, 0xaa, 0x43, 0x69, 0x70, 0x68, 0x65, 0x72, 0x74, 0x65, 0x78, 0x74)
+			o = msgp.AppendBytes(o, z.Ciphertext)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Secret) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zaffed733limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Salt":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Salt")
+				return
+			}
+			if zb0002 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Salt == nil || uint32(cap(z.Salt)) < zb0002 {
+				z.Salt = make([]byte, zb0002)
+			} else {
+				z.Salt = z.Salt[:zb0002]
+			}
+			if uint32(len(bts)) < zb0002 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.Salt, bts[:zb0002])
+			bts = bts[zb0002:]
+		case "Ciphertext":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ciphertext")
+				return
+			}
+			if zb0003 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Ciphertext == nil || uint32(cap(z.Ciphertext)) < zb0003 {
+				z.Ciphertext = make([]byte, zb0003)
+			} else {
+				z.Ciphertext = z.Ciphertext[:zb0003]
+			}
+			if uint32(len(bts)) < zb0003 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.Ciphertext, bts[:zb0003])
+			bts = bts[zb0003:]
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Secret) Msgsize() (s int) {
+	s = 1 + 5 + msgp.BytesPrefixSize + len(z.Salt) + 11 + msgp.BytesPrefixSize + len(z.Ciphertext)
 	return
 }
 

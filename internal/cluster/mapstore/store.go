@@ -20,13 +20,16 @@ import (
 )
 
 const (
-	formatVersion  = 1
-	ballotPrefix   = "ballot/"
-	proposalPrefix = "proposal/"
-	mapPrefix      = "map/"
-	snapshotPrefix = "snapshot/"
+	// Version 2 added fields, which a reader of version 1 would skip, such as the expiry of an access key.
+	oldestFormatVersion = 1
+	formatVersion       = 2
+	ballotPrefix        = "ballot/"
+	proposalPrefix      = "proposal/"
+	mapPrefix           = "map/"
+	snapshotPrefix      = "snapshot/"
 	// snapshotInterval is the number of versions between snapshots.
 	snapshotInterval = 128
+	loadAttemptCount = 3
 )
 
 // ErrNoMap reports that no map has been published yet.
@@ -58,6 +61,10 @@ func listHighestVersion(store backend.Backend, prefix string) (clustermap.Versio
 	if encoded == "" {
 		return 0, err
 	}
+	return parseVersion(encoded)
+}
+
+func parseVersion(encoded string) (clustermap.Version, error) {
 	version, err := backend.DecodeDescending(encoded)
 	return clustermap.Version(version), err
 }
@@ -72,6 +79,9 @@ func encodeValue(value msgp.Marshaler) ([]byte, error) {
 
 func decodeValue(encoded []byte, value msgp.Unmarshaler) error {
 	payload, err := envelope.Unwrap(formatVersion, encoded)
+	if errors.Is(err, envelope.ErrUnsupportedVersion) && encoded[0] == oldestFormatVersion {
+		payload, err = envelope.Unwrap(oldestFormatVersion, encoded)
+	}
 	if err != nil {
 		return err
 	}
@@ -105,21 +115,43 @@ func readRecord(store backend.Backend, key string) (clustermap.Deltas, error) {
 	return record, nil
 }
 
+// findPresentKey calls read with the keys under prefix that are greater than after, in ascending order, until one
+// is not absent. It returns that key, or "" if there is none. A list can return a key whose put is in progress or
+// has failed, which a get of other replicas then misses. Such a key may be skipped, unless it was deleted.
+func findPresentKey(store backend.Backend, prefix, after string, read func(key string) error) (string, error) {
+	for {
+		keys, err := store.List(getPartition(), prefix, after, 1)
+		if err != nil {
+			return "", fmt.Errorf("list prefix=%q: %w", prefix, err)
+		} else if len(keys) == 0 {
+			return "", nil
+		}
+		if err := read(keys[0]); !errors.Is(err, backend.ErrMissing) {
+			return keys[0], err
+		}
+		after = keys[0]
+	}
+}
+
 // resolveRecord returns the map that record leads to. known is a published map
 // (or the map at version 0) whose version is not above the record's.
 func resolveRecord(store backend.Backend, known *clustermap.Map, record clustermap.Deltas) (*clustermap.Map, error) {
 	target := record[len(record)-1].Version
+	// Records are collected only up to an older snapshot than the newest, so a short chain is intact.
 	if target-known.Version > snapshotInterval {
-		// Records are collected only up to an older snapshot than the newest, so a short chain is intact.
-		version, err := listHighestVersion(store, snapshotPrefix)
+		_, err := findPresentKey(store, snapshotPrefix, formatVersionKey(snapshotPrefix, target+1), func(key string) error {
+			if key >= formatVersionKey(snapshotPrefix, known.Version) { // It is not newer than known.
+				return nil
+			}
+			snapshot := new(clustermap.Map)
+			err := readValue(store, key, snapshot)
+			if err == nil {
+				known = snapshot
+			}
+			return err
+		})
 		if err != nil {
 			return nil, err
-		}
-		if version > known.Version && version <= target {
-			known = new(clustermap.Map)
-			if err := readValue(store, formatVersionKey(snapshotPrefix, version), known); err != nil {
-				return nil, err
-			}
 		}
 	}
 	records := []clustermap.Deltas{record}
@@ -134,24 +166,55 @@ func resolveRecord(store backend.Backend, known *clustermap.Map, record clusterm
 	return known.ApplyDeltas(slices.Concat(records...))
 }
 
-// LoadMap returns the newest published map, reading only what known lacks.
+// LoadMap returns a map at least as new as every map that was published before the call, reading only what known lacks.
 // known may be nil. It returns ErrNoMap if there is none.
-func LoadMap(store backend.Backend, known *clustermap.Map) (*clustermap.Map, error) {
+func LoadMap(store backend.Backend, known *clustermap.Map) (loaded *clustermap.Map, err error) {
 	if known == nil {
 		known = new(clustermap.Map)
 	}
-	version, err := listHighestVersion(store, mapPrefix)
+	// Compact can delete what a slow reader needs. The next attempt starts from the snapshot that replaced it.
+	for range loadAttemptCount {
+		if loaded, err = loadNewestMap(store, known); !errors.Is(err, backend.ErrMissing) {
+			break
+		}
+	}
+	return loaded, err
+}
+
+func loadNewestMap(store backend.Backend, known *clustermap.Map) (*clustermap.Map, error) {
+	record, err := readNewestRecord(store, known.Version)
 	switch {
 	case err != nil:
 		return nil, err
-	case version == 0 && known.Version == 0:
+	case record != nil:
+		return resolveRecord(store, known, record)
+	case known.Version == 0:
 		return nil, ErrNoMap
-	case version <= known.Version:
-		return known, nil
 	}
-	record, err := readRecord(store, formatVersionKey(mapPrefix, version))
-	if err != nil {
-		return nil, err
+	return known, nil
+}
+
+// readNewestRecord returns the record of the newest published map, or nil if that is not above knownVersion.
+func readNewestRecord(store backend.Backend, knownVersion clustermap.Version) (record clustermap.Deltas, err error) {
+	isSkipping, version := false, clustermap.Version(0)
+	key, err := findPresentKey(store, mapPrefix, "", func(key string) (err error) {
+		if version, err = parseVersion(strings.TrimPrefix(key, mapPrefix)); err != nil || version <= knownVersion {
+			return err
+		}
+		record, err = readRecord(store, key)
+		isSkipping = isSkipping || err != nil
+		return err
+	})
+	if err != nil || !isSkipping {
+		return record, err
 	}
-	return resolveRecord(store, known, record)
+	if key == "" {
+		version = 0
+	}
+	// The skipped maps were unpublished when they were read, unless Compact had deleted them. That needs a much higher version.
+	highest, err := listHighestVersion(store, mapPrefix)
+	if err == nil && highest > version+retainedVersionCount {
+		err = fmt.Errorf("the maps after version=%d were collected during the read: %w", version, backend.ErrMissing)
+	}
+	return record, err
 }

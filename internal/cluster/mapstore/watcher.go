@@ -2,7 +2,6 @@ package mapstore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -119,9 +118,6 @@ func (w *Watcher) readNewestMap() {
 	w.mutex.Unlock()
 	known, startedAt := w.GetMap(), w.runtime.Now()
 	loaded, err := LoadMap(w.store, known)
-	if errors.Is(err, backend.ErrMissing) { // The listed map was not durable, or was collected.
-		loaded, err = LoadMap(w.store, known)
-	}
 	if err == nil && loaded != known {
 		w.current.Store(loaded)
 		w.mutex.Lock()
@@ -180,13 +176,14 @@ func (w *Watcher) IsRecent() bool { return w.runtime.Now() < time.Duration(w.rec
 
 // ReadVolumeIDLimit implements clustermap.Watcher. A map's proposal is durable
 // before its publication starts, and every higher proposal derives from it (R12).
+// A listed proposal that is absent is either not durable yet, or was collected after a higher map was published.
 func (w *Watcher) ReadVolumeIDLimit() (clustermap.VolumeID, error) {
-	proposal, err := listFirstKey(w.store, proposalPrefix)
-	if proposal == "" {
-		return 0, err
-	}
-	record, err := readRecord(w.store, proposalPrefix+proposal)
-	if err != nil {
+	var record clustermap.Deltas
+	key, err := findPresentKey(w.store, proposalPrefix, "", func(key string) (err error) {
+		record, err = readRecord(w.store, key)
+		return err
+	})
+	if key == "" || err != nil {
 		return 0, err
 	}
 	return record[len(record)-1].NextVolumeID, nil

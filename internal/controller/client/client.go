@@ -2,6 +2,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type Options struct {
 	// GatewayHeartbeatInterval must be well below the controller's lease duration.
 	GatewayHeartbeatInterval time.Duration
 	StorageHeartbeatInterval time.Duration
+	// Operator names the caller in the controller's log, for the changes that no access key signs.
+	Operator string
 }
 
 // GetDefaultOptions returns the default Options.
@@ -74,21 +77,6 @@ func (c *Client) SetLifecycleRules(caller object.Caller, bucket string, rules []
 	return c.applyChange(caller, controllerrpc.Change{Kind: controllerrpc.SetLifecycleRules, Name: bucket, LifecycleRules: rules})
 }
 
-// SetWriteRules replaces the write rules of bucket, and returns once every owner enforces them.
-func (c *Client) SetWriteRules(caller object.Caller, bucket string, rules []clustermap.WriteRule) error {
-	return c.applyChange(caller, controllerrpc.Change{Kind: controllerrpc.SetWriteRules, Name: bucket, WriteRules: rules})
-}
-
-// PutAccessKey adds or replaces an access key. Each gateway uses it from its next map on.
-func (c *Client) PutAccessKey(key clustermap.AccessKey) error {
-	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.PutAccessKey, Name: key.ID, AccessKey: &key})
-}
-
-// DeleteAccessKey deletes an access key. Each gateway refuses it from its next map on.
-func (c *Client) DeleteAccessKey(id string) error {
-	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DeleteAccessKey, Name: id})
-}
-
 // DrainServer starts moving the shards or volumes off a server, and keeps it empty until CancelDrain.
 func (c *Client) DrainServer(name string) error {
 	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DrainServer, Name: name})
@@ -124,6 +112,7 @@ func (c *Client) applyChange(caller object.Caller, change controllerrpc.Change) 
 	}
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %q", caller.AccessKeyID, change.Name, change.Kind, caller.IdempotencyKey))
 	change.Request = clustermap.Request{ID: string(id[:requestIDBytes]), Fingerprint: xxh3.Hash(parameters)}
+	change.Actor = cmp.Or(caller.AccessKeyID, c.options.Operator)
 	if err := change.Validate(); err != nil {
 		return err
 	}

@@ -2,12 +2,11 @@ package controllerrpc
 
 import (
 	"fmt"
-	"slices"
 
 	"tenure/internal/cluster/clustermap"
 )
 
-// Limits on the configuration that the map holds. Together they keep a snapshot below backend.MaxValueBytes.
+// Limits on the configuration that the map holds. They bound the size of a snapshot.
 const (
 	MaxBucketCount       = 1000
 	MaxAccessKeyCount    = 1000
@@ -21,77 +20,60 @@ const (
 	MaxNameBytes         = 255
 	MaxServerNameBytes   = 32
 	maxSaltBytes         = 64
+	maxCiphertextBytes   = 256
 	// ruleOverheadBytes bounds the encoded size of a rule or grant without its text.
 	ruleOverheadBytes = 80
 )
 
-// Validate returns ErrInvalidRequest with the cause if the change can never apply.
-func (c *Change) Validate() error {
-	if cause := c.findDefect(); cause != "" {
-		return fmt.Errorf("%w: %s", ErrInvalidRequest, cause)
-	}
-	return nil
+// SettingsSize is the size of one list of rules, prefixes or grants.
+type SettingsSize struct{ RuleCount, TextBytes int }
+
+// MeasureLifecycleRules returns the size of rules.
+func MeasureLifecycleRules(rules []clustermap.LifecycleRule) SettingsSize {
+	return measureList(rules, func(rule clustermap.LifecycleRule) int { return len(rule.ID) + len(rule.Prefix) })
 }
 
-func (c *Change) findDefect() string {
-	ruleCount, textBytes := c.measureSettings()
-	switch {
-	case c.Kind < CreateBucket || c.Kind > DeclareLost:
-		return fmt.Sprintf("unknown change kind=%d", c.Kind)
-	case c.Request.ID == "" || len(c.Request.ID) > MaxServerNameBytes:
-		return fmt.Sprintf("request ID has length=%d", len(c.Request.ID))
-	case c.Name == "" || len(c.Name) > MaxNameBytes:
-		return fmt.Sprintf("name has length=%d, expected 1 to %d", len(c.Name), MaxNameBytes)
-	case (c.Kind == PutAccessKey) != (c.AccessKey != nil):
-		return "an access key must accompany exactly the change that stores one"
-	case c.AccessKey != nil && (c.AccessKey.ID != c.Name || len(c.AccessKey.Salt) == 0 || len(c.AccessKey.Salt) > maxSaltBytes):
-		return fmt.Sprintf("access key needs ID=%q and a salt of 1 to %d bytes", c.Name, maxSaltBytes)
-	case ruleCount > MaxRuleCount:
-		return fmt.Sprintf("%d rules or grants exceed the limit of %d", ruleCount, MaxRuleCount)
-	case textBytes > MaxSettingBytes:
-		return fmt.Sprintf("the rules or grants hold %d bytes of text, and the limit is %d", textBytes, MaxSettingBytes)
-	case slices.ContainsFunc(c.WriteRules, func(rule clustermap.WriteRule) bool {
-		return rule.Kind != clustermap.RuleCreateOnly && rule.Kind != clustermap.RuleConditionalOnly
-	}):
-		return "a write rule has an unknown kind"
-	case slices.ContainsFunc(c.LifecycleRules, func(rule clustermap.LifecycleRule) bool { return rule.ExpirationDays < 0 || rule.AbortUploadDays < 0 }):
-		return "a lifecycle rule has a negative number of days"
-	}
-	return ""
+// MeasureWriteRules returns the size of rules.
+func MeasureWriteRules(rules []clustermap.WriteRule) SettingsSize {
+	return measureList(rules, func(rule clustermap.WriteRule) int { return len(rule.Prefix) })
 }
 
-func (c *Change) measureSettings() (ruleCount, textBytes int) {
-	for _, rule := range c.LifecycleRules {
-		ruleCount, textBytes = ruleCount+1, textBytes+len(rule.ID)+len(rule.Prefix)
-	}
-	for _, rule := range c.WriteRules {
-		ruleCount, textBytes = ruleCount+1, textBytes+len(rule.Prefix)
-	}
-	if c.AccessKey != nil {
-		for _, grant := range c.AccessKey.Grants {
-			ruleCount, textBytes = ruleCount+1, textBytes+len(grant.Bucket)+len(grant.Prefix)
-		}
-	}
-	return ruleCount, textBytes
+// MeasurePrefixes returns the size of prefixes.
+func MeasurePrefixes(prefixes []string) SettingsSize {
+	return measureList(prefixes, func(prefix string) int { return len(prefix) })
 }
 
-// ExceedsTotalSettings reports whether the rules and grants of the change and of current together exceed MaxTotalSettingBytes.
-func (c *Change) ExceedsTotalSettings(current *clustermap.Map) bool {
-	totalBytes := 0
-	addSettings := func(settings *Change) {
-		ruleCount, textBytes := settings.measureSettings()
-		totalBytes += ruleCount*ruleOverheadBytes + textBytes
+// MeasureGrants returns the size of grants.
+func MeasureGrants(grants []clustermap.Grant) SettingsSize {
+	return measureList(grants, func(grant clustermap.Grant) int { return len(grant.Bucket) + len(grant.Prefix) })
+}
+
+func measureList[Item any](items []Item, getTextBytes func(Item) int) SettingsSize {
+	size := SettingsSize{RuleCount: len(items)}
+	for _, item := range items {
+		size.TextBytes += getTextBytes(item)
 	}
-	if addSettings(c); totalBytes == 0 {
-		return false
-	}
+	return size
+}
+
+// ExceedsLimit reports whether one list of this size is too large.
+func (s SettingsSize) ExceedsLimit() bool {
+	return s.RuleCount > MaxRuleCount || s.TextBytes > MaxSettingBytes
+}
+
+// GetBytes returns what the list counts toward MaxTotalSettingBytes.
+func (s SettingsSize) GetBytes() int { return s.RuleCount*ruleOverheadBytes + s.TextBytes }
+
+// MeasureTotalSettings returns what the rules and grants of current count toward MaxTotalSettingBytes.
+func MeasureTotalSettings(current *clustermap.Map) (totalBytes int) {
 	for _, bucket := range current.Buckets {
-		addSettings(&Change{LifecycleRules: bucket.LifecycleRules, WriteRules: bucket.WriteRules})
+		totalBytes += MeasureLifecycleRules(bucket.LifecycleRules).GetBytes() + MeasureWriteRules(bucket.WriteRules).GetBytes() +
+			MeasurePrefixes(bucket.PublicPrefixes).GetBytes()
 	}
-	for index := range current.AccessKeys {
-		addSettings(&Change{AccessKey: &current.AccessKeys[index]})
+	for _, key := range current.AccessKeys {
+		totalBytes += MeasureGrants(key.Grants).GetBytes()
 	}
-	return totalBytes > MaxTotalSettingBytes
+	return totalBytes
 }
 
 // ValidateNode returns ErrInvalidRequest with the cause if node cannot be listed in the map.

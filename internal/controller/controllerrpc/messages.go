@@ -13,6 +13,7 @@ import (
 //msgp:replace clustermap.IncarnationID with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.VolumeID with:uint32
+//msgp:replace clustermap.WriteRuleKind with:uint8
 //msgp:limit arrays:65536
 
 // The methods.
@@ -23,15 +24,6 @@ var (
 	Probe = rpc.NewMethod[rpc.Empty, ProbeReply]("controller.probe", rpc.LaneInteractive)
 	// Announce tells a metadata server or gateway that a map is published. Losing it only costs time.
 	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneInteractive)
-)
-
-// Errors that the controller reports, besides those of package object.
-var (
-	ErrNotController   = rpc.NewError("controller.not_controller", "the server is not the controller")
-	ErrInvalidRequest  = rpc.NewError("controller.invalid_request", "the request is invalid")
-	ErrNoSuchServer    = rpc.NewError("controller.no_such_server", "the cluster has no metadata or storage server with that name")
-	ErrNoSuchAccessKey = rpc.NewError("controller.no_such_access_key", "the access key does not exist")
-	ErrLimitReached    = rpc.NewError("controller.limit_reached", "the cluster has reached its limit of access keys, rules, servers or drained names")
 )
 
 // Request holds exactly one of Member, Gateway, Storage, Change and Status.
@@ -69,23 +61,32 @@ type GatewayHeartbeat struct {
 	Unreachable []clustermap.IncarnationID
 }
 
-// ChangeKind selects what a Change does.
+// ChangeKind selects what a Change does. Request IDs and fingerprints in stored outcomes depend on its values.
 type ChangeKind uint8
 
-// The change kinds.
+// The change kinds. A new one goes at the end, and gets a row in the controller's changeHandlers.
 const (
 	CreateBucket ChangeKind = iota + 1
 	DeleteBucket
 	SetLifecycleRules
-	SetWriteRules
-	PutAccessKey
+	SetWriteRule
+	CreateAccessKey
 	DeleteAccessKey
 	DrainServer
 	CancelDrain
 	DeclareLost
+	DeleteWriteRule
+	UpdateAccessKey
+	RotateAccessKey
+	SetPublicPrefix
+	DeletePublicPrefix
 )
 
 // Change is a change of configuration. It applies at most once for each Request.ID (P4).
+// It holds only what the caller sets: the controller merges that with the latest map, so
+// concurrent changes never overwrite each other.
+//
+// The fingerprint is a hash of the encoding, so a new field must be omitted when it is empty.
 type Change struct {
 	Request clustermap.Request
 	// StampedAt is the cluster time at which the request arrived (R16).
@@ -94,8 +95,28 @@ type Change struct {
 	// Name is the bucket, access key or server to change.
 	Name           string
 	LifecycleRules []clustermap.LifecycleRule `msg:",omitempty"`
-	WriteRules     []clustermap.WriteRule     `msg:",omitempty"`
-	AccessKey      *clustermap.AccessKey      `msg:",omitempty"`
+	// Prefix selects a write rule or a public prefix of the bucket.
+	Prefix    string                   `msg:",omitempty"`
+	RuleKind  clustermap.WriteRuleKind `msg:",omitempty"`
+	AccessKey *AccessKeyChange         `msg:",omitempty"`
+	// Actor names the caller in the log. It is not part of the fingerprint.
+	Actor string `msg:",omitempty"`
+}
+
+// AccessKeyChange holds the parts of an access key to set. A nil part keeps its value.
+type AccessKeyChange struct {
+	Permissions *Permissions
+	// ExpiresAt is in Unix milliseconds, or points to 0 for no expiry.
+	ExpiresAt *int64
+	Secret    *clustermap.Secret
+	// Overlap is how long a rotation keeps the replaced secret valid.
+	Overlap time.Duration
+}
+
+// Permissions is what an access key may do.
+type Permissions struct {
+	Administrator bool
+	Grants        []clustermap.Grant
 }
 
 // ProbeReply identifies the incarnation that runs at an address.

@@ -14,6 +14,214 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AccessKeyChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Permissions"
+	o = append(o, 0x84, 0xab, 0x50, 0x65, 0x72, 0x6d, 0x69, 0x73, 0x73, 0x69, 0x6f, 0x6e, 0x73)
+	if z.Permissions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 2
+		// string "Administrator"
+		o = append(o, 0x82, 0xad, 0x41, 0x64, 0x6d, 0x69, 0x6e, 0x69, 0x73, 0x74, 0x72, 0x61, 0x74, 0x6f, 0x72)
+		o = msgp.AppendBool(o, z.Permissions.Administrator)
+		// string "Grants"
+		o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Permissions.Grants)))
+		for za0001 := range z.Permissions.Grants {
+			o, err = z.Permissions.Grants[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Permissions", "Grants", za0001)
+				return
+			}
+		}
+	}
+	// string "ExpiresAt"
+	o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+	if z.ExpiresAt == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, *z.ExpiresAt)
+	}
+	// string "Secret"
+	o = append(o, 0xa6, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
+	if z.Secret == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Secret.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Secret")
+			return
+		}
+	}
+	// string "Overlap"
+	o = append(o, 0xa7, 0x4f, 0x76, 0x65, 0x72, 0x6c, 0x61, 0x70)
+	o = msgp.AppendDuration(o, z.Overlap)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AccessKeyChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Permissions":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Permissions = nil
+			} else {
+				if z.Permissions == nil {
+					z.Permissions = new(Permissions)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Permissions")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Permissions")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Administrator":
+						z.Permissions.Administrator, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Permissions", "Administrator")
+							return
+						}
+					case "Grants":
+						var zb0003 uint32
+						zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Permissions", "Grants")
+							return
+						}
+						if zb0003 > z2c18a699limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Permissions.Grants) >= int(zb0003) {
+							z.Permissions.Grants = (z.Permissions.Grants)[:zb0003]
+						} else {
+							z.Permissions.Grants = make([]clustermap.Grant, zb0003)
+						}
+						for za0001 := range z.Permissions.Grants {
+							bts, err = z.Permissions.Grants[za0001].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Permissions", "Grants", za0001)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Permissions")
+							return
+						}
+					}
+				}
+			}
+		case "ExpiresAt":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ExpiresAt = nil
+			} else {
+				if z.ExpiresAt == nil {
+					z.ExpiresAt = new(int64)
+				}
+				*z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExpiresAt")
+					return
+				}
+			}
+		case "Secret":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Secret = nil
+			} else {
+				if z.Secret == nil {
+					z.Secret = new(clustermap.Secret)
+				}
+				bts, err = z.Secret.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Secret")
+					return
+				}
+			}
+		case "Overlap":
+			z.Overlap, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overlap")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AccessKeyChange) Msgsize() (s int) {
+	s = 1 + 12
+	if z.Permissions == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 14 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+		for za0001 := range z.Permissions.Grants {
+			s += z.Permissions.Grants[za0001].Msgsize()
+		}
+	}
+	s += 10
+	if z.ExpiresAt == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += 7
+	if z.Secret == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Secret.Msgsize()
+	}
+	s += 8 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -73,20 +281,28 @@ func (z Announcement) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.LifecycleRules == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.WriteRules == nil {
+	if z.Prefix == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.AccessKey == nil {
+	if z.RuleKind == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.AccessKey == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.Actor == "" {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -122,18 +338,16 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "WriteRules"
-			o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x65, 0x52, 0x75, 0x6c, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.WriteRules)))
-			for za0002 := range z.WriteRules {
-				o, err = z.WriteRules[za0002].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "WriteRules", za0002)
-					return
-				}
-			}
+			// string "Prefix"
+			o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+			o = msgp.AppendString(o, z.Prefix)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "RuleKind"
+			o = append(o, 0xa8, 0x52, 0x75, 0x6c, 0x65, 0x4b, 0x69, 0x6e, 0x64)
+			o = msgp.AppendUint8(o, uint8(z.RuleKind))
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "AccessKey"
 			o = append(o, 0xa9, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
 			if z.AccessKey == nil {
@@ -145,6 +359,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Actor"
+			o = append(o, 0xa5, 0x41, 0x63, 0x74, 0x6f, 0x72)
+			o = msgp.AppendString(o, z.Actor)
 		}
 	}
 	return
@@ -223,28 +442,21 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "WriteRules":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "Prefix":
+			z.Prefix, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "WriteRules")
+				err = msgp.WrapError(err, "Prefix")
 				return
 			}
-			if zb0005 > z2c18a699limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.WriteRules) >= int(zb0005) {
-				z.WriteRules = (z.WriteRules)[:zb0005]
-			} else {
-				z.WriteRules = make([]clustermap.WriteRule, zb0005)
-			}
-			for za0002 := range z.WriteRules {
-				bts, err = z.WriteRules[za0002].UnmarshalMsg(bts)
+		case "RuleKind":
+			{
+				var zb0005 uint8
+				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "WriteRules", za0002)
+					err = msgp.WrapError(err, "RuleKind")
 					return
 				}
+				z.RuleKind = clustermap.WriteRuleKind(zb0005)
 			}
 		case "AccessKey":
 			if msgp.IsNil(bts) {
@@ -255,13 +467,19 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.AccessKey = nil
 			} else {
 				if z.AccessKey == nil {
-					z.AccessKey = new(clustermap.AccessKey)
+					z.AccessKey = new(AccessKeyChange)
 				}
 				bts, err = z.AccessKey.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AccessKey")
 					return
 				}
+			}
+		case "Actor":
+			z.Actor, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Actor")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -281,16 +499,13 @@ func (z *Change) Msgsize() (s int) {
 	for za0001 := range z.LifecycleRules {
 		s += z.LifecycleRules[za0001].Msgsize()
 	}
-	s += 11 + msgp.ArrayHeaderSize
-	for za0002 := range z.WriteRules {
-		s += z.WriteRules[za0002].Msgsize()
-	}
-	s += 10
+	s += 7 + msgp.StringPrefixSize + len(z.Prefix) + 9 + msgp.Uint8Size + 10
 	if z.AccessKey == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.AccessKey.Msgsize()
 	}
+	s += 6 + msgp.StringPrefixSize + len(z.Actor)
 	return
 }
 
@@ -876,6 +1091,94 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MemberStatus) Msgsize() (s int) {
 	s = 1 + 7 + z.Member.Msgsize() + 11 + msgp.IntSize + 17 + msgp.IntSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.StopRisk)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Permissions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Administrator"
+	o = append(o, 0x82, 0xad, 0x41, 0x64, 0x6d, 0x69, 0x6e, 0x69, 0x73, 0x74, 0x72, 0x61, 0x74, 0x6f, 0x72)
+	o = msgp.AppendBool(o, z.Administrator)
+	// string "Grants"
+	o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+	for za0001 := range z.Grants {
+		o, err = z.Grants[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Grants", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Permissions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Administrator":
+			z.Administrator, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Administrator")
+				return
+			}
+		case "Grants":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Grants) >= int(zb0002) {
+				z.Grants = (z.Grants)[:zb0002]
+			} else {
+				z.Grants = make([]clustermap.Grant, zb0002)
+			}
+			for za0001 := range z.Grants {
+				bts, err = z.Grants[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grants", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Permissions) Msgsize() (s int) {
+	s = 1 + 14 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Grants {
+		s += z.Grants[za0001].Msgsize()
+	}
 	return
 }
 

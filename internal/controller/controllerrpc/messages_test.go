@@ -13,7 +13,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	for _, request := range []controllerrpc.Request{
 		{Member: &controllerrpc.MemberReport{Report: clustermap.OwnerReport{Opened: []clustermap.Checkpoint{{Manifest: "manifest"}}}}},
 		{Gateway: &controllerrpc.GatewayHeartbeat{Unreachable: []clustermap.IncarnationID{1}}},
-		{Change: &controllerrpc.Change{Request: clustermap.Request{ID: "id"}, Kind: controllerrpc.PutAccessKey, Name: "key", AccessKey: &clustermap.AccessKey{ID: "key", Salt: []byte{1}}}},
+		{Change: &controllerrpc.Change{Request: clustermap.Request{ID: "id"}, Kind: controllerrpc.RotateAccessKey, Name: "key", AccessKey: &controllerrpc.AccessKeyChange{Secret: &clustermap.Secret{Salt: []byte{1}}}}},
 	} {
 		encoded, err := request.MarshalMsg(nil)
 		require.NoError(f, err)
@@ -27,8 +27,8 @@ func FuzzDecodeRequest(f *testing.F) {
 		}
 		if err := request.Change.Validate(); err != nil {
 			require.ErrorIs(t, err, controllerrpc.ErrInvalidRequest)
-		} else if request.Change.Kind == controllerrpc.PutAccessKey {
-			require.NotNil(t, request.Change.AccessKey)
+		} else if request.Change.Kind == controllerrpc.RotateAccessKey {
+			require.NotEmpty(t, request.Change.AccessKey.Secret.Salt)
 		}
 	})
 }

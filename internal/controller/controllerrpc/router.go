@@ -75,19 +75,3 @@ func HandleAnnouncements(endpoint rpc.Endpoint, watcher clustermap.Watcher) {
 		return &rpc.Empty{}, err
 	})
 }
-
-// FindRefusal returns the error whose code is recorded in an outcome, or nil for a success.
-func FindRefusal(code string) error {
-	if code == "" {
-		return nil
-	}
-	for _, refusal := range []*rpc.Error{
-		object.ErrNoSuchBucket, object.ErrBucketExists, object.ErrBucketNotEmpty, object.ErrTooManyBuckets,
-		object.ErrRequestMismatch, ErrNoSuchServer, ErrNoSuchAccessKey, ErrLimitReached,
-	} {
-		if refusal.Code == code {
-			return refusal
-		}
-	}
-	return rpc.NewError(code, "the controller refused the request with code "+code)
-}

@@ -1,0 +1,49 @@
+package controllerrpc
+
+import (
+	"fmt"
+
+	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
+)
+
+// Errors of a request that has no outcome.
+var (
+	ErrNotController  = rpc.NewError("controller.not_controller", "the server is not the controller")
+	ErrInvalidRequest = rpc.NewError("controller.invalid_request", "the request is invalid")
+)
+
+// Refusals of a Change, besides those of package object. Outcomes store their codes.
+var (
+	ErrNoSuchServer        = newRefusal("no_such_server", "the cluster has no metadata or storage server with that name")
+	ErrTooManyDrainedNames = newRefusal("too_many_drained_names", "the cluster has reached its limit of %d drained names", MaxDrainedNameCount)
+	ErrNoSuchAccessKey     = newRefusal("no_such_access_key", "the access key does not exist")
+	ErrAccessKeyExists     = newRefusal("access_key_exists", "the access key exists")
+	ErrTooManyAccessKeys   = newRefusal("too_many_access_keys", "the cluster has reached its limit of %d access keys", MaxAccessKeyCount)
+	ErrRotationInProgress  = newRefusal("rotation_in_progress", "the overlap of the previous rotation has not ended")
+	ErrNoSuchPrefix        = newRefusal("no_such_prefix", "the bucket has no such entry for that prefix")
+	ErrTooManyRules        = newRefusal("too_many_rules", "a bucket holds at most %d rules or prefixes of one kind, with %d bytes of text", MaxRuleCount, MaxSettingBytes)
+	ErrLimitReached        = newRefusal("limit_reached", "all rules and grants together have reached the limit of %d MiB", MaxTotalSettingBytes>>20)
+)
+
+// refusals is complete once the package is initialized.
+var refusals = []*rpc.Error{object.ErrNoSuchBucket, object.ErrBucketExists, object.ErrBucketNotEmpty, object.ErrTooManyBuckets, object.ErrRequestMismatch}
+
+func newRefusal(code, format string, arguments ...any) *rpc.Error {
+	refusal := rpc.NewError("controller."+code, fmt.Sprintf(format, arguments...))
+	refusals = append(refusals, refusal)
+	return refusal
+}
+
+// FindRefusal returns the error whose code is recorded in an outcome, or nil for a success.
+func FindRefusal(code string) error {
+	if code == "" {
+		return nil
+	}
+	for _, refusal := range refusals {
+		if refusal.Code == code {
+			return refusal
+		}
+	}
+	return rpc.NewError(code, "the controller refused the request with code "+code)
+}
