@@ -20,7 +20,8 @@ func newRoleCommand(role config.Role, summary string) *cobra.Command {
 		Long: summary + `.
 
 Logs go to standard error as JSON lines. SIGTERM hands the node's work over and
-then exits. SIGINT exits without a handover.`,
+then exits. SIGINT exits without a handover. SIGHUP makes a gateway reload its
+certificate, and has no effect on other roles.`,
 		Args: cobra.NoArgs,
 	}
 	loadConfig := addConfigFlag(command)

@@ -16,6 +16,7 @@ import (
 	"tenure/internal/gateway/s3"
 	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/node/admin"
+	"tenure/internal/node/certificate"
 	"tenure/internal/node/role"
 	"tenure/internal/platform/rpc"
 )
@@ -35,6 +36,8 @@ type gatewayService struct {
 	*role.Gateway
 	server  *s3.Server
 	traffic *trafficRecorder
+	// keyPair is nil unless the gateway serves HTTPS.
+	keyPair *certificate.KeyPair
 	// probeErr holds the latest failure of probeWritePath, until its first success.
 	probeErr atomic.Pointer[error]
 }
@@ -49,16 +52,17 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 	if err := p.fitOpenFileLimit(&options); err != nil {
 		return nil, err
 	}
+	p.fitMemoryLimit(&options)
+	gateway := &gatewayService{process: p}
 	if settings.CertificateFile != "" {
-		keyPair, err := tls.LoadX509KeyPair(settings.CertificateFile, settings.KeyFile)
-		if err != nil {
+		if gateway.keyPair, err = certificate.LoadKeyPair(settings.CertificateFile, settings.KeyFile); err != nil {
 			return nil, fmt.Errorf("load s3.certificate_file and s3.key_file: %w", err)
 		}
-		options.TLS = &tls.Config{Certificates: []tls.Certificate{keyPair}, MinVersion: tls.VersionTLS12}
+		options.TLS = &tls.Config{GetCertificate: gateway.keyPair.GetCertificate, MinVersion: tls.VersionTLS12}
 	}
 	options.RootAccessKeyID, options.RootSecretKey, options.ClusterSecret = settings.AccessKey, settings.SecretKey, []byte(p.settings.Cluster.Secret)
 	options.Domain, options.Region = settings.Domain, settings.Region
-	gateway := &gatewayService{process: p, Gateway: role.StartGateway(ctx, p.Environment, p.Options)}
+	gateway.Gateway = role.StartGateway(ctx, p.Environment, p.Options)
 	gateway.server = s3.NewServer(gateway.Store, p.loops, options, p.Logger)
 	gateway.traffic = startTrafficRecorder(ctx, p.Endpoint.Runtime, gateway.server)
 	p.statusPage = admin.NewStatusPage(p.newAdminClient(gateway.Follower).ReadStatus)

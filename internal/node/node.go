@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -60,6 +61,8 @@ type process struct {
 func Run(settings *config.Config, self config.Node, version string, signals <-chan os.Signal, logger *slog.Logger) error {
 	ballast := tuneRuntime(self)
 	defer runtime.KeepAlive(ballast)
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
 	p := &process{self: self, version: version, failures: make(chan error, 1)}
 	scheduler, err := p.startRuntime()
 	if err != nil {
@@ -82,6 +85,7 @@ func Run(settings *config.Config, self config.Node, version string, signals <-ch
 	if err != nil {
 		return err
 	}
+	go reloadOnHangup(hangups, running, logger)
 	p.handleProbes(running)
 	go p.Transport.Serve(listener)
 	if err := p.serveMonitoring(running); err != nil {

@@ -12,7 +12,8 @@ import (
 type deleteDocument struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
-	Objects []deleteEntry `xml:"Object"`
+	Objects []deleteEntry    `xml:"Object"`
+	Unknown []unknownElement `xml:",any"`
 }
 
 type deleteEntry struct {
@@ -31,6 +32,9 @@ func (r *request) deleteObject() error {
 func (r *request) deleteObjects() error {
 	var input deleteDocument
 	if err := r.decodeBody(true, &input); err != nil {
+		return err
+	}
+	if err := rejectUnknownElements(input.Unknown); err != nil {
 		return err
 	}
 	if len(input.Objects) == 0 || len(input.Objects) > maxPageSize {
@@ -95,9 +99,10 @@ func (r *request) deleteEntry(caller object.Caller, entry *deleteEntry) error {
 		return errAccessDenied
 	}
 	if entry.ETag != nil {
-		if write.Conditions.IfMatch = *entry.ETag; *entry.ETag == "" || len(*entry.ETag) > maxKeyBytes {
+		if *entry.ETag == "" || len(*entry.ETag) > maxKeyBytes {
 			return newArgumentError("The ETag element must have from 1 to %d bytes.", maxKeyBytes)
 		}
+		write.Conditions.IfMatch = string(normalizeTagList([]byte(*entry.ETag), false))
 	}
 	return r.server.store.DeleteObject(&write)
 }

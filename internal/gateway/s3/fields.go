@@ -19,6 +19,8 @@ const (
 	fieldContentType
 	fieldExpires
 	fieldHost
+	fieldContentLength
+	fieldTransferEncoding
 	fieldAuthorization
 	fieldDate
 	fieldAmzDate
@@ -61,6 +63,8 @@ const (
 // fieldSet is a bit set of fields.
 type fieldSet uint64
 
+func (s fieldSet) contains(id field) bool { return s&(1<<id) != 0 }
+
 const (
 	guardedFields        fieldSet = 1<<fieldCount - 1<<fieldIfMatch
 	writeConditionFields fieldSet = 1<<fieldIfMatch | 1<<fieldIfNoneMatch
@@ -79,6 +83,8 @@ var fieldNames = [fieldCount]string{
 	fieldContentType:           "content-type",
 	fieldExpires:               "expires",
 	fieldHost:                  "host",
+	fieldContentLength:         "content-length",
+	fieldTransferEncoding:      "transfer-encoding",
 	fieldAuthorization:         "authorization",
 	fieldDate:                  "date",
 	fieldAmzDate:               "x-amz-date",

@@ -31,6 +31,7 @@ const fuzzTimestamp = "20270101T000000Z"
 func newFuzzRequest(method, target, body string) *request {
 	r := NewServer(newMemoryStore(), &eventloop.Pool{System: sched.NewSystem()}, getTestOptions(), slog.New(slog.DiscardHandler)).acquireRequest(noDeadlines{})
 	r.method, r.target, r.body, r.contentLength = []byte(method), []byte(target), strings.NewReader(body), int64(len(body))
+	r.presentFields = 1 << fieldContentLength
 	r.startedAt, _ = time.Parse(sigv4.TimeFormat, fuzzTimestamp)
 	return r
 }

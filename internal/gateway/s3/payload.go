@@ -83,6 +83,10 @@ func (r *request) openPayload(hasChecksum bool) (*payload, error) {
 	if err := r.selectPayloadFormat(); err != nil {
 		return nil, err
 	}
+	// Without this check, aws-chunked framing under a format that declares none would be stored as content.
+	if decodedLength, _ := parseDecimal(r.fields[fieldDecodedLength]); r.hasField(fieldDecodedLength) && p.size >= 0 && decodedLength != p.size {
+		return nil, newRequestError("x-amz-decoded-content-length differs from Content-Length, but x-amz-content-sha256 names no streaming format.")
+	}
 	if r.hasField(fieldContentMD5) {
 		if p.expectedMD5 = r.decodeBase64(r.fields[fieldContentMD5], md5.Size); p.expectedMD5 == nil {
 			return nil, newError(400, "InvalidDigest", "Content-MD5 is not the base64 encoding of 16 bytes.")

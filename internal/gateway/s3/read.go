@@ -37,7 +37,7 @@ func (r *request) readCurrentVersion() error {
 	if err != nil {
 		return err
 	}
-	conditions := r.parseReadConditions(fieldIfMatch)
+	conditions := parseReadConditions(&r.fields, fieldIfMatch, r.startedAt)
 	if !conditions.IsMatched(version) {
 		if conditions.IfMatch != "" {
 			return errIfMatch
@@ -81,35 +81,11 @@ func (r *request) readCurrentVersion() error {
 	return err
 }
 
-// parseReadConditions reads the four consecutive fields that start at first.
-// As in HTTP, a date that is invalid is ignored, and so is a future If-Modified-Since.
-func (r *request) parseReadConditions(first field) (conditions object.ReadConditions) {
-	conditions.IfMatch, conditions.IfNoneMatch = string(r.fields[first]), string(r.fields[first+1])
-	if date := parseDate(r.fields[first+2]); date <= r.startedAt.Unix() {
-		conditions.IfModifiedSince = date
-	}
-	conditions.IfUnmodifiedSince = parseDate(r.fields[first+3])
-	return conditions
-}
-
-// parseDate returns Unix seconds, at least 1, or 0 if text is not an HTTP date.
-func parseDate(text []byte) int64 {
-	if len(text) == 0 {
-		return 0
-	}
-	date, err := http.ParseTime(string(text))
-	if err != nil {
-		return 0
-	}
-	return max(date.Unix(), 1)
-}
-
 func (r *request) selectRange(version *object.Object) (byteRange, error) {
 	if r.hasParameter("partNumber") {
 		return r.selectPart(version)
 	}
-	// A date never satisfies If-Range, because several versions can share one second.
-	if !r.hasField(fieldRange) || (r.hasField(fieldIfRange) && !version.ETag.Matches(string(r.fields[fieldIfRange]))) {
+	if !r.hasField(fieldRange) || (r.hasField(fieldIfRange) && !satisfiesIfRange(r.fields[fieldIfRange], version.ETag)) {
 		return byteRange{length: version.Size}, nil
 	}
 	return parseRange(r.fields[fieldRange], version.Size)

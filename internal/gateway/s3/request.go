@@ -58,7 +58,10 @@ type requestState struct {
 	putInput          object.PutInput
 }
 
-func (r *request) hasField(id field) bool { return r.presentFields&(1<<id) != 0 }
+func (r *request) hasField(id field) bool { return r.presentFields.contains(id) }
+
+// hasFraming reports whether a header delimits the body. Without one, a body would be taken for the next request.
+func (r *request) hasFraming() bool { return r.contentLength != 0 || r.hasField(fieldContentLength) }
 
 // parseHeaderBlock splits header lines that the transport has validated.
 func (r *request) parseHeaderBlock(block []byte) error {
@@ -87,6 +90,9 @@ func (r *request) parseHeaderBlock(block []byte) error {
 		r.headers = append(r.headers, pair{Name: name, Value: value})
 		r.classifyHeader(name, value)
 	}
+	if r.hasField(fieldContentLength) && r.hasField(fieldTransferEncoding) {
+		return newRequestError("The request has both Content-Length and Transfer-Encoding, so the length of its body is ambiguous.")
+	}
 	return nil
 }
 
@@ -106,6 +112,9 @@ func (r *request) classifyHeader(name, value []byte) {
 		r.fields[id] = value
 		r.presentFields |= 1 << id
 	case !isAmzHeader(name):
+		if isConditionName(name) {
+			r.unsupportedHeader = name
+		}
 	case bytes.HasPrefix(name, []byte(userMetadataPrefix)):
 		r.userMetadata = append(r.userMetadata, pair{Name: name, Value: value})
 	case !isIgnorable(name, value):

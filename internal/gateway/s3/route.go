@@ -133,7 +133,7 @@ func (r *request) convertParametersToHeaders() error {
 				continue
 			}
 		}
-		if isAmzHeader(name) {
+		if isAmzHeader(name) || isConditionName(name) {
 			if !isValidHeader(name, parameter.Value) {
 				return newArgumentError("The query parameter %.100q is not a valid header.", name)
 			}
@@ -194,8 +194,8 @@ func (r *request) checkHeaders(operation *operation) error {
 		if operation.fields&(1<<id) == 0 {
 			return newHeaderError(fieldNames[id])
 		}
-		// An empty condition is usually an unset variable. Ignoring it would make the write unconditional.
-		if len(r.fields[id]) == 0 && operation.permission == permitWrite {
+		// An empty condition is usually an unset variable. Ignoring it would make the request unconditional.
+		if len(r.fields[id]) == 0 && (operation.permission == permitWrite || field(id) == fieldIfMatch) {
 			return newArgumentError("The header %s is empty.", fieldNames[id])
 		}
 	}
@@ -205,5 +205,5 @@ func (r *request) checkHeaders(operation *operation) error {
 	if max(len(r.fields[fieldIdempotencyKey]), len(r.fields[fieldInvocationID])) > maxIdempotencyKeyBytes {
 		return newArgumentError("The request ID is longer than %d bytes.", maxIdempotencyKeyBytes)
 	}
-	return nil
+	return normalizeConditions(&r.fields, r.presentFields, operation.permission == permitWrite)
 }

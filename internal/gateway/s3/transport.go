@@ -64,7 +64,8 @@ func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 		err = r.execute()
 	}
 	r.finishResponse(err)
-	if r.body != nil && !r.drainBody() || s.stopping.Load() {
+	mayHaveUnframedBody := err != nil && !r.hasFraming() && (exchange.IsPut() || exchange.IsPost())
+	if mayHaveUnframedBody || r.body != nil && !r.drainBody() || s.stopping.Load() {
 		exchange.SetConnectionClose()
 	}
 	r.sendResponse(exchange)

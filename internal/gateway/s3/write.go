@@ -27,7 +27,7 @@ func (r *request) storeBody() error {
 	switch {
 	case err != nil:
 		return err
-	case body.size < 0:
+	case body.size < 0 || !r.hasFraming():
 		return errMissingLength
 	case body.size > object.MaxPutBytes:
 		return errTooLarge
@@ -97,7 +97,8 @@ func (r *request) parseCopySource() (*object.CopySource, error) {
 	if err := checkVersionID(versionID); err != nil {
 		return nil, err
 	}
-	path, err := url.PathUnescape(encoded)
+	// As in S3, and unlike in a request's path, a plus sign is a space.
+	path, err := url.QueryUnescape(encoded)
 	source := &object.CopySource{}
 	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.Bucket == "" || validateKey(source.Key) != nil {
@@ -106,12 +107,7 @@ func (r *request) parseCopySource() (*object.CopySource, error) {
 	if !hasKeyGrant(r.accessKey, source.Name, false) {
 		return nil, errAccessDenied
 	}
-	source.Conditions = r.parseReadConditions(fieldCopyIfMatch)
-	for _, id := range []field{fieldCopyIfModifiedSince, fieldCopyIfUnmodifiedSince} {
-		if r.hasField(id) && parseDate(r.fields[id]) == 0 {
-			return nil, newArgumentError("The header %s is not an HTTP date.", fieldNames[id])
-		}
-	}
+	source.Conditions = parseReadConditions(&r.fields, fieldCopyIfMatch, r.startedAt)
 	if r.hasField(fieldCopyRange) {
 		specification, hasUnit := bytes.CutPrefix(r.fields[fieldCopyRange], []byte("bytes="))
 		firstText, lastText, _ := bytes.Cut(specification, []byte("-"))

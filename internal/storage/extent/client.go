@@ -45,6 +45,7 @@ type Client struct {
 	options  Options
 	logger   *slog.Logger
 
+	staging         stagingArea
 	batchMemory     *sched.Semaphore
 	streamMemory    *sched.Semaphore
 	streamWindow    *sched.Semaphore
@@ -75,6 +76,7 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 	runtime := endpoint.Runtime
 	c := &Client{
 		endpoint: endpoint, runtime: runtime, watcher: watcher, options: options, logger: logger,
+		staging:         newStagingArea(runtime, options),
 		batchMemory:     sched.NewSemaphore(runtime, options.MaxBatchedBytes),
 		streamMemory:    sched.NewSemaphore(runtime, options.MaxStreamedBytes),
 		streamWindow:    sched.NewSemaphore(runtime, options.StreamWindowBytes),

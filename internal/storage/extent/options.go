@@ -11,9 +11,13 @@ type Options struct {
 	TargetBatchBytes int
 	// MaxBatchInterval limits how long a batch is held open under load.
 	MaxBatchInterval time.Duration
-	// MaxBatchedBytes limits the memory of small bodies that are being written.
+	// MaxArrivingBytes limits the memory of bodies that are arriving quickly. See stagingArea.
+	MaxArrivingBytes int64
+	// MaxSlowBytes limits the memory of bodies that are arriving slowly. Each holds at most 1 MiB of it.
+	MaxSlowBytes int64
+	// MaxBatchedBytes limits the memory of small bodies that have arrived and are being written.
 	MaxBatchedBytes int64
-	// MaxStreamedBytes limits the memory of large bodies that are being written. A slow client holds 1 MiB of it.
+	// MaxStreamedBytes limits the memory of the chunks of large bodies that have arrived and are being written.
 	MaxStreamedBytes int64
 	// StreamWindowBytes limits the part of that memory that has been sent and not
 	// acknowledged. It keeps disk queues short, so that overload causes no timeouts.
@@ -48,6 +52,8 @@ func GetDefaultOptions() Options {
 		PipelineDepth:       2,
 		MaxBatchInterval:    3 * time.Millisecond,
 		TargetBatchBytes:    256 << 10,
+		MaxArrivingBytes:    256 << 20,
+		MaxSlowBytes:        1 << 30,
 		MaxBatchedBytes:     256 << 20,
 		MaxStreamedBytes:    512 << 20,
 		StreamWindowBytes:   16 << 20,

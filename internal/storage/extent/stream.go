@@ -68,18 +68,14 @@ func (c *Client) writeStream(body io.Reader, size int64, class clustermap.Volume
 }
 
 func (c *Client) startChunk(body io.Reader, length int, isLast bool, class clustermap.VolumeClass, reserved *reservation) (*chunkWrite, error) {
-	if !c.streamMemory.Acquire(int64(length), c.options.AdmissionTimeout) {
-		return nil, fmt.Errorf("%w: MaxStreamedBytes=%d", rpc.ErrOverloaded, c.options.MaxStreamedBytes)
-	}
-	records := allocateRecords(length)
-	checksum, err := readChunk(body, records.Bytes, length, isLast)
-	if err == nil && !c.streamWindow.Acquire(int64(length), c.options.OperationTimeout) {
-		err = fmt.Errorf("%w: StreamWindowBytes=%d", rpc.ErrOverloaded, c.options.StreamWindowBytes)
-	}
+	records, checksum, err := c.receiveChunk(body, length, isLast)
 	if err != nil {
+		return nil, err
+	}
+	if !c.streamWindow.Acquire(int64(length), c.options.OperationTimeout) {
 		records.Release()
 		c.streamMemory.Release(int64(length))
-		return nil, err
+		return nil, fmt.Errorf("%w: StreamWindowBytes=%d", rpc.ErrOverloaded, c.options.StreamWindowBytes)
 	}
 	bodyCount := 0
 	if isLast {
@@ -96,24 +92,27 @@ func (c *Client) startChunk(body io.Reader, length int, isLast bool, class clust
 	return chunk, nil
 }
 
-// readChunk fills the payloads of records, and returns the checksum of a piece that starts with them.
-func readChunk(body io.Reader, records []byte, length int, isLast bool) (checksum uint32, err error) {
-	staging := buffer.Allocate(smallBodyBytes)
-	defer staging.Release()
-	for offset := 0; offset < length; offset += smallBodyBytes {
-		data := staging.Bytes[:min(length-offset, smallBodyBytes)]
-		if err := readFull(body, data); err != nil {
-			return 0, err
-		}
-		if offset == 0 {
-			checksum = envelope.ComputeChecksum(data)
-		}
-		record.PutPayload(records, offset, data)
+// receiveChunk reads length bytes of body, and then acquires as many from c.streamMemory.
+// It returns their records, and the checksum of a piece that starts with them.
+func (c *Client) receiveChunk(body io.Reader, length int, isLast bool) (records *buffer.Buffer, checksum uint32, err error) {
+	var staged stagedBytes
+	defer c.staging.release(&staged)
+	if err = c.staging.fill(&staged, body, length); err == nil && isLast {
+		err = readEnd(body, make([]byte, 1))
 	}
-	if isLast {
-		err = readEnd(body, staging.Bytes[:1])
+	if err != nil {
+		return nil, 0, err
 	}
-	return checksum, err
+	if !c.streamMemory.Acquire(int64(length), c.options.AdmissionTimeout) {
+		return nil, 0, fmt.Errorf("%w: MaxStreamedBytes=%d", rpc.ErrOverloaded, c.options.MaxStreamedBytes)
+	}
+	records = allocateRecords(length)
+	for index, segment := range staged.segments {
+		record.PutPayload(records.Bytes, index*segmentBytes, segment.Bytes)
+	}
+	prefix := staged.joinSegments(min(length, smallBodyBytes))
+	defer prefix.Release()
+	return records, envelope.ComputeChecksum(prefix.Bytes), nil
 }
 
 // appendPiece extends the last piece if next follows it. That piece ends with a

@@ -26,21 +26,15 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 	case size > smallBodyBytes:
 		return c.writeStream(body, size, class)
 	}
-	weight := max(size, record.Size)
-	if !c.batchMemory.Acquire(weight, c.options.AdmissionTimeout) {
-		return nil, fmt.Errorf("%w: MaxBatchedBytes=%d", rpc.ErrOverloaded, c.options.MaxBatchedBytes)
-	}
-	defer c.batchMemory.Release(weight)
-	data := buffer.Allocate(int(size))
-	defer data.Release()
 	write := c.writePool.Get().(*batchedWrite)
 	defer c.writePool.Put(write)
-	if err := readFull(body, data.Bytes); err != nil {
+	weight := max(size, record.Size)
+	data, err := c.receiveSmallBody(body, int(size), weight, write.scratch[:])
+	if err != nil {
 		return nil, err
 	}
-	if err := readEnd(body, write.scratch[:]); err != nil {
-		return nil, err
-	}
+	defer c.batchMemory.Release(weight)
+	defer data.Release()
 	write.data = data.Bytes
 	piece := object.Piece{Length: size, Checksum: envelope.ComputeChecksum(data.Bytes)}
 	c.batcher.addWrite(class, write)
@@ -53,6 +47,31 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 		c.cache.addBody(piece, append([]byte(nil), data.Bytes...))
 	}
 	return []object.Piece{piece}, nil
+}
+
+// receiveSmallBody reads all of body, and then acquires weight from c.batchMemory.
+func (c *Client) receiveSmallBody(body io.Reader, size int, weight int64, scratch []byte) (data *buffer.Buffer, err error) {
+	if size <= segmentBytes {
+		data = buffer.Allocate(size)
+		err = readFull(body, data.Bytes)
+	} else {
+		var staged stagedBytes
+		defer c.staging.release(&staged)
+		if err = c.staging.fill(&staged, body, size); err == nil {
+			data = staged.joinSegments(size)
+		}
+	}
+	if err == nil {
+		err = readEnd(body, scratch)
+	}
+	if err == nil && !c.batchMemory.Acquire(weight, c.options.AdmissionTimeout) {
+		err = fmt.Errorf("%w: MaxBatchedBytes=%d", rpc.ErrOverloaded, c.options.MaxBatchedBytes)
+	}
+	if err != nil {
+		data.Release()
+		return nil, err
+	}
+	return data, nil
 }
 
 // readFull differs from io.ReadFull in keeping an error that arrives with the last bytes.

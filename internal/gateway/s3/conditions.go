@@ -1,0 +1,106 @@
+package s3
+
+import (
+	"bytes"
+	"regexp"
+	"time"
+
+	"tenure/internal/object"
+)
+
+// wildcard is the condition that matches every ETag.
+var wildcard = []byte("*")
+
+// issuedTagPattern matches the ETags that this server issues, with or without quotes.
+var issuedTagPattern = regexp.MustCompile(`^([0-9a-f]{32}(-[0-9]+)?|"[0-9a-f]{32}(-[0-9]+)?")$`)
+
+// dateLayouts holds the three formats of RFC 9110, and the variants that clients produce with other formatters.
+// A day may have one digit. Zone abbreviations other than GMT and UTC are ambiguous, so none is accepted.
+var dateLayouts = [...]string{
+	"Mon, 2 Jan 2006 15:04:05 GMT", "Monday, 2-Jan-06 15:04:05 GMT", time.ANSIC,
+	"Mon, 2 Jan 2006 15:04:05 UTC", "Mon, 2 Jan 2006 15:04:05 -0700", "2 Jan 2006 15:04:05 GMT", time.RFC3339,
+}
+
+// isConditionName reports whether a lower-case header or parameter name has the form of a precondition,
+// in HTTP, WebDAV or another object store's dialect, such as x-goog-if-generation-match.
+func isConditionName(name []byte) bool {
+	return string(name) == "if" || bytes.HasPrefix(name, []byte("if-")) ||
+		bytes.Contains(name, []byte("-if-")) || bytes.HasSuffix(name, []byte("-forbid-overwrite"))
+}
+
+// normalizeConditions rewrites the ETag lists in fields to the form that object.ETag.Matches
+// evaluates. It refuses a condition that would otherwise pass because it was not understood.
+func normalizeConditions(fields *[fieldCount][]byte, present fieldSet, isWrite bool) error {
+	for _, id := range [...]field{fieldIfMatch, fieldIfNoneMatch, fieldCopyIfMatch, fieldCopyIfNoneMatch} {
+		if !present.contains(id) {
+			continue
+		}
+		fields[id] = normalizeTagList(fields[id], id == fieldIfNoneMatch || id == fieldCopyIfNoneMatch)
+	}
+	if isWrite && present.contains(fieldIfNoneMatch) && !canMatchIssuedTag(fields[fieldIfNoneMatch]) {
+		return newArgumentError("If-None-Match must be * or a list of ETags that this server returned, not %.100q.", fields[fieldIfNoneMatch])
+	}
+	// If-Modified-Since is absent from this list: if it is invalid, the current object is still a correct response.
+	for _, id := range [...]field{fieldIfUnmodifiedSince, fieldCopyIfModifiedSince, fieldCopyIfUnmodifiedSince} {
+		if present.contains(id) && parseDate(fields[id]) == 0 {
+			return newArgumentError("The header %s must be an HTTP date, not %.100q.", fieldNames[id], fields[id])
+		}
+	}
+	return nil
+}
+
+// normalizeTagList returns wildcard if a member of list is the wildcard, which minio-go quotes.
+// With isWeakComparison it removes the prefixes of weak validators (RFC 9110, section 8.8.3.2).
+func normalizeTagList(list []byte, isWeakComparison bool) []byte {
+	if isWeakComparison && bytes.Contains(list, []byte(`W/"`)) {
+		list = bytes.ReplaceAll(list, []byte(`W/"`), []byte(`"`))
+	}
+	for member := range bytes.SplitSeq(list, []byte(",")) {
+		if bytes.Equal(bytes.Trim(member, "\" \t"), wildcard) {
+			return wildcard
+		}
+	}
+	return list
+}
+
+// canMatchIssuedTag reports whether every member of a normalized list could equal an object's ETag.
+// Any other member of If-None-Match would make a write unconditional.
+func canMatchIssuedTag(list []byte) bool {
+	if bytes.Equal(list, wildcard) {
+		return true
+	}
+	for member := range bytes.SplitSeq(list, []byte(",")) {
+		if !issuedTagPattern.Match(bytes.TrimSpace(member)) {
+			return false
+		}
+	}
+	return true
+}
+
+// parseReadConditions reads the four consecutive fields that start at first. As in S3, a future If-Modified-Since has no effect.
+func parseReadConditions(fields *[fieldCount][]byte, first field, now time.Time) (conditions object.ReadConditions) {
+	conditions.IfMatch, conditions.IfNoneMatch = string(fields[first]), string(fields[first+1])
+	if date := parseDate(fields[first+2]); date <= now.Unix() {
+		conditions.IfModifiedSince = date
+	}
+	conditions.IfUnmodifiedSince = parseDate(fields[first+3])
+	return conditions
+}
+
+// parseDate returns Unix seconds, at least 1, or 0 if text has none of dateLayouts.
+func parseDate(text []byte) int64 {
+	if len(text) == 0 {
+		return 0
+	}
+	for _, layout := range dateLayouts {
+		if date, err := time.Parse(layout, string(text)); err == nil {
+			return max(date.Unix(), 1)
+		}
+	}
+	return 0
+}
+
+// satisfiesIfRange evaluates If-Range. A date never satisfies it, because several versions can share one second.
+func satisfiesIfRange(validator []byte, tag object.ETag) bool {
+	return !bytes.ContainsAny(validator, "*,") && tag.Matches(string(validator))
+}
