@@ -78,6 +78,10 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The 99th percentile of PutObject and HeadObject is {{ $value | humanizeDuration }}."}
+      - alert: TenureCertificateExpiring
+        expr: tenure_s3_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The HTTPS certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
       - alert: TenureHandshakesRejected
         expr: rate(tenure_rpc_rejected_handshakes_total[5m]) > 0.1
         for: 5m

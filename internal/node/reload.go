@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"math"
 	"os"
 )
 
@@ -24,4 +25,12 @@ func (g *gatewayService) reloadFiles() {
 	} else {
 		g.Logger.Info("reloaded the certificate", "expires_at", g.keyPair.GetExpiry())
 	}
+}
+
+// getCertificateExpiry returns Unix seconds, or infinity for a gateway that serves plain HTTP.
+func (g *gatewayService) getCertificateExpiry() float64 {
+	if g.keyPair == nil {
+		return math.Inf(1)
+	}
+	return float64(g.keyPair.GetExpiry().Unix())
 }

@@ -88,7 +88,7 @@ func testConditions(t *testing.T, f *fixture) {
 
 func testCopy(t *testing.T, f *fixture) {
 	const source = "source a+b%/é"
-	encoded, content := url.PathEscape(source), generateContent(1, 2<<20)
+	encoded, content := url.QueryEscape(source), generateContent(1, 2<<20)
 	tag := f.requirePut(source, content, func(input *s3.PutObjectInput) { input.Metadata = map[string]string{"color": "red"} })
 	require.Equal(t, tag, *mustSucceed(f.copyObject(encoded, "copy", nil))(t).CopyObjectResult.ETag)
 	f.requireContent("copy", content)
