@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"crypto/md5"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,8 +11,6 @@ import (
 
 	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/require"
-
-	"tenure/internal/object"
 )
 
 func getTestOptions() Options {
@@ -87,23 +84,78 @@ func TestCheckRejectsInsufficientTraffic(t *testing.T) {
 	require.Equal(t, InsufficientTraffic, Check(nil, GetDefaultOptions()).Violations[0].Promise)
 }
 
-func TestCheckResolvesTheChainedETagOfAnUnknownPut(t *testing.T) {
-	first, second := object.ETag{Digest: md5.Sum([]byte("a"))}, object.ETag{Digest: md5.Sum([]byte("b"))}
-	replace := newOperation(2, 3, KindPutIfMatch, second.String(), OutcomeUnknown)
-	replace.IfMatch = first.String()
-	require.NoError(t, Check([]Operation{
-		newOperation(0, 1, KindPut, first.String(), OutcomeSuccess), replace,
-		newOperation(4, 5, KindHead, object.ChainETag(first, second).String(), OutcomeSuccess),
-	}, getTestOptions()).GetError())
+func setETag(operation Operation, etag string) Operation {
+	operation.ETag = etag
+	return operation
+}
+
+func setIfMatch(operation Operation, etag string) Operation {
+	operation.IfMatch = etag
+	return operation
+}
+
+func TestCheckAssumesNoFormulaForETags(t *testing.T) {
+	putA, putB := setETag(newOperation(0, 1, KindPut, "a", OutcomeSuccess), "opaque-a"), newOperation(4, 5, KindPut, "b", OutcomeSuccess)
+	unknownC, unknownD := newOperation(2, 3, KindPut, "c", OutcomeUnknown), newOperation(2, 3, KindPut, "d", OutcomeUnknown)
+	newHead := func(start time.Duration, etag string) Operation {
+		return newOperation(start, start+1, KindHead, etag, OutcomeSuccess)
+	}
+	newSelfCopy := func(etag string) Operation {
+		return setETag(newOperation(2, 7, KindSelfCopy, "", OutcomeSuccess), etag)
+	}
+	newReplace := func(start time.Duration, content, ifMatch string, outcome Outcome) Operation {
+		return setIfMatch(newOperation(start, start+1, KindPutIfMatch, content, outcome), ifMatch)
+	}
+	for name, testCase := range map[string]struct {
+		isValid    bool
+		operations []Operation
+	}{
+		"ETag of an unknown put":      {true, []Operation{putA, unknownC, newHead(4, "x"), newReplace(6, "e", "x", OutcomeSuccess)}},
+		"ETag of no put":              {false, []Operation{putA, newHead(4, "x")}},
+		"ETag of a later unknown put": {false, []Operation{newHead(0, "x"), unknownC}},
+		"two ETags of an unknown put": {false, []Operation{unknownC, newHead(4, "c"), newHead(6, "x")}},
+		"read before an unknown put":  {false, []Operation{putA, unknownC, newHead(4, "x"), newHead(6, "opaque-a")}},
+		"one of two unknown puts":     {true, []Operation{putA, unknownC, unknownD, newHead(4, "x"), newReplace(6, "e", "x", OutcomeSuccess)}},
+		"two winners of one of two unknown puts": {false, []Operation{
+			unknownC, unknownD, newHead(4, "x"), newReplace(6, "e", "x", OutcomeSuccess), newReplace(6, "f", "x", OutcomeSuccess),
+		}},
+		"one ETag for two bodies":        {false, []Operation{putA, setETag(putB, "opaque-a")}},
+		"self-copy keeps the ETag":       {true, []Operation{putA, newSelfCopy("opaque-a"), putB, newHead(8, "b")}},
+		"self-copy undoes a write":       {false, []Operation{putA, newSelfCopy("opaque-a"), putB, newHead(8, "opaque-a")}},
+		"self-copy changes the ETag":     {true, []Operation{putA, newSelfCopy("a"), newHead(8, "a"), newReplace(10, "e", "opaque-a", OutcomePreconditionFailed)}},
+		"changed ETag undoes a write":    {false, []Operation{putA, newSelfCopy("a"), putB, newHead(8, "a")}},
+		"self-copy of an absent key":     {false, []Operation{newSelfCopy("x")}},
+		"refusal of an unchanged ETag":   {false, []Operation{putA, newSelfCopy("opaque-a"), newReplace(10, "e", "opaque-a", OutcomePreconditionFailed)}},
+		"ETag of an unknown self-copy":   {true, []Operation{putA, newOperation(2, 3, KindSelfCopy, "", OutcomeUnknown), newHead(8, "x")}},
+		"self-copy misses a present key": {false, []Operation{putA, newOperation(2, 3, KindSelfCopy, "", OutcomeNotFound)}},
+	} {
+		err := Check(testCase.operations, getTestOptions()).GetError()
+		require.Equal(t, testCase.isValid, err == nil, "%s: %v", name, err)
+	}
+}
+
+// TestOpaqueETagsCauseNoFalseViolation hides the ETags of unknown puts in linearizable histories.
+func TestOpaqueETagsCauseNoFalseViolation(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		operations := generateHistory(random, append(getAllKinds(), KindSelfCopy), 1+random.IntN(5), 20, 0.2)
+		for index := range operations {
+			if operation := &operations[index]; operation.Content != "" {
+				operation.Content = "content of " + operation.Content
+			}
+		}
+		require.NoError(t, Check(operations, getTestOptions()).GetError(), "seed=%d", seed)
+	}
 }
 
 // executeOperation is the reference semantics. The state is the current content, or "".
 func executeOperation(state string, operation Operation) (next string, outcome Outcome, etag string) {
 	isMatch := operation.Kind == KindPutIfMatch || operation.Kind == KindDeleteIfMatch
+	isRead := operation.Kind == KindHead || operation.Kind == KindSelfCopy
 	switch {
-	case state == "" && (isMatch || operation.Kind == KindHead):
+	case state == "" && (isMatch || isRead):
 		return state, OutcomeNotFound, ""
-	case operation.Kind == KindHead:
+	case isRead:
 		return state, OutcomeSuccess, state
 	case isMatch && state != operation.IfMatch, operation.Kind == KindPutIfAbsent && state != "":
 		return state, OutcomePreconditionFailed, ""
@@ -128,7 +180,7 @@ func generateHistory(random *rand.Rand, kinds []Kind, clientCount, operationCoun
 		c := &clients[earliest]
 		operation := Operation{Client: earliest, Key: "key", Kind: kinds[random.IntN(len(kinds))], Start: c.start, IfMatch: cmp.Or(c.lastETag, "none")}
 		operation.End = c.effectTime + time.Duration(random.IntN(1000))
-		if operation.Kind == KindPut || operation.Kind == KindPutIfAbsent || operation.Kind == KindPutIfMatch {
+		if operation.Kind.isPut() {
 			operation.Content = strconv.Itoa(index)
 		}
 		previous := state

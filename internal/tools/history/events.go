@@ -2,8 +2,6 @@ package history
 
 import (
 	"cmp"
-	"crypto/md5"
-	"encoding/hex"
 	"math"
 	"slices"
 	"time"
@@ -16,6 +14,8 @@ const (
 	versionAbsent version = 0
 	// versionNeverWritten stands for an If-Match value that no put produced.
 	versionNeverWritten version = -1
+	// versionAmbiguous stands for an ETag that several writes may have produced.
+	versionAmbiguous version = -2
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -62,42 +62,6 @@ func (e *event) isSatisfiedBy(state version) bool {
 	}
 }
 
-// versionTable resolves contents and ETags to versions.
-type versionTable struct{ byContent, byETag map[string]version }
-
-// buildVersionTable gives the put at requests[index] the version index+1.
-func (k *keyHistory) buildVersionTable(requests []request) (table versionTable, isValid bool) {
-	table = versionTable{byContent: map[string]version{}, byETag: map[string]version{}}
-	for index, request := range requests {
-		put := request.attempt
-		isPut := put.Kind == KindPut || put.Kind == KindPutIfAbsent || put.Kind == KindPutIfMatch
-		if !isPut || put.Outcome != OutcomeSuccess && put.Outcome != OutcomeUnknown {
-			continue
-		}
-		if other, isRepeated := table.byContent[put.Content]; isRepeated {
-			k.addViolation(Inconclusive, "two requests wrote the same content", requests[other-1].attempt, put)
-			return table, false
-		}
-		written := version(index + 1)
-		table.byContent[put.Content] = written
-		etag := cmp.Or(put.ETag, put.Content)
-		table.byETag[etag] = written
-		if put.Outcome == OutcomeUnknown && put.Kind == KindPutIfMatch {
-			chained := md5.Sum([]byte(put.IfMatch + etag))
-			table.byETag[hex.EncodeToString(chained[:])+"-1"] = written
-		}
-	}
-	// A get reveals the ETag of an unknown put, whatever formula the store uses.
-	for _, request := range requests {
-		get := request.attempt
-		written := table.byContent[get.Content]
-		if get.Kind == KindGet && written != 0 && table.byETag[get.ETag] == 0 && requests[written-1].attempt.Outcome == OutcomeUnknown {
-			table.byETag[get.ETag] = written
-		}
-	}
-	return table, true
-}
-
 // buildEvents returns one event for each request. It reports a violation for a
 // response that is wrong in every order.
 func (k *keyHistory) buildEvents(requests []request) (events []event, isValid bool) {
@@ -114,8 +78,10 @@ func (k *keyHistory) buildEvents(requests []request) (events []event, isValid bo
 			e.guard, e.operand = guardEqual, cmp.Or(table.byETag[attempt.IfMatch], versionNeverWritten)
 		}
 		switch outcome := attempt.Outcome; {
-		case outcome == OutcomeNotFound && (isMatch || !attempt.Kind.IsWrite()):
+		case outcome == OutcomeNotFound && (isMatch || attempt.Kind == KindSelfCopy || !attempt.Kind.IsWrite()):
 			e.guard = guardAbsent
+		case outcome == OutcomePreconditionFailed && isMatch && table.mayHaveChangedETag(e.operand):
+			e.guard, e.operand = guardDifferent, versionNeverWritten
 		case outcome == OutcomePreconditionFailed && isMatch:
 			e.guard = guardDifferent
 		case outcome == OutcomePreconditionFailed && attempt.Kind == KindPutIfAbsent:
@@ -123,7 +89,8 @@ func (k *keyHistory) buildEvents(requests []request) (events []event, isValid bo
 		case outcome != OutcomeSuccess && outcome != OutcomeUnknown:
 			k.addViolation(PromiseTotalOrder, "the outcome is impossible for the operation", attempt)
 			return nil, false
-		case attempt.Kind.IsWrite():
+		case attempt.Kind == KindSelfCopy && outcome == OutcomeUnknown:
+		case attempt.Kind.IsWrite() && attempt.Kind != KindSelfCopy:
 			e.initializeWrite(version(index + 1))
 		default:
 			e.guard, e.operand = guardEqual, table.byETag[attempt.ETag]
@@ -132,13 +99,16 @@ func (k *keyHistory) buildEvents(requests []request) (events []event, isValid bo
 				return nil, false
 			}
 		}
+		if e.guard == guardEqual && e.operand == versionAmbiguous {
+			e.guard = guardPresent
+		}
 	}
 	return events, k.applyObservations(events)
 }
 
 func (e *event) initializeWrite(written version) {
 	e.isWrite = true
-	if e.attempt.Kind != KindDelete && e.attempt.Kind != KindDeleteIfMatch {
+	if e.attempt.Kind.isPut() {
 		e.written = written
 	}
 	if e.attempt.Kind == KindPutIfAbsent {

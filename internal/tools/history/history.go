@@ -12,7 +12,8 @@ import (
 	"time"
 )
 
-// Kind is the S3 operation. A copy and a multipart completion are puts.
+// Kind is an operation's effect on its key. A copy from another key and a multipart
+// completion are puts, and DeleteObjects is one delete for each of its keys.
 type Kind string
 
 // The kinds.
@@ -22,13 +23,29 @@ const (
 	KindPutIfMatch    Kind = "put-if-match"
 	KindDelete        Kind = "delete"
 	KindDeleteIfMatch Kind = "delete-if-match"
-	KindGet           Kind = "get"
-	KindHead          Kind = "head"
-	KindList          Kind = "list"
+	// KindSelfCopy copies a key onto itself. It must keep the content, and may change the ETag.
+	KindSelfCopy Kind = "self-copy"
+	KindGet      Kind = "get"
+	KindHead     Kind = "head"
+	KindList     Kind = "list"
 )
 
 // IsWrite reports whether the operation can change a key.
 func (k Kind) IsWrite() bool { return k != KindGet && k != KindHead && k != KindList }
+
+func (k Kind) isPut() bool { return k == KindPut || k == KindPutIfAbsent || k == KindPutIfMatch }
+
+// API is the S3 operation that carried a write.
+type API string
+
+// The APIs.
+const (
+	APIPutObject     API = "PutObject"
+	APICopyObject    API = "CopyObject"
+	APIComplete      API = "CompleteMultipartUpload"
+	APIDeleteObject  API = "DeleteObject"
+	APIDeleteObjects API = "DeleteObjects"
+)
 
 // Outcome is what the client learned from one attempt.
 type Outcome string
@@ -47,6 +64,7 @@ const (
 type Operation struct {
 	Client int  `json:"client"`
 	Kind   Kind `json:"kind"`
+	API    API  `json:"api,omitempty"`
 	// Key is the key, or the prefix of a listing.
 	Key string `json:"key"`
 	// RequestID is equal in all attempts of one write. Leave it empty for reads,
@@ -61,8 +79,8 @@ type Operation struct {
 	Start   time.Duration `json:"start"`
 	End     time.Duration `json:"end"`
 	Outcome Outcome       `json:"outcome"`
-	// ETag is the tag that a successful put, get or head returned. A put with an
-	// unknown outcome must set it only if the tag would not derive from Content.
+	// ETag is the tag that a successful put, self-copy, get or head returned. A put with
+	// an unknown outcome may set it, if the client knows the tag that the put would get.
 	ETag string `json:"etag,omitempty"`
 	// Entries is a complete listing of the prefix. Start and End span all of its pages.
 	Entries []Entry `json:"entries,omitempty"`
@@ -82,6 +100,7 @@ func (o *Operation) String() string {
 			text += " " + name + "=" + value
 		}
 	}
+	appendField("api", string(o.API))
 	appendField("request_id", o.RequestID)
 	appendField("if_match", o.IfMatch)
 	appendField("content", o.Content)

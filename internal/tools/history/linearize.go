@@ -76,16 +76,20 @@ func (k *keyHistory) checkLinearizability(events []event, timeout time.Duration)
 // checkWinners finds the violations of P2 that need no search.
 func (k *keyHistory) checkWinners(events []event) (isValid bool) {
 	hasDelete := slices.ContainsFunc(events, func(e event) bool { return e.isWrite && e.written == versionAbsent })
-	winners := map[version]*Operation{}
+	winners := map[string]*Operation{}
 	for _, e := range events {
 		if !e.isWrite || e.isOptional || e.guard == guardAny || e.guard == guardAbsent && hasDelete {
 			continue
 		}
-		if other := winners[e.operand]; other != nil {
+		ifMatch := e.attempt.IfMatch
+		if e.guard == guardAbsent {
+			ifMatch = ""
+		}
+		if other := winners[ifMatch]; other != nil {
 			k.addViolation(PromiseTotalOrder, "two conditional writes succeeded against the same state", other, e.attempt)
 			return false
 		}
-		winners[e.operand] = e.attempt
+		winners[ifMatch] = e.attempt
 	}
 	return true
 }
