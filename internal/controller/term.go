@@ -181,6 +181,7 @@ func (t *term) advanceClusterTime(draft *clustermap.Draft) bool {
 	}
 	draft.ClusterTime, t.clusterTimeAt = draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance())), now
 	draft.ExpireOutcomes(t.getOutcomeCutoff(draft))
+	draft.UpdateBucketHistories()
 	return true
 }
 

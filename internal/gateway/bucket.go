@@ -15,11 +15,11 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 	if err != nil {
 		return err
 	}
-	write := &metadatarpc.Write{Operation: metadatarpc.OperationRefuse, Stamp: latest.ClusterTime, Details: &metadatarpc.WriteDetails{Refusal: metadatarpc.StatusOK}}
+	write := &metadatarpc.Write{Operation: metadatarpc.OperationRecordStatus, Stamp: latest.ClusterTime, Details: &metadatarpc.WriteDetails{Status: metadatarpc.StatusOK}}
 	if latest.FindBucketByName(name) != nil {
-		write.Details.Refusal = metadatarpc.StatusBucketExists
+		write.Details.Status = metadatarpc.StatusBucketExists
 	}
-	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, nameCreateBucket)
+	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, requestScope{operation: nameCreateBucket})
 	request := &metadatarpc.Request{Bucket: clustermap.NoBucket, Key: name, Write: write}
 	reply, err := g.router.Call(latest.GetShardID(request.Bucket, name), request, g.endpoint.Runtime.Now()+g.options.HoldTimeout)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/md5"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 
@@ -12,57 +13,73 @@ import (
 	"tenure/internal/object/checksum"
 )
 
-// maxCopyAttempts limits how often a copy restarts because its source was replaced and reclaimed.
+// maxCopyAttempts limits how often a copy restarts because its source was replaced.
 const maxCopyAttempts = 4
 
-func (g *Gateway) copyObject(input *object.PutInput) (object.WriteResult, error) {
-	write, err := g.beginPut(input, nameCopy, nameCopyPart)
+// CopyObject stores the current version of input.Source under another key, or under the same key.
+func (g *Gateway) CopyObject(input *object.CopyInput) (object.WriteResult, error) {
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: nameCopy})
 	if err != nil {
 		return object.WriteResult{}, err
 	}
-	write.Object.Creator.Fingerprint = computeFingerprint(&input.Write, input.Headers, encodeCopyContent(input))
-	if input.Source.Name == input.Name && input.UploadID == "" && input.ChecksumAlgorithm == "" {
+	write.Object.Creator.Fingerprint = computeCopyFingerprint(input, object.PartName{})
+	write.Object.Attributes.Headers = input.Headers
+	write.Details = &metadatarpc.WriteDetails{SourceConditions: input.Source.Conditions, KeepHeaders: input.KeepSourceHeaders}
+	switch {
+	case input.Source.Name != input.Name:
+	case input.ChecksumAlgorithm != "":
+		write.Operation = metadatarpc.OperationRewrite
+	default:
 		write.Operation = metadatarpc.OperationCopyInPlace
-		write.Details.SourceConditions, write.Details.KeepHeaders = input.Source.Conditions, input.KeepSourceHeaders
-	} else if err := g.copyBytes(write, input); err != nil {
-		// The owner consults the request's outcome before any refusal is returned (R15).
-		refusal, refused := metadatarpc.FindRefusal(err)
-		if !refused {
-			return object.WriteResult{}, err
-		}
-		write.Operation, write.Details.Refusal = metadatarpc.OperationRefuse, refusal
+		outcome, err := g.commitWrite(write)
+		return outcome.Result, err
 	}
+	return g.commitCopy(write, &input.Source, input.ChecksumAlgorithm)
+}
+
+// UploadPartCopy stores a range of the current version of input.Source as a part.
+func (g *Gateway) UploadPartCopy(input *object.PartCopyInput) (object.WriteResult, error) {
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPutPart, requestScope{operation: nameCopyPart, part: input.PartName})
+	if err != nil {
+		return object.WriteResult{}, err
+	}
+	write.Object.Creator.Fingerprint = computeCopyFingerprint(&object.CopyInput{Write: input.Write, Source: input.Source}, input.PartName)
+	upload, _, _, err := g.ListParts(input.Name, input.UploadID, 0, 0)
+	if err != nil {
+		return g.commitRefusal(write, err)
+	}
+	return g.commitCopy(write, &input.Source, upload.Attributes.Checksum.Algorithm)
+}
+
+// commitCopy copies the bytes of source and commits them. An empty algorithm selects the source's checksum.
+func (g *Gateway) commitCopy(write *pendingWrite, source *object.CopySource, algorithm string) (object.WriteResult, error) {
+	for range maxCopyAttempts {
+		err := g.copyCurrentVersion(write, source, algorithm)
+		if errors.Is(err, object.ErrSuperseded) {
+			continue
+		}
+		if err != nil {
+			return g.commitRefusal(write, err)
+		}
+		if outcome, err := g.commitWrite(write); outcome.Status != metadatarpc.StatusSourceChanged {
+			return outcome.Result, err
+		}
+	}
+	return object.WriteResult{}, fmt.Errorf("%w: the source of the copy was replaced %d times", object.ErrUnavailable, maxCopyAttempts)
+}
+
+// commitRefusal has the owner consult the request's outcome before the refusal in cause is returned (R15).
+func (g *Gateway) commitRefusal(write *pendingWrite, cause error) (object.WriteResult, error) {
+	refusal, refused := metadatarpc.FindRefusal(cause)
+	if !refused {
+		return object.WriteResult{}, cause
+	}
+	write.Operation, write.Details.Status = metadatarpc.OperationRecordStatus, refusal
 	outcome, err := g.commitWrite(write)
 	return outcome.Result, err
 }
 
-func (g *Gateway) copyBytes(write *pendingWrite, input *object.PutInput) error {
-	algorithm, err := g.selectCopyAlgorithm(input)
-	if err != nil {
-		return err
-	}
-	for range maxCopyAttempts {
-		if err = g.copyCurrentVersion(write, input, algorithm); !errors.Is(err, object.ErrSuperseded) {
-			return err
-		}
-	}
-	return errors.Join(object.ErrUnavailable, err)
-}
-
-// selectCopyAlgorithm returns the checksum that the request or its upload asks for, if any.
-func (g *Gateway) selectCopyAlgorithm(input *object.PutInput) (string, error) {
-	if input.UploadID == "" || input.ChecksumAlgorithm != "" {
-		return input.ChecksumAlgorithm, nil
-	}
-	upload, _, _, err := g.ListParts(input.Name, input.UploadID, 0, 0)
-	if err != nil {
-		return "", err
-	}
-	return upload.Attributes.Checksum.Algorithm, nil
-}
-
-func (g *Gateway) copyCurrentVersion(write *pendingWrite, input *object.PutInput, algorithm string) error {
-	source := input.Source
+func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySource, algorithm string) error {
 	version, err := g.HeadObject(source.Name)
 	if err != nil {
 		return err
@@ -81,7 +98,8 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, input *object.PutInput
 		return err
 	}
 	defer reader.Close()
-	if input.KeepSourceHeaders && input.UploadID == "" {
+	write.Details.SourceVersion = metadatarpc.GetVersionID(version)
+	if write.Details.KeepHeaders {
 		write.Object.Attributes.Headers = version.Attributes.Headers
 	}
 	return g.storeBody(write, newDigestingBody(reader, cmp.Or(algorithm, version.Attributes.Checksum.Algorithm)), length)

@@ -102,7 +102,7 @@ func runFixture(t *testing.T, test func(*fixture)) {
 		f := &fixture{Simulator: s, t: t, process: s.StartProcess("gateway"), memory: backendtest.NewMemory()}
 		f.watcher = clustermaptest.NewWatcher(f.process, &clustermap.Map{
 			Version: 1, Shards: make([]clustermap.Shard, shardCount),
-			Volumes: []clustermap.Volume{{ID: 1}, {ID: 2}}, Buckets: []clustermap.Bucket{{ID: 1, Name: bucketName}},
+			Volumes: []clustermap.Volume{{ID: 1}, {ID: 2}}, Buckets: []clustermap.Bucket{{ID: 1, Name: bucketName, ETagHistoryStart: clustermap.CompleteETagHistory}},
 		})
 		f.data = &memoryData{watcher: f.watcher}
 		f.Gateway = f.newGateway(f.watcher)
@@ -205,11 +205,23 @@ func newPut(key, content, requestID string, conditions object.Conditions) *objec
 	return &object.PutInput{Write: *newWrite(key, requestID, conditions), Body: stringBody{strings.NewReader(content), content}, Size: int64(len(content))}
 }
 
-func (f *fixture) requirePut(input *object.PutInput) object.WriteResult {
+func newPart(key, content, requestID, uploadID string, number int32) *object.PartInput {
+	put := newPut(key, content, requestID, object.Conditions{})
+	return &object.PartInput{Write: put.Write, PartName: object.PartName{UploadID: uploadID, PartNumber: number}, Body: put.Body, Size: put.Size}
+}
+
+// requireResult takes the results of a write, and fails the test on an error.
+func (f *fixture) requireResult(result object.WriteResult, err error) object.WriteResult {
 	f.t.Helper()
-	result, err := f.PutObject(input)
 	require.NoError(f.t, err)
 	return result
+}
+
+func getError[Result any](_ Result, err error) error { return err }
+
+func (f *fixture) requirePut(input *object.PutInput) object.WriteResult {
+	f.t.Helper()
+	return f.requireResult(f.PutObject(input))
 }
 
 func (f *fixture) requirePutError(expected error, input *object.PutInput) {

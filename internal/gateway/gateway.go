@@ -138,17 +138,13 @@ func (g *Gateway) refreshMap() (*clustermap.Map, error) {
 }
 
 // resolveBucket trusts a stale map for a bucket's ID, since owners verify it, but never for its absence (R13).
-func (g *Gateway) resolveBucket(name string) (clustermap.BucketID, error) {
+func (g *Gateway) resolveBucket(name string) (*clustermap.Bucket, error) {
 	if current := g.watcher.GetMap(); current != nil {
 		if bucket := current.FindBucketByName(name); bucket != nil {
-			return bucket.ID, nil
+			return bucket, nil
 		}
 	}
-	bucket, err := g.GetBucket(name)
-	if err != nil {
-		return 0, err
-	}
-	return bucket.ID, nil
+	return g.GetBucket(name)
 }
 
 // runInBucket calls attempt until the owners accept the bucket ID that it is given.
@@ -160,7 +156,7 @@ func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.Bucket
 		if err != nil {
 			return err
 		}
-		if accepted, err := attempt(bucket, deadline); accepted || err != nil {
+		if accepted, err := attempt(bucket.ID, deadline); accepted || err != nil {
 			return err
 		}
 		if runtime.Now() >= deadline {
@@ -171,7 +167,7 @@ func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.Bucket
 	}
 }
 
-// callOwner sends request to the owner of name.
+// callOwner sends a read to the owner of name.
 func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (reply *metadatarpc.Reply, err error) {
 	err = g.runInBucket(name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
 		request.Bucket, request.Key = bucket, name.Key

@@ -25,16 +25,26 @@ const (
 	nameCreateBucket   operationName = "create-bucket"
 )
 
-// deriveRequestID scopes the client's ID to its access key, bucket, key and
-// operation. Without one, it generates an ID for the gateway's own retries.
-func (g *Gateway) deriveRequestID(write *object.Write, operation operationName) (id object.RequestID) {
+// requestScope is what separates requests that carry one client ID, besides their access key, bucket and key.
+// The CRT transfer client sends one ID with every part of an upload.
+type requestScope struct {
+	operation operationName
+	// part.UploadID is empty unless the operation names an upload, and part.PartNumber is 0 unless it names a part.
+	part object.PartName
+}
+
+// deriveRequestID binds the client's ID to scope. Without one, it generates an ID for the gateway's own retries.
+func (g *Gateway) deriveRequestID(write *object.Write, scope requestScope) (id object.RequestID) {
 	if write.IdempotencyKey == "" {
 		binary.LittleEndian.PutUint64(id[:8], g.endpoint.Runtime.Random())
 		binary.LittleEndian.PutUint64(id[8:], g.endpoint.Runtime.Random())
 		return id
 	}
-	scope := appendStrings(make([]byte, 0, 256), write.AccessKeyID, write.Bucket, write.Key, string(operation), write.IdempotencyKey)
-	digest := sha256.Sum256(scope)
+	encoded := appendStrings(make([]byte, 0, 256), write.AccessKeyID, write.Bucket, write.Key, string(scope.operation), write.IdempotencyKey)
+	if scope.part.UploadID != "" {
+		encoded = appendPartName(encoded, scope.part)
+	}
+	digest := sha256.Sum256(encoded)
 	return object.RequestID(digest[:len(id)])
 }
 
@@ -56,19 +66,24 @@ func computeFingerprint(write *object.Write, headers []object.Header, content []
 	return xxh3.Hash(append(encoded, content...))
 }
 
-// appendPutTarget appends the parameters that select an upload's part.
-func appendPutTarget(content []byte, input *object.PutInput) []byte {
-	return binary.AppendVarint(appendStrings(content, input.UploadID), int64(input.PartNumber))
+// computeBodyFingerprint summarizes a put of an object, for which part is zero, or of a part.
+func computeBodyFingerprint(write *object.Write, headers []object.Header, body object.ETag, part object.PartName) uint64 {
+	return computeFingerprint(write, headers, appendPartName(append(make([]byte, 0, 64), body.Digest[:]...), part))
 }
 
-// encodeCopyContent describes a copy by its source, so that a retry matches even if the source has changed.
-func encodeCopyContent(input *object.PutInput) []byte {
-	source := input.Source
-	content := appendStrings(appendPutTarget(nil, input), source.Bucket, source.Key, source.Conditions.IfMatch, source.Conditions.IfNoneMatch, input.ChecksumAlgorithm)
+func appendPartName(content []byte, part object.PartName) []byte {
+	return binary.AppendVarint(appendStrings(content, part.UploadID), int64(part.PartNumber))
+}
+
+// computeCopyFingerprint describes a copy by its source, so that a retry matches
+// even if the source has changed. part is zero for a copy to an object.
+func computeCopyFingerprint(input *object.CopyInput, part object.PartName) uint64 {
+	source := &input.Source
+	content := appendStrings(appendPartName(nil, part), source.Bucket, source.Key, source.Conditions.IfMatch, source.Conditions.IfNoneMatch, input.ChecksumAlgorithm)
 	for _, number := range []int64{source.Conditions.IfModifiedSince, source.Conditions.IfUnmodifiedSince, source.Offset, source.Length} {
 		content = binary.AppendVarint(content, number)
 	}
-	return msgp.AppendBool(content, input.KeepSourceHeaders)
+	return computeFingerprint(&input.Write, input.Headers, msgp.AppendBool(content, input.KeepSourceHeaders))
 }
 
 func encodeCompletionContent(input *object.CompleteInput) []byte {

@@ -7,9 +7,10 @@ import (
 	"tenure/internal/object"
 )
 
-// CreateUpload begins a multipart upload. Upload IDs sort by the time of their creation.
+// CreateUpload begins a multipart upload, whose completion input.Conditions apply to.
+// Upload IDs sort by the time of their creation.
 func (g *Gateway) CreateUpload(input *object.Write, attributes object.Attributes) (string, error) {
-	write, err := g.beginWrite(input, nameCreateUpload, metadatarpc.OperationCreateUpload)
+	write, err := g.beginWrite(input, metadatarpc.OperationCreateUpload, requestScope{operation: nameCreateUpload})
 	if err != nil {
 		return "", err
 	}
@@ -18,18 +19,34 @@ func (g *Gateway) CreateUpload(input *object.Write, attributes object.Attributes
 		UploadID: fmt.Sprintf("%012x%016x%016x", runtime.GetWallTime().UnixMilli()&(1<<48-1), runtime.Random(), runtime.Random()),
 	}
 	write.Object.Attributes = attributes
-	write.Object.Creator.Fingerprint = computeFingerprint(input, attributes.Headers, []byte(attributes.Checksum.Algorithm))
+	// The fingerprint omits the conditions, as in format 1. The owner compares them with the upload's.
+	write.Object.Creator.Fingerprint = computeFingerprint(&object.Write{Name: input.Name}, attributes.Headers, []byte(attributes.Checksum.Algorithm))
 	outcome, err := g.commitWrite(write)
 	return outcome.UploadID, err
 }
 
-// CompleteUpload joins the listed parts into an object, if the conditions hold at that moment.
-func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, nameCompleteUpload, metadatarpc.OperationCompleteUpload)
+// UploadPart stores a part from a request body.
+func (g *Gateway) UploadPart(input *object.PartInput) (object.WriteResult, error) {
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPutPart, requestScope{operation: namePutPart, part: input.PartName})
+	if err == nil {
+		err = g.storeBody(write, input.Body, input.Size)
+	}
 	if err != nil {
 		return object.WriteResult{}, err
 	}
-	write.Details = &metadatarpc.WriteDetails{UploadID: input.UploadID, Parts: input.Parts}
+	write.Object.Creator.Fingerprint = computeBodyFingerprint(&input.Write, nil, write.Object.ETag, input.PartName)
+	outcome, err := g.commitWrite(write)
+	return outcome.Result, err
+}
+
+// CompleteUpload joins the listed parts into an object, if the conditions hold at that moment.
+func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResult, error) {
+	scope := requestScope{operation: nameCompleteUpload, part: object.PartName{UploadID: input.UploadID}}
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationCompleteUpload, scope)
+	if err != nil {
+		return object.WriteResult{}, err
+	}
+	write.Details.Parts = input.Parts
 	write.Object.Size, write.Object.Attributes.Checksum = input.ExpectedSize, input.ExpectedChecksum
 	write.Object.Creator.Fingerprint = computeFingerprint(&input.Write, nil, encodeCompletionContent(input))
 	outcome, err := g.commitWrite(write)
@@ -38,11 +55,10 @@ func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResul
 
 // AbortUpload removes an upload and its parts.
 func (g *Gateway) AbortUpload(input *object.Write, uploadID string) error {
-	write, err := g.beginWrite(input, nameAbortUpload, metadatarpc.OperationAbortUpload)
+	write, err := g.beginWrite(input, metadatarpc.OperationAbortUpload, requestScope{operation: nameAbortUpload, part: object.PartName{UploadID: uploadID}})
 	if err != nil {
 		return err
 	}
-	write.Details = &metadatarpc.WriteDetails{UploadID: uploadID}
 	write.Object.Creator.Fingerprint = computeFingerprint(input, nil, []byte(uploadID))
 	_, err = g.commitWrite(write)
 	return err

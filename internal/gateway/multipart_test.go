@@ -16,9 +16,8 @@ func (f *fixture) uploadParts(key string, contents ...string) *object.CompleteIn
 	require.NoError(f.t, err)
 	completion := &object.CompleteInput{Write: *newWrite(key, "", ifAbsent), UploadID: uploadID}
 	for position, content := range contents {
-		part := newPut(key, content, "", unconditional)
-		part.UploadID, part.PartNumber = uploadID, int32(position+1)
-		completion.Parts = append(completion.Parts, object.CompletedPart{Number: part.PartNumber, ETag: f.requirePut(part).ETag.String()})
+		part := newPart(key, content, "", uploadID, int32(position+1))
+		completion.Parts = append(completion.Parts, object.CompletedPart{Number: part.PartNumber, ETag: f.requireResult(f.UploadPart(part)).ETag.String()})
 	}
 	return completion
 }

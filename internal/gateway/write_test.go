@@ -157,16 +157,16 @@ func TestWriteRules(t *testing.T) {
 
 func TestCopyRetryConsultsOutcomeBeforeSource(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		newCopy := func(requestID string) *object.PutInput {
-			return &object.PutInput{Write: *newWrite("copy", requestID, ifAbsent), Source: &object.CopySource{Name: getName("source")}}
+		newCopy := func(requestID string) *object.CopyInput {
+			return &object.CopyInput{Write: *newWrite("copy", requestID, ifAbsent), Source: object.CopySource{Name: getName("source")}}
 		}
-		f.requirePutError(object.ErrNoSuchKey, newCopy("early"))
+		require.ErrorIs(t, getError(f.CopyObject(newCopy("early"))), object.ErrNoSuchKey)
 		source := f.requirePut(newPut("source", "content", "", ifAbsent))
-		f.requirePutError(object.ErrNoSuchKey, newCopy("early"))
-		copied := f.requirePut(newCopy("second"))
+		require.ErrorIs(t, getError(f.CopyObject(newCopy("early"))), object.ErrNoSuchKey)
+		copied := f.requireResult(f.CopyObject(newCopy("second")))
 		require.Equal(t, source.ETag, copied.ETag)
 		require.NoError(t, f.DeleteObject(newWrite("source", "", unconditional)))
-		require.Equal(t, copied, f.requirePut(newCopy("second")))
+		require.Equal(t, copied, f.requireResult(f.CopyObject(newCopy("second"))))
 		f.requireContent("copy", "content")
 	})
 }
@@ -177,7 +177,7 @@ func TestCopyOntoItselfKeepsPiecesAndResetsDate(t *testing.T) {
 		before := f.requireContent("key", "content")
 		f.Sleep(2 * time.Second)
 		headers := []object.Header{{Name: "x-amz-meta-a", Value: "b"}}
-		f.requirePut(&object.PutInput{Write: *newWrite("key", "", unconditional), Headers: headers, Source: &object.CopySource{Name: getName("key")}})
+		f.requireResult(f.CopyObject(&object.CopyInput{Write: *newWrite("key", "", unconditional), Headers: headers, Source: object.CopySource{Name: getName("key")}}))
 		after := f.requireContent("key", "content")
 		require.Equal(t, before.Pieces, after.Pieces)
 		require.Equal(t, headers, after.Attributes.Headers)

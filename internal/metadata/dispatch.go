@@ -57,7 +57,7 @@ func (c *inboundCall) dispatch() {
 	c.mapVersion = c.owner.Watcher.GetMap().Version
 	switch {
 	case c.owner.isOverloaded(request.Write != nil):
-		c.owner.counters.refused.Add(1)
+		c.owner.counters.overloaded.Add(1)
 		c.finishWithOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOverloaded}, nil)
 	case request.Write != nil:
 		c.dispatchWrite()
@@ -85,9 +85,7 @@ func (c *inboundCall) findKeyShard() (*shard, uint64) {
 }
 
 func (c *inboundCall) dispatchWrite() {
-	write := c.request.Write
-	if write.Operation < metadatarpc.OperationPut || write.Operation > metadatarpc.OperationAbortUpload ||
-		write.Operation > metadatarpc.OperationDelete && write.Details == nil {
+	if !isValidWrite(c.request.Write) {
 		c.respond(nil, errMalformedRequest)
 		return
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 )
@@ -12,11 +14,12 @@ import (
 // The first byte of an index key selects its range. Objects, parts and uploads
 // are adjacent, so that one scan covers them.
 const (
-	rangeCompletion = 'c' // Upload ID. Value: storedOutcome.
-	rangeObject     = 'o' // Bucket ID, key. Value: object.Object.
-	rangePart       = 'p' // Upload ID, part number. Value: metadatarpc.Entry.
-	rangeUpload     = 'q' // Bucket ID, escaped key, terminator, upload ID. Value: metadatarpc.Entry.
-	rangeOutcome    = 'r' // Request ID. Value: storedOutcome.
+	rangeCompletion    = 'c' // Upload ID. Value: storedOutcome.
+	rangeDisplacedETag = 'e' // Hash of bucket ID, key and ETag. Value: displacedETagValue.
+	rangeObject        = 'o' // Bucket ID, key. Value: object.Object.
+	rangePart          = 'p' // Upload ID, part number. Value: metadatarpc.Entry.
+	rangeUpload        = 'q' // Bucket ID, escaped key, terminator, upload ID. Value: metadatarpc.Entry.
+	rangeOutcome       = 'r' // Request ID. Value: storedOutcome.
 
 	bucketPrefixBytes = 5
 	// keyTerminator sorts before every escaped byte, so uploads sort by key first.
@@ -60,6 +63,12 @@ func getCompletionKey(uploadID string) []byte { return append([]byte{rangeComple
 
 func appendOutcomeKey(indexKey []byte, id object.RequestID) []byte {
 	return append(append(indexKey, rangeOutcome), id[:]...)
+}
+
+// appendDisplacedETagKey uses a 64-bit hash, since a collision only makes one ETag opaque.
+func appendDisplacedETagKey(indexKey []byte, bucket clustermap.BucketID, key string, tag object.ETag) []byte {
+	hash := xxh3.HashSeed(tag.Digest[:], clustermap.HashKey(bucket, key)+uint64(tag.Suffix))
+	return binary.BigEndian.AppendUint64(append(indexKey, rangeDisplacedETag), hash)
 }
 
 // getPrefixEnd returns the lowest key above all keys that start with prefix,

@@ -15,50 +15,85 @@ import (
 // maxPieceCount keeps the log record of a completed upload below backend.MaxValueBytes.
 const maxPieceCount = 1 << 17
 
-func (w *clientWrite) decideCreateUpload() metadatarpc.Outcome {
-	upload := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, Object: w.Object}
+func (w *clientWrite) decideCreateUpload() (metadatarpc.Outcome, error) {
+	upload := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, Object: w.Object, Conditions: w.Conditions}
 	w.stampVersion(&upload.Object)
 	w.stageValue(index.KindSet, getUploadKey(upload.Bucket, upload.Key, upload.UploadID), &upload)
-	return w.recordOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOK, UploadID: upload.UploadID})
+	return w.recordOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOK, UploadID: upload.UploadID}), nil
 }
 
-// decideUploadOperation decides the operations that name an existing upload.
-func (w *clientWrite) decideUploadOperation() (metadatarpc.Outcome, error) {
-	var upload metadatarpc.Entry
-	found, err := w.load(getUploadKey(w.bucket.ID, w.key, w.Details.UploadID), &upload)
+// replayCreateUpload compares the conditions of a retry, which its fingerprint does not
+// cover. Format 1 stored no conditions, so an upload that has none takes those of the retry.
+func (w *clientWrite) replayCreateUpload(recorded metadatarpc.Outcome) (metadatarpc.Outcome, error) {
+	upload, err := w.loadUpload(recorded.UploadID)
 	switch {
 	case err != nil:
 		return metadatarpc.Outcome{}, err
-	case !found && w.Operation == metadatarpc.OperationCompleteUpload:
-		return w.decideRepeatedCompletion()
-	case !found:
-		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
-	case w.Operation == metadatarpc.OperationPutPart:
-		return w.decidePutPart(), nil
+	case upload == nil || upload.Conditions == w.Conditions:
+	case upload.Conditions != object.Conditions{}:
+		return metadatarpc.Outcome{Status: metadatarpc.StatusRequestMismatch}, nil
+	default:
+		upload.Conditions = w.Conditions
+		w.stageValue(index.KindSet, getUploadKey(upload.Bucket, upload.Key, upload.UploadID), upload)
 	}
-	parts, err := w.loadParts(upload.UploadID)
-	if err != nil {
+	return recorded, nil
+}
+
+// loadUpload returns nil if the key has no such upload.
+func (w *clientWrite) loadUpload(uploadID string) (*metadatarpc.Entry, error) {
+	upload := new(metadatarpc.Entry)
+	if found, err := w.load(getUploadKey(w.bucket.ID, w.key, uploadID), upload); !found || err != nil {
+		return nil, err
+	}
+	return upload, nil
+}
+
+func (w *clientWrite) decidePutPart() (metadatarpc.Outcome, error) {
+	upload, err := w.loadUpload(w.Details.UploadID)
+	switch {
+	case err != nil:
 		return metadatarpc.Outcome{}, err
+	case upload == nil:
+		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
+	case !w.acceptsPieces(w.Object.Pieces):
+		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}, nil
 	}
-	if w.Operation == metadatarpc.OperationCompleteUpload {
-		return w.decideCompletion(&upload, parts), nil
+	part := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: upload.UploadID, PartNumber: w.Details.PartNumber, Object: w.Object}
+	w.stampVersion(&part.Object)
+	w.stageValue(index.KindSet, getPartKey(part.UploadID, part.PartNumber), &part)
+	return w.recordOutcome(getCreatorOutcome(&part.Object).Outcome), nil
+}
+
+// loadUploadWithParts returns a nil upload if the key has none with the request's upload ID.
+func (w *clientWrite) loadUploadWithParts() (upload *metadatarpc.Entry, parts []metadatarpc.Entry, err error) {
+	if upload, err = w.loadUpload(w.Details.UploadID); upload != nil {
+		parts, err = w.loadParts(upload.UploadID)
 	}
-	w.stageUploadRemoval(&upload, parts)
+	return upload, parts, err
+}
+
+func (w *clientWrite) decideAbortUpload() (metadatarpc.Outcome, error) {
+	upload, parts, err := w.loadUploadWithParts()
+	switch {
+	case err != nil:
+		return metadatarpc.Outcome{}, err
+	case upload == nil:
+		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
+	}
+	w.stageUploadRemoval(upload, parts)
 	return w.recordStatus(metadatarpc.StatusOK), nil
 }
 
-func (w *clientWrite) decidePutPart() metadatarpc.Outcome {
-	if !w.acceptsPieces(w.Object.Pieces) {
-		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}
+// decideCompleteUpload is one decision on the parts' current pointers.
+func (w *clientWrite) decideCompleteUpload() (metadatarpc.Outcome, error) {
+	upload, stored, err := w.loadUploadWithParts()
+	switch {
+	case err != nil:
+		return metadatarpc.Outcome{}, err
+	case upload == nil:
+		return w.decideRepeatedCompletion()
 	}
-	part := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, PartNumber: w.Details.PartNumber, Object: w.Object}
-	w.stampVersion(&part.Object)
-	w.stageValue(index.KindSet, getPartKey(part.UploadID, part.PartNumber), &part)
-	return w.recordOutcome(getCreatorOutcome(&part.Object).Outcome)
-}
-
-// decideCompletion is one decision on the parts' current pointers.
-func (w *clientWrite) decideCompletion(upload *metadatarpc.Entry, stored []metadatarpc.Entry) metadatarpc.Outcome {
+	w.uploadConditions = upload.Conditions
 	parts, status := selectParts(stored, w.Details.Parts)
 	var version object.Object
 	if status == metadatarpc.StatusOK {
@@ -68,12 +103,12 @@ func (w *clientWrite) decideCompletion(upload *metadatarpc.Entry, stored []metad
 		status = w.checkConditions()
 	}
 	if status != metadatarpc.StatusOK {
-		return w.recordStatus(status)
+		return w.recordStatus(status), nil
 	}
 	w.stageUploadRemoval(upload, stored)
-	outcome := w.stageVersion(version)
+	outcome, err := w.stageVersion(version)
 	w.stageValue(index.KindSetExpiring, getCompletionKey(upload.UploadID), &storedOutcome{Fingerprint: w.Object.Creator.Fingerprint, Outcome: outcome})
-	return outcome
+	return outcome, err
 }
 
 // decideRepeatedCompletion answers a client that repeats a successful Complete

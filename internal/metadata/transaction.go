@@ -41,6 +41,8 @@ type transaction struct {
 	record []byte
 	// keyScratch and valueScratch are valid until the next call that builds a key or value.
 	keyScratch, valueScratch []byte
+	// write is the storage of decideWrite.
+	write clientWrite
 }
 
 func (t *transaction) reset(clusterMap *clustermap.Map, values *prefetched) {

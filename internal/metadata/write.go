@@ -1,8 +1,6 @@
 package metadata
 
 import (
-	"strings"
-
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
@@ -17,33 +15,85 @@ type clientWrite struct {
 	key    string
 	// current is the key's version before the write, or nil.
 	current *object.Object
+	// uploadConditions is set while a completion is decided.
+	uploadConditions object.Conditions
+}
+
+// operationHandler describes how an owner decides one metadatarpc.Operation.
+type operationHandler struct {
+	// decide runs if the request has no outcome yet.
+	decide       func(*clientWrite) (metadatarpc.Outcome, error)
+	needsDetails bool
+}
+
+var operationHandlers = [...]operationHandler{
+	metadatarpc.OperationPut:            {decide: (*clientWrite).decidePut},
+	metadatarpc.OperationDelete:         {decide: (*clientWrite).decideDelete},
+	metadatarpc.OperationCopyInPlace:    {decide: (*clientWrite).decideCopyInPlace, needsDetails: true},
+	metadatarpc.OperationRewrite:        {decide: (*clientWrite).decideRewrite, needsDetails: true},
+	metadatarpc.OperationRecordStatus:   {decide: (*clientWrite).decideRecordStatus, needsDetails: true},
+	metadatarpc.OperationFindOutcome:    {decide: (*clientWrite).decideFindOutcome},
+	metadatarpc.OperationCreateUpload:   {decide: (*clientWrite).decideCreateUpload, needsDetails: true},
+	metadatarpc.OperationPutPart:        {decide: (*clientWrite).decidePutPart, needsDetails: true},
+	metadatarpc.OperationCompleteUpload: {decide: (*clientWrite).decideCompleteUpload, needsDetails: true},
+	metadatarpc.OperationAbortUpload:    {decide: (*clientWrite).decideAbortUpload, needsDetails: true},
+}
+
+func isValidWrite(write *metadatarpc.Write) bool {
+	if int(write.Operation) >= len(operationHandlers) {
+		return false
+	}
+	handler := operationHandlers[write.Operation]
+	return handler.decide != nil && (write.Details != nil || !handler.needsDetails)
+}
+
+// needsBucket reports whether request can be decided only in a bucket that exists.
+func needsBucket(request *metadatarpc.Request) bool {
+	operation := request.Write.Operation
+	return operation != metadatarpc.OperationFindOutcome && (operation != metadatarpc.OperationRecordStatus || request.Bucket != clustermap.NoBucket)
 }
 
 // decideWrite applies R15 and R16 to request, and then its operation.
 func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
-	write := clientWrite{transaction: t, Write: request.Write, bucket: findServableBucket(t.clusterMap, request.Bucket), key: request.Key}
-	if write.bucket == nil && (request.Bucket != clustermap.NoBucket || write.Operation != metadatarpc.OperationRefuse) {
+	// The shard's mutex protects t.write. A local value would escape to the heap through the handler.
+	write := &t.write
+	if outcome, err := write.begin(t, request); outcome.Status != metadatarpc.StatusUndecided {
+		return outcome, err
+	}
+	return operationHandlers[write.Operation].decide(write)
+}
+
+// begin loads the key's current version. It returns StatusUndecided if request
+// must be decided now, and otherwise its answer or an error.
+func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
+	*w = clientWrite{transaction: t, Write: request.Write, bucket: findServableBucket(t.clusterMap, request.Bucket), key: request.Key}
+	if w.bucket == nil && needsBucket(request) {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusBucketUnavailable}, nil
 	}
-	if write.Stamp.Add(t.shard.owner.options.RequestAgeLimit) < t.clusterMap.ClusterTime {
+	if w.Stamp.Add(t.shard.owner.options.RequestAgeLimit) < t.clusterMap.ClusterTime {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusStampExpired}, nil
 	}
 	var err error
-	if write.current, err = t.loadObject(request.Bucket, request.Key); err != nil {
+	if w.current, err = t.loadObject(request.Bucket, request.Key); err != nil {
 		return metadatarpc.Outcome{}, err
 	}
-	recorded, err := write.findRecordedOutcome()
-	if err != nil {
+	recorded, err := w.findRecordedOutcome()
+	switch {
+	case err != nil:
 		return metadatarpc.Outcome{}, err
+	case recorded == nil:
+		return metadatarpc.Outcome{Status: metadatarpc.StatusUndecided}, nil
+	case recorded.Fingerprint != w.Object.Creator.Fingerprint:
+		return metadatarpc.Outcome{Status: metadatarpc.StatusRequestMismatch}, nil
 	}
-	if recorded != nil {
+	outcome := recorded.Outcome
+	if w.Operation == metadatarpc.OperationCreateUpload && outcome.Status == metadatarpc.StatusOK {
+		outcome, err = w.replayCreateUpload(outcome)
+	}
+	if outcome.Status == recorded.Outcome.Status {
 		t.shard.owner.counters.replayed.Add(1)
-		if recorded.Fingerprint != write.Object.Creator.Fingerprint {
-			return metadatarpc.Outcome{Status: metadatarpc.StatusRequestMismatch}, nil
-		}
-		return recorded.Outcome, nil
 	}
-	return write.decideOperation()
+	return outcome, err
 }
 
 func findServableBucket(current *clustermap.Map, id clustermap.BucketID) *clustermap.Bucket {
@@ -100,24 +150,16 @@ func (w *clientWrite) findRecordedOutcome() (*storedOutcome, error) {
 		return &recorded, nil
 	}
 	w.keyScratch = appendOutcomeKey(w.keyScratch[:0], w.Object.Creator.ID)
-	return w.loadOutcome(w.keyScratch)
-}
-
-func (w *clientWrite) decideOperation() (metadatarpc.Outcome, error) {
-	switch w.Operation {
-	case metadatarpc.OperationPut:
-		return w.decidePut(), nil
-	case metadatarpc.OperationDelete:
-		return w.decideDelete(), nil
-	case metadatarpc.OperationCopyInPlace:
-		return w.decideCopyInPlace(), nil
-	case metadatarpc.OperationRefuse:
-		return w.recordStatus(w.Details.Refusal), nil
-	case metadatarpc.OperationCreateUpload:
-		return w.decideCreateUpload(), nil
-	default:
-		return w.decideUploadOperation()
+	recorded, err := w.loadOutcome(w.keyScratch)
+	if recorded != nil || err != nil || w.Details == nil || w.Details.Format1RequestID == (object.RequestID{}) {
+		return recorded, err
 	}
+	// Other parts and uploads share a format-1 ID, so only the fingerprint shows whose outcome this is.
+	w.keyScratch = appendOutcomeKey(w.keyScratch[:0], w.Details.Format1RequestID)
+	if recorded, err = w.loadOutcome(w.keyScratch); recorded != nil && recorded.Fingerprint != w.Object.Creator.Fingerprint {
+		recorded = nil
+	}
+	return recorded, err
 }
 
 // recordOutcome stages outcome for the request's retries, and returns it.
@@ -127,36 +169,40 @@ func (w *clientWrite) recordOutcome(outcome metadatarpc.Outcome) metadatarpc.Out
 }
 
 func (w *clientWrite) recordStatus(status metadatarpc.Status) metadatarpc.Outcome {
+	if w.isConditionRefusal(status) {
+		w.shard.owner.counters.refused.Add(1)
+	}
 	return w.recordOutcome(metadatarpc.Outcome{Status: status})
 }
 
-func (w *clientWrite) decidePut() metadatarpc.Outcome {
+func (w *clientWrite) decidePut() (metadatarpc.Outcome, error) {
 	if status := w.checkConditions(); status != metadatarpc.StatusOK {
-		return w.recordStatus(status)
+		return w.recordStatus(status), nil
 	}
 	if !w.acceptsPieces(w.Object.Pieces) {
-		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}
+		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}, nil
 	}
 	return w.stageVersion(w.Object)
 }
 
-func (w *clientWrite) decideDelete() metadatarpc.Outcome {
+func (w *clientWrite) decideDelete() (metadatarpc.Outcome, error) {
 	status := w.checkConditions()
 	if status == metadatarpc.StatusOK && w.current != nil {
 		w.stageRemoval(w.bucket.ID, w.key, w.current)
+		w.stageDisplacedETag()
 	}
-	return w.recordStatus(status)
+	return w.recordStatus(status), nil
 }
 
-func (w *clientWrite) decideCopyInPlace() metadatarpc.Outcome {
+func (w *clientWrite) decideCopyInPlace() (metadatarpc.Outcome, error) {
 	if w.current == nil {
-		return w.recordStatus(metadatarpc.StatusNoSuchKey)
+		return w.recordStatus(metadatarpc.StatusNoSuchKey), nil
 	}
 	if !w.Details.SourceConditions.AllowsCopy(w.current) {
-		return w.recordStatus(metadatarpc.StatusSourcePrecondition)
+		return w.recordStatus(metadatarpc.StatusSourcePrecondition), nil
 	}
 	if status := w.checkConditions(); status != metadatarpc.StatusOK {
-		return w.recordStatus(status)
+		return w.recordStatus(status), nil
 	}
 	version := *w.current
 	if !w.Details.KeepHeaders {
@@ -165,51 +211,18 @@ func (w *clientWrite) decideCopyInPlace() metadatarpc.Outcome {
 	return w.stageVersion(version)
 }
 
-// checkConditions evaluates the request's conditions and the bucket's write rules.
-func (w *clientWrite) checkConditions() metadatarpc.Status {
-	conditions := w.Conditions
-	switch {
-	case conditions.IfMatch != "" && w.current == nil:
-		return metadatarpc.StatusNoSuchKey
-	case conditions.IfMatch != "" && !w.current.ETag.Matches(conditions.IfMatch),
-		conditions.IfNoneMatch != "" && w.current != nil && w.current.ETag.Matches(conditions.IfNoneMatch):
-		return metadatarpc.StatusPreconditionFailed
+// decideRewrite keeps a copy of a key onto itself from undoing a write that followed its read.
+func (w *clientWrite) decideRewrite() (metadatarpc.Outcome, error) {
+	if w.current == nil || metadatarpc.GetVersionID(w.current) != w.Details.SourceVersion {
+		return metadatarpc.Outcome{Status: metadatarpc.StatusSourceChanged}, nil
 	}
-	administrativeDelete := w.Administrator && w.Operation == metadatarpc.OperationDelete
-	for _, rule := range w.bucket.WriteRules {
-		switch {
-		case !strings.HasPrefix(w.key, rule.Prefix):
-		case rule.Kind == clustermap.RuleCreateOnly && w.current != nil && !administrativeDelete:
-			return metadatarpc.StatusCreateOnly
-		case rule.Kind == clustermap.RuleConditionalOnly && !isGuarded(conditions):
-			return metadatarpc.StatusConditionRequired
-		}
-	}
-	return metadatarpc.StatusOK
+	return w.decidePut()
 }
 
-// isGuarded reports whether conditions name the state that a write expects.
-// "If-Match: *" and "If-None-Match: <etag>" pass against versions that the client has never seen.
-func isGuarded(conditions object.Conditions) bool {
-	return conditions.IfNoneMatch == "*" || conditions.IfMatch != "" && !strings.Contains(conditions.IfMatch, "*")
+func (w *clientWrite) decideRecordStatus() (metadatarpc.Outcome, error) {
+	return w.recordStatus(w.Details.Status), nil
 }
 
-// stageVersion makes version the key's current version.
-func (w *clientWrite) stageVersion(version object.Object) metadatarpc.Outcome {
-	w.stampVersion(&version)
-	if w.current != nil {
-		w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))
-		version.ModifiedAt = max(version.ModifiedAt, w.current.ModifiedAt)
-		if w.Conditions.IfMatch != "" && w.Conditions.IfMatch != "*" {
-			version.ETag = object.ChainETag(w.current.ETag, version.ETag)
-		}
-	}
-	w.stageValue(index.KindSet, w.getObjectKey(w.bucket.ID, w.key), &version)
-	return getCreatorOutcome(&version).Outcome
-}
-
-func (w *clientWrite) stampVersion(version *object.Object) {
-	version.Creator = w.Object.Creator
-	version.ModifiedAt = w.shard.owner.Endpoint.Runtime.GetWallTime().UnixMilli()
-	version.WrittenAt = max(w.Stamp, w.clusterMap.ClusterTime)
+func (*clientWrite) decideFindOutcome() (metadatarpc.Outcome, error) {
+	return metadatarpc.Outcome{Status: metadatarpc.StatusUndecided}, nil
 }

@@ -21,11 +21,12 @@ func (e ETag) appendText(text []byte) []byte {
 // String returns the tag without quotes.
 func (e ETag) String() string { return string(e.appendText(make([]byte, 0, 40))) }
 
-// ChainETag returns the tag of a version with content tag next that replaced
-// previous by If-Match. No tag repeats along a chain, even if the content does.
+// DeriveOpaqueETag returns a tag for a version with tag contentTag that request wrote over previous.
+// It depends on request, so it does not repeat even if previous and contentTag do.
 // The suffix is the part count, and is never 0, so that clients do not take the digest for an MD5.
-func ChainETag(previous, next ETag) ETag {
-	return ETag{Digest: md5.Sum(next.appendText(previous.appendText(make([]byte, 0, 80)))), Suffix: max(next.Suffix, 1)}
+func DeriveOpaqueETag(previous, contentTag ETag, request RequestID) ETag {
+	input := contentTag.appendText(previous.appendText(append(make([]byte, 0, 96), request[:]...)))
+	return ETag{Digest: md5.Sum(input), Suffix: max(contentTag.Suffix, 1)}
 }
 
 // Matches reports whether e is in list, the value of an If-Match or

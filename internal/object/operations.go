@@ -69,20 +69,46 @@ type Write struct {
 	Conditions Conditions
 }
 
-// PutInput writes an object, or a part if UploadID is set. Its content is Body, or else Source.
+// PutInput writes an object from a request body.
 type PutInput struct {
 	Write
+	Headers []Header
+	Body    Body
+	// Size is the declared length of Body.
+	Size int64
+}
+
+// CopyInput writes an object from the current version of Source.
+type CopyInput struct {
+	Write
+	Source  CopySource
+	Headers []Header
+	// KeepSourceHeaders selects the source's headers instead of Headers.
+	KeepSourceHeaders bool
+	// ChecksumAlgorithm, if set, is computed instead of the source's algorithm.
+	ChecksumAlgorithm string
+}
+
+// PartName identifies one part of a multipart upload.
+type PartName struct {
 	UploadID   string
 	PartNumber int32
-	Headers    []Header
-	Body       Body
+}
+
+// PartInput writes a part from a request body.
+type PartInput struct {
+	Write
+	PartName
+	Body Body
 	// Size is the declared length of Body.
-	Size   int64
-	Source *CopySource
-	// KeepSourceHeaders makes a copy use the source's headers instead of Headers.
-	KeepSourceHeaders bool
-	// ChecksumAlgorithm makes a copy compute this checksum instead of using the source's algorithm.
-	ChecksumAlgorithm string
+	Size int64
+}
+
+// PartCopyInput writes a part from the current version of Source.
+type PartCopyInput struct {
+	Write
+	PartName
+	Source CopySource
 }
 
 // CompleteInput finishes a multipart upload.

@@ -3,7 +3,6 @@ package simulation
 import (
 	"slices"
 	"time"
-
 )
 
 // The faults in this file hit the host of their target, with all of its nodes. They need Scenario.HostCount.

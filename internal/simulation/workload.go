@@ -221,7 +221,7 @@ func (c *client) sendCopy(key string) {
 	}
 	write, operation := c.newPut(key, body)
 	r := c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.PutObject(&object.PutInput{Write: write, Source: &object.CopySource{Name: source.Name}})
+		return gateway.Store.CopyObject(&object.CopyInput{Write: write, Source: object.CopySource{Name: source.Name}})
 	})
 	if isDefinite(c.sendUntilDefinite(r)) {
 		c.sendDelete(source.Key, false)
@@ -267,8 +267,7 @@ func (c *client) sendPart(key, uploadID string, body *payload) (isStored bool) {
 	write := object.Write{Caller: c.newCaller(), Name: getName(key)}
 	return c.expectResult("UploadPart", c.sendUnrecorded(func(gateway *role.Gateway) error {
 		input := body.newInput(write)
-		input.UploadID, input.PartNumber = uploadID, 1
-		_, err := gateway.Store.PutObject(input)
+		_, err := gateway.Store.UploadPart(&object.PartInput{Write: write, PartName: object.PartName{UploadID: uploadID, PartNumber: 1}, Body: input.Body, Size: input.Size})
 		return err
 	}), nil)
 }

@@ -84,7 +84,7 @@ func listOwnershipMutants() []mutant {
 		newMutant(13, "a process goes back to a lower map version", "cluster/mapstore/store.go",
 			"	if known == nil {\n", "	if true {\n"),
 		newMutant(13, "a stale map proves that a bucket is absent", "gateway/gateway.go",
-			"			return bucket.ID, nil\n		}\n", "			return bucket.ID, nil\n		}\n		return 0, object.ErrNoSuchBucket\n"),
+			"			return bucket, nil\n		}\n", "			return bucket, nil\n		}\n		return nil, object.ErrNoSuchBucket\n"),
 		newMutant(13, "a gateway reads maps only from the backend", "cluster/mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {"),
 		newMutant(13, "a gateway trusts an access key from a map of any age", "gateway/gateway.go", "if g.watcher.IsRecent() {", "if true {").
 			setTest("internal/simulation", "TestStaleGatewayAcceptsNoDeletedAccessKey"),
@@ -105,15 +105,15 @@ func listOutcomeMutants() []mutant {
 	return []mutant{
 		newMutant(15, "refusals are not recorded", "metadata/write.go",
 			"return w.recordOutcome(metadatarpc.Outcome{Status: status})", "if status != metadatarpc.StatusOK { return metadatarpc.Outcome{Status: status} }; return w.recordOutcome(metadatarpc.Outcome{Status: status})"),
-		newMutant(15, "fingerprints are not compared", "metadata/write.go", "if recorded.Fingerprint != write.Object.Creator.Fingerprint {", "if false {"),
+		newMutant(15, "fingerprints are not compared", "metadata/write.go", "case recorded.Fingerprint != w.Object.Creator.Fingerprint:", "case false:"),
 		newMutant(15, "a copy is refused before its outcome is consulted", "gateway/copy.go", "if !refused {", "if !refused || true {"),
-		newMutant(16, "an overwrite drops the displaced outcome", "metadata/write.go", "w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))", ""),
+		newMutant(16, "an overwrite drops the displaced outcome", "metadata/version.go", "w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))", ""),
 		newMutant(16, "outcomes expire at the next merge", "metadata/checkpoint.go", "shardIndex.Flush(latest.ClusterTime, throttle)", "shardIndex.Flush(latest.ClusterTime-1<<40, throttle)"),
 		newMutant(16, "an object's outcome has no slack for steps of cluster time", "metadata/checkpoint.go", " - o.options.RequestAgeLimit/16", "").
 			setTest("internal/gateway", "TestLatestRetryFindsItsOutcome"),
 		newMutant(16, "a bucket's outcome has no slack for steps of cluster time", "controller/changes.go", " - t.options.getMaxTimeAdvance()", "").
 			setTest("internal/controller", "TestLatestRetryOfABucketOperationNeverAppliesTwice"),
-		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "if write.Stamp.Add(", "if false && write.Stamp.Add("),
+		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "if w.Stamp.Add(", "if false && w.Stamp.Add("),
 		newMutant(16, "cluster time follows the wall clock", "controller/term.go",
 			"draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance()))", "max(draft.ClusterTime, clustermap.ClusterTime(t.runtime.GetWallTime().UnixMilli()-1_800_000_000_000))"),
 	}
@@ -121,9 +121,9 @@ func listOutcomeMutants() []mutant {
 
 func listDataMutants() []mutant {
 	return []mutant{
-		newMutant(17, "a gateway erases a body after an unknown outcome", "gateway/write.go",
-			"		reply, err := g.callOwner(write.name, &write.request)\n",
-			"		reply, err := g.callOwner(write.name, &write.request)\n		if err != nil { g.data.(interface{ Erase([]object.Piece) }).Erase(write.Object.Pieces) }\n").
+		newMutant(17, "a gateway erases a body after an unknown outcome", "gateway/commit.go",
+			"		reply, err := g.sendWrite(write)\n",
+			"		reply, err := g.sendWrite(write)\n		if err != nil { g.data.(interface{ Erase([]object.Piece) }).Erase(write.Object.Pieces) }\n").
 			addEdit("storage/extent/upload.go", "// copyPayloads releases source.", `func (c *Client) Erase(pieces []object.Piece) {
 	for _, piece := range pieces {
 		address := record.Address{Volume: piece.Volume, Extent: piece.Extent, Index: piece.Offset / record.PayloadSize}

@@ -135,5 +135,5 @@ func testMultipartChainedETags(t *testing.T, f *fixture) {
 		input.MetadataDirective, input.IfMatch = types.MetadataDirectiveReplace, &tags[len(tags)-1]
 	}))(t).CopyObjectResult.ETag)
 	require.Equal(t, "PreconditionFailed", getCode(f.putObject("key", nil, setIfMatch(tags[0]))))
-	require.Regexp(t, `-1"$`, f.requirePut("key", nil, setIfMatch(tags[len(tags)-1])))
+	require.Equal(t, formatETag(nil), f.requirePut("key", nil, setIfMatch(tags[len(tags)-1])))
 }

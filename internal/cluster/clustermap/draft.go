@@ -65,7 +65,8 @@ func (m *Map) IsDrained(name string) bool {
 func (d *Draft) CreateBucket(name string, createdAt int64) {
 	if d.FindBucketByName(name) == nil {
 		d.NextBucketID++
-		putSorted(&d.Buckets, d.base.Buckets, Bucket{ID: d.NextBucketID - 1, Name: name, CreatedAt: createdAt}, getBucketKey)
+		bucket := Bucket{ID: d.NextBucketID - 1, Name: name, CreatedAt: createdAt, Predecessors: d.ListDeletedBuckets(name), ETagHistoryStart: CompleteETagHistory}
+		putSorted(&d.Buckets, d.base.Buckets, bucket, getBucketKey)
 	}
 }
 
@@ -76,9 +77,10 @@ func (d *Draft) UpdateBucket(bucket Bucket) {
 	}
 }
 
-// RemoveBucket removes a condemned bucket.
+// RemoveBucket removes a condemned bucket, and records the outcome of its deletion.
 func (d *Draft) RemoveBucket(id BucketID) {
 	if bucket := d.FindBucket(id); bucket != nil && bucket.Condemned {
+		d.recordDeletion(bucket)
 		removeSorted(&d.Buckets, d.base.Buckets, id, getBucketKey)
 	}
 }

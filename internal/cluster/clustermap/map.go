@@ -154,6 +154,10 @@ type Bucket struct {
 	LifecycleRules []LifecycleRule
 	// PublicPrefixes lists the prefixes whose objects can be read without credentials.
 	PublicPrefixes []string `msg:",omitempty"`
+	// Predecessors caches Map.ListDeletedBuckets(Name).
+	Predecessors []BucketID `msg:",omitempty"`
+	// ETagHistoryStart is the time since which owners record displaced ETags (R28). It is 0 in a format-1 map.
+	ETagHistoryStart ClusterTime `msg:",omitempty"`
 }
 
 // Request identifies a change of configuration and its retries, and summarizes its parameters.
@@ -168,6 +172,9 @@ type Outcome struct {
 	DecidedAt ClusterTime
 	// ErrorCode is the rpc.Error code of a refusal, or empty for a success.
 	ErrorCode string
+	// DeletedBucketID and DeletedBucketName are set for a successful DeleteBucket.
+	DeletedBucketID   BucketID
+	DeletedBucketName string
 }
 
 // WriteRuleKind selects what a WriteRule forbids.

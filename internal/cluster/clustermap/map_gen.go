@@ -379,12 +379,20 @@ func (z *AccessKey) Msgsize() (s int) {
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.PublicPrefixes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Predecessors == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.ETagHistoryStart == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -438,6 +446,19 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0003 := range z.PublicPrefixes {
 				o = msgp.AppendString(o, z.PublicPrefixes[za0003])
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Predecessors"
+			o = append(o, 0xac, 0x50, 0x72, 0x65, 0x64, 0x65, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Predecessors)))
+			for za0004 := range z.Predecessors {
+				o = msgp.AppendUint32(o, uint32(z.Predecessors[za0004]))
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "ETagHistoryStart"
+			o = append(o, 0xb0, 0x45, 0x54, 0x61, 0x67, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x53, 0x74, 0x61, 0x72, 0x74)
+			o = msgp.AppendInt64(o, int64(z.ETagHistoryStart))
 		}
 	}
 	return
@@ -631,6 +652,43 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Predecessors":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessors")
+				return
+			}
+			if zb0009 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Predecessors) >= int(zb0009) {
+				z.Predecessors = (z.Predecessors)[:zb0009]
+			} else {
+				z.Predecessors = make([]BucketID, zb0009)
+			}
+			for za0004 := range z.Predecessors {
+				{
+					var zb0010 uint32
+					zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Predecessors", za0004)
+						return
+					}
+					z.Predecessors[za0004] = BucketID(zb0010)
+				}
+			}
+		case "ETagHistoryStart":
+			{
+				var zb0011 int64
+				zb0011, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ETagHistoryStart")
+					return
+				}
+				z.ETagHistoryStart = ClusterTime(zb0011)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -657,6 +715,7 @@ func (z *Bucket) Msgsize() (s int) {
 	for za0003 := range z.PublicPrefixes {
 		s += msgp.StringPrefixSize + len(z.PublicPrefixes[za0003])
 	}
+	s += 13 + msgp.ArrayHeaderSize + (len(z.Predecessors) * (msgp.Uint32Size)) + 17 + msgp.Int64Size
 	return
 }
 
@@ -2624,14 +2683,16 @@ func (z *Node) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Request.ID)
 	o = msgp.AppendUint64(o, z.Request.Fingerprint)
 	o = msgp.AppendInt64(o, int64(z.DecidedAt))
 	o = msgp.AppendString(o, z.ErrorCode)
+	o = msgp.AppendUint32(o, uint32(z.DeletedBucketID))
+	o = msgp.AppendString(o, z.DeletedBucketName)
 	return
 }
 
@@ -2698,6 +2759,26 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedBucketID")
+				return
+			}
+			z.DeletedBucketID = BucketID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DeletedBucketName, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedBucketName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2712,7 +2793,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Request.ID) + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ErrorCode)
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Request.ID) + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ErrorCode) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.DeletedBucketName)
 	return
 }
 

@@ -78,7 +78,7 @@ func (m *memoryStore) FindAccessKey(id string) (key *clustermap.AccessKey, err e
 }
 
 func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, error) {
-	if err := m.recordWrite("put", &input.Write); err != nil || input.Body == nil {
+	if err := m.recordWrite("put", &input.Write); err != nil {
 		return object.WriteResult{}, err
 	}
 	content, err := io.ReadAll(input.Body)
@@ -89,6 +89,18 @@ func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, err
 	version.ETag.Digest, version.Attributes.Checksum = input.Body.GetDigests()
 	m.runLocked(func() { m.versions[input.Name], m.contents[input.Name] = version, content })
 	return object.WriteResult{ETag: version.ETag, Checksum: version.Attributes.Checksum}, nil
+}
+
+func (m *memoryStore) CopyObject(input *object.CopyInput) (object.WriteResult, error) {
+	return object.WriteResult{}, m.recordWrite("put", &input.Write)
+}
+
+func (m *memoryStore) UploadPart(input *object.PartInput) (object.WriteResult, error) {
+	return m.PutObject(&object.PutInput{Write: input.Write, Body: input.Body, Size: input.Size})
+}
+
+func (m *memoryStore) UploadPartCopy(input *object.PartCopyInput) (object.WriteResult, error) {
+	return object.WriteResult{}, m.recordWrite("put", &input.Write)
 }
 
 func (m *memoryStore) HeadObject(name object.Name) (version *object.Object, err error) {

@@ -30,7 +30,7 @@ type completedPart struct {
 	Checksums  []unknownElement `xml:",any"`
 }
 
-// parseUploadID never returns an empty ID, which the Store would take for a write of the object itself.
+// parseUploadID never returns an empty ID.
 func (r *request) parseUploadID() (string, error) {
 	id, _, _ := strings.Cut(r.getParameter("uploadId"), conditionSeparator)
 	if id == "" || len(id) > maxUploadIDBytes {
@@ -39,15 +39,7 @@ func (r *request) parseUploadID() (string, error) {
 	return id, nil
 }
 
-// encodeUploadConditions returns the suffix of an upload ID that carries the
-// conditions of CreateMultipartUpload, where minio-go sends them, to the completion.
-func encodeUploadConditions(conditions object.Conditions) string {
-	if conditions == (object.Conditions{}) {
-		return ""
-	}
-	return conditionSeparator + base64.RawURLEncoding.EncodeToString([]byte(conditions.IfMatch+"\n"+conditions.IfNoneMatch))
-}
-
+// applyUploadConditions applies the conditions of CreateMultipartUpload, which format 1 kept in a suffix of the upload ID.
 func (r *request) applyUploadConditions(conditions *object.Conditions) error {
 	_, suffix, hasConditions := strings.Cut(r.getParameter("uploadId"), conditionSeparator)
 	if !hasConditions {
@@ -84,7 +76,7 @@ func (r *request) createUpload() error {
 	if err != nil {
 		return err
 	}
-	uploadID, err := r.server.store.CreateUpload(&object.Write{Caller: r.getCaller(), Name: r.name}, object.Attributes{Headers: headers, Checksum: requested})
+	uploadID, err := r.server.store.CreateUpload(new(r.getWrite()), object.Attributes{Headers: headers, Checksum: requested})
 	if err != nil {
 		return err
 	}
@@ -95,7 +87,7 @@ func (r *request) createUpload() error {
 	body := r.response.startDocument("InitiateMultipartUploadResult")
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)
-	body.addText("UploadId", uploadID+encodeUploadConditions(r.getWrite().Conditions))
+	body.addText("UploadId", uploadID)
 	body.closeElement("InitiateMultipartUploadResult")
 	return nil
 }
@@ -116,30 +108,40 @@ func (r *request) parseUploadChecksum() (object.Checksum, error) {
 	}
 }
 
-func (r *request) preparePartInput() (err error) {
-	r.putInput.Write = r.getWrite()
-	if r.putInput.PartNumber, err = r.parsePartNumber(); err != nil {
-		return err
+func (r *request) parsePartName() (part object.PartName, err error) {
+	if part.PartNumber, err = r.parsePartNumber(); err == nil {
+		part.UploadID, err = r.parseUploadID()
 	}
-	r.putInput.UploadID, err = r.parseUploadID()
-	return err
+	return part, err
 }
 
 func (r *request) uploadPart() error {
-	if err := r.preparePartInput(); err != nil {
+	part, err := r.parsePartName()
+	if err != nil {
 		return err
 	}
-	return r.storeBody()
+	return r.storeBody(func(body object.Body, size int64) (object.WriteResult, error) {
+		return r.server.store.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: size})
+	})
 }
 
-func (r *request) copyPart() (err error) {
-	if err := r.preparePartInput(); err != nil {
+func (r *request) copyPart() error {
+	part, err := r.parsePartName()
+	if err != nil {
 		return err
 	}
-	if r.putInput.Source, err = r.parseCopySource(); err != nil {
+	source, err := r.parseCopySource()
+	if err == nil {
+		err = r.reserveMemory(maxReadBufferBytes)
+	}
+	if err != nil {
 		return err
 	}
-	return r.storeCopy("CopyPartResult")
+	result, err := r.server.store.UploadPartCopy(&object.PartCopyInput{Write: r.getWrite(), PartName: part, Source: *source})
+	if err == nil {
+		r.addCopyResult("CopyPartResult", result)
+	}
+	return err
 }
 
 func (r *request) abortUpload() error {

@@ -104,10 +104,9 @@ func TestRequestIDPrefersIdempotencyKey(t *testing.T) {
 	require.Equal(t, "explicit", f.store.getLastWrite().IdempotencyKey)
 }
 
-func TestUploadIDCarriesInitialCondition(t *testing.T) {
+func TestFormat1UploadIDCarriesInitialCondition(t *testing.T) {
 	f := startFixture(t)
-	_, uploadID, _ := strings.Cut(f.sendSigned("POST", "/bucket/key?uploads", "", "If-None-Match: *").body, "<UploadId>")
-	uploadID, _, _ = strings.Cut(uploadID, "<")
+	const uploadID = "upload.Cio" // "\n*" in base64: If-None-Match: *.
 	const parts = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber></Part></CompleteMultipartUpload>"
 	f.sendSigned("POST", "/bucket/key?uploadId="+uploadID, parts).requireStatus(t, 200, "")
 	require.Equal(t, object.Conditions{IfNoneMatch: "*"}, f.store.getLastWrite().Conditions)

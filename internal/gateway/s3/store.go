@@ -22,8 +22,8 @@ type Store interface {
 	// SetLifecycleRules replaces the bucket's rules. An empty list removes them.
 	SetLifecycleRules(caller object.Caller, bucket string, rules []clustermap.LifecycleRule) error
 
-	// PutObject serves PutObject, CopyObject, UploadPart and UploadPartCopy.
 	PutObject(input *object.PutInput) (object.WriteResult, error)
+	CopyObject(input *object.CopyInput) (object.WriteResult, error)
 	DeleteObject(input *object.Write) error
 	// HeadObject returns the current version of name.
 	HeadObject(name object.Name) (*object.Object, error)
@@ -35,6 +35,8 @@ type Store interface {
 	ListEntries(input *object.ListInput) (entries []object.ListEntry, truncated bool, err error)
 
 	CreateUpload(input *object.Write, attributes object.Attributes) (uploadID string, err error)
+	UploadPart(input *object.PartInput) (object.WriteResult, error)
+	UploadPartCopy(input *object.PartCopyInput) (object.WriteResult, error)
 	CompleteUpload(input *object.CompleteInput) (object.WriteResult, error)
 	AbortUpload(input *object.Write, uploadID string) error
 	ListParts(name object.Name, uploadID string, afterNumber int32, limit int) (upload *object.Upload, parts []object.Part, truncated bool, err error)

@@ -18,11 +18,14 @@ func (r *request) putObject() (err error) {
 	if r.putInput.Headers, err = r.collectStoredHeaders(); err != nil {
 		return err
 	}
-	return r.storeBody()
+	return r.storeBody(func(body object.Body, size int64) (object.WriteResult, error) {
+		r.putInput.Body, r.putInput.Size = body, size
+		return r.server.store.PutObject(&r.putInput)
+	})
 }
 
-// storeBody writes the request's body as the object or part that putInput describes.
-func (r *request) storeBody() error {
+// storeBody passes the request's body to store, which writes it as an object or a part.
+func (r *request) storeBody(store func(body object.Body, size int64) (object.WriteResult, error)) error {
 	body, err := r.openPayload(true)
 	switch {
 	case err != nil:
@@ -32,8 +35,7 @@ func (r *request) storeBody() error {
 	case body.size > object.MaxPutBytes:
 		return errTooLarge
 	}
-	r.putInput.Body, r.putInput.Size = body, body.size
-	result, err := r.server.store.PutObject(&r.putInput)
+	result, err := store(body, body.size)
 	r.server.counters.receivedBytes.Add(uint64(body.readCount))
 	if body.err != nil && !errors.Is(body.err, io.EOF) {
 		return body.err
@@ -47,11 +49,11 @@ func (r *request) storeBody() error {
 }
 
 func (r *request) copyObject() (err error) {
-	input := &r.putInput
-	input.Write = r.getWrite()
-	if input.Source, err = r.parseCopySource(); err != nil {
+	source, err := r.parseCopySource()
+	if err != nil {
 		return err
 	}
+	input := &object.CopyInput{Write: r.getWrite(), Source: *source}
 	if input.ChecksumAlgorithm, err = r.parseChecksumAlgorithm(); err != nil {
 		return err
 	}
@@ -68,27 +70,26 @@ func (r *request) copyObject() (err error) {
 	if input.Source.Name == r.name && input.KeepSourceHeaders && input.ChecksumAlgorithm == "" && !r.hasField(fieldStorageClass) {
 		return newRequestError("A copy of an object onto itself must change something. Set x-amz-metadata-directive to REPLACE.")
 	}
-	return r.storeCopy("CopyObjectResult")
-}
-
-// storeCopy executes the copy that putInput describes, and responds with a document named root.
-func (r *request) storeCopy(root string) error {
-	// The source's size is unknown here, and a copy onto itself reads no content.
-	if r.putInput.Source.Name != r.name || r.putInput.UploadID != "" {
+	// The source's size is unknown here. A copy onto itself reads content only to compute a checksum.
+	if source.Name != r.name || input.ChecksumAlgorithm != "" {
 		if err := r.reserveMemory(maxReadBufferBytes); err != nil {
 			return err
 		}
 	}
-	result, err := r.server.store.PutObject(&r.putInput)
-	if err != nil {
-		return err
+	result, err := r.server.store.CopyObject(input)
+	if err == nil {
+		r.addCopyResult("CopyObjectResult", result)
 	}
+	return err
+}
+
+// addCopyResult responds with a document named root.
+func (r *request) addCopyResult(root string, result object.WriteResult) {
 	body := r.response.startDocument(root)
 	body.addTime("LastModified", result.ModifiedAt)
 	body.addETag(result.ETag)
 	body.addChecksum(result.Checksum, result.ETag.Suffix)
 	body.closeElement(root)
-	return nil
 }
 
 // parseCopySource also checks that the access key may read the source.

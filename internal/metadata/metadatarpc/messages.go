@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Reply Write WriteDetails Outcome Lookup List PartList Scan Entry Page RelayRequest
+//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page RelayRequest
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.ShardID with:uint16
@@ -52,7 +52,12 @@ const (
 	OperationPut Operation = iota + 1
 	OperationDelete
 	OperationCopyInPlace // Replaces the headers and dates of the current version.
-	OperationRefuse      // Records Details.Refusal, unless the request already has an outcome. It accepts clustermap.NoBucket.
+	OperationRewrite     // Stores Object, a copy of the current version, if that is still Details.SourceVersion.
+	// OperationRecordStatus records Details.Status, which the gateway has determined,
+	// unless the request already has an outcome. It accepts clustermap.NoBucket.
+	OperationRecordStatus
+	// OperationFindOutcome returns the request's outcome, or StatusUndecided. It accepts a deleted bucket.
+	OperationFindOutcome
 	OperationCreateUpload
 	OperationPutPart
 	OperationCompleteUpload
@@ -68,7 +73,7 @@ type Write struct {
 	Conditions    object.Conditions
 	// Object is the content to store. Its Creator identifies the request for every operation.
 	Object object.Object
-	// Details is nil for OperationPut and OperationDelete.
+	// Details is set for the operations that read it.
 	Details *WriteDetails
 }
 
@@ -79,7 +84,21 @@ type WriteDetails struct {
 	Parts            []object.CompletedPart
 	SourceConditions object.ReadConditions
 	KeepHeaders      bool
-	Refusal          Status
+	SourceVersion    VersionID
+	Status           Status
+	// Format1RequestID is the ID under which format 1, whose scopes had no upload and part number, recorded the request.
+	Format1RequestID object.RequestID
+}
+
+// VersionID distinguishes a version from the other versions of its key. A relocation keeps it.
+type VersionID struct {
+	Creator object.Request
+	ETag    object.ETag
+}
+
+// GetVersionID returns the VersionID of version.
+func GetVersionID(version *object.Object) VersionID {
+	return VersionID{Creator: version.Creator, ETag: version.ETag}
 }
 
 // Outcome is the answer to a Write. It is stored with the decision, and repeated for retries (R15).
@@ -135,6 +154,8 @@ type Entry struct {
 	PartNumber int32
 	// Object has only ModifiedAt, WrittenAt and Attributes for an upload.
 	Object object.Object
+	// Conditions holds those of an upload's creation, which apply to its completion.
+	Conditions object.Conditions
 }
 
 // RelayRequest asks a metadata server to pass Request to Owner.
@@ -151,7 +172,9 @@ type Statistics struct {
 	FenceCount    uint64
 	WriteCount    uint64
 	ReadCount     uint64
+	// RefusedCount counts the writes that a precondition or a write rule refused.
 	RefusedCount  uint64
+	OverloadCount uint64
 	ReplayedCount uint64
 	RelayedCount  uint64
 	// BatchCount, LogBytes and FenceCheckCount start with the incarnation.

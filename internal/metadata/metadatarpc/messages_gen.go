@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Bucket))
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendString(o, z.UploadID)
@@ -26,6 +26,11 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Object.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Object")
+		return
+	}
+	o, err = z.Conditions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Conditions")
 		return
 	}
 	return
@@ -84,6 +89,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Conditions.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Conditions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -98,7 +111,7 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int32Size + z.Object.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int32Size + z.Object.Msgsize() + z.Conditions.Msgsize()
 	return
 }
 
@@ -1264,9 +1277,9 @@ func (z *Scan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
+	// map header, size 19
 	// string "Incarnation"
-	o = append(o, 0xde, 0x0, 0x12, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x13, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1286,6 +1299,9 @@ func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RefusedCount"
 	o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.RefusedCount)
+	// string "OverloadCount"
+	o = append(o, 0xad, 0x4f, 0x76, 0x65, 0x72, 0x6c, 0x6f, 0x61, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.OverloadCount)
 	// string "ReplayedCount"
 	o = append(o, 0xad, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x79, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.ReplayedCount)
@@ -1400,6 +1416,12 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.RefusedCount, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RefusedCount")
+				return
+			}
+		case "OverloadCount":
+			z.OverloadCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OverloadCount")
 				return
 			}
 		case "ReplayedCount":
@@ -1538,7 +1560,7 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Statistics) Msgsize() (s int) {
-	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 14 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.HotKeys {
 		s += 1 + 7 + msgp.Uint32Size + 4 + msgp.StringPrefixSize + len(z.HotKeys[za0001].Key) + 18 + msgp.Float64Size
 	}
@@ -1570,6 +1592,67 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Status) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VersionID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Creator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Creator")
+		return
+	}
+	o, err = z.ETag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ETag")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VersionID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Creator.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Creator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ETag.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VersionID) Msgsize() (s int) {
+	s = 1 + z.Creator.Msgsize() + z.ETag.Msgsize()
 	return
 }
 
@@ -1705,8 +1788,8 @@ func (z *Write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.PartNumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -1723,7 +1806,24 @@ func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.KeepHeaders)
-	o = msgp.AppendUint8(o, uint8(z.Refusal))
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.SourceVersion.Creator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SourceVersion", "Creator")
+		return
+	}
+	o, err = z.SourceVersion.ETag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SourceVersion", "ETag")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	o, err = z.Format1RequestID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Format1RequestID")
+		return
+	}
 	return
 }
 
@@ -1793,14 +1893,56 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceVersion")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = z.SourceVersion.Creator.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Refusal")
+				err = msgp.WrapError(err, "SourceVersion", "Creator")
 				return
 			}
-			z.Refusal = Status(zb0003)
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			bts, err = z.SourceVersion.ETag.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SourceVersion", "ETag")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Format1RequestID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Format1RequestID")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1823,6 +1965,6 @@ func (z *WriteDetails) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += z.SourceConditions.Msgsize() + msgp.BoolSize + msgp.Uint8Size
+	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize()
 	return
 }

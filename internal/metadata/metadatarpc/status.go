@@ -50,6 +50,10 @@ const (
 	StatusVolumeRejected
 	// StatusStampExpired means that the request is too old for its outcome to be known (R16).
 	StatusStampExpired
+	// StatusSourceChanged means that the version that an OperationRewrite copied is no longer current.
+	StatusSourceChanged
+	// StatusUndecided means that the request has no outcome yet.
+	StatusUndecided
 )
 
 var refusalErrors = [...]error{

@@ -122,8 +122,7 @@ func computeETag(body []byte) string {
 	return hex.EncodeToString(digest[:])
 }
 
-// isReplacementETag reports whether etag is valid for a body with MD5 bodyETag that replaced
-// previousETag by If-Match: S3 answers with the MD5, and Tenure chains it to previousETag.
-func isReplacementETag(etag, previousETag, bodyETag string) bool {
-	return etag == bodyETag || etag == computeETag([]byte(previousETag+bodyETag))+"-1"
+// isOpaqueETag reports whether etag has the form that Tenure gives a replace whose MD5 was recently the key's ETag.
+func isOpaqueETag(etag string) bool {
+	return len(etag) == 2*md5.Size+2 && strings.HasSuffix(etag, "-1")
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync"
 
 	"tenure/internal/tools/s3client"
@@ -66,8 +65,8 @@ func (s manifestSource) parseVersion(index uint64, response *s3client.Response, 
 	}
 	counter := binary.BigEndian.Uint64(response.Body)
 	*scratch = s.fillBody(*scratch, index, counter, binary.BigEndian.Uint64(response.Body[8:]))
-	// A chained ETag depends on the previous version, so only its writer can check it.
-	if !bytes.Equal(*scratch, response.Body) || !strings.HasSuffix(response.ETag, "-1") && response.ETag != computeETag(response.Body) {
+	// An opaque ETag cannot be computed from the body.
+	if !bytes.Equal(*scratch, response.Body) || !isOpaqueETag(response.ETag) && response.ETag != computeETag(response.Body) {
 		return manifestVersion{}, fmt.Errorf("GET of manifest %q returned a body or ETag %q that was never written", s.getKey(index), response.ETag)
 	}
 	return manifestVersion{counter: counter, etag: response.ETag}, nil

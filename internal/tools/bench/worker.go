@@ -130,7 +130,7 @@ func (w *worker) checkPut(request *s3client.Request) error {
 		return fmt.Errorf("PUT of key %q returned status %d, although its precondition held", request.Key, w.response.Status)
 	}
 	bodyETag := computeETag(request.Body)
-	if w.response.ETag != bodyETag && (request.IfMatch == "" || !isReplacementETag(w.response.ETag, request.IfMatch, bodyETag)) {
+	if w.response.ETag != bodyETag && (request.IfMatch == "" || !isOpaqueETag(w.response.ETag)) {
 		return fmt.Errorf("PUT of key %q returned ETag %q for a body with MD5 %s", request.Key, w.response.ETag, bodyETag)
 	}
 	return nil

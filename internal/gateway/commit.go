@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// maxUploadAttempts limits how often a body is moved because its volume was condemned before the commit.
+	maxUploadAttempts = 3
+	// outcomeQueryConcurrency limits the deleted buckets that one request consults at a time.
+	outcomeQueryConcurrency = 32
+)
+
+// pendingWrite is a write and its envelope, in one allocation.
+type pendingWrite struct {
+	metadatarpc.Write
+	name object.Name
+	// request.Bucket is the ID that name.Bucket last resolved to.
+	request metadatarpc.Request
+	// deletedBuckets lists the earlier IDs of name.Bucket in which an attempt of this request may have been decided.
+	deletedBuckets []clustermap.BucketID
+}
+
+// beginWrite stamps a request with its ID and the cluster time of its arrival (R16).
+func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operation, scope requestScope) (*pendingWrite, error) {
+	write := &pendingWrite{name: input.Name, Write: metadatarpc.Write{Operation: operation, Administrator: input.Administrator, Conditions: input.Conditions}}
+	write.request.Key, write.request.Write = input.Key, &write.Write
+	write.Object.Creator.ID = g.deriveRequestID(input, scope)
+	if scope.part.UploadID != "" {
+		write.Details = &metadatarpc.WriteDetails{
+			UploadID: scope.part.UploadID, PartNumber: scope.part.PartNumber, Format1RequestID: g.deriveRequestID(input, requestScope{operation: scope.operation}),
+		}
+	}
+	bucket, err := g.resolveBucket(input.Bucket)
+	mayBeRetry := input.IdempotencyKey != ""
+	if err != nil && (!mayBeRetry || !errors.Is(err, object.ErrNoSuchBucket)) {
+		return nil, err
+	}
+	write.Stamp = g.watcher.GetMap().ClusterTime
+	if bucket == nil {
+		// Only a retry goes on, to compare its fingerprint.
+		g.rebindWrite(write, clustermap.NoBucket)
+		if reply, queryErr := g.findEarlierOutcome(write); reply == nil {
+			return nil, cmp.Or(queryErr, err)
+		}
+	} else if write.request.Bucket = bucket.ID; mayBeRetry {
+		write.deletedBuckets = bucket.Predecessors
+	}
+	return write, nil
+}
+
+// commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
+func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) {
+	for attempt := 1; ; attempt++ {
+		reply, err := g.sendWrite(write)
+		if err != nil {
+			return metadatarpc.Outcome{}, err
+		}
+		if reply.Status == metadatarpc.StatusStampExpired {
+			g.watcher.RequestRefresh()
+		}
+		if reply.Status != metadatarpc.StatusVolumeRejected || attempt == maxUploadAttempts {
+			return reply.Outcome, reply.Status.GetError()
+		}
+		if err := g.movePieces(write, reply.MapVersion); err != nil {
+			return metadatarpc.Outcome{}, fmt.Errorf("%w: move the body out of a condemned volume: %w", object.ErrUnavailable, err)
+		}
+	}
+}
+
+// sendWrite returns the outcome that a deleted bucket of the same name holds for write (R15), or else the reply of its key's owner.
+func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err error) {
+	err = g.runInBucket(write.name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
+		if bucket != write.request.Bucket {
+			g.rebindWrite(write, bucket)
+		}
+		if reply, err = g.findEarlierOutcome(write); reply == nil && err == nil {
+			reply, err = g.router.Call(g.watcher.GetMap().GetShardID(bucket, write.name.Key), &write.request, deadline)
+		}
+		return err == nil && reply.Status != metadatarpc.StatusBucketUnavailable, err
+	})
+	if errors.Is(err, object.ErrNoSuchBucket) {
+		g.rebindWrite(write, clustermap.NoBucket)
+		earlier, queryErr := g.findEarlierOutcome(write)
+		if earlier == nil {
+			return nil, cmp.Or(queryErr, err)
+		}
+		return earlier, nil
+	}
+	return reply, err
+}
+
+// rebindWrite directs write to bucket, after the bucket that it was directed to has been deleted.
+func (g *Gateway) rebindWrite(write *pendingWrite, bucket clustermap.BucketID) {
+	ids := slices.Concat(write.deletedBuckets, g.watcher.GetMap().ListDeletedBuckets(write.name.Bucket), []clustermap.BucketID{write.request.Bucket})
+	ids = slices.DeleteFunc(ids, func(id clustermap.BucketID) bool { return id == clustermap.NoBucket || id == bucket })
+	slices.Sort(ids)
+	write.deletedBuckets, write.request.Bucket = slices.Compact(ids), bucket
+}
+
+// findEarlierOutcome returns nil if none of write.deletedBuckets holds an outcome of write.
+// A deleted bucket accepts no decision, so that answer stays true.
+func (g *Gateway) findEarlierOutcome(write *pendingWrite) (*metadatarpc.Reply, error) {
+	if len(write.deletedBuckets) == 0 {
+		return nil, nil
+	}
+	query := metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Details: write.Details}
+	query.Object.Creator = write.Object.Creator
+	runtime, replies := g.endpoint.Runtime, make([]*metadatarpc.Reply, len(write.deletedBuckets))
+	deadline := runtime.Now() + g.options.HoldTimeout
+	err := sched.RunParallel(runtime, len(replies), outcomeQueryConcurrency, func(index int) (err error) {
+		request := &metadatarpc.Request{Bucket: write.deletedBuckets[index], Key: write.name.Key, Write: &query}
+		replies[index], err = g.router.Call(g.watcher.GetMap().GetShardID(request.Bucket, request.Key), request, deadline)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, reply := range replies {
+		if reply.Status != metadatarpc.StatusUndecided {
+			return reply, nil
+		}
+	}
+	return nil, nil
+}
+
+// movePieces uploads the body again from its first copy, since the client's stream is consumed (R19).
+func (g *Gateway) movePieces(write *pendingWrite, ownerVersion clustermap.Version) error {
+	g.watcher.WaitForVersion(ownerVersion, g.options.HoldTimeout)
+	reader, err := g.data.Open(write.Object.Pieces, 0, write.Object.Size)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	pieces, err := g.data.Write(reader, write.Object.Size, selectVolumeClass(write.Conditions))
+	if err == nil {
+		write.Object.Pieces = pieces
+	}
+	return err
+}

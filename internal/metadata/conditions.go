@@ -1,0 +1,58 @@
+package metadata
+
+import (
+	"strings"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+)
+
+// checkConditions evaluates the conditions of the request and of its upload, and then the bucket's write rules.
+func (w *clientWrite) checkConditions() metadatarpc.Status {
+	for _, conditions := range [...]object.Conditions{w.Conditions, w.uploadConditions} {
+		if status := evaluateConditions(conditions, w.current); status != metadatarpc.StatusOK {
+			return status
+		}
+	}
+	administrativeDelete := w.Administrator && w.Operation == metadatarpc.OperationDelete
+	for _, rule := range w.bucket.WriteRules {
+		switch {
+		case !strings.HasPrefix(w.key, rule.Prefix):
+		case rule.Kind == clustermap.RuleCreateOnly && w.current != nil && !administrativeDelete:
+			return metadatarpc.StatusCreateOnly
+		case rule.Kind == clustermap.RuleConditionalOnly && !isGuarded(w.Conditions) && !isGuarded(w.uploadConditions):
+			return metadatarpc.StatusConditionRequired
+		}
+	}
+	return metadatarpc.StatusOK
+}
+
+// evaluateConditions takes a nil current for an absent key.
+func evaluateConditions(conditions object.Conditions, current *object.Object) metadatarpc.Status {
+	switch {
+	case conditions.IfMatch != "" && current == nil:
+		return metadatarpc.StatusNoSuchKey
+	case conditions.IfMatch != "" && !current.ETag.Matches(conditions.IfMatch),
+		conditions.IfNoneMatch != "" && current != nil && current.ETag.Matches(conditions.IfNoneMatch):
+		return metadatarpc.StatusPreconditionFailed
+	}
+	return metadatarpc.StatusOK
+}
+
+// isGuarded reports whether conditions name the state that a write expects.
+// "If-Match: *" and "If-None-Match: <etag>" pass against versions that the client has never seen.
+func isGuarded(conditions object.Conditions) bool {
+	return conditions.IfNoneMatch == "*" || conditions.IfMatch != "" && !strings.Contains(conditions.IfMatch, "*")
+}
+
+// isConditionRefusal reports whether a precondition or a write rule caused status.
+func (w *clientWrite) isConditionRefusal(status metadatarpc.Status) bool {
+	switch status {
+	case metadatarpc.StatusPreconditionFailed, metadatarpc.StatusSourcePrecondition, metadatarpc.StatusCreateOnly, metadatarpc.StatusConditionRequired:
+		return true
+	case metadatarpc.StatusNoSuchKey:
+		return w.current == nil && (w.Conditions.IfMatch != "" || w.uploadConditions.IfMatch != "")
+	}
+	return false
+}

@@ -1,0 +1,18 @@
+package mutants
+
+const gatewayPackage = "internal/gateway"
+
+func init() {
+	registerMutants(
+		newMutant(15, "a retry does not consult a deleted bucket", "gateway/commit.go", "write.deletedBuckets = bucket.Predecessors", "_ = bucket").
+			setTest(gatewayPackage, "TestOutcomesOutlastTheirBucket"),
+		newMutant(15, "a retry does not consult a bucket that is deleted while it waits", "gateway/commit.go", "g.rebindWrite(write, bucket)", "write.request.Bucket = bucket").
+			setTest(gatewayPackage, "TestRetryThatSpansABucketDeletionGetsItsOutcome"),
+		newMutant(28, "a replace revives a displaced ETag", "metadata/version.go", "return value != nil, err", "return value != nil && false, err").
+			setTest(gatewayPackage, "TestReplaceGetsPlainETagUnlessItIsRecent"),
+		newMutant(28, "a delete does not record its displaced ETag", "metadata/write.go", "w.stageDisplacedETag()", "").
+			setTest(gatewayPackage, "TestReplaceGetsPlainETagUnlessItIsRecent"),
+		newMutant(28, "a copy onto itself commits against any version", "metadata/write.go", "metadatarpc.GetVersionID(w.current) != w.Details.SourceVersion", "false").
+			setTest(gatewayPackage, "TestCopyOntoItselfNeverUndoesAWrite"),
+	)
+}
