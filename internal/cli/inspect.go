@@ -34,6 +34,7 @@ func newLocateCommand() *cobra.Command {
 			return nil
 		}
 		c.printf("ETag\t%s\nSize\t%d bytes\nModified\t%s\n", version.ETag, version.SizeBytes, version.ModifiedAt.Format(time.RFC3339))
+		c.printf("Writer\t%s\n", cmp.Or(version.Writer, "not recorded: the first release stored this version"))
 		if len(version.Pieces) > 0 {
 			c.printf("\nVOLUME\tEXTENT\tOFFSET\tLENGTH\tCOPIES\n")
 		}

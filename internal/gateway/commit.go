@@ -32,7 +32,9 @@ type pendingWrite struct {
 
 // beginWrite stamps a request with its ID and the cluster time of its arrival (R16).
 func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operation, scope requestScope) (*pendingWrite, error) {
-	write := &pendingWrite{name: input.Name, Write: metadatarpc.Write{Operation: operation, Administrator: input.Administrator, Conditions: input.Conditions}}
+	write := &pendingWrite{name: input.Name, Write: metadatarpc.Write{
+		Operation: operation, AccessKeyID: input.AccessKeyID, Administrator: input.Administrator, Conditions: input.Conditions,
+	}}
 	write.request.Key, write.request.Write = input.Key, &write.Write
 	write.Object.Creator.ID = g.deriveRequestID(input, scope)
 	if scope.part.UploadID != "" {

@@ -12,14 +12,23 @@ import (
 
 // HeadObject returns the current version of name, as confirmed by its owner (P3).
 func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
-	reply, err := g.callOwner(name, &metadatarpc.Request{Lookup: &metadatarpc.Lookup{}})
+	return g.lookUpVersion(name, &metadatarpc.Lookup{})
+}
+
+// DescribeObject is HeadObject, and also sets the Writer of the version.
+func (g *Gateway) DescribeObject(name object.Name) (*object.Object, error) {
+	return g.lookUpVersion(name, &metadatarpc.Lookup{IncludeWriter: true})
+}
+
+func (g *Gateway) lookUpVersion(name object.Name, lookup *metadatarpc.Lookup) (*object.Object, error) {
+	reply, err := g.callOwner(name, &metadatarpc.Request{Lookup: lookup})
 	if err == nil {
 		err = reply.Status.GetError()
 	}
 	if err != nil {
 		return nil, err
 	}
-	version := new(object.Object)
+	version := &object.Object{Writer: reply.Writer}
 	if _, err := version.UnmarshalMsg(reply.Object); err != nil {
 		return nil, fmt.Errorf("decode the entry of bucket=%q key=%q: %w", name.Bucket, name.Key, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
 )
 
@@ -134,7 +135,33 @@ func (c *inboundCall) confirmLookup(target *shard, keyHash uint64, value []byte,
 	default:
 		c.reply.Status = metadatarpc.StatusNoSuchKey
 	}
+	if c.request.Lookup.IncludeWriter && c.reply.Status == metadatarpc.StatusOK {
+		c.confirmWithWriter(target, keyHash)
+		return
+	}
 	target.confirmRead(keyHash, c.finish)
+}
+
+// confirmWithWriter adds the access key ID that wrote c.reply.Object.
+func (c *inboundCall) confirmWithWriter(target *shard, keyHash uint64) {
+	var version object.Object
+	_, err := version.UnmarshalMsg(c.reply.Object)
+	if err != nil {
+		c.finish(err)
+		return
+	}
+	number, isCached := version.WriterNumber, false
+	if c.reply.Writer, isCached = target.findCachedWriter(number); isCached {
+		target.confirmRead(keyHash, c.finish)
+		return
+	}
+	c.runBlocking(func() {
+		if c.reply.Writer, err = target.readWriter(number); err != nil {
+			c.finish(err)
+			return
+		}
+		target.confirmRead(keyHash, c.finish)
+	})
 }
 
 func (c *inboundCall) executePageRead() {

@@ -20,6 +20,7 @@ const (
 	rangePart          = 'p' // Upload ID, part number. Value: metadatarpc.Entry.
 	rangeUpload        = 'q' // Bucket ID, escaped key, terminator, upload ID. Value: metadatarpc.Entry.
 	rangeOutcome       = 'r' // Request ID. Value: storedOutcome.
+	rangeWriter        = 'w' // object.WriterNumber. Value: access key ID.
 
 	bucketPrefixBytes = 5
 	// keyTerminator sorts before every escaped byte, so uploads sort by key first.
@@ -63,6 +64,10 @@ func getCompletionKey(uploadID string) []byte { return append([]byte{rangeComple
 
 func appendOutcomeKey(indexKey []byte, id object.RequestID) []byte {
 	return append(append(indexKey, rangeOutcome), id[:]...)
+}
+
+func getWriterKey(number object.WriterNumber) []byte {
+	return binary.BigEndian.AppendUint32([]byte{rangeWriter}, uint32(number))
 }
 
 // appendDisplacedETagKey uses a 64-bit hash, since a collision only makes one ETag opaque.

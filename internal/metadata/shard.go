@@ -10,6 +10,7 @@ import (
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
 	"tenure/internal/platform/sched"
 )
 
@@ -62,6 +63,7 @@ type shard struct {
 	// keyQueues has an element for each key hash whose first submission is reading from the backend.
 	keyQueues   map[uint64][]submission
 	transaction transaction
+	writers     writerTable
 }
 
 func newShard(owner *owner, id clustermap.ShardID, epoch clustermap.Version) *shard {
@@ -70,6 +72,7 @@ func newShard(owner *owner, id clustermap.ShardID, epoch clustermap.Version) *sh
 		checkpointLock: sched.NewSemaphore(owner.Endpoint.Runtime, 1), keyQueues: map[uint64][]submission{},
 	}
 	created.transaction.shard = created
+	created.writers = writerTable{numbers: map[string]object.WriterNumber{}, ids: map[object.WriterNumber]string{}}
 	return created
 }
 

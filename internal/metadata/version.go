@@ -14,8 +14,11 @@ var displacedETagValue = msgp.AppendNil(nil)
 // stageVersion makes version the key's current version. version.ETag is the tag of its content.
 func (w *clientWrite) stageVersion(version object.Object) (metadatarpc.Outcome, error) {
 	w.stampVersion(&version)
+	var err error
+	if version.WriterNumber, err = w.internWriter(w.AccessKeyID); err != nil {
+		return metadatarpc.Outcome{}, err
+	}
 	if w.current != nil {
-		var err error
 		if version.ETag, err = w.selectETag(version.ETag); err != nil {
 			return metadatarpc.Outcome{}, err
 		}

@@ -3,10 +3,14 @@ package object
 import "github.com/tinylib/msgp/msgp"
 
 // MarshalMsg implements msgp.Marshaler. Unlike a generated method, it omits the
-// last array element if Parts is empty, so only multipart objects pay for it.
+// optional array elements at the end, Parts and WriterNumber, that are empty.
 func (o *Object) MarshalMsg(encoded []byte) (_ []byte, err error) {
 	elementCount := uint32(7)
-	if len(o.Parts) > 0 {
+	hasParts := len(o.Parts) > 0 || o.WriterNumber != 0
+	if hasParts {
+		elementCount++
+	}
+	if o.WriterNumber != 0 {
 		elementCount++
 	}
 	encoded = msgp.AppendArrayHeader(msgp.Require(encoded, o.Msgsize()), elementCount)
@@ -19,11 +23,14 @@ func (o *Object) MarshalMsg(encoded []byte) (_ []byte, err error) {
 	for index := 0; err == nil && index < len(o.Pieces); index++ {
 		encoded, err = o.Pieces[index].MarshalMsg(encoded)
 	}
-	if len(o.Parts) > 0 {
+	if hasParts {
 		encoded = msgp.AppendArrayHeader(encoded, uint32(len(o.Parts)))
 	}
 	for index := 0; err == nil && index < len(o.Parts); index++ {
 		encoded, err = o.Parts[index].MarshalMsg(encoded)
+	}
+	if o.WriterNumber != 0 {
+		encoded = msgp.AppendUint32(encoded, uint32(o.WriterNumber))
 	}
 	return encoded, err
 }

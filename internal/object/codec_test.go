@@ -14,13 +14,15 @@ func newFullObject() Object {
 		Attributes: Attributes{Headers: []Header{{"a", "b"}}, Checksum: Checksum{Algorithm: "c", Value: []byte{8}, Composite: true}},
 		Pieces:     []Piece{{9, 10, 11, 12, 13}},
 		Parts:      []PartSummary{{Size: 14, Checksum: []byte{15}}, {Size: 16, Checksum: []byte{17}}},
+
+		WriterNumber: 18,
 	}
 }
 
 func TestObjectCodecKeepsEveryField(t *testing.T) {
 	original := newFullObject()
 	for field, value := range reflect.ValueOf(original).Fields() {
-		require.False(t, value.IsZero(), "newFullObject must set %s", field.Name)
+		require.Equal(t, field.Tag.Get("msg") == "-", value.IsZero(), "newFullObject must set %s", field.Name)
 	}
 	encoded, err := original.MarshalMsg(nil)
 	require.NoError(t, err)
@@ -33,10 +35,15 @@ func TestObjectCodecKeepsEveryField(t *testing.T) {
 
 func TestObjectWithoutPartsEncodesNoElementForThem(t *testing.T) {
 	version := newFullObject()
-	version.Parts = nil
+	version.Parts, version.WriterNumber = nil, 0
 	encoded, err := version.MarshalMsg(nil)
 	require.NoError(t, err)
 	const expected = "9701" + "92c4100200000000000000000000000000000003" + "0405" + "92c4100600000000000000000000000000000007" +
 		"929192a161a16293a163c40108c3" + "9195090a0b0c0d"
 	require.Equal(t, expected, hex.EncodeToString(encoded))
+
+	version.WriterNumber = 1<<16 - 1
+	withWriter, err := version.MarshalMsg(nil)
+	require.NoError(t, err)
+	require.Len(t, withWriter, len(encoded)+4)
 }

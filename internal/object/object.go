@@ -72,7 +72,14 @@ type Object struct {
 	Pieces     []Piece
 	// Parts is empty unless a multipart upload wrote the version. It is independent of Pieces, which relocation may split.
 	Parts []PartSummary
+	// WriterNumber is 0 for a version that format 1 stored.
+	WriterNumber WriterNumber
+	// Writer is the access key ID that WriterNumber stands for. It is not stored, and is set only by a lookup that asks for it.
+	Writer string `msg:"-"`
 }
+
+// WriterNumber stands for an access key ID within one shard.
+type WriterNumber uint32
 
 // PartSummary describes one part of a completed multipart upload.
 type PartSummary struct {

@@ -849,6 +849,18 @@ func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriterNumber")
+				return
+			}
+			z.WriterNumber = WriterNumber(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -871,6 +883,7 @@ func (z *Object) Msgsize() (s int) {
 	for za0004 := range z.Parts {
 		s += 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Parts[za0004].Checksum)
 	}
+	s += msgp.Uint32Size
 	return
 }
 
@@ -1464,5 +1477,33 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResult) Msgsize() (s int) {
 	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint16Size + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.Checksum.Algorithm) + msgp.BytesPrefixSize + len(z.Checksum.Value) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z WriterNumber) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WriterNumber) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = WriterNumber(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WriterNumber) Msgsize() (s int) {
+	s = msgp.Uint32Size
 	return
 }

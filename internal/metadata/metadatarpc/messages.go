@@ -39,6 +39,8 @@ type Reply struct {
 	// Object is the encoded object.Object that a Lookup found.
 	Object []byte `msg:",limit=67108864"`
 	Page   *Page
+	// Writer is the access key ID that wrote Object, if Lookup.IncludeWriter is set.
+	Writer string
 }
 
 // Status is the result of a Request. The values of final statuses are part of the stored format.
@@ -69,6 +71,7 @@ type Write struct {
 	Operation Operation
 	// Stamp is the cluster time at which the request reached the gateway (R16).
 	Stamp         clustermap.ClusterTime
+	AccessKeyID   string
 	Administrator bool
 	Conditions    object.Conditions
 	// Object is the content to store. Its Creator identifies the request for every operation.
@@ -109,7 +112,9 @@ type Outcome struct {
 }
 
 // Lookup reads the current version of a key.
-type Lookup struct{}
+type Lookup struct {
+	IncludeWriter bool
+}
 
 // List reads the first Limit entries of Request.Shards, with the meaning of object.ListInput.
 type List struct {

@@ -290,8 +290,9 @@ func (z *List) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Lookup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBool(o, z.IncludeWriter)
 	return
 }
 
@@ -304,6 +305,14 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		z.IncludeWriter, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludeWriter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -318,7 +327,7 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Lookup) Msgsize() (s int) {
-	s = 1
+	s = 1 + msgp.BoolSize
 	return
 }
 
@@ -739,8 +748,8 @@ func (z *RelayRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Outcome")
@@ -757,6 +766,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.Writer)
 	return
 }
 
@@ -832,6 +842,14 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Writer, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -852,6 +870,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Page.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.Writer)
 	return
 }
 
@@ -879,8 +898,9 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Lookup == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 0
-		o = append(o, 0x90)
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendBool(o, z.Lookup.IncludeWriter)
 	}
 	if z.List == nil {
 		o = msgp.AppendNil(o)
@@ -1017,6 +1037,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			for zb0006 > 0 {
+				z.Lookup.IncludeWriter, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lookup", "IncludeWriter")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
 				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1185,7 +1213,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Lookup == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1
+		s += 1 + msgp.BoolSize
 	}
 	if z.List == nil {
 		s += msgp.NilSize
@@ -1659,10 +1687,11 @@ func (z *VersionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendInt64(o, int64(z.Stamp))
+	o = msgp.AppendString(o, z.AccessKeyID)
 	o = msgp.AppendBool(o, z.Administrator)
 	o, err = z.Conditions.MarshalMsg(o)
 	if err != nil {
@@ -1715,6 +1744,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			z.Stamp = clustermap.ClusterTime(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AccessKeyID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AccessKeyID")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1776,7 +1813,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Int64Size + msgp.BoolSize + z.Conditions.Msgsize() + z.Object.Msgsize()
+	s = 1 + msgp.Uint8Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.AccessKeyID) + msgp.BoolSize + z.Conditions.Msgsize() + z.Object.Msgsize()
 	if z.Details == nil {
 		s += msgp.NilSize
 	} else {

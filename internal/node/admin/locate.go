@@ -36,7 +36,9 @@ type Version struct {
 	SizeBytes  int64     `json:"size_bytes"`
 	ModifiedAt time.Time `json:"modified_at"`
 	RequestID  string    `json:"request_id"`
-	Pieces     []Piece   `json:"pieces"`
+	// Writer is the ID of the access key that wrote the version, or empty if format 1 stored it.
+	Writer string  `json:"writer"`
+	Pieces []Piece `json:"pieces"`
 }
 
 // Piece is a verified pointer.
@@ -62,7 +64,7 @@ func (c *Client) Locate(bucketName, key string) (*Location, error) {
 		return nil, err
 	}
 	location := &Location{Bucket: bucketName, Key: key, Shard: current.GetShardID(bucket.ID, key)}
-	reply, err := c.callOwner(location.Shard, &metadatarpc.Request{Bucket: bucket.ID, Key: key, Lookup: &metadatarpc.Lookup{}})
+	reply, err := c.callOwner(location.Shard, &metadatarpc.Request{Bucket: bucket.ID, Key: key, Lookup: &metadatarpc.Lookup{IncludeWriter: true}})
 	current = c.Watcher.GetMap()
 	shard := current.Shards[location.Shard]
 	location.Owner, location.Epoch = getMemberName(current, shard.Owner), shard.Epoch
@@ -77,7 +79,7 @@ func (c *Client) Locate(bucketName, key string) (*Location, error) {
 	}
 	location.Version = &Version{
 		ETag: found.ETag.String(), SizeBytes: found.Size, ModifiedAt: time.UnixMilli(found.ModifiedAt).UTC(),
-		RequestID: hex.EncodeToString(found.Creator.ID[:]), Pieces: make([]Piece, len(found.Pieces)),
+		RequestID: hex.EncodeToString(found.Creator.ID[:]), Writer: reply.Writer, Pieces: make([]Piece, len(found.Pieces)),
 	}
 	return location, sched.RunParallel(c.Endpoint.Runtime, len(found.Pieces), 4, func(index int) (err error) {
 		location.Version.Pieces[index], err = c.verifyPiece(found.Pieces[index])
