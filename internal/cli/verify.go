@@ -32,9 +32,11 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check any S3 store against the five promises, while you inject faults",
 		Long: `Check any S3 store against the five promises, while you inject faults.
 
-Clients race on keys under a new prefix, lose replies and replay request IDs. After
---duration, or at the first Ctrl-C, every key is read again and the record is checked.
-With --config, both copies of each object are also read from the storage servers.
+Clients race on keys under a new prefix with puts, copies, multipart uploads and deletes,
+lose replies and replay request IDs. After --duration, or at the first Ctrl-C, every key
+is read again and the record is checked. A promise that the run could not have broken is
+reported as "not tested": P1 needs --config and the failure of a metadata server, and P5
+needs a fault.
 The exit status is 1 if a promise was broken or there was too little traffic.`,
 		Example: `  tenure verify --cluster tenure-data/cluster.json --duration 1m --events faults.txt
   echo "$(date +%s.%N) kill metadata-2" >>faults.txt`,
@@ -53,13 +55,14 @@ func (f *verifyFlags) addFlags(flags *pflag.FlagSet) {
 	o := &f.options
 	flags.DurationVarP(&f.duration, "duration", "d", 30*time.Second, "time before the final reads")
 	flags.IntVar(&o.GroupCount, "groups", o.GroupCount, "groups of four clients that share keys")
-	flags.Float64Var(&o.Rate, "rate", o.Rate, "steps per second, each of one to four requests")
+	flags.Float64Var(&o.Rate, "rate", o.Rate, "steps per second, each of a few requests")
 	flags.DurationVar(&o.History.MaxOutage, "max-outage", o.History.MaxOutage, "longest acceptable outage of a key")
 	flags.DurationVar(&f.copyTimeout, "copy-timeout", 3*time.Minute, "with --config, how long to wait at the end for an unreachable copy to return or be repaired")
 	flags.DurationVar(&o.MaximumReplayAge, "max-replay-age", o.MaximumReplayAge, "age of the oldest write to replay; keep it below the store's retry window")
 	flags.IntVar(&o.History.Minimum.AcknowledgedWrites, "min-writes", o.History.Minimum.AcknowledgedWrites, "fail with fewer acknowledged writes")
 	flags.BoolVar(&o.IgnoresRequestIDs, "no-request-ids", false, "the store ignores request IDs: do not test P4")
 	flags.BoolVar(&o.SkipConditionalDeletes, "no-conditional-deletes", false, "the store does not implement If-Match on DELETE")
+	flags.StringSliceVar(&o.SkippedFeatures, "skip", nil, fmt.Sprintf("`features` that the store does not implement, of %v", verify.ListFeatures()))
 	flags.StringVar(&f.htmlPath, "html", "verify.html", "`path` of the timeline page; empty for none")
 	flags.StringVar(&f.historyPath, "history", "", "write every attempt to this `path`, as JSON lines")
 	flags.BoolVarP(&f.isQuiet, "quiet", "q", false, "print no progress")
@@ -77,7 +80,7 @@ func (f *verifyFlags) runVerification(command *cobra.Command) error {
 			return err
 		}
 		defer closeAdmin()
-		f.options.CheckCopies = verify.NewCopyCheck(adminClient, f.copyTimeout)
+		f.options.CheckCopies, f.options.ReadStatus = verify.NewCopyCheck(adminClient, f.copyTimeout), adminClient.ReadStatus
 	}
 	f.options.RequestTimeout = f.target.options.Timeout
 	if !f.isQuiet {

@@ -74,6 +74,7 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary) {
 	options := verify.GetDefaultOptions()
 	options.GroupCount, options.Rate = 8, 200
 	options.CheckCopies = verify.NewCopyCheck(f.GetAdminClient(), clustertest.ReadyTimeout)
+	options.ReadStatus = f.GetAdminClient().ReadStatus
 	verifier, err := verify.Start(t.Context(), f.NewClient(bucketName), options)
 	require.NoError(t, err)
 	probeCtx, stopProber := context.WithCancel(t.Context())

@@ -59,6 +59,10 @@ type Request struct {
 	// ID is the Idempotency-Key. Do generates one for a write that has none.
 	ID   string
 	Body []byte
+	// Headers are further headers, with lower-case names.
+	Headers map[string]string
+	// ResponseHeaderName, if set, selects the header for Response.HeaderValue.
+	ResponseHeaderName string
 	// EndpointIndex, modulo the endpoint count, selects the first attempt's endpoint.
 	EndpointIndex int
 	// SingleAttempt disables retries.
@@ -73,6 +77,7 @@ type Response struct {
 	// ETag has no quotes.
 	ETag          string
 	ContentLength int
+	HeaderValue   string
 	Body          []byte
 	// AttemptCount is set even when Do fails. Above 1, an earlier attempt may have taken effect.
 	AttemptCount int
@@ -82,6 +87,9 @@ type Response struct {
 func (r *Response) GetError() error {
 	return fmt.Errorf("status %d %s: %s", r.Status, findElement(r.Body, "<Code>"), findElement(r.Body, "<Message>"))
 }
+
+// FindElement returns the unescaped text of the first XML element in Body with the given name, or "".
+func (r *Response) FindElement(name string) string { return findElement(r.Body, "<"+name+">") }
 
 // Client is safe for concurrent use. It opens one connection for each request in flight.
 type Client struct {
@@ -192,6 +200,9 @@ func (c *Client) sendAttempt(target *endpoint, request *Request, payloadHash []b
 	}
 	connection.head = c.appendHead(connection.head[:0], target.host, request, payloadHash, now)
 	isReusable, err := connection.exchangeMessages(request.Body, request.Method == http.MethodHead, deadline, response)
+	if err == nil && request.ResponseHeaderName != "" {
+		response.HeaderValue = string(connection.response.Header.Peek(request.ResponseHeaderName))
+	}
 	if isReusable {
 		target.releaseConnection(connection, now)
 	} else {

@@ -1,9 +1,11 @@
 package s3client
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -59,7 +61,13 @@ func (c *Client) appendHead(head []byte, host string, request *Request, payloadH
 	state := c.getSigningState(now)
 	appendSignedHeader("x-amz-content-sha256", string(payloadHash))
 	appendSignedHeader("x-amz-date", string(state.timestamp))
-	if request.Method == http.MethodPut {
+	if len(request.Headers) > 0 {
+		for name, value := range request.Headers {
+			appendSignedHeader(name, value)
+		}
+		slices.SortFunc(signed.Headers, func(left, right sigv4.Header) int { return bytes.Compare(left.Name, right.Name) })
+	}
+	if request.Method == http.MethodPut || request.Method == http.MethodPost {
 		head = append(strconv.AppendInt(append(head, "content-length: "...), int64(len(request.Body)), 10), "\r\n"...)
 	}
 	head = signed.AppendAuthorization(append(head, "authorization: "...), c.options.AccessKey, state.key, state.timestamp)

@@ -31,11 +31,17 @@ type Report struct {
 	Bucket    string    `json:"bucket"`
 	Prefix    string    `json:"prefix"`
 	StartTime time.Time `json:"start_time"`
+	// Verdicts holds the results of P1 to P5.
+	Verdicts []Verdict `json:"verdicts"`
 	// Duration excludes the final reads.
-	Duration            time.Duration   `json:"duration_ns"`
-	AreRequestIDsTested bool            `json:"are_request_ids_tested"`
-	AreCopiesChecked    bool            `json:"are_copies_checked"`
-	History             *history.Report `json:"history"`
+	Duration            time.Duration `json:"duration_ns"`
+	AreRequestIDsTested bool          `json:"are_request_ids_tested"`
+	AreCopiesChecked    bool          `json:"are_copies_checked"`
+	// TakeoverCount is the number of takeovers that were observed while the clients ran.
+	TakeoverCount int `json:"takeover_count"`
+	// UntestedWrites names the kinds of write that the run did not test.
+	UntestedWrites []string        `json:"untested_writes"`
+	History        *history.Report `json:"history"`
 	// Outages holds each key's longest outage, longest first. It is the wait for an ordinary response if no fault affected the key.
 	Outages []history.Outage `json:"outages"`
 	// Failures holds the first responses that were neither an outcome nor a retryable error.
@@ -47,14 +53,6 @@ type Report struct {
 	timelineStep time.Duration
 }
 
-// Verdict is the result for one promise.
-type Verdict struct {
-	Promise     history.Promise
-	Description string
-	// Result is "kept", "not tested", "not proved" or "VIOLATED" with a count.
-	Result string
-}
-
 // GetError returns nil only if there was enough traffic, every response was valid, and no promise was broken.
 func (r *Report) GetError() error {
 	err := r.History.GetError()
@@ -62,39 +60,6 @@ func (r *Report) GetError() error {
 		err = errors.Join(err, fmt.Errorf("invalid response: %s", r.Failures[0]))
 	}
 	return err
-}
-
-// GetVerdicts returns the result for each of P1 to P5.
-func (r *Report) GetVerdicts() []Verdict {
-	durability := "acknowledged writes can be read at the end"
-	if r.AreCopiesChecked {
-		durability += ", from both copies"
-	}
-	verdicts := []Verdict{
-		{Promise: history.PromiseDurability, Description: durability},
-		{Promise: history.PromiseTotalOrder, Description: "a key's writes have one order, and conditions are atomic"},
-		{Promise: history.PromiseFreshReads, Description: "reads and listings see every acknowledged write"},
-		{Promise: history.PromiseExactlyOnce, Description: "a retry returns the original outcome"},
-		{Promise: history.PromiseAvailability, Description: fmt.Sprintf("outages are bounded; the longest was %v", r.History.LongestOutage.Duration.Round(time.Millisecond))},
-	}
-	counts := map[history.Promise]int{}
-	for _, violation := range r.History.Violations {
-		counts[violation.Promise]++
-	}
-	for index := range verdicts {
-		switch verdict := &verdicts[index]; {
-		case counts[verdict.Promise] > 0:
-			verdict.Result = fmt.Sprintf("VIOLATED (%d)", counts[verdict.Promise])
-		case verdict.Promise == history.PromiseExactlyOnce && !r.AreRequestIDsTested:
-			verdict.Result = "not tested"
-		case r.GetError() != nil:
-			// The check of a key stops at its first violation, so the other promises are open.
-			verdict.Result = "not proved"
-		default:
-			verdict.Result = "kept"
-		}
-	}
-	return verdicts
 }
 
 // getProblems returns the first violations and the invalid responses.
@@ -109,8 +74,11 @@ func (r *Report) getProblems() []string {
 // FormatText returns the verdicts for a person. Its last line holds the figures.
 func (r *Report) FormatText() string {
 	var text strings.Builder
-	for _, verdict := range r.GetVerdicts() {
+	for _, verdict := range r.Verdicts {
 		fmt.Fprintf(&text, "%s  %-14s %s\n", verdict.Promise, verdict.Result, verdict.Description)
+		for _, omission := range verdict.Omissions {
+			fmt.Fprintf(&text, "%19snot tested: %s\n", "", omission)
+		}
 	}
 	return fmt.Sprintf("%s\n%s\n", &text, r.getSummary())
 }
@@ -121,7 +89,7 @@ func (r *Report) getSummary() bench.Summary {
 		"attempts": float64(r.History.OperationCount), "keys": float64(r.History.KeyCount),
 		"acknowledged_writes": float64(counts.AcknowledgedWrites), "refused_writes": float64(counts.RefusedWrites),
 		"unknown_writes": float64(counts.UnknownWrites), "replayed_writes": float64(counts.ReplayedWrites),
-		"reads": float64(counts.Reads), "listings": float64(counts.Listings), "events": float64(len(r.Events)),
+		"reads": float64(counts.Reads), "listings": float64(counts.Listings), "events": float64(len(r.Events)), "takeovers": float64(r.TakeoverCount),
 		"longest_outage_ms": float64(r.History.LongestOutage.Duration.Milliseconds()),
 		"violations":        float64(len(r.History.Violations)), "invalid_responses": float64(len(r.Failures)),
 	}

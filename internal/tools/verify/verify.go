@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tenure/internal/node/admin"
 	"tenure/internal/tools/bench"
 	"tenure/internal/tools/history"
 	"tenure/internal/tools/s3client"
@@ -33,7 +34,7 @@ const (
 type Options struct {
 	// GroupCount is the number of groups of clients. The four clients of a group share keys.
 	GroupCount int
-	// Rate bounds the steps per second of all clients together. A step is one to four requests.
+	// Rate bounds the steps per second of all clients together. A step is a few requests.
 	Rate float64
 	// RequestTimeout is how long a request is retried before its outcome stays unknown.
 	RequestTimeout time.Duration
@@ -43,11 +44,15 @@ type Options struct {
 	IgnoresRequestIDs bool
 	// SkipConditionalDeletes is for stores that do not implement If-Match on DELETE.
 	SkipConditionalDeletes bool
+	// SkippedFeatures holds the names of the features that the run omits, and reports as not tested.
+	SkippedFeatures []string
 	// History holds the longest acceptable outage and the least acceptable traffic.
 	History history.Options
 	// CheckCopies, if set, is called concurrently for each key that exists at the end. It returns an
 	// error unless the object has two intact copies on disk, which no S3 request can show.
 	CheckCopies func(bucket, key string) error
+	// ReadStatus, if set, shows the takeovers during the run. P1 is tested only with it and CheckCopies.
+	ReadStatus func() *admin.Status
 	// Progress, if set, receives one line each second.
 	Progress io.Writer
 }
@@ -71,6 +76,8 @@ type Verifier struct {
 	clients     []*client
 	stopClients context.CancelFunc
 	running     sync.WaitGroup
+	// takeoverCount is set once running is done.
+	takeoverCount int
 
 	mutex    sync.Mutex
 	events   []bench.Event
@@ -84,6 +91,9 @@ func Start(ctx context.Context, store *s3client.Client, options Options) (*Verif
 	if options.GroupCount < 1 || !(options.Rate > 0) || options.RequestTimeout <= 0 {
 		return nil, fmt.Errorf("group count %d, rate %v and request timeout %v must be positive", options.GroupCount, options.Rate, options.RequestTimeout)
 	}
+	if err := options.checkFeatures(); err != nil {
+		return nil, err
+	}
 	if options.IgnoresRequestIDs {
 		options.History.Minimum.ReplayedWrites = 0
 	}
@@ -93,12 +103,15 @@ func Start(ctx context.Context, store *s3client.Client, options Options) (*Verif
 	v := &Verifier{options: options, store: store, prefix: "verify/" + rand.Text()[:10] + "/", startTime: time.Now()}
 	ctx, v.stopClients = context.WithCancel(ctx)
 	for groupIndex := range options.GroupCount {
-		group := &keyGroup{prefix: fmt.Sprintf("%s%d/", v.prefix, groupIndex)}
+		group := newKeyGroup(v.prefix, groupIndex, &options)
 		for range groupSize {
 			c := newClient(v, group, len(v.clients))
 			v.clients = append(v.clients, c)
 			v.running.Go(func() { c.runSteps(ctx) })
 		}
+	}
+	if options.ReadStatus != nil {
+		v.running.Go(func() { v.takeoverCount = v.countTakeovers(ctx) })
 	}
 	if options.Progress != nil {
 		v.running.Go(func() { v.printProgress(ctx) })
@@ -133,6 +146,7 @@ func (v *Verifier) Finish(ctx context.Context) *Report {
 		Bucket: v.store.GetBucket(), Prefix: v.prefix, StartTime: v.startTime, Duration: loadDuration,
 		History: history.Check(operations, v.options.History), operations: operations,
 		AreRequestIDsTested: !v.options.IgnoresRequestIDs, AreCopiesChecked: v.options.CheckCopies != nil,
+		TakeoverCount: v.takeoverCount, UntestedWrites: listUntestedWrites(operations),
 	}
 	if finalError != nil {
 		report.History.Violations = append(report.History.Violations, history.Violation{Promise: history.PromiseDurability, Description: finalError.Error()})
@@ -142,6 +156,7 @@ func (v *Verifier) Finish(ctx context.Context) *Report {
 	report.Outages, report.Failures = report.History.Outages, v.failures
 	report.Events = slices.SortedStableFunc(slices.Values(v.events), func(a, b bench.Event) int { return a.Time.Compare(b.Time) })
 	report.buildTimeline(v.samples)
+	report.Verdicts = report.computeVerdicts()
 	return report
 }
 
@@ -159,9 +174,9 @@ func (v *Verifier) runFinalRequests(ctx context.Context) error {
 	for _, operation := range v.recorder.GetOperations() {
 		if operation.Kind.IsWrite() && !isWritten[operation.Key] {
 			isWritten[operation.Key] = true
-			reads = append(reads, &request{kind: history.KindGet, key: operation.Key})
+			reads = append(reads, newRead(history.KindGet, operation.Key))
 			if v.options.CheckCopies != nil {
-				copyChecks = append(copyChecks, &request{kind: history.KindHead, key: operation.Key})
+				copyChecks = append(copyChecks, newRead(history.KindHead, operation.Key))
 			}
 		}
 	}
@@ -178,11 +193,11 @@ func (v *Verifier) sendAll(ctx context.Context, requests []*request) error {
 			break
 		}
 		group.Go(func() error {
-			switch outcome := v.sendRequest(groupCtx, len(v.clients), index, r).Outcome; {
-			case outcome == history.OutcomeUnknown:
-				return fmt.Errorf("the final %s of key %q had no definite response", r.kind, r.key)
-			case outcome == history.OutcomeSuccess && r.kind == history.KindHead:
-				return v.options.CheckCopies(v.store.GetBucket(), r.key)
+			switch final := v.sendRequest(groupCtx, len(v.clients), index, r); {
+			case final.Outcome == history.OutcomeUnknown:
+				return fmt.Errorf("the final %s of key %q had no definite response", final.Kind, final.Key)
+			case final.Outcome == history.OutcomeSuccess && final.Kind == history.KindHead:
+				return v.options.CheckCopies(v.store.GetBucket(), final.Key)
 			}
 			return nil
 		})

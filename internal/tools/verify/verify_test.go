@@ -38,11 +38,12 @@ func getBrokenPromises(report *verify.Report) (promises []history.Promise) {
 }
 
 func TestCorrectStorePassesDespiteLostReplies(t *testing.T) {
-	report := runVerifier(t, s3mock.DefectLostReply, getTestOptions(), 2000)
+	report := runVerifier(t, s3mock.DefectLostReply, getTestOptions(), 8000)
 	require.NoError(t, report.GetError())
 	require.Zero(t, report.History.Counts.UnknownWrites)
-	for _, verdict := range report.GetVerdicts() {
-		require.Equal(t, "kept", verdict.Result)
+	require.Equal(t, verify.ResultNotTested, report.Verdicts[0].Result)
+	for _, verdict := range report.Verdicts[1:] {
+		require.Equal(t, verify.ResultKept, verdict.Result, verdict.Omissions)
 	}
 	page, err := report.FormatHTML()
 	require.NoError(t, err)
@@ -60,6 +61,11 @@ func TestEachDefectBreaksItsPromise(t *testing.T) {
 		s3mock.DefectStaleRead:          {history.PromiseFreshReads},
 		s3mock.DefectIncompleteListing:  {history.PromiseDurability, history.PromiseFreshReads},
 		s3mock.DefectForgottenRequestID: {history.PromiseExactlyOnce},
+
+		s3mock.DefectUnconditionalCopy:        {history.PromiseTotalOrder},
+		s3mock.DefectUnconditionalCompletion:  {history.PromiseTotalOrder},
+		s3mock.DefectUnconditionalBatchDelete: {history.PromiseTotalOrder, history.PromiseFreshReads, history.PromiseDurability},
+		s3mock.DefectStaleSelfCopy:            {history.PromiseTotalOrder, history.PromiseFreshReads},
 	} {
 		t.Run(string(defect), func(t *testing.T) {
 			report := runVerifier(t, defect, getTestOptions(), 2000)
@@ -76,7 +82,25 @@ func TestStoreWithoutRequestIDsIsNotTestedForReplays(t *testing.T) {
 	options.IgnoresRequestIDs = true
 	report := runVerifier(t, s3mock.DefectForgottenRequestID, options, 2000)
 	require.NoError(t, report.GetError())
-	require.Equal(t, "not tested", report.GetVerdicts()[3].Result)
+	require.Equal(t, "not tested", report.Verdicts[3].Result)
+}
+
+func TestSkippedFeaturesAreReportedAsNotTested(t *testing.T) {
+	options := getTestOptions()
+	options.SkippedFeatures = []string{"multipart", "limits"}
+	report := runVerifier(t, s3mock.DefectUnconditionalCompletion, options, 2000)
+	require.NoError(t, report.GetError())
+	require.Equal(t, verify.ResultPartlyTested, report.Verdicts[1].Result)
+	require.Contains(t, report.FormatText(), "not tested: CompleteMultipartUpload with If-None-Match")
+	require.Contains(t, report.FormatText(), "not tested: keys and metadata of the maximum size")
+
+	options.SkippedFeatures = []string{"copies"}
+	_, err := verify.Start(t.Context(), nil, options)
+	require.ErrorContains(t, err, `cannot skip "copies"`)
+}
+
+func TestTruncatedMetadataIsAnInvalidResponse(t *testing.T) {
+	require.ErrorContains(t, runVerifier(t, s3mock.DefectTruncatedMetadata, getTestOptions(), 2000).GetError(), "x-amz-meta-verify")
 }
 
 func TestTooLittleTrafficFails(t *testing.T) {

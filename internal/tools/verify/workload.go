@@ -2,10 +2,10 @@ package verify
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,23 +24,48 @@ const (
 	// artifactsPerDirectory bounds the size of a listing.
 	artifactsPerDirectory = 24
 	replayCount           = 32
+	mutableDirectory      = "mutable/"
+	// longKeyPeriod is the number of groups for each one with keys of the maximum size.
+	longKeyPeriod = 4
+	// longPrefixSegment has characters that URLs and XML escape. Some stores limit a segment to 255 bytes.
+	longPrefixSegment = "a long segment with é, +, %41, & and <brackets>/"
+	longPrefixSize    = 900
 )
 
 // keyGroup names the keys that groupSize clients share.
 type keyGroup struct {
 	prefix        string
+	hasLongKeys   bool
 	artifactCount atomic.Int64
 }
 
-func (g *keyGroup) getArtifactDirectory(index int64) string {
-	return fmt.Sprintf("%sartifacts-%d/", g.prefix, index/artifactsPerDirectory)
+func newKeyGroup(runPrefix string, index int, options *Options) *keyGroup {
+	group := &keyGroup{prefix: fmt.Sprintf("%s%d/", runPrefix, index), hasLongKeys: index%longKeyPeriod == 0 && options.isEnabled(FeatureLimits)}
+	if group.hasLongKeys {
+		group.prefix += strings.Repeat(longPrefixSegment, longPrefixSize/len(longPrefixSegment))
+	}
+	return group
+}
+
+func (g *keyGroup) formatKey(name string) string {
+	key := g.prefix + name
+	if g.hasLongKeys {
+		key += strings.Repeat("_", maximumKeySize-len(key))
+	}
+	return key
+}
+
+func getArtifactDirectory(index int64) string {
+	return fmt.Sprintf("artifacts-%d/", index/artifactsPerDirectory)
 }
 
 func (g *keyGroup) getArtifactKey(index int64) string {
-	return fmt.Sprintf("%s%d", g.getArtifactDirectory(index), index)
+	return g.formatKey(fmt.Sprintf("%s%d", getArtifactDirectory(index), index))
 }
 
-func (g *keyGroup) getMutableDirectory() string { return g.prefix + "mutable/" }
+func (g *keyGroup) getMixedKey(index int) string {
+	return g.formatKey(fmt.Sprintf("%smixed-%d", mutableDirectory, index))
+}
 
 // client runs one step at a time.
 type client struct {
@@ -69,14 +94,16 @@ func (c *client) runSteps(ctx context.Context) {
 			c.raceCreates()
 		case choice < 40:
 			c.updateManifest()
-		case choice < 70:
+		case choice < 66:
 			c.mutateMixedKey()
+		case choice < 70:
+			c.deleteMixedKeys()
 		case choice < 80:
 			c.readKey(c.group.getArtifactKey(rand.Int64N(c.group.artifactCount.Load() + 1)))
 		case choice < 84:
-			c.send(&request{kind: history.KindList, key: c.group.getArtifactDirectory(c.group.artifactCount.Load())})
+			c.send(newRead(history.KindList, c.group.prefix+getArtifactDirectory(c.group.artifactCount.Load())))
 		case choice < 88:
-			c.send(&request{kind: history.KindList, key: c.group.getMutableDirectory()})
+			c.send(newRead(history.KindList, c.group.prefix+mutableDirectory))
 		default:
 			if replay := c.replays[rand.IntN(replayCount)]; c.isReplayable(replay) {
 				c.send(replay)
@@ -97,14 +124,23 @@ func (c *client) send(r *request) history.Operation {
 	return c.sendRequest(c.ctx, c.index, rand.IntN(1<<30), r)
 }
 
-// newWrite returns a request, and keeps it for a later replay.
-func (c *client) newWrite(kind history.Kind, key, ifMatch string) *request {
-	r := &request{kind: kind, key: key, ifMatch: ifMatch, bodySeed: rand.Uint64(), creationTime: time.Now()}
-	if !c.options.IgnoresRequestIDs {
-		r.id = cryptorand.Text()
-		c.replays[int(math.Pow(rand.Float64(), 4)*replayCount)] = r
+// sendWrites sends writes at once, through successive endpoints, and keeps them for a later replay.
+func (c *client) sendWrites(writes ...*request) []history.Operation {
+	var group sync.WaitGroup
+	results, firstEndpointIndex := make([]history.Operation, len(writes)), rand.IntN(1<<30)
+	for index, r := range writes {
+		if r.id != "" {
+			c.replays[int(math.Pow(rand.Float64(), 4)*replayCount)] = r
+		}
+		group.Go(func() {
+			results[index] = c.sendRequest(c.ctx, c.index, firstEndpointIndex+index, r)
+			if outcome := results[index].Outcome; r.uploadID != "" && outcome != history.OutcomeSuccess && outcome != history.OutcomeUnknown {
+				c.abortUpload(r)
+			}
+		})
 	}
-	return r
+	group.Wait()
+	return results
 }
 
 func (c *client) readKey(key string) history.Operation {
@@ -112,53 +148,74 @@ func (c *client) readKey(key string) history.Operation {
 	if rand.IntN(4) == 0 {
 		kind = history.KindHead
 	}
-	return c.send(&request{kind: kind, key: key})
+	return c.send(newRead(kind, key))
 }
 
-// raceWrites sends count writes with one precondition at once, through successive endpoints.
-func (c *client) raceWrites(count int, kind history.Kind, key, ifMatch string) {
-	var group sync.WaitGroup
-	firstEndpointIndex := rand.IntN(1 << 30)
-	for index := range count {
-		r := c.newWrite(kind, key, ifMatch)
-		group.Go(func() { c.sendRequest(c.ctx, c.index, firstEndpointIndex+index, r) })
+func (c *client) preparePuts(count int, t target) (puts []*request) {
+	for range count {
+		puts = append(puts, c.preparePut(t))
 	}
-	group.Wait()
+	return puts
 }
 
 func (c *client) raceCreates() {
 	key := c.group.getArtifactKey(c.group.artifactCount.Add(1) - 1)
-	c.raceWrites(1+rand.IntN(racerCount), history.KindPutIfAbsent, key, "")
+	c.sendWrites(c.preparePuts(1+rand.IntN(racerCount), target{kind: history.KindPutIfAbsent, key: key})...)
 	c.readKey(key)
 }
 
+// updateManifest sometimes races its replace with a self-copy, which must not bring back the replaced version.
 func (c *client) updateManifest() {
-	key := fmt.Sprintf("%smanifest-%d", c.group.getMutableDirectory(), rand.IntN(manifestCount))
+	key := c.group.formatKey(fmt.Sprintf("%smanifest-%d", mutableDirectory, rand.IntN(manifestCount)))
 	switch current := c.readKey(key); current.Outcome {
 	case history.OutcomeNotFound:
-		c.send(c.newWrite(history.KindPutIfAbsent, key, ""))
+		c.sendWrites(c.preparePut(target{kind: history.KindPutIfAbsent, key: key}))
 	case history.OutcomeSuccess:
-		c.raceWrites(1+rand.IntN(2), history.KindPutIfMatch, key, current.ETag)
+		writes := c.preparePuts(1+rand.IntN(2), target{history.KindPutIfMatch, key, current.ETag})
+		if rand.IntN(4) == 0 && c.options.isEnabled(FeatureSelfCopy) {
+			writes = append(writes, c.newSelfCopy(key))
+		}
+		c.sendWrites(writes...)
 	}
 }
 
 func (c *client) mutateMixedKey() {
-	key := fmt.Sprintf("%smixed-%d", c.group.getMutableDirectory(), rand.IntN(mixedKeyCount))
+	key := c.group.getMixedKey(rand.IntN(mixedKeyCount))
 	if rand.IntN(2) == 0 {
 		c.rememberETag(c.readKey(key))
 	}
-	kinds := []history.Kind{history.KindPut, history.KindPutIfAbsent, history.KindDelete}
-	if c.etags[key] != "" {
-		kinds = append(kinds, history.KindPutIfMatch, history.KindPutIfMatch)
-		if !c.options.SkipConditionalDeletes {
-			kinds = append(kinds, history.KindDeleteIfMatch)
-		}
+	var r *request
+	switch choice := rand.IntN(13); {
+	case choice < 4:
+		r = c.newWrite(history.APIDeleteObject, c.drawDeletion(key))
+	case choice < 5 && c.options.isEnabled(FeatureSelfCopy):
+		r = c.newSelfCopy(key)
+	case choice < 9 && c.etags[key] != "":
+		r = c.preparePut(target{history.KindPutIfMatch, key, c.etags[key]})
+	case choice < 11:
+		r = c.preparePut(target{kind: history.KindPutIfAbsent, key: key})
+	default:
+		r = c.preparePut(target{kind: history.KindPut, key: key})
 	}
-	kind, ifMatch := kinds[rand.IntN(len(kinds))], ""
-	if kind == history.KindPutIfMatch || kind == history.KindDeleteIfMatch {
-		ifMatch = c.etags[key]
+	c.rememberETag(c.sendWrites(r)[0])
+}
+
+func (c *client) drawDeletion(key string) target {
+	if c.etags[key] != "" && !c.options.SkipConditionalDeletes && rand.IntN(2) == 0 {
+		return target{history.KindDeleteIfMatch, key, c.etags[key]}
 	}
-	c.rememberETag(c.send(c.newWrite(kind, key, ifMatch)))
+	return target{kind: history.KindDelete, key: key}
+}
+
+func (c *client) deleteMixedKeys() {
+	if !c.options.isEnabled(FeatureBatchDelete) {
+		return
+	}
+	var targets []target
+	for _, index := range rand.Perm(mixedKeyCount) {
+		targets = append(targets, c.drawDeletion(c.group.getMixedKey(index)))
+	}
+	c.sendWrites(c.newWrite(history.APIDeleteObjects, targets...))
 }
 
 func (c *client) rememberETag(operation history.Operation) {

@@ -32,26 +32,33 @@ type Defect string
 
 // The defects. All but DefectLostReply break a promise.
 const (
-	DefectNone               Defect = ""
-	DefectLostReply          Defect = "answers 503 after it applied a write"
-	DefectIgnoredIfAbsent    Defect = "ignores If-None-Match"
-	DefectIgnoredIfMatch     Defect = "ignores If-Match"
-	DefectFalseRefusal       Defect = "refuses a write whose precondition holds"
-	DefectLostWrite          Defect = "acknowledges a write that it did not apply"
-	DefectStaleRead          Defect = "reads the previous version"
-	DefectCorruptBody        Defect = "returns a corrupt body"
-	DefectIncompleteListing  Defect = "omits a key from a listing"
-	DefectForgottenRequestID Defect = "forgets a request ID"
+	DefectNone                     Defect = ""
+	DefectLostReply                Defect = "answers 503 after it applied a write"
+	DefectIgnoredIfAbsent          Defect = "ignores If-None-Match"
+	DefectIgnoredIfMatch           Defect = "ignores If-Match"
+	DefectFalseRefusal             Defect = "refuses a write whose precondition holds"
+	DefectLostWrite                Defect = "acknowledges a write that it did not apply"
+	DefectStaleRead                Defect = "reads the previous version"
+	DefectCorruptBody              Defect = "returns a corrupt body"
+	DefectIncompleteListing        Defect = "omits a key from a listing"
+	DefectForgottenRequestID       Defect = "forgets a request ID"
+	DefectUnconditionalCopy        Defect = "ignores the condition of a copy"
+	DefectUnconditionalCompletion  Defect = "ignores the condition of a completion"
+	DefectUnconditionalBatchDelete Defect = "ignores an ETag in DeleteObjects"
+	DefectStaleSelfCopy            Defect = "restores the previous version in a self-copy"
+	DefectTruncatedMetadata        Defect = "truncates metadata"
 )
 
 type version struct {
-	body []byte
-	etag string
+	body     []byte
+	etag     string
+	metadata http.Header
 }
 
 type outcome struct {
 	status int
 	etag   string
+	body   []byte
 }
 
 // Server holds one bucket.
@@ -63,11 +70,13 @@ type Server struct {
 	opportunityCount  int
 	current, previous map[string]*version
 	outcomes          map[string]outcome
+	// uploads holds each upload's only part, by upload ID.
+	uploads map[string]*version
 }
 
 // Start serves two loopback endpoints until the test ends.
 func Start(t testing.TB) *Server {
-	server := &Server{current: map[string]*version{}, previous: map[string]*version{}, outcomes: map[string]outcome{}}
+	server := &Server{current: map[string]*version{}, previous: map[string]*version{}, outcomes: map[string]outcome{}, uploads: map[string]*version{}}
 	for range 2 {
 		listener := httptest.NewServer(server)
 		t.Cleanup(listener.Close)
@@ -132,14 +141,13 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	key := strings.TrimPrefix(strings.TrimPrefix(request.URL.Path, "/"+bucketName), "/")
 	result := outcome{status: http.StatusOK}
-	var responseBody []byte
 	s.mutex.Lock()
 	switch {
 	case key == "" && request.Method == http.MethodGet:
-		responseBody = s.listObjects(request)
-	case key == "":
+		result.body = s.listObjects(request)
+	case key == "" && request.Method != http.MethodPost:
 	case request.Method == http.MethodGet || request.Method == http.MethodHead:
-		result, responseBody = s.readObject(key)
+		result = s.readObject(key, writer.Header())
 	default:
 		result = s.writeOnce(request, key, body)
 	}
@@ -147,63 +155,30 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if result.etag != "" {
 		writer.Header().Set("ETag", `"`+result.etag+`"`)
 	}
-	writer.Header().Set("Content-Length", strconv.Itoa(len(responseBody)))
+	writer.Header().Set("Content-Length", strconv.Itoa(len(result.body)))
 	writer.WriteHeader(result.status)
-	_, _ = writer.Write(responseBody)
+	_, _ = writer.Write(result.body)
 }
 
-func (s *Server) readObject(key string) (outcome, []byte) {
+func (s *Server) readObject(key string, header http.Header) outcome {
 	stored := s.current[key]
 	if s.injectDefect(DefectStaleRead) {
 		stored = s.previous[key]
 	}
 	if stored == nil {
-		return outcome{status: http.StatusNotFound}, nil
+		return outcome{status: http.StatusNotFound}
+	}
+	for name, values := range stored.metadata {
+		if header.Set(name, values[0]); s.injectDefect(DefectTruncatedMetadata) {
+			header.Set(name, values[0][:len(values[0])-1])
+		}
 	}
 	body := stored.body
 	if len(body) > 0 && s.injectDefect(DefectCorruptBody) {
 		body = bytes.Clone(body)
 		body[len(body)-1] ^= 1
 	}
-	return outcome{status: http.StatusOK, etag: stored.etag}, body
-}
-
-func (s *Server) writeOnce(request *http.Request, key string, body []byte) outcome {
-	id := request.Header.Get("Idempotency-Key")
-	result, isReplay := s.outcomes[id]
-	if !isReplay || s.injectDefect(DefectForgottenRequestID) {
-		result = s.writeObject(request, key, body)
-		s.outcomes[id] = result
-	}
-	if s.injectDefect(DefectLostReply) {
-		return outcome{status: http.StatusServiceUnavailable}
-	}
-	return result
-}
-
-func (s *Server) writeObject(request *http.Request, key string, body []byte) outcome {
-	stored, ifMatch := s.current[key], strings.Trim(request.Header.Get("If-Match"), `"`)
-	ifAbsent := request.Header.Get("If-None-Match") != ""
-	switch {
-	case ifMatch != "" && stored == nil:
-		return outcome{status: http.StatusNotFound}
-	case ifMatch != "" && stored.etag != ifMatch && !s.injectDefect(DefectIgnoredIfMatch),
-		ifAbsent && stored != nil && !s.injectDefect(DefectIgnoredIfAbsent),
-		(ifAbsent || ifMatch != "") && s.injectDefect(DefectFalseRefusal):
-		return outcome{status: http.StatusPreconditionFailed}
-	case request.Method == http.MethodDelete:
-		s.previous[key] = stored
-		delete(s.current, key)
-		return outcome{status: http.StatusNoContent}
-	}
-	next := &version{body: body, etag: computeDigest(body)}
-	if ifMatch != "" {
-		next.etag = computeDigest([]byte(ifMatch+next.etag)) + "-1"
-	}
-	if !s.injectDefect(DefectLostWrite) {
-		s.previous[key], s.current[key] = stored, next
-	}
-	return outcome{status: http.StatusOK, etag: next.etag}
+	return outcome{status: http.StatusOK, etag: stored.etag, body: body}
 }
 
 func computeDigest(data []byte) string {
