@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"cmp"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -58,6 +59,9 @@ type cluster struct {
 	storage  map[string]*simulator.Process
 	devices  map[string]*storagetest.Device
 	gateways []gatewayNode
+	// hosts overrides the host of a process, which is otherwise its name. diskHooks injects disk faults.
+	hosts     map[string]string
+	diskHooks map[string]storagetest.Hook
 	// written holds the keys whose writes were acknowledged. Each key's body is its name.
 	written []string
 }
@@ -72,6 +76,7 @@ func runEmptyCluster(t testing.TB, seed uint64, test func(*cluster)) {
 		c := &cluster{
 			Simulator: s, t: t, options: controller.GetDefaultOptions(), backend: backendmodel.NewHostile(s), observer: s.StartProcess("observer"),
 			metadata: map[string]metadataNode{}, storage: map[string]*simulator.Process{}, devices: map[string]*storagetest.Device{},
+			hosts: map[string]string{}, diskHooks: map[string]storagetest.Hook{},
 		}
 		c.options.ShardCount, c.options.RepairDelay, c.options.VolumeCapacityBytes = shardCount, 5*time.Second, 1<<20
 		test(c)
@@ -115,7 +120,7 @@ func (c *cluster) startProcess(name string) (*simulator.Process, clustermap.Node
 		}})).With("process", name)
 	}
 	watcher := mapstore.NewWatcher(c.t.Context(), process, c.backend.Connect(process), mapstore.GetDefaultOptions(), logger)
-	return process, clustermap.Node{Name: name, Address: name, Host: name}, watcher, logger
+	return process, clustermap.Node{Name: name, Address: name, Host: cmp.Or(c.hosts[name], name)}, watcher, logger
 }
 
 func (c *cluster) isLarge() bool { return c.options.ShardCount > shardCount }
@@ -135,7 +140,12 @@ func (c *cluster) startStorage(name string) {
 	}
 	options := storage.GetDefaultOptions()
 	options.ReserveBytes, options.PrewriteBytes = 0, 0
-	disk := c.devices[name].Mount(func(storagetest.Operation) error { return nil })
+	disk := c.devices[name].Mount(func(operation storagetest.Operation) error {
+		if hook := c.diskHooks[name]; hook != nil {
+			return hook(operation)
+		}
+		return nil
+	})
 	storage.Start(c.t.Context(), storage.Dependencies{Endpoint: process.GetEndpoint(), Watcher: watcher, Disk: disk, Name: name, Logger: logger}, options)
 	client.New(process.GetEndpoint(), watcher, client.GetDefaultOptions(), logger).StartStorageRegistration(c.t.Context(), node)
 	c.storage[name] = process

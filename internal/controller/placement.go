@@ -15,6 +15,10 @@ const (
 	volatilePartnerCount = 2
 	// lowSpaceDivisor: a server with less than this fraction of the mean free space needs only one partner.
 	lowSpaceDivisor = 4
+	// A volume takes at most 1/minVolumesPerDisk of a disk, or minVolumeBytes. Space is freed a volume
+	// at a time, so that keeps the open and the partly expired volumes a small part of any disk.
+	minVolumesPerDisk = 64
+	minVolumeBytes    = 1 << 20
 )
 
 type transition = func(*clustermap.Draft)
@@ -49,7 +53,7 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	for index := range current.Volumes {
 		switch volume := &current.Volumes[index]; {
 		case volume.State != clustermap.VolumeOpen:
-		case refusing[volume.ID] || closing[volume.Servers[0]] || closing[volume.Servers[1]]:
+		case refusing[volume.ID] || closing[volume.Servers[0]] || closing[volume.Servers[1]] || view.byName[volume.Servers[0]].Host == view.byName[volume.Servers[1]].Host:
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
 		default:
 			open = append(open, *volume)
@@ -60,12 +64,15 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	}
 	for class, partnerCount := range []int{clustermap.ClassStable: stablePartnerCount, clustermap.ClassVolatile: volatilePartnerCount} {
 		for _, pair := range choosePairs(view, writable, open, clustermap.VolumeClass(class), partnerCount, s.runtime.Random) {
-			transitions = append(transitions, func(draft *clustermap.Draft) {
-				draft.AddVolume(clustermap.VolumeClass(class), pair, s.options.VolumeCapacityBytes)
-			})
+			capacityBytes := computeVolumeCapacity(view.byName[pair[0]], view.byName[pair[1]], s.options.VolumeCapacityBytes)
+			transitions = append(transitions, func(draft *clustermap.Draft) { draft.AddVolume(clustermap.VolumeClass(class), pair, capacityBytes) })
 		}
 	}
 	return transitions
+}
+
+func computeVolumeCapacity(first, second *serverState, maxBytes int64) int64 {
+	return min(maxBytes, max(minVolumeBytes, min(first.status.CapacityBytes, second.status.CapacityBytes)/minVolumesPerDisk))
 }
 
 // selectWritable returns the servers that should hold open volumes. If the usable
@@ -76,7 +83,7 @@ func selectWritable(view storageView) []*serverState {
 		return view.usable
 	}
 	withHeadroom := slices.DeleteFunc(slices.Clone(view.servers), func(server *serverState) bool {
-		return !server.isReady() || server.Lost || server.getAvailableBytes() <= 0
+		return !server.isHealthy() || server.Lost || server.getAvailableBytes() <= 0
 	})
 	withSpace := slices.DeleteFunc(slices.Clone(withHeadroom), func(server *serverState) bool { return server.status.FreeBytes <= 0 })
 	if spansTwoHosts(withSpace) {
@@ -86,17 +93,21 @@ func selectWritable(view storageView) []*serverState {
 	return withHeadroom
 }
 
-func (s *serverState) getAvailableBytes() int64 { return s.status.FreeBytes + s.status.HeadroomBytes }
-
 func spansTwoHosts(servers []*serverState) bool {
 	return slices.ContainsFunc(servers, func(server *serverState) bool { return server.Host != servers[0].Host })
 }
 
 // choosePairs returns the new volumes of class that give every writable server
-// partners on partnerCount hosts, or on as many as it can pair with.
+// partners on partnerCount hosts, or on as many as it can pair with. No host is then in every volume, if the others can form a pair.
 func choosePairs(view storageView, writable []*serverState, open []clustermap.Volume, class clustermap.VolumeClass, partnerCount int, drawRandom func() uint64) (pairs [][2]string) {
 	partnerHosts := make(map[*serverState][]string, len(view.servers))
+	// commonHosts lists the hosts that have a replica of every volume so far.
+	var commonHosts []string
 	addPair := func(first, second *serverState) {
+		if len(partnerHosts) == 0 {
+			commonHosts = []string{first.Host, second.Host}
+		}
+		commonHosts = slices.DeleteFunc(commonHosts, func(host string) bool { return host != first.Host && host != second.Host })
 		partnerHosts[first], partnerHosts[second] = append(partnerHosts[first], second.Host), append(partnerHosts[second], first.Host)
 	}
 	for _, volume := range open {
@@ -123,6 +134,15 @@ func choosePairs(view storageView, writable []*serverState, open []clustermap.Vo
 			if partner == nil {
 				break
 			}
+			addPair(server, partner)
+			pairs = append(pairs, [2]string{server.Name, partner.Name})
+		}
+	}
+	for _, host := range slices.Clone(commonHosts) {
+		others := slices.DeleteFunc(slices.Clone(writable), func(server *serverState) bool { return server.Host == host })
+		if slices.Contains(commonHosts, host) && spansTwoHosts(others) {
+			server := drawByFreeSpace(others, drawRandom)
+			partner := drawByFreeSpace(listPartners(others, server), drawRandom)
 			addPair(server, partner)
 			pairs = append(pairs, [2]string{server.Name, partner.Name})
 		}

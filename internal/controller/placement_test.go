@@ -72,3 +72,20 @@ func TestVolumesSpreadEvenlyOverManyPartners(t *testing.T) {
 		require.Greater(t, countDistinct(partners[server.Name]), serverCount*3/4)
 	}
 }
+
+func TestNoHostIsInEveryOpenVolume(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		hostCount := rapid.IntRange(3, 5).Draw(t, "hosts")
+		view := newStorageView(rapid.IntRange(hostCount, 8).Draw(t, "servers"), hostCount, rapid.IntRange(1, 3).Draw(t, "zones"))
+		for _, server := range view.servers {
+			server.status.FreeBytes >>= rapid.SampledFrom([]int{0, 10}).Draw(t, "free space shift")
+		}
+		open := allocateVolumes(view, nil, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
+		for _, server := range view.servers {
+			require.True(t, slices.ContainsFunc(open, func(volume clustermap.Volume) bool {
+				first, second := view.getReplicas(&volume)
+				return first.Host != server.Host && second.Host != server.Host
+			}))
+		}
+	})
+}

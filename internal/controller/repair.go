@@ -3,88 +3,101 @@ package controller
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/storagerpc"
 )
 
 // copyRetryPollCount is the delay before a failed copy is tried again, in poll intervals.
 const copyRetryPollCount = 8
 
+var errPartialCopy = errors.New("the copy is partial, and the replaced server has not failed")
+
 // copyJob moves one replica of volume from the server previous to the server target (R18).
 type copyJob struct {
 	volume     clustermap.Volume
 	mapVersion clustermap.Version
 	previous   string
-	// source is the server that is expected to be read. The target chooses for itself.
 	source     string
 	target     clustermap.Node
-	acceptLoss bool
+	reason     moveReason
 
-	// repairTable.mutex protects these fields.
+	// repairer.mutex protects these fields.
 	progress storagerpc.CopyReply
 	failedAt time.Duration // 0 unless the job has failed.
 }
 
-// repairTable holds the running jobs, the finished ones until they are published, and the failed ones until their retry.
-type repairTable struct {
+// repairer runs the copies of repair, drain and rebalance. One goroutine calls planRound, and each copy has a goroutine that polls its target.
+type repairer struct {
+	endpoint rpc.Endpoint
+	options  *Options
+	logger   *slog.Logger
+	// jobEnded asks for the next round.
+	jobEnded  sched.Signal
+	moveCount *atomic.Uint64
+	// nextScanAt limits the time that rounds spend on a long list of volumes.
+	nextScanAt time.Duration
+
 	mutex sync.Mutex
-	jobs  map[clustermap.VolumeID]*copyJob
+	// jobs holds the running jobs, the finished ones until they are published, and the failed ones until their retry.
+	jobs map[clustermap.VolumeID]*copyJob
 }
 
-// isLeaving reports whether the replicas on server are due to be moved.
-func (s *storageManager) isLeaving(server *serverState) bool {
-	return server.Draining || server.isDown() && s.runtime.Now()-max(server.failingSince, server.heardAt) >= s.options.RepairDelay
-}
-
-// planRepairs publishes finished copies, starts new ones, and removes what repair and drain leave behind.
-func (s *storageManager) planRepairs(ctx context.Context, current *clustermap.Map, view storageView) (transitions []transition) {
-	table := &s.repairs
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if table.jobs == nil {
-		table.jobs = map[clustermap.VolumeID]*copyJob{}
+// planRound publishes finished copies, starts new ones, and removes what repair and drain leave behind.
+func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view storageView) (transitions []transition) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if view.now >= r.nextScanAt {
+		r.nextScanAt = view.now + time.Duration(len(current.Volumes))*roundIntervalPerVolume
+		policy := repairPolicy{view: view, repairDelay: r.options.RepairDelay}
+		moves := policy.listPendingMoves(current)
+		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves), policy.planUnmergedVolumes(current), removeDrainedServers(current, view))
+		r.startCopies(ctx, current, policy, moves)
 	}
-	transitions = s.discardAbandonedCopies(current, view)
-	if slices.ContainsFunc(view.servers, s.isLeaving) {
-		s.startCopies(ctx, current, view)
-		transitions = append(transitions, removeDrainedServers(current, view)...)
-	}
-	for _, id := range slices.Sorted(maps.Keys(table.jobs)) {
-		job := table.jobs[id]
+	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
+		job := r.jobs[id]
 		if job.progress.Done {
-			transitions = append(transitions, func(draft *clustermap.Draft) {
-				if draft.ReplaceReplica(job.volume, job.previous, job.target.Name) {
-					s.counters.replicaMoveCount.Add(1)
-				}
-			})
+			transitions = append(transitions, func(draft *clustermap.Draft) { r.publishCopy(draft, job) })
 		}
-		if job.progress.Done || job.failedAt != 0 && s.runtime.Now()-job.failedAt > copyRetryPollCount*s.options.StoragePollInterval {
-			delete(table.jobs, id)
+		if job.progress.Done || job.failedAt != 0 && view.now-job.failedAt > copyRetryPollCount*r.options.StoragePollInterval {
+			delete(r.jobs, id)
 		}
 	}
 	return transitions
 }
 
-func (s *storageManager) discardAbandonedCopies(current *clustermap.Map, view storageView) (transitions []transition) {
+func (r *repairer) publishCopy(draft *clustermap.Draft, job *copyJob) {
+	replaceReplica := draft.ReplaceReplica
+	if job.progress.Partial {
+		replaceReplica = draft.ReplaceUnreadReplica
+	}
+	if replaceReplica(job.volume, job.previous, job.target.Name) {
+		r.moveCount.Add(1)
+	}
+}
+
+func (r *repairer) discardAbandonedCopies(current *clustermap.Map, view storageView, moves []pendingMove) (transitions []transition) {
 	for _, server := range view.servers {
 		if !server.isReady() {
 			continue
 		}
 		for _, replica := range server.status.Volumes {
-			if !replica.Unlisted || s.repairs.jobs[replica.ID] != nil {
+			if !replica.Unlisted || r.jobs[replica.ID] != nil {
 				continue
 			}
-			// While the server is leaving, a retry may resume the copy, and any change of the volume discards it anyway.
+			// While a move is pending, a retry may resume the copy, and any change of the volume discards it anyway.
 			volume := current.FindVolume(replica.ID)
-			if volume != nil && !volume.HasServer(server.Name) && server.status.MapVersion >= volume.ChangedAt &&
-				!s.isLeaving(view.byName[volume.Servers[0]]) && !s.isLeaving(view.byName[volume.Servers[1]]) {
+			if volume != nil && !volume.RefersTo(server.Name) && server.status.MapVersion >= volume.ChangedAt &&
+				!slices.ContainsFunc(moves, func(move pendingMove) bool { return move.volume == volume }) {
 				transitions = append(transitions, func(draft *clustermap.Draft) { draft.DiscardCopies(replica.ID) })
 			}
 		}
@@ -95,127 +108,94 @@ func (s *storageManager) discardAbandonedCopies(current *clustermap.Map, view st
 // removeDrainedServers removes the drained servers that are empty and have been stopped.
 func removeDrainedServers(current *clustermap.Map, view storageView) (transitions []transition) {
 	for _, server := range view.servers {
-		if server.Draining && server.isDown() && !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(server.Name) }) {
+		if server.Draining && server.isDown() && !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.RefersTo(server.Name) }) {
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.RemoveStorageServer(server.Name) })
 		}
 	}
 	return transitions
 }
 
-// startCopies starts as many copies as the per-server limit allows, replicas on down servers first.
-func (s *storageManager) startCopies(ctx context.Context, current *clustermap.Map, view storageView) {
+// startCopies starts as many of moves as the per-server limit allows.
+func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, policy repairPolicy, moves []pendingMove) {
 	sourceCounts, targetCounts := map[string]int{}, map[string]int{}
-	for _, job := range s.repairs.jobs {
+	for _, job := range r.jobs {
 		if job.failedAt == 0 && !job.progress.Done {
 			sourceCounts[job.source]++
 			targetCounts[job.target.Name]++
 		}
 	}
+	targets := slices.DeleteFunc(slices.Clone(policy.view.usable), func(server *serverState) bool { return server.directCallFailed })
 	partnersByServer := map[*serverState][]*serverState{}
-	for _, move := range s.listPendingMoves(current, view) {
-		source := move.kept
-		if !source.isReady() {
-			source = move.previous
-		}
-		if move.volume.State == clustermap.VolumeOpen || s.repairs.jobs[move.volume.ID] != nil || !source.isReady() || sourceCounts[source.Name] >= s.options.MaxCopiesPerServer {
+	for _, move := range moves {
+		source := policy.selectSource(move)
+		if source == nil || r.jobs[move.volume.ID] != nil || sourceCounts[source.Name] >= r.options.MaxCopiesPerServer {
 			continue
 		}
-		partners, found := partnersByServer[move.kept]
-		if !found {
-			partners = listPartners(view.usable, move.kept)
+		if _, found := partnersByServer[move.kept]; !found {
+			partnersByServer[move.kept] = listPartners(targets, move.kept)
 		}
-		partners = slices.DeleteFunc(partners, func(server *serverState) bool { return targetCounts[server.Name] >= s.options.MaxCopiesPerServer })
-		partnersByServer[move.kept] = partners
-		target := drawByFreeSpace(partners, s.runtime.Random)
-		if target == nil {
-			continue
+		partnersByServer[move.kept] = slices.DeleteFunc(partnersByServer[move.kept], func(server *serverState) bool {
+			return targetCounts[server.Name] >= r.options.MaxCopiesPerServer
+		})
+		candidates := slices.DeleteFunc(slices.Clone(partnersByServer[move.kept]), func(server *serverState) bool { return move.volume.RefersTo(server.Name) })
+		if target := drawByFreeSpace(candidates, r.endpoint.Runtime.Random); target != nil {
+			r.startCopy(ctx, current, move, source, target)
+			sourceCounts[source.Name]++
+			targetCounts[target.Name]++
 		}
-		job := &copyJob{volume: *move.volume, mapVersion: current.Version, previous: move.previous.Name, source: source.Name, target: target.Node, acceptLoss: move.previous.Lost}
-		s.repairs.jobs[move.volume.ID] = job
-		sourceCounts[source.Name]++
-		targetCounts[target.Name]++
-		s.runtime.Go(func() { s.runCopy(ctx, job) })
 	}
 }
 
-// pendingMove is a volume whose replica on previous is due to be moved.
-type pendingMove struct {
-	volume         *clustermap.Volume
-	previous, kept *serverState
-}
-
-// listPendingMoves returns one move per volume, those from down servers first.
-func (s *storageManager) listPendingMoves(current *clustermap.Map, view storageView) []pendingMove {
-	leaving := map[string]*serverState{}
-	for _, server := range view.servers {
-		if s.isLeaving(server) {
-			leaving[server.Name] = server
+func (r *repairer) startCopy(ctx context.Context, current *clustermap.Map, move pendingMove, source, target *serverState) {
+	job := &copyJob{volume: *move.volume, mapVersion: current.Version, previous: move.previous.Name, source: source.Name, target: target.Node, reason: move.reason}
+	r.jobs[move.volume.ID] = job
+	r.endpoint.Runtime.Go(func() {
+		defer r.jobEnded.Notify()
+		if err := r.runCopy(ctx, job); err != nil {
+			r.logger.Warn("a volume copy failed and will be retried", "volume", job.volume.ID, "target", job.target.Name, "error", err)
+			r.updateJob(func() { job.failedAt = r.endpoint.Runtime.Now() })
 		}
-	}
-	var repairs, drains []pendingMove
-	for index := 0; index < len(current.Volumes) && len(leaving) > 0; index++ {
-		volume := &current.Volumes[index]
-		previous := leaving[volume.Servers[0]]
-		if second := leaving[volume.Servers[1]]; second != nil && (previous == nil || second.isDown()) {
-			previous = second
-		}
-		if previous == nil {
-			continue
-		}
-		move := pendingMove{volume: volume, previous: previous, kept: view.byName[volume.GetPartner(previous.Name)]}
-		if previous.isDown() {
-			repairs = append(repairs, move)
-		} else {
-			drains = append(drains, move)
-		}
-	}
-	return append(repairs, drains...)
+	})
 }
 
 // runCopy polls the target until the copy is done or fails.
-func (s *storageManager) runCopy(ctx context.Context, job *copyJob) {
-	request := &storagerpc.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, AcceptLoss: job.acceptLoss}
+func (r *repairer) runCopy(ctx context.Context, job *copyJob) error {
+	request := &storagerpc.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, Source: job.source}
 	failureCount := 0
-	for delay := minRoundInterval; ctx.Err() == nil; delay = min(2*delay, s.options.StoragePollInterval) {
-		reply, err := storagerpc.Copy.Call(s.dependencies.Endpoint, job.target.GetPeer(), s.options.StorageTimeout, request)
-		if failureCount++; err == nil {
+	for delay := minRoundInterval; ctx.Err() == nil; delay = min(2*delay, r.options.StoragePollInterval) {
+		reply, err := storagerpc.Copy.Call(r.endpoint, job.target.GetPeer(), r.options.StorageTimeout, request)
+		switch {
+		case err == nil && reply.Partial && job.reason < moveForFailedDisk:
+			return errPartialCopy
+		case err == nil:
 			failureCount = 0
-		}
-		// The target keeps copying after a timeout, and needs time to read a new map.
-		transient := errors.Is(err, rpc.ErrTimeout) || errors.Is(err, storagerpc.ErrNotReady)
-		if err != nil && (!transient || failureCount > copyRetryPollCount) {
-			s.dependencies.Logger.Warn("a volume copy failed and will be retried", "volume", job.volume.ID, "target", job.target.Name, "error", err)
-			if errors.Is(err, storagerpc.ErrDamaged) {
-				// The absent replica may hold the only valid copy of a record, so it must stay listed.
-				// Collection gives the intact objects two copies, and removes the volume if none is damaged (R19).
-				s.submitUntilEnd(func(draft *clustermap.Draft) { draft.CondemnVolume(job.volume.ID) })
+			if r.updateJob(func() { job.progress = *reply }); reply.Done {
+				return nil
 			}
-			s.repairs.updateJob(func() { job.failedAt = s.runtime.Now() })
-			break
+		case failureCount < copyRetryPollCount && (errors.Is(err, rpc.ErrTimeout) || errors.Is(err, storagerpc.ErrNotReady)):
+			failureCount++ // The target keeps copying after a timeout, and needs time to read a new map.
+		default:
+			return err
 		}
-		if err == nil {
-			if s.repairs.updateJob(func() { job.progress = *reply }); reply.Done {
-				break
-			}
-		}
-		s.runtime.Sleep(delay)
+		r.endpoint.Runtime.Sleep(delay)
 	}
-	s.wakeRound.Notify()
+	return nil
 }
 
-func (r *repairTable) updateJob(update func()) {
+func (r *repairer) updateJob(update func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	update()
 }
 
-func (r *repairTable) listCopies() (copies []controllerrpc.CopyStatus) {
+func (r *repairer) listCopies() (copies []controllerrpc.CopyStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
 		if job := r.jobs[id]; job.failedAt == 0 {
 			copies = append(copies, controllerrpc.CopyStatus{
-				Volume: id, Previous: job.previous, Target: job.target.Name, CopiedBytes: job.progress.CopiedBytes, TotalBytes: job.progress.TotalBytes,
+				Volume: id, Previous: job.previous, Source: job.source, Target: job.target.Name, Reason: job.reason.String(),
+				CopiedBytes: job.progress.CopiedBytes, TotalBytes: job.progress.TotalBytes,
 			})
 		}
 	}

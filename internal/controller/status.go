@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +20,7 @@ func (t *term) buildStatus() *controllerrpc.Status {
 		Gateways: t.listGateways(), Copies: t.storage.repairs.listCopies(), Handoffs: t.handoffs.listHandoffs(),
 		DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
 	}
-	status.StorageServers, status.Volumes = t.storage.describeStorage(current)
+	status.StorageServers, status.Volumes = describeStorage(current, repairPolicy{view: t.storage.getView(current), repairDelay: t.options.RepairDelay})
 	return status
 }
 
@@ -52,72 +51,6 @@ func (t *term) describeMembers(current *clustermap.Map) []controllerrpc.MemberSt
 		}
 	}
 	return members
-}
-
-func (s *storageManager) describeStorage(current *clustermap.Map) ([]controllerrpc.StorageStatus, controllerrpc.VolumeSummary) {
-	view := s.getView(current)
-	servers, byName := make([]controllerrpc.StorageStatus, len(view.servers)), make(map[string]*controllerrpc.StorageStatus, len(view.servers))
-	for index, state := range view.servers {
-		servers[index] = controllerrpc.StorageStatus{Server: state.StorageServer, Reachable: state.isReady()}
-		server := &servers[index]
-		byName[state.Name] = server
-		if state.isDown() {
-			server.DownFor = s.runtime.Now() - state.failingSince
-		}
-		if state.status != nil {
-			server.CapacityBytes, server.FreeBytes, server.UsedBytes = state.status.CapacityBytes, state.status.FreeBytes, state.status.UsedBytes
-		}
-	}
-	summary := controllerrpc.VolumeSummary{PendingCopyCount: len(s.listPendingMoves(current, view))}
-	stateCounts := [...]*int{clustermap.VolumeOpen: &summary.OpenCount, clustermap.VolumeSealed: &summary.SealedCount, clustermap.VolumeCondemned: &summary.CondemnedCount}
-	soleCopyCounts := map[string]int{}
-	for _, volume := range current.Volumes {
-		*stateCounts[volume.State]++
-		incompleteCount := 0
-		for _, name := range volume.Servers {
-			server := byName[name]
-			server.VolumeCount++
-			if volume.State == clustermap.VolumeOpen {
-				server.OpenVolumeCount++
-			}
-			if !view.byName[name].isReplicaComplete(volume.ID) {
-				incompleteCount++
-				soleCopyCounts[volume.GetPartner(name)]++
-				if server.Reachable {
-					server.IncompleteVolumeCount++
-				}
-			}
-		}
-		switch incompleteCount {
-		case 1:
-			summary.DegradedCount++
-		case 2:
-			summary.UnavailableCount++
-		}
-	}
-	writable := selectWritable(view)
-	for index, state := range view.servers {
-		servers[index].StopRisk = findStopRisk(state, writable, soleCopyCounts[state.Name])
-	}
-	return servers, summary
-}
-
-func findStopRisk(server *serverState, writable []*serverState, soleCopyCount int) string {
-	if soleCopyCount > 0 {
-		return fmt.Sprintf("%d of its volumes have no other complete, reachable copy", soleCopyCount)
-	}
-	firstHost := ""
-	for _, other := range writable {
-		if other != server && firstHost == "" {
-			firstHost = other.Host
-		} else if other != server && other.Host != firstHost {
-			return ""
-		}
-	}
-	if slices.Contains(writable, server) {
-		return "writes need storage servers with free space on two other hosts"
-	}
-	return ""
 }
 
 // handoffHistory derives recent handoffs from successive maps. Every metadata

@@ -24,58 +24,23 @@ const (
 	downPollCount = 2
 )
 
-// serverState is what the controller has observed of one storage server.
-type serverState struct {
-	clustermap.StorageServer
-	// status is the latest reply, or nil before the first.
-	status          *storagerpc.Status
-	failedPollCount int
-	failingSince    time.Duration
-	polling         bool
-	nextPollAt      time.Duration
-	// heardAt is the time of the latest heartbeat, which may have been relayed.
-	heardAt time.Duration
-}
-
-func (s *serverState) isDown() bool { return s.failedPollCount >= downPollCount }
-
-func (s *serverState) isReady() bool { return !s.isDown() && s.status != nil && s.status.Ready }
-
-func (s *serverState) acceptsVolumes() bool {
-	return s.isReady() && !s.Draining && s.status.FreeBytes > 0
-}
-
-// isReplicaComplete reports whether the server is reachable and has every record of volume.
-func (s *serverState) isReplicaComplete(volume clustermap.VolumeID) bool {
-	if !s.isReady() {
-		return false
-	}
-	index, found := slices.BinarySearchFunc(s.status.Volumes, volume, func(replica storagerpc.VolumeStatus, id clustermap.VolumeID) int {
-		return int(replica.ID) - int(id)
-	})
-	return !found || s.status.Volumes[index].CaughtUp && !s.status.Volumes[index].Damaged
-}
-
-// storageView is a snapshot of the storage servers that one map lists.
-type storageView struct {
-	servers []*serverState // Sorted by name.
-	byName  map[string]*serverState
-	// usable lists the servers that accept volumes.
-	usable []*serverState
-}
-
 // storageManager polls storage servers, keeps volumes open, and repairs and drains replicas.
 type storageManager struct {
 	*term
 	wakeRound sched.Signal
-	repairs   repairTable
+	repairs   *repairer
 
 	stateMutex sync.Mutex
 	servers    map[string]*serverState
 }
 
 func newStorageManager(t *term) *storageManager {
-	return &storageManager{term: t, wakeRound: t.runtime.NewSignal(), servers: map[string]*serverState{}}
+	s := &storageManager{term: t, wakeRound: t.runtime.NewSignal(), servers: map[string]*serverState{}}
+	s.repairs = &repairer{
+		endpoint: t.dependencies.Endpoint, options: &t.options, logger: t.dependencies.Logger, jobEnded: s.wakeRound,
+		moveCount: &t.counters.replicaMoveCount, jobs: map[clustermap.VolumeID]*copyJob{},
+	}
+	return s
 }
 
 // isCutOff reports whether more storage servers run without answering this process than answer it.
@@ -98,7 +63,7 @@ func (s *storageManager) runRounds(ctx context.Context) {
 		current := s.getMap()
 		s.startPolls(current)
 		view := s.getView(current)
-		transitions := slices.Concat(s.planVolumes(current, view), s.planRepairs(ctx, current, view))
+		transitions := slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, current, view))
 		pause := minRoundInterval
 		if len(transitions) > 0 {
 			s.submitUntilEnd(func(draft *clustermap.Draft) {
@@ -131,20 +96,59 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 			continue
 		}
 		state.polling, state.nextPollAt = true, now+interval-minRoundInterval
-		request := &storagerpc.StatusRequest{MapVersion: current.Version}
-		storagerpc.GetStatus.Send(s.dependencies.Endpoint, server.GetPeer(), s.options.StorageTimeout, request, func(status *storagerpc.Status, err error) {
-			s.recordPoll(state, status, err)
-		})
+		s.sendPoll(current, state)
 	}
 }
 
+// sendPoll requires s.stateMutex. After a direct call has failed, it also asks through a relay, and uses the first
+// reply. So a cut link does not close the server's volumes, which may be the only ones that some gateway reaches.
+func (s *storageManager) sendPoll(current *clustermap.Map, state *serverState) {
+	endpoint, timeout := s.dependencies.Endpoint, s.options.StorageTimeout
+	pendingCount, isRecorded := 1, false
+	receiveReply := func(status *storagerpc.Status, err error, isDirect bool) {
+		s.stateMutex.Lock()
+		defer s.stateMutex.Unlock()
+		if isDirect {
+			state.directCallFailed = err != nil
+		}
+		if pendingCount--; !isRecorded && (err == nil || pendingCount == 0) {
+			isRecorded = true
+			s.recordPoll(state, status, err)
+		}
+	}
+	if relay := s.selectRelay(current, state); relay != nil {
+		pendingCount++
+		request := &storagerpc.StatusRequest{MapVersion: current.Version, RelayTo: state.Name}
+		storagerpc.GetStatus.Send(endpoint, relay.GetPeer(), timeout, request, func(status *storagerpc.Status, err error) { receiveReply(status, err, false) })
+	}
+	request := &storagerpc.StatusRequest{MapVersion: current.Version}
+	storagerpc.GetStatus.Send(endpoint, state.GetPeer(), timeout, request, func(status *storagerpc.Status, err error) { receiveReply(status, err, true) })
+}
+
+// selectRelay returns a random server that answers direct calls, preferably on a third host, or nil if state needs or has none.
+func (s *storageManager) selectRelay(current *clustermap.Map, state *serverState) *serverState {
+	if !state.directCallFailed {
+		return nil
+	}
+	var relays []*serverState
+	for _, server := range current.StorageServers {
+		if relay := s.servers[server.Name]; relay != nil && relay.isReady() && !relay.directCallFailed {
+			relays = append(relays, relay)
+		}
+	}
+	if len(relays) == 0 {
+		return nil
+	}
+	relays = preferServers(relays, func(relay *serverState) bool { return relay.Host != s.dependencies.Node.Host })
+	return relays[s.runtime.Random()%uint64(len(relays))]
+}
+
+// recordPoll requires s.stateMutex.
 func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Status, err error) {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	wasReady, wasDown := state.isReady(), state.isDown()
+	wasHealthy, wasDown := state.isHealthy(), state.isDown()
 	state.polling = false
 	if err == nil {
-		state.status, state.failedPollCount = status, 0
+		state.recordStatus(status, s.runtime.Now())
 	} else {
 		if state.failedPollCount++; state.failedPollCount == 1 {
 			state.failingSince = s.runtime.Now()
@@ -156,7 +160,7 @@ func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Statu
 	if state.isDown() != wasDown {
 		s.dependencies.Logger.Warn("a storage server's state changed", "name", state.Name, "down", state.isDown(), "error", err)
 	}
-	if state.isReady() != wasReady || err == nil && slices.ContainsFunc(status.Volumes, func(replica storagerpc.VolumeStatus) bool {
+	if state.isHealthy() != wasHealthy || err == nil && slices.ContainsFunc(status.Volumes, func(replica storagerpc.VolumeStatus) bool {
 		return refusesAppends(replica) && isOpenVolume(s.getMap(), replica.ID)
 	}) {
 		s.wakeRound.Notify()
@@ -166,7 +170,7 @@ func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Statu
 func (s *storageManager) getView(current *clustermap.Map) storageView {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	view := storageView{byName: make(map[string]*serverState, len(current.StorageServers))}
+	view := storageView{now: s.runtime.Now(), byName: make(map[string]*serverState, len(current.StorageServers))}
 	states := make([]serverState, len(current.StorageServers))
 	for index, server := range current.StorageServers {
 		state := &states[index]

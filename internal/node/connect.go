@@ -75,6 +75,7 @@ func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options.Controller.ShardCount = settings.Cluster.ShardCount
 	options.Controller.RepairDelay = settings.Cluster.RepairDelay.GetValue()
 	options.Controller.VolumeCapacityBytes = settings.Cluster.VolumeSize.GetValue()
+	options.Storage.ScrubPeriod = settings.Cluster.ScrubPeriod.GetValue()
 	options.Storage.TransferBytesPerSecond = settings.Cluster.RepairRate.GetValue()
 	options.Storage.MaxUsedBytes = max(0, self.DiskQuota.GetValue())
 	options.Extent.CacheBytes = settings.S3.CacheSize.GetValue()

@@ -10,7 +10,7 @@ import (
 	"tenure/internal/backend/replication"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/role"
-	"tenure/internal/storage"
+	"tenure/internal/storage/filedisk"
 )
 
 // manifestTimeout limits a stopping storage server's wait for its manifests, which only speed up its next start.
@@ -51,7 +51,7 @@ type storageService struct {
 }
 
 func (p *process) startStorage(ctx context.Context) (service, error) {
-	disk, err := storage.OpenFileDisk(p.directory.ContentPath)
+	disk, err := filedisk.Open(p.directory.ContentPath)
 	if err != nil {
 		return nil, err
 	}
@@ -59,8 +59,10 @@ func (p *process) startStorage(ctx context.Context) (service, error) {
 }
 
 func (s *storageService) checkReadiness() error {
-	if !s.Server.GetStatus(false).Ready {
+	if status := s.Server.GetStatus(false); !status.Ready {
 		return errNoMap
+	} else if status.DiskError != "" {
+		return fmt.Errorf("the disk has failed: %s", status.DiskError)
 	}
 	if current := s.Watcher.GetMap(); current.FindStorageServer(s.self.Name) == nil && !current.IsDrained(s.self.Name) {
 		return errors.New("the server has not joined the cluster yet")

@@ -182,6 +182,9 @@ func (s *Server) finishWrites(v *volume, writes []write, err error) {
 		s.statistics.DiskErrorCount++
 		s.dependencies.Logger.Error("write failed; the replica is sealed", "volume", v.id, "error", err)
 		v.sealed = true
+		if s.disk.recordError(err); isOutOfSpace(err) {
+			s.freeBytes, s.headroomBytes, err = 0, 0, fmt.Errorf("%w: %w", storagerpc.ErrDiskFull, err)
+		}
 	}
 	for _, finished := range writes {
 		if finished.isAppend {

@@ -19,6 +19,8 @@ type Disk interface {
 	RemoveVolume(volume clustermap.VolumeID) error
 	// GetSpace returns the size of the disk, and the part of it that is free.
 	GetSpace() (capacityBytes, freeBytes int64, err error)
+	// Probe writes, syncs and reads back one block, bypassing every cache.
+	Probe() error
 }
 
 // ExtentInfo describes an extent's file.

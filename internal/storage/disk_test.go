@@ -10,15 +10,17 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/storage"
+	"tenure/internal/storage/filedisk"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagetest"
 )
 
 func TestDiskContract(t *testing.T) {
-	files, err := storage.OpenFileDisk(t.TempDir())
+	files, err := filedisk.Open(t.TempDir())
 	require.NoError(t, err)
 	for name, disk := range map[string]storage.Disk{"files": files, "memory": storagetest.NewDevice(1 << 20).Mount(nil)} {
 		t.Run(name, func(t *testing.T) {
+			require.NoError(t, disk.Probe())
 			checkExtentContract(t, disk)
 			checkVolumeContract(t, disk)
 		})

@@ -95,7 +95,7 @@ func moveRandomReplica(c *extenttest.Cluster, target *extenttest.Server) {
 	if volume.State == clustermap.VolumeOpen {
 		c.SealVolume(volume.ID)
 	}
-	if c.CopyVolume(volume.ID, target, false) != nil {
+	if c.CopyVolume(volume.ID, target) != nil {
 		return
 	}
 	if c.DrawChance(0.3) {

@@ -29,11 +29,11 @@ type Options struct {
 	TransferBytesPerSecond int64
 	// PeerTimeout limits one call to another storage server.
 	PeerTimeout time.Duration
-	// ScrubDelay precedes the first scrub of all replicas, and ScrubInterval each later one.
-	ScrubDelay    time.Duration
-	ScrubInterval time.Duration
-	// ScrubBytesPerSecond limits the reads of the scrub.
-	ScrubBytesPerSecond int64
+	// ScrubDelay precedes the first scrub.
+	ScrubDelay time.Duration
+	// ScrubPeriod is the time in which the scrub verifies every record. It sets the scrub's rate, unless that is below MinScrubBytesPerSecond.
+	ScrubPeriod            time.Duration
+	MinScrubBytesPerSecond int64
 }
 
 // GetDefaultOptions returns the options for production.
@@ -51,8 +51,8 @@ func GetDefaultOptions() Options {
 		TransferBytesPerSecond: 64 << 20,
 		PeerTimeout:            3 * time.Second,
 		ScrubDelay:             30 * time.Second,
-		ScrubInterval:          time.Hour,
-		ScrubBytesPerSecond:    8 << 20,
+		ScrubPeriod:            24 * time.Hour,
+		MinScrubBytesPerSecond: 8 << 20,
 	}
 }
 
@@ -77,4 +77,6 @@ type Statistics struct {
 	DamagedVolumes    int64
 	UsedBytes         int64
 	FreeBytes         int64
+	DiskFailed        bool
+	ScrubAge          time.Duration
 }

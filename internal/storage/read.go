@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,7 +21,11 @@ func (s *Server) handleRead(request *storagerpc.ReadRequest, respond func(*stora
 	}
 	s.runtime.Go(func() {
 		records, err := s.serveRead(v, request)
-		respond(&storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}}, err)
+		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil}
+		if request.Unverified {
+			err = nil
+		}
+		respond(reply, err)
 		records.Release()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -54,7 +59,11 @@ func (s *Server) admitRead(request *storagerpc.ReadRequest) (*volume, error) {
 func (s *Server) serveRead(v *volume, request *storagerpc.ReadRequest) (*buffer.Buffer, error) {
 	s.readSlots.Acquire(1, sched.Forever)
 	defer s.readSlots.Release(1)
-	records, invalid, err := s.readRecords(v, request.Address.GetRange(request.RecordCount))
+	read := (*Server).readRecords
+	if request.Unverified {
+		read = (*Server).salvageRecords
+	}
+	records, invalid, err := read(s, v, request.Address.GetRange(request.RecordCount))
 	if len(invalid) == 0 {
 		return records, nil
 	}
@@ -90,4 +99,22 @@ func (s *Server) readRecords(v *volume, selected record.Range) (records *buffer.
 		return records, nil, nil
 	}
 	return records, record.Set{selected}.Subtract(record.FindValid(records.Bytes, address)), nil
+}
+
+// salvageRecords is readRecords, except that after a read error it reads each record
+// by itself. It always returns a buffer, with zeros for the records that it cannot read.
+func (s *Server) salvageRecords(v *volume, selected record.Range) (records *buffer.Buffer, invalid record.Set, err error) {
+	if records, invalid, err = s.readRecords(v, selected); err == nil {
+		return records, invalid, nil
+	}
+	records, invalid, err = buffer.Allocate(int(selected.GetCount()*record.Size)), nil, nil
+	clear(records.Bytes)
+	for index := selected.Start; index < selected.End; index++ {
+		single, singleInvalid, singleErr := s.readRecords(v, record.Range{Extent: selected.Extent, Start: index, End: index + 1})
+		copy(records.Bytes[(index-selected.Start)*record.Size:], single.GetBytes())
+		single.Release()
+		invalid.AddAll(singleInvalid)
+		err = cmp.Or(err, singleErr)
+	}
+	return records, invalid, err
 }

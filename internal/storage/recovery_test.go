@@ -8,6 +8,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/storage/extent/extenttest"
+	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 	"tenure/internal/storage/storagetest"
 )
@@ -75,23 +76,23 @@ func TestReplicaIsNoSourceUntilCaughtUp(t *testing.T) {
 		data, err := c.Read(c.Bodies[0].Pieces, 0, 5000)
 		require.NoError(t, err, "a dead partner must not block reads of what is present")
 		require.Equal(t, c.Bodies[0].Data, data)
-		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2], false), storagerpc.ErrNoSource)
+		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2]), extenttest.ErrPartialCopy)
 
 		c.StartServer(c.Servers[1])
 		waitUntilCaughtUp(c)
-		require.NoError(t, c.CopyVolume(volume, c.Servers[2], false))
+		require.NoError(t, c.CopyVolume(volume, c.Servers[2]))
 		require.True(t, c.Servers[2].HasPiece(newest.Pieces[0]))
 	})
 }
 
-func TestAcceptLossCopiesWhatRemains(t *testing.T) {
+func TestPartialCopyHasWhatRemains(t *testing.T) {
 	extenttest.Run(t, 3, 3, func(c *extenttest.Cluster) {
 		volume := c.AddVolume(0, 1)
 		c.Write(5000)
 		c.Servers[1].Process.LosePower()
 		c.StartServer(c.Servers[0])
 		c.SealVolume(volume)
-		require.NoError(t, c.CopyVolume(volume, c.Servers[2], true))
+		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2]), extenttest.ErrPartialCopy)
 		replaceServer(c, volume, 1, c.Servers[2])
 		waitUntilCaughtUp(c)
 		require.True(t, c.HasTwoCopies(c.Bodies...))
@@ -111,7 +112,7 @@ func TestManifestMakesRestartedReplicaASource(t *testing.T) {
 				seal(c)
 				c.Servers[1].Process.LosePower()
 				c.StartServer(c.Servers[0])
-				require.NoError(t, c.CopyVolume(volume, c.Servers[2], false))
+				require.NoError(t, c.CopyVolume(volume, c.Servers[2]))
 				replaceServer(c, volume, 1, c.Servers[2])
 				require.True(t, c.HasTwoCopies(c.Bodies...))
 			})
@@ -126,9 +127,9 @@ func TestCopyNeverDropsTheOnlyValidRecord(t *testing.T) {
 		c.SealVolume(volume)
 		c.Servers[0].Device.CorruptRecord(c.Gateway.Random)
 		c.Servers[1].Process.Pause()
-		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2], false), storagerpc.ErrDamaged)
+		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2]), extenttest.ErrPartialCopy)
 		c.Servers[1].Process.Resume()
-		require.NoError(t, c.CopyVolume(volume, c.Servers[2], false))
+		require.NoError(t, c.CopyVolume(volume, c.Servers[2]))
 		require.True(t, c.Servers[2].HasPiece(body.Pieces[0]))
 	})
 }
@@ -139,10 +140,10 @@ func TestCopyIsThrottled(t *testing.T) {
 		c.StartServer(c.Servers[2])
 		volume := c.AddVolume(0, 1)
 		c.Write(4 << 20)
-		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2], false), storagerpc.ErrStaleCopy, "the volume is open")
+		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2]), storagerpc.ErrStaleCopy, "the volume is open")
 		c.SealVolume(volume)
 		startedAt := c.Now()
-		require.NoError(t, c.CopyVolume(volume, c.Servers[2], false))
+		require.NoError(t, c.CopyVolume(volume, c.Servers[2]))
 		require.InDelta(t, 4, (c.Now() - startedAt).Seconds(), 0.5)
 	})
 }
@@ -159,8 +160,8 @@ func TestReplicasAreDeletedOnlyByNewerMap(t *testing.T) {
 			}
 		}
 		c.SealVolume(volume)
-		require.NoError(t, c.CopyVolume(volume, c.Servers[2], false))
-		require.NoError(t, c.CopyVolume(volume, c.Servers[3], false))
+		require.NoError(t, c.CopyVolume(volume, c.Servers[2]))
+		require.NoError(t, c.CopyVolume(volume, c.Servers[3]))
 		c.AddVolume(0, 1) // An unrelated change.
 		c.StartServer(c.Servers[2])
 		requireHolders(true, true, true, true)
@@ -206,5 +207,18 @@ func TestRestartServesBeforeVolumesAreLoaded(t *testing.T) {
 		require.Equal(t, c.Bodies[0].Data, data)
 		require.Less(t, c.Now()-startedAt, 2*time.Second)
 		require.Positive(t, c.Servers[0].GetStatistics().CatchingUpVolumes)
+	})
+}
+
+func TestCopyIsPartialWhileARecordIsUnreadable(t *testing.T) {
+	extenttest.Run(t, 10, 3, func(c *extenttest.Cluster) {
+		volume := c.AddVolume(0, 1)
+		unreadable, intact := c.Write(100).Pieces[0], c.Write(100).Pieces[0]
+		c.SealVolume(volume)
+		c.Servers[1].Device.Wipe()
+		c.Servers[0].Device.SetUnreadable(record.Address{Volume: volume, Extent: unreadable.Extent})
+		c.StartServer(c.Servers[1])
+		require.ErrorIs(t, c.CopyVolume(volume, c.Servers[2]), extenttest.ErrPartialCopy)
+		require.True(t, c.Servers[1].HasPiece(intact) && c.Servers[2].HasPiece(intact))
 	})
 }

@@ -8,47 +8,80 @@ import (
 	"tenure/internal/storage/record"
 )
 
-// runScrub verifies every stored record periodically, so that corruption is
+const (
+	// scrubPassPercent is the part of ScrubPeriod that a pass may take. The rest is for the pause, and for growth.
+	scrubPassPercent = 80
+	// scrubPauseDivisor is the ratio of ScrubPeriod to the pause between two passes.
+	scrubPauseDivisor = 24
+)
+
+// runScrub verifies every stored record once in each ScrubPeriod, so that corruption is
 // repaired while the partner's copy is still valid.
 func (s *Server) runScrub() {
-	limit := sched.NewThrottle(s.runtime, s.options.ScrubBytesPerSecond)
+	// A random start covers all volumes even if restarts interrupt every pass.
+	firstIndex := int(s.runtime.Random() >> 33)
 	for startAt := s.runtime.Now() + s.options.ScrubDelay; s.ctx.Err() == nil; {
 		if remaining := startAt - s.runtime.Now(); remaining > 0 {
 			s.runtime.Sleep(min(remaining, time.Second))
 			continue
 		}
-		s.mutex.Lock()
-		volumes := slices.Clone(s.volumes)
-		s.mutex.Unlock()
-		// A random start covers all volumes even if restarts interrupt every pass.
-		firstIndex := int(s.runtime.Random() >> 33)
-		for index := range volumes {
-			s.scrubVolume(volumes[(firstIndex+index)%len(volumes)], limit)
+		passSeconds := s.options.ScrubPeriod.Seconds() * scrubPassPercent / 100
+		limit := sched.NewThrottle(s.runtime, max(s.options.MinScrubBytesPerSecond, int64(float64(s.GetStatistics().UsedBytes)/passSeconds)))
+		for _, v := range s.listVolumesByScrubAge(firstIndex) {
+			s.scrubVolume(v, limit)
 		}
-		startAt = s.runtime.Now() + s.options.ScrubInterval
+		startAt = s.runtime.Now() + s.options.ScrubPeriod/scrubPauseDivisor
 	}
 }
 
+// listVolumesByScrubAge returns the replicas, least recently verified first. Ties are in order from firstIndex.
+func (s *Server) listVolumesByScrubAge(firstIndex int) []*volume {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	firstIndex %= max(len(s.volumes), 1)
+	volumes := slices.Concat(s.volumes[firstIndex:], s.volumes[:firstIndex])
+	slices.SortStableFunc(volumes, func(left, right *volume) int { return int(left.verifiedAt/time.Second - right.verifiedAt/time.Second) })
+	return volumes
+}
+
 func (s *Server) scrubVolume(v *volume, limit *sched.Throttle) {
+	startedAt := s.runtime.Now()
 	s.mutex.Lock()
 	chunks := v.stored.Split(chunkRecordCount)
 	s.mutex.Unlock()
 	for _, chunk := range chunks {
 		size := chunk.GetCount() * record.Size
 		limit.WaitForBytes(size)
-		s.mutex.Lock()
-		if v.removed || s.ctx.Err() != nil {
-			s.mutex.Unlock()
-			return
-		}
-		v.userCount++
-		s.mutex.Unlock()
-		records, invalid, _ := s.readRecords(v, chunk) // A read error makes the whole chunk invalid.
-		records.Release()
+		_ = s.verifyRecords(v, chunk) // The records are marked as damaged.
 		s.mutex.Lock()
 		s.statistics.ScrubbedBytes += uint64(size)
-		s.markDamaged(v, invalid)
-		s.releaseVolume(v)
+		isRemoved := v.removed
 		s.mutex.Unlock()
+		if isRemoved || s.ctx.Err() != nil {
+			return
+		}
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if v.loadState == loaded {
+		v.verifiedAt = startedAt
+	}
+}
+
+// verifyRecords reads selected unless v is being deleted, and schedules the repair of the invalid records. It returns a read error.
+func (s *Server) verifyRecords(v *volume, selected record.Range) error {
+	s.mutex.Lock()
+	if v.removed {
+		s.mutex.Unlock()
+		return nil
+	}
+	v.userCount++
+	s.mutex.Unlock()
+	records, invalid, err := s.readRecords(v, selected)
+	records.Release()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.markDamaged(v, invalid)
+	s.releaseVolume(v)
+	return err
 }

@@ -7,11 +7,11 @@
 //   - Only a volume that was allocated after this process read its first map
 //     accepts appends. A seal therefore needs no durable state: a restart seals everything (R18).
 //   - A replica is caught up if it has received every record that both replicas
-//     acknowledged. Only such a replica is a copy source.
+//     acknowledged. A copy is caught up if its source was, or if it has merged every server that may hold records.
 //   - A manifest is written only for a replica that is sealed and caught up. No
 //     append can be acknowledged afterwards, so the manifest proves completeness even on an old disk.
 //   - A replica is deleted only when a published map drops the volume, or has
-//     changed the volume since giving it to this server and does not list this server.
+//     changed the volume since giving it to this server and names it neither as a replica nor as the former server.
 package storage
 
 import (
@@ -29,7 +29,6 @@ import (
 
 const (
 	startRetryInterval = 50 * time.Millisecond
-	spaceCheckInterval = time.Second
 	mapWaitTimeout     = time.Second
 )
 
@@ -50,6 +49,7 @@ type Server struct {
 	ctx              context.Context
 	runtime          sched.Runtime
 	files            *fileCache
+	disk             diskHealth
 	readSlots        *sched.Semaphore
 	transferThrottle *sched.Throttle
 	maintenanceWake  sched.Signal
@@ -88,6 +88,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	storagerpc.Read.HandleInline(endpoint, s.handleRead)
 	storagerpc.Ping.HandleInline(endpoint, s.handlePing)
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)
+	storagerpc.Hold.HandleInline(endpoint, s.handleHold)
 	storagerpc.Seal.Handle(endpoint, s.handleSeal)
 	storagerpc.Copy.Handle(endpoint, s.handleCopy)
 	dependencies.Watcher.Subscribe(s.maintenanceWake.Notify)
@@ -100,11 +101,7 @@ func (s *Server) run() {
 	if !s.retryUntilSuccess("list the stored volumes", s.listStoredVolumes) || !s.retryUntilSuccess("read the latest map", s.applyFirstMap) {
 		return
 	}
-	sched.RunPeriodically(s.ctx, s.runtime, spaceCheckInterval, func() {
-		if err := s.updateSpace(); err != nil {
-			s.dependencies.Logger.Error("cannot read the free disk space", "error", err)
-		}
-	})
+	sched.RunPeriodically(s.ctx, s.runtime, probeInterval, s.probeDisk)
 	s.runtime.Go(s.runScrub)
 	for s.ctx.Err() == nil {
 		s.applyMap(s.dependencies.Watcher.GetMap())

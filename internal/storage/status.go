@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"fmt"
+
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/storage/storagerpc"
 )
@@ -16,10 +19,14 @@ func (s *Server) handlePing(_ *rpc.Empty, respond func(*rpc.Empty, error)) {
 		respond(nil, storagerpc.ErrNotReady)
 		return
 	}
-	respond(&rpc.Empty{}, nil)
+	respond(&rpc.Empty{}, s.disk.getFailure(s.runtime.Now()))
 }
 
 func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
+	if request.RelayTo != "" {
+		s.relayStatusRequest(request, respond)
+		return
+	}
 	status := s.GetStatus(request.AllVolumes)
 	if status.MapVersion < request.MapVersion {
 		s.dependencies.Watcher.RequestRefresh()
@@ -27,20 +34,41 @@ func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func
 	respond(&status, nil)
 }
 
+// relayStatusRequest forwards request to the storage server that it names.
+func (s *Server) relayStatusRequest(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
+	var server *clustermap.StorageServer
+	if current := s.dependencies.Watcher.GetMap(); current != nil {
+		server = current.FindStorageServer(request.RelayTo)
+	}
+	if server == nil {
+		respond(nil, fmt.Errorf("%w: the map does not list RelayTo=%q", storagerpc.ErrNotReady, request.RelayTo))
+		return
+	}
+	request.RelayTo = ""
+	storagerpc.GetStatus.Send(s.dependencies.Endpoint, server.GetPeer(), s.options.PeerTimeout, request, respond)
+}
+
 // GetStatus returns what storagerpc.GetStatus reports.
 func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status := storagerpc.Status{Ready: s.clusterMap != nil, MapVersion: s.getMapVersion(), CapacityBytes: s.capacityBytes, FreeBytes: s.freeBytes, HeadroomBytes: s.headroomBytes}
+	now := s.runtime.Now()
+	status.ScrubPeriod = s.options.ScrubPeriod
+	if err := s.disk.getFailure(now); err != nil {
+		status.DiskError = err.Error()
+	}
 	for _, v := range s.volumes {
 		status.UsedBytes += v.usedBytes
-		if v.entry == nil || v.removed {
+		status.ScrubAge = max(status.ScrubAge, now-v.verifiedAt)
+		if v.entry == nil || v.removed || s.isFormerServer(v.entry) {
 			continue
 		}
 		if allVolumes || v.isOpenInMap() || !v.caughtUp || len(v.damaged) > 0 || !v.listed {
 			status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{
 				ID: v.id, UsedBytes: v.usedBytes, Full: v.usedBytes >= v.entry.CapacityBytes,
 				Sealed: v.sealed, CaughtUp: v.caughtUp, Damaged: len(v.damaged) > 0, Unlisted: !v.listed,
+				AwaitsFormerServer: v.matchesPartner && v.entry.FormerServer != "",
 			})
 		}
 	}
@@ -51,11 +79,13 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 func (s *Server) GetStatistics() Statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	statistics := s.statistics
+	statistics, now := s.statistics, s.runtime.Now()
+	statistics.DiskFailed = s.disk.getFailure(now) != nil
 	statistics.Volumes, statistics.FreeBytes = int64(len(s.volumes)), s.freeBytes
 	for _, v := range s.volumes {
 		statistics.UsedBytes += v.usedBytes
-		if v.listed && !v.caughtUp {
+		statistics.ScrubAge = max(statistics.ScrubAge, now-v.verifiedAt)
+		if v.listed && !v.caughtUp && (!v.matchesPartner || v.entry.FormerServer == "") {
 			statistics.CatchingUpVolumes++
 		}
 		if len(v.damaged) > 0 {
@@ -71,7 +101,9 @@ func (s *Server) updateSpace() error {
 	if err != nil {
 		return err
 	}
-	freeBytes -= s.options.ReserveBytes
+	if freeBytes -= s.options.ReserveBytes; s.disk.isFull() {
+		freeBytes = 0
+	}
 	if limit := s.options.MaxUsedBytes; limit > 0 {
 		capacityBytes, freeBytes = min(capacityBytes, limit), min(freeBytes, limit-s.GetStatistics().UsedBytes)
 	}

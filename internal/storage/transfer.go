@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -12,16 +13,19 @@ import (
 
 const transferConcurrency = 2
 
-// findLackingRecords returns the records that peer lists and v does not hold intact.
-func (s *Server) findLackingRecords(v *volume, peer *storagerpc.SealReply) (record.Set, error) {
-	listed, err := record.NewSet(peer.Ranges)
+// errUnreadable means that a peer's disk failed a read. Unlike an invalid record, that record may be readable later.
+var errUnreadable = errors.New("the server cannot read some records")
+
+// findLackingRecords returns the records of listed that v does not hold intact.
+func (s *Server) findLackingRecords(v *volume, listed record.Set) record.Set {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return listed.Subtract(v.stored.Subtract(v.damaged)), err
+	v.expectedBytes = v.usedBytes + listed.Subtract(v.stored).GetCount()*record.Size
+	return listed.Subtract(v.stored.Subtract(v.damaged))
 }
 
 // fetchRecords copies the selected records from source, and
-// syncs them. It returns those that are invalid there.
+// syncs them. It returns those that it did not get. It continues after errUnreadable, and stops at any other error.
 func (s *Server) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (invalid record.Set, err error) {
 	chunks := selected.Split(chunkRecordCount)
 	var mutex sync.Mutex
@@ -29,7 +33,7 @@ func (s *Server) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (
 	var firstErr error
 	_ = sched.RunParallel(s.runtime, len(chunks), transferConcurrency, func(index int) error {
 		mutex.Lock()
-		failed := firstErr != nil
+		failed := firstErr != nil && !errors.Is(firstErr, errUnreadable)
 		mutex.Unlock()
 		if failed {
 			return nil
@@ -38,7 +42,7 @@ func (s *Server) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (
 		mutex.Lock()
 		defer mutex.Unlock()
 		fetched.AddAll(valid)
-		if firstErr == nil {
+		if firstErr == nil || err != nil && errors.Is(firstErr, errUnreadable) {
 			firstErr = err
 		}
 		return nil
@@ -66,6 +70,9 @@ func (s *Server) fetchChunk(v *volume, source rpc.Peer, chunk record.Range) (rec
 		if err := s.storeFetchedRecords(v, run, records[(run.Start-chunk.Start)*record.Size:(run.End-chunk.Start)*record.Size]); err != nil {
 			return nil, err
 		}
+	}
+	if reply.Unreadable {
+		return valid, fmt.Errorf("%w: server=%s %v", errUnreadable, source.Name, request.Address)
 	}
 	return valid, nil
 }

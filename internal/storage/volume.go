@@ -34,6 +34,12 @@ type volume struct {
 	sealed        bool
 	caughtUp      bool
 	manifestSaved bool
+	// matchesPartner is set once the replica has all that its partner can read, although it awaits the former server.
+	matchesPartner bool
+	// verifiedAt is when the last complete scrub of the replica started, or when this process added the replica.
+	verifiedAt time.Duration
+	// heldUntil delays the deletion of a volume that the map has dropped, for downloads in progress.
+	heldUntil time.Duration
 	// removed is set once deletion has begun. No disk operation starts afterwards.
 	removed bool
 
@@ -41,6 +47,8 @@ type volume struct {
 	stored    record.Set
 	damaged   record.Set
 	usedBytes int64
+	// expectedBytes is the size that the running copy or catch-up leads to.
+	expectedBytes int64
 
 	writeQueues        map[uint64]*writeQueue
 	tails              map[uint64]*extentTail // Of the extents that this process has appended to.
@@ -79,7 +87,7 @@ func (s *Server) findVolume(id clustermap.VolumeID) *volume {
 func (s *Server) addVolume(id clustermap.VolumeID) *volume {
 	index, found := s.searchVolumes(id)
 	if !found {
-		s.volumes = slices.Insert(s.volumes, index, &volume{id: id, sealed: true})
+		s.volumes = slices.Insert(s.volumes, index, &volume{id: id, sealed: true, verifiedAt: s.runtime.Now()})
 	}
 	return s.volumes[index]
 }
@@ -115,9 +123,14 @@ func (s *Server) updateVolumes(next *clustermap.Map) {
 func (s *Server) isObsolete(v *volume) bool {
 	if v.entry == nil {
 		// An ID that the map has not allocated yet belongs to another cluster's data, which is kept.
-		return v.id < s.clusterMap.NextVolumeID
+		return v.id < s.clusterMap.NextVolumeID && s.runtime.Now() >= v.heldUntil
 	}
-	return !v.listed && v.loadState != manifestUnread && v.entry.ChangedAt > v.assignedAt
+	return !v.listed && !s.isFormerServer(v.entry) && v.loadState != manifestUnread && v.entry.ChangedAt > v.assignedAt
+}
+
+// isFormerServer reports whether entry, which may be nil, tells this server to keep a replaced replica (R27).
+func (s *Server) isFormerServer(entry *clustermap.Volume) bool {
+	return entry != nil && entry.FormerServer == s.dependencies.Name
 }
 
 // listPeers returns the other servers that hold the volume's replicas.
@@ -126,7 +139,7 @@ func (s *Server) listPeers(v *volume) []rpc.Peer {
 		return nil
 	}
 	var peers []rpc.Peer
-	for _, name := range v.entry.Servers {
+	for _, name := range [...]string{v.entry.Servers[0], v.entry.Servers[1], v.entry.FormerServer} {
 		if server := s.clusterMap.FindStorageServer(name); server != nil && name != s.dependencies.Name {
 			peers = append(peers, server.GetPeer())
 		}
@@ -146,6 +159,7 @@ func (s *Server) markDamaged(v *volume, invalid record.Set) {
 	if added := invalid.Subtract(invalid.Subtract(v.stored)).Subtract(v.damaged); len(added) > 0 {
 		s.dependencies.Logger.Warn("stored records are missing or corrupt", "volume", v.id, "record_count", added.GetCount())
 		v.damaged.AddAll(added)
+		v.matchesPartner = false
 		s.maintenanceWake.Notify()
 	}
 }

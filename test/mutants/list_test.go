@@ -140,11 +140,11 @@ func listDataMutants() []mutant {
 		newMutant(18, "a restarted storage server ignores maps that are being published", "storage/server.go",
 			"= max(volumeIDLimit, latest.NextVolumeID)", "= max(min(volumeIDLimit, 0), latest.NextVolumeID)").
 			setTest(simulationPackage, "TestDiskLossDuringPublicationIsRepaired"),
-		newMutant(18, "a replica that has not caught up is a copy source", "storage/copy.go", "reply != nil && reply.CaughtUp", "reply != nil").
+		newMutant(18, "a replica that has not caught up is a copy source", "storage/catchup.go", "reply.CaughtUp && len(unfetched) == 0", "len(unfetched) == 0").
 			setTest("internal/storage", "TestReplicaIsNoSourceUntilCaughtUp"),
-		newMutant(18, "a seal does not wait for appends in progress", "storage/recovery.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded").
+		newMutant(18, "a seal does not wait for appends in progress", "storage/catchup.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded").
 			setTest("internal/storage", "TestSealWaitsForAppendsInProgress"),
-		newMutant(18, "a replica accepts appends after its partner has sealed it", "storage/recovery.go", "		v.sealed = true\n", "").
+		newMutant(18, "a replica accepts appends after its partner has sealed it", "storage/catchup.go", "		v.sealed = true\n", "").
 			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
 		newMutant(18, "one synced copy acknowledges an append", "storage/extent/upload.go", "!answered.failed && !answered.pending[1-index]", "!answered.failed"),
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",

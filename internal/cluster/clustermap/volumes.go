@@ -5,6 +5,9 @@ import "slices"
 // HasServer reports whether the storage server named name holds a replica of v.
 func (v *Volume) HasServer(name string) bool { return v.Servers[0] == name || v.Servers[1] == name }
 
+// RefersTo reports whether the storage server named name holds a replica of v, or is its former server.
+func (v *Volume) RefersTo(name string) bool { return v.HasServer(name) || v.FormerServer == name }
+
 // GetPartner returns the server of the replica that is not on the server named name.
 func (v *Volume) GetPartner(name string) string {
 	if v.Servers[0] == name {
@@ -22,7 +25,7 @@ func (d *Draft) RegisterStorageServer(node Node) {
 	d.putStorageServer(server)
 }
 
-// DeclareLost drains a storage server, and lets repair proceed from a partner that cannot catch up from it.
+// DeclareLost drains a storage server, and gives up the records that only it may hold.
 func (d *Draft) DeclareLost(name string) {
 	if server := d.FindStorageServer(name); server != nil {
 		d.SetDrained(name, true)
@@ -38,10 +41,10 @@ func (d *Draft) putStorageServer(server StorageServer) {
 	}
 }
 
-// RemoveStorageServer removes a draining storage server that holds no replica.
+// RemoveStorageServer removes a draining storage server to which no volume refers.
 func (d *Draft) RemoveStorageServer(name string) {
 	server := d.FindStorageServer(name)
-	if server != nil && server.Draining && !slices.ContainsFunc(d.Volumes, func(volume Volume) bool { return volume.HasServer(name) }) {
+	if server != nil && server.Draining && !slices.ContainsFunc(d.Volumes, func(volume Volume) bool { return volume.RefersTo(name) }) {
 		removeSorted(&d.StorageServers, d.base.StorageServers, name, getStorageServerKey)
 	}
 }
@@ -94,7 +97,7 @@ func (d *Draft) RemoveVolumes(ids ...VolumeID) {
 // ReplaceReplica returns false.
 func (d *Draft) ReplaceReplica(copied Volume, previous, next string) bool {
 	volume := d.FindVolume(copied.ID)
-	if volume == nil || *volume != copied || copied.State == VolumeOpen || !copied.HasServer(previous) {
+	if volume == nil || *volume != copied || copied.State == VolumeOpen || !copied.HasServer(previous) || copied.RefersTo(next) {
 		return false
 	}
 	copied.Servers[slices.Index(copied.Servers[:], previous)] = next
@@ -103,6 +106,30 @@ func (d *Draft) ReplaceReplica(copied Volume, previous, next string) bool {
 	}
 	d.putVolume(copied)
 	return true
+}
+
+// ReplaceUnreadReplica is ReplaceReplica for a copy that may lack records which only previous holds. previous becomes the
+// volume's former server, unless it is declared lost (R27). It returns false if the volume already has a former server.
+func (d *Draft) ReplaceUnreadReplica(copied Volume, previous, next string) bool {
+	if server := d.FindStorageServer(previous); server != nil && server.Lost {
+		return d.ReplaceReplica(copied, previous, next)
+	}
+	if copied.FormerServer != "" || !d.ReplaceReplica(copied, previous, next) {
+		return false
+	}
+	replaced := *d.FindVolume(copied.ID)
+	replaced.FormerServer = previous
+	d.putVolume(replaced)
+	return true
+}
+
+// ReleaseFormerServer lets the former server of observed delete its replica, unless the volume has changed.
+// The caller has shown that both replicas are caught up, or that the server is declared lost (R27).
+func (d *Draft) ReleaseFormerServer(observed Volume) {
+	if volume := d.FindVolume(observed.ID); volume != nil && *volume == observed {
+		observed.FormerServer = ""
+		d.putVolume(observed)
+	}
 }
 
 // DiscardCopies makes every server that a volume does not list delete its copy.

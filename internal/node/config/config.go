@@ -64,7 +64,8 @@ type Cluster struct {
 	LeaseDuration   Duration `toml:"lease_duration" comment:"A metadata server that is silent for this long loses its shards."`
 	RetryWindow     Duration `toml:"retry_window" comment:"A retry within this time returns the original outcome."`
 	RequestAgeLimit Duration `toml:"request_age_limit" comment:"A write that is still undecided this long after it reached a gateway is refused."`
-	RepairDelay     Duration `toml:"repair_delay" comment:"A storage server that is unreachable for this long has its volumes copied elsewhere."`
+	RepairDelay     Duration `toml:"repair_delay" comment:"A storage server that is unreachable, or whose disk fails, for this long has its volumes copied elsewhere."`
+	ScrubPeriod     Duration `toml:"scrub_period" comment:"Time in which each storage server reads and verifies all that it stores."`
 	RepairRate      ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage or backend server receives for repair, drain and catch-up."`
 	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation."`
 	IndexCacheSize  ByteSize `toml:"index_cache_size" comment:"Memory of each metadata server's cache of index entries."`
@@ -172,7 +173,7 @@ func getDefaults() *Config {
 	return &Config{
 		Cluster: Cluster{
 			Backend: BackendOrdered, ShardCount: 256, LeaseDuration: "2s", RetryWindow: "1h", RequestAgeLimit: "1h",
-			RepairDelay: "1m", RepairRate: "64MiB", VolumeSize: "256MiB", IndexCacheSize: "256MiB",
+			RepairDelay: "1m", ScrubPeriod: "24h", RepairRate: "64MiB", VolumeSize: "256MiB", IndexCacheSize: "256MiB",
 		},
 		S3:         S3{Region: "us-east-1", CacheSize: "256MiB"},
 		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "16MiB", RelocationPercent: 25},

@@ -80,6 +80,7 @@ func (c *Config) findProblems() []problem {
 	v.requireDuration("cluster.retry_window", cluster.RetryWindow, "10s", "168h")
 	v.requireDuration("cluster.request_age_limit", cluster.RequestAgeLimit, "2m", "24h") // A sixteenth of it must exceed a step of cluster time (R16).
 	v.requireDuration("cluster.repair_delay", cluster.RepairDelay, "1s", "168h")
+	v.requireDuration("cluster.scrub_period", cluster.ScrubPeriod, "1m", "2160h")
 	v.requireSize("cluster.repair_rate", cluster.RepairRate, "1MiB", "64GiB")
 	v.requireSize("cluster.volume_size", cluster.VolumeSize, "1MiB", "64GiB")
 	v.requireSize("cluster.index_cache_size", cluster.IndexCacheSize, "8MiB", "256GiB")

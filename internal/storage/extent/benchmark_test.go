@@ -24,6 +24,7 @@ import (
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage"
 	"tenure/internal/storage/extent"
+	"tenure/internal/storage/filedisk"
 )
 
 // The benchmarks run two clients and three servers in one process, over TCP and on real files.
@@ -50,7 +51,7 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 	for index := range 3 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(b, err)
-		disk, err := storage.OpenFileDisk(b.TempDir())
+		disk, err := filedisk.Open(b.TempDir())
 		require.NoError(b, err)
 		transport, name := createTransport(fmt.Sprint(index)), fmt.Sprint(index)
 		server := storage.Start(b.Context(), storage.Dependencies{

@@ -52,6 +52,7 @@ type Client struct {
 	readAheadMemory *sched.Semaphore
 	cache           *bodyCache
 	batcher         batcher
+	holds           holdTable
 	writePool       sync.Pool // Of *batchedWrite.
 	monitorWake     sched.Signal
 
@@ -82,6 +83,7 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 		streamWindow:    sched.NewSemaphore(runtime, options.StreamWindowBytes),
 		readAheadMemory: sched.NewSemaphore(runtime, options.MaxReadAheadBytes),
 		cache:           newBodyCache(options.CacheBytes),
+		holds:           holdTable{endpoint: endpoint, watcher: watcher, volumes: map[clustermap.VolumeID]*heldVolume{}},
 		monitorWake:     runtime.NewSignal(),
 		peers:           map[rpc.Peer]*peer{},
 	}

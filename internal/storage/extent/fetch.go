@@ -32,6 +32,11 @@ type fetch struct {
 func (c *Client) findReplicas(id clustermap.VolumeID, refresh bool) ([2]*clustermap.StorageServer, error) {
 	var replicas [2]*clustermap.StorageServer
 	current := c.watcher.GetMap()
+	if current != nil && id < current.NextVolumeID && current.FindVolume(id) == nil {
+		if held, found := c.holds.findReplicas(id); found {
+			return held, nil
+		}
+	}
 	if refresh || current == nil || current.FindVolume(id) == nil {
 		latest, err := c.watcher.Refresh()
 		if err == nil && latest != nil {
@@ -42,12 +47,16 @@ func (c *Client) findReplicas(id clustermap.VolumeID, refresh bool) ([2]*cluster
 	}
 	volume := current.FindVolume(id)
 	if volume == nil {
+		if held, found := c.holds.findReplicas(id); found {
+			return held, nil
+		}
 		return replicas, fmt.Errorf("%w: volume=%d map_version=%d", ErrGone, id, current.Version)
 	}
-	for index, name := range volume.Servers {
-		replicas[index] = current.FindStorageServer(name)
-	}
-	return replicas, nil
+	return findServers(current, volume), nil
+}
+
+func findServers(current *clustermap.Map, volume *clustermap.Volume) [2]*clustermap.StorageServer {
+	return [2]*clustermap.StorageServer{current.FindStorageServer(volume.Servers[0]), current.FindStorageServer(volume.Servers[1])}
 }
 
 // startFetch sends request to the preferred replica.
@@ -150,11 +159,16 @@ func (c *Client) finishFetch(f *fetch) (*buffer.Buffer, error) {
 		if records != nil {
 			return records, nil
 		}
-		damagedCount := 0
+		damagedCount, unknownCount := 0, 0
 		for _, err := range errs {
 			if errors.Is(err, storagerpc.ErrDamaged) {
 				damagedCount++
+			} else if errors.Is(err, storagerpc.ErrUnknownVolume) {
+				unknownCount++
 			}
+		}
+		if retryCount > 0 && unknownCount > 0 && c.watcher.GetMap().FindVolume(f.request.Address.Volume) == nil {
+			return nil, fmt.Errorf("%w: volume=%d was deleted although a download held it", ErrGone, f.request.Address.Volume)
 		}
 		if retryCount > 0 && damagedCount == len(errs) {
 			return nil, fmt.Errorf("%w: on every replica of %v", ErrCorrupt, f.request.Address)

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"slices"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -13,6 +14,8 @@ type target struct {
 	servers [2]*peer
 	// closed is set once a replica has refused the volume, or a map has sealed it.
 	closed bool
+	// bestHealth is healthy or lastResort.
+	bestHealth health
 	// Batches and large bodies use separate extents, so that a small append never queues behind a large one.
 	batchExtent, streamExtent record.Address
 }
@@ -29,7 +32,11 @@ type reservation struct {
 }
 
 func (t *target) getHealth(now time.Duration) health {
-	return max(t.servers[0].getHealth(now), t.servers[1].getHealth(now))
+	return max(t.bestHealth, t.servers[0].getHealth(now), t.servers[1].getHealth(now))
+}
+
+func spansZones(servers [2]*clustermap.StorageServer) bool {
+	return servers[0] != nil && servers[1] != nil && servers[0].Zone != servers[1].Zone
 }
 
 // The methods below require Client.mutex.
@@ -49,6 +56,12 @@ func (c *Client) updateTargets() {
 			}
 		}
 	}
+	sharedZoneHealth := healthy
+	if slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
+		return volume.State == clustermap.VolumeOpen && spansZones(findServers(current, &volume))
+	}) {
+		sharedZoneHealth = lastResort
+	}
 	c.routedMap, c.targets = current, [classCount][]*target{}
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
@@ -62,6 +75,9 @@ func (c *Client) updateTargets() {
 		open := previous[volume.ID]
 		if open == nil {
 			open = &target{volume: volume.ID}
+		}
+		if open.bestHealth = healthy; !spansZones([2]*clustermap.StorageServer{first, second}) {
+			open.bestHealth = sharedZoneHealth
 		}
 		open.servers = [2]*peer{c.getPeer(first.GetPeer()), c.getPeer(second.GetPeer())}
 		c.targets[volume.Class] = append(c.targets[volume.Class], open)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/envelope"
@@ -55,7 +56,7 @@ func validatePiece(piece object.Piece) error {
 // Open returns a reader of length bytes at offset within the concatenation of
 // pieces. It fetches the first bytes before it returns, so most failures come
 // before a response has begun. The reader returns only verified bytes, and
-// implements io.WriterTo. The caller must close it.
+// implements io.WriterTo. Its volumes are not deleted until the caller closes it.
 func (c *Client) Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error) {
 	var size int64
 	for _, piece := range pieces {
@@ -80,7 +81,11 @@ func (c *Client) Open(pieces []object.Piece, offset, length int64) (io.ReadClose
 		return reader, nil
 	}
 	reader := &streamReader{client: c, pieces: pieces, offset: offset, unrequestedBytes: length}
-	if err := reader.loadSegment(); err != nil {
+	err := reader.loadSegment()
+	if err == nil && reader.unrequestedBytes > 0 {
+		reader.heldVolumes, err = c.holdPieces(reader.pieces, reader.offset, reader.unrequestedBytes)
+	}
+	if err != nil {
 		_ = reader.Close()
 		return nil, err
 	}
@@ -133,6 +138,7 @@ type streamReader struct {
 	offset           int64
 	unrequestedBytes int64
 	pending          []pendingSegment
+	heldVolumes      []clustermap.VolumeID
 
 	current            *buffer.Buffer
 	currentMemoryBytes int64
@@ -231,6 +237,7 @@ func (r *streamReader) Close() error {
 	for _, abandoned := range r.pending {
 		r.client.readAheadMemory.Release(abandoned.memoryBytes)
 	}
-	r.pending, r.err = nil, fs.ErrClosed
+	r.client.holds.releaseVolumes(r.heldVolumes)
+	r.pending, r.heldVolumes, r.err = nil, nil, fs.ErrClosed
 	return nil
 }

@@ -274,7 +274,7 @@ func (c *Client) checkUpload(u *upload, now time.Duration) func() {
 		return nil
 	}
 	// When every server is slow, a hedge only adds load, so it first waits for the longest delay.
-	worst := penalized
+	worst := lastResort
 	if waited < c.options.MaxHedgeDelay {
 		worst = healthy
 	}

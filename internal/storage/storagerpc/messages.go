@@ -2,13 +2,15 @@
 package storagerpc
 
 import (
+	"time"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/storage/record"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple AppendRequest AppendReply ReadRequest VolumeStatus
+//msgp:vartuple AppendRequest AppendReply ReadRequest ReadReply VolumeStatus
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.Version with:uint64
 //msgp:limit arrays:1048576
@@ -16,16 +18,21 @@ import (
 // MaxRecordCount limits the records of one append or read.
 const MaxRecordCount = 2048
 
+// HoldDuration is how long one Hold call delays a deletion.
+const HoldDuration = 10 * time.Second
+
 // The methods. Each is idempotent.
 var (
 	// Append stores records at an explicit address, and replies after they are synced.
 	Append = rpc.NewMethod[AppendRequest, AppendReply]("storage.append", rpc.LaneData)
 	// Read returns consecutive records.
 	Read = rpc.NewMethod[ReadRequest, ReadReply]("storage.read", rpc.LaneData)
-	// Ping succeeds if the server has read a map since it started.
+	// Ping succeeds if the server has read a map since it started, and its disk has not failed.
 	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("storage.ping", rpc.LaneInteractive)
 	// GetStatus reports space and volume states from memory.
 	GetStatus = rpc.NewMethod[StatusRequest, Status]("storage.get_status", rpc.LaneInteractive)
+	// Hold keeps replicas readable for HoldDuration, even if a map drops their volumes.
+	Hold = rpc.NewMethod[HoldRequest, rpc.Empty]("storage.hold", rpc.LaneInteractive)
 	// Seal makes a replica refuse appends permanently, and returns its contents.
 	Seal = rpc.NewMethod[SealRequest, SealReply]("storage.seal", rpc.LaneBackground)
 	// Copy starts or polls the copy of a sealed volume to the called server. It
@@ -40,7 +47,7 @@ var (
 	ErrSealed        = rpc.NewError("storage.sealed", "the volume accepts no more appends")
 	ErrDiskFull      = rpc.NewError("storage.disk_full", "the storage server's disk is full")
 	ErrDamaged       = rpc.NewError("storage.damaged", "a record is missing or fails its checksum")
-	ErrNoSource      = rpc.NewError("storage.no_source", "no caught-up replica of the volume is reachable")
+	ErrNoSource      = rpc.NewError("storage.no_source", "a server that may hold records of the volume cannot be read")
 	ErrStaleCopy     = rpc.NewError("storage.stale_copy", "the volume is open, removed or changed since the copy was requested")
 	ErrBadRequest    = rpc.NewError("storage.bad_request", "the request is malformed")
 )
@@ -64,13 +71,20 @@ type AppendReply struct {
 type ReadRequest struct {
 	Address     record.Address
 	RecordCount int64
-	// Unverified returns the bytes on disk, with zeros for missing records, instead of ErrDamaged.
+	// Unverified returns the bytes on disk, with zeros for missing and unreadable records, instead of an error.
 	Unverified bool
 }
 
 // ReadReply carries the records as its attachment.
 type ReadReply struct {
 	rpc.Attachment `msg:"-"`
+	// Unreadable is set if the disk failed to read some records of an Unverified read.
+	Unreadable bool
+}
+
+// HoldRequest names the volumes that downloads in progress have yet to read.
+type HoldRequest struct {
+	Volumes []clustermap.VolumeID
 }
 
 // StatusRequest selects the volumes that a Status lists.
@@ -79,6 +93,8 @@ type StatusRequest struct {
 	MapVersion clustermap.Version
 	// AllVolumes includes the volumes that are sealed in the map, caught up and undamaged.
 	AllVolumes bool
+	// RelayTo, unless empty, names the storage server to which the called one forwards the request.
+	RelayTo string
 }
 
 // Status is the state of one storage server.
@@ -94,6 +110,11 @@ type Status struct {
 	HeadroomBytes int64
 	// UsedBytes is the sum over all of the server's replicas.
 	UsedBytes int64
+	// DiskError is why the disk counts as failed, or is empty.
+	DiskError string
+	// ScrubAge is the longest time for which a replica has not been verified. ScrubPeriod is its intended limit.
+	ScrubAge    time.Duration
+	ScrubPeriod time.Duration
 	// Volumes is sorted by ID.
 	Volumes []VolumeStatus
 }
@@ -107,12 +128,14 @@ type VolumeStatus struct {
 	Full bool
 	// Sealed is set if the replica refuses appends, whatever the map says.
 	Sealed bool
-	// CaughtUp is set if the replica has received every acknowledged record. Only then is it a copy source.
+	// CaughtUp is set if the replica has received every acknowledged record.
 	CaughtUp bool
 	// Damaged is set while records that are missing or corrupt await repair from the partner.
 	Damaged bool
 	// Unlisted is set for a copy that the server's map does not list.
 	Unlisted bool
+	// AwaitsFormerServer is set if the replica has every record that its partner can read, and the volume has a FormerServer.
+	AwaitsFormerServer bool
 }
 
 // SealRequest names a volume that the map of MapVersion lists.
@@ -134,15 +157,16 @@ type CopyRequest struct {
 	// ChangedAt is the volume's ChangedAt in that map. The target keeps its copy
 	// until a map with a higher ChangedAt, or without the volume, does not list it.
 	ChangedAt clustermap.Version
-	// AcceptLoss permits a source that is damaged or not caught up. Set it only
-	// after an operator has declared the other replica permanently lost.
-	AcceptLoss bool
+	// Source names the replica to read first.
+	Source string
 }
 
 // CopyReply is the progress of a copy.
 type CopyReply struct {
-	// Done is set once every record is synced on the target.
-	Done        bool
+	// Done is set once every record that Source can read is synced on the target.
+	Done bool
+	// Partial is set with Done if a server that could not be read may hold more records. The next call starts another attempt.
+	Partial     bool
 	CopiedBytes int64
 	TotalBytes  int64
 }

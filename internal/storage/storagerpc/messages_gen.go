@@ -133,12 +133,15 @@ func (z *AppendRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z CopyReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *CopyReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Done"
-	o = append(o, 0x83, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
+	o = append(o, 0x84, 0xa4, 0x44, 0x6f, 0x6e, 0x65)
 	o = msgp.AppendBool(o, z.Done)
+	// string "Partial"
+	o = append(o, 0xa7, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
+	o = msgp.AppendBool(o, z.Partial)
 	// string "CopiedBytes"
 	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.CopiedBytes)
@@ -172,6 +175,12 @@ func (z *CopyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Done")
 				return
 			}
+		case "Partial":
+			z.Partial, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partial")
+				return
+			}
 		case "CopiedBytes":
 			z.CopiedBytes, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -197,8 +206,8 @@ func (z *CopyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z CopyReply) Msgsize() (s int) {
-	s = 1 + 5 + msgp.BoolSize + 12 + msgp.Int64Size + 11 + msgp.Int64Size
+func (z *CopyReply) Msgsize() (s int) {
+	s = 1 + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 12 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 
@@ -215,9 +224,9 @@ func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "ChangedAt"
 	o = append(o, 0xa9, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.ChangedAt))
-	// string "AcceptLoss"
-	o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x4c, 0x6f, 0x73, 0x73)
-	o = msgp.AppendBool(o, z.AcceptLoss)
+	// string "Source"
+	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Source)
 	return
 }
 
@@ -269,10 +278,10 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ChangedAt = clustermap.Version(zb0004)
 			}
-		case "AcceptLoss":
-			z.AcceptLoss, bts, err = msgp.ReadBoolBytes(bts)
+		case "Source":
+			z.Source, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AcceptLoss")
+				err = msgp.WrapError(err, "Source")
 				return
 			}
 		default:
@@ -289,21 +298,25 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyRequest) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint32Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 11 + msgp.BoolSize
+	s = 1 + 7 + msgp.Uint32Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Source)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 0
-	_ = z
-	o = append(o, 0x80)
+	// map header, size 1
+	// string "Volumes"
+	o = append(o, 0x81, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
+	for za0001 := range z.Volumes {
+		o = msgp.AppendUint32(o, uint32(z.Volumes[za0001]))
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -320,6 +333,33 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "Volumes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Volumes")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Volumes) >= int(zb0002) {
+				z.Volumes = (z.Volumes)[:zb0002]
+			} else {
+				z.Volumes = make([]clustermap.VolumeID, zb0002)
+			}
+			for za0001 := range z.Volumes {
+				{
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Volumes", za0001)
+						return
+					}
+					z.Volumes[za0001] = clustermap.VolumeID(zb0003)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -333,8 +373,52 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HoldRequest) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Volumes) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBool(o, z.Unreadable)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Unreadable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreadable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ReadReply) Msgsize() (s int) {
-	s = 1
+	s = 1 + msgp.BoolSize
 	return
 }
 
@@ -564,9 +648,9 @@ func (z SealRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 10
 	// string "Ready"
-	o = append(o, 0x87, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0x8a, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendBool(o, z.Ready)
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -583,6 +667,15 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UsedBytes"
 	o = append(o, 0xa9, 0x55, 0x73, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.UsedBytes)
+	// string "DiskError"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
+	o = msgp.AppendString(o, z.DiskError)
+	// string "ScrubAge"
+	o = append(o, 0xa8, 0x53, 0x63, 0x72, 0x75, 0x62, 0x41, 0x67, 0x65)
+	o = msgp.AppendDuration(o, z.ScrubAge)
+	// string "ScrubPeriod"
+	o = append(o, 0xab, 0x53, 0x63, 0x72, 0x75, 0x62, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
+	o = msgp.AppendDuration(o, z.ScrubPeriod)
 	// string "Volumes"
 	o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
@@ -654,6 +747,24 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UsedBytes")
 				return
 			}
+		case "DiskError":
+			z.DiskError, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskError")
+				return
+			}
+		case "ScrubAge":
+			z.ScrubAge, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ScrubAge")
+				return
+			}
+		case "ScrubPeriod":
+			z.ScrubPeriod, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ScrubPeriod")
+				return
+			}
 		case "Volumes":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -691,7 +802,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Volumes {
 		s += z.Volumes[za0001].Msgsize()
 	}
@@ -701,13 +812,16 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z StatusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "MapVersion"
-	o = append(o, 0x82, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x83, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	// string "AllVolumes"
 	o = append(o, 0xaa, 0x41, 0x6c, 0x6c, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 	o = msgp.AppendBool(o, z.AllVolumes)
+	// string "RelayTo"
+	o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x61, 0x79, 0x54, 0x6f)
+	o = msgp.AppendString(o, z.RelayTo)
 	return
 }
 
@@ -745,6 +859,12 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AllVolumes")
 				return
 			}
+		case "RelayTo":
+			z.RelayTo, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelayTo")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -759,15 +879,15 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z StatusRequest) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.BoolSize
+	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.RelayTo)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VolumeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.UsedBytes)
 	o = msgp.AppendBool(o, z.Full)
@@ -775,6 +895,7 @@ func (z *VolumeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.CaughtUp)
 	o = msgp.AppendBool(o, z.Damaged)
 	o = msgp.AppendBool(o, z.Unlisted)
+	o = msgp.AppendBool(o, z.AwaitsFormerServer)
 	return
 }
 
@@ -847,6 +968,14 @@ func (z *VolumeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AwaitsFormerServer, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsFormerServer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -861,6 +990,6 @@ func (z *VolumeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VolumeStatus) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -46,7 +46,10 @@ type volumeState struct {
 }
 
 // extentState maps record indexes to immutable byte slices.
-type extentState struct{ synced, unsynced map[int64][]byte }
+type extentState struct {
+	synced, unsynced map[int64][]byte
+	unreadable       map[int64]bool
+}
 
 // Snapshot is the synced contents of a Device at one time.
 type Snapshot struct {
@@ -123,6 +126,17 @@ func (d *Device) CorruptRecord(random func() uint64) bool {
 	records[index] = bytes.Clone(records[index])
 	records[index][random()%record.Size] ^= 1 << (random() % 8)
 	return true
+}
+
+// SetUnreadable makes every read of the stored record at address fail, even after it is written again.
+func (d *Device) SetUnreadable(address record.Address) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	extent := d.volumes[address.Volume].extents[address.Extent]
+	if extent.unreadable == nil {
+		extent.unreadable = map[int64]bool{}
+	}
+	extent.unreadable[address.Index] = true
 }
 
 // HasRecord reports whether a valid record is synced at address.

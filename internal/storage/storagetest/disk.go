@@ -118,6 +118,16 @@ func (d *disk) GetSpace() (capacityBytes, freeBytes int64, err error) {
 	return capacityBytes, freeBytes, err
 }
 
+// Probe is observed as a write, a sync and a read.
+func (d *disk) Probe() error {
+	for _, operation := range []Operation{OperationWrite, OperationSync, OperationRead} {
+		if err := d.runOperation(operation, func(*Device) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 type file struct {
 	disk   *disk
 	extent *extentState
@@ -127,6 +137,9 @@ func (f *file) Read(data []byte, offset int64) error {
 	return f.disk.runOperation(OperationRead, func(*Device) error {
 		clear(data)
 		for index := offset / record.Size; len(data) > 0; index, data = index+1, data[record.Size:] {
+			if f.extent.unreadable[index] {
+				return syscall.EIO
+			}
 			copy(data, f.extent.synced[index])
 			copy(data, f.extent.unsynced[index])
 		}

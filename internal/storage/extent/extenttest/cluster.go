@@ -5,6 +5,7 @@ package extenttest
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -158,12 +159,18 @@ func (c *Cluster) RemoveVolume(id clustermap.VolumeID) {
 	})
 }
 
-// CopyVolume polls the copy of a sealed volume to target until it is done or fails.
-func (c *Cluster) CopyVolume(id clustermap.VolumeID, target *Server, acceptLoss bool) error {
+// ErrPartialCopy is the result of a copy that may lack records.
+var ErrPartialCopy = errors.New("the copy is partial")
+
+// CopyVolume polls the copy of a sealed volume to target until it is done or fails. It reads the first replica first.
+func (c *Cluster) CopyVolume(id clustermap.VolumeID, target *Server) error {
 	current := c.Maps.GetMap()
-	request := &storagerpc.CopyRequest{Volume: id, MapVersion: current.Version, ChangedAt: current.FindVolume(id).ChangedAt, AcceptLoss: acceptLoss}
+	request := &storagerpc.CopyRequest{Volume: id, MapVersion: current.Version, ChangedAt: current.FindVolume(id).ChangedAt}
 	for {
 		reply, err := storagerpc.Copy.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(target.Name), time.Second, request)
+		if err == nil && reply.Partial {
+			return ErrPartialCopy
+		}
 		if err != nil || reply.Done {
 			return err
 		}

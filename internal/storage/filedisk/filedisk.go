@@ -1,6 +1,9 @@
-package storage
+// Package filedisk stores the volumes of a storage server in files.
+package filedisk
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -14,32 +17,43 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/storage"
+	"tenure/internal/storage/record"
 )
 
 const (
 	manifestName = "manifest"
+	probeName    = "probe"
 	extentSuffix = ".extent"
 )
 
-// FileDisk is a Disk in a directory, with one subdirectory for each volume. It
+// Disk is a storage.Disk in a directory, with one subdirectory for each volume. It
 // uses direct I/O, so the file system must support O_DIRECT.
-type FileDisk struct{ directory string }
+type Disk struct {
+	directory string
+	// opened identifies the directory, which an unmount or a deletion replaces.
+	opened     fs.FileInfo
+	probeCount atomic.Uint64
+}
 
-// OpenFileDisk returns the Disk in the subdirectory "volumes" of dataDirectory, and creates it if necessary.
-func OpenFileDisk(dataDirectory string) (*FileDisk, error) {
-	disk := &FileDisk{directory: filepath.Join(dataDirectory, "volumes")}
+// Open returns the Disk in the subdirectory "volumes" of dataDirectory, and creates it if necessary.
+func Open(dataDirectory string) (*Disk, error) {
+	disk := &Disk{directory: filepath.Join(dataDirectory, "volumes")}
 	if err := os.MkdirAll(disk.directory, 0o700); err != nil {
 		return nil, err
 	}
-	return disk, syncDirectory(dataDirectory)
+	var err error
+	disk.opened, err = os.Stat(disk.directory)
+	return disk, errors.Join(err, syncDirectory(dataDirectory))
 }
 
-func (d *FileDisk) getVolumePath(volume clustermap.VolumeID) string {
+func (d *Disk) getVolumePath(volume clustermap.VolumeID) string {
 	return filepath.Join(d.directory, fmt.Sprintf("%010d", volume))
 }
 
-// ListVolumes implements Disk.
-func (d *FileDisk) ListVolumes() ([]clustermap.VolumeID, error) {
+// ListVolumes implements storage.Disk.
+func (d *Disk) ListVolumes() ([]clustermap.VolumeID, error) {
 	entries, err := os.ReadDir(d.directory)
 	var volumes []clustermap.VolumeID
 	for _, entry := range entries {
@@ -50,13 +64,13 @@ func (d *FileDisk) ListVolumes() ([]clustermap.VolumeID, error) {
 	return volumes, err
 }
 
-// ListExtents implements Disk.
-func (d *FileDisk) ListExtents(volume clustermap.VolumeID) ([]ExtentInfo, error) {
+// ListExtents implements storage.Disk.
+func (d *Disk) ListExtents(volume clustermap.VolumeID) ([]storage.ExtentInfo, error) {
 	entries, err := os.ReadDir(d.getVolumePath(volume))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var extents []ExtentInfo
+	var extents []storage.ExtentInfo
 	for _, entry := range entries {
 		digits, isExtent := strings.CutSuffix(entry.Name(), extentSuffix)
 		id, err := strconv.ParseUint(digits, 16, 64)
@@ -67,13 +81,13 @@ func (d *FileDisk) ListExtents(volume clustermap.VolumeID) ([]ExtentInfo, error)
 		if err != nil {
 			return nil, err
 		}
-		extents = append(extents, ExtentInfo{ID: id, SizeBytes: info.Size()})
+		extents = append(extents, storage.ExtentInfo{ID: id, SizeBytes: info.Size()})
 	}
 	return extents, nil
 }
 
-// OpenExtent implements Disk.
-func (d *FileDisk) OpenExtent(volume clustermap.VolumeID, extent uint64, create bool) (File, error) {
+// OpenExtent implements storage.Disk.
+func (d *Disk) OpenExtent(volume clustermap.VolumeID, extent uint64, create bool) (storage.File, error) {
 	directory, flags := d.getVolumePath(volume), os.O_RDWR|unix.O_DIRECT
 	if create {
 		flags |= os.O_CREATE
@@ -88,13 +102,13 @@ func (d *FileDisk) OpenExtent(volume clustermap.VolumeID, extent uint64, create 
 	return &extentFile{file: file, directory: directory}, nil
 }
 
-// ReadManifest implements Disk.
-func (d *FileDisk) ReadManifest(volume clustermap.VolumeID) ([]byte, error) {
+// ReadManifest implements storage.Disk.
+func (d *Disk) ReadManifest(volume clustermap.VolumeID) ([]byte, error) {
 	return os.ReadFile(filepath.Join(d.getVolumePath(volume), manifestName))
 }
 
-// WriteManifest implements Disk.
-func (d *FileDisk) WriteManifest(volume clustermap.VolumeID, manifest []byte) error {
+// WriteManifest implements storage.Disk.
+func (d *Disk) WriteManifest(volume clustermap.VolumeID, manifest []byte) error {
 	directory := d.getVolumePath(volume)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
@@ -114,18 +128,47 @@ func (d *FileDisk) WriteManifest(volume clustermap.VolumeID, manifest []byte) er
 	return syncDirectory(directory)
 }
 
-// RemoveVolume implements Disk.
-func (d *FileDisk) RemoveVolume(volume clustermap.VolumeID) error {
+// RemoveVolume implements storage.Disk.
+func (d *Disk) RemoveVolume(volume clustermap.VolumeID) error {
 	return os.RemoveAll(d.getVolumePath(volume))
 }
 
-// GetSpace implements Disk.
-func (d *FileDisk) GetSpace() (capacityBytes, freeBytes int64, err error) {
+// GetSpace implements storage.Disk.
+func (d *Disk) GetSpace() (capacityBytes, freeBytes int64, err error) {
 	var info unix.Statfs_t
 	if err := unix.Statfs(d.directory, &info); err != nil {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: d.directory, Err: err}
 	}
 	return int64(info.Blocks) * info.Bsize, int64(info.Bavail) * info.Bsize, nil
+}
+
+// Probe implements storage.Disk. It also fails if the directory is no longer the one that was opened.
+func (d *Disk) Probe() error {
+	if current, err := os.Stat(d.directory); err != nil {
+		return err
+	} else if !os.SameFile(current, d.opened) {
+		return fmt.Errorf("the directory %s was replaced or unmounted", d.directory)
+	}
+	file, err := os.OpenFile(filepath.Join(d.directory, probeName), os.O_RDWR|os.O_CREATE|unix.O_DIRECT|unix.O_DSYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	blocks := buffer.Allocate(2 * record.Size)
+	defer blocks.Release()
+	written, read := blocks.Bytes[:record.Size], blocks.Bytes[record.Size:]
+	clear(written)
+	binary.LittleEndian.PutUint64(written, d.probeCount.Add(1))
+	if _, err := file.WriteAt(written, 0); err != nil {
+		return err
+	}
+	if _, err := file.ReadAt(read, 0); err != nil {
+		return err
+	}
+	if !bytes.Equal(read, written) {
+		return fmt.Errorf("%s returned other bytes than were written", file.Name())
+	}
+	return nil
 }
 
 type extentFile struct {

@@ -1,4 +1,4 @@
-package storage
+package filedisk
 
 import (
 	"sync"

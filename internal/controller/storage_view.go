@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/storage/storagerpc"
+)
+
+// serverState is what the controller has observed of one storage server.
+type serverState struct {
+	clustermap.StorageServer
+	// status is the latest reply, or nil before the first.
+	status          *storagerpc.Status
+	failedPollCount int
+	failingSince    time.Duration
+	// diskFailingSince is when status first had its DiskError.
+	diskFailingSince time.Duration
+	// incompleteSince has the time from which each replica has been damaged or not caught up. A poll replaces it, and never changes it.
+	incompleteSince map[clustermap.VolumeID]time.Duration
+	// directCallFailed is set if the last status call without a relay failed.
+	directCallFailed bool
+	polling          bool
+	nextPollAt       time.Duration
+	// heardAt is the time of the latest heartbeat, which may have been relayed.
+	heardAt time.Duration
+}
+
+func (s *serverState) isDown() bool { return s.failedPollCount >= downPollCount }
+
+func (s *serverState) isReady() bool { return !s.isDown() && s.status != nil && s.status.Ready }
+
+func (s *serverState) hasFailedDisk() bool { return s.status != nil && s.status.DiskError != "" }
+
+// isHealthy reports whether the replicas on the server count as copies.
+func (s *serverState) isHealthy() bool { return s.isReady() && !s.hasFailedDisk() }
+
+// getFailureTime returns the time from which the server has been down or has had a failed disk.
+func (s *serverState) getFailureTime() (since time.Duration, isFailed bool) {
+	if s.hasFailedDisk() {
+		return s.diskFailingSince, true
+	}
+	return s.failingSince, s.isDown()
+}
+
+func (s *serverState) acceptsVolumes() bool {
+	return s.isHealthy() && !s.Draining && s.status.FreeBytes > 0
+}
+
+func (s *serverState) getAvailableBytes() int64 { return s.status.FreeBytes + s.status.HeadroomBytes }
+
+// findReplica returns nil for a replica that is sealed, caught up and undamaged. It requires s.status.
+func (s *serverState) findReplica(volume clustermap.VolumeID) *storagerpc.VolumeStatus {
+	index, found := slices.BinarySearchFunc(s.status.Volumes, volume, func(replica storagerpc.VolumeStatus, id clustermap.VolumeID) int {
+		return cmp.Compare(replica.ID, id)
+	})
+	if !found {
+		return nil
+	}
+	return &s.status.Volumes[index]
+}
+
+// isReplicaComplete reports whether the server is healthy and has every record of volume.
+func (s *serverState) isReplicaComplete(volume clustermap.VolumeID) bool {
+	_, isIncomplete := s.incompleteSince[volume]
+	return s.isHealthy() && !isIncomplete
+}
+
+// countsAsCopy reports whether the server is healthy and has every record of volume that a listed server can read.
+func (s *serverState) countsAsCopy(volume clustermap.VolumeID) bool {
+	return s.isReplicaComplete(volume) || s.isHealthy() && s.findReplica(volume).AwaitsFormerServer
+}
+
+// recordStatus stores the reply to a poll.
+func (s *serverState) recordStatus(status *storagerpc.Status, now time.Duration) {
+	if !s.hasFailedDisk() {
+		s.diskFailingSince = now
+	}
+	var incompleteSince map[clustermap.VolumeID]time.Duration
+	for _, replica := range status.Volumes {
+		if replica.CaughtUp && !replica.Damaged {
+			continue
+		}
+		since, found := s.incompleteSince[replica.ID]
+		if !found || replica.Unlisted {
+			since = now
+		}
+		if incompleteSince == nil {
+			incompleteSince = map[clustermap.VolumeID]time.Duration{}
+		}
+		incompleteSince[replica.ID] = since
+	}
+	s.status, s.failedPollCount, s.incompleteSince = status, 0, incompleteSince
+}
+
+// storageView is a snapshot of the storage servers that one map lists.
+type storageView struct {
+	now     time.Duration
+	servers []*serverState // Sorted by name.
+	byName  map[string]*serverState
+	// usable lists the servers that accept volumes.
+	usable []*serverState
+}
+
+func (v storageView) getReplicas(volume *clustermap.Volume) (first, second *serverState) {
+	return v.byName[volume.Servers[0]], v.byName[volume.Servers[1]]
+}

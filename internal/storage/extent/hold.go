@@ -1,0 +1,127 @@
+package extent
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/storage/storagerpc"
+)
+
+// holdRenewalInterval lets several renewals in sequence be lost before a hold expires.
+const holdRenewalInterval = storagerpc.HoldDuration / 10
+
+// heldVolume is a volume that downloads in progress have yet to read.
+type heldVolume struct {
+	// replicas is from the last map that listed the volume.
+	replicas    [2]*clustermap.StorageServer
+	readerCount int
+}
+
+// holdTable keeps storage servers from deleting the volumes of downloads in progress, even after a map has dropped them.
+type holdTable struct {
+	endpoint rpc.Endpoint
+	watcher  clustermap.Watcher
+
+	mutex    sync.Mutex
+	volumes  map[clustermap.VolumeID]*heldVolume
+	renewing bool
+}
+
+// holdPieces holds the volumes of length bytes at offset within pieces. The caller must pass the result to releaseVolumes.
+func (c *Client) holdPieces(pieces []object.Piece, offset, length int64) (held []clustermap.VolumeID, err error) {
+	replicas := map[clustermap.VolumeID][2]*clustermap.StorageServer{}
+	for _, piece := range pieces {
+		if _, found := replicas[piece.Volume]; !found && offset < piece.Length && offset+length > 0 {
+			if replicas[piece.Volume], err = c.findReplicas(piece.Volume, false); err != nil {
+				return nil, err
+			}
+			held = append(held, piece.Volume)
+		}
+		offset -= piece.Length
+	}
+	c.holds.addVolumes(held, replicas)
+	return held, nil
+}
+
+func (h *holdTable) addVolumes(ids []clustermap.VolumeID, replicas map[clustermap.VolumeID][2]*clustermap.StorageServer) {
+	var added []clustermap.VolumeID
+	h.mutex.Lock()
+	for _, id := range ids {
+		if h.volumes[id] == nil {
+			h.volumes[id], added = &heldVolume{replicas: replicas[id]}, append(added, id)
+		}
+		h.volumes[id].readerCount++
+	}
+	if !h.renewing {
+		h.renewing = true
+		h.endpoint.Runtime.Go(h.runRenewals)
+	}
+	h.mutex.Unlock()
+	h.sendHolds(added)
+}
+
+func (h *holdTable) releaseVolumes(ids []clustermap.VolumeID) {
+	if len(ids) == 0 {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, id := range ids {
+		h.volumes[id].readerCount--
+	}
+}
+
+// findReplicas returns the servers of a volume that a download holds.
+func (h *holdTable) findReplicas(id clustermap.VolumeID) (replicas [2]*clustermap.StorageServer, found bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if held := h.volumes[id]; held != nil && held.readerCount > 0 {
+		return held.replicas, true
+	}
+	return replicas, false
+}
+
+// runRenewals returns once no volume is held.
+func (h *holdTable) runRenewals() {
+	for isRenewing := true; isRenewing; {
+		h.endpoint.Runtime.Sleep(holdRenewalInterval)
+		h.mutex.Lock()
+		maps.DeleteFunc(h.volumes, func(_ clustermap.VolumeID, held *heldVolume) bool { return held.readerCount == 0 })
+		ids := slices.Sorted(maps.Keys(h.volumes))
+		h.renewing, isRenewing = len(ids) > 0, len(ids) > 0
+		h.mutex.Unlock()
+		h.sendHolds(ids)
+	}
+}
+
+// sendHolds makes one call to each server of the volumes, and does not wait for the replies.
+func (h *holdTable) sendHolds(ids []clustermap.VolumeID) {
+	current, requests := h.watcher.GetMap(), map[rpc.Peer][]clustermap.VolumeID{}
+	h.mutex.Lock()
+	for _, id := range ids {
+		held := h.volumes[id]
+		if held == nil {
+			continue
+		}
+		if volume := current.FindVolume(id); volume != nil {
+			held.replicas = findServers(current, volume)
+		}
+		for _, server := range held.replicas {
+			if server != nil {
+				requests[server.GetPeer()] = append(requests[server.GetPeer()], id)
+			}
+		}
+	}
+	h.mutex.Unlock()
+	for _, server := range slices.SortedFunc(maps.Keys(requests), func(left, right rpc.Peer) int {
+		return cmp.Or(strings.Compare(left.Name, right.Name), strings.Compare(left.Address, right.Address))
+	}) {
+		storagerpc.Hold.Send(h.endpoint, server, holdRenewalInterval, &storagerpc.HoldRequest{Volumes: requests[server]}, func(*rpc.Empty, error) {})
+	}
+}

@@ -1,0 +1,39 @@
+package storage_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/storage/extent"
+	"tenure/internal/storage/extent/extenttest"
+	"tenure/internal/storage/storagerpc"
+)
+
+func TestDownloadKeepsRemovedVolumesUntilItEnds(t *testing.T) {
+	extenttest.Run(t, 1, 4, func(c *extenttest.Cluster) {
+		c.ConfigureClient(func(options *extent.Options) { options.MaxPieceBytes = 1 << 20 })
+		first, second := c.AddVolume(0, 1), c.AddVolume(2, 3)
+		body := c.Write(12 << 20)
+		reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
+		require.NoError(t, err)
+		c.Sleep(10 * time.Millisecond)
+		c.RemoveVolume(first)
+		c.RemoveVolume(second)
+		c.Sleep(5 * storagerpc.HoldDuration)
+		data, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(body.Data, data))
+
+		require.NoError(t, reader.Close())
+		_, err = c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
+		require.ErrorIs(t, err, extent.ErrGone)
+		c.Sleep(storagerpc.HoldDuration + time.Second)
+		for _, server := range c.Servers {
+			require.Zero(t, server.GetStatistics().Volumes)
+		}
+	})
+}
