@@ -4,42 +4,39 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tenure/internal/node/admin"
-	"tenure/internal/node/config"
 )
 
-const (
-	statusPollInterval = 250 * time.Millisecond
-	maxListedRows      = 5
-)
+const statusPollInterval = 250 * time.Millisecond
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show nodes, ownership, capacity, repairs and problems",
-		Long: `Show nodes, ownership, capacity, repairs and problems.
+		Short: "Show what fails for clients, its cause, the nodes of each role, takeovers and repair",
+		Long: `Show what fails for clients, its cause, the nodes of each role, takeovers and repair.
 
 The exit status is 1 if no controller answers, or if the condition of --wait or
 --safe-to-stop does not hold.`,
 		Example: `  tenure status --wait 10m                         # follow a catch-up or repair until it ends
-  tenure status --safe-to-stop storage-2 --wait 1m && systemctl restart tenure-storage@storage-2`,
+  tenure status --safe-to-stop storage-2 --wait 1m && systemctl restart tenure-storage@storage-2
+  tenure status --safe-to-stop 10.0.0.2 --wait 1m && ssh 10.0.0.2 reboot`,
 		Args: requireArguments(0),
 	}
 	flags, useJSON := command.Flags(), addJSONFlag(command)
+	listNodes := flags.Bool("nodes", false, "also list the healthy nodes")
 	listShards := flags.Bool("shards", false, "also list each shard's owner and epoch")
-	nodeName := flags.String("safe-to-stop", "", "only report whether `NODE` can be stopped now")
-	timeout := flags.Duration("wait", 0, "show progress until the cluster is healthy, or NODE is safe to stop, for at most this long")
+	stoppedName := flags.String("safe-to-stop", "", "only report whether the node `NAME`, or all nodes of the host NAME, can be stopped now")
+	timeout := flags.Duration("wait", 0, "show progress until the cluster is healthy, or NAME is safe to stop, for at most this long")
 	return bindAdminAction(command, func(c adminContext) error {
 		status, err := pollStatus(c, *timeout, func(status *admin.Status) (string, error) {
 			if flags.Changed("safe-to-stop") {
-				return findStopRisk(status, *nodeName)
+				return findStopRisk(status, *stoppedName)
 			} else if *timeout > 0 {
-				return strings.Join(status.Problems, "; "), nil
+				return status.FormatProblems(), nil
 			}
 			return "", nil
 		})
@@ -47,9 +44,9 @@ The exit status is 1 if no controller answers, or if the condition of --wait or
 		case *useJSON:
 			err = errors.Join(err, c.printJSON(status))
 		case !flags.Changed("safe-to-stop"):
-			printStatus(c, status, *listShards)
+			printStatus(c, status, *listNodes, *listShards)
 		case err == nil:
-			c.printf("%s is safe to stop.\n", *nodeName)
+			c.printf("%s is safe to stop.\n", *stoppedName)
 			return nil
 		}
 		if err == nil && status.Controller == "" {
@@ -59,12 +56,20 @@ The exit status is 1 if no controller answers, or if the condition of --wait or
 	})
 }
 
+// findStopRisk checks both the node and the host if name is both.
 func findStopRisk(status *admin.Status, name string) (string, error) {
-	node := status.FindNode(name)
-	if node == nil {
-		return "", fmt.Errorf("the cluster has no node named %q; see 'tenure status'", name)
-	} else if !node.SafeToStop {
-		return fmt.Sprintf("%s is not safe to stop: %s", name, node.StopRisk), nil
+	node, host, risk := status.FindNode(name), status.FindHost(name), ""
+	if node == nil && host == nil {
+		return "", fmt.Errorf("the cluster has no node or host named %q; see 'tenure status --nodes'", name)
+	}
+	if node != nil {
+		risk = node.StopRisk
+	}
+	if host != nil {
+		risk = cmp.Or(risk, host.StopRisk)
+	}
+	if risk != "" {
+		return fmt.Sprintf("%s is not safe to stop: %s", name, risk), nil
 	}
 	return "", nil
 }
@@ -89,38 +94,29 @@ func pollStatus(c adminContext, timeout time.Duration, describeRemaining func(*a
 	}
 }
 
-func printStatus(c adminContext, status *admin.Status, listShards bool) {
-	c.printf("Cluster\t%s, %s backend\n", status.ClusterID, status.Backend)
-	if status.Controller != "" {
-		c.printf("Controller\t%s, map version %d, lease %d ms\n", status.Controller, status.MapVersion, status.LeaseMilliseconds)
-		c.printf("Volumes\t%s\n", status.Volumes.FormatSummary())
-	}
-	for _, progress := range status.Copies[:min(len(status.Copies), maxListedRows)] {
-		c.printf("Copying\t%s\n", progress.FormatProgress())
-	}
+func printStatus(c adminContext, status *admin.Status, listNodes, listShards bool) {
 	if status.Healthy {
 		c.printf("Health\tgood: every node is ready, every shard is served, every volume has two copies\n")
+	} else {
+		c.printf("Health\t%s\n", status.FormatHealth())
 	}
-	for _, problem := range status.Problems {
-		c.printf("Problem\t%s\n", problem)
+	printProblems(c, "Clients", status.ListProblems(admin.CategoryImpact))
+	c.printf("Traffic\t%s\n", status.FormatTraffic())
+	printProblems(c, "Cause", status.ListProblems(admin.CategoryCause))
+	c.printf("\nROLE\tREADY\tOTHERS\tHOLDS\n")
+	for _, counts := range status.Roles {
+		c.printf("%s\t%d of %d\t%s\t%s\n", counts.Role, counts.GetReadyCount(), counts.NodeCount, cmp.Or(counts.FormatOtherStates(), "-"), status.FormatLoad(counts))
 	}
-	c.printf("\nNODE\tHOST\tSTATE\tUPTIME\tHOLDS\tSAFE TO STOP\n")
-	for _, node := range status.Nodes {
-		c.printf("%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Host, node.State, node.FormatUptime(), node.FormatSummary(), node.FormatStopAdvice())
-	}
+	c.printf("\n")
+	printRecovery(c, status)
+	printNodes(c, status, listNodes)
 	if len(status.Traffic) > 0 {
 		c.printf("\nOPERATION\tREQUESTS/S\t5XX/S\tP50 MS\tP99 MS\n")
 	}
 	for _, traffic := range status.Traffic {
 		c.printf("%s\t%.1f\t%.1f\t%.1f\t%.1f\n", traffic.Operation, traffic.RequestsPerSecond, traffic.ServerErrorsPerSecond, traffic.P50Milliseconds, traffic.P99Milliseconds)
 	}
-	if len(status.Handoffs) > 0 {
-		c.printf("\nRECENT HANDOFF\tFROM\tTO\tSHARDS\tEPOCH\tTIME\n")
-	}
-	for _, handoff := range status.Handoffs[:min(len(status.Handoffs), maxListedRows)] {
-		c.printf("%s\t%s\t%s\t%d\t%d\t%s\n", handoff.Kind, cmp.Or(handoff.From, "-"), cmp.Or(handoff.To, "-"), handoff.ShardCount, handoff.MapVersion, handoff.Time.Format(time.RFC3339))
-	}
-	if listShards {
+	if listShards && status.Controller != "" {
 		c.printf("\nSHARD\tOWNER\tEPOCH\tSTATE\n")
 		for _, shard := range status.Shards {
 			c.printf("%d\t%s\t%d\t%s\n", shard.ID, cmp.Or(shard.Owner, "-"), shard.Epoch, shard.State)
@@ -128,84 +124,56 @@ func printStatus(c adminContext, status *admin.Status, listShards bool) {
 	}
 }
 
-func newDrainCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "drain NODE",
-		Short: "Move all shards or volumes off a metadata or storage server",
-		Long: `Move all shards or volumes off a metadata or storage server, and show progress.
-
-The drain continues if this command is interrupted. The server stays empty, even
-after a restart, until --cancel.`,
-		Args: requireArguments(1),
+func printProblems(c adminContext, label string, problems []admin.Problem) {
+	for _, problem := range problems {
+		c.printf("%s\t%s\n", label, problem.Message)
 	}
-	flags := command.Flags()
-	cancel := flags.Bool("cancel", false, "return the server to service")
-	lost := flags.Bool("lost", false, "declare an unreachable storage server's disk permanently lost: records that only it held are given up")
-	timeout := flags.Duration("wait", 24*time.Hour, "how long to wait for the end; 0 returns at once")
-	command.MarkFlagsMutuallyExclusive("cancel", "lost")
-	return bindAdminAction(command, func(c adminContext) error {
-		name := c.arguments[0]
-		if *cancel {
-			if err := c.ControllerClient.CancelDrain(name); err != nil {
-				return fmt.Errorf("cancel the drain of %q: %w", name, err)
-			}
-			c.printf("%s is back in service.\n", name)
-			return nil
+}
+
+// printRows prints the first admin.MaxSummaryRows items, and counts the others.
+func printRows[Item any](c adminContext, label string, items []Item, format func(Item) string) {
+	for index, item := range items {
+		if index == admin.MaxSummaryRows {
+			c.printf("%s\tand %d more; see --json\n", label, len(items)-index)
+			return
 		}
-		if err := startDrain(c, name, *lost); err != nil {
-			return err
-		} else if *timeout == 0 {
-			c.printf("%s is draining. Run this command without --wait 0 to follow it.\n", name)
-			return nil
-		}
-		if _, err := pollStatus(c, *timeout, func(status *admin.Status) (string, error) { return describeDrain(status, name) }); err != nil {
-			return err
-		}
-		c.printf("%s is drained, and can be stopped and removed from the configuration.\n", name)
-		return nil
+		c.printf("%s\t%s\n", label, format(item))
+	}
+}
+
+func printRecovery(c adminContext, status *admin.Status) {
+	printRows(c, "Takeover", status.Takeovers, func(takeover admin.Takeover) string {
+		return takeover.Time.Format(time.RFC3339) + ": " + takeover.FormatSummary()
 	})
+	if release := status.FormatLatestRelease(); release != "" {
+		c.printf("Planned move\t%s\n", release)
+	}
+	printProblems(c, "Repair", status.ListProblems(admin.CategoryRecovery))
+	printRows(c, "Copying", status.Copies, admin.CopyProgress.FormatProgress)
+	if status.Controller != "" {
+		c.printf("Volumes\t%s\n", status.Volumes.FormatSummary())
+		c.printf("Controller\t%s, map version %d, lease %d ms\n", status.Controller, status.MapVersion, status.LeaseMilliseconds)
+	}
+	c.printf("Cluster\t%s, %s backend\n", status.ClusterID, status.Backend)
 }
 
-func startDrain(c adminContext, name string, lost bool) error {
-	status := c.ReadStatus()
-	node := status.FindNode(name)
-	switch {
-	case node == nil:
-		return fmt.Errorf("the cluster has no node named %q; see 'tenure status'", name)
-	case node.Role == config.RoleGateway:
-		return fmt.Errorf("%s is a gateway and holds nothing; stop it with SIGTERM", name)
-	case node.Role == config.RoleBackend:
-		return fmt.Errorf("%s is a backend server, and is replaced instead: stop it permanently, start an empty one with the same name, and run 'tenure status --wait 1h'", name)
-	case lost && (node.Role != config.RoleStorage || node.Version != ""):
-		return fmt.Errorf("--lost applies only to a storage server that does not answer; drain %s without it", name)
-	case lost:
-		return c.ControllerClient.DeclareServerLost(name)
+func printNodes(c adminContext, status *admin.Status, listAll bool) {
+	unhealthy := status.ListUnhealthyNodes()
+	listed := unhealthy[:min(len(unhealthy), admin.MaxSummaryRows)]
+	if listAll {
+		listed = status.Nodes
 	}
-	if err := status.CheckDrainTargets(node); err != nil {
-		return err
+	c.printf("\n")
+	if len(listed) > 0 {
+		c.printf("NODE\tHOST\tSTATE\tUPTIME\tHOLDS\tSAFE TO STOP\n")
 	}
-	return c.ControllerClient.DrainServer(name)
-}
-
-func describeDrain(status *admin.Status, name string) (string, error) {
-	node := status.FindNode(name)
-	switch {
-	case status.Controller == "":
-		return status.Problems[0], nil
-	case node == nil || node.State == admin.StateDrained:
-		return "", nil
-	case node.State != admin.StateDraining:
-		return "", fmt.Errorf("the drain of %s was canceled", name)
+	for _, node := range listed {
+		c.printf("%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Host, node.FormatState(), node.FormatUptime(), node.FormatSummary(), node.FormatStopAdvice())
 	}
-	remaining := name + ": " + node.Detail
-	for _, progress := range status.Copies {
-		if progress.Previous == name {
-			return remaining + "; copying " + progress.FormatProgress(), nil
-		}
+	if omittedCount := len(unhealthy) - len(listed); omittedCount > 0 {
+		c.printf("%d more nodes need attention, and ", omittedCount)
 	}
-	if node.Role == config.RoleStorage && node.Version == "" && status.Volumes.UnavailableCount > 0 {
-		remaining += fmt.Sprintf("; %d volumes have no complete, reachable copy: start the missing servers, or pass --lost if the disk of %s is permanently lost",
-			status.Volumes.UnavailableCount, name)
+	if !listAll {
+		c.printf("%d nodes are healthy; --nodes lists all.\n", len(status.Nodes)-len(unhealthy))
 	}
-	return remaining, nil
 }

@@ -10,7 +10,11 @@ import (
 	"tenure/internal/controller/controllerrpc"
 )
 
-const maxHandoffCount = 64
+// The history has separate limits, so that a rebalance does not displace a takeover. One takeover has an entry for each new owner.
+const (
+	maxTakeoverEntryCount = 1024
+	maxReleaseEntryCount  = 64
+)
 
 func (t *term) buildStatus() *controllerrpc.Status {
 	current := t.getMap()
@@ -90,7 +94,26 @@ func (h *handoffHistory) recordMap(next *clustermap.Map, now time.Time) {
 			h.handoffs = append(h.handoffs, handoff)
 		}
 	}
-	h.handoffs = slices.Delete(h.handoffs, 0, max(0, len(h.handoffs)-maxHandoffCount))
+	if len(h.handoffs) > firstIndex {
+		h.dropOldest(true, maxTakeoverEntryCount)
+		h.dropOldest(false, maxReleaseEntryCount)
+	}
+}
+
+// dropOldest keeps the newest limit entries whose Sealed equals sealed.
+func (h *handoffHistory) dropOldest(sealed bool, limit int) {
+	excessCount := -limit
+	for _, handoff := range h.handoffs {
+		if handoff.Sealed == sealed {
+			excessCount++
+		}
+	}
+	h.handoffs = slices.DeleteFunc(h.handoffs, func(handoff controllerrpc.Handoff) bool {
+		if handoff.Sealed == sealed {
+			excessCount--
+		}
+		return handoff.Sealed == sealed && excessCount >= 0
+	})
 }
 
 func (h *handoffHistory) listHandoffs() []controllerrpc.Handoff {

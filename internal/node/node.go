@@ -21,7 +21,6 @@ import (
 	"tenure/internal/node/datadir"
 	"tenure/internal/node/telemetry"
 	"tenure/internal/platform/eventloop"
-	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
@@ -149,7 +148,7 @@ func (p *process) checkReadiness(running service) error {
 }
 
 func (p *process) handleProbes(running service) {
-	admin.ProbeNode.Handle(p.Endpoint, func(*rpc.Empty) (*admin.NodeReport, error) {
+	admin.HandleProbes(p.Endpoint, p.Transport.ListFailedPeers, func() *admin.NodeReport {
 		report := &admin.NodeReport{Name: p.self.Name, Version: p.version, UptimeSeconds: p.Endpoint.Runtime.Now().Seconds()}
 		if err := p.checkReadiness(running); err != nil {
 			report.NotReadyReason = err.Error()
@@ -157,7 +156,7 @@ func (p *process) handleProbes(running service) {
 		if gateway, ok := running.(*gatewayService); ok {
 			report.Traffic = gateway.traffic.getWindow()
 		}
-		return report, nil
+		return report
 	})
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -56,7 +57,7 @@ func (r *trafficRecorder) getWindow() admin.TrafficWindow {
 		counts := admin.OperationCounts{Name: operation.Name, LatencyCounts: operation.LatencyCounts}
 		for status, count := range operation.StatusCounts {
 			counts.RequestCount += count - earlier.StatusCounts[status]
-			if status >= 500 {
+			if status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
 				counts.ServerErrorCount += count - earlier.StatusCounts[status]
 			}
 		}

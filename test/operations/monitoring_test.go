@@ -126,9 +126,10 @@ func checkStatusPage(t *testing.T, cluster *clustertest.Cluster, client *s3clien
 	page := string(output)
 	assert.Contains(t, page, ": needs attention</title>")
 	assert.Contains(t, page, "<li>metadata-3 is unreachable")
-	assert.Equal(t, cluster.Config.Cluster.ShardCount, strings.Count(page, `<span class="shard serving"`))
+	_, ownership := fetchURL(t, url+"?role=metadata")
+	assert.Equal(t, cluster.Config.Cluster.ShardCount, strings.Count(ownership, `<span class="shard serving"`))
 	assert.Regexp(t, `<td>HeadObject</td><td class="number">[1-9]`, page)
-	assert.Contains(t, page, "<td>takeover</td><td>metadata-3</td>")
+	assert.Contains(t, page, "shards of metadata-3 went to metadata-1 and metadata-2")
 	assert.Contains(t, page, `bucket/&lt;script&gt;document.title="executed"&lt;/script&gt;&lt;b&gt;`)
 	assert.NotContains(t, page, "<script")
 }

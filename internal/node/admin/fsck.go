@@ -32,12 +32,12 @@ type CheckReport struct {
 	// DegradedCount counts the pieces with fewer than two good copies that are not lost.
 	DegradedCount int64 `json:"degraded_count"`
 	// LostCount counts the pieces whose copies are both damaged.
-	LostCount int64     `json:"lost_count"`
-	Problems  []Problem `json:"problems"`
+	LostCount int64          `json:"lost_count"`
+	Problems  []PieceProblem `json:"problems"`
 }
 
-// Problem is a live piece with fewer than two good copies.
-type Problem struct {
+// PieceProblem is a live piece with fewer than two good copies.
+type PieceProblem struct {
 	Bucket     string `json:"bucket"`
 	Key        string `json:"key"`
 	UploadID   string `json:"upload_id,omitempty"`
@@ -74,7 +74,7 @@ func (c *Client) CheckPointers(concurrency int, reportProgress func(CheckReport)
 	var failed atomic.Bool
 	workerCount := min(shardConcurrency, concurrency)
 	check := &pointerCheck{Client: c, concurrency: concurrency / workerCount, reportProgress: reportProgress}
-	check.report = CheckReport{ShardCount: len(current.Shards), Problems: []Problem{}}
+	check.report = CheckReport{ShardCount: len(current.Shards), Problems: []PieceProblem{}}
 	err = sched.RunParallel(c.Endpoint.Runtime, len(current.Shards), workerCount, func(shard int) error {
 		if failed.Load() {
 			return nil
@@ -90,7 +90,7 @@ func (c *Client) CheckPointers(concurrency int, reportProgress func(CheckReport)
 func (c *Client) checkStorageResponds(current *clustermap.Map) error {
 	return sched.RunParallel(c.Endpoint.Runtime, len(current.StorageServers), probeConcurrency, func(index int) error {
 		server := current.StorageServers[index]
-		if _, err := ProbeNode.Call(c.Endpoint, server.GetPeer(), probeTimeout, &rpc.Empty{}); err != nil && !errors.Is(err, rpc.ErrRefused) {
+		if _, err := pingNode.Call(c.Endpoint, server.GetPeer(), probeTimeout, &rpc.Empty{}); err != nil && !errors.Is(err, rpc.ErrRefused) {
 			return fmt.Errorf("storage server %s does not answer; bring it back or drain it first: %w", server.Name, err)
 		}
 		return nil
@@ -173,7 +173,7 @@ func (c *pointerCheck) recordPage(page *metadatarpc.Page, failed []pageItem) {
 			report.DegradedCount++
 		}
 		if len(report.Problems) < MaxListedProblems {
-			report.Problems = append(report.Problems, Problem{
+			report.Problems = append(report.Problems, PieceProblem{
 				Bucket: getBucketName(c.Watcher.GetMap(), item.entry.Bucket), Key: item.entry.Key,
 				UploadID: item.entry.UploadID, PartNumber: item.entry.PartNumber, Piece: item.verified,
 			})

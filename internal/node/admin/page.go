@@ -12,78 +12,90 @@ import (
 	"tenure/internal/node/config"
 )
 
-const (
-	// pageLifetime bounds the load that any number of viewers put on the cluster.
-	pageLifetime       = time.Second
-	maxHandoffsOnPage  = 12
-	goldenAngleDegrees = 137
-)
+// statusLifetime bounds the load that any number of viewers put on the cluster.
+const statusLifetime = time.Second
 
 //go:embed page.html
 var pageSource string
 
-// statusPage renders the status as HTML without scripts.
+// statusPage renders the status as HTML without scripts. The query "role=NAME" lists the nodes of one role.
+// That is a link and no <details> element, because the page reloads itself, which would close the element.
 type statusPage struct {
 	readStatus func() *Status
 	template   *template.Template
-	mutex      sync.Mutex
-	content    []byte
-	renderedAt time.Time
+
+	mutex  sync.Mutex
+	status *Status
+	readAt time.Time
 }
 
 type pageData struct {
 	*Status
-	Time   time.Time
-	Owners []pageOwner
-}
-
-type pageOwner struct {
-	Name   string
-	Hue    int
-	Shards []ShardStatus
+	Time time.Time
+	// Role is empty in the summary.
+	Role config.Role
+	// ListedNodes holds the nodes of Role, or else the first unhealthy ones. OmittedNodeCount counts the other unhealthy ones.
+	ListedNodes      []NodeStatus
+	OmittedNodeCount int
+	HealthyNodeCount int
+	// OwnedShards is indexed by owner, and is empty in the summary.
+	OwnedShards map[string][]ShardStatus
 }
 
 // NewStatusPage returns the handler of the read-only status page. The caller adds authentication.
 func NewStatusPage(readStatus func() *Status) http.Handler {
-	return &statusPage{readStatus: readStatus, template: template.Must(template.New("status").Parse(pageSource))}
+	functions := template.FuncMap{
+		"formatRate":       FormatRate,
+		"getRowLimit":      func(count int) int { return min(count, MaxSummaryRows) },
+		"countOmittedRows": func(count int) int { return max(0, count-MaxSummaryRows) },
+	}
+	return &statusPage{readStatus: readStatus, template: template.Must(template.New("status").Funcs(functions).Parse(pageSource))}
 }
 
-func (p *statusPage) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
-	content, err := p.renderPage()
-	if err != nil {
+func (p *statusPage) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	role := config.Role(request.URL.Query().Get("role"))
+	if role != "" && !slices.Contains(config.GetRoles(), role) {
+		http.Error(writer, "role must be gateway, metadata, storage or backend", http.StatusBadRequest)
+		return
+	}
+	status, readAt := p.getRecentStatus()
+	var content bytes.Buffer
+	if err := p.template.Execute(&content, buildPageData(status, readAt, role)); err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
 	writer.Header().Set("Cache-Control", "no-store")
-	_, _ = writer.Write(content)
+	_, _ = writer.Write(content.Bytes())
 }
 
-func (p *statusPage) renderPage() ([]byte, error) {
+func (p *statusPage) getRecentStatus() (*Status, time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.content != nil && time.Since(p.renderedAt) < pageLifetime {
-		return p.content, nil
+	if p.status == nil || time.Since(p.readAt) >= statusLifetime {
+		p.status = p.readStatus()
+		p.readAt = time.Now()
 	}
-	data := pageData{Status: p.readStatus(), Time: time.Now().UTC()}
-	data.Handoffs = data.Handoffs[:min(len(data.Handoffs), maxHandoffsOnPage)]
-	addOwner := func(name string) {
-		shards := slices.DeleteFunc(slices.Clone(data.Shards), func(shard ShardStatus) bool { return shard.Owner != name })
-		if name != "" || len(shards) > 0 {
-			data.Owners = append(data.Owners, pageOwner{Name: name, Hue: (210 + len(data.Owners)*goldenAngleDegrees) % 360, Shards: shards})
+	return p.status, p.readAt
+}
+
+func buildPageData(status *Status, readAt time.Time, role config.Role) pageData {
+	data := pageData{Status: status, Time: readAt.UTC(), Role: role, OwnedShards: map[string][]ShardStatus{}}
+	unhealthy := status.ListUnhealthyNodes()
+	if role == "" {
+		data.ListedNodes = unhealthy[:min(len(unhealthy), MaxSummaryRows)]
+		data.OmittedNodeCount, data.HealthyNodeCount = len(unhealthy)-len(data.ListedNodes), len(status.Nodes)-len(unhealthy)
+		return data
+	}
+	isListed := map[string]bool{}
+	for _, node := range slices.Concat(unhealthy, status.Nodes) {
+		if node.Role == role && !isListed[node.Name] {
+			isListed[node.Name], data.ListedNodes = true, append(data.ListedNodes, node)
 		}
 	}
-	for _, node := range data.Nodes {
-		if node.Role == config.RoleMetadata {
-			addOwner(node.Name)
-		}
+	for _, shard := range status.Shards {
+		data.OwnedShards[shard.Owner] = append(data.OwnedShards[shard.Owner], shard)
 	}
-	addOwner("")
-	var content bytes.Buffer
-	if err := p.template.Execute(&content, data); err != nil {
-		return nil, err
-	}
-	p.content, p.renderedAt = content.Bytes(), time.Now()
-	return p.content, nil
+	return data
 }

@@ -5,8 +5,20 @@ import "tenure/internal/platform/rpc"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1024
 
-// ProbeNode is answered by every role, from memory.
-var ProbeNode = rpc.NewMethod[rpc.Empty, NodeReport]("admin.probe_node", rpc.LaneInteractive)
+// Every role answers these methods.
+var (
+	probeNode = rpc.NewMethod[ProbeRequest, NodeReport]("admin.probe_node", rpc.LaneInteractive)
+	pingNode  = rpc.NewMethod[rpc.Empty, rpc.Empty]("admin.ping_node", rpc.LaneInteractive)
+)
+
+// ProbeRequest asks a process for its NodeReport.
+type ProbeRequest struct {
+	// Peers lists nodes that the process pings before it answers.
+	Peers []Peer
+}
+
+// Peer is the encodable form of rpc.Peer.
+type Peer struct{ Name, Address string }
 
 // NodeReport is what a process says about itself.
 type NodeReport struct {
@@ -15,6 +27,8 @@ type NodeReport struct {
 	UptimeSeconds float64
 	// NotReadyReason is empty if the node is ready.
 	NotReadyReason string
+	// UnreachablePeers lists the nodes that did not answer the process's ping.
+	UnreachablePeers []Peer
 	// Traffic is empty except on a gateway.
 	Traffic TrafficWindow
 }

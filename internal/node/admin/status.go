@@ -13,6 +13,7 @@ const (
 	StateReady       = "ready"
 	StateNotReady    = "not ready"
 	StateUnreachable = "unreachable"
+	StateDiskFailed  = "disk failed"
 	StateDraining    = "draining"
 	StateDrained     = "drained"
 )
@@ -30,21 +31,28 @@ type Status struct {
 	ClusterID string `json:"cluster_id"`
 	Backend   string `json:"backend"`
 	// Healthy is set if Problems is empty.
-	Healthy  bool     `json:"healthy"`
-	Problems []string `json:"problems"`
-	// Controller is empty if no controller answered. Shards, Volumes, Copies and Handoffs are then empty too.
+	Healthy bool `json:"healthy"`
+	// Problems is ordered by category, and within one the more fundamental problem comes first.
+	Problems []Problem `json:"problems"`
+	// Controller is empty if no controller answered. Shards, Volumes, Copies, Takeovers and Handoffs are then unknown, and empty.
 	Controller        string             `json:"controller"`
 	MapVersion        clustermap.Version `json:"map_version"`
 	LeaseMilliseconds int64              `json:"lease_ms"`
 	BucketCount       int                `json:"bucket_count"`
+	Roles             []RoleCounts       `json:"roles"`
 	Nodes             []NodeStatus       `json:"nodes"`
+	Hosts             []HostStatus       `json:"hosts"`
 	Shards            []ShardStatus      `json:"shards"`
 	Volumes           VolumeCounts       `json:"volumes"`
 	Copies            []CopyProgress     `json:"copies"`
-	// Handoffs starts with the most recent.
-	Handoffs []Handoff `json:"handoffs"`
-	Traffic  []Traffic `json:"traffic"`
-	HotKeys  []HotKey  `json:"hot_keys"`
+	// Takeovers and Handoffs start with the most recent.
+	Takeovers []Takeover `json:"takeovers"`
+	Handoffs  []Handoff  `json:"handoffs"`
+	Traffic   []Traffic  `json:"traffic"`
+	HotKeys   []HotKey   `json:"hot_keys"`
+
+	// nodeIndexes is set while the Status is built, which looks up every node several times.
+	nodeIndexes map[string]int
 }
 
 // NodeStatus is the state of one node that the configuration or the map lists.
@@ -59,13 +67,41 @@ type NodeStatus struct {
 	Detail        string `json:"detail,omitempty"`
 	Version       string `json:"version,omitempty"`
 	UptimeSeconds int64  `json:"uptime_seconds"`
-	// SafeToStop is set if every key stays readable and writable when this node alone stops. StopRisk says why not.
-	SafeToStop bool   `json:"safe_to_stop"`
-	StopRisk   string `json:"stop_risk,omitempty"`
+	// UnreachablePeers names the running nodes that did not answer this node's ping.
+	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
+	StopAdvice
 	// At most one of the following is set.
 	Metadata *MetadataStatus    `json:"metadata,omitempty"`
 	Storage  *StorageStatus     `json:"storage,omitempty"`
 	Backend  *backendrpc.Status `json:"backend,omitempty"`
+
+	// isReady is set if State was StateReady before a drain replaced it.
+	isReady bool
+}
+
+// StopAdvice states whether every key stays readable and writable when a node, or every node of a host, stops.
+type StopAdvice struct {
+	SafeToStop bool `json:"safe_to_stop"`
+	// StopRisk is the reason if SafeToStop is clear.
+	StopRisk string `json:"stop_risk,omitempty"`
+}
+
+// HostStatus describes the nodes that have the same host label.
+type HostStatus struct {
+	Name  string   `json:"name"`
+	Nodes []string `json:"nodes"`
+	StopAdvice
+}
+
+// RoleCounts sums the nodes of one role.
+type RoleCounts struct {
+	Role      config.Role `json:"role"`
+	NodeCount int         `json:"nodes"`
+	// StateCounts is indexed by node state.
+	StateCounts map[string]int `json:"states"`
+	// UsedBytes and FreeBytes cover the nodes that answer.
+	UsedBytes int64 `json:"used_bytes"`
+	FreeBytes int64 `json:"free_bytes"`
 }
 
 // MetadataStatus is the state of a member.
@@ -74,16 +110,23 @@ type MetadataStatus struct {
 	ShardCount           int    `json:"shard_count"`
 	MovingShardCount     int    `json:"moving_shard_count"`
 	LeaseAgeMilliseconds int64  `json:"lease_age_ms"`
+	// Isolated is set while the controller gives the member no shards, because gateways cannot reach it.
+	Isolated bool `json:"isolated"`
 }
 
 // StorageStatus is the state of a storage server that the map lists.
 type StorageStatus struct {
-	UsedBytes             int64 `json:"used_bytes"`
-	FreeBytes             int64 `json:"free_bytes"`
-	CapacityBytes         int64 `json:"capacity_bytes"`
-	VolumeCount           int   `json:"volume_count"`
-	OpenVolumeCount       int   `json:"open_volume_count"`
-	IncompleteVolumeCount int   `json:"incomplete_volume_count"`
+	UsedBytes             int64  `json:"used_bytes"`
+	FreeBytes             int64  `json:"free_bytes"`
+	CapacityBytes         int64  `json:"capacity_bytes"`
+	VolumeCount           int    `json:"volume_count"`
+	OpenVolumeCount       int    `json:"open_volume_count"`
+	IncompleteVolumeCount int    `json:"incomplete_volume_count"`
+	DiskError             string `json:"disk_error,omitempty"`
+	// RepairStartsInSeconds is the rest of repair_delay for a server that has failed.
+	RepairStartsInSeconds int64 `json:"repair_starts_in_seconds,omitempty"`
+	// ScrubAgeSeconds is the longest time for which one of its copies has not been verified.
+	ScrubAgeSeconds int64 `json:"scrub_age_seconds"`
 }
 
 // ShardStatus is the assignment of one shard.
@@ -96,19 +139,25 @@ type ShardStatus struct {
 
 // VolumeCounts counts volumes by state. Its fields are those of the controller's VolumeSummary.
 type VolumeCounts struct {
-	OpenCount        int `json:"open"`
-	SealedCount      int `json:"sealed"`
-	CondemnedCount   int `json:"condemned"`
-	DegradedCount    int `json:"one_copy"`
-	UnavailableCount int `json:"no_copy"`
-	PendingCopyCount int `json:"pending_copies"`
+	OpenCount          int `json:"open"`
+	SealedCount        int `json:"sealed"`
+	CondemnedCount     int `json:"condemned"`
+	DegradedCount      int `json:"one_copy"`
+	UnavailableCount   int `json:"no_copy"`
+	SharedHostCount    int `json:"shared_host"`
+	UnmergedCount      int `json:"unmerged"`
+	PendingCopyCount   int `json:"pending_copies"`
+	DelayedCopyCount   int `json:"delayed_copies"`
+	RebalanceCopyCount int `json:"rebalance_copies"`
 }
 
-// CopyProgress is the move of one copy of a volume from Previous to Target.
+// CopyProgress is the replacement of the copy of a volume on Previous by one on Target, which reads from Source.
 type CopyProgress struct {
 	Volume      clustermap.VolumeID `json:"volume"`
 	Previous    string              `json:"previous"`
+	Source      string              `json:"source"`
 	Target      string              `json:"target"`
+	Reason      string              `json:"reason"`
 	CopiedBytes int64               `json:"copied_bytes"`
 	TotalBytes  int64               `json:"total_bytes"`
 }
@@ -124,6 +173,16 @@ type Handoff struct {
 	Kind string `json:"kind"`
 }
 
+// Takeover is the move of all shards of a metadata server that has failed.
+type Takeover struct {
+	Time       time.Time          `json:"time"`
+	MapVersion clustermap.Version `json:"map_version"`
+	From       string             `json:"from"`
+	// To is empty if no server could take the shards.
+	To         []string `json:"to"`
+	ShardCount int      `json:"shard_count"`
+}
+
 // HotKey is a frequently requested key.
 type HotKey struct {
 	Bucket            string  `json:"bucket"`
@@ -134,10 +193,36 @@ type HotKey struct {
 
 // FindNode returns the node with the given name, or nil.
 func (s *Status) FindNode(name string) *NodeStatus {
+	if index, found := s.nodeIndexes[name]; found {
+		return &s.Nodes[index]
+	}
 	for index := range s.Nodes {
 		if s.Nodes[index].Name == name {
 			return &s.Nodes[index]
 		}
 	}
 	return nil
+}
+
+// FindHost returns the host with the given label, or nil.
+func (s *Status) FindHost(name string) *HostStatus {
+	for index := range s.Hosts {
+		if s.Hosts[index].Name == name {
+			return &s.Hosts[index]
+		}
+	}
+	return nil
+}
+
+// IsRunning reports whether the node answered.
+func (n *NodeStatus) IsRunning() bool { return n.Version != "" }
+
+// listNodeNames returns the names of the nodes that satisfy predicate.
+func (s *Status) listNodeNames(predicate func(*NodeStatus) bool) (names []string) {
+	for index := range s.Nodes {
+		if predicate(&s.Nodes[index]) {
+			names = append(names, s.Nodes[index].Name)
+		}
+	}
+	return names
 }

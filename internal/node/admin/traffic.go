@@ -62,3 +62,11 @@ func (t *Traffic) estimateQuantile(quantile float64) float64 {
 	}
 	return lowerBound
 }
+
+// sumTraffic returns the rates, per second, of all requests and of the server errors among them.
+func (s *Status) sumTraffic() (requestRate, errorRate float64) {
+	for _, traffic := range s.Traffic {
+		requestRate, errorRate = requestRate+traffic.RequestsPerSecond, errorRate+traffic.ServerErrorsPerSecond
+	}
+	return requestRate, errorRate
+}

@@ -138,6 +138,7 @@ func (c *clientConnection) expireCalls() {
 	}
 	c.mutex.Unlock()
 	c.transport.counters.timedOutCalls.Add(uint64(len(expired)))
+	c.transport.recordFailedCalls(c.target, len(expired))
 	for _, call := range expired {
 		call.done(nil, nil, rpc.ErrTimeout)
 	}
@@ -216,6 +217,7 @@ func (c *clientConnection) fail(cause error) {
 	c.shutDownLocked(c.transport.getTime() + redialDelay)
 	c.mutex.Unlock()
 	c.transport.counters.disconnectedCalls.Add(uint64(len(pending)))
+	c.transport.recordFailedCalls(c.target, len(pending))
 	err := fmt.Errorf("%w: %w", sentinel, cause)
 	for _, call := range pending {
 		call.done(nil, nil, err)

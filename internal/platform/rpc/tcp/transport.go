@@ -102,6 +102,7 @@ type Transport struct {
 
 	handlers        sync.Map                // rpc.MethodID to rpc.Handler.
 	peers           [rpc.LaneCount]sync.Map // rpc.Peer to *peer.
+	failureTimes    sync.Map                // rpc.Peer to the time.Duration of its latest failed call.
 	handshakeCount  atomic.Int64
 	nextWarningTime atomic.Int64
 	counters        counters
@@ -151,6 +152,22 @@ func (t *Transport) GetStatistics() Statistics {
 		TimedOutCalls: c.timedOutCalls.Load(), OverloadedCalls: c.overloadedCalls.Load(),
 		DisconnectedCalls: c.disconnectedCalls.Load(), OpenConnections: int(c.openConnections.Load()),
 	}
+}
+
+func (t *Transport) recordFailedCalls(target rpc.Peer, count int) {
+	if count > 0 {
+		t.failureTimes.Store(target, t.getTime())
+	}
+}
+
+// ListFailedPeers returns the peers to which a call has timed out or lost its connection within maxAge.
+func (t *Transport) ListFailedPeers(maxAge time.Duration) (peers []rpc.Peer) {
+	for target, failedAt := range t.failureTimes.Range {
+		if t.getTime()-failedAt.(time.Duration) <= maxAge {
+			peers = append(peers, target.(rpc.Peer))
+		}
+	}
+	return peers
 }
 
 // Serve accepts connections from listener until it or the Transport is closed.

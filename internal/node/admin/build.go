@@ -1,0 +1,229 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/node/config"
+)
+
+const (
+	maxHotKeys = 10
+	// detailUnreachableByController is the Detail of a node that only the administrator reaches.
+	detailUnreachableByController = "the controller cannot reach it"
+)
+
+// buildStatus performs no I/O.
+func (s *snapshot) buildStatus() *Status {
+	status := &Status{
+		ClusterID: s.settings.Cluster.ID, Backend: s.settings.Cluster.Backend, Problems: []Problem{}, HotKeys: s.listHotKeys(),
+		Shards: []ShardStatus{}, Copies: []CopyProgress{}, Takeovers: []Takeover{}, Handoffs: []Handoff{}, nodeIndexes: map[string]int{},
+	}
+	status.addNodes(s.nodes)
+	if s.controller != nil {
+		status.addOwnership(s.controller)
+		status.addHandoffs(s.controller.Handoffs)
+		status.addStorage(s.controller)
+		status.markDrains(s.controller.DrainedNames)
+	}
+	status.addRolesAndHosts()
+	status.addProblems(s)
+	status.addStopAdvice(s)
+	status.Healthy = len(status.Problems) == 0
+	return status
+}
+
+func (s *snapshot) listHotKeys() []HotKey {
+	hotKeys := []HotKey{}
+	for _, node := range s.nodes {
+		if node.owner == nil || s.current == nil {
+			continue
+		}
+		for _, hot := range node.owner.HotKeys {
+			hotKeys = append(hotKeys, HotKey{Bucket: getBucketName(s.current, hot.Bucket), Key: hot.Key, Owner: node.Name, RequestsPerSecond: hot.RequestsPerSecond})
+		}
+	}
+	slices.SortStableFunc(hotKeys, func(a, b HotKey) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
+	return hotKeys[:min(len(hotKeys), maxHotKeys)]
+}
+
+func (s *Status) addNodes(probed []nodeSnapshot) {
+	isRunning := map[Peer]bool{}
+	for _, node := range probed {
+		isRunning[Peer(node.GetPeer())] = node.err == nil
+	}
+	var windows []TrafficWindow
+	for index, source := range probed {
+		node := NodeStatus{Name: source.Name, Role: source.Role, Host: source.Host, Zone: source.Zone, Address: source.Address, Backend: source.backend}
+		if report := source.report; source.err != nil {
+			node.State, node.Detail = StateUnreachable, source.err.Error()
+		} else {
+			node.State, node.Detail = StateReady, report.NotReadyReason
+			if node.Detail != "" {
+				node.State = StateNotReady
+			}
+			node.Version, node.UptimeSeconds = report.Version, int64(report.UptimeSeconds)
+			windows = append(windows, report.Traffic)
+			for _, peer := range report.UnreachablePeers {
+				if isRunning[peer] {
+					node.UnreachablePeers = append(node.UnreachablePeers, peer.Name)
+				}
+			}
+		}
+		s.Nodes, s.nodeIndexes[node.Name] = append(s.Nodes, node), index
+	}
+	s.Traffic = mergeTraffic(windows)
+}
+
+func (s *Status) addOwnership(controller *controllerrpc.Status) {
+	s.Controller, s.MapVersion, s.BucketCount = controller.Controller, controller.MapVersion, controller.BucketCount
+	s.LeaseMilliseconds = controller.LeaseDuration.Milliseconds()
+	names := map[clustermap.IncarnationID]string{}
+	for _, member := range controller.Members {
+		names[member.Member.Incarnation] = member.Member.Name
+		node := s.FindNode(member.Member.Name)
+		if node.Metadata == nil { // A restarted server has two incarnations until the older one is sealed.
+			node.Metadata = &MetadataStatus{}
+		}
+		node.Metadata.Incarnation, node.Metadata.LeaseAgeMilliseconds = member.Member.Incarnation.String(), member.LeaseAge.Milliseconds()
+		node.Metadata.ShardCount += member.ShardCount
+		node.Metadata.MovingShardCount += member.MovingShardCount
+		node.Metadata.Isolated = member.Member.Isolated
+		switch {
+		case node.State != StateReady:
+		case !member.Reachable:
+			node.State, node.Detail = StateNotReady, detailUnreachableByController
+		case member.Member.Isolated:
+			node.State, node.Detail = StateNotReady, "gateways cannot reach it, so it gets no shards"
+		}
+	}
+	for id, shard := range controller.Shards {
+		state := ShardServing
+		switch {
+		case shard.Owner == 0:
+			state = ShardUnassigned
+		case shard.Source.Kind != clustermap.SourceOpened:
+			state = ShardOpening
+		case shard.Releasing:
+			state = ShardReleasing
+		}
+		s.Shards = append(s.Shards, ShardStatus{ID: clustermap.ShardID(id), Owner: names[shard.Owner], Epoch: shard.Epoch, State: state})
+	}
+}
+
+func (s *Status) addHandoffs(handoffs []controllerrpc.Handoff) {
+	for _, source := range slices.Backward(handoffs) {
+		handoff := Handoff{
+			Time: time.UnixMilli(source.ObservedAt).UTC(), MapVersion: source.MapVersion,
+			From: source.From, To: source.To, ShardCount: source.ShardCount, Kind: "release",
+		}
+		if source.Sealed {
+			handoff.Kind = "takeover"
+			s.addToTakeover(handoff)
+		} else if source.From == "" {
+			handoff.Kind = "assignment"
+		}
+		s.Handoffs = append(s.Handoffs, handoff)
+	}
+}
+
+// addToTakeover merges the handoffs that one map made from one server.
+func (s *Status) addToTakeover(handoff Handoff) {
+	index := slices.IndexFunc(s.Takeovers, func(other Takeover) bool { return other.MapVersion == handoff.MapVersion && other.From == handoff.From })
+	if index < 0 {
+		index = len(s.Takeovers)
+		s.Takeovers = append(s.Takeovers, Takeover{Time: handoff.Time, MapVersion: handoff.MapVersion, From: handoff.From, To: []string{}})
+	}
+	takeover := &s.Takeovers[index]
+	if takeover.ShardCount += handoff.ShardCount; handoff.To != "" {
+		takeover.To = slices.Insert(takeover.To, 0, handoff.To)
+	}
+}
+
+func (s *Status) addStorage(controller *controllerrpc.Status) {
+	s.Volumes = VolumeCounts(controller.Volumes)
+	for _, progress := range controller.Copies {
+		s.Copies = append(s.Copies, CopyProgress(progress))
+	}
+	for _, server := range controller.StorageServers {
+		node := s.FindNode(server.Server.Name)
+		node.Storage = &StorageStatus{
+			UsedBytes: server.UsedBytes, FreeBytes: server.FreeBytes, CapacityBytes: server.CapacityBytes,
+			VolumeCount: server.VolumeCount, OpenVolumeCount: server.OpenVolumeCount, IncompleteVolumeCount: server.IncompleteVolumeCount,
+			DiskError: server.DiskError, RepairStartsInSeconds: int64((server.RepairStartsIn + time.Second - 1) / time.Second),
+			ScrubAgeSeconds: int64(server.ScrubAge.Seconds()),
+		}
+		switch {
+		case !node.IsRunning():
+		case server.DiskError != "":
+			node.State, node.Detail = StateDiskFailed, server.DiskError
+		case !server.Reachable && node.State == StateReady:
+			node.State, node.Detail = StateNotReady, detailUnreachableByController
+		}
+	}
+}
+
+// markDrains sets the state of the nodes that an operator has drained.
+func (s *Status) markDrains(drainedNames []string) {
+	for index := range s.Nodes {
+		s.Nodes[index].isReady = s.Nodes[index].State == StateReady
+	}
+	for _, name := range drainedNames {
+		node := s.FindNode(name)
+		switch {
+		case node == nil:
+		case node.Metadata != nil && node.Metadata.ShardCount > 0:
+			node.State, node.Detail = StateDraining, formatCount(node.Metadata.ShardCount, "shard remains", "shards remain")
+		case node.Storage != nil && node.Storage.VolumeCount > 0:
+			node.State, node.Detail = StateDraining, formatCount(node.Storage.VolumeCount, "volume remains", "volumes remain")
+		default:
+			node.State, node.Detail = StateDrained, ""
+		}
+	}
+}
+
+func (s *Status) addRolesAndHosts() {
+	for _, role := range config.GetRoles() {
+		s.Roles = append(s.Roles, RoleCounts{Role: role, StateCounts: map[string]int{}})
+	}
+	hostIndexes := map[string]int{}
+	for _, node := range s.Nodes {
+		counts := &s.Roles[slices.Index(config.GetRoles(), node.Role)]
+		counts.NodeCount++
+		counts.StateCounts[node.State]++
+		if node.Backend != nil {
+			counts.UsedBytes, counts.FreeBytes = counts.UsedBytes+node.Backend.DiskUsedBytes, counts.FreeBytes+node.Backend.DiskAvailableBytes
+		} else if node.Storage != nil && node.IsRunning() {
+			counts.UsedBytes, counts.FreeBytes = counts.UsedBytes+node.Storage.UsedBytes, counts.FreeBytes+max(0, node.Storage.FreeBytes)
+		}
+		if _, found := hostIndexes[node.Host]; !found {
+			hostIndexes[node.Host] = len(s.Hosts)
+			s.Hosts = append(s.Hosts, HostStatus{Name: node.Host})
+		}
+		host := &s.Hosts[hostIndexes[node.Host]]
+		host.Nodes = append(host.Nodes, node.Name)
+	}
+}
+
+// CheckDrainTargets returns an error if the other running nodes cannot take over from drained, so that its drain would not end.
+// A storage server that is not ready counts, since it may be waiting for a comparison with drained.
+func (s *Status) CheckDrainTargets(drained *NodeStatus) error {
+	hosts := map[string]bool{}
+	for _, node := range s.Nodes {
+		if node.Role == drained.Role && node.Name != drained.Name && (node.State == StateReady || node.State == StateNotReady) {
+			hosts[node.Host] = true
+		}
+	}
+	requiredCount := 1
+	if drained.Role == config.RoleStorage {
+		requiredCount = 2
+	}
+	if len(hosts) < requiredCount {
+		return fmt.Errorf("draining %s needs other running %s servers on %d hosts, and they are on %d; add a server first", drained.Name, drained.Role, requiredCount, len(hosts))
+	}
+	return nil
+}

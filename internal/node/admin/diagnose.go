@@ -1,0 +1,306 @@
+package admin
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"tenure/internal/backend/placement"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/config"
+)
+
+const (
+	// minServerErrorShare equals the threshold of the alert TenureServerErrors.
+	minServerErrorShare = 0.01
+	// maxLinkProblemCount limits the problems into which failed links are grouped. The last one takes the remainder.
+	maxLinkProblemCount = 3
+	// overdueScrubPeriodCount leaves a scrub that shares its disk with clients time to finish.
+	overdueScrubPeriodCount = 2
+)
+
+// addProblems compares the probes with the controller's view. Either can be the first to show a failure.
+func (s *Status) addProblems(source *snapshot) {
+	s.addBackendImpact(source.placement)
+	s.addGatewayImpact()
+	s.addShardProblems()
+	s.addStorageImpact(source.current)
+	s.addNodeProblems()
+	s.addLinkProblems()
+	s.addDiskProblems()
+	if source.controller == nil {
+		// Without a backend quorum the error only repeats that.
+		detail := ": " + source.controllerErr.Error()
+		if s.FindProblem(KindBackendUnavailable) != nil {
+			detail = "; an election needs the backend"
+		}
+		s.addProblem(KindNoController, nil, "no controller answers, so failed servers are not replaced%s", detail)
+	} else {
+		s.addRedundancyProblems(source)
+	}
+	s.sortProblems()
+}
+
+// listReplicaSets returns the distinct sets of backend servers that store a group of keys, with the number of their groups.
+func (s *Status) listReplicaSets(layout *placement.Placement) (sets [][]*NodeStatus, groupCounts []int) {
+	indexes := map[placement.Replicas]int{}
+	for group := range placement.GroupID(placement.GroupCount) {
+		replicas := layout.GetReplicas(group)
+		if _, found := indexes[replicas]; !found {
+			var set []*NodeStatus
+			for _, server := range replicas {
+				set = append(set, s.FindNode(layout.Servers[server].Name))
+			}
+			indexes[replicas], sets, groupCounts = len(sets), append(sets, set), append(groupCounts, 0)
+		}
+		groupCounts[indexes[replicas]]++
+	}
+	return sets, groupCounts
+}
+
+// isQuorumMember reports whether the node is a backend server that counts toward the quorums of all its groups.
+func (n *NodeStatus) isQuorumMember() bool {
+	return n.Backend != nil && n.Backend.IsCaughtUp() && n.State != StateDiskFailed
+}
+
+func (s *Status) addBackendImpact(layout *placement.Placement) {
+	failedGroupCount, isFailed := 0, map[string]bool{}
+	sets, groupCounts := s.listReplicaSets(layout)
+	for index, set := range sets {
+		if failed := slices.DeleteFunc(set, (*NodeStatus).isQuorumMember); len(failed) > 1 {
+			failedGroupCount += groupCounts[index]
+			for _, node := range failed {
+				isFailed[node.Name] = true
+			}
+		}
+	}
+	if names := s.listNodeNames(func(node *NodeStatus) bool { return isFailed[node.Name] }); len(names) > 0 {
+		s.addProblem(KindBackendUnavailable, names, "reads and writes fail: %d%% of the metadata is on fewer than two working backend servers, without %s",
+			max(1, 100*failedGroupCount/placement.GroupCount), formatNames(names))
+	}
+}
+
+func (s *Status) addGatewayImpact() {
+	gateways := s.Roles[slices.Index(config.GetRoles(), config.RoleGateway)]
+	if gateways.NodeCount > 0 && gateways.StateCounts[StateReady] == 0 {
+		s.addProblem(KindNoGateway, nil, "no gateway is ready for requests")
+	}
+	if requestRate, errorRate := s.sumTraffic(); errorRate > 0 && errorRate >= minServerErrorShare*requestRate {
+		worst := slices.MaxFunc(s.Traffic, func(a, b Traffic) int { return cmp.Compare(a.ServerErrorsPerSecond, b.ServerErrorsPerSecond) })
+		s.addProblem(KindServerErrors, nil, "%.0f%% of the requests of the last 10 s failed with a server error, most of them %s", 100*errorRate/requestRate, worst.Operation)
+	}
+}
+
+func (s *Status) addShardProblems() {
+	if names := s.listNodeNames(func(node *NodeStatus) bool { return node.Role == config.RoleMetadata }); s.Controller == "" {
+		if !slices.ContainsFunc(names, func(name string) bool { return s.FindNode(name).IsRunning() }) {
+			s.addProblem(KindShardsUnavailable, names, "reads and writes fail: no metadata server answers")
+		} else if s.FindProblem(KindBackendUnavailable) == nil && slices.ContainsFunc(names, func(name string) bool { return s.FindNode(name).State != StateReady }) {
+			s.addProblem(KindShardsUnavailable, nil, "requests for some keys may wait or fail: a metadata server is not ready, and no controller moves its shards")
+		}
+		return
+	}
+	unavailableCount, releasingCount, isAffected := 0, 0, map[string]bool{}
+	for _, shard := range s.Shards {
+		if shard.State == ShardUnassigned || shard.State == ShardOpening || !s.FindNode(shard.Owner).IsRunning() {
+			unavailableCount++
+			isAffected[shard.Owner] = true
+		} else if shard.State == ShardReleasing {
+			releasingCount++
+		}
+	}
+	if unavailableCount > 0 {
+		s.addProblem(KindShardsUnavailable, s.listNodeNames(func(node *NodeStatus) bool { return isAffected[node.Name] }),
+			"requests wait or fail for the keys of %d of %d shards, which have no serving owner", unavailableCount, len(s.Shards))
+	}
+	if releasingCount > 0 {
+		s.addProblem(KindShardsMoving, nil, "%d of %d shards are moving to another owner", releasingCount, len(s.Shards))
+	}
+}
+
+// isWritableStorage reports whether the node is a storage server that can get new volumes. One that is catching up can.
+func (n *NodeStatus) isWritableStorage() bool {
+	return n.Role == config.RoleStorage && (n.State == StateReady || n.State == StateNotReady) && (n.Storage == nil || !n.Storage.isFull())
+}
+
+func (s *StorageStatus) isFull() bool { return s.CapacityBytes > 0 && s.FreeBytes <= 0 }
+
+// countHosts returns the number of hosts with a node that satisfies predicate, up to limit.
+func (s *Status) countHosts(limit int, predicate func(*NodeStatus) bool) int {
+	var hosts []string
+	for index := 0; index < len(s.Nodes) && len(hosts) < limit; index++ {
+		if node := &s.Nodes[index]; predicate(node) && !slices.Contains(hosts, node.Host) {
+			hosts = append(hosts, node.Host)
+		}
+	}
+	return len(hosts)
+}
+
+// selectVolumes returns the number of volumes in current whose two servers satisfy predicate, and the names of those servers.
+func (s *Status) selectVolumes(current *clustermap.Map, predicate func(first, second *NodeStatus) bool) (count int, names []string) {
+	if current == nil {
+		return 0, nil
+	}
+	isSelected := map[string]bool{}
+	for index := range current.Volumes {
+		servers := current.Volumes[index].Servers
+		if first, second := s.FindNode(servers[0]), s.FindNode(servers[1]); first != nil && second != nil && predicate(first, second) {
+			count, isSelected[first.Name], isSelected[second.Name] = count+1, true, true
+		}
+	}
+	return count, s.listNodeNames(func(node *NodeStatus) bool { return isSelected[node.Name] })
+}
+
+func (n *NodeStatus) hasFailed() bool { return !n.IsRunning() || n.State == StateDiskFailed }
+
+func (s *Status) addStorageImpact(current *clustermap.Map) {
+	count, names := s.selectVolumes(current, func(first, second *NodeStatus) bool { return first.hasFailed() && second.hasFailed() })
+	if count = max(count, s.Volumes.UnavailableCount); count > 0 {
+		s.addProblem(KindVolumesUnavailable, names, "reads of some objects fail: %s no complete, reachable copy", formatCount(count, "volume has", "volumes have"))
+	}
+	if hostCount := s.countHosts(2, (*NodeStatus).isWritableStorage); hostCount < 2 {
+		names := s.listNodeNames(func(node *NodeStatus) bool {
+			return node.Role == config.RoleStorage && node.State != StateDrained && !node.isWritableStorage()
+		})
+		s.addProblem(KindWritesUnavailable, names, "writes fail: they need running storage servers with free space on two hosts, and %s", formatCount(hostCount, "host has one", "hosts have one"))
+	} else if s.Controller != "" && s.Volumes.OpenCount == 0 {
+		s.addProblem(KindWritesUnavailable, nil, "writes wait or fail: no volume is open; that needs storage servers with free space on two hosts")
+	}
+}
+
+// addNodeProblems reports the nodes that share a state and a cause as one problem.
+func (s *Status) addNodeProblems() {
+	var failedHosts, failedNodes []string
+	for _, host := range s.Hosts {
+		if len(host.Nodes) > 1 && !slices.ContainsFunc(host.Nodes, func(name string) bool { return s.FindNode(name).State != StateUnreachable }) {
+			failedHosts, failedNodes = append(failedHosts, host.Name), append(failedNodes, host.Nodes...)
+		}
+	}
+	if len(failedHosts) > 0 {
+		s.addProblem(KindHostUnreachable, failedNodes, "no node answers on %s %s (%s): %s",
+			selectForm(len(failedHosts), "host", "hosts"), formatNames(failedHosts), formatNames(failedNodes), s.FindNode(failedNodes[0]).Detail)
+	}
+	kinds := map[string]ProblemKind{StateUnreachable: KindNodeUnreachable, StateNotReady: KindNodeNotReady, StateDiskFailed: KindDiskFailed, StateDraining: KindNodeDraining}
+	// Every other role depends on the backend, and gateways depend on all roles.
+	for _, role := range []config.Role{config.RoleBackend, config.RoleMetadata, config.RoleStorage, config.RoleGateway} {
+		groups := map[string][]string{}
+		for _, node := range s.Nodes {
+			if node.Role == role && kinds[node.State] != "" && !slices.Contains(failedHosts, node.Host) {
+				groups[node.getCauseKey()] = append(groups[node.getCauseKey()], node.Name)
+			}
+		}
+		for _, key := range slices.Sorted(maps.Keys(groups)) {
+			names, first := groups[key], s.FindNode(groups[key][0])
+			subject := formatNames(names) + selectForm(len(names), " is ", " are ") + first.State
+			if first.State == StateDiskFailed {
+				subject = "the disk has failed on " + formatNames(names)
+			}
+			s.addProblem(kinds[first.State], names, "%s: %s%s", subject, selectForm(len(names), "", "on "+first.Name+", "), first.Detail)
+		}
+	}
+}
+
+// getCauseKey is equal for nodes whose details differ only in numbers, or in the nested error.
+func (n *NodeStatus) getCauseKey() string {
+	if n.State != StateNotReady {
+		return n.State
+	}
+	summary, _, _ := strings.Cut(n.Detail, ":")
+	return n.State + strings.Join(strings.FieldsFunc(summary, unicode.IsDigit), "")
+}
+
+// addLinkProblems attributes failed links to the hosts that have the most of them.
+func (s *Status) addLinkProblems() {
+	links := s.listFailedLinks()
+	for problemCount := 1; len(links) > 0; problemCount++ {
+		linkCounts, host := map[string]int{}, links[0].from.Host
+		for _, failed := range links {
+			for _, end := range []*NodeStatus{failed.from, failed.to} {
+				if linkCounts[end.Host]++; linkCounts[end.Host] > linkCounts[host] {
+					host = end.Host
+				}
+			}
+		}
+		isLast, isInvolved := problemCount == maxLinkProblemCount, map[string]bool{}
+		links = slices.DeleteFunc(links, func(failed link) bool {
+			isSelected := isLast || failed.from.Host == host || failed.to.Host == host
+			if isSelected {
+				isInvolved[failed.from.Name], isInvolved[failed.to.Name] = true, true
+			}
+			return isSelected
+		})
+		local := s.listNodeNames(func(node *NodeStatus) bool { return isInvolved[node.Name] && node.Host == host })
+		remote := s.listNodeNames(func(node *NodeStatus) bool { return isInvolved[node.Name] && node.Host != host })
+		if names := slices.Concat(local, remote); len(remote) == 0 || isLast {
+			s.addProblem(KindLinkDown, names, "calls between running nodes fail, among %s", formatNames(names))
+		} else {
+			s.addProblem(KindLinkDown, names, "calls between running nodes fail: between host %s (%s) and %s", host, formatNames(local), formatNames(remote))
+		}
+	}
+}
+
+// addNodeProblem adds one problem for the nodes that satisfy predicate, if there are any. The message follows their names.
+func (s *Status) addNodeProblem(kind ProblemKind, singular, plural string, predicate func(*NodeStatus) bool) {
+	if names := s.listNodeNames(predicate); len(names) > 0 {
+		s.addProblem(kind, names, "%s %s", formatNames(names), selectForm(len(names), singular, plural))
+	}
+}
+
+func (s *Status) addDiskProblems() {
+	s.addNodeProblem(KindDiskFull, "has no free space", "have no free space", func(node *NodeStatus) bool {
+		return (node.State == StateReady || node.State == StateNotReady) && node.Storage != nil && node.Storage.isFull()
+	})
+	s.addNodeProblem(KindCorruptKeys, "has corrupt keys that await repair", "have corrupt keys that await repair", func(node *NodeStatus) bool {
+		return node.Backend != nil && node.Backend.CorruptKeyCount > 0
+	})
+}
+
+func (s *Status) addRedundancyProblems(source *snapshot) {
+	volumes := s.Volumes
+	if count := volumes.DegradedCount - volumes.SharedHostCount; count > 0 {
+		names := s.listNodeNames(func(node *NodeStatus) bool {
+			return node.Storage != nil && node.Storage.VolumeCount > 0 && (node.hasFailed() || node.Storage.IncompleteVolumeCount > 0)
+		})
+		s.addProblem(KindVolumesDegraded, names, "%s only one complete, reachable copy", formatCount(count, "volume has", "volumes have"))
+	}
+	if volumes.SharedHostCount > 0 {
+		_, names := s.selectVolumes(source.current, func(first, second *NodeStatus) bool {
+			return source.current.FindStorageServer(first.Name).Host == source.current.FindStorageServer(second.Name).Host
+		})
+		s.addProblem(KindVolumesSharedHost, names, "%s both copies on one host: %s", formatCount(volumes.SharedHostCount, "volume has", "volumes have"), formatNames(names))
+	}
+	if volumes.UnmergedCount > 0 {
+		s.addProblem(KindVolumesUnmerged, nil, "%s records that only a replaced server holds; start that server, or declare its disk lost with 'tenure drain NODE --lost'",
+			formatCount(volumes.UnmergedCount, "volume may lack", "volumes may lack"))
+	}
+	s.addRepairProblems()
+	isOverdue := map[string]bool{}
+	for _, server := range source.controller.StorageServers {
+		isOverdue[server.Server.Name] = server.Reachable && server.ScrubPeriod > 0 && server.ScrubAge > overdueScrubPeriodCount*server.ScrubPeriod
+	}
+	s.addNodeProblem(KindScrubOverdue, "has not verified its data within twice the scrub period", "have not verified their data within twice the scrub period",
+		func(node *NodeStatus) bool { return isOverdue[node.Name] })
+}
+
+func (s *Status) addRepairProblems() {
+	names := s.listNodeNames(func(node *NodeStatus) bool {
+		return node.Storage != nil && node.Storage.VolumeCount > 0 && node.Storage.RepairStartsInSeconds > 0
+	})
+	if count := s.Volumes.DelayedCopyCount; count > 0 && len(names) > 0 {
+		first := slices.MinFunc(names, func(a, b string) int {
+			return cmp.Compare(s.FindNode(a).Storage.RepairStartsInSeconds, s.FindNode(b).Storage.RepairStartsInSeconds)
+		})
+		s.addProblem(KindRepairDelayed, names, "the repair of %s waits for repair_delay, and starts in %s unless %s %s", formatCount(count, "volume", "volumes"),
+			time.Duration(s.FindNode(first).Storage.RepairStartsInSeconds)*time.Second, formatNames(names), selectForm(len(names), "returns", "return"))
+	}
+	if count := s.Volumes.PendingCopyCount; count > 0 {
+		progress := formatCount(len(s.Copies), "copy is", "copies are") + " in progress"
+		if len(s.Copies) == 0 {
+			progress = "none is in progress; a copy needs a readable source, and free space on another host"
+		}
+		s.addProblem(KindCopiesPending, nil, "%s due to be copied, and %s", formatCount(count, "volume is", "volumes are"), progress)
+	}
+}

@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
+	"tenure/internal/cluster/clustermap"
+	controllerclient "tenure/internal/controller/client"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/node/config"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// probeTimeout includes the node's own pings.
+	probeTimeout      = pingTimeout + time.Second
+	probeConcurrency  = 1024
+	controllerTimeout = 3 * time.Second
+	mapTimeout        = time.Second
+)
+
+// snapshot holds the answers from which a Status is derived.
+type snapshot struct {
+	settings  *config.Config
+	placement *placement.Placement
+	// current is nil if the map is unknown.
+	current *clustermap.Map
+	// controller is nil if controllerErr is set.
+	controller    *controllerrpc.Status
+	controllerErr error
+	nodes         []nodeSnapshot
+}
+
+type nodeSnapshot struct {
+	config.Node
+	// report is nil if err is set.
+	report  *NodeReport
+	err     error
+	backend *backendrpc.Status
+	owner   *metadatarpc.Statistics
+}
+
+// ReadStatus asks the controller and every node. It reports failures to answer as problems.
+func (c *Client) ReadStatus() *Status {
+	s := &snapshot{settings: c.Settings, placement: c.Placement}
+	options := controllerclient.GetDefaultOptions()
+	options.RequestTimeout = controllerTimeout
+	s.controller, s.controllerErr = controllerclient.New(c.Endpoint, c.Watcher, options, c.Logger).GetStatus()
+	for _, node := range c.Settings.Nodes {
+		s.nodes = append(s.nodes, nodeSnapshot{Node: node})
+	}
+	if s.current = c.Watcher.GetMap(); s.controller != nil {
+		s.current = c.Watcher.WaitForVersion(s.controller.MapVersion, mapTimeout)
+		s.addUnconfiguredNodes()
+	}
+	// The probes come last, so that advice to stop a node accounts for failures that the controller has not noticed yet.
+	_ = sched.RunParallel(c.Endpoint.Runtime, len(s.nodes), probeConcurrency, func(index int) error {
+		s.nodes[index].err = c.probeNode(&s.nodes[index], samplePeers(s.nodes, index))
+		return nil
+	})
+	return s.buildStatus()
+}
+
+// addUnconfiguredNodes adds the nodes that joined with a newer configuration file, or were removed from it without a drain.
+func (s *snapshot) addUnconfiguredNodes() {
+	isListed := map[string]bool{}
+	for _, node := range s.nodes {
+		isListed[node.Name] = true
+	}
+	addNode := func(role config.Role, node clustermap.Node) {
+		if !isListed[node.Name] {
+			isListed[node.Name] = true
+			s.nodes = append(s.nodes, nodeSnapshot{Node: config.Node{Name: node.Name, Role: role, Host: node.Host, Zone: node.Zone, Address: node.Address}})
+		}
+	}
+	for _, gateway := range s.controller.Gateways {
+		addNode(config.RoleGateway, gateway.Heartbeat.Node)
+	}
+	for _, member := range s.controller.Members {
+		addNode(config.RoleMetadata, member.Member.Node)
+	}
+	for _, server := range s.controller.StorageServers {
+		addNode(config.RoleStorage, server.Server.Node)
+	}
+}
+
+func (c *Client) probeNode(node *nodeSnapshot, peers []Peer) error {
+	report, err := probeNode.Call(c.Endpoint, node.GetPeer(), probeTimeout, &ProbeRequest{Peers: peers})
+	switch {
+	case errors.Is(err, rpc.ErrRefused) && !errors.Is(err, rpc.ErrWrongNode):
+		return fmt.Errorf("nothing listens at %s", node.Address)
+	case errors.Is(err, rpc.ErrTimeout):
+		return fmt.Errorf("no answer from %s within %s", node.Address, probeTimeout)
+	case err != nil:
+		return err
+	case node.Role == config.RoleMetadata:
+		node.owner, err = metadatarpc.GetStatistics.Call(c.Endpoint, node.GetPeer(), probeTimeout, &rpc.Empty{})
+	case node.Role == config.RoleBackend:
+		node.backend, err = backendrpc.GetStatus.Call(c.Endpoint, node.GetPeer(), probeTimeout, &rpc.Empty{})
+	}
+	// A process that waits to start its role has no handler yet, and its report holds the reason.
+	if err != nil && (!errors.Is(err, rpc.ErrUnknownMethod) || report.NotReadyReason == "") {
+		return err
+	}
+	node.report = report
+	return nil
+}

@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/node/config"
+)
+
+// stopAdvisor finds the risk of stopping a set of nodes. It relies only on nodes that answered their
+// probe as ready, because the controller's view lags a failure. When in doubt it reports a risk.
+type stopAdvisor struct {
+	status      *Status
+	replicaSets [][]*NodeStatus
+	failedLinks []link
+	// partners lists for each storage server the others with which it shares a volume.
+	partners map[string][]*NodeStatus
+	// storage holds the controller's view, which knows the state of each replica.
+	storage map[string]*controllerrpc.StorageStatus
+}
+
+// stopSet is the nodes that stop together.
+type stopSet []*NodeStatus
+
+func (s stopSet) hasNode(node *NodeStatus) bool { return slices.Contains(s, node) }
+
+func (s stopSet) hasRole(role config.Role) bool {
+	return slices.ContainsFunc(s, func(node *NodeStatus) bool { return node.Role == role })
+}
+
+// addStopAdvice must follow addProblems.
+func (s *Status) addStopAdvice(source *snapshot) {
+	advisor := stopAdvisor{status: s, failedLinks: s.listFailedLinks(), partners: map[string][]*NodeStatus{}, storage: map[string]*controllerrpc.StorageStatus{}}
+	advisor.replicaSets, _ = s.listReplicaSets(source.placement)
+	isKnownPair := map[[2]*NodeStatus]bool{}
+	s.selectVolumes(source.current, func(first, second *NodeStatus) bool {
+		if pair := [2]*NodeStatus{first, second}; !isKnownPair[pair] {
+			isKnownPair[pair] = true
+			advisor.partners[first.Name], advisor.partners[second.Name] = append(advisor.partners[first.Name], second), append(advisor.partners[second.Name], first)
+		}
+		return false
+	})
+	if source.controller != nil {
+		for index, server := range source.controller.StorageServers {
+			advisor.storage[server.Server.Name] = &source.controller.StorageServers[index]
+		}
+	}
+	for index := range s.Nodes {
+		s.Nodes[index].StopAdvice = advisor.adviseStop(stopSet{&s.Nodes[index]})
+	}
+	for index, host := range s.Hosts {
+		var stopped stopSet
+		for _, name := range host.Nodes {
+			stopped = append(stopped, s.FindNode(name))
+		}
+		s.Hosts[index].StopAdvice = advisor.adviseStop(stopped)
+	}
+}
+
+func (a *stopAdvisor) adviseStop(stopped stopSet) StopAdvice {
+	risk := cmp.Or(a.findBackendRisk(stopped), a.findStorageRisk(stopped), a.findMetadataRisk(stopped), a.findGatewayRisk(stopped), a.findLinkRisk(stopped))
+	return StopAdvice{SafeToStop: risk == "", StopRisk: risk}
+}
+
+// findBackendRisk requires that the other two replicas of each group form a quorum, and that neither needs a repair.
+func (a *stopAdvisor) findBackendRisk(stopped stopSet) string {
+	if !stopped.hasRole(config.RoleBackend) {
+		return ""
+	}
+	for _, set := range a.replicaSets {
+		index := slices.IndexFunc(set, stopped.hasNode)
+		if index < 0 {
+			continue
+		}
+		for _, peer := range set {
+			switch {
+			case peer == set[index]:
+			case stopped.hasNode(peer):
+				return fmt.Sprintf("%s and %s hold two replicas of the same keys", set[index].Name, peer.Name)
+			case !peer.isQuorumMember() || peer.State != StateReady || peer.Backend.CorruptKeyCount > 0:
+				return fmt.Sprintf("its peer %s is unreachable, damaged or not caught up", peer.Name)
+			}
+		}
+	}
+	return ""
+}
+
+const riskWithoutController = "no controller answers, so the effect is unknown"
+
+func (a *stopAdvisor) findStorageRisk(stopped stopSet) string {
+	for _, node := range stopped {
+		if node.Role != config.RoleStorage {
+			continue
+		}
+		if a.status.Controller == "" {
+			return riskWithoutController
+		}
+		if server := a.storage[node.Name]; server != nil && server.StopRisk != "" {
+			return server.StopRisk
+		} else if server != nil && server.HostStopRisk != "" && len(stopped) > 1 {
+			return server.HostStopRisk
+		}
+		for _, partner := range a.partners[node.Name] {
+			if stopped.hasNode(partner) {
+				return fmt.Sprintf("%s and %s hold both copies of some volumes", node.Name, partner.Name)
+			} else if !partner.isReady {
+				return fmt.Sprintf("the other copy of some volumes is on %s, which is not ready", partner.Name)
+			}
+		}
+		if node.isWritableStorage() && a.status.countHosts(2, func(other *NodeStatus) bool { return other.isWritableStorage() && !stopped.hasNode(other) }) < 2 {
+			return "writes need storage servers with free space on two other hosts"
+		}
+	}
+	return ""
+}
+
+func (a *stopAdvisor) findMetadataRisk(stopped stopSet) string {
+	isNeeded := slices.ContainsFunc(stopped, func(node *NodeStatus) bool {
+		return node.Metadata != nil && (node.Metadata.ShardCount > 0 || node.Name == a.status.Controller)
+	})
+	switch {
+	case stopped.hasRole(config.RoleMetadata) && a.status.Controller == "":
+		return riskWithoutController
+	case !isNeeded:
+		return ""
+	case a.status.FindProblem(KindBackendUnavailable) != nil:
+		return "a takeover needs the backend, which is unavailable"
+	case !a.hasSuccessor(stopped, config.RoleMetadata):
+		return "no other metadata server can take its shards"
+	}
+	return ""
+}
+
+func (a *stopAdvisor) findGatewayRisk(stopped stopSet) string {
+	isNeeded := slices.ContainsFunc(stopped, func(node *NodeStatus) bool { return node.Role == config.RoleGateway && node.State == StateReady })
+	if isNeeded && !a.hasSuccessor(stopped, config.RoleGateway) {
+		return "no other gateway is ready and reaches every server"
+	}
+	return ""
+}
+
+// hasSuccessor reports whether a ready node with role remains, and reaches the other nodes that remain.
+func (a *stopAdvisor) hasSuccessor(stopped stopSet, role config.Role) bool {
+	return a.status.countHosts(1, func(node *NodeStatus) bool {
+		return node.Role == role && node.State == StateReady && !stopped.hasNode(node) &&
+			!slices.ContainsFunc(node.UnreachablePeers, func(name string) bool { return !stopped.hasNode(a.status.FindNode(name)) })
+	}) > 0
+}
+
+// findLinkRisk protects the servers that stand in for one at the end of a failed link: as its other replica, or as a relay.
+func (a *stopAdvisor) findLinkRisk(stopped stopSet) string {
+	isStandIn := func(end *NodeStatus) bool {
+		return end.Role != config.RoleGateway && slices.ContainsFunc(stopped, func(node *NodeStatus) bool {
+			return node.Role == end.Role && node.State != StateDrained && node.IsRunning()
+		})
+	}
+	for _, failed := range a.failedLinks {
+		if !stopped.hasNode(failed.from) && !stopped.hasNode(failed.to) && (isStandIn(failed.from) || isStandIn(failed.to)) {
+			return fmt.Sprintf("%s cannot reach %s, so requests may depend on it as a second replica or a relay", failed.from.Name, failed.to.Name)
+		}
+	}
+	return ""
+}
