@@ -47,7 +47,7 @@ func (p *payload) getContent() string { return hex.EncodeToString(p.digest[:]) }
 
 // newInput returns a put of the payload. Each attempt needs its own.
 func (p *payload) newInput(write object.Write) *object.PutInput {
-	return &object.PutInput{Write: write, Body: payloadReader{bytes.NewReader(p.data), p.digest}, Size: int64(len(p.data))}
+	return &object.PutInput{Write: write, Headers: deriveHeaders(write.Key, p.getContent()), Body: payloadReader{bytes.NewReader(p.data), p.digest}, Size: int64(len(p.data))}
 }
 
 type payloadReader struct {

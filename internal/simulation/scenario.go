@@ -40,6 +40,8 @@ type Scenario struct {
 	MaxThinkTime time.Duration
 	// LargeBodyProbability is the share of the bodies that are streamed in several chunks.
 	LargeBodyProbability float64
+	// LongKeyProbability is the share of the keys that have the maximum size, and headers of the maximum size.
+	LongKeyProbability float64
 	// UsesOneGateway sends every request to one gateway, which no fault targets.
 	// The other gateways then have no traffic with which to detect a failure.
 	UsesOneGateway bool
@@ -90,6 +92,7 @@ func NewScenario(seed uint64) Scenario {
 		ClientTimeout: chooseOne(random, 300*time.Millisecond, time.Second, 3*time.Second),
 
 		LargeBodyProbability:      chooseOne(random, 0, 0, 0, 0.01),
+		LongKeyProbability:        chooseOne(random, 0, 0, 0, 0, 0, 0, 0.3, 1),
 		FaultDuration:             chooseOne(random, 8*time.Second, 12*time.Second, 20*time.Second),
 		MeanFaultInterval:         chooseOne(random, 500*time.Millisecond, time.Second, 2*time.Second),
 		FaultSelectionProbability: chooseOne(random, 0.15, 0.3, 0.6),

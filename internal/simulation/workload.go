@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"tenure/internal/node/role"
@@ -24,7 +25,7 @@ const (
 func startWorkload(c *cluster) *workload {
 	w := &workload{cluster: c, etags: map[string]string{}}
 	for range c.scenario.HotKeyCount {
-		w.keys = append(w.keys, w.generateName(hotPrefix))
+		w.keys = append(w.keys, w.generateKey(hotPrefix))
 	}
 	for id := range c.scenario.ClientCount {
 		w.startTask((&client{workload: w, id: id, gatewayIndex: id}).runObjectRequests)
@@ -52,12 +53,16 @@ func (c *client) runObjectRequests() {
 			_ = c.sendUntilDefinite(c.newHead(key))
 		case choice < 34:
 			_ = c.sendUntilDefinite(c.newListing(hotPrefix))
+		case choice < 43:
+			c.sendDelete(c.newCaller(), key, c.DrawChance(0.5))
 		case choice < 46:
-			c.sendDelete(key, c.DrawChance(0.5))
+			c.sendBatchDeletion()
 		case choice < 51:
 			c.sendCopy(key)
 		case choice < 56:
 			c.sendMultipartUpload(key)
+		case choice < 60:
+			c.sendSelfCopy(key)
 		default:
 			c.sendPut(key)
 		}
@@ -77,7 +82,7 @@ func (c *client) chooseKey() string {
 }
 
 func (c *client) addKey() string {
-	c.keys = append(c.keys, c.generateName(coldPrefix))
+	c.keys = append(c.keys, c.generateKey(coldPrefix))
 	return c.keys[len(c.keys)-1]
 }
 
@@ -111,6 +116,9 @@ func (c *client) newGet(key string) *request {
 		_, err = io.ReadFull(reader, body)
 		digest := md5.Sum(body)
 		record.ETag, record.Content = version.ETag.String(), hex.EncodeToString(digest[:])
+		if err == nil && !slices.Equal(version.Attributes.Headers, deriveHeaders(key, record.Content)) {
+			c.Fail(fmt.Errorf("P3: key=%q has the headers of another version than its body %s", key, record.Content))
+		}
 		return errors.Join(err, reader.Close())
 	})
 }
@@ -199,8 +207,17 @@ func (c *client) sendPut(key string) {
 	}
 }
 
-func (c *client) sendDelete(key string, isConditional bool) {
-	write := object.Write{Caller: c.newCaller(), Name: getName(key)}
+// sendBatchDeletion does what the front end does for DeleteObjects: concurrent deletes with one request ID.
+func (c *client) sendBatchDeletion() {
+	caller := c.newCaller()
+	for _, index := range c.GetRandom().Perm(c.scenario.HotKeyCount)[:2] {
+		sender := *c
+		c.startTask(func() { sender.sendDelete(caller, c.keys[index], c.DrawChance(0.5)) })
+	}
+}
+
+func (c *client) sendDelete(caller object.Caller, key string, isConditional bool) {
+	write := object.Write{Caller: caller, Name: getName(key)}
 	operation := history.Operation{Kind: history.KindDelete, Key: key, RequestID: write.IdempotencyKey}
 	if isConditional && c.etags[key] != "" {
 		operation.Kind, operation.IfMatch, write.Conditions.IfMatch = history.KindDeleteIfMatch, c.etags[key], c.etags[key]
@@ -208,66 +225,4 @@ func (c *client) sendDelete(key string, isConditional bool) {
 	_ = c.sendWrite(c.newRequest(operation, func(gateway *role.Gateway, _ *history.Operation) error {
 		return gateway.Store.DeleteObject(&write)
 	}))
-}
-
-// sendCopy copies a new object to key, deletes the source, and replays the copy (R15).
-func (c *client) sendCopy(key string) {
-	body, source := c.newPayload(), object.Write{Caller: c.newCaller(), Name: getName(c.generateName(sourcePrefix))}
-	sourcePut := history.Operation{Kind: history.KindPut, Key: source.Key, RequestID: source.IdempotencyKey, Content: body.getContent()}
-	if c.sendUntilDefinite(c.newWriteRequest(sourcePut, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.PutObject(body.newInput(source))
-	})) != nil {
-		return
-	}
-	write, operation := c.newPut(key, body)
-	r := c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.CopyObject(&object.CopyInput{Write: write, Source: object.CopySource{Name: source.Name}})
-	})
-	if isDefinite(c.sendUntilDefinite(r)) {
-		c.sendDelete(source.Key, false)
-		_ = c.sendAttempt(r)
-	}
-}
-
-// sendMultipartUpload writes key through an upload with one part, which it may upload twice.
-func (c *client) sendMultipartUpload(key string) {
-	creation := object.Write{Caller: c.newCaller(), Name: getName(key)}
-	var uploadID string
-	if !c.expectResult("CreateUpload", c.sendUnrecorded(func(gateway *role.Gateway) error {
-		created, err := gateway.Store.CreateUpload(&creation, object.Attributes{})
-		if err == nil && uploadID != "" && created != uploadID {
-			c.Fail(fmt.Errorf("P4: one CreateUpload request returned the upload IDs %s and %s", uploadID, created))
-		} else if err == nil {
-			uploadID = created
-		}
-		return err
-	}), nil) {
-		return
-	}
-	var body *payload
-	for range 1 + c.GetRandom().IntN(2) {
-		if body = c.newPayload(); !c.sendPart(key, uploadID, body) {
-			return
-		}
-	}
-	c.Sleep(c.DrawSkewedDuration(4 * c.scenario.MaxThinkTime))
-	write, operation := c.newPut(key, body)
-	operation.ETag = object.ETag{Digest: md5.Sum(body.digest[:]), Suffix: 1}.String()
-	err := c.sendWrite(c.newWriteRequest(operation, func(gateway *role.Gateway) (object.WriteResult, error) {
-		return gateway.Store.CompleteUpload(&object.CompleteInput{Write: write, UploadID: uploadID, Parts: []object.CompletedPart{{Number: 1, ETag: body.getContent()}}})
-	}))
-	if err != nil && isDefinite(err) {
-		c.expectResult("AbortUpload after a refused completion", c.sendUnrecorded(func(gateway *role.Gateway) error {
-			return gateway.Store.AbortUpload(&creation, uploadID)
-		}), nil)
-	}
-}
-
-func (c *client) sendPart(key, uploadID string, body *payload) (isStored bool) {
-	write := object.Write{Caller: c.newCaller(), Name: getName(key)}
-	return c.expectResult("UploadPart", c.sendUnrecorded(func(gateway *role.Gateway) error {
-		input := body.newInput(write)
-		_, err := gateway.Store.UploadPart(&object.PartInput{Write: write, PartName: object.PartName{UploadID: uploadID, PartNumber: 1}, Body: input.Body, Size: input.Size})
-		return err
-	}), nil)
 }
