@@ -30,7 +30,7 @@ test-models: ## Check the quick cases of the models in spec/ (needs spin and gcc
 	spec/check.sh quick
 
 test-mutants: ## Check that the tests catch a planted violation of each safety rule
-	go test ./test/mutants -count=1 -timeout 60m -v -run TestEveryMutantIsCaught -mutants
+	go test ./test/mutants -count=1 -timeout 60m -v -mutants
 
 simulate: ## Simulate SEED_COUNT seeds from FIRST_SEED on WORKERS cores, and print the fault counts
 	go test ./internal/simulation -count=1 -timeout 0 -v -run TestSeeds -first-seed $(FIRST_SEED) -seed-count $(SEED_COUNT) -workers $(WORKERS)

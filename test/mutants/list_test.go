@@ -26,9 +26,11 @@ func listBackendMutants() []mutant {
 			"return l.store.Put(l.partition, key, value)",
 			"batchHeader.Committed = l.committed; _ = value; return l.store.Put(l.partition, key, encodeBatch(batchHeader, closed.records))"),
 		newMutant(3, "a replica answers before it has caught up", "backend/replication/group.go",
-			"return g.unmergedPeerCount.Load() == 0", "return true"),
+			"return g.unmergedPeerCount.Load() == 0", "return true").
+			setTest("internal/backend", "TestReplicaAnswersOnlyAfterMergingBothPeers"),
 		newMutant(3, "a replica merges only one peer", "backend/replication/group.go",
-			"return g.unmergedPeerCount.Load() == 0", "return g.unmergedPeerCount.Load() <= 1"),
+			"return g.unmergedPeerCount.Load() == 0", "return g.unmergedPeerCount.Load() <= 1").
+			setTest("internal/backend", "TestReplicaAnswersOnlyAfterMergingBothPeers"),
 		newMutant(3, "a quorum ignores boot IDs", "backend/client/quorum.go",
 			"if bootIDs[position] == otherBootIDs[position] &&", "if true || bootIDs[position] == otherBootIDs[position] &&").
 			setTest("internal/backend", "TestAcknowledgementFromLostDiskDoesNotCount"),
@@ -39,12 +41,14 @@ func listLogMutants() []mutant {
 	return []mutant{
 		newMutant(4, "a fence get commits batches that were put after it started", "metadata/commitlog/commit.go",
 			"l.committed, l.committedReplayStart = coveredPrefix, coveredReplayStart",
-			"_, _ = coveredPrefix, coveredReplayStart; l.committed, l.committedReplayStart = l.writtenPrefix, l.writtenReplayStart; waiters, l.unchecked = append(waiters, l.unchecked...), nil"),
+			"_, _ = coveredPrefix, coveredReplayStart; l.committed, l.committedReplayStart = l.writtenPrefix, l.writtenReplayStart; waiters, l.unchecked = append(waiters, l.unchecked...), nil").
+			setTest("internal/metadata/commitlog", "TestReadNeedsFenceGetThatStartedAfterIt"),
 		newMutant(4, "a batch commits before the earlier ones are put", "metadata/commitlog/commit.go",
 			"written.written = true", "written.written = true; l.unchecked, written.waiters = append(l.unchecked, written.waiters...), nil"),
 		newMutant(5, "a read needs no fence get", "metadata/commitlog/log.go",
 			"	l.unchecked = append(l.unchecked, waiter)\n",
-			"	if sequence <= l.committed { l.statistics.WaiterCount--; l.runtime.Go(func() { waiter(nil) }); return }\n	l.unchecked = append(l.unchecked, waiter)\n"),
+			"	if sequence <= l.committed { l.statistics.WaiterCount--; l.runtime.Go(func() { waiter(nil) }); return }\n	l.unchecked = append(l.unchecked, waiter)\n").
+			setTest("internal/metadata/commitlog", "TestReadNeedsFenceGetThatStartedAfterIt"),
 		newMutant(5, "a read does not wait for the commit of what it saw", "metadata/commitlog/log.go",
 			"if sequence > l.writtenPrefix {", "if false {"),
 		newMutant(6, "an incarnation ignores its fence", "metadata/commitlog/commit.go", "return succeeded && !fenced", "_ = fenced; return succeeded"),
@@ -55,12 +59,15 @@ func listLogMutants() []mutant {
 		newMutant(7, "replay starts after the flush", "metadata/checkpoint.go",
 			"	checkpoint := clustermap.Checkpoint{", "	replayStart = max(replayStart, log.GetOpenSequence())\n	checkpoint := clustermap.Checkpoint{"),
 		newMutant(7, "a first checkpoint lowers replay_start", "metadata/commitlog/log.go",
-			"checkpoint.ReplayStart = max(checkpoint.ReplayStart, l.getOpenSequence())", ""),
+			"checkpoint.ReplayStart = max(checkpoint.ReplayStart, l.getOpenSequence())", "").
+			setTest("internal/metadata/commitlog", "TestFirstCheckpointNeedsNoTruncatedBatch"),
 		newMutant(9, "a seal puts the fence last", "metadata/commitlog/seal.go",
 			"	if err := store.Put(partition, fenceKey, envelope.Wrap(formatVersion)); err != nil {\n		return SealResult{}, err\n	}\n",
-			"	defer func() { for store.Put(partition, fenceKey, envelope.Wrap(formatVersion)) != nil {} }()\n"),
+			"	defer func() { for store.Put(partition, fenceKey, envelope.Wrap(formatVersion)) != nil {} }()\n").
+			setTest("internal/metadata/commitlog", "TestSealPutsWalkedBatchesAgain"),
 		newMutant(9, "a seal does not put the tail again", "metadata/commitlog/seal.go",
-			"return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])", "return nil"),
+			"return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])", "return nil").
+			setTest("internal/metadata/commitlog", "TestSealPutsWalkedBatchesAgain"),
 		newMutant(9, "a seal does not walk past committed", "metadata/commitlog/seal.go", "		if !found {\n			break", "		if !found || true {\n			break"),
 		newMutant(10, "an open replays no decisions", "metadata/handoff.go", "target.open(state.Manifest, state.Payloads)", "target.open(state.Manifest, nil)"),
 	}
@@ -85,7 +92,8 @@ func listOwnershipMutants() []mutant {
 			"	if known == nil {\n", "	if true {\n"),
 		newMutant(13, "a stale map proves that a bucket is absent", "gateway/gateway.go",
 			"			return bucket, nil\n		}\n", "			return bucket, nil\n		}\n		return nil, object.ErrNoSuchBucket\n"),
-		newMutant(13, "a gateway reads maps only from the backend", "cluster/mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {"),
+		newMutant(13, "a gateway reads maps only from the backend", "cluster/mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {").
+			setTest(simulationPackage, "TestGatewayFollowsMapsThroughMetadataServers"),
 		newMutant(13, "a gateway trusts an access key from a map of any age", "gateway/gateway.go", "if g.watcher.IsRecent() {", "if true {").
 			setTest("internal/simulation", "TestStaleGatewayAcceptsNoDeletedAccessKey"),
 		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "if handler.waitsForOwners && ", "if false && handler.waitsForOwners && "),
@@ -113,7 +121,8 @@ func listOutcomeMutants() []mutant {
 			setTest("internal/gateway", "TestLatestRetryFindsItsOutcome"),
 		newMutant(16, "a bucket's outcome has no slack for steps of cluster time", "controller/changes.go", " - t.options.getMaxTimeAdvance()", "").
 			setTest("internal/controller", "TestLatestRetryOfABucketOperationNeverAppliesTwice"),
-		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "if w.Stamp.Add(", "if false && w.Stamp.Add("),
+		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "if w.Stamp.Add(", "if false && w.Stamp.Add(").
+			setTest("internal/gateway", "TestRequestOlderThanMarginIsRefused"),
 		newMutant(16, "cluster time follows the wall clock", "controller/term.go",
 			"draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance()))", "max(draft.ClusterTime, clustermap.ClusterTime(t.runtime.GetWallTime().UnixMilli()-1_800_000_000_000))"),
 	}
@@ -135,8 +144,10 @@ func listDataMutants() []mutant {
 			}
 		}
 	}
-}`),
-		newMutant(18, "a restarted storage server trusts its disk", "storage/server.go", "= max(volumeIDLimit, latest.NextVolumeID)", "= min(volumeIDLimit, 0)"),
+}`).
+			setTest(simulationPackage, "TestBodySurvivesAnUnknownOutcome"),
+		newMutant(18, "a restarted storage server trusts its disk", "storage/server.go", "= max(volumeIDLimit, latest.NextVolumeID)", "= min(volumeIDLimit, 0)").
+			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
 		newMutant(18, "a restarted storage server ignores maps that are being published", "storage/server.go",
 			"= max(volumeIDLimit, latest.NextVolumeID)", "= max(min(volumeIDLimit, 0), latest.NextVolumeID)").
 			setTest(simulationPackage, "TestDiskLossDuringPublicationIsRepaired"),
@@ -148,11 +159,14 @@ func listDataMutants() []mutant {
 			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
 		newMutant(18, "one synced copy acknowledges an append", "storage/extent/upload.go", "!answered.failed && !answered.pending[1-index]", "!answered.failed"),
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",
-			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil"),
-		newMutant(19, "a count from before the condemnation deletes a volume", "metadata/collector/census.go", "volume.ChangedAt <= c.mapVersion && ", ""),
+			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil").
+			setTest("internal/gateway", "TestBodyInCondemnedVolumeIsUploadedAgain"),
+		newMutant(19, "a count from before the condemnation deletes a volume", "metadata/collector/census.go", "volume.ChangedAt <= c.mapVersion && ", "").
+			setTest("internal/metadata/collector", "TestRemovalWaitsForOwnerWithStaleMap"),
 		newMutant(19, "a count need not cover every shard", "metadata/collector/census.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {"),
 		newMutant(19, "a relocation replaces any version's pointer", "metadata/maintenance.go",
-			"position := slices.Index(current.Object.Pieces, old)", "position := 0"),
+			"position := slices.Index(current.Object.Pieces, old)", "position := 0").
+			setTest("internal/gateway", "TestReaderFollowsRelocation"),
 		newMutant(19, "a reader continues in another version", "gateway/read.go",
 			"case current.ETag != r.version.ETag || current.Size != r.version.Size:", "case false:").
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),

@@ -4,7 +4,6 @@
 package mutants
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -20,12 +19,16 @@ import (
 const (
 	moduleRoot        = "../.."
 	simulationPackage = "internal/simulation"
+	mainPackage       = "cmd/tenure"
 )
 
 var (
-	runMutants = flag.Bool("mutants", false, "build and test every mutant")
-	seedLimit  = flag.Int("seed-limit", 5000, "the number of seeds within which the simulation must catch a mutant")
+	runMutants   = flag.Bool("mutants", false, "build and test every mutant")
+	seedLimit    = flag.Int("seed-limit", 600, "the number of seeds within which the simulation must catch a mutant")
+	firstSeed    = flag.Uint64("first-seed", 0, "the first seed of each search")
+	failureCount = flag.Int("failures", 1, "the number of failed seeds after which a search stops; a higher one measures the detection rate")
 
+	seedSummaryPattern = regexp.MustCompile(`\d+ seeds, \d+ failed`)
 	seedFailurePattern = regexp.MustCompile(`seed=(\d+) backend=.*`)
 )
 
@@ -66,25 +69,13 @@ func (m mutant) applyEdits(t *testing.T) map[string]string {
 	return contents
 }
 
-// buildTest returns the path of the test binary of testPackage, with contents in place of the files on disk.
-func buildTest(t *testing.T, testPackage string, contents map[string]string) string {
-	directory, replacements := t.TempDir(), map[string]string{}
-	for path, content := range contents {
-		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(content), 0o600))
+// runTest runs the tests of packagePath with the mutant title, or with none if title is empty.
+func runTest(t *testing.T, build *overlayBuild, packagePath, title string, arguments ...string) (output string, hasPassed bool) {
+	command := exec.CommandContext(t.Context(), build.buildBinary(t, packagePath), append(arguments, "-test.v", "-test.timeout=10m")...)
+	command.Dir, command.Env = filepath.Join(moduleRoot, packagePath), append(os.Environ(), selectorVariable+"="+title)
+	if strings.HasPrefix(packagePath, "test/") {
+		command.Env = append(command.Env, "TENURE_TEST_BINARY="+build.buildBinary(t, mainPackage))
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
-	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "test")
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binary, "tenure/"+testPackage).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return binary
-}
-
-func runTest(t *testing.T, binary, testPackage string, arguments ...string) (output string, hasPassed bool) {
-	command := exec.CommandContext(t.Context(), binary, append(arguments, "-test.v")...)
-	command.Dir = filepath.Join(moduleRoot, testPackage)
 	combined, err := command.CombinedOutput()
 	return string(combined), err == nil
 }
@@ -105,34 +96,34 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	if !*runMutants {
 		t.Skip("needs the flag -mutants; run make test-mutants")
 	}
-	originalSimulation := buildTest(t, simulationPackage, nil)
+	shared := newSharedBuild(t, registeredMutants)
 	for _, m := range registeredMutants {
 		t.Run(m.getTitle(), func(t *testing.T) {
 			t.Parallel()
 			if m.testName != "" {
-				checkWithTest(t, m)
+				checkWithTest(t, m, shared)
 			} else {
-				checkWithSimulation(t, m, originalSimulation)
+				checkWithSimulation(t, m, shared)
 			}
 		})
 	}
 }
 
-func checkWithSimulation(t *testing.T, m mutant, originalSimulation string) {
-	binary := buildTest(t, simulationPackage, m.applyEdits(t))
-	output, _ := runTest(t, binary, simulationPackage, "-test.run=^TestSeeds$", "-workers=1", "-max-failures=1", fmt.Sprintf("-seed-count=%d", *seedLimit))
+func checkWithSimulation(t *testing.T, m mutant, shared *sharedBuild) {
+	output, _ := runTest(t, shared.getBuild(t, m), simulationPackage, m.getTitle(), "-test.run=^TestSeeds$", "-workers=1",
+		fmt.Sprintf("-max-failures=%d", *failureCount), fmt.Sprintf("-seed-count=%d", *seedLimit), fmt.Sprintf("-first-seed=%d", *firstSeed))
 	failure := seedFailurePattern.FindStringSubmatch(output)
-	require.NotNil(t, failure, "no seed below %d fails:\n%.300s", *seedLimit, output)
-	output, hasPassed := runTest(t, originalSimulation, simulationPackage, "-test.run=^TestSeeds$", "-seed-count=1", "-first-seed="+failure[1])
+	require.NotNil(t, failure, "none of %d seeds fails:\n%.300s", *seedLimit, output)
+	t.Logf("%s; caught by %.330s", seedSummaryPattern.FindString(output), failure[0])
+	output, hasPassed := runTest(t, shared.overlayBuild, simulationPackage, "", "-test.run=^TestSeeds$", "-seed-count=1", "-first-seed="+failure[1])
 	require.True(t, hasPassed, "seed %s also fails without the mutant:\n%s", failure[1], output)
-	t.Logf("caught by %.330s", failure[0])
 }
 
-func checkWithTest(t *testing.T, m mutant) {
+func checkWithTest(t *testing.T, m mutant, shared *sharedBuild) {
 	selection := "-test.run=^" + m.testName + "$"
-	output, _ := runTest(t, buildTest(t, m.testPackage, m.applyEdits(t)), m.testPackage, selection)
+	output, _ := runTest(t, shared.getBuild(t, m), m.testPackage, m.getTitle(), selection, "-test.failfast")
 	require.Contains(t, output, "--- FAIL: "+m.testName, "the mutant survived")
-	output, hasPassed := runTest(t, buildTest(t, m.testPackage, nil), m.testPackage, selection)
+	output, hasPassed := runTest(t, shared.overlayBuild, m.testPackage, "", selection)
 	require.True(t, hasPassed, "%s also fails without the mutant:\n%s", m.testName, output)
 	t.Logf("caught by %s in %s", m.testName, m.testPackage)
 }
