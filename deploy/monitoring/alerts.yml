@@ -38,7 +38,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} volumes have only one complete, reachable copy."}
       - alert: TenureNoWritableVolume
-        expr: max(tenure_map_volumes{state="open"}) == 0
+        expr: max(tenure_map_volumes{state="open"}) == 0 or sum(tenure_storage_free_bytes > bool 0) < 2
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No pair of storage servers accepts writes."}

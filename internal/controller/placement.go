@@ -40,6 +40,9 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 			}
 		}
 	}
+	if isFull := isStorageFull(current, repairPolicy{view: view, repairDelay: s.options.RepairDelay}); isFull != current.StorageFull {
+		transitions = append(transitions, func(draft *clustermap.Draft) { draft.StorageFull = isFull })
+	}
 	writable := selectWritable(view)
 	// Gateways may reach a server that the controller cannot, so its volumes stay open unless others can replace them.
 	canReplace, closing := spansTwoHosts(writable), map[string]bool{}
@@ -69,6 +72,23 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 		}
 	}
 	return transitions
+}
+
+// isStorageFull reports whether it is space, and not a running server, that writes lack on a second host.
+// A server that has just failed counts with its last status, so that writes wait for its restart.
+func isStorageFull(current *clustermap.Map, policy repairPolicy) bool {
+	var counted, withSpace []*serverState
+	for _, server := range policy.view.servers {
+		if !server.isReady() && !server.isDown() || server.status == nil && policy.getRemainingDelay(server) > 0 && !current.StorageFull {
+			return current.StorageFull && !spansTwoHosts(policy.view.usable)
+		}
+		if server.status != nil && !server.Lost && (server.isHealthy() || policy.getRemainingDelay(server) > 0) {
+			if counted = append(counted, server); server.status.FreeBytes > 0 {
+				withSpace = append(withSpace, server)
+			}
+		}
+	}
+	return spansTwoHosts(counted) && !spansTwoHosts(withSpace)
 }
 
 func computeVolumeCapacity(first, second *serverState, maxBytes int64) int64 {

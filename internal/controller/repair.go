@@ -62,6 +62,7 @@ func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view 
 		moves := policy.listPendingMoves(current)
 		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves), policy.planUnmergedVolumes(current), removeDrainedServers(current, view))
 		r.startCopies(ctx, current, policy, moves)
+		r.startRebalance(ctx, current, view)
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
 		job := r.jobs[id]
@@ -143,6 +144,21 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 			sourceCounts[source.Name]++
 			targetCounts[target.Name]++
 		}
+	}
+}
+
+// startRebalance starts no copy while one with a more urgent reason runs.
+func (r *repairer) startRebalance(ctx context.Context, current *clustermap.Map, view storageView) {
+	planner := newRebalancer(view, r.options.MaxCopiesPerServer)
+	for _, job := range r.jobs {
+		if job.reason == moveForRebalance {
+			planner.addCopy(&job.volume, job.previous, job.target.Name)
+		} else if job.failedAt == 0 {
+			return
+		}
+	}
+	for _, move := range planner.planMoves(current, func(id clustermap.VolumeID) bool { return r.jobs[id] != nil }) {
+		r.startCopy(ctx, current, move.pendingMove, move.kept, move.target)
 	}
 }
 

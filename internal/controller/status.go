@@ -25,6 +25,9 @@ func (t *term) buildStatus() *controllerrpc.Status {
 		DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
 	}
 	status.StorageServers, status.Volumes = describeStorage(current, repairPolicy{view: t.storage.getView(current), repairDelay: t.options.RepairDelay})
+	for _, running := range status.Copies {
+		status.Volumes.RebalanceCopyCount += countIf(running.Reason == moveForRebalance.String())
+	}
 	return status
 }
 

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"errors"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
@@ -28,10 +30,14 @@ func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) 
 	return outcome.Result, err
 }
 
-// storeBody returns once body is verified and has two synced copies (P1).
+// storeBody returns once body is verified and has two synced copies (P1), or was discarded for lack of space.
 func (g *Gateway) storeBody(write *pendingWrite, body object.Body, size int64) (err error) {
 	version := &write.Object
-	if version.Pieces, err = g.data.Write(body, size, selectVolumeClass(write.Conditions)); err != nil {
+	write.spaceErr = nil
+	if version.Pieces, err = g.data.Write(body, size, selectVolumeClass(write.Conditions)); errors.Is(err, object.ErrInsufficientStorage) {
+		err = g.discardBody(write, body, size, err)
+	}
+	if err != nil {
 		return err
 	}
 	version.Size = size

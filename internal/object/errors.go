@@ -26,5 +26,8 @@ var (
 // should be retried with the same request ID.
 var ErrUnavailable = errorcode.New("object.unavailable", "the key is temporarily unavailable")
 
+// ErrInsufficientStorage means that this attempt was not stored for lack of space. It is no outcome: a retry may succeed.
+var ErrInsufficientStorage = errorcode.New("object.insufficient_storage", "the cluster has no free space")
+
 // ErrSuperseded means that the version being read was replaced, and its bytes are gone.
 var ErrSuperseded = errorcode.New("object.superseded", "the version was replaced and its space reclaimed")

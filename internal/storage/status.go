@@ -5,11 +5,16 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
 
-// headroomDivisor is the lowest ratio of the capacity to the headroom.
-const headroomDivisor = 8
+const (
+	// headroomDivisor is the lowest ratio of the capacity to the headroom.
+	headroomDivisor = 8
+	// remainderDivisor is the lowest ratio of the capacity to the free space that counts as none.
+	remainderDivisor = 64
+)
 
 func (s *Server) handlePing(_ *rpc.Empty, respond func(*rpc.Empty, error)) {
 	s.mutex.Lock()
@@ -111,5 +116,9 @@ func (s *Server) updateSpace() error {
 	defer s.mutex.Unlock()
 	s.headroomBytes = min(max(freeBytes, 0), s.options.MaxHeadroomBytes, capacityBytes/headroomDivisor)
 	s.capacityBytes, s.freeBytes = capacityBytes, max(freeBytes, 0)-s.headroomBytes
+	// A remainder that is too small for most appends would make the server alternate between full and not full.
+	if s.freeBytes < min(chunkRecordCount*record.Size, capacityBytes/remainderDivisor) {
+		s.freeBytes = 0
+	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 func ComputeDelta(previous, next *Map) Delta {
 	delta := Delta{
 		Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
-		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)),
+		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)), StorageFull: next.StorageFull,
 	}
 	for index, shard := range next.Shards {
 		if index >= len(previous.Shards) || previous.Shards[index] != shard {
@@ -64,7 +64,7 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 		return fmt.Errorf("delta version=%d has shard_count=%d, and the map has %d", delta.Version, delta.ShardCount, len(m.Shards))
 	}
 	m.Version, m.ClusterTime, m.Controller = delta.Version, delta.ClusterTime, delta.Controller
-	m.NextVolumeID, m.NextBucketID = delta.NextVolumeID, delta.NextBucketID
+	m.NextVolumeID, m.NextBucketID, m.StorageFull = delta.NextVolumeID, delta.NextBucketID, delta.StorageFull
 	for _, change := range delta.Shards {
 		if int(change.ID) >= len(m.Shards) {
 			return fmt.Errorf("delta version=%d changes shard=%d, and shard_count=%d", delta.Version, change.ID, len(m.Shards))

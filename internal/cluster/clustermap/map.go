@@ -38,9 +38,11 @@ type Map struct {
 	StorageServers []StorageServer // Sorted by Name.
 	Volumes        []Volume        // Sorted by ID.
 	NextVolumeID   VolumeID
-	Buckets        []Bucket // Sorted by ID.
-	NextBucketID   BucketID
-	AccessKeys     []AccessKey // Sorted by ID.
+	// StorageFull is set while fewer than two hosts have space for the writes of clients.
+	StorageFull  bool
+	Buckets      []Bucket // Sorted by ID.
+	NextBucketID BucketID
+	AccessKeys   []AccessKey // Sorted by ID.
 	// SealedLogs lists, in ascending order, the sealed incarnations whose logs are not deleted yet.
 	SealedLogs []IncarnationID
 	// DrainedNames lists, in ascending order, the servers that an operator has drained.
@@ -257,6 +259,7 @@ type Delta struct {
 	NextVolumeID          VolumeID
 	NextBucketID          BucketID
 	ShardCount            uint16
+	StorageFull           bool            `msg:",omitempty"`
 	Shards                []ShardChange   `msg:",omitempty"`
 	Members               []Member        `msg:",omitempty"`
 	RemovedMembers        []IncarnationID `msg:",omitempty"`

@@ -85,6 +85,7 @@ var storeErrors = []struct {
 	{object.ErrTooLarge, errTooLarge},
 	{object.ErrInvalidRange, newArgumentError("x-amz-copy-source-range is outside the source object.")},
 	{object.ErrChecksumMismatch, newError(400, "BadDigest", "The object's checksum or size differs from the expected value.")},
+	{object.ErrInsufficientStorage, newError(507, "InsufficientStorage", "The cluster has no free space. Delete objects or add servers.")},
 	{controllerrpc.ErrInvalidRequest, newRequestError("The bucket name exceeds %d bytes, or the rules' IDs and prefixes together exceed %d.",
 		controllerrpc.MaxNameBytes, controllerrpc.MaxSettingBytes)},
 	{controllerrpc.ErrLimitReached, newRequestError("The cluster has reached its limit of rules and grants.")},

@@ -70,7 +70,7 @@ func (p *planner) runRound() {
 		p.counters.liveBytes.Store(0)
 		return
 	}
-	sizes, availableBytes := p.fetchVolumeSizes(current)
+	sizes, space := p.fetchVolumeSizes(current)
 	current = p.Watcher.GetMap()
 	reports, uploadVolumes := p.takeReports(current.Members)
 	p.updateActivity(current, sizes, uploadVolumes)
@@ -78,7 +78,11 @@ func (p *planner) runRound() {
 	if counts == nil {
 		return
 	}
-	next := buildPlan(current, counts, p.activity, availableBytes, &p.options)
+	for id, observed := range p.activity {
+		observed.peakLiveBytes = max(observed.peakLiveBytes, counts.liveBytes[id])
+		p.activity[id] = observed
+	}
+	next := buildPlan(current, counts, p.activity, space, &p.options)
 	p.counters.storedBytes.Store(next.storedBytes)
 	p.counters.liveBytes.Store(next.liveBytes)
 	if len(next.sealed)+len(next.condemned)+len(next.removed) == 0 {
@@ -95,8 +99,8 @@ func (p *planner) runRound() {
 }
 
 // fetchVolumeSizes returns the size of the larger replica of each volume that a reachable storage server lists,
-// and the space on those servers that relocation may use.
-func (p *planner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clustermap.VolumeID]int64, availableBytes int64) {
+// and the space on those servers.
+func (p *planner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clustermap.VolumeID]int64, space storageSpace) {
 	statuses := make([]*storagerpc.Status, len(current.StorageServers))
 	request := &storagerpc.StatusRequest{MapVersion: current.Version, AllVolumes: true}
 	err := sched.RunParallel(p.Endpoint.Runtime, len(statuses), statusConcurrency, func(index int) (err error) {
@@ -112,12 +116,12 @@ func (p *planner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clusterma
 		if status == nil {
 			continue
 		}
-		availableBytes += status.FreeBytes + status.HeadroomBytes
+		space = storageSpace{space.usedBytes + status.UsedBytes, space.freeBytes + status.FreeBytes, space.headroomBytes + status.HeadroomBytes}
 		for _, replica := range status.Volumes {
 			sizes[replica.ID] = max(sizes[replica.ID], replica.UsedBytes)
 		}
 	}
-	return sizes, availableBytes
+	return sizes, space
 }
 
 func (p *planner) updateActivity(current *clustermap.Map, sizes map[clustermap.VolumeID]int64, uploadVolumes map[clustermap.VolumeID]bool) {
@@ -127,9 +131,10 @@ func (p *planner) updateActivity(current *clustermap.Map, sizes map[clustermap.V
 		storedBytes, isListed := sizes[volume.ID]
 		if !observed.isMeasured || storedBytes > observed.storedBytes || uploadVolumes[volume.ID] {
 			observed = volumeActivity{
-				storedBytes: max(observed.storedBytes, storedBytes),
-				isMeasured:  observed.isMeasured || isListed,
-				lastActive:  current.ClusterTime,
+				storedBytes:   max(observed.storedBytes, storedBytes),
+				isMeasured:    observed.isMeasured || isListed,
+				lastActive:    current.ClusterTime,
+				peakLiveBytes: observed.peakLiveBytes,
 			}
 		}
 		updated[volume.ID] = observed

@@ -7,8 +7,32 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
-// minBacklogDivisor is the ratio of all stored bytes to the lowest limit of the relocation backlog.
-const minBacklogDivisor = 20
+const (
+	// minBacklogDivisor is the ratio of all stored bytes to the lowest limit of the relocation backlog.
+	minBacklogDivisor = 20
+	// Space is short while the used bytes exceed the free bytes by a factor of shortageDivisor.
+	shortageDivisor = 16
+	// While space is short, a volume is collected if it is less than shortageLivePercent live, or has less than shortagePeakPercent of the
+	// live bytes that it once had. Checksums and padding count as garbage, so the first limit alone could not be closer to 100.
+	shortageLivePercent = 95
+	shortagePeakPercent = 99
+	// A sealed volume is small if it stores less than 1/smallVolumeDivisor of its capacity. Small volumes are merged once
+	// there are more than minSmallVolumeCount, and they are more than 1/smallVolumeShareDivisor of all, since each merge costs a scan.
+	smallVolumeDivisor      = 8
+	minSmallVolumeCount     = 16
+	smallVolumeShareDivisor = 20
+)
+
+// storageSpace is the sum over the storage servers that answered.
+type storageSpace struct {
+	usedBytes, freeBytes int64
+	// headroomBytes is the space beyond freeBytes that only relocation may use.
+	headroomBytes int64
+}
+
+func (s storageSpace) isShort(current *clustermap.Map) bool {
+	return current.StorageFull || s.freeBytes < s.usedBytes/shortageDivisor
+}
 
 // volumeActivity is what the planner has observed of one volume.
 type volumeActivity struct {
@@ -18,6 +42,8 @@ type volumeActivity struct {
 	isMeasured bool
 	// lastActive is when the volume was first seen, last grew, or was last in an upload report.
 	lastActive clustermap.ClusterTime
+	// peakLiveBytes is the highest count of live bytes that this planner has seen.
+	peakLiveBytes int64
 }
 
 // plan is the change that one round of the planner makes to the map.
@@ -36,11 +62,23 @@ func (c candidate) getLiveRatio() float64 {
 	return float64(c.liveBytes) / float64(max(c.storedBytes, 1))
 }
 
+// hasEnoughGarbage reports whether collecting the volume is worth its relocation.
+func (c candidate) hasEnoughGarbage(peakLiveBytes int64, isSpaceShort bool, options *Options) bool {
+	if isSpaceShort && c.storedBytes > 0 && (c.getLiveRatio()*100 < shortageLivePercent && c.volume.State == clustermap.VolumeSealed || c.liveBytes*100 < peakLiveBytes*shortagePeakPercent) {
+		return true
+	}
+	minGarbageBytes := options.MinOpenGarbageBytes
+	if isSpaceShort {
+		minGarbageBytes = min(minGarbageBytes, c.volume.CapacityBytes/smallVolumeDivisor)
+	}
+	return c.getLiveRatio()*100 < float64(options.MaxLivePercent) && (c.volume.State != clustermap.VolumeOpen || c.storedBytes-c.liveBytes >= minGarbageBytes)
+}
+
 // buildPlan selects the volumes to collect, lowest share of live bytes first. The
 // limited backlog lets the others lose more data while relocation is the bottleneck.
-func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.VolumeID]volumeActivity, availableBytes int64, options *Options) plan {
+func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.VolumeID]volumeActivity, space storageSpace, options *Options) plan {
 	var result plan
-	var candidates []candidate
+	var candidates, small []candidate
 	var backlogBytes int64
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
@@ -54,15 +92,19 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 				result.removed = append(result.removed, volume.ID)
 			}
 		case !observed.isMeasured || counts.countedAt < observed.lastActive.Add(options.GracePeriod):
-		case volume.State == clustermap.VolumeOpen && usage.storedBytes-usage.liveBytes < options.MinOpenGarbageBytes:
-		case usage.getLiveRatio()*100 < float64(options.MaxLivePercent):
+		case usage.hasEnoughGarbage(observed.peakLiveBytes, space.isShort(current), options):
 			candidates = append(candidates, usage)
+		case volume.State == clustermap.VolumeSealed && usage.storedBytes < volume.CapacityBytes/smallVolumeDivisor:
+			small = append(small, usage)
 		}
+	}
+	if len(small) > max(minSmallVolumeCount, len(current.Volumes)/smallVolumeShareDivisor) {
+		candidates = append(candidates, small...)
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveRatio(), right.getLiveRatio()) })
 	backlogLimit := max(options.RelocationBacklogBytes*int64(len(current.Members)), result.storedBytes/minBacklogDivisor)
 	// A volume is freed only after its last piece has moved, so two copies of the backlog must fit, with a margin of 2.
-	spaceLimit := availableBytes / 4
+	spaceLimit := (space.freeBytes + space.headroomBytes) / 4
 	for _, selected := range candidates {
 		switch {
 		case selected.volume.State == clustermap.VolumeOpen:

@@ -246,6 +246,9 @@ func (c *Client) checkUpload(u *upload, now time.Duration) func() {
 	}
 	waited := now - u.attemptedAt
 	if u.latest == nil {
+		if c.isStorageFull() {
+			return c.finishUpload(u, record.Address{}, object.ErrInsufficientStorage)
+		}
 		if waited < retryInterval && u.attemptCount > 0 {
 			return nil
 		}

@@ -16,13 +16,15 @@ import (
 
 // Write reads body, which must hold exactly size bytes, to io.EOF. It returns
 // once two storage servers have synced each byte (P1). An empty body has no
-// pieces. An error of body is returned wrapped.
+// pieces. An error of body is returned wrapped. After object.ErrInsufficientStorage, any part of body may be unread.
 func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
 	switch {
 	case size < 0 || int(class) >= classCount:
 		return nil, fmt.Errorf("write a body: size=%d or class=%d is out of range", size, class)
 	case size == 0:
 		return nil, readEnd(body, make([]byte, 1))
+	case c.isStorageFull():
+		return nil, object.ErrInsufficientStorage
 	case size > smallBodyBytes:
 		return c.writeStream(body, size, class)
 	}
@@ -47,6 +49,11 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 		c.cache.addBody(piece, append([]byte(nil), data.Bytes...))
 	}
 	return []object.Piece{piece}, nil
+}
+
+func (c *Client) isStorageFull() bool {
+	current := c.watcher.GetMap()
+	return current != nil && current.StorageFull && !c.options.MayUseHeadroom
 }
 
 // receiveSmallBody reads all of body, and then acquires weight from c.batchMemory.

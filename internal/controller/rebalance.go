@@ -1,0 +1,129 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"tenure/internal/cluster/clustermap"
+)
+
+const (
+	// minFillPercent is the share of the mean utilization below which a server receives replicas.
+	minFillPercent = 85
+	// minDeficitVolumeCount is how many volumes a server must lack, so that no move is undone by the next one.
+	minDeficitVolumeCount = 2
+	// minSpareVolumeCount is the free space, in volumes, above which a server receives replicas from one that has less than one volume.
+	minSpareVolumeCount = 3
+)
+
+// serverLoad is a server's space once the running copies have finished.
+type serverLoad struct {
+	server               *serverState
+	usedBytes, freeBytes int64
+	// sourceCount and targetCount count the running copies from and to the server.
+	sourceCount, targetCount int
+}
+
+func (l *serverLoad) getTotalBytes() float64 {
+	return float64(max(1, l.server.status.UsedBytes+l.server.getAvailableBytes()))
+}
+
+func (l *serverLoad) getUtilization() float64 { return float64(l.usedBytes) / l.getTotalBytes() }
+
+// rebalanceMove is a move whose target is already chosen.
+type rebalanceMove struct {
+	pendingMove
+	target *serverState
+}
+
+// rebalancer plans the moves of one round that even out the utilization of the healthy servers.
+type rebalancer struct {
+	view storageView
+	// maxCopyCount limits the copies from, and separately to, one server.
+	maxCopyCount    int
+	loads           map[string]*serverLoad
+	sorted          []*serverLoad // By ascending utilization.
+	meanUtilization float64
+}
+
+func newRebalancer(view storageView, maxCopyCount int) *rebalancer {
+	r := &rebalancer{view: view, maxCopyCount: maxCopyCount, loads: map[string]*serverLoad{}}
+	var usedBytes, totalBytes float64
+	for _, server := range view.servers {
+		if server.isHealthy() && !server.Draining {
+			load := &serverLoad{server: server, usedBytes: server.status.UsedBytes, freeBytes: server.status.FreeBytes}
+			r.loads[server.Name], r.sorted = load, append(r.sorted, load)
+			usedBytes, totalBytes = usedBytes+float64(load.usedBytes), totalBytes+load.getTotalBytes()
+		}
+	}
+	r.meanUtilization = usedBytes / max(totalBytes, 1)
+	slices.SortStableFunc(r.sorted, func(left, right *serverLoad) int { return cmp.Compare(left.getUtilization(), right.getUtilization()) })
+	return r
+}
+
+// addCopy accounts for a running copy. The controller does not know the size of a sealed volume, so it assumes its capacity.
+func (r *rebalancer) addCopy(volume *clustermap.Volume, previous, target string) {
+	if load := r.loads[previous]; load != nil {
+		load.usedBytes, load.freeBytes, load.sourceCount = load.usedBytes-volume.CapacityBytes, load.freeBytes+volume.CapacityBytes, load.sourceCount+1
+	}
+	if load := r.loads[target]; load != nil {
+		load.usedBytes, load.freeBytes, load.targetCount = load.usedBytes+volume.CapacityBytes, load.freeBytes-volume.CapacityBytes, load.targetCount+1
+	}
+}
+
+// planMoves prefers the newest volumes, which are the last to expire. isCopying selects the volumes to leave alone.
+func (r *rebalancer) planMoves(current *clustermap.Map, isCopying func(clustermap.VolumeID) bool) (moves []rebalanceMove) {
+	// Only the emptiest servers are tried, which bounds the work for each volume.
+	const maxTargetCount = 8
+	targets := slices.DeleteFunc(slices.Clone(r.sorted), func(load *serverLoad) bool {
+		return load.freeBytes <= 0 || load.targetCount >= r.maxCopyCount || load.server.directCallFailed
+	})
+	targets = targets[:min(len(targets), maxTargetCount)]
+	for index := len(current.Volumes) - 1; index >= 0 && len(targets) > 0; index-- {
+		volume := &current.Volumes[index]
+		previous, kept := r.loads[volume.Servers[0]], r.loads[volume.Servers[1]]
+		if volume.State != clustermap.VolumeSealed || volume.FormerServer != "" || previous == nil || kept == nil {
+			continue
+		}
+		if kept.getUtilization() > previous.getUtilization() {
+			previous, kept = kept, previous
+		}
+		if move, found := r.findMove(volume, previous, kept, targets); found && !isCopying(volume.ID) {
+			moves = append(moves, move)
+			r.addCopy(volume, move.previous.Name, move.target.Name)
+			targets = slices.DeleteFunc(targets, func(load *serverLoad) bool { return load.targetCount >= r.maxCopyCount })
+		}
+	}
+	return moves
+}
+
+// findMove tries the replica on first, and then that on second.
+func (r *rebalancer) findMove(volume *clustermap.Volume, first, second *serverLoad, targets []*serverLoad) (rebalanceMove, bool) {
+	for _, pair := range [2][2]*serverLoad{{first, second}, {second, first}} {
+		previous, kept := pair[0].server, pair[1].server
+		for _, target := range targets {
+			if r.isWorthMoving(pair[0], target, volume.CapacityBytes) && !volume.HasServer(target.server.Name) && keepsFailureDomains(previous, kept, target.server) &&
+				previous.isReplicaComplete(volume.ID) && kept.isReplicaComplete(volume.ID) {
+				return rebalanceMove{pendingMove{volume: volume, previous: previous, kept: kept, reason: moveForRebalance}, target.server}, true
+			}
+		}
+	}
+	return rebalanceMove{}, false
+}
+
+func keepsFailureDomains(previous, kept, target *serverState) bool {
+	return target.Host != kept.Host && (target.Zone != kept.Zone || previous.Zone == kept.Zone)
+}
+
+func (r *rebalancer) isWorthMoving(previous, target *serverLoad, volumeBytes int64) bool {
+	if previous.sourceCount >= r.maxCopyCount || target.freeBytes < 2*volumeBytes {
+		return false
+	}
+	// Writes need free space on two hosts, so the last free space must not be on one server.
+	if previous.freeBytes < volumeBytes && target.freeBytes >= minSpareVolumeCount*volumeBytes {
+		return true
+	}
+	deficitBytes := (r.meanUtilization - target.getUtilization()) * target.getTotalBytes()
+	return previous.getUtilization() > r.meanUtilization && target.getUtilization()*100 < r.meanUtilization*minFillPercent &&
+		deficitBytes >= float64(minDeficitVolumeCount*volumeBytes)
+}
