@@ -11,7 +11,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
@@ -62,7 +61,7 @@ func (f *fixture) createObject(key, requestID string, size int) (int, error) {
 	input := &s3.PutObjectInput{Bucket: aws.String(bucketName), Key: &key, IfNoneMatch: aws.String("*"), Body: bytes.NewReader(generateBody(key, size))}
 	_, err := f.client.PutObject(f.t.Context(), input, func(options *s3.Options) {
 		options.Retryer = aws.NopRetryer{}
-		options.APIOptions = append(options.APIOptions, func(stack *middleware.Stack) error { return smithyhttp.SetHeaderValue("Idempotency-Key", requestID)(stack) })
+		options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue("Idempotency-Key", requestID))
 	})
 	if err == nil {
 		return http.StatusOK, nil
