@@ -78,8 +78,8 @@ func (s *Status) addBackendImpact(layout *placement.Placement) {
 		}
 	}
 	if names := s.listNodeNames(func(node *NodeStatus) bool { return isFailed[node.Name] }); len(names) > 0 {
-		s.addProblem(KindBackendUnavailable, names, "reads and writes fail: %d%% of the metadata is on fewer than two working backend servers, without %s",
-			max(1, 100*failedGroupCount/placement.GroupCount), formatNames(names))
+		s.addProblem(KindBackendUnavailable, names, "reads and writes fail: without %s, %d%% of the metadata has no backend quorum",
+			formatNames(names), max(1, 100*failedGroupCount/placement.GroupCount))
 	}
 }
 

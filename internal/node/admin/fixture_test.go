@@ -68,6 +68,7 @@ func (f *fixture) addNode(node config.Node) {
 		probed.report.Traffic = TrafficWindow{DurationSeconds: 10, LatencyBounds: []float64{0.002, 0.02}, Operations: []OperationCounts{
 			{Name: "PutObject", RequestCount: 50_000, LatencyCounts: []uint64{10_000, 40_000, 0}},
 			{Name: "GetObject", RequestCount: 20_000, LatencyCounts: []uint64{19_000, 1000, 0}},
+			{Name: "CompleteMultipartUpload", RequestCount: 1, LatencyCounts: []uint64{0, 0, 1}},
 		}}
 	case config.RoleMetadata:
 		member := clustermap.Member{Node: identity, Incarnation: clustermap.IncarnationID(len(f.nodes) + 1)}
