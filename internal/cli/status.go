@@ -159,7 +159,7 @@ func printRecovery(c adminContext, status *admin.Status) {
 
 func printNodes(c adminContext, status *admin.Status, listAll bool) {
 	unhealthy := status.ListUnhealthyNodes()
-	listed := unhealthy[:min(len(unhealthy), admin.MaxSummaryRows)]
+	listed := unhealthy[:min(len(unhealthy), admin.MaxSummaryNodes)]
 	if listAll {
 		listed = status.Nodes
 	}

@@ -16,8 +16,9 @@ import (
 
 const (
 	maxNamesInMessage = 3
-	// MaxSummaryRows limits each list in a summary.
-	MaxSummaryRows = 5
+	// MaxSummaryRows limits the takeovers and the copies in a summary, and MaxSummaryNodes its nodes.
+	MaxSummaryRows  = 3
+	MaxSummaryNodes = 5
 )
 
 // FormatBytes returns count with a binary unit, such as "1.5 GiB".

@@ -84,7 +84,7 @@ func buildPageData(status *Status, readAt time.Time, role config.Role) pageData 
 	data := pageData{Status: status, Time: readAt.UTC(), Role: role, OwnedShards: map[string][]ShardStatus{}}
 	unhealthy := status.ListUnhealthyNodes()
 	if role == "" {
-		data.ListedNodes = unhealthy[:min(len(unhealthy), MaxSummaryRows)]
+		data.ListedNodes = unhealthy[:min(len(unhealthy), MaxSummaryNodes)]
 		data.OmittedNodeCount, data.HealthyNodeCount = len(unhealthy)-len(data.ListedNodes), len(status.Nodes)-len(unhealthy)
 		return data
 	}
