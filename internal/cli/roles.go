@@ -21,7 +21,7 @@ func newRoleCommand(role config.Role, summary string) *cobra.Command {
 
 Logs go to standard error as JSON lines. SIGTERM hands the node's work over and
 then exits. SIGINT exits without a handover. SIGHUP makes a gateway reload its
-certificate, and has no effect on other roles.`,
+certificate and reopen its access log, and has no effect on other roles.`,
 		Args: cobra.NoArgs,
 	}
 	loadConfig := addConfigFlag(command)

@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"errors"
+
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
@@ -28,5 +31,23 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 	if err := reply.Status.GetError(); err != nil {
 		return err
 	}
-	return g.BucketAdministrator.CreateBucket(caller, name)
+	return convertControllerError(g.buckets.CreateBucket(caller, name))
+}
+
+// DeleteBucket deletes a bucket that holds no object.
+func (g *Gateway) DeleteBucket(caller object.Caller, name string) error {
+	return convertControllerError(g.buckets.DeleteBucket(caller, name))
+}
+
+// SetLifecycleRules replaces the bucket's rules. An empty list removes them.
+func (g *Gateway) SetLifecycleRules(caller object.Caller, bucket string, rules []clustermap.LifecycleRule) error {
+	return convertControllerError(g.buckets.SetLifecycleRules(caller, bucket, rules))
+}
+
+// convertControllerError expresses the controller's own refusals as an error of package object.
+func convertControllerError(err error) error {
+	if errors.Is(err, controllerrpc.ErrInvalidRequest) || errors.Is(err, controllerrpc.ErrLimitReached) || errors.Is(err, controllerrpc.ErrTooManyRules) {
+		return &object.SettingsError{Reason: err.Error()}
+	}
+	return err
 }

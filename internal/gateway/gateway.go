@@ -60,7 +60,7 @@ type Statistics struct {
 
 // Gateway implements s3.Store. It keeps no state that outlives a request.
 type Gateway struct {
-	BucketAdministrator
+	buckets  BucketAdministrator
 	endpoint rpc.Endpoint
 	watcher  clustermap.Watcher
 	data     DataStore
@@ -71,7 +71,7 @@ type Gateway struct {
 // New returns a Gateway.
 func New(dependencies Dependencies, options Options) *Gateway {
 	return &Gateway{
-		BucketAdministrator: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
+		buckets: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
 		data: dependencies.Data, router: metadataclient.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
 	}
 }
@@ -85,26 +85,6 @@ func (g *Gateway) GetUnreachableOwners() []clustermap.IncarnationID {
 func (g *Gateway) GetStatistics() Statistics {
 	heldCount, retryCount := g.router.GetCounts()
 	return Statistics{HeldRequests: heldCount, RetryCount: retryCount}
-}
-
-// FindAccessKey returns nil if the latest map has no key with the given ID. Owners do not
-// verify access keys, so it trusts only a recent map, and holds the request until it has one.
-func (g *Gateway) FindAccessKey(id string) (*clustermap.AccessKey, error) {
-	if g.watcher.IsRecent() {
-		if key := g.watcher.GetMap().FindAccessKey(id); key != nil {
-			return key, nil
-		}
-	}
-	runtime := g.endpoint.Runtime
-	deadline := runtime.Now() + g.options.HoldTimeout
-	latest, err := g.refreshMap()
-	for err != nil && g.watcher.GetMap() != nil && runtime.Now() < deadline {
-		latest, err = g.refreshMap() // The watcher spaces its reads after a failure.
-	}
-	if err != nil {
-		return nil, err
-	}
-	return latest.FindAccessKey(id), nil
 }
 
 // GetBucket returns the bucket's settings from the latest map (R13).

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/accesslog"
 	"tenure/internal/gateway/s3"
 	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/node/admin"
@@ -38,6 +39,8 @@ type gatewayService struct {
 	traffic *trafficRecorder
 	// keyPair is nil unless the gateway serves HTTPS.
 	keyPair *certificate.KeyPair
+	// accessLog is nil unless s3.access_log_directory is set.
+	accessLog *accesslog.Log
 	// probeErr holds the latest failure of probeWritePath, until its first success.
 	probeErr atomic.Pointer[error]
 }
@@ -61,7 +64,10 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 		options.TLS = &tls.Config{GetCertificate: gateway.keyPair.GetCertificate, MinVersion: tls.VersionTLS12}
 	}
 	options.RootAccessKeyID, options.RootSecretKey, options.ClusterSecret = settings.AccessKey, settings.SecretKey, []byte(p.settings.Cluster.Secret)
-	options.Domain, options.Region = settings.Domain, settings.Region
+	if gateway.accessLog, err = p.openAccessLog(); err != nil {
+		return nil, err
+	}
+	options.Domain, options.Region, options.ProxyTerminatesTLS, options.AccessLog = settings.Domain, settings.Region, settings.ProxyTerminatesTLS, gateway.accessLog
 	gateway.Gateway = role.StartGateway(ctx, p.Environment, p.Options)
 	gateway.server = s3.NewServer(gateway.Store, p.loops, options, p.Logger)
 	gateway.traffic = startTrafficRecorder(ctx, p.Endpoint.Runtime, gateway.server)
@@ -131,5 +137,9 @@ func (g *gatewayService) checkReadiness() error {
 func (g *gatewayService) stop(bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
-	return g.server.Shutdown(ctx)
+	err := g.server.Shutdown(ctx)
+	if g.accessLog != nil {
+		err = errors.Join(err, g.accessLog.Close(ctx))
+	}
+	return err
 }

@@ -49,6 +49,7 @@ func (g *gatewayService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("s3_sent_bytes_total", "Bytes sent to clients.", float64(front.SentBytes))
 
 	sample.AddGauge("s3_certificate_expiry_timestamp_seconds", "Unix time at which the HTTPS certificate expires, or +Inf without one.", g.getCertificateExpiry())
+	g.collectAccessLogMetrics(sample)
 
 	routing := g.Store.GetStatistics()
 	sample.AddGauge("gateway_held_requests", "Requests that wait for an owner.", float64(routing.HeldRequests))

@@ -18,6 +18,9 @@ func reloadOnHangup(hangups <-chan os.Signal, running service, logger *slog.Logg
 }
 
 func (g *gatewayService) reloadFiles() {
+	if g.accessLog != nil {
+		g.accessLog.RequestReopen()
+	}
 	if g.keyPair == nil {
 		g.Logger.Info("SIGHUP reloads no certificate, because s3.certificate_file is not set")
 	} else if err := g.keyPair.Reload(); err != nil {

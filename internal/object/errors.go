@@ -31,3 +31,8 @@ var ErrInsufficientStorage = errorcode.New("object.insufficient_storage", "the c
 
 // ErrSuperseded means that the version being read was replaced, and its bytes are gone.
 var ErrSuperseded = errorcode.New("object.superseded", "the version was replaced and its space reclaimed")
+
+// SettingsError is the definite refusal of a change of a bucket or its rules that is invalid or exceeds a limit.
+type SettingsError struct{ Reason string }
+
+func (e *SettingsError) Error() string { return e.Reason }

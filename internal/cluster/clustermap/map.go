@@ -201,6 +201,8 @@ type LifecycleRule struct {
 	Prefix          string
 	ExpirationDays  int32
 	AbortUploadDays int32
+	// HasVariableTransitionSize records a setting of S3 that has no effect here, and that clients read back.
+	HasVariableTransitionSize bool `msg:",omitempty"`
 }
 
 // AccessKey is an S3 credential.

@@ -1939,22 +1939,40 @@ func (z IncarnationID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LifecycleRule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ID)
-	// string "Enabled"
-	o = append(o, 0xa7, 0x45, 0x6e, 0x61, 0x62, 0x6c, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Enabled)
-	// string "Prefix"
-	o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
-	o = msgp.AppendString(o, z.Prefix)
-	// string "ExpirationDays"
-	o = append(o, 0xae, 0x45, 0x78, 0x70, 0x69, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x44, 0x61, 0x79, 0x73)
-	o = msgp.AppendInt32(o, z.ExpirationDays)
-	// string "AbortUploadDays"
-	o = append(o, 0xaf, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x44, 0x61, 0x79, 0x73)
-	o = msgp.AppendInt32(o, z.AbortUploadDays)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.HasVariableTransitionSize == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, z.ID)
+		// string "Enabled"
+		o = append(o, 0xa7, 0x45, 0x6e, 0x61, 0x62, 0x6c, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Enabled)
+		// string "Prefix"
+		o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+		o = msgp.AppendString(o, z.Prefix)
+		// string "ExpirationDays"
+		o = append(o, 0xae, 0x45, 0x78, 0x70, 0x69, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x44, 0x61, 0x79, 0x73)
+		o = msgp.AppendInt32(o, z.ExpirationDays)
+		// string "AbortUploadDays"
+		o = append(o, 0xaf, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x44, 0x61, 0x79, 0x73)
+		o = msgp.AppendInt32(o, z.AbortUploadDays)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "HasVariableTransitionSize"
+			o = append(o, 0xb9, 0x48, 0x61, 0x73, 0x56, 0x61, 0x72, 0x69, 0x61, 0x62, 0x6c, 0x65, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x69, 0x7a, 0x65)
+			o = msgp.AppendBool(o, z.HasVariableTransitionSize)
+		}
+	}
 	return
 }
 
@@ -2010,6 +2028,12 @@ func (z *LifecycleRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AbortUploadDays")
 				return
 			}
+		case "HasVariableTransitionSize":
+			z.HasVariableTransitionSize, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasVariableTransitionSize")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2024,7 +2048,7 @@ func (z *LifecycleRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LifecycleRule) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 8 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Prefix) + 15 + msgp.Int32Size + 16 + msgp.Int32Size
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 8 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Prefix) + 15 + msgp.Int32Size + 16 + msgp.Int32Size + 26 + msgp.BoolSize
 	return
 }
 

@@ -1,5 +1,7 @@
 package s3
 
+import "sync/atomic"
+
 // Estimates of the memory that a request holds, here and in the Store.
 const (
 	// maxReadBufferBytes is what the read of a large object holds, apart from the Store's bounded read-ahead.
@@ -15,32 +17,35 @@ const (
 	smallRequestBytes = 256 << 10
 )
 
-// admit counts the request as in flight until it is released.
-func (r *request) admit() error {
-	r.isAdmitted = true
-	if r.server.requestCount.Add(1) > int64(r.server.options.MaxRequests) {
-		return errOverloaded
-	}
-	return nil
+// memoryBudget bounds the estimated memory of the requests in flight.
+type memoryBudget struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
 }
 
-// reserveMemory charges byteCount to MaxBufferedBytes until the request is released.
-func (r *request) reserveMemory(byteCount int64) error {
-	limit := r.server.options.MaxBufferedBytes
+// reservation is one request's share of a memoryBudget.
+type reservation struct {
+	budget    *memoryBudget
+	byteCount int64
+}
+
+// grow charges byteCount to the budget until release.
+func (r *reservation) grow(byteCount int64) error {
+	limit := r.budget.limitBytes
 	if byteCount > smallRequestBytes {
 		limit -= limit / 4
 	}
-	if r.server.bufferedBytes.Add(byteCount) > limit {
-		r.server.bufferedBytes.Add(-byteCount)
+	if r.budget.usedBytes.Add(byteCount) > limit {
+		r.budget.usedBytes.Add(-byteCount)
 		return errOverloaded
 	}
-	r.reservedBytes += byteCount
+	r.byteCount += byteCount
 	return nil
 }
 
-func (r *request) releaseMemory() {
-	if r.reservedBytes != 0 {
-		r.server.bufferedBytes.Add(-r.reservedBytes)
-		r.reservedBytes = 0
+func (r *reservation) release() {
+	if r.byteCount != 0 {
+		r.budget.usedBytes.Add(-r.byteCount)
+		r.byteCount = 0
 	}
 }

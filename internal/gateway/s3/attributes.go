@@ -9,7 +9,7 @@ import (
 
 var attributeNames = []string{"ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize"}
 
-func (r *request) getObjectAttributes() error {
+func (h readHandler) getObjectAttributes(r *request) error {
 	isRequested := map[string]bool{}
 	for member := range bytes.SplitSeq(r.fields[fieldObjectAttributes], []byte(",")) {
 		name := string(bytes.TrimSpace(member))
@@ -26,7 +26,7 @@ func (r *request) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	version, err := r.server.store.HeadObject(r.name)
+	version, err := h.store.HeadObject(r.name)
 	if err != nil {
 		return err
 	}
@@ -38,8 +38,7 @@ func (r *request) getObjectAttributes() error {
 	}
 	if stored := version.Attributes.Checksum; isRequested["Checksum"] && stored.Algorithm != "" {
 		body.openElement("Checksum")
-		body.addChecksum(stored, 0)
-		body.addText("ChecksumType", getChecksumType(stored))
+		body.addChecksumWithType(stored, 0)
 		body.closeElement("Checksum")
 	}
 	if isRequested["ObjectParts"] && len(version.Parts) > 0 {

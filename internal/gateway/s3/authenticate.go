@@ -2,240 +2,229 @@ package s3
 
 import (
 	"bytes"
-	"cmp"
+	"crypto/sha256"
 	"crypto/subtle"
-	"net/http"
+	"encoding/base64"
+	"iter"
+	"net"
 	"slices"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/gateway/accesskey"
 	"tenure/internal/gateway/sigv4"
 )
 
-const maxRegionBytes = 64
-
-var (
-	errAnonymous   = newError(403, "AccessDenied", "The request is not signed, and anonymous access is not supported.")
-	errUnknownKey  = newError(403, "InvalidAccessKeyId", "The access key ID does not exist.")
-	errSignatureV2 = newRequestError(`Signature Version 2 is not supported. Use AWS4-HMAC-SHA256; in boto3, set Config(signature_version="s3v4").`)
+// The authentication methods, as the access log names them.
+const (
+	methodAnonymous = "anonymous"
+	methodBasic     = "basic"
+	methodPresigned = "presigned"
+	methodSignature = "signature"
 )
 
-// authorization holds the unverified signing parameters of a request.
-type authorization struct {
-	credential, signedHeaders, signature, timestamp, payloadHash []byte
-	// lifetime is positive for a presigned URL.
-	lifetime time.Duration
+var (
+	errAnonymous     = newError(403, "AccessDenied", "The request has no credentials. Only GET and HEAD of an object under a public prefix need none.")
+	errChallenge     = newChallenge(errAnonymous.message)
+	errBasicMismatch = newChallenge("The user name and password are not an access key's ID and secret.")
+	errUnknownKey    = newError(403, "InvalidAccessKeyId", "The access key ID does not exist.")
+	errBasicInClear  = newError(403, "AccessDenied", "Basic authentication from another machine needs HTTPS, because it transmits the secret. "+
+		"Set s3.certificate_file, or s3.proxy_terminates_tls if clients connect through an HTTPS proxy.")
+	errBasicFromPage = newError(403, "AccessDenied", "A web page cannot write with Basic authentication, because a browser adds those credentials by itself.")
+)
+
+func newChallenge(message string) *apiError {
+	return newError(401, "AccessDenied", "%s", message).setHeader("WWW-Authenticate", `Basic realm="Tenure"`)
 }
 
-func newAuthorizationError(format string, arguments ...any) error {
-	return newError(400, "AuthorizationHeaderMalformed", format, arguments...)
+// peer describes the client's end of a connection.
+type peer struct {
+	address string
+	// isLocal is set if the client runs on the gateway's machine.
+	isLocal, usesTLS bool
 }
 
-// authenticate verifies the signature, and sets accessKey and signer.
-func (r *request) authenticate() error {
-	claim, err := r.parseAuthorization()
+func describePeer(connection net.Conn, usesTLS bool) peer {
+	local, _ := connection.LocalAddr().(*net.TCPAddr)
+	remote, _ := connection.RemoteAddr().(*net.TCPAddr)
+	isLocal := local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
+	return peer{address: remote.String(), isLocal: isLocal, usesTLS: usesTLS}
+}
+
+// identity is the sender of a request.
+type identity struct {
+	method string
+	// accessKey is set once the request is authenticated. It is nil for an anonymous request.
+	accessKey *clustermap.AccessKey
+	// claimedKeyID is the existing key that the request names, even if its authentication failed.
+	claimedKeyID string
+	signer       chunkSigner
+	// anonymousRefusal is the response to an anonymous request that needs credentials.
+	anonymousRefusal *apiError
+}
+
+func (i *identity) isSigned() bool { return i.signer.key != nil }
+
+// authenticator verifies the credentials of requests. It is safe for concurrent use.
+type authenticator struct {
+	store              accessStore
+	rootKey            clustermap.AccessKey
+	rootSecret         string
+	clusterSecret      []byte
+	proxyTerminatesTLS bool
+	signingKeys        sigv4.KeyCache
+}
+
+func newAuthenticator(store accessStore, options *Options) *authenticator {
+	return &authenticator{
+		store: store, rootKey: clustermap.AccessKey{ID: options.RootAccessKeyID, Administrator: true}, rootSecret: options.RootSecretKey,
+		clusterSecret: options.ClusterSecret, proxyTerminatesTLS: options.ProxyTerminatesTLS,
+	}
+}
+
+// authenticate sets r.identity. A request without credentials is anonymous; one with invalid credentials never is.
+func (a *authenticator) authenticate(r *request) error {
+	isPresigned := r.query.hasParameter("X-Amz-Signature")
+	switch encoded, isBasic := cutPrefixFold(r.fields[fieldAuthorization], "Basic "); {
+	case isPresigned && r.hasField(fieldAuthorization):
+		return newArgumentError("The request has both an Authorization header and X-Amz-Signature.")
+	case isPresigned:
+		r.identity.method = methodPresigned
+		return a.authenticateSignature(r, parsePresignedQuery)
+	case isBasic:
+		r.identity.method = methodBasic
+		return a.authenticatePassword(r, encoded)
+	case r.hasField(fieldAuthorization):
+		r.identity.method = methodSignature
+		return a.authenticateSignature(r, parseAuthorizationHeader)
+	case r.query.hasParameter("AWSAccessKeyId"):
+		return errSignatureV2
+	}
+	r.identity.method, r.identity.anonymousRefusal = methodAnonymous, errAnonymous
+	// An S3 client expects 403, and no client is invited to send its secret in the clear.
+	isS3Client := r.hasField(fieldInvocationID) || slices.ContainsFunc(r.headers, func(header pair) bool { return isAmzHeader(header.Name) })
+	if !isS3Client && a.isConfidential(r) {
+		r.identity.anonymousRefusal = errChallenge
+	}
+	return nil
+}
+
+func (a *authenticator) authenticateSignature(r *request, parseClaim func(*message) (authorization, error)) error {
+	claim, err := parseClaim(&r.message)
 	if err != nil {
 		return err
 	}
 	if err := claim.checkTime(r.startedAt); err != nil {
 		return err
 	}
-	key, err := r.findSigningKey(&claim)
+	id, date, region, err := claim.parseCredential()
 	if err != nil {
 		return err
 	}
-	if err := r.collectSignedHeaders(claim.signedHeaders); err != nil {
+	key, err := a.findKey(id, errUnknownKey)
+	if err != nil {
 		return err
 	}
-	canonical := sigv4.Request{Method: r.method, Query: r.buildCanonicalQuery(), Headers: r.signedHeaders, PayloadHash: claim.payloadHash}
-	start := len(r.arena)
-	r.arena = sigv4.AppendEncodedPath(r.arena, r.path)
-	// Some signers, such as curl, sign the path as transmitted instead of encoding it again.
-	for _, canonical.Path = range [...][]byte{r.arena[start:], r.rawPath} {
-		start = len(r.arena)
-		r.arena = canonical.AppendCanonical(r.arena)
-		signature := key.SignRequest(claim.timestamp, r.arena[start:])
-		if subtle.ConstantTimeCompare(signature[:], claim.signature) == 1 {
-			r.signer = chunkSigner{key: key, timestamp: claim.timestamp, previous: signature}
-			return nil
+	r.identity.claimedKeyID = key.ID
+	if err := collectSignedHeaders(&r.message, claim.signedHeaders); err != nil {
+		return err
+	}
+	for secret := range listSecrets(key, r.startedAt) {
+		// The salt is in the cache identity, so that each secret of an ID has its own entry.
+		start := len(r.arena)
+		r.arena = append(append(append(r.arena, id...), '/'), secret.Salt...)
+		signingKey, err := a.signingKeys.GetKey(r.arena[start:], date, region, func() (string, error) { return a.resolveSecret(key, secret) })
+		if err != nil {
+			return err
+		}
+		if verifySignature(&r.message, &claim, signingKey) {
+			r.identity.signer = chunkSigner{key: signingKey, timestamp: claim.timestamp, previous: sigv4.Signature(claim.signature)}
+			return r.identity.acceptKey(key, r.startedAt)
 		}
 	}
 	return errSignatureMismatch
 }
 
-func (r *request) parseAuthorization() (authorization, error) {
-	isPresigned := r.hasParameter("X-Amz-Signature")
+// authenticatePassword verifies Basic credentials (RFC 7617), whose user name is an access key's ID and whose password is its secret.
+func (a *authenticator) authenticatePassword(r *request, encoded []byte) error {
+	if !a.isConfidential(r) {
+		return errBasicInClear
+	}
+	if r.hasField(fieldOrigin) && !r.operation.isRead() {
+		return errBasicFromPage
+	}
+	decoded, err := base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(encoded))
+	id, password, hasColon := bytes.Cut(decoded, []byte(":"))
+	if err != nil || !hasColon {
+		return errBasicMismatch
+	}
+	key, err := a.findKey(id, errBasicMismatch)
+	if err != nil {
+		return err
+	}
+	r.identity.claimedKeyID = key.ID
+	// Digests have equal lengths, so the comparison's duration reveals nothing.
+	actual := sha256.Sum256(password)
+	for secret := range listSecrets(key, r.startedAt) {
+		text, err := a.resolveSecret(key, secret)
+		if err != nil {
+			return err
+		}
+		if expected := sha256.Sum256([]byte(text)); subtle.ConstantTimeCompare(actual[:], expected[:]) == 1 {
+			return r.identity.acceptKey(key, r.startedAt)
+		}
+	}
+	return errBasicMismatch
+}
+
+// isConfidential reports whether a secret in r's headers was hidden from the network.
+func (a *authenticator) isConfidential(r *request) bool {
 	switch {
-	case isPresigned && r.hasField(fieldAuthorization):
-		return authorization{}, newArgumentError("The request has both an Authorization header and X-Amz-Signature.")
-	case isPresigned:
-		return r.parsePresignedQuery()
-	case r.hasField(fieldAuthorization):
-		return r.parseAuthorizationHeader()
-	case r.hasParameter("AWSAccessKeyId"):
-		return authorization{}, errSignatureV2
+	case bytes.EqualFold(r.fields[fieldForwardedProtocol], []byte("http")):
+		return false
+	case r.peer.usesTLS || a.proxyTerminatesTLS:
+		return true
 	}
-	return authorization{}, errAnonymous
+	// A proxy on the gateway's machine does not make its clients local.
+	return r.peer.isLocal && !r.hasField(fieldForwardedFor) && !r.hasField(fieldForwarded)
 }
 
-func checkAlgorithm(algorithm []byte) error {
-	switch string(algorithm) {
-	case sigv4.Algorithm:
-		return nil
-	case "AWS":
-		return errSignatureV2
+// findKey returns absence if no key has the given ID.
+func (a *authenticator) findKey(id []byte, absence error) (*clustermap.AccessKey, error) {
+	if len(id) > 0 && string(id) == a.rootKey.ID && a.rootSecret != "" {
+		return &a.rootKey, nil
 	}
-	return newUnimplementedError("The only implemented signing algorithm is %s.", sigv4.Algorithm)
+	key, err := a.store.FindAccessKey(string(id))
+	if err == nil && (key == nil || len(a.clusterSecret) == 0) {
+		return nil, absence
+	}
+	return key, err
 }
 
-func (r *request) parseAuthorizationHeader() (claim authorization, err error) {
-	algorithm, components, _ := bytes.Cut(r.fields[fieldAuthorization], []byte(" "))
-	if err := checkAlgorithm(algorithm); err != nil {
-		return claim, err
-	}
-	for component := range bytes.SplitSeq(components, []byte(",")) {
-		switch name, value, _ := bytes.Cut(bytes.TrimSpace(component), []byte("=")); string(name) {
-		case "Credential":
-			claim.credential = value
-		case "SignedHeaders":
-			claim.signedHeaders = value
-		case "Signature":
-			claim.signature = value
+// listSecrets yields key's current secret, and then its previous one during the overlap of a rotation.
+func listSecrets(key *clustermap.AccessKey, now time.Time) iter.Seq[clustermap.Secret] {
+	return func(yield func(clustermap.Secret) bool) {
+		if !yield(key.GetSecret()) {
+			return
+		}
+		if previous := key.FindPreviousSecret(now.UnixMilli()); previous != nil {
+			yield(*previous)
 		}
 	}
-	claim.timestamp, claim.payloadHash = r.fields[fieldAmzDate], r.fields[fieldPayloadHash]
-	if claim.timestamp == nil {
-		if date, err := http.ParseTime(string(r.fields[fieldDate])); err == nil {
-			claim.timestamp = date.AppendFormat(nil, sigv4.TimeFormat)
-		}
-	}
-	if len(claim.payloadHash) == 0 {
-		if r.contentLength != 0 {
-			return claim, newRequestError("A request with a body needs the header x-amz-content-sha256.")
-		}
-		claim.payloadHash = []byte(sigv4.EmptyPayloadHash)
-	}
-	return claim, nil
 }
 
-func (r *request) parsePresignedQuery() (claim authorization, err error) {
-	algorithm, _ := r.findParameter("X-Amz-Algorithm")
-	if err := checkAlgorithm(algorithm); err != nil {
-		return claim, err
+func (a *authenticator) resolveSecret(key *clustermap.AccessKey, secret clustermap.Secret) (string, error) {
+	if key == &a.rootKey {
+		return a.rootSecret, nil
 	}
-	claim.credential, _ = r.findParameter("X-Amz-Credential")
-	claim.signedHeaders, _ = r.findParameter("X-Amz-SignedHeaders")
-	claim.signature, _ = r.findParameter("X-Amz-Signature")
-	claim.timestamp, _ = r.findParameter("X-Amz-Date")
-	if claim.payloadHash, _ = r.findParameter("X-Amz-Content-Sha256"); claim.payloadHash == nil {
-		claim.payloadHash = []byte(sigv4.UnsignedPayload)
-	} else if string(claim.payloadHash) != sigv4.UnsignedPayload {
-		r.classifyHeader([]byte(fieldNames[fieldPayloadHash]), claim.payloadHash)
-	}
-	expires, _ := r.findParameter("X-Amz-Expires")
-	seconds, _ := parseDecimal(expires)
-	if limit := int64(maxPresignedLifetime / time.Second); seconds < 1 || seconds > limit {
-		return claim, newError(400, "AuthorizationQueryParametersError", "X-Amz-Expires must be from 1 to %d seconds.", limit)
-	}
-	claim.lifetime = time.Duration(seconds) * time.Second
-	return claim, nil
+	return accesskey.ResolveSecret(a.clusterSecret, key.ID, secret)
 }
 
-func (a *authorization) checkTime(now time.Time) error {
-	signedAt, err := time.Parse(sigv4.TimeFormat, string(a.timestamp))
-	if err != nil {
-		return newError(403, "AccessDenied", "The request needs an x-amz-date of the form YYYYMMDDTHHMMSSZ.")
+// acceptKey completes the authentication of a sender that has proved that it knows key's secret.
+func (i *identity) acceptKey(key *clustermap.AccessKey, now time.Time) error {
+	if key.IsExpired(now.UnixMilli()) {
+		return newError(403, errUnknownKey.code, "The access key expired at %s.", time.UnixMilli(key.ExpiresAt).UTC().Format(time.RFC3339))
 	}
-	switch age := now.Sub(signedAt); {
-	case age < -maxClockSkew, a.lifetime == 0 && age > maxClockSkew:
-		return newError(403, "RequestTimeTooSkewed", "The request time %s differs from the server time %s by more than %v.",
-			a.timestamp, now.UTC().Format(sigv4.TimeFormat), maxClockSkew)
-	case a.lifetime > 0 && age > a.lifetime:
-		return newError(403, "AccessDenied", "Request has expired.")
-	}
+	i.accessKey = key
 	return nil
-}
-
-func (r *request) findSigningKey(claim *authorization) (*sigv4.Key, error) {
-	scope, hasSuffix := bytes.CutSuffix(claim.credential, []byte(sigv4.ScopeSuffix))
-	id, scope, _ := bytes.Cut(scope, []byte("/"))
-	date, region, _ := bytes.Cut(scope, []byte("/"))
-	if !hasSuffix || len(id) == 0 || len(region) > maxRegionBytes || !bytes.Equal(date, claim.timestamp[:8]) {
-		return nil, newAuthorizationError("The credential must be <access key ID>/%s/<region>%s.", claim.timestamp[:8], sigv4.ScopeSuffix)
-	}
-	server := r.server
-	if string(id) == server.rootKey.ID && server.options.RootSecretKey != "" {
-		r.accessKey = &server.rootKey
-		return server.signingKeys.GetKey(id, date, region, func() string { return server.options.RootSecretKey }), nil
-	}
-	accessKey, err := server.store.FindAccessKey(string(id))
-	if err != nil {
-		return nil, err
-	}
-	if accessKey == nil || len(server.options.ClusterSecret) == 0 {
-		return nil, errUnknownKey
-	}
-	r.accessKey = accessKey
-	// The salt is in the cache identity, so that a key created again under the same ID rejects the old secret.
-	start := len(r.arena)
-	r.arena = append(append(append(r.arena, id...), '/'), accessKey.Salt...)
-	return server.signingKeys.GetKey(r.arena[start:], date, region, func() string {
-		return sigv4.DeriveSecret(server.options.ClusterSecret, accessKey.ID, accessKey.Salt)
-	}), nil
-}
-
-// collectSignedHeaders selects the listed headers. The host and every x-amz header
-// must be among them; otherwise the holder of a presigned URL could change its operation.
-func (r *request) collectSignedHeaders(list []byte) error {
-	var isSigned [maxHeaderCount]bool
-	var previous []byte
-	for name := range bytes.SplitSeq(list, []byte(";")) {
-		if bytes.Compare(previous, name) >= 0 {
-			return newAuthorizationError("SignedHeaders must be a sorted list of distinct names.")
-		}
-		previous = name
-		count := len(r.signedHeaders)
-		for index, header := range r.headers {
-			if bytes.Equal(header.Name, name) {
-				r.signedHeaders, isSigned[index] = append(r.signedHeaders, header), true
-			}
-		}
-		if len(r.signedHeaders) == count {
-			return newError(403, errSignatureMismatch.code, "The signed header %.100q is missing from the request.", name)
-		}
-	}
-	for index, header := range r.headers {
-		if !isSigned[index] && (string(header.Name) == "host" || isAmzHeader(header.Name)) && string(header.Name) != fieldNames[fieldPayloadHash] {
-			return newError(403, "AccessDenied", "The header %.100q is present but not signed.", header.Name)
-		}
-	}
-	return nil
-}
-
-func (r *request) buildCanonicalQuery() []byte {
-	if len(r.parameters) == 0 {
-		return nil
-	}
-	encoded := make([]pair, 0, 16)
-	for _, parameter := range r.parameters {
-		if string(parameter.Name) != "X-Amz-Signature" {
-			encoded = append(encoded, pair{Name: r.encodePercents(parameter.Name), Value: r.encodePercents(parameter.Value)})
-		}
-	}
-	slices.SortFunc(encoded, func(left, right pair) int {
-		return cmp.Or(bytes.Compare(left.Name, right.Name), bytes.Compare(left.Value, right.Value))
-	})
-	start := len(r.arena)
-	for index, parameter := range encoded {
-		if index > 0 {
-			r.arena = append(r.arena, '&')
-		}
-		r.arena = append(append(append(r.arena, parameter.Name...), '='), parameter.Value...)
-	}
-	return r.arena[start:]
-}
-
-func (r *request) encodePercents(text []byte) []byte {
-	start := len(r.arena)
-	r.arena = sigv4.AppendEncoded(r.arena, text)
-	return r.arena[start:]
 }

@@ -16,26 +16,48 @@ const (
 	permitBucket                          // Any grant on the bucket; the handler checks the keys that it touches.
 	permitList                            // A grant that covers the prefix parameter.
 	permitRead                            // A grant that covers the key.
+	permitDownload                        // A grant or a public prefix that covers the key.
 	permitWrite                           // A writable grant that covers the key.
 )
 
-func (r *request) authorize(required permission) error {
-	isAllowed := r.accessKey.Administrator
+// authorize returns nil if the sender may perform an operation that requires the given permission on m's resource.
+func (i *identity) authorize(required permission, m *message, store publicPrefixStore) error {
+	if required == permitDownload {
+		return i.authorizeRead(m.name, store)
+	}
+	if i.accessKey == nil {
+		return i.anonymousRefusal
+	}
+	isAllowed := i.accessKey.Administrator
 	switch required {
-	case permitAdministrator:
+	case permitAdministrator, permitDownload:
 	case permitAnyKey:
 		isAllowed = true
 	case permitBucket:
-		isAllowed = hasBucketGrant(r.accessKey, r.name.Bucket)
+		isAllowed = hasBucketGrant(i.accessKey, m.name.Bucket)
 	case permitList:
-		isAllowed = hasKeyGrant(r.accessKey, object.Name{Bucket: r.name.Bucket, Key: r.getParameter("prefix")}, false)
+		isAllowed = hasKeyGrant(i.accessKey, object.Name{Bucket: m.name.Bucket, Key: m.query.getParameter("prefix")}, false)
 	case permitRead, permitWrite:
-		isAllowed = hasKeyGrant(r.accessKey, r.name, required == permitWrite)
+		isAllowed = hasKeyGrant(i.accessKey, m.name, required == permitWrite)
 	}
 	if !isAllowed {
 		return errAccessDenied
 	}
 	return nil
+}
+
+// authorizeRead returns nil if a grant or a public prefix covers name.
+func (i *identity) authorizeRead(name object.Name, store publicPrefixStore) error {
+	if i.accessKey != nil && hasKeyGrant(i.accessKey, name, false) {
+		return nil
+	}
+	if isPublic, err := store.IsPublic(name); isPublic || err != nil {
+		return err
+	}
+	if i.accessKey == nil {
+		return i.anonymousRefusal
+	}
+	return errAccessDenied
 }
 
 func hasBucketGrant(accessKey *clustermap.AccessKey, bucket string) bool {

@@ -16,6 +16,12 @@ import (
 
 var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
 
+// bucketHandler serves the operations on buckets and their settings.
+type bucketHandler struct {
+	store  bucketStore
+	region string
+}
+
 type createBucketDocument struct {
 	XMLName xml.Name `xml:"CreateBucketConfiguration"`
 	// LocationConstraint is ignored, because a cluster is one region.
@@ -31,11 +37,11 @@ func validateBucketName(name string) error {
 	return nil
 }
 
-func (r *request) createBucket() error {
+func (h bucketHandler) createBucket(r *request) error {
 	if err := validateBucketName(r.name.Bucket); err != nil {
 		return err
 	}
-	text, err := r.readDocument(true)
+	text, err := readDocument(r, true)
 	var configuration createBucketDocument
 	if err == nil && len(text) > 0 {
 		err = decodeDocument(text, &configuration)
@@ -43,67 +49,77 @@ func (r *request) createBucket() error {
 	if err = cmp.Or(err, rejectUnknownElements(configuration.Unknown)); err != nil {
 		return err
 	}
-	if r.accessKey.Administrator {
+	if r.identity.accessKey.Administrator {
 		r.response.addHeader("Location", "/"+r.name.Bucket)
-		return r.server.store.CreateBucket(r.getCaller(), r.name.Bucket)
+		return h.store.CreateBucket(r.getCaller(), r.name.Bucket)
 	}
 	// rclone creates its bucket before every upload, and accepts only this refusal.
-	if _, err = r.server.store.GetBucket(r.name.Bucket); errors.Is(err, object.ErrNoSuchBucket) {
+	if _, err = h.store.GetBucket(r.name.Bucket); errors.Is(err, object.ErrNoSuchBucket) {
 		return errAccessDenied
 	}
 	return cmp.Or[error](err, object.ErrBucketExists)
 }
 
-func (r *request) deleteBucket() error {
+func (h bucketHandler) deleteBucket(r *request) error {
 	r.response.status = 204
-	return r.server.store.DeleteBucket(r.getCaller(), r.name.Bucket)
+	return h.store.DeleteBucket(r.getCaller(), r.name.Bucket)
 }
 
-func (r *request) headBucket() error {
-	r.response.addHeader("x-amz-bucket-region", r.server.options.Region)
-	_, err := r.server.store.GetBucket(r.name.Bucket)
+func (h bucketHandler) headBucket(r *request) error {
+	r.response.addHeader("x-amz-bucket-region", h.region)
+	_, err := h.store.GetBucket(r.name.Bucket)
 	return err
 }
 
-func (r *request) getBucketLocation() error {
-	if _, err := r.server.store.GetBucket(r.name.Bucket); err != nil {
+func (h bucketHandler) getBucketLocation(r *request) error {
+	if _, err := h.store.GetBucket(r.name.Bucket); err != nil {
 		return err
 	}
 	body := r.response.startDocument("LocationConstraint")
-	if region := r.server.options.Region; region != "us-east-1" {
+	if region := h.region; region != "us-east-1" {
 		body.text = append(body.text, region...)
 	}
 	body.closeElement("LocationConstraint")
 	return nil
 }
 
-func (r *request) getBucketVersioning() error {
+func (h bucketHandler) getBucketVersioning(r *request) error {
 	r.response.startDocument("VersioningConfiguration").closeElement("VersioningConfiguration")
-	_, err := r.server.store.GetBucket(r.name.Bucket)
+	_, err := h.store.GetBucket(r.name.Bucket)
+	return err
+}
+
+// getBucketACL grants nothing to other users: READ on a bucket means listing, which is never public.
+func (h bucketHandler) getBucketACL(r *request) error {
+	r.response.addACL(false)
+	_, err := h.store.GetBucket(r.name.Bucket)
 	return err
 }
 
 // newProbe returns an operation that reports the absence of a configuration that no bucket can have.
-func newProbe(name, selector, code string) operation {
+func (h bucketHandler) newProbe(name, selector, code string) operation {
 	absence := newError(404, code, "The bucket has no %s configuration.", selector)
-	return operation{name: name, method: "GET", scope: scopeBucket, selector: selector, permission: permitBucket, serve: func(r *request) error {
-		_, err := r.server.store.GetBucket(r.name.Bucket)
+	return newOperation(name, "GET", scopeBucket, selector, nil, 0, permitBucket, func(r *request) error {
+		_, err := h.store.GetBucket(r.name.Bucket)
 		return cmp.Or[error](err, absence)
-	}}
+	})
 }
 
-func (r *request) listBuckets() error {
-	limit, err := r.parseCountParameter("max-buckets", math.MaxInt32, math.MaxInt32)
+func (h bucketHandler) listBuckets(r *request) error {
+	limit, err := r.query.parseCountParameter("max-buckets", math.MaxInt32, math.MaxInt32)
 	if err != nil {
 		return err
 	}
-	buckets, err := r.server.store.ListBuckets()
+	buckets, err := h.store.ListBuckets()
 	if err != nil {
 		return err
 	}
-	prefix, after := r.getParameter("prefix"), r.getParameter("continuation-token")
+	if region := r.query.getParameter("bucket-region"); region != "" && region != h.region {
+		buckets = nil
+	}
+	prefix, after := r.query.getParameter("prefix"), r.query.getParameter("continuation-token")
 	buckets = slices.DeleteFunc(slices.Clone(buckets), func(bucket clustermap.Bucket) bool {
-		return !hasBucketGrant(r.accessKey, bucket.Name) || !strings.HasPrefix(bucket.Name, prefix) || bucket.Name <= after
+		return !hasBucketGrant(r.identity.accessKey, bucket.Name) || !strings.HasPrefix(bucket.Name, prefix) || bucket.Name <= after
 	})
 	slices.SortFunc(buckets, func(left, right clustermap.Bucket) int { return strings.Compare(left.Name, right.Name) })
 	body := r.response.startDocument("ListAllMyBucketsResult")
@@ -118,6 +134,7 @@ func (r *request) listBuckets() error {
 		body.openElement("Bucket")
 		body.addText("Name", bucket.Name)
 		body.addTime("CreationDate", bucket.CreatedAt)
+		body.addText("BucketRegion", h.region)
 		body.closeElement("Bucket")
 	}
 	body.closeElement("Buckets")

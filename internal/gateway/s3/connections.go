@@ -18,6 +18,7 @@ const pollInterval = 20 * time.Millisecond
 // trackedConnection lets Shutdown find the connections that have no request.
 type trackedConnection struct {
 	net.Conn
+	peer   peer
 	active atomic.Bool
 }
 
@@ -72,7 +73,7 @@ func (s *Server) serveConnection(connection net.Conn) {
 	if s.options.TLS != nil {
 		connection = tls.Server(connection, s.options.TLS)
 	}
-	tracked := &trackedConnection{Conn: connection}
+	tracked := &trackedConnection{Conn: connection, peer: describePeer(connection, s.options.TLS != nil)}
 	// This bounds the TLS handshake's writes. A failure here recurs in the first transfer.
 	_ = tracked.SetDeadline(time.Now().Add(s.options.HeaderTimeout))
 	s.open.mutex.Lock()

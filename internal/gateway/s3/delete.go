@@ -9,6 +9,14 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+// deleteHandler serves DeleteObject and DeleteObjects.
+type deleteHandler struct {
+	store   deleteStore
+	runtime sched.Runtime
+	// concurrency is the count of keys that one request deletes at a time.
+	concurrency int
+}
+
 type deleteDocument struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
@@ -23,15 +31,15 @@ type deleteEntry struct {
 	Unknown   []unknownElement `xml:",any"`
 }
 
-func (r *request) deleteObject() error {
+func (h deleteHandler) deleteObject(r *request) error {
 	write := r.getWrite()
 	r.response.status = 204
-	return r.server.store.DeleteObject(&write)
+	return h.store.DeleteObject(&write)
 }
 
-func (r *request) deleteObjects() error {
+func (h deleteHandler) deleteObjects(r *request) error {
 	var input deleteDocument
-	if err := r.decodeBody(true, &input); err != nil {
+	if err := decodeBody(r, true, &input); err != nil {
 		return err
 	}
 	if err := rejectUnknownElements(input.Unknown); err != nil {
@@ -40,7 +48,7 @@ func (r *request) deleteObjects() error {
 	if len(input.Objects) == 0 || len(input.Objects) > maxPageSize {
 		return newDocumentError("Delete lists %d objects; it must list from 1 to %d.", len(input.Objects), maxPageSize)
 	}
-	results, err := r.deleteEntries(input.Objects)
+	results, err := h.deleteEntries(r, input.Objects)
 	if err != nil {
 		return err
 	}
@@ -66,36 +74,39 @@ func (r *request) deleteObjects() error {
 
 // deleteEntries returns each entry's refusal, or nil. If any outcome is unknown the
 // whole request fails, because SDKs retry a 503 with its request ID but never retry an entry.
-func (r *request) deleteEntries(entries []deleteEntry) ([]*apiError, error) {
-	if _, err := r.server.store.GetBucket(r.name.Bucket); err != nil {
+func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiError, error) {
+	if _, err := h.store.GetBucket(r.name.Bucket); err != nil {
 		return nil, err
 	}
-	if err := r.reserveMemory(int64(min(len(entries), r.server.options.DeleteConcurrency)) * deletionBytes); err != nil {
+	if err := r.memory.grow(int64(min(len(entries), h.concurrency)) * deletionBytes); err != nil {
 		return nil, err
 	}
 	caller := r.getCaller()
 	results := make([]*apiError, len(entries))
 	var failed atomic.Bool
-	return results, sched.RunParallel(r.server.loops, len(entries), r.server.options.DeleteConcurrency, func(index int) error {
+	return results, sched.RunParallel(h.runtime, len(entries), h.concurrency, func(index int) error {
 		if failed.Load() {
 			return nil
 		}
-		if err := r.deleteEntry(caller, &entries[index]); err != nil {
-			if results[index] = convertError(err); results[index] == errUnavailable {
-				failed.Store(true)
-				return err
-			}
+		err := h.deleteEntry(r, caller, &entries[index])
+		if err != nil {
+			results[index] = convertError(err)
+		}
+		logDeletion(r, &entries[index], results[index])
+		if results[index] == errUnavailable {
+			failed.Store(true)
+			return err
 		}
 		return nil
 	})
 }
 
-func (r *request) deleteEntry(caller object.Caller, entry *deleteEntry) error {
+func (h deleteHandler) deleteEntry(r *request, caller object.Caller, entry *deleteEntry) error {
 	write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entry.Key}}
 	if err := cmp.Or(validateKey(entry.Key), checkVersionID(entry.VersionID), rejectUnknownElements(entry.Unknown)); err != nil {
 		return err
 	}
-	if !hasKeyGrant(r.accessKey, write.Name, true) {
+	if !hasKeyGrant(r.identity.accessKey, write.Name, true) {
 		return errAccessDenied
 	}
 	if entry.ETag != nil {
@@ -104,5 +115,5 @@ func (r *request) deleteEntry(caller object.Caller, entry *deleteEntry) error {
 		}
 		write.Conditions.IfMatch = string(normalizeTagList([]byte(*entry.ETag), false))
 	}
-	return r.server.store.DeleteObject(&write)
+	return h.store.DeleteObject(&write)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
+	"io"
 	"strconv"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 const (
 	xmlDeclaration   = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
+	ownerElements    = "<ID>tenure</ID><DisplayName>tenure</DisplayName>"
 	maxDocumentDepth = 8
 	// maxElementCount admits a CompleteMultipartUpload with 10,000 parts and all of their checksums.
 	maxElementCount = 100_000
@@ -79,6 +81,14 @@ func (d *document) addChecksum(value object.Checksum, partCount uint16) {
 	}
 }
 
+// addChecksumWithType is addChecksum for the checksum of a whole object.
+func (d *document) addChecksumWithType(value object.Checksum, partCount uint16) {
+	if value.Algorithm != "" {
+		d.addChecksum(value, partCount)
+		d.addText("ChecksumType", getChecksumType(value))
+	}
+}
+
 func (d *document) addError(failure *apiError) {
 	d.addText("Code", failure.code)
 	d.addText("Message", failure.message)
@@ -87,7 +97,7 @@ func (d *document) addError(failure *apiError) {
 // addOwner names the only account.
 func (d *document) addOwner(name string) {
 	d.openElement(name)
-	d.text = append(d.text, "<ID>tenure</ID><DisplayName>tenure</DisplayName>"...)
+	d.text = append(d.text, ownerElements...)
 	d.closeElement(name)
 }
 
@@ -134,4 +144,36 @@ func (b *boundedTokenReader) Token() (xml.Token, error) {
 		return nil, fmt.Errorf("it exceeds %d levels or %d elements", maxDocumentDepth, maxElementCount)
 	}
 	return token, err
+}
+
+// readDocument returns the verified XML body.
+func readDocument(r *request, hasChecksum bool) ([]byte, error) {
+	body, err := openPayload(r, hasChecksum)
+	if err != nil {
+		return nil, err
+	}
+	size := body.size
+	if size < 0 {
+		size = maxDocumentBytes
+	}
+	var text []byte
+	if size <= maxDocumentBytes {
+		if err := r.memory.grow(size * documentExpansionFactor); err != nil {
+			return nil, err
+		}
+		text, err = io.ReadAll(io.LimitReader(body, maxDocumentBytes+1))
+	}
+	if size > maxDocumentBytes || len(text) > maxDocumentBytes {
+		return nil, newError(400, "MaxMessageLengthExceeded", "The XML body exceeds %d bytes.", maxDocumentBytes)
+	}
+	return text, err
+}
+
+// decodeBody unmarshals the verified XML body into target.
+func decodeBody(r *request, hasChecksum bool, target any) error {
+	text, err := readDocument(r, hasChecksum)
+	if err != nil {
+		return err
+	}
+	return decodeDocument(text, target)
 }

@@ -3,9 +3,9 @@ package s3
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
-	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/object"
 )
 
@@ -14,8 +14,10 @@ type apiError struct {
 	status  int
 	code    string
 	message string
-	// detailName and detailValue are an optional extra element of the error document.
-	detailName, detailValue string
+	// details are further elements of the error document.
+	details []object.Header
+	// header is added to the response, unless its name is empty.
+	header object.Header
 }
 
 func (e *apiError) Error() string { return e.code + ": " + e.message }
@@ -43,7 +45,12 @@ func newHeaderError(name string) *apiError {
 }
 
 func (e apiError) addDetail(name, value string) *apiError {
-	e.detailName, e.detailValue = name, value
+	e.details = append(slices.Clip(e.details), object.Header{Name: name, Value: value})
+	return &e
+}
+
+func (e apiError) setHeader(name, value string) *apiError {
+	e.header = object.Header{Name: name, Value: value}
 	return &e
 }
 
@@ -55,7 +62,6 @@ var (
 	errRequestTimeout    = newError(400, "RequestTimeout", "The request was not received within the timeout.")
 	errIncompleteBody    = newError(400, "IncompleteBody", "The body's length differs from its declared length.")
 	errInvalidURI        = newError(400, "InvalidURI", "The request target is not a percent-encoded absolute path and query.")
-	errInvalidRange      = newError(416, "InvalidRange", "The requested range is not satisfiable.")
 	errNoSuchKey         = newError(404, "NoSuchKey", "The specified key does not exist.")
 	errTooLarge          = newError(400, "EntityTooLarge", "The size exceeds 5 GiB for one request, or 5 TiB for an object.")
 	errPrecondition      = newError(412, "PreconditionFailed", "At least one of the pre-conditions you specified did not hold.")
@@ -86,9 +92,6 @@ var storeErrors = []struct {
 	{object.ErrInvalidRange, newArgumentError("x-amz-copy-source-range is outside the source object.")},
 	{object.ErrChecksumMismatch, newError(400, "BadDigest", "The object's checksum or size differs from the expected value.")},
 	{object.ErrInsufficientStorage, newError(507, "InsufficientStorage", "The cluster has no free space. Delete objects or add servers.")},
-	{controllerrpc.ErrInvalidRequest, newRequestError("The bucket name exceeds %d bytes, or the rules' IDs and prefixes together exceed %d.",
-		controllerrpc.MaxNameBytes, controllerrpc.MaxSettingBytes)},
-	{controllerrpc.ErrLimitReached, newRequestError("The cluster has reached its limit of rules and grants.")},
 }
 
 // convertError returns the response for err. An error that is not a definite
@@ -96,6 +99,9 @@ var storeErrors = []struct {
 func convertError(err error) *apiError {
 	if response, ok := errors.AsType[*apiError](err); ok {
 		return response
+	}
+	if refusal, ok := errors.AsType[*object.SettingsError](err); ok {
+		return newRequestError("The cluster refused the change: %s.", refusal.Reason)
 	}
 	for _, entry := range storeErrors {
 		if errors.Is(err, entry.cause) {

@@ -22,6 +22,11 @@ const (
 	fieldContentLength
 	fieldTransferEncoding
 	fieldAuthorization
+	fieldOrigin
+	fieldForwarded
+	fieldForwardedFor
+	fieldForwardedProtocol
+	fieldTransitionMinimumSize
 	fieldDate
 	fieldAmzDate
 	fieldPayloadHash
@@ -86,6 +91,11 @@ var fieldNames = [fieldCount]string{
 	fieldContentLength:         "content-length",
 	fieldTransferEncoding:      "transfer-encoding",
 	fieldAuthorization:         "authorization",
+	fieldOrigin:                "origin",
+	fieldForwarded:             "forwarded",
+	fieldForwardedFor:          "x-forwarded-for",
+	fieldForwardedProtocol:     "x-forwarded-proto",
+	fieldTransitionMinimumSize: "x-amz-transition-default-minimum-object-size",
 	fieldDate:                  "date",
 	fieldAmzDate:               "x-amz-date",
 	fieldPayloadHash:           "x-amz-content-sha256",
@@ -165,14 +175,24 @@ func isIgnorable(name, value []byte) bool {
 	switch string(name) {
 	case "x-amz-sdk-checksum-algorithm", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-security-token",
 		"x-amz-request-payer", "x-amz-optional-object-attributes", "x-amz-object-ownership", "x-amz-tagging-directive",
-		"x-amz-bypass-governance-retention", "x-amz-transition-default-minimum-object-size", "x-amz-object-annotation-directive":
+		"x-amz-bypass-governance-retention", "x-amz-object-annotation-directive":
 		return true
 	case "x-amz-acl":
 		return len(value) == 0 || string(value) == "private" || string(value) == "bucket-owner-full-control"
 	case "x-amz-bucket-object-lock-enabled":
 		return bytes.EqualFold(value, []byte("false"))
+	case "x-amz-bucket-namespace":
+		return string(value) == "global"
 	case "x-amz-tagging":
 		return len(value) == 0
 	}
 	return false
+}
+
+// cutPrefixFold is bytes.CutPrefix for the tokens of HTTP, which have no case.
+func cutPrefixFold(text []byte, prefix string) (remainder []byte, found bool) {
+	if len(text) < len(prefix) || !bytes.EqualFold(text[:len(prefix)], []byte(prefix)) {
+		return text, false
+	}
+	return text[len(prefix):], true
 }

@@ -77,6 +77,10 @@ func (m *memoryStore) FindAccessKey(id string) (key *clustermap.AccessKey, err e
 	return key, nil
 }
 
+func (*memoryStore) IsPublic(name object.Name) (bool, error) {
+	return name.Bucket == "bucket" && strings.HasPrefix(name.Key, "public/"), nil
+}
+
 func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, error) {
 	if err := m.recordWrite("put", &input.Write); err != nil {
 		return object.WriteResult{}, err
@@ -190,7 +194,7 @@ func startFixture(t testing.TB, edits ...func(*Options)) *fixture {
 		_ = listener.Close()
 		require.NoError(t, <-served)
 		require.Zero(t, f.server.requestCount.Load())
-		require.Zero(t, f.server.bufferedBytes.Load())
+		require.Zero(t, f.server.memory.usedBytes.Load())
 	})
 	return f
 }

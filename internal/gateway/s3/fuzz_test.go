@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/xml"
 	"io"
@@ -29,7 +30,7 @@ func (noDeadlines) SetWriteDeadline(time.Time) error { return nil }
 const fuzzTimestamp = "20270101T000000Z"
 
 func newFuzzRequest(method, target, body string) *request {
-	r := NewServer(newMemoryStore(), &eventloop.Pool{System: sched.NewSystem()}, getTestOptions(), slog.New(slog.DiscardHandler)).acquireRequest(noDeadlines{})
+	r := NewServer(newMemoryStore(), &eventloop.Pool{System: sched.NewSystem()}, getTestOptions(), slog.New(slog.DiscardHandler)).acquireRequest(noDeadlines{}, &peer{isLocal: true})
 	r.method, r.target, r.body, r.contentLength = []byte(method), []byte(target), strings.NewReader(body), int64(len(body))
 	r.presentFields = 1 << fieldContentLength
 	r.startedAt, _ = time.Parse(sigv4.TimeFormat, fuzzTimestamp)
@@ -41,12 +42,13 @@ func FuzzAuthentication(f *testing.F) {
 	const credential = "ROOT/20270101/r/s3/aws4_request"
 	f.Add("/bucket/a%20b?b=1&a", "Host: h\r\nX-Amz-Date: "+fuzzTimestamp+"\r\nAuthorization: AWS4-HMAC-SHA256 Credential="+
 		credential+", SignedHeaders=host;x-amz-date, Signature="+strings.Repeat("0", 64)+"\r\n")
-	f.Add("/bucket?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Expires=9&X-Amz-SignedHeaders=host&X-Amz-Signature=0&X-Amz-Date="+
+	f.Add("/", "Authorization: Basic Uk9PVDph\r\n")
+	f.Add("http://h/bucket?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Expires=9&X-Amz-SignedHeaders=host&X-Amz-Signature=0&X-Amz-Date="+
 		fuzzTimestamp+"&X-Amz-Credential="+credential, "Host: bucket.s3.test\r\n")
 	f.Fuzz(func(t *testing.T, target, headers string) {
 		r := newFuzzRequest("GET", target, "")
-		if r.parseHeaderBlock([]byte(headers)) == nil && r.parseTarget() == nil {
-			require.Error(t, r.authenticate())
+		if r.parseHeaderBlock([]byte(headers)) == nil && r.route() == nil {
+			require.Error(t, cmp.Or(r.server.authenticator.authenticate(r), r.identity.authorize(permitAnyKey, &r.message, r.server.authenticator.store)))
 		}
 	})
 }
@@ -64,13 +66,13 @@ func FuzzOperations(f *testing.F) {
 	f.Add("GET", "/bucket?list-type=2&encoding-type=url&continuation-token=YQ&max-keys=5", "", "")
 	f.Fuzz(func(t *testing.T, method, target, headers, body string) {
 		r := newFuzzRequest(method, target, body)
-		if r.parseHeaderBlock([]byte(headers)) != nil || r.parseTarget() != nil {
+		if r.parseHeaderBlock([]byte(headers)) != nil || r.route() != nil {
 			return
 		}
-		r.accessKey, r.signer = &r.server.rootKey, chunkSigner{key: sigv4.NewKey("", "", "")}
-		err := r.selectOperation()
+		r.identity = identity{accessKey: &r.server.authenticator.rootKey, signer: chunkSigner{key: sigv4.NewKey("", "", "")}}
+		err := r.operation.checkMessage(&r.message)
 		if err == nil {
-			err = operations[r.operation].serve(r)
+			err = r.operation.serve(r)
 		}
 		r.finishResponse(err)
 		require.NotEqual(t, 503, r.response.status, "%v", err)
@@ -110,10 +112,10 @@ func FuzzRange(f *testing.F) {
 		selected, err := parseRange(header, int64(size))
 		switch {
 		case err != nil:
-			require.Same(t, errInvalidRange, err)
+			require.Equal(t, 416, convertError(err).status)
 		case selected.isPartial:
 			require.True(t, selected.offset >= 0 && selected.length > 0 && selected.length <= int64(size)-selected.offset)
-			require.True(t, bytes.HasPrefix(header, []byte("bytes=")))
+			require.True(t, bytes.HasPrefix(bytes.ToLower(header), []byte("bytes=")))
 		default:
 			require.Equal(t, byteRange{length: int64(size)}, selected)
 		}

@@ -7,10 +7,16 @@ import (
 	"strconv"
 
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/controller/controllerrpc"
 )
 
-const maxRuleIDBytes = 255
+const (
+	maxRuleIDBytes = 255
+	// maxLifecycleRuleCount is the limit of S3. The Store's may be lower.
+	maxLifecycleRuleCount = 1000
+	// The values of x-amz-transition-default-minimum-object-size, which has no effect without transitions.
+	defaultTransitionSize  = "all_storage_classes_128K"
+	variableTransitionSize = "varies_by_storage_class"
+)
 
 var errNoLifecycle = newError(404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
 
@@ -66,8 +72,8 @@ func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, e
 }
 
 func (l *lifecycleDocument) convertRules() (rules []clustermap.LifecycleRule, err error) {
-	if len(l.Rules) == 0 || len(l.Rules) > controllerrpc.MaxRuleCount {
-		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), controllerrpc.MaxRuleCount)
+	if len(l.Rules) == 0 || len(l.Rules) > maxLifecycleRuleCount {
+		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), maxLifecycleRuleCount)
 	}
 	for index := range l.Rules {
 		rule, err := l.Rules[index].convertRule(index)
@@ -82,31 +88,45 @@ func (l *lifecycleDocument) convertRules() (rules []clustermap.LifecycleRule, er
 	return rules, nil
 }
 
-func (r *request) putLifecycle() error {
+func (h bucketHandler) putLifecycle(r *request) error {
 	var configuration lifecycleDocument
-	if err := r.decodeBody(true, &configuration); err != nil {
+	if err := decodeBody(r, true, &configuration); err != nil {
 		return err
 	}
 	rules, err := configuration.convertRules()
 	if err != nil {
 		return err
 	}
-	return r.server.store.SetLifecycleRules(r.getCaller(), r.name.Bucket, rules)
+	transitionSize := cmp.Or(string(r.fields[fieldTransitionMinimumSize]), defaultTransitionSize)
+	if transitionSize != defaultTransitionSize && transitionSize != variableTransitionSize {
+		return newArgumentError("%s must be %s or %s.", fieldNames[fieldTransitionMinimumSize], defaultTransitionSize, variableTransitionSize)
+	}
+	for index := range rules {
+		rules[index].HasVariableTransitionSize = transitionSize == variableTransitionSize
+	}
+	r.response.addHeader(fieldNames[fieldTransitionMinimumSize], transitionSize)
+	return h.store.SetLifecycleRules(r.getCaller(), r.name.Bucket, rules)
 }
 
-func (r *request) deleteLifecycle() error {
+func (h bucketHandler) deleteLifecycle(r *request) error {
 	r.response.status = 204
-	return r.server.store.SetLifecycleRules(r.getCaller(), r.name.Bucket, nil)
+	return h.store.SetLifecycleRules(r.getCaller(), r.name.Bucket, nil)
 }
 
-func (r *request) getLifecycle() error {
-	bucket, err := r.server.store.GetBucket(r.name.Bucket)
+func (h bucketHandler) getLifecycle(r *request) error {
+	bucket, err := h.store.GetBucket(r.name.Bucket)
 	if err != nil {
 		return err
 	}
 	if len(bucket.LifecycleRules) == 0 {
 		return errNoLifecycle
 	}
+	// Terraform's AWS provider waits until it reads the value that it wrote.
+	transitionSize := defaultTransitionSize
+	if bucket.LifecycleRules[0].HasVariableTransitionSize {
+		transitionSize = variableTransitionSize
+	}
+	r.response.addHeader(fieldNames[fieldTransitionMinimumSize], transitionSize)
 	body := r.response.startDocument("LifecycleConfiguration")
 	addDays := func(parent, name string, days int32) {
 		if days > 0 {

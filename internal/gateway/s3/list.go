@@ -2,12 +2,16 @@ package s3
 
 import (
 	"encoding/base64"
+	"strings"
 
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/object"
 )
 
 const storageClass = "STANDARD"
+
+// listHandler serves the listings of a bucket's objects and uploads.
+type listHandler struct{ store listStore }
 
 // listing is one page of a bucket listing, and the document that presents it.
 type listing struct {
@@ -19,23 +23,23 @@ type listing struct {
 }
 
 // startListing fetches the page after input's markers, and writes the elements that all listings share.
-func (r *request) startListing(root, limitParameter string, input object.ListInput) (page *listing, err error) {
-	input.Bucket, input.Prefix, input.Delimiter = r.name.Bucket, r.getParameter("prefix"), r.getParameter("delimiter")
-	if input.Limit, err = r.parseCountParameter(limitParameter, maxPageSize, maxPageSize); err != nil {
+func (h listHandler) startListing(r *request, root, limitParameter string, input object.ListInput) (page *listing, err error) {
+	input.Bucket, input.Prefix, input.Delimiter = r.name.Bucket, r.query.getParameter("prefix"), r.query.getParameter("delimiter")
+	if input.Limit, err = r.query.parseCountParameter(limitParameter, maxPageSize, maxPageSize); err != nil {
 		return nil, err
 	}
-	encoding := r.getParameter("encoding-type")
-	if encoding != "" && encoding != "url" {
+	encoding := r.query.getParameter("encoding-type")
+	if encoding != "" && !strings.EqualFold(encoding, "url") {
 		return nil, newArgumentError(`encoding-type must be "url", not %.100q.`, encoding)
 	}
-	if err := r.reserveMemory(int64(input.Limit) * listEntryBytes); err != nil {
+	if err := r.memory.grow(int64(input.Limit) * listEntryBytes); err != nil {
 		return nil, err
 	}
 	page = &listing{input: input, isEncoded: encoding != ""}
 	if input.Limit == 0 {
-		_, err = r.server.store.GetBucket(input.Bucket)
+		_, err = h.store.GetBucket(input.Bucket)
 	} else {
-		page.entries, page.isTruncated, err = r.server.store.ListEntries(&input)
+		page.entries, page.isTruncated, err = h.store.ListEntries(&input)
 	}
 	if err != nil {
 		return nil, err
@@ -52,7 +56,7 @@ func (r *request) startListing(root, limitParameter string, input object.ListInp
 	if input.Delimiter != "" {
 		page.addKey("Delimiter", input.Delimiter)
 	}
-	page.addOptionalText("EncodingType", encoding)
+	page.addOptionalText("EncodingType", strings.ToLower(encoding))
 	page.addBoolean("IsTruncated", page.isTruncated)
 	return page, nil
 }
@@ -100,9 +104,9 @@ func (l *listing) addObjectDetails(entry *object.ListEntry, hasOwner bool) {
 	}
 }
 
-func (r *request) listObjectsV1() error {
+func (h listHandler) listObjectsV1(r *request) error {
 	const root = "ListBucketResult"
-	page, err := r.startListing(root, "max-keys", object.ListInput{After: r.getParameter("marker")})
+	page, err := h.startListing(r, root, "max-keys", object.ListInput{After: r.query.getParameter("marker")})
 	if err != nil {
 		return err
 	}
@@ -114,12 +118,12 @@ func (r *request) listObjectsV1() error {
 	return nil
 }
 
-func (r *request) listObjectsV2() error {
+func (h listHandler) listObjectsV2(r *request) error {
 	const root = "ListBucketResult"
-	if listType := r.getParameter("list-type"); listType != "2" {
+	if listType := r.query.getParameter("list-type"); listType != "2" {
 		return newArgumentError("list-type must be 2, not %.100q.", listType)
 	}
-	startAfter, token := r.getParameter("start-after"), r.getParameter("continuation-token")
+	startAfter, token := r.query.getParameter("start-after"), r.query.getParameter("continuation-token")
 	input := object.ListInput{After: startAfter}
 	if token != "" {
 		lastKey, err := base64.RawURLEncoding.DecodeString(token)
@@ -128,7 +132,7 @@ func (r *request) listObjectsV2() error {
 		}
 		input.After = string(lastKey)
 	}
-	page, err := r.startListing(root, "max-keys", input)
+	page, err := h.startListing(r, root, "max-keys", input)
 	if err != nil {
 		return err
 	}
@@ -140,20 +144,20 @@ func (r *request) listObjectsV2() error {
 	if page.isTruncated {
 		page.addText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.getLastEntry().Key)))
 	}
-	hasOwner := r.getParameter("fetch-owner") == "true"
+	hasOwner := strings.EqualFold(r.query.getParameter("fetch-owner"), "true")
 	page.finishListing(root, "Contents", func(entry *object.ListEntry) { page.addObjectDetails(entry, hasOwner) })
 	return nil
 }
 
 // listVersions presents each object as the only version, "null", of its key.
-func (r *request) listVersions() error {
+func (h listHandler) listVersions(r *request) error {
 	const root = "ListVersionsResult"
-	page, err := r.startListing(root, "max-keys", object.ListInput{After: r.getParameter("key-marker")})
+	page, err := h.startListing(r, root, "max-keys", object.ListInput{After: r.query.getParameter("key-marker")})
 	if err != nil {
 		return err
 	}
 	page.addKey("KeyMarker", page.input.After)
-	page.addText("VersionIdMarker", r.getParameter("version-id-marker"))
+	page.addText("VersionIdMarker", r.query.getParameter("version-id-marker"))
 	if page.isTruncated {
 		page.addKey("NextKeyMarker", page.getLastEntry().Key)
 		page.addText("NextVersionIdMarker", "null")
@@ -166,13 +170,13 @@ func (r *request) listVersions() error {
 	return nil
 }
 
-func (r *request) listUploads() error {
+func (h listHandler) listUploads(r *request) error {
 	const root = "ListMultipartUploadsResult"
-	input := object.ListInput{Uploads: true, After: r.getParameter("key-marker")}
+	input := object.ListInput{Uploads: true, After: r.query.getParameter("key-marker")}
 	if input.After != "" {
-		input.AfterUploadID = r.getParameter("upload-id-marker")
+		input.AfterUploadID = r.query.getParameter("upload-id-marker")
 	}
-	page, err := r.startListing(root, "max-uploads", input)
+	page, err := h.startListing(r, root, "max-uploads", input)
 	if err != nil {
 		return err
 	}

@@ -17,11 +17,11 @@ func isValidHeader(name, value []byte) bool {
 }
 
 // collectStoredHeaders returns the content headers and user metadata, sorted by lower-case name.
-func (r *request) collectStoredHeaders() ([]object.Header, error) {
+func collectStoredHeaders(m *message) ([]object.Header, error) {
 	var headers []object.Header
 	totalBytes, userBytes := 0, 0
 	for id := fieldCacheControl; id <= fieldExpires; id++ {
-		value := r.fields[id]
+		value := m.fields[id]
 		if id == fieldContentEncoding && len(value) > 0 {
 			value = removeChunkedEncoding(value)
 		}
@@ -30,8 +30,8 @@ func (r *request) collectStoredHeaders() ([]object.Header, error) {
 			totalBytes += len(value)
 		}
 	}
-	slices.SortStableFunc(r.userMetadata, func(left, right pair) int { return bytes.Compare(left.Name, right.Name) })
-	for _, item := range r.userMetadata {
+	slices.SortStableFunc(m.userMetadata, func(left, right pair) int { return bytes.Compare(left.Name, right.Name) })
+	for _, item := range m.userMetadata {
 		if last := len(headers) - 1; last >= 0 && headers[last].Name == string(item.Name) {
 			headers[last].Value += "," + string(item.Value)
 		} else {
@@ -55,11 +55,14 @@ func removeChunkedEncoding(value []byte) []byte {
 }
 
 // addStoredHeaders adds an object's headers, with the overrides in the response-* parameters.
-func (r *request) addStoredHeaders(headers []object.Header) error {
-	for _, parameter := range r.parameters {
+func addStoredHeaders(r *request, headers []object.Header) error {
+	for _, parameter := range r.query {
 		name, isOverride := bytes.CutPrefix(parameter.Name, []byte("response-"))
-		if !isOverride {
+		if !isOverride || !slices.Contains(readParameters, string(parameter.Name)) {
 			continue
+		}
+		if r.identity.accessKey == nil {
+			return newRequestError("An anonymous request cannot override response headers.")
 		}
 		if !isValidHeader(name, parameter.Value) {
 			return newArgumentError("The parameter %s is not a valid header value.", parameter.Name)
@@ -79,8 +82,8 @@ func (r *request) addStoredHeaders(headers []object.Header) error {
 }
 
 // parseChecksumAlgorithm returns the value of x-amz-checksum-algorithm, which may be empty.
-func (r *request) parseChecksumAlgorithm() (string, error) {
-	algorithm := strings.ToUpper(string(r.fields[fieldChecksumAlgorithm]))
+func parseChecksumAlgorithm(m *message) (string, error) {
+	algorithm := strings.ToUpper(string(m.fields[fieldChecksumAlgorithm]))
 	if algorithm != "" && findChecksumKind(algorithm) == nil {
 		return "", newHeaderError(fieldNames[fieldChecksumAlgorithm])
 	}

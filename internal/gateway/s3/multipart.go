@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/xml"
+	"errors"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -19,8 +21,11 @@ const (
 	conditionSeparator = "."
 )
 
+// uploadHandler serves the operations on one multipart upload.
+type uploadHandler struct{ store uploadStore }
+
 type completeDocument struct {
-	XMLName xml.Name        `xml:"CompleteMultipartUpload"`
+	XMLName xml.Name
 	Parts   []completedPart `xml:"Part"`
 }
 
@@ -31,8 +36,8 @@ type completedPart struct {
 }
 
 // parseUploadID never returns an empty ID.
-func (r *request) parseUploadID() (string, error) {
-	id, _, _ := strings.Cut(r.getParameter("uploadId"), conditionSeparator)
+func parseUploadID(m *message) (string, error) {
+	id, _, _ := strings.Cut(m.query.getParameter("uploadId"), conditionSeparator)
 	if id == "" || len(id) > maxUploadIDBytes {
 		return "", object.ErrNoSuchUpload
 	}
@@ -40,8 +45,8 @@ func (r *request) parseUploadID() (string, error) {
 }
 
 // applyUploadConditions applies the conditions of CreateMultipartUpload, which format 1 kept in a suffix of the upload ID.
-func (r *request) applyUploadConditions(conditions *object.Conditions) error {
-	_, suffix, hasConditions := strings.Cut(r.getParameter("uploadId"), conditionSeparator)
+func applyUploadConditions(m *message, conditions *object.Conditions) error {
+	_, suffix, hasConditions := strings.Cut(m.query.getParameter("uploadId"), conditionSeparator)
 	if !hasConditions {
 		return nil
 	}
@@ -58,8 +63,8 @@ func (r *request) applyUploadConditions(conditions *object.Conditions) error {
 	return nil
 }
 
-func (r *request) parsePartNumber() (int32, error) {
-	text, _ := r.findParameter("partNumber")
+func parsePartNumber(m *message) (int32, error) {
+	text, _ := m.query.findParameter("partNumber")
 	number, _ := parseDecimal(text)
 	if number < 1 || number > object.MaxPartNumber {
 		return 0, newArgumentError("partNumber must be from 1 to %d, not %.100q.", object.MaxPartNumber, text)
@@ -67,16 +72,16 @@ func (r *request) parsePartNumber() (int32, error) {
 	return int32(number), nil
 }
 
-func (r *request) createUpload() error {
-	headers, err := r.collectStoredHeaders()
+func (h uploadHandler) createUpload(r *request) error {
+	headers, err := collectStoredHeaders(&r.message)
 	if err != nil {
 		return err
 	}
-	requested, err := r.parseUploadChecksum()
+	requested, err := parseUploadChecksum(&r.message)
 	if err != nil {
 		return err
 	}
-	uploadID, err := r.server.store.CreateUpload(new(r.getWrite()), object.Attributes{Headers: headers, Checksum: requested})
+	uploadID, err := h.store.CreateUpload(new(r.getWrite()), object.Attributes{Headers: headers, Checksum: requested})
 	if err != nil {
 		return err
 	}
@@ -92,13 +97,13 @@ func (r *request) createUpload() error {
 	return nil
 }
 
-func (r *request) parseUploadChecksum() (object.Checksum, error) {
-	algorithm, err := r.parseChecksumAlgorithm()
+func parseUploadChecksum(m *message) (object.Checksum, error) {
+	algorithm, err := parseChecksumAlgorithm(m)
 	if err != nil {
 		return object.Checksum{}, err
 	}
 	supportsComposite := algorithm != "" && algorithm != checksum.CRC64NVME
-	switch checksumType := string(r.fields[fieldChecksumType]); {
+	switch checksumType := strings.ToUpper(string(m.fields[fieldChecksumType])); {
 	case checksumType == "", checksumType == "COMPOSITE" && supportsComposite:
 		return object.Checksum{Algorithm: algorithm, Composite: supportsComposite}, nil
 	case checksumType == "FULL_OBJECT" && checksum.SupportsFullObject(algorithm):
@@ -108,111 +113,128 @@ func (r *request) parseUploadChecksum() (object.Checksum, error) {
 	}
 }
 
-func (r *request) parsePartName() (part object.PartName, err error) {
-	if part.PartNumber, err = r.parsePartNumber(); err == nil {
-		part.UploadID, err = r.parseUploadID()
+func parsePartName(m *message) (part object.PartName, err error) {
+	if part.PartNumber, err = parsePartNumber(m); err == nil {
+		part.UploadID, err = parseUploadID(m)
 	}
 	return part, err
 }
 
-func (r *request) uploadPart() error {
-	part, err := r.parsePartName()
+func (h uploadHandler) uploadPart(r *request) error {
+	part, err := parsePartName(&r.message)
 	if err != nil {
 		return err
 	}
-	return r.storeBody(func(body object.Body, size int64) (object.WriteResult, error) {
-		return r.server.store.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: size})
+	// Only the owner may refuse a part for an absent upload or bucket, since it may hold the request's outcome (R15).
+	var algorithm string
+	if upload, _, _, err := h.store.ListParts(r.name, part.UploadID, 0, 0); err == nil {
+		algorithm = upload.Attributes.Checksum.Algorithm
+	} else if !errors.Is(err, object.ErrNoSuchUpload) && !errors.Is(err, object.ErrNoSuchBucket) {
+		return err
+	}
+	return storeBody(r, algorithm, func(body object.Body, size int64) (object.WriteResult, error) {
+		return h.store.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: size})
 	})
 }
 
-func (r *request) copyPart() error {
-	part, err := r.parsePartName()
+func (h uploadHandler) copyPart(r *request) error {
+	part, err := parsePartName(&r.message)
 	if err != nil {
 		return err
 	}
-	source, err := r.parseCopySource()
+	source, err := parseCopySource(r)
 	if err == nil {
-		err = r.reserveMemory(maxReadBufferBytes)
+		err = r.memory.grow(maxReadBufferBytes)
 	}
 	if err != nil {
 		return err
 	}
-	result, err := r.server.store.UploadPartCopy(&object.PartCopyInput{Write: r.getWrite(), PartName: part, Source: *source})
+	result, err := h.store.UploadPartCopy(&object.PartCopyInput{Write: r.getWrite(), PartName: part, Source: *source})
 	if err == nil {
-		r.addCopyResult("CopyPartResult", result)
+		r.response.addCopyResult("CopyPartResult", result)
 	}
 	return err
 }
 
-func (r *request) abortUpload() error {
-	uploadID, err := r.parseUploadID()
+func (h uploadHandler) abortUpload(r *request) error {
+	uploadID, err := parseUploadID(&r.message)
 	if err != nil {
 		return err
 	}
 	write := r.getWrite()
 	r.response.status = 204
-	return r.server.store.AbortUpload(&write, uploadID)
+	return h.store.AbortUpload(&write, uploadID)
 }
 
-func (r *request) completeUpload() (err error) {
+func (h uploadHandler) completeUpload(r *request) (err error) {
 	input := object.CompleteInput{Write: r.getWrite()}
-	if input.UploadID, err = r.parseUploadID(); err != nil {
+	if input.UploadID, err = parseUploadID(&r.message); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.applyUploadConditions(&input.Conditions), r.parseExpectedObject(&input)); err != nil {
+	if err := cmp.Or(applyUploadConditions(&r.message, &input.Conditions), parseExpectedObject(&r.message, &input)); err != nil {
 		return err
 	}
 	var listed completeDocument
-	if err := r.decodeBody(false, &listed); err != nil {
+	if err := decodeBody(r, false, &listed); err != nil {
 		return err
 	}
-	if input.Parts, err = r.convertParts(listed.Parts); err != nil {
+	// The second name is that of the type in the API model, which some clients send.
+	if root := listed.XMLName.Local; root != "CompleteMultipartUpload" && root != "CompletedMultipartUpload" {
+		return newDocumentError("The root element must be CompleteMultipartUpload, not %.100q.", root)
+	}
+	if input.Parts, err = convertParts(&r.message, listed.Parts); err != nil {
 		return err
 	}
-	result, err := r.server.store.CompleteUpload(&input)
+	result, err := h.store.CompleteUpload(&input)
 	if err != nil {
 		return err
 	}
 	body := r.response.startDocument("CompleteMultipartUploadResult")
-	body.addText("Location", string(sigv4.AppendEncodedPath(nil, r.path)))
+	body.addText("Location", formatLocation(r))
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)
-	body.addETag(result.ETag)
-	if result.Checksum.Algorithm != "" {
-		body.addChecksum(result.Checksum, result.ETag.Suffix)
-		body.addText("ChecksumType", getChecksumType(result.Checksum))
-	}
+	r.response.addResultETag(result.ETag)
+	body.addChecksumWithType(result.Checksum, result.ETag.Suffix)
 	body.closeElement("CompleteMultipartUploadResult")
 	return nil
 }
 
+// formatLocation returns the absolute URL under which the client addressed the object.
+func formatLocation(r *request) string {
+	location := url.URL{Scheme: "http", Host: string(r.fields[fieldHost]), Path: string(r.path), RawPath: string(sigv4.AppendEncodedPath(nil, r.path))}
+	if r.peer.usesTLS || bytes.EqualFold(r.fields[fieldForwardedProtocol], []byte("https")) {
+		location.Scheme = "https"
+	}
+	return location.String()
+}
+
 // parseExpectedObject reads the size and the checksum that the client expects of the completed object.
-func (r *request) parseExpectedObject(input *object.CompleteInput) error {
-	if r.hasField(fieldObjectSize) {
+func parseExpectedObject(m *message, input *object.CompleteInput) error {
+	if m.hasField(fieldObjectSize) {
 		var ok bool
-		if input.ExpectedSize, ok = parseDecimal(r.fields[fieldObjectSize]); !ok {
+		if input.ExpectedSize, ok = parseDecimal(m.fields[fieldObjectSize]); !ok {
 			return newArgumentError("x-amz-mp-object-size must be a non-negative integer.")
 		}
 	}
-	kind, err := r.findChecksumHeader()
+	kind, err := findChecksumHeader(m)
 	if kind == nil {
 		return err
 	}
-	text, _, hasPartCount := bytes.Cut(r.fields[kind.field], []byte("-"))
-	input.ExpectedChecksum, err = r.parseChecksum(kind, text)
-	input.ExpectedChecksum.Composite = hasPartCount || string(r.fields[fieldChecksumType]) == "COMPOSITE"
+	text, _, hasPartCount := bytes.Cut(m.fields[kind.field], []byte("-"))
+	input.ExpectedChecksum, err = parseChecksum(m, kind, text)
+	input.ExpectedChecksum.Composite = hasPartCount || bytes.EqualFold(m.fields[fieldChecksumType], []byte("COMPOSITE"))
 	return err
 }
 
-func (r *request) parseChecksum(kind *checksumKind, text []byte) (object.Checksum, error) {
-	value := r.decodeBase64(text, kind.size)
+func parseChecksum(m *message, kind *checksumKind, text []byte) (object.Checksum, error) {
+	value := m.decodeBase64(text, kind.size)
 	if value == nil {
 		return object.Checksum{}, newChecksumFormatError(kind)
 	}
 	return object.Checksum{Algorithm: kind.algorithm, Value: slices.Clone(value)}, nil
 }
 
-func (r *request) convertParts(listed []completedPart) (parts []object.CompletedPart, err error) {
+func convertParts(m *message, listed []completedPart) (parts []object.CompletedPart, err error) {
 	if len(listed) == 0 {
 		return nil, newRequestError("CompleteMultipartUpload must list at least one part.")
 	}
@@ -234,7 +256,7 @@ func (r *request) convertParts(listed []completedPart) (parts []object.Completed
 			if kind == nil {
 				return nil, rejectUnknownElements([]unknownElement{element})
 			}
-			if parts[index].Checksum, err = r.parseChecksum(kind, []byte(element.Text)); err != nil {
+			if parts[index].Checksum, err = parseChecksum(m, kind, []byte(element.Text)); err != nil {
 				return nil, err
 			}
 		}
@@ -242,20 +264,20 @@ func (r *request) convertParts(listed []completedPart) (parts []object.Completed
 	return parts, nil
 }
 
-func (r *request) listParts() error {
-	uploadID, err := r.parseUploadID()
+func (h uploadHandler) listParts(r *request) error {
+	uploadID, err := parseUploadID(&r.message)
 	if err != nil {
 		return err
 	}
-	limit, err := r.parseCountParameter("max-parts", maxPageSize, maxPageSize)
+	limit, err := r.query.parseCountParameter("max-parts", maxPageSize, maxPageSize)
 	if err != nil {
 		return err
 	}
-	marker, err := r.parseCountParameter("part-number-marker", 0, object.MaxPartNumber)
+	marker, err := r.query.parseCountParameter("part-number-marker", 0, object.MaxPartNumber)
 	if err != nil {
 		return err
 	}
-	upload, parts, isTruncated, err := r.server.store.ListParts(r.name, uploadID, int32(marker), max(limit, 1))
+	upload, parts, isTruncated, err := h.store.ListParts(r.name, uploadID, int32(marker), max(limit, 1))
 	if err != nil {
 		return err
 	}
@@ -265,7 +287,7 @@ func (r *request) listParts() error {
 	body := r.response.startDocument("ListPartsResult")
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)
-	body.addText("UploadId", r.getParameter("uploadId"))
+	body.addText("UploadId", r.query.getParameter("uploadId"))
 	body.addOwner("Initiator")
 	body.addOwner("Owner")
 	body.addText("StorageClass", storageClass)

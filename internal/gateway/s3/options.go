@@ -3,6 +3,8 @@ package s3
 import (
 	"crypto/tls"
 	"time"
+
+	"tenure/internal/gateway/accesslog"
 )
 
 // Fixed limits. docs/s3.md lists them.
@@ -25,7 +27,7 @@ type Options struct {
 	// RootAccessKeyID and RootSecretKey are an administrator's credential. It is disabled if either is empty.
 	RootAccessKeyID string
 	RootSecretKey   string
-	// ClusterSecret is the input of sigv4.DeriveSecret for the keys that the Store finds.
+	// ClusterSecret is the input of accesskey.ResolveSecret for the keys that the Store finds.
 	ClusterSecret []byte
 	// Domain enables virtual-host style: the host "<bucket>.<Domain>" names a bucket.
 	Domain string
@@ -33,6 +35,10 @@ type Options struct {
 	Region string
 	// TLS, if set, makes the server speak HTTPS.
 	TLS *tls.Config
+	// ProxyTerminatesTLS states that clients on other machines connect through an HTTPS proxy, so that they may use Basic authentication.
+	ProxyTerminatesTLS bool
+	// AccessLog, if set, receives a line for each request.
+	AccessLog *accesslog.Log
 
 	// MaxConnections is the count of open connections above which a new one gets 503 and is closed.
 	MaxConnections int
@@ -54,7 +60,7 @@ type Options struct {
 	// StallTimeout bounds how far the client's side of a body transfer may fall behind MinBytesPerSecond.
 	StallTimeout      time.Duration
 	MinBytesPerSecond int
-	// RequestTimeout bounds a request's transfers. Collection relies on it to find abandoned data.
+	// RequestTimeout bounds the time from a request's arrival to the end of its transfers.
 	RequestTimeout time.Duration
 }
 

@@ -8,8 +8,8 @@ import (
 
 // selectPart returns the range that the partNumber parameter names. Parts are numbered
 // by their position in the completed object. An object that is not multipart is one part.
-func (r *request) selectPart(version *object.Object) (byteRange, error) {
-	number, err := r.parsePartNumber()
+func selectPart(r *request, version *object.Object) (byteRange, error) {
+	number, err := parsePartNumber(&r.message)
 	partCount := max(len(version.Parts), 1)
 	switch {
 	case err != nil:

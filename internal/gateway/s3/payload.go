@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"crypto/md5"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"hash"
 	"io"
 	"os"
-	"slices"
 
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/object"
@@ -72,7 +70,7 @@ func (w *wireReader) Read(data []byte) (int, error) {
 
 // openPayload selects the decoder and the digests. If hasChecksum is false, the
 // x-amz-checksum headers describe something other than the body.
-func (r *request) openPayload(hasChecksum bool) (*payload, error) {
+func openPayload(r *request, hasChecksum bool) (*payload, error) {
 	p := &r.payload
 	p.payloadState = payloadState{source: (*wireReader)(r), size: r.contentLength}
 	if p.md5Hash == nil {
@@ -80,7 +78,7 @@ func (r *request) openPayload(hasChecksum bool) (*payload, error) {
 	}
 	p.md5Hash.Reset()
 	p.sha256Hash.Reset()
-	if err := r.selectPayloadFormat(); err != nil {
+	if err := p.selectFormat(&r.message, &r.identity.signer); err != nil {
 		return nil, err
 	}
 	// Without this check, aws-chunked framing under a format that declares none would be stored as content.
@@ -93,36 +91,39 @@ func (r *request) openPayload(hasChecksum bool) (*payload, error) {
 		}
 	}
 	if hasChecksum || r.hasField(fieldTrailer) {
-		return p, r.selectPayloadChecksum()
+		return p, p.selectChecksum(&r.message)
 	}
 	return p, nil
 }
 
-func (r *request) selectPayloadFormat() (err error) {
-	p := &r.payload
+// selectFormat uses seed, which has no key unless the request is signed, to verify signed chunks.
+func (p *payload) selectFormat(m *message, seed *chunkSigner) (err error) {
 	var signer *chunkSigner
-	switch format := r.fields[fieldPayloadHash]; string(format) {
+	switch format := m.fields[fieldPayloadHash]; string(format) {
 	case "", sigv4.UnsignedPayload:
 		return nil
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
 		p.hasTrailer = true
 	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD":
-		signer = &r.signer
+		signer = seed
 	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
-		signer, p.hasTrailer = &r.signer, true
+		signer, p.hasTrailer = seed, true
 	default:
 		if bytes.HasPrefix(format, []byte("STREAMING-")) {
 			return newHeaderError(fieldNames[fieldPayloadHash])
 		}
-		start := len(r.arena)
-		if r.arena, err = hex.AppendDecode(r.arena, format); err != nil || len(format) != 2*sha256.Size {
+		start := len(m.arena)
+		if m.arena, err = hex.AppendDecode(m.arena, format); err != nil || len(format) != 2*sha256.Size {
 			return newArgumentError("x-amz-content-sha256 must be a hexadecimal SHA-256, UNSIGNED-PAYLOAD or a streaming format.")
 		}
-		p.expectedSHA256 = r.arena[start:]
+		p.expectedSHA256 = m.arena[start:]
 		return nil
 	}
+	if signer != nil && signer.key == nil {
+		return newRequestError("Signed chunks need a request with a signature.")
+	}
 	var ok bool
-	if p.size, ok = parseDecimal(r.fields[fieldDecodedLength]); !ok {
+	if p.size, ok = parseDecimal(m.fields[fieldDecodedLength]); !ok {
 		return errMissingLength
 	}
 	p.chunks.reset(p.source, signer, p.sha256Hash, p.hasTrailer)
@@ -130,17 +131,16 @@ func (r *request) selectPayloadFormat() (err error) {
 	return nil
 }
 
-func (r *request) selectPayloadChecksum() (err error) {
-	p := &r.payload
-	if p.checksumKind, err = r.findChecksumHeader(); err != nil {
+func (p *payload) selectChecksum(m *message) (err error) {
+	if p.checksumKind, err = findChecksumHeader(m); err != nil {
 		return err
 	}
-	if r.hasField(fieldTrailer) {
+	if m.hasField(fieldTrailer) {
 		if p.checksumKind != nil || !p.hasTrailer {
 			return newRequestError("x-amz-trailer needs a payload format with a trailer, and no x-amz-checksum header.")
 		}
 		for index, kind := range checksumKinds {
-			if bytes.EqualFold(r.fields[fieldTrailer], []byte(fieldNames[kind.field])) {
+			if bytes.EqualFold(m.fields[fieldTrailer], []byte(fieldNames[kind.field])) {
 				p.checksumKind = &checksumKinds[index]
 			}
 		}
@@ -150,22 +150,28 @@ func (r *request) selectPayloadChecksum() (err error) {
 		p.chunks.trailerName = fieldNames[p.checksumKind.field]
 	} else if p.checksumKind == nil {
 		return nil
-	} else if p.expectedChecksum = r.decodeBase64(r.fields[p.checksumKind.field], p.checksumKind.size); p.expectedChecksum == nil {
+	} else if p.expectedChecksum = m.decodeBase64(m.fields[p.checksumKind.field], p.checksumKind.size); p.expectedChecksum == nil {
 		return newChecksumFormatError(p.checksumKind)
 	}
+	p.startChecksum(p.checksumKind)
+	return nil
+}
+
+// startChecksum makes p compute a checksum of its content. It must precede the first Read.
+func (p *payload) startChecksum(kind *checksumKind) {
+	p.checksumKind = kind
 	cached := &p.checksumHashes[p.checksumKind.field-fieldChecksumCRC32]
 	if *cached == nil {
 		*cached, _ = checksum.New(p.checksumKind.algorithm)
 	}
 	p.checksumHash = *cached
 	p.checksumHash.Reset()
-	return nil
 }
 
 // findChecksumHeader returns the kind of the request's only checksum header, or nil.
-func (r *request) findChecksumHeader() (found *checksumKind, err error) {
+func findChecksumHeader(m *message) (found *checksumKind, err error) {
 	for index := range checksumKinds {
-		if kind := &checksumKinds[index]; r.hasField(kind.field) {
+		if kind := &checksumKinds[index]; m.hasField(kind.field) {
 			if found != nil {
 				return nil, newRequestError("The request has more than one x-amz-checksum header.")
 			}
@@ -177,16 +183,6 @@ func (r *request) findChecksumHeader() (found *checksumKind, err error) {
 
 func newChecksumFormatError(kind *checksumKind) error {
 	return newRequestError("The %s checksum is not the base64 encoding of %d bytes.", kind.algorithm, kind.size)
-}
-
-// decodeBase64 returns nil unless text encodes exactly size bytes.
-func (r *request) decodeBase64(text []byte, size int) []byte {
-	decoded, err := base64.StdEncoding.AppendDecode(r.arena, text)
-	if err != nil || len(decoded)-len(r.arena) != size {
-		return nil
-	}
-	r.arena = decoded
-	return decoded[len(decoded)-size:]
 }
 
 // Read withholds the last bytes of the body unless the whole body is valid.
@@ -246,10 +242,10 @@ func (p *payload) verifyDigests() error {
 		return errPayloadHash
 	}
 	if p.checksumHash != nil {
-		if p.expectedChecksum == nil {
+		if p.hasTrailer && p.chunks.trailerName != "" {
 			p.expectedChecksum = p.chunks.trailerValue
 		}
-		if !bytes.Equal(p.checksumHash.Sum(p.digest[:0]), p.expectedChecksum) {
+		if p.expectedChecksum != nil && !bytes.Equal(p.checksumHash.Sum(p.digest[:0]), p.expectedChecksum) {
 			return newError(400, "BadDigest", "The body's %s differs from the declared checksum.", p.checksumKind.algorithm)
 		}
 	}
@@ -264,39 +260,7 @@ func (p *payload) verifyDigests() error {
 func (p *payload) GetDigests() ([md5.Size]byte, object.Checksum) {
 	var result object.Checksum
 	if p.checksumKind != nil {
-		result = object.Checksum{Algorithm: p.checksumKind.algorithm, Value: slices.Clone(p.expectedChecksum)}
+		result = object.Checksum{Algorithm: p.checksumKind.algorithm, Value: p.checksumHash.Sum(nil)}
 	}
 	return [md5.Size]byte(p.digest[:md5.Size]), result
-}
-
-// readDocument returns the verified XML body.
-func (r *request) readDocument(hasChecksum bool) ([]byte, error) {
-	body, err := r.openPayload(hasChecksum)
-	if err != nil {
-		return nil, err
-	}
-	size := body.size
-	if size < 0 {
-		size = maxDocumentBytes
-	}
-	var text []byte
-	if size <= maxDocumentBytes {
-		if err := r.reserveMemory(size * documentExpansionFactor); err != nil {
-			return nil, err
-		}
-		text, err = io.ReadAll(io.LimitReader(body, maxDocumentBytes+1))
-	}
-	if size > maxDocumentBytes || len(text) > maxDocumentBytes {
-		return nil, newError(400, "MaxMessageLengthExceeded", "The XML body exceeds %d bytes.", maxDocumentBytes)
-	}
-	return text, err
-}
-
-// decodeBody unmarshals the verified XML body into target.
-func (r *request) decodeBody(hasChecksum bool, target any) error {
-	text, err := r.readDocument(hasChecksum)
-	if err != nil {
-		return err
-	}
-	return decodeDocument(text, target)
 }

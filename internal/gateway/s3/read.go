@@ -12,6 +12,8 @@ import (
 // maxReadAttempts bounds the restarts of a read whose version is replaced and reclaimed before it is opened.
 const maxReadAttempts = 8
 
+const rangeUnit = "bytes="
+
 // byteRange is a range of an object. isPartial selects a 206 response.
 type byteRange struct {
 	offset, length int64
@@ -20,20 +22,23 @@ type byteRange struct {
 	partNumber int32
 }
 
+// readHandler serves the operations that read one object.
+type readHandler struct{ store readStore }
+
 // getObject serves GetObject and HeadObject.
-func (r *request) getObject() (err error) {
+func (h readHandler) getObject(r *request) (err error) {
 	for range maxReadAttempts {
-		if err = r.readCurrentVersion(); !errors.Is(err, object.ErrSuperseded) {
+		if err = h.readCurrentVersion(r); !errors.Is(err, object.ErrSuperseded) {
 			break
 		}
 		r.response.reset()
-		r.releaseMemory()
+		r.memory.release()
 	}
 	return err
 }
 
-func (r *request) readCurrentVersion() error {
-	version, err := r.server.store.HeadObject(r.name)
+func (h readHandler) readCurrentVersion(r *request) error {
+	version, err := h.store.HeadObject(r.name)
 	if err != nil {
 		return err
 	}
@@ -49,16 +54,21 @@ func (r *request) readCurrentVersion() error {
 	output.addLastModified(version.ModifiedAt)
 	if !conditions.IsModified(version) {
 		output.status = http.StatusNotModified
+		output.addCacheHeaders(version.Attributes.Headers)
 		return nil
 	}
-	selected, err := r.selectRange(version)
+	selected, err := selectRange(r, version)
 	if err != nil {
 		return err
 	}
-	if err := r.addStoredHeaders(version.Attributes.Headers); err != nil {
+	if err := addStoredHeaders(r, version.Attributes.Headers); err != nil {
 		return err
 	}
 	output.addHeader("Accept-Ranges", "bytes")
+	if !r.identity.isSigned() {
+		// A browser resends Basic credentials by itself, so a stored page must not run scripts with the gateway's origin.
+		output.addHeader("Content-Security-Policy", "sandbox")
+	}
 	if selected.isPartial {
 		output.status = http.StatusPartialContent
 		text := strconv.AppendInt(append(output.values, "bytes "...), selected.offset, 10)
@@ -71,19 +81,19 @@ func (r *request) readCurrentVersion() error {
 	if output.contentLength = selected.length; selected.length == 0 || string(r.method) == http.MethodHead {
 		return nil
 	}
-	if err := r.reserveMemory(min(selected.length, maxReadBufferBytes)); err != nil {
+	if err := r.memory.grow(min(selected.length, maxReadBufferBytes)); err != nil {
 		return err
 	}
-	content, err := r.server.store.OpenObject(r.name, version, selected.offset, selected.length)
+	content, err := h.store.OpenObject(r.name, version, selected.offset, selected.length)
 	if err == nil {
 		output.content = content
 	}
 	return err
 }
 
-func (r *request) selectRange(version *object.Object) (byteRange, error) {
-	if r.hasParameter("partNumber") {
-		return r.selectPart(version)
+func selectRange(r *request, version *object.Object) (byteRange, error) {
+	if r.query.hasParameter("partNumber") {
+		return selectPart(r, version)
 	}
 	if !r.hasField(fieldRange) || (r.hasField(fieldIfRange) && !satisfiesIfRange(r.fields[fieldIfRange], version.ETag)) {
 		return byteRange{length: version.Size}, nil
@@ -93,7 +103,7 @@ func (r *request) selectRange(version *object.Object) (byteRange, error) {
 
 // parseRange selects the whole object if header is malformed or has several ranges, as S3 does.
 func parseRange(header []byte, size int64) (byteRange, error) {
-	specification, hasUnit := bytes.CutPrefix(header, []byte("bytes="))
+	specification, hasUnit := cutPrefixFold(header, rangeUnit)
 	firstText, lastText, hasDash := bytes.Cut(specification, []byte("-"))
 	first, hasFirst := parseDecimal(firstText)
 	last, hasLast := parseDecimal(lastText)
@@ -106,18 +116,36 @@ func parseRange(header []byte, size int64) (byteRange, error) {
 		return byteRange{length: size}, nil
 	}
 	if first >= size {
-		return byteRange{}, errInvalidRange
+		return byteRange{}, newRangeError(header, size)
 	}
 	return byteRange{offset: first, length: min(last, size-1) - first + 1, isPartial: true}, nil
 }
 
 // getObjectTagging reports no tags, which is accurate because a write with tags is refused.
-func (r *request) getObjectTagging() error {
-	if _, err := r.server.store.HeadObject(r.name); err != nil {
+func (h readHandler) getObjectTagging(r *request) error {
+	if _, err := h.store.HeadObject(r.name); err != nil {
 		return err
 	}
 	body := r.response.startDocument("Tagging")
 	body.addText("TagSet", "")
 	body.closeElement("Tagging")
 	return nil
+}
+
+// getObjectACL describes the effect of grants and public prefixes as the closest ACL.
+func (h readHandler) getObjectACL(r *request) error {
+	if _, err := h.store.HeadObject(r.name); err != nil {
+		return err
+	}
+	isPublic, err := h.store.IsPublic(r.name)
+	r.response.addACL(isPublic)
+	return err
+}
+
+// newRangeError reports the object's size, from which the CRT client recognizes an empty object.
+func newRangeError(requested []byte, size int64) error {
+	sizeText := strconv.FormatInt(size, 10)
+	return newError(416, "InvalidRange", "The requested range is not satisfiable.").
+		addDetail("RangeRequested", string(requested)).addDetail("ActualObjectSize", sizeText).
+		setHeader("Content-Range", "bytes */"+sizeText)
 }

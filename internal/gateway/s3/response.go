@@ -27,6 +27,8 @@ type response struct {
 	content io.ReadCloser
 	// contentLength is the length of content, or of the body that a HEAD response omits.
 	contentLength int64
+	// etag is that of the version that the request read or wrote, without quotes, for the access log.
+	etag []byte
 }
 
 type responseHeader struct {
@@ -47,7 +49,40 @@ func (r *response) addAppended(name string, extended []byte) {
 
 func (r *response) addHeader(name, value string) { r.addAppended(name, append(r.values, value...)) }
 
-func (r *response) addETag(tag object.ETag) { r.addAppended("ETag", appendETag(r.values, tag)) }
+func (r *response) addETag(tag object.ETag) {
+	start := len(r.values)
+	r.addAppended("ETag", appendETag(r.values, tag))
+	r.etag = r.values[start+1 : len(r.values)-1]
+}
+
+// addResultETag adds the ETag of a write to the response's document.
+func (r *response) addResultETag(tag object.ETag) {
+	r.document.addETag(tag)
+	r.etag, _ = tag.AppendText(nil)
+}
+
+// addCacheHeaders adds the stored headers that a 304 must repeat (RFC 9110, section 15.4.5).
+func (r *response) addCacheHeaders(stored []object.Header) {
+	for _, header := range stored {
+		if header.Name == fieldNames[fieldCacheControl] || header.Name == fieldNames[fieldExpires] {
+			r.addHeader(header.Name, header.Value)
+		}
+	}
+}
+
+// addACL responds with an ACL that gives the only account full control.
+func (r *response) addACL(isPublic bool) {
+	const grantStart = `<Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type=`
+	body := r.startDocument("AccessControlPolicy")
+	body.addOwner("Owner")
+	body.openElement("AccessControlList")
+	body.text = append(body.text, grantStart+`"CanonicalUser">`+ownerElements+"</Grantee><Permission>FULL_CONTROL</Permission></Grant>"...)
+	if isPublic {
+		body.text = append(body.text, grantStart+`"Group"><URI>http://acs.amazonaws.com/groups/global/AllUsers</URI></Grantee><Permission>READ</Permission></Grant>`...)
+	}
+	body.closeElement("AccessControlList")
+	body.closeElement("AccessControlPolicy")
+}
 
 func (r *response) addLastModified(unixMilliseconds int64) {
 	r.addAppended("Last-Modified", time.UnixMilli(unixMilliseconds).UTC().AppendFormat(r.values, http.TimeFormat))
@@ -98,10 +133,15 @@ func (r *response) setError(failure *apiError, requestID []byte) {
 		r.addHeader("Retry-After", retryAfterSeconds)
 		r.addHeader("x-amz-retry-after", retryAfterMilliseconds)
 	}
+	if failure.header.Name != "" {
+		r.addHeader(failure.header.Name, failure.header.Value)
+	}
 	body := &r.document
 	body.text = append(body.text, xmlDeclaration+"<Error>"...)
 	body.addError(failure)
-	body.addOptionalText(failure.detailName, failure.detailValue)
+	for _, detail := range failure.details {
+		body.addText(detail.Name, detail.Value)
+	}
 	body.openElement("RequestId")
 	body.text = append(body.text, requestID...)
 	body.closeElement("RequestId")

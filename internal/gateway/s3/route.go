@@ -7,9 +7,6 @@ import (
 	"strings"
 )
 
-// operationID is an index into operations.
-type operationID uint8
-
 // scope is the kind of resource that a request names.
 type scope uint8
 
@@ -31,151 +28,64 @@ type operation struct {
 	fields     fieldSet
 	permission permission
 	serve      func(*request) error
+	counters   *operationCounters
 }
 
-var (
-	readParameters = []string{
-		"versionId", "partNumber", "response-cache-control", "response-content-disposition",
-		"response-content-encoding", "response-content-language", "response-content-type", "response-expires",
-	}
-	versionParameters = []string{"versionId"}
-	partParameters    = []string{"partNumber"}
-)
+func (o *operation) isRead() bool { return o.method == "GET" || o.method == "HEAD" }
 
-func getListParameters(extra ...string) []string {
-	return append(extra, "prefix", "delimiter", "encoding-type")
-}
-
-// operations is searched in order, so an entry precedes those that are less specific.
-// Entry 0 collects the statistics of requests that match no operation.
-var operations = [...]operation{
-	{name: "Unknown"},
-	{"UploadPartCopy", "PUT", scopeObject, "uploadId", partParameters, copySourceFields | 1<<fieldCopyRange, permitWrite, (*request).copyPart},
-	{"UploadPart", "PUT", scopeObject, "uploadId", partParameters, 0, permitWrite, (*request).uploadPart},
-	{"CopyObject", "PUT", scopeObject, "", nil, copySourceFields | writeConditionFields, permitWrite, (*request).copyObject},
-	{"PutObject", "PUT", scopeObject, "", nil, writeConditionFields, permitWrite, (*request).putObject},
-	{"ListParts", "GET", scopeObject, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, 0, permitRead, (*request).listParts},
-	{"GetObjectTagging", "GET", scopeObject, "tagging", versionParameters, 0, permitRead, (*request).getObjectTagging},
-	{"GetObjectAttributes", "GET", scopeObject, "attributes", versionParameters, attributeFields, permitRead, (*request).getObjectAttributes},
-	{"GetObject", "GET", scopeObject, "", readParameters, readConditionFields, permitRead, (*request).getObject},
-	{"HeadObject", "HEAD", scopeObject, "", readParameters, readConditionFields, permitRead, (*request).getObject},
-	{"AbortMultipartUpload", "DELETE", scopeObject, "uploadId", nil, 0, permitWrite, (*request).abortUpload},
-	{"DeleteObject", "DELETE", scopeObject, "", versionParameters, 1 << fieldIfMatch, permitWrite, (*request).deleteObject},
-	{"CreateMultipartUpload", "POST", scopeObject, "uploads", nil, writeConditionFields, permitWrite, (*request).createUpload},
-	{"CompleteMultipartUpload", "POST", scopeObject, "uploadId", nil, writeConditionFields | 1<<fieldObjectSize, permitWrite, (*request).completeUpload},
-
-	{"DeleteObjects", "POST", scopeBucket, "delete", nil, 0, permitBucket, (*request).deleteObjects},
-	{"ListObjectsV2", "GET", scopeBucket, "list-type", getListParameters("max-keys", "continuation-token", "start-after", "fetch-owner"), 0, permitList, (*request).listObjectsV2},
-	{"ListObjectVersions", "GET", scopeBucket, "versions", getListParameters("max-keys", "key-marker", "version-id-marker"), 0, permitList, (*request).listVersions},
-	{"ListMultipartUploads", "GET", scopeBucket, "uploads", getListParameters("max-uploads", "key-marker", "upload-id-marker"), 0, permitList, (*request).listUploads},
-	{"GetBucketLocation", "GET", scopeBucket, "location", nil, 0, permitBucket, (*request).getBucketLocation},
-	{"GetBucketVersioning", "GET", scopeBucket, "versioning", nil, 0, permitBucket, (*request).getBucketVersioning},
-	{"GetBucketLifecycleConfiguration", "GET", scopeBucket, "lifecycle", nil, 0, permitBucket, (*request).getLifecycle},
-	newProbe("GetObjectLockConfiguration", "object-lock", "ObjectLockConfigurationNotFoundError"),
-	newProbe("GetBucketPolicy", "policy", "NoSuchBucketPolicy"),
-	newProbe("GetBucketTagging", "tagging", "NoSuchTagSet"),
-	newProbe("GetBucketCors", "cors", "NoSuchCORSConfiguration"),
-	newProbe("GetBucketEncryption", "encryption", "ServerSideEncryptionConfigurationNotFoundError"),
-	newProbe("GetBucketReplication", "replication", "ReplicationConfigurationNotFoundError"),
-	{"ListObjects", "GET", scopeBucket, "", getListParameters("max-keys", "marker"), 0, permitList, (*request).listObjectsV1},
-	{"HeadBucket", "HEAD", scopeBucket, "", nil, 0, permitBucket, (*request).headBucket},
-	{"PutBucketLifecycleConfiguration", "PUT", scopeBucket, "lifecycle", nil, 0, permitAdministrator, (*request).putLifecycle},
-	{"CreateBucket", "PUT", scopeBucket, "", nil, 0, permitBucket, (*request).createBucket},
-	{"DeleteBucketLifecycle", "DELETE", scopeBucket, "lifecycle", nil, 0, permitAdministrator, (*request).deleteLifecycle},
-	{"DeleteBucket", "DELETE", scopeBucket, "", nil, 0, permitAdministrator, (*request).deleteBucket},
-	{"ListBuckets", "GET", scopeService, "", []string{"prefix", "max-buckets", "continuation-token"}, 0, permitAnyKey, (*request).listBuckets},
-}
-
-// prepare performs every check that needs no body: parsing, authentication, routing and authorization.
-func (r *request) prepare() error {
-	if err := r.parseTarget(); err != nil {
-		return err
-	}
-	if err := r.authenticate(); err != nil {
-		return err
-	}
-	return r.selectOperation()
-}
-
-func (r *request) selectOperation() error {
-	if err := r.resolveName(); err != nil {
-		return err
-	}
-	if err := r.convertParametersToHeaders(); err != nil {
-		return err
-	}
-	if r.operation = r.findOperation(); r.operation == 0 {
-		return newUnimplementedError("The method %.20q is not implemented for this resource and query.", r.method)
-	}
-	operation := &operations[r.operation]
-	if err := r.checkParameters(operation); err != nil {
-		return err
-	}
-	if err := r.checkHeaders(operation); err != nil {
-		return err
-	}
-	return r.authorize(operation.permission)
-}
-
-// convertParametersToHeaders applies the x-amz headers that a presigner moved into the query.
-func (r *request) convertParametersToHeaders() error {
-	for _, parameter := range r.parameters {
-		if len(parameter.Name) == 0 || parameter.Name[0]|0x20 != 'x' {
-			continue
-		}
-		name := bytes.ToLower(parameter.Name)
-		switch string(name) {
-		case "x-amz-algorithm", "x-amz-credential", "x-amz-date", "x-amz-expires", "x-amz-signedheaders", "x-amz-signature", "x-amz-content-sha256":
-			continue
-		case fieldNames[fieldChecksumCRC32]:
-			// The JavaScript SDK presigns the checksum of an empty body, whatever is uploaded.
-			if string(parameter.Value) == "AAAAAA==" {
-				continue
-			}
-		}
-		if isAmzHeader(name) || isConditionName(name) {
-			if !isValidHeader(name, parameter.Value) {
-				return newArgumentError("The query parameter %.100q is not a valid header.", name)
-			}
-			r.classifyHeader(name, parameter.Value)
-		}
-	}
-	return nil
-}
-
-func (r *request) findOperation() operationID {
+// findOperation returns operations[0] if no other entry matches m.
+func findOperation(operations []operation, m *message) *operation {
 	requestScope := scopeObject
-	if r.name.Bucket == "" {
+	if m.name.Bucket == "" {
 		requestScope = scopeService
-	} else if r.name.Key == "" {
+	} else if m.name.Key == "" {
 		requestScope = scopeBucket
 	}
 	for index := range operations {
-		operation := &operations[index]
-		if operation.scope == requestScope && operation.method == string(r.method) &&
-			(operation.selector == "" || r.hasParameter(operation.selector)) &&
-			(operation.fields&(1<<fieldCopySource) == 0 || r.hasField(fieldCopySource)) {
-			return operationID(index)
+		candidate := &operations[index]
+		if candidate.scope == requestScope && candidate.method == string(m.method) &&
+			(candidate.selector == "" || m.query.hasParameter(candidate.selector)) &&
+			(!candidate.fields.contains(fieldCopySource) || m.hasField(fieldCopySource)) {
+			return candidate
 		}
 	}
-	return 0
+	return &operations[0]
 }
 
-// checkParameters refuses unknown parameters, because each may be a sub-resource that selects another operation.
-func (r *request) checkParameters(operation *operation) error {
-	for _, parameter := range r.parameters {
-		name := string(parameter.Name)
-		isKnown := name == operation.selector || slices.Contains(operation.parameters, name)
-		if !isKnown && !strings.HasPrefix(name, "x-") && !strings.HasPrefix(name, "X-") {
-			return newUnimplementedError("The query parameter %.100q is not implemented for %s on this resource.", parameter.Name, operation.method)
-		}
-		if name == "versionId" {
-			if err := checkVersionID(string(parameter.Value)); err != nil {
-				return err
-			}
+// checkMessage refuses the parameters and headers that would change the request's meaning, and that o does not implement.
+func (o *operation) checkMessage(m *message) error {
+	if o.serve == nil {
+		return newUnimplementedError("The method %.20q is not implemented for this resource and query.", m.method)
+	}
+	for _, parameter := range m.query {
+		if err := o.checkParameter(parameter); err != nil {
+			return err
 		}
 	}
-	return nil
+	return o.checkHeaders(m)
+}
+
+// reservedParameters holds the parameters of S3 that select an operation or a part of its result.
+var reservedParameters = strings.Fields(`abac accelerate acl analytics annotation attributes bucket-region continuation-token cors delete
+	delimiter encryption intelligent-tiering inventory key-marker lambdaArn legal-hold lifecycle list-type location logging marker
+	metadataAnnotationTable metadataConfiguration metadataInventoryTable metadataJournalTable metadataTable metrics notification object-lock
+	ownershipControls partNumber policy policyStatus prefix publicAccessBlock renameObject replication requestPayment restore retention select
+	session start-after tagging torrent uploadId uploads versionId versioning versions website`)
+
+// checkParameter ignores an unknown parameter of a read, where it can only ask for more output, as
+// MinIO's metadata=true does. One without a value is taken for a sub-resource, which selects another operation.
+func (o *operation) checkParameter(parameter pair) error {
+	name := string(parameter.Name)
+	switch isKnown := name == o.selector || slices.Contains(o.parameters, name); {
+	case isKnown && name == "versionId":
+		return checkVersionID(string(parameter.Value))
+	case isKnown, strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"):
+		return nil
+	case o.isRead() && len(parameter.Value) > 0 &&
+		!slices.Contains(reservedParameters, name) && !isConditionName(bytes.ToLower(parameter.Name)):
+		return nil
+	}
+	return newUnimplementedError("The query parameter %.100q is not implemented for %s on this resource.", parameter.Name, o.method)
 }
 
 func checkVersionID(id string) error {
@@ -185,25 +95,25 @@ func checkVersionID(id string) error {
 	return nil
 }
 
-func (r *request) checkHeaders(operation *operation) error {
-	if r.unsupportedHeader != nil {
-		return newHeaderError(string(r.unsupportedHeader))
+func (o *operation) checkHeaders(m *message) error {
+	if m.unsupportedHeader != nil {
+		return newHeaderError(string(m.unsupportedHeader))
 	}
-	for remaining := r.presentFields & guardedFields; remaining != 0; remaining &= remaining - 1 {
+	for remaining := m.presentFields & guardedFields; remaining != 0; remaining &= remaining - 1 {
 		id := bits.TrailingZeros64(uint64(remaining))
-		if operation.fields&(1<<id) == 0 {
+		if o.fields&(1<<id) == 0 {
 			return newHeaderError(fieldNames[id])
 		}
 		// An empty condition is usually an unset variable. Ignoring it would make the request unconditional.
-		if len(r.fields[id]) == 0 && (operation.permission == permitWrite || field(id) == fieldIfMatch) {
+		if len(m.fields[id]) == 0 && (o.permission == permitWrite || field(id) == fieldIfMatch) {
 			return newArgumentError("The header %s is empty.", fieldNames[id])
 		}
 	}
-	if operation.permission == permitWrite && r.presentFields&writeConditionFields == writeConditionFields {
+	if o.permission == permitWrite && m.presentFields&writeConditionFields == writeConditionFields {
 		return newUnimplementedError("A write cannot have both If-Match and If-None-Match.").addDetail("Header", "If-Match,If-None-Match")
 	}
-	if max(len(r.fields[fieldIdempotencyKey]), len(r.fields[fieldInvocationID])) > maxIdempotencyKeyBytes {
+	if max(len(m.fields[fieldIdempotencyKey]), len(m.fields[fieldInvocationID])) > maxIdempotencyKeyBytes {
 		return newArgumentError("The request ID is longer than %d bytes.", maxIdempotencyKeyBytes)
 	}
-	return normalizeConditions(&r.fields, r.presentFields, operation.permission == permitWrite)
+	return normalizeConditions(&m.fields, m.presentFields, o.permission == permitWrite)
 }

@@ -14,7 +14,7 @@ const (
 )
 
 // statusCodes lists every status that the server sends.
-var statusCodes = [...]int{200, 404, 412, 204, 206, 304, 400, 403, 409, 411, 416, 501, 503}
+var statusCodes = [...]int{200, 404, 412, 204, 206, 304, 400, 401, 403, 409, 411, 416, 501, 503}
 
 // Statistics is a snapshot of a Server's counters.
 type Statistics struct {
@@ -42,7 +42,6 @@ type OperationStatistics struct {
 
 type counters struct {
 	rejectedRequests, receivedBytes, sentBytes atomic.Uint64
-	operations                                 []operationCounters
 }
 
 type operationCounters struct {
@@ -71,9 +70,9 @@ func (s *Server) GetStatistics() Statistics {
 	for index := range latencyBoundCount {
 		statistics.LatencyBounds = append(statistics.LatencyBounds, firstLatencyBound<<index)
 	}
-	for id := range s.counters.operations {
-		source := &s.counters.operations[id]
-		entry := OperationStatistics{Name: operations[id].name, StatusCounts: map[int]uint64{}, LatencySum: time.Duration(source.latencySum.Load())}
+	for index := range s.operations {
+		name, source := s.operations[index].name, s.operations[index].counters
+		entry := OperationStatistics{Name: name, StatusCounts: map[int]uint64{}, LatencySum: time.Duration(source.latencySum.Load())}
 		for index, status := range statusCodes {
 			if count := source.statusCounts[index].Load(); count > 0 {
 				entry.StatusCounts[status] = count

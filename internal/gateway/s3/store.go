@@ -12,28 +12,66 @@ import (
 // Any other error is retryable. Methods may keep the strings and slices that they
 // are given, but not the input structs or a Body.
 type Store interface {
+	accessStore
+	bucketStore
+	readStore
+	writeStore
+	deleteStore
+	listStore
+	uploadStore
+}
+
+type publicPrefixStore interface {
+	// IsPublic reports whether name can be read without credentials. It is false if the bucket does not exist.
+	IsPublic(name object.Name) (bool, error)
+}
+
+type accessStore interface {
+	publicPrefixStore
 	// FindAccessKey returns nil if no key has the given ID.
 	FindAccessKey(id string) (*clustermap.AccessKey, error)
+}
 
+type bucketGetter interface {
+	GetBucket(name string) (*clustermap.Bucket, error)
+}
+
+type bucketStore interface {
+	bucketGetter
 	CreateBucket(caller object.Caller, name string) error
 	DeleteBucket(caller object.Caller, name string) error
-	GetBucket(name string) (*clustermap.Bucket, error)
 	ListBuckets() ([]clustermap.Bucket, error)
 	// SetLifecycleRules replaces the bucket's rules. An empty list removes them.
 	SetLifecycleRules(caller object.Caller, bucket string, rules []clustermap.LifecycleRule) error
+}
 
+type writeStore interface {
 	PutObject(input *object.PutInput) (object.WriteResult, error)
 	CopyObject(input *object.CopyInput) (object.WriteResult, error)
+}
+
+type deleteStore interface {
+	bucketGetter
 	DeleteObject(input *object.Write) error
+}
+
+type readStore interface {
+	publicPrefixStore
 	// HeadObject returns the current version of name.
 	HeadObject(name object.Name) (*object.Object, error)
 	// OpenObject returns length bytes of version from offset. It reads the first
 	// bytes before it returns. If version was replaced and its space reclaimed, it
 	// returns an error that wraps object.ErrSuperseded: call HeadObject again.
 	OpenObject(name object.Name, version *object.Object, offset, length int64) (io.ReadCloser, error)
+}
+
+type listStore interface {
+	bucketGetter
 	// ListEntries returns a page in ascending order of key, then upload ID.
 	ListEntries(input *object.ListInput) (entries []object.ListEntry, truncated bool, err error)
+}
 
+type uploadStore interface {
 	CreateUpload(input *object.Write, attributes object.Attributes) (uploadID string, err error)
 	UploadPart(input *object.PartInput) (object.WriteResult, error)
 	UploadPartCopy(input *object.PartCopyInput) (object.WriteResult, error)

@@ -100,7 +100,7 @@ func TestLargeReadsLeaveMemoryForSmallOnes(t *testing.T) {
 	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = 2 * maxReadBufferBytes })
 	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 32<<20), "x-amz-content-sha256: UNSIGNED-PAYLOAD")
 	f.openConnection().sendText(f.encodeSigned("GET", "/bucket/large", ""))
-	waitUntil(t, func() bool { return f.server.bufferedBytes.Load() > 0 })
+	waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() > 0 })
 	f.sendSigned("GET", "/bucket/large", "").requireStatus(t, 503, "SlowDown")
 	f.sendSigned("GET", "/bucket/large", "", "Range: bytes=0-9").requireStatus(t, 206, "")
 }

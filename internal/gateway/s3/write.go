@@ -13,20 +13,28 @@ import (
 // maxFramedBytes is a Content-Length that no valid body reaches, aws-chunked framing included.
 const maxFramedBytes = object.MaxPutBytes + object.MaxPutBytes/16
 
-func (r *request) putObject() (err error) {
+// writeHandler serves the operations that store one object in one request.
+type writeHandler struct{ store writeStore }
+
+func (h writeHandler) putObject(r *request) (err error) {
 	r.putInput.Write = r.getWrite()
-	if r.putInput.Headers, err = r.collectStoredHeaders(); err != nil {
+	if r.putInput.Headers, err = collectStoredHeaders(&r.message); err != nil {
 		return err
 	}
-	return r.storeBody(func(body object.Body, size int64) (object.WriteResult, error) {
+	algorithm, err := parseChecksumAlgorithm(&r.message)
+	if err != nil {
+		return err
+	}
+	return storeBody(r, algorithm, func(body object.Body, size int64) (object.WriteResult, error) {
 		r.putInput.Body, r.putInput.Size = body, size
-		return r.server.store.PutObject(&r.putInput)
+		return h.store.PutObject(&r.putInput)
 	})
 }
 
 // storeBody passes the request's body to store, which writes it as an object or a part.
-func (r *request) storeBody(store func(body object.Body, size int64) (object.WriteResult, error)) error {
-	body, err := r.openPayload(true)
+// If algorithm is set, the body gets that checksum even if the request declares no value.
+func storeBody(r *request, algorithm string, store func(body object.Body, size int64) (object.WriteResult, error)) error {
+	body, err := openPayload(r, true)
 	switch {
 	case err != nil:
 		return err
@@ -34,6 +42,10 @@ func (r *request) storeBody(store func(body object.Body, size int64) (object.Wri
 		return errMissingLength
 	case body.size > object.MaxPutBytes:
 		return errTooLarge
+	case algorithm != "" && body.checksumKind == nil:
+		body.startChecksum(findChecksumKind(algorithm))
+	case algorithm != "" && body.checksumKind.algorithm != algorithm:
+		return newRequestError("The request has a %s checksum, but its x-amz-checksum-algorithm, or that of its upload, is %s.", body.checksumKind.algorithm, algorithm)
 	}
 	result, err := store(body, body.size)
 	r.server.counters.receivedBytes.Add(uint64(body.readCount))
@@ -48,20 +60,20 @@ func (r *request) storeBody(store func(body object.Body, size int64) (object.Wri
 	return nil
 }
 
-func (r *request) copyObject() (err error) {
-	source, err := r.parseCopySource()
+func (h writeHandler) copyObject(r *request) (err error) {
+	source, err := parseCopySource(r)
 	if err != nil {
 		return err
 	}
 	input := &object.CopyInput{Write: r.getWrite(), Source: *source}
-	if input.ChecksumAlgorithm, err = r.parseChecksumAlgorithm(); err != nil {
+	if input.ChecksumAlgorithm, err = parseChecksumAlgorithm(&r.message); err != nil {
 		return err
 	}
-	switch directive := r.fields[fieldMetadataDirective]; string(directive) {
+	switch directive := r.fields[fieldMetadataDirective]; string(bytes.ToUpper(directive)) {
 	case "", "COPY":
 		input.KeepSourceHeaders = true
 	case "REPLACE":
-		if input.Headers, err = r.collectStoredHeaders(); err != nil {
+		if input.Headers, err = collectStoredHeaders(&r.message); err != nil {
 			return err
 		}
 	default:
@@ -72,28 +84,28 @@ func (r *request) copyObject() (err error) {
 	}
 	// The source's size is unknown here. A copy onto itself reads content only to compute a checksum.
 	if source.Name != r.name || input.ChecksumAlgorithm != "" {
-		if err := r.reserveMemory(maxReadBufferBytes); err != nil {
+		if err := r.memory.grow(maxReadBufferBytes); err != nil {
 			return err
 		}
 	}
-	result, err := r.server.store.CopyObject(input)
+	result, err := h.store.CopyObject(input)
 	if err == nil {
-		r.addCopyResult("CopyObjectResult", result)
+		r.response.addCopyResult("CopyObjectResult", result)
 	}
 	return err
 }
 
 // addCopyResult responds with a document named root.
-func (r *request) addCopyResult(root string, result object.WriteResult) {
-	body := r.response.startDocument(root)
+func (r *response) addCopyResult(root string, result object.WriteResult) {
+	body := r.startDocument(root)
 	body.addTime("LastModified", result.ModifiedAt)
-	body.addETag(result.ETag)
-	body.addChecksum(result.Checksum, result.ETag.Suffix)
+	r.addResultETag(result.ETag)
+	body.addChecksumWithType(result.Checksum, result.ETag.Suffix)
 	body.closeElement(root)
 }
 
 // parseCopySource also checks that the access key may read the source.
-func (r *request) parseCopySource() (*object.CopySource, error) {
+func parseCopySource(r *request) (*object.CopySource, error) {
 	encoded, versionID, _ := strings.Cut(string(r.fields[fieldCopySource]), "?versionId=")
 	if err := checkVersionID(versionID); err != nil {
 		return nil, err
@@ -105,12 +117,12 @@ func (r *request) parseCopySource() (*object.CopySource, error) {
 	if err != nil || source.Bucket == "" || validateKey(source.Key) != nil {
 		return nil, newArgumentError("x-amz-copy-source must be a percent-encoded <bucket>/<key>.")
 	}
-	if !hasKeyGrant(r.accessKey, source.Name, false) {
-		return nil, errAccessDenied
+	if err := r.identity.authorizeRead(source.Name, r.server.authenticator.store); err != nil {
+		return nil, err
 	}
 	source.Conditions = parseReadConditions(&r.fields, fieldCopyIfMatch, r.startedAt)
 	if r.hasField(fieldCopyRange) {
-		specification, hasUnit := bytes.CutPrefix(r.fields[fieldCopyRange], []byte("bytes="))
+		specification, hasUnit := cutPrefixFold(r.fields[fieldCopyRange], rangeUnit)
 		firstText, lastText, _ := bytes.Cut(specification, []byte("-"))
 		first, hasFirst := parseDecimal(firstText)
 		last, hasLast := parseDecimal(lastText)

@@ -32,6 +32,8 @@ type Request struct {
 	Headers []Header
 	// PayloadHash is the value of x-amz-content-sha256.
 	PayloadHash []byte
+	// CollapsesTabs treats a tab in a header's value as a space, as botocore does. The Go SDK keeps tabs.
+	CollapsesTabs bool
 }
 
 // AppendCanonical appends the canonical request, the input of Key.SignRequest.
@@ -45,7 +47,11 @@ func (r *Request) AppendCanonical(text []byte) []byte {
 		} else {
 			text = append(append(append(text, '\n'), header.Name...), ':')
 		}
-		text = appendCollapsed(text, header.Value)
+		value := header.Value
+		if r.CollapsesTabs {
+			value = bytes.ReplaceAll(value, []byte("\t"), []byte(" "))
+		}
+		text = appendCollapsed(text, value)
 	}
 	text = r.AppendSignedHeaders(append(text, '\n', '\n'))
 	return append(append(text, '\n'), r.PayloadHash...)

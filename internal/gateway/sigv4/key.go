@@ -46,9 +46,6 @@ func computeHMAC(key, message []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// GetScope returns the credential scope, "<date>/<region>/s3/aws4_request".
-func (k *Key) GetScope() string { return k.scope }
-
 // SignRequest signs a canonical request. timestamp has the layout TimeFormat.
 func (k *Key) SignRequest(timestamp, canonicalRequest []byte) Signature {
 	return k.signString(Algorithm, timestamp, nil, sha256.Sum256(canonicalRequest))
@@ -66,7 +63,7 @@ func (k *Key) SignTrailer(timestamp []byte, previous Signature, trailer []byte) 
 	return k.signString(Algorithm+"-TRAILER", timestamp, append(previous[:], '\n'), sha256.Sum256(trailer))
 }
 
-// signString computes the HMAC from the padded keys, because crypto/hmac allocates for each use.
+// signString computes the HMAC from the padded keys, because crypto/hmac allocates for each use. BenchmarkSignString compares the two.
 func (k *Key) signString(algorithm string, timestamp, chain []byte, digest [sha256.Size]byte) (signature Signature) {
 	var storage [448]byte
 	message := append(storage[:0], k.innerPad[:]...)
@@ -87,7 +84,7 @@ type KeyCache struct {
 
 // GetKey returns the signing key for date and region. identity must determine
 // the result of getSecret, which is called only on a cache miss.
-func (c *KeyCache) GetKey(identity, date, region []byte, getSecret func() string) *Key {
+func (c *KeyCache) GetKey(identity, date, region []byte, getSecret func() (string, error)) (*Key, error) {
 	var storage [192]byte
 	name := append(append(storage[:0], date...), '/')
 	name = append(append(append(name, region...), '/'), identity...)
@@ -95,14 +92,18 @@ func (c *KeyCache) GetKey(identity, date, region []byte, getSecret func() string
 	key := c.keys[string(name)]
 	c.mutex.RUnlock()
 	if key != nil {
-		return key
+		return key, nil
 	}
-	key = NewKey(getSecret(), string(date), string(region))
+	secret, err := getSecret()
+	if err != nil {
+		return nil, err
+	}
+	key = NewKey(secret, string(date), string(region))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.keys == nil || len(c.keys) >= maxCachedKeys {
 		c.keys = make(map[string]*Key)
 	}
 	c.keys[string(name)] = key
-	return key
+	return key, nil
 }

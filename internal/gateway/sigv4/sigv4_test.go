@@ -27,7 +27,7 @@ func TestAuthorizationMatchesReferenceExample(t *testing.T) {
 	var cache KeyCache
 	text, timestamp := make([]byte, 0, 1024), []byte(exampleTimestamp)
 	allocationCount := testing.AllocsPerRun(10, func() {
-		key := cache.GetKey([]byte("ID"), timestamp[:8], []byte("us-east-1"), func() string { return exampleSecret })
+		key, _ := cache.GetKey([]byte("ID"), timestamp[:8], []byte("us-east-1"), func() (string, error) { return exampleSecret, nil })
 		text = request.AppendAuthorization(text[:0], "ID", key, timestamp)
 	})
 	require.Zero(t, allocationCount)
@@ -55,4 +55,21 @@ func TestDeriveSecretSeparatesIDFromSalt(t *testing.T) {
 	require.Len(t, secret, 40)
 	require.NotEqual(t, secret, DeriveSecret([]byte("cluster"), "a", []byte("bc")))
 	require.NotEqual(t, secret, DeriveSecret([]byte("other"), "ab", []byte("c")))
+}
+
+func BenchmarkSignString(b *testing.B) {
+	key, timestamp := NewKey(exampleSecret, "20130524", "us-east-1"), []byte(exampleTimestamp)
+	b.Run("padded keys", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			key.signString(Algorithm, timestamp, nil, [sha256.Size]byte{})
+		}
+	})
+	b.Run("crypto/hmac", func(b *testing.B) {
+		b.ReportAllocs()
+		message := []byte(Algorithm + "\n" + exampleTimestamp + "\n" + key.scope + "\n" + EmptyPayloadHash)
+		for b.Loop() {
+			computeHMAC(key.innerPad[:sha256.Size], message)
+		}
+	})
 }

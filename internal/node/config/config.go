@@ -80,6 +80,9 @@ type S3 struct {
 	Domain          string   `toml:"domain" comment:"If set, BUCKET.DOMAIN addresses a bucket (virtual-host style)."`
 	CertificateFile string   `toml:"certificate_file" comment:"If both are set, gateways serve HTTPS."`
 	KeyFile         string   `toml:"key_file"`
+	// The remaining keys are omitted unless they are set.
+	ProxyTerminatesTLS bool   `toml:"proxy_terminates_tls,omitempty" comment:"Clients reach gateways only through an HTTPS proxy, so Basic authentication is accepted over plain HTTP."`
+	AccessLogDirectory string `toml:"access_log_directory,omitempty" comment:"Each gateway logs every request to NAME.jsonl in this directory."`
 }
 
 // Collection holds the settings of space reclamation and expiry.

@@ -1,0 +1,46 @@
+package s3
+
+import (
+	"bytes"
+	"net/http"
+	"time"
+
+	"tenure/internal/gateway/accesslog"
+)
+
+// describeRequest returns the access log's entry for r, whose response is complete. failure is nil for a success.
+func describeRequest(r *request, failure *apiError, duration time.Duration) accesslog.Entry {
+	entry := accesslog.Entry{
+		Time: r.startedAt, Duration: duration, KeyID: r.identity.claimedKeyID, Authentication: r.identity.method,
+		Address: r.peer.address, ForwardedFor: r.fields[fieldForwardedFor],
+		Operation: r.operation.name, Bucket: r.name.Bucket, Key: r.name.Key,
+		IfMatch: r.fields[fieldIfMatch], IfNoneMatch: r.fields[fieldIfNoneMatch],
+		Status: r.response.status, ETag: r.response.etag, ByteCount: r.payload.readCount,
+		RequestID: r.id[:], IdempotencyKey: r.getIdempotencyKey(),
+	}
+	// A client may mistake a presigned URL for the source, and its query is a credential.
+	entry.CopySource, _, _ = bytes.Cut(r.fields[fieldCopySource], []byte("?"))
+	if r.response.content != nil {
+		entry.ByteCount = r.response.contentLength
+	}
+	if failure != nil {
+		entry.Status, entry.ErrorCode = failure.status, failure.code
+	}
+	return entry
+}
+
+// logDeletion logs one key of a DeleteObjects request. It only reads r, so concurrent calls are safe.
+func logDeletion(r *request, deletion *deleteEntry, failure *apiError) {
+	log := r.server.options.AccessLog
+	if log == nil {
+		return
+	}
+	entry := describeRequest(r, failure, time.Since(r.startedAt))
+	if entry.Key, entry.ByteCount = deletion.Key, 0; failure == nil {
+		entry.Status = http.StatusNoContent
+	}
+	if deletion.ETag != nil {
+		entry.IfMatch = []byte(*deletion.ETag)
+	}
+	log.AddLine(entry.AppendLine(nil))
+}

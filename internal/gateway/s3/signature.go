@@ -1,0 +1,192 @@
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/subtle"
+	"slices"
+	"time"
+
+	"tenure/internal/gateway/sigv4"
+)
+
+const maxRegionBytes = 64
+
+var errSignatureV2 = newRequestError(`Signature Version 2 is not supported. Use AWS4-HMAC-SHA256; in boto3, set Config(signature_version="s3v4").`)
+
+// authorization holds the unverified signing parameters of a request.
+type authorization struct {
+	credential, signedHeaders, signature, timestamp, payloadHash []byte
+	// lifetime is positive for a presigned URL.
+	lifetime time.Duration
+}
+
+func newAuthorizationError(format string, arguments ...any) error {
+	return newError(400, "AuthorizationHeaderMalformed", format, arguments...)
+}
+
+// verifySignature reports whether claim's signature is that of m under key. m.signedHeaders must be collected.
+func verifySignature(m *message, claim *authorization, key *sigv4.Key) bool {
+	canonical := sigv4.Request{Method: m.method, Query: buildCanonicalQuery(m), Headers: m.signedHeaders, PayloadHash: claim.payloadHash}
+	start := len(m.arena)
+	m.arena = sigv4.AppendEncodedPath(m.arena, m.path)
+	// Some signers, such as curl, sign the path as transmitted instead of encoding it again.
+	paths := [...][]byte{m.arena[start:], m.rawPath}
+	for _, canonical.CollapsesTabs = range [...]bool{false, true} {
+		for _, canonical.Path = range paths {
+			start = len(m.arena)
+			m.arena = canonical.AppendCanonical(m.arena)
+			signature := key.SignRequest(claim.timestamp, m.arena[start:])
+			if m.arena = m.arena[:start]; subtle.ConstantTimeCompare(signature[:], claim.signature) == 1 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func checkAlgorithm(algorithm []byte) error {
+	switch string(algorithm) {
+	case sigv4.Algorithm:
+		return nil
+	case "AWS":
+		return errSignatureV2
+	}
+	return newUnimplementedError("The only implemented signing algorithm is %s.", sigv4.Algorithm)
+}
+
+func parseAuthorizationHeader(m *message) (claim authorization, err error) {
+	algorithm, components, _ := bytes.Cut(m.fields[fieldAuthorization], []byte(" "))
+	if err := checkAlgorithm(algorithm); err != nil {
+		return claim, err
+	}
+	for component := range bytes.SplitSeq(components, []byte(",")) {
+		switch name, value, _ := bytes.Cut(bytes.TrimSpace(component), []byte("=")); string(name) {
+		case "Credential":
+			claim.credential = value
+		case "SignedHeaders":
+			claim.signedHeaders = value
+		case "Signature":
+			claim.signature = value
+		}
+	}
+	claim.timestamp, claim.payloadHash = m.fields[fieldAmzDate], m.fields[fieldPayloadHash]
+	if claim.timestamp == nil {
+		if date := parseDate(m.fields[fieldDate]); date != 0 {
+			claim.timestamp = time.Unix(date, 0).UTC().AppendFormat(nil, sigv4.TimeFormat)
+		}
+	}
+	if len(claim.payloadHash) == 0 {
+		if m.contentLength != 0 {
+			return claim, newRequestError("A request with a body needs the header x-amz-content-sha256.")
+		}
+		claim.payloadHash = []byte(sigv4.EmptyPayloadHash)
+	}
+	return claim, nil
+}
+
+func parsePresignedQuery(m *message) (claim authorization, err error) {
+	algorithm, _ := m.query.findParameter("X-Amz-Algorithm")
+	if err := checkAlgorithm(algorithm); err != nil {
+		return claim, err
+	}
+	claim.credential, _ = m.query.findParameter("X-Amz-Credential")
+	claim.signedHeaders, _ = m.query.findParameter("X-Amz-SignedHeaders")
+	claim.signature, _ = m.query.findParameter("X-Amz-Signature")
+	claim.timestamp, _ = m.query.findParameter("X-Amz-Date")
+	if claim.payloadHash, _ = m.query.findParameter("X-Amz-Content-Sha256"); claim.payloadHash == nil {
+		claim.payloadHash = []byte(sigv4.UnsignedPayload)
+	} else if string(claim.payloadHash) != sigv4.UnsignedPayload {
+		m.classifyHeader([]byte(fieldNames[fieldPayloadHash]), claim.payloadHash)
+	}
+	expires, _ := m.query.findParameter("X-Amz-Expires")
+	seconds, _ := parseDecimal(expires)
+	if limit := int64(maxPresignedLifetime / time.Second); seconds < 1 || seconds > limit {
+		return claim, newError(400, "AuthorizationQueryParametersError", "X-Amz-Expires must be from 1 to %d seconds.", limit)
+	}
+	claim.lifetime = time.Duration(seconds) * time.Second
+	return claim, nil
+}
+
+func (a *authorization) checkTime(now time.Time) error {
+	signedAt, err := time.Parse(sigv4.TimeFormat, string(a.timestamp))
+	if err != nil {
+		return newError(403, "AccessDenied", "The request needs an x-amz-date of the form YYYYMMDDTHHMMSSZ.")
+	}
+	switch age := now.Sub(signedAt); {
+	case age < -maxClockSkew, a.lifetime == 0 && age > maxClockSkew:
+		return newError(403, "RequestTimeTooSkewed", "The request time %s differs from the server time %s by more than %v.",
+			a.timestamp, now.UTC().Format(sigv4.TimeFormat), maxClockSkew)
+	case a.lifetime > 0 && age > a.lifetime:
+		return newError(403, "AccessDenied", "Request has expired.")
+	}
+	return nil
+}
+
+// parseCredential requires a timestamp that checkTime has accepted.
+func (a *authorization) parseCredential() (id, date, region []byte, err error) {
+	scope, hasSuffix := bytes.CutSuffix(a.credential, []byte(sigv4.ScopeSuffix))
+	id, scope, _ = bytes.Cut(scope, []byte("/"))
+	date, region, _ = bytes.Cut(scope, []byte("/"))
+	if !hasSuffix || len(id) == 0 || len(region) > maxRegionBytes || !bytes.Equal(date, a.timestamp[:8]) {
+		return nil, nil, nil, newAuthorizationError("The credential must be <access key ID>/%s/<region>%s.", a.timestamp[:8], sigv4.ScopeSuffix)
+	}
+	return id, date, region, nil
+}
+
+// collectSignedHeaders selects the listed headers. The host and every x-amz header
+// must be among them; otherwise the holder of a presigned URL could change its operation.
+func collectSignedHeaders(m *message, list []byte) error {
+	var isSigned [maxHeaderCount]bool
+	var previous []byte
+	for name := range bytes.SplitSeq(list, []byte(";")) {
+		if bytes.Compare(previous, name) >= 0 {
+			return newAuthorizationError("SignedHeaders must be a sorted list of distinct names.")
+		}
+		previous = name
+		count := len(m.signedHeaders)
+		for index, header := range m.headers {
+			if bytes.Equal(header.Name, name) {
+				m.signedHeaders, isSigned[index] = append(m.signedHeaders, header), true
+			}
+		}
+		if len(m.signedHeaders) == count {
+			return newError(403, errSignatureMismatch.code, "The signed header %.100q is missing from the request.", name)
+		}
+	}
+	for index, header := range m.headers {
+		if !isSigned[index] && (string(header.Name) == "host" || isAmzHeader(header.Name)) && string(header.Name) != fieldNames[fieldPayloadHash] {
+			return newError(403, "AccessDenied", "The header %.100q is present but not signed.", header.Name)
+		}
+	}
+	return nil
+}
+
+func buildCanonicalQuery(m *message) []byte {
+	if len(m.query) == 0 {
+		return nil
+	}
+	encoded := make([]pair, 0, 16)
+	for _, parameter := range m.query {
+		if string(parameter.Name) != "X-Amz-Signature" {
+			encoded = append(encoded, pair{Name: encodePercents(m, parameter.Name), Value: encodePercents(m, parameter.Value)})
+		}
+	}
+	slices.SortFunc(encoded, func(left, right pair) int {
+		return cmp.Or(bytes.Compare(left.Name, right.Name), bytes.Compare(left.Value, right.Value))
+	})
+	start := len(m.arena)
+	for index, parameter := range encoded {
+		if index > 0 {
+			m.arena = append(m.arena, '&')
+		}
+		m.arena = append(append(append(m.arena, parameter.Name...), '='), parameter.Value...)
+	}
+	return m.arena[start:]
+}
+
+func encodePercents(m *message, text []byte) []byte {
+	start := len(m.arena)
+	m.arena = sigv4.AppendEncoded(m.arena, text)
+	return m.arena[start:]
+}
