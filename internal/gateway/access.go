@@ -14,6 +14,15 @@ func (g *Gateway) FindAccessKey(id string) (key *clustermap.AccessKey, err error
 	return key, err
 }
 
+// ReloadAccessKey is FindAccessKey with a fresh map.
+func (g *Gateway) ReloadAccessKey(id string) (*clustermap.AccessKey, error) {
+	latest, err := g.refreshMap()
+	if err != nil {
+		return nil, err
+	}
+	return latest.FindAccessKey(id), nil
+}
+
 // IsPublic reports whether a public prefix of the latest map covers name.
 func (g *Gateway) IsPublic(name object.Name) (bool, error) {
 	return g.findPermission(func(current *clustermap.Map) bool {

@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// MaxRuleCount limits the rules of each kind in one bucket, and the grants of one access key.
+const MaxRuleCount = 100
+
 // IsExpired reports whether the key has expired at nowMilliseconds, a Unix time.
 func (k *AccessKey) IsExpired(nowMilliseconds int64) bool {
 	return k.ExpiresAt != 0 && nowMilliseconds >= k.ExpiresAt

@@ -14,7 +14,7 @@ const (
 	MaxDrainedNameCount  = 4096
 	MaxVolumeCount       = 100_000
 	MaxOutcomeCount      = 50_000
-	MaxRuleCount         = 100  // Of each kind, in one bucket; also the grants of one access key.
+	MaxRuleCount         = clustermap.MaxRuleCount
 	MaxSettingBytes      = 4096 // The text in the rules of one kind in one bucket, or in the grants of one access key.
 	MaxTotalSettingBytes = 4 << 20
 	MaxNameBytes         = 255

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base64"
-	"iter"
 	"net"
 	"slices"
 	"time"
@@ -121,28 +120,20 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 	if err != nil {
 		return err
 	}
-	key, err := a.findKey(id, errUnknownKey)
-	if err != nil {
-		return err
-	}
-	r.identity.claimedKeyID = key.ID
 	if err := collectSignedHeaders(&r.message, claim.signedHeaders); err != nil {
 		return err
 	}
-	for secret := range listSecrets(key, r.startedAt) {
+	return a.verifyKey(r, id, errUnknownKey, errSignatureMismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error) {
 		// The salt is in the cache identity, so that each secret of an ID has its own entry.
 		start := len(r.arena)
 		r.arena = append(append(append(r.arena, id...), '/'), secret.Salt...)
 		signingKey, err := a.signingKeys.GetKey(r.arena[start:], date, region, func() (string, error) { return a.resolveSecret(key, secret) })
-		if err != nil {
-			return err
+		if err != nil || !verifySignature(&r.message, &claim, signingKey) {
+			return false, err
 		}
-		if verifySignature(&r.message, &claim, signingKey) {
-			r.identity.signer = chunkSigner{key: signingKey, timestamp: claim.timestamp, previous: sigv4.Signature(claim.signature)}
-			return r.identity.acceptKey(key, r.startedAt)
-		}
-	}
-	return errSignatureMismatch
+		r.identity.signer = chunkSigner{key: signingKey, timestamp: claim.timestamp, previous: sigv4.Signature(claim.signature)}
+		return true, nil
+	})
 }
 
 // authenticatePassword verifies Basic credentials (RFC 7617), whose user name is an access key's ID and whose password is its secret.
@@ -158,23 +149,12 @@ func (a *authenticator) authenticatePassword(r *request, encoded []byte) error {
 	if err != nil || !hasColon {
 		return errBasicMismatch
 	}
-	key, err := a.findKey(id, errBasicMismatch)
-	if err != nil {
-		return err
-	}
-	r.identity.claimedKeyID = key.ID
-	// Digests have equal lengths, so the comparison's duration reveals nothing.
-	actual := sha256.Sum256(password)
-	for secret := range listSecrets(key, r.startedAt) {
+	return a.verifyKey(r, id, errBasicMismatch, errBasicMismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error) {
 		text, err := a.resolveSecret(key, secret)
-		if err != nil {
-			return err
-		}
-		if expected := sha256.Sum256([]byte(text)); subtle.ConstantTimeCompare(actual[:], expected[:]) == 1 {
-			return r.identity.acceptKey(key, r.startedAt)
-		}
-	}
-	return errBasicMismatch
+		// Digests have equal lengths, so the comparison's duration reveals nothing.
+		actual, expected := sha256.Sum256(password), sha256.Sum256([]byte(text))
+		return err == nil && subtle.ConstantTimeCompare(actual[:], expected[:]) == 1, err
+	})
 }
 
 // isConfidential reports whether a secret in r's headers was hidden from the network.
@@ -189,28 +169,38 @@ func (a *authenticator) isConfidential(r *request) bool {
 	return r.peer.isLocal && !r.hasField(fieldForwardedFor) && !r.hasField(fieldForwarded)
 }
 
-// findKey returns absence if no key has the given ID.
-func (a *authenticator) findKey(id []byte, absence error) (*clustermap.AccessKey, error) {
-	if len(id) > 0 && string(id) == a.rootKey.ID && a.rootSecret != "" {
-		return &a.rootKey, nil
-	}
-	key, err := a.store.FindAccessKey(string(id))
-	if err == nil && (key == nil || len(a.clusterSecret) == 0) {
-		return nil, absence
-	}
-	return key, err
-}
+// secretVerifier reports whether a request proves that its sender knows one secret of key.
+type secretVerifier func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error)
 
-// listSecrets yields key's current secret, and then its previous one during the overlap of a rotation.
-func listSecrets(key *clustermap.AccessKey, now time.Time) iter.Seq[clustermap.Secret] {
-	return func(yield func(clustermap.Secret) bool) {
-		if !yield(key.GetSecret()) {
-			return
-		}
-		if previous := key.FindPreviousSecret(now.UnixMilli()); previous != nil {
-			yield(*previous)
-		}
+// verifyKey authenticates r as the access key id. It returns absence if no such key exists, and mismatch if verify accepts none of its secrets.
+func (a *authenticator) verifyKey(r *request, id []byte, absence, mismatch error, verify secretVerifier) (err error) {
+	key := &a.rootKey
+	if len(id) == 0 || string(id) != key.ID || a.rootSecret == "" {
+		key, err = a.store.FindAccessKey(string(id))
 	}
+	for isFresh := key == &a.rootKey; err == nil; isFresh = true {
+		if key == nil || key != &a.rootKey && len(a.clusterSecret) == 0 {
+			return absence
+		}
+		r.identity.claimedKeyID = key.ID
+		var isVerified bool
+		if isVerified, err = verify(key, key.GetSecret()); err == nil && !isVerified {
+			if previous := key.FindPreviousSecret(r.startedAt.UnixMilli()); previous != nil {
+				isVerified, err = verify(key, *previous)
+			}
+		}
+		switch {
+		case err != nil:
+			return err
+		case isVerified:
+			return r.identity.acceptKey(key, r.startedAt)
+		case isFresh:
+			return mismatch
+		}
+		// The sender may have the secret of a rotation that this gateway has not yet seen.
+		key, err = a.store.ReloadAccessKey(key.ID)
+	}
+	return err
 }
 
 func (a *authenticator) resolveSecret(key *clustermap.AccessKey, secret clustermap.Secret) (string, error) {

@@ -77,6 +77,10 @@ func (m *memoryStore) FindAccessKey(id string) (key *clustermap.AccessKey, err e
 	return key, nil
 }
 
+func (m *memoryStore) ReloadAccessKey(id string) (*clustermap.AccessKey, error) {
+	return m.FindAccessKey(id)
+}
+
 func (*memoryStore) IsPublic(name object.Name) (bool, error) {
 	return name.Bucket == "bucket" && strings.HasPrefix(name.Key, "public/"), nil
 }

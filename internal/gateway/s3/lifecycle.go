@@ -11,8 +11,6 @@ import (
 
 const (
 	maxRuleIDBytes = 255
-	// maxLifecycleRuleCount is the limit of S3. The Store's may be lower.
-	maxLifecycleRuleCount = 1000
 	// The values of x-amz-transition-default-minimum-object-size, which has no effect without transitions.
 	defaultTransitionSize  = "all_storage_classes_128K"
 	variableTransitionSize = "varies_by_storage_class"
@@ -72,8 +70,8 @@ func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, e
 }
 
 func (l *lifecycleDocument) convertRules() (rules []clustermap.LifecycleRule, err error) {
-	if len(l.Rules) == 0 || len(l.Rules) > maxLifecycleRuleCount {
-		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), maxLifecycleRuleCount)
+	if len(l.Rules) == 0 || len(l.Rules) > clustermap.MaxRuleCount {
+		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), clustermap.MaxRuleCount)
 	}
 	for index := range l.Rules {
 		rule, err := l.Rules[index].convertRule(index)

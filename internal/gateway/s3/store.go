@@ -30,6 +30,8 @@ type accessStore interface {
 	publicPrefixStore
 	// FindAccessKey returns nil if no key has the given ID.
 	FindAccessKey(id string) (*clustermap.AccessKey, error)
+	// ReloadAccessKey is FindAccessKey with every change that was acknowledged before the call.
+	ReloadAccessKey(id string) (*clustermap.AccessKey, error)
 }
 
 type bucketGetter interface {
