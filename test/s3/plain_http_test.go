@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster/sdktest"
@@ -39,6 +41,7 @@ func (f *fixture) waitForPlainStatus(expected int, credentials, method, path str
 func TestPlainHTTPClients(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *fixture){
 		"Basic authentication": testBasicAuthentication, "public prefix": testPublicPrefix, "rotation": testSecretRotation, "expiry": testKeyExpiry,
+		"writer": testWriterHeader,
 	})
 }
 
@@ -90,6 +93,20 @@ func testPublicPrefix(t *testing.T, f *fixture) {
 
 	mustSucceed(f.RunCommand("public", "delete", *f.bucket+"/public/"))(t)
 	f.waitForPlainStatus(401, "", "GET", "/public/a")
+}
+
+func testWriterHeader(t *testing.T, f *fixture) {
+	mustSucceed(f.RunCommand("public", "set", *f.bucket+"/public/"))(t)
+	runner, secret := f.createAccessKey("--write", *f.bucket)
+	runner.requirePut("public/a", nil)
+	response := awsmiddleware.GetRawResponse(f.headObject("public/a").ResultMetadata).(*smithyhttp.Response)
+	require.Equal(t, *f.bucket, response.Header.Get("x-tenure-writer"))
+	f.requirePut("public/a", nil)
+	for credentials, expected := range map[string]string{*f.bucket + ":" + secret: f.Config.S3.AccessKey, "": ""} {
+		status, header, _ := f.sendPlain(credentials, "HEAD", "/public/a", "")
+		require.Equal(t, 200, status)
+		require.Equal(t, expected, header.Get("x-tenure-writer"))
+	}
 }
 
 func testSecretRotation(t *testing.T, f *fixture) {

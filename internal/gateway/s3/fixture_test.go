@@ -121,6 +121,10 @@ func (m *memoryStore) HeadObject(name object.Name) (version *object.Object, err 
 	return version, nil
 }
 
+func (m *memoryStore) DescribeObject(name object.Name) (*object.Object, error) {
+	return m.HeadObject(name)
+}
+
 func (m *memoryStore) OpenObject(name object.Name, _ *object.Object, offset, length int64) (io.ReadCloser, error) {
 	var content []byte
 	m.runLocked(func() { content = m.contents[name] })

@@ -37,8 +37,16 @@ func (h readHandler) getObject(r *request) (err error) {
 	return err
 }
 
+// findVersion includes the writer only for an authenticated HEAD. A GET stays cheaper, and an anonymous reader learns no key ID.
+func (h readHandler) findVersion(r *request) (*object.Object, error) {
+	if string(r.method) == http.MethodHead && r.identity.accessKey != nil {
+		return h.store.DescribeObject(r.name)
+	}
+	return h.store.HeadObject(r.name)
+}
+
 func (h readHandler) readCurrentVersion(r *request) error {
-	version, err := h.store.HeadObject(r.name)
+	version, err := h.findVersion(r)
 	if err != nil {
 		return err
 	}
@@ -52,6 +60,9 @@ func (h readHandler) readCurrentVersion(r *request) error {
 	output := &r.response
 	output.addETag(version.ETag)
 	output.addLastModified(version.ModifiedAt)
+	if version.Writer != "" {
+		output.addHeader("x-tenure-writer", version.Writer)
+	}
 	if !conditions.IsModified(version) {
 		output.status = http.StatusNotModified
 		output.addCacheHeaders(version.Attributes.Headers)

@@ -61,6 +61,8 @@ type readStore interface {
 	publicPrefixStore
 	// HeadObject returns the current version of name.
 	HeadObject(name object.Name) (*object.Object, error)
+	// DescribeObject is HeadObject, and also sets the version's Writer.
+	DescribeObject(name object.Name) (*object.Object, error)
 	// OpenObject returns length bytes of version from offset. It reads the first
 	// bytes before it returns. If version was replaced and its space reclaimed, it
 	// returns an error that wraps object.ErrSuperseded: call HeadObject again.
