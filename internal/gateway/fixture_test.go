@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -34,11 +35,13 @@ type memoryData struct {
 	bodies  [][]byte
 	// afterWrite, if set, runs before Write returns.
 	afterWrite func()
+	// writeErr, if set, fails each Write.
+	writeErr error
 }
 
 func (d *memoryData) Write(body io.Reader, size int64, _ clustermap.VolumeClass) ([]object.Piece, error) {
 	content, err := io.ReadAll(body)
-	if err != nil || size == 0 {
+	if err = cmp.Or(err, d.writeErr); err != nil || size == 0 {
 		return nil, err
 	}
 	piece := object.Piece{Extent: uint64(len(d.bodies)), Length: size}
@@ -96,7 +99,7 @@ type fixture struct {
 	buckets creationCounter
 }
 
-func runFixture(t *testing.T, test func(*fixture)) {
+func runFixture(t *testing.T, test func(*fixture), edits ...func(*metadata.Options)) {
 	t.Helper()
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		f := &fixture{Simulator: s, t: t, process: s.StartProcess("gateway"), memory: backendtest.NewMemory()}
@@ -106,8 +109,8 @@ func runFixture(t *testing.T, test func(*fixture)) {
 		})
 		f.data = &memoryData{watcher: f.watcher}
 		f.Gateway = f.newGateway(f.watcher)
-		f.startServer("metadata-0")
-		f.startServer("metadata-1")
+		f.startServer("metadata-0", edits...)
+		f.startServer("metadata-1", edits...)
 		f.publishMap(func(next *clustermap.Map) {
 			for _, server := range f.servers {
 				next.Members = append(next.Members, clustermap.Member{Node: clustermap.Node{Name: server.process.GetName(), Address: server.process.GetName()}, Incarnation: server.GetReport().Incarnation})
@@ -125,14 +128,17 @@ func (f *fixture) newGateway(watcher clustermap.Watcher) *gateway.Gateway {
 	return gateway.New(gateway.Dependencies{Endpoint: f.process.GetEndpoint(), Watcher: watcher, Data: f.data, Buckets: &f.buckets}, gateway.GetDefaultOptions())
 }
 
-func (f *fixture) startServer(name string) {
+func (f *fixture) startServer(name string, edits ...func(*metadata.Options)) {
 	server := &testServer{process: f.StartProcess(name), store: &backendtest.Interceptor{Backend: f.memory}}
 	server.watcher = clustermaptest.NewWatcher(server.process, f.watcher.GetMap())
 	options := metadata.GetDefaultOptions()
 	options.FlushInterval = time.Second
 	options.Index.CacheBytes = 1
+	for _, edit := range edits {
+		edit(&options)
+	}
 	server.Server = metadata.Start(f.t.Context(), metadata.Dependencies{
-		Endpoint: server.process.GetEndpoint(), Backend: server.store, Watcher: server.watcher, Logger: slog.New(slog.DiscardHandler),
+		Endpoint: server.process.GetEndpoint(), Backend: server.store, Watcher: server.watcher, Data: f.data, Logger: slog.New(slog.DiscardHandler),
 	}, options)
 	f.servers = append(f.servers, server)
 }

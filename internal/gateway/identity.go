@@ -18,6 +18,7 @@ const (
 	nameCopy           operationName = "copy"
 	namePutPart        operationName = "put-part"
 	nameCopyPart       operationName = "copy-part"
+	namePatch          operationName = "patch"
 	nameDelete         operationName = "delete"
 	nameCreateUpload   operationName = "create-upload"
 	nameCompleteUpload operationName = "complete-upload"

@@ -96,6 +96,10 @@ func (c *inboundCall) dispatchWrite() {
 		return
 	}
 	c.owner.countRequest(&c.owner.counters.writes, c.request)
+	if c.request.Write.Operation == metadatarpc.OperationPatch {
+		c.dispatchPatch(target)
+		return
+	}
 	target.submit(keyHash, submission{decide: c.decideWrite, finish: c.finishWithOutcome})
 }
 
@@ -150,7 +154,8 @@ func (c *inboundCall) confirmWithWriter(target *shard, keyHash uint64) {
 		c.finish(err)
 		return
 	}
-	number, isCached := version.WriterNumber, false
+	var isCached bool
+	number := version.WriterNumber
 	if c.reply.Writer, isCached = target.findCachedWriter(number); isCached {
 		target.confirmRead(keyHash, c.finish)
 		return
@@ -209,7 +214,7 @@ func (c *inboundCall) finishWithOutcome(outcome metadatarpc.Outcome, err error) 
 // newer map that might change the answer, it waits for that map and starts again.
 func (c *inboundCall) finish(err error) {
 	if err != nil {
-		if !errors.Is(err, errNotServing) && !errors.Is(err, commitlog.ErrFenced) {
+		if !errors.Is(err, errNotServing) && !errors.Is(err, commitlog.ErrFenced) && !errors.Is(err, errPatchBaseChanged) {
 			c.owner.logFailure("request failed", err)
 		}
 		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusRetry}}

@@ -20,7 +20,8 @@ type owner struct {
 	// ctx ends when the incarnation is fenced.
 	ctx context.Context
 	// shards is indexed by ShardID. Only applyMap stores to it.
-	shards []atomic.Pointer[shard]
+	shards  []atomic.Pointer[shard]
+	patches *patchQueues
 	// blockedCount counts the requests that wait for backend reads or for a map.
 	blockedCount atomic.Int64
 	// unflushedBytes is the size of the log that a takeover would replay.
@@ -31,7 +32,8 @@ func startOwner(ctx context.Context, dependencies Dependencies, state *serverSta
 	log := commitlog.Start(ctx, dependencies.Endpoint.Runtime, dependencies.Backend, incarnation, state.options.Log, dependencies.Logger)
 	started := &owner{
 		Dependencies: dependencies, serverState: state, incarnation: incarnation, log: log, ctx: log.GetContext(),
-		shards: make([]atomic.Pointer[shard], len(dependencies.Watcher.GetMap().Shards)),
+		shards:  make([]atomic.Pointer[shard], len(dependencies.Watcher.GetMap().Shards)),
+		patches: newPatchQueues(dependencies.Endpoint.Runtime, state.options.Patch),
 	}
 	started.startMaintenance()
 	dependencies.Logger.Info("joined the cluster", "incarnation", incarnation)

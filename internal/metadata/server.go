@@ -41,6 +41,7 @@ type Options struct {
 	MaxBlockedRequests int64
 	Log                commitlog.Options
 	Index              index.Options
+	Patch              PatchOptions
 }
 
 // GetDefaultOptions returns the production options.
@@ -49,7 +50,7 @@ func GetDefaultOptions() Options {
 		RetryWindow: time.Hour, RequestAgeLimit: time.Hour,
 		FlushBytes: 16 << 20, FlushBatches: 4000, FlushInterval: 30 * time.Second,
 		MaintenanceInterval: 100 * time.Millisecond, MaxBlockedRequests: 16384,
-		Log: commitlog.GetDefaultOptions(), Index: index.GetDefaultOptions(),
+		Log: commitlog.GetDefaultOptions(), Index: index.GetDefaultOptions(), Patch: getDefaultPatchOptions(),
 	}
 }
 
@@ -58,6 +59,7 @@ type Dependencies struct {
 	Endpoint rpc.Endpoint
 	Backend  backend.Backend
 	Watcher  clustermap.Watcher
+	Data     DataStore
 	Logger   *slog.Logger
 }
 

@@ -166,10 +166,10 @@ func (s *shard) drainKeyQueue(keyHash uint64) {
 		s.mutex.Lock()
 		request := s.keyQueues[keyHash][0]
 		continuation, err := s.tryDecision(keyHash, request, values)
-		missingKey, missingParts := s.transaction.missingKey, s.transaction.missingParts
+		missingKey, missingParts, missingTask := s.transaction.missingKey, s.transaction.missingParts, s.transaction.missingTask
 		s.mutex.Unlock()
 		if err != nil {
-			if err = s.prefetch(values, missingKey, missingParts); err == nil {
+			if err = s.prefetch(values, missingKey, missingParts, missingTask); err == nil {
 				continue
 			}
 			request.finish(metadatarpc.Outcome{}, err)
@@ -197,7 +197,10 @@ func (s *shard) advanceKeyQueue(keyHash uint64) bool {
 	return false
 }
 
-func (s *shard) prefetch(values *prefetched, indexKey []byte, uploadID string) error {
+func (s *shard) prefetch(values *prefetched, indexKey []byte, uploadID string, task func() error) error {
+	if task != nil {
+		return task()
+	}
 	if indexKey != nil {
 		value, found, err := s.index.Get(indexKey)
 		if !found {

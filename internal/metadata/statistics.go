@@ -22,7 +22,7 @@ const (
 )
 
 type counters struct {
-	fences, writes, reads, refused, overloaded, replayed, relayed atomic.Uint64
+	fences, writes, reads, refused, overloaded, replayed, relayed, patches, patchGroups atomic.Uint64
 }
 
 type sampledKey struct {
@@ -79,6 +79,7 @@ func (s *Server) GetStatistics() metadatarpc.Statistics {
 		Incarnation: report.Incarnation, MapVersion: report.MapVersion,
 		FenceCount: s.counters.fences.Load(), WriteCount: s.counters.writes.Load(), ReadCount: s.counters.reads.Load(),
 		RefusedCount: s.counters.refused.Load(), ReplayedCount: s.counters.replayed.Load(), RelayedCount: s.counters.relayed.Load(),
+		PatchCount: s.counters.patches.Load(), PatchGroupCount: s.counters.patchGroups.Load(),
 		OverloadCount: s.counters.overloaded.Load(), HotKeys: s.hotKeys.listHotKeys(s.Endpoint.Runtime.Now()),
 	}
 	current := s.owner.Load()

@@ -34,9 +34,10 @@ type transaction struct {
 	shard      *shard
 	clusterMap *clustermap.Map
 	prefetched *prefetched
-	// missingKey or missingParts names what errNeedsRead asks for.
+	// missingKey, missingParts or missingTask names what errNeedsRead asks for.
 	missingKey   []byte
 	missingParts string
+	missingTask  func() error
 	// record holds the staged changes.
 	record []byte
 	// keyScratch and valueScratch are valid until the next call that builds a key or value.
@@ -47,11 +48,17 @@ type transaction struct {
 
 func (t *transaction) reset(clusterMap *clustermap.Map, values *prefetched) {
 	t.clusterMap, t.prefetched = clusterMap, values
-	t.missingKey, t.missingParts = nil, ""
+	t.missingKey, t.missingParts, t.missingTask = nil, "", nil
 	t.record = t.record[:0]
 	if cap(t.record) > 1<<16 {
 		t.record, t.valueScratch = nil, nil
 	}
+}
+
+// runBlocking aborts the decision. It runs again once task has succeeded, without the mutex and still in its key's turn.
+func (t *transaction) runBlocking(task func() error) error {
+	t.missingTask = task
+	return errNeedsRead
 }
 
 // load decodes the value of indexKey into target, and reports whether it exists.

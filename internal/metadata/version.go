@@ -48,10 +48,10 @@ func (w *clientWrite) selectETag(contentTag object.ETag) (object.ETag, error) {
 	return object.DeriveOpaqueETag(w.current.ETag, contentTag, w.Object.Creator.ID), nil
 }
 
-// isReplace reports whether a condition of the write names the ETag that it displaces.
+// isReplace reports whether the write derives from the version that it displaces: it is a patch, or names that ETag.
 func (w *clientWrite) isReplace() bool {
 	namesETag := func(ifMatch string) bool { return ifMatch != "" && ifMatch != "*" }
-	return namesETag(w.Conditions.IfMatch) || namesETag(w.uploadConditions.IfMatch)
+	return w.Operation == metadatarpc.OperationPatch || namesETag(w.Conditions.IfMatch) || namesETag(w.uploadConditions.IfMatch)
 }
 
 // isRecentETag reports whether tag is the key's ETag, or may have been within the outcomes' retention.

@@ -40,6 +40,9 @@ var operationHandlers = [...]operationHandler{
 }
 
 func isValidWrite(write *metadatarpc.Write) bool {
+	if write.Operation == metadatarpc.OperationPatch { // See patchGroup.
+		return write.Details != nil
+	}
 	if int(write.Operation) >= len(operationHandlers) {
 		return false
 	}
@@ -70,7 +73,7 @@ func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metad
 	if w.bucket == nil && needsBucket(request) {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusBucketUnavailable}, nil
 	}
-	if w.Stamp.Add(t.shard.owner.options.RequestAgeLimit) < t.clusterMap.ClusterTime {
+	if t.shard.owner.isStampExpired(w.Stamp, t.clusterMap.ClusterTime) {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusStampExpired}, nil
 	}
 	var err error
@@ -94,6 +97,11 @@ func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metad
 		t.shard.owner.counters.replayed.Add(1)
 	}
 	return outcome, err
+}
+
+// isStampExpired reports whether a request that arrived at stamp is too old, at now, for its outcome to be known (R16).
+func (o *owner) isStampExpired(stamp, now clustermap.ClusterTime) bool {
+	return stamp.Add(o.options.RequestAgeLimit) < now
 }
 
 func findServableBucket(current *clustermap.Map, id clustermap.BucketID) *clustermap.Bucket {
@@ -164,14 +172,14 @@ func (w *clientWrite) findRecordedOutcome() (*storedOutcome, error) {
 
 // recordOutcome stages outcome for the request's retries, and returns it.
 func (w *clientWrite) recordOutcome(outcome metadatarpc.Outcome) metadatarpc.Outcome {
+	if w.isConditionRefusal(outcome.Status) {
+		w.shard.owner.counters.refused.Add(1)
+	}
 	w.stageOutcome(w.Object.Creator.ID, storedOutcome{Fingerprint: w.Object.Creator.Fingerprint, Outcome: outcome})
 	return outcome
 }
 
 func (w *clientWrite) recordStatus(status metadatarpc.Status) metadatarpc.Outcome {
-	if w.isConditionRefusal(status) {
-		w.shard.owner.counters.refused.Add(1)
-	}
 	return w.recordOutcome(metadatarpc.Outcome{Status: status})
 }
 

@@ -73,6 +73,8 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("metadata_reads_total", "Answered reads.", float64(owner.ReadCount))
 	sample.AddCounter("metadata_refused_writes_total", "Writes refused by a precondition or a rule.", float64(owner.RefusedCount))
 	sample.AddCounter("metadata_overloaded_requests_total", "Requests sent back to a gateway because the owner's queues were full.", float64(owner.OverloadCount))
+	sample.AddCounter("metadata_patches_total", "Patches applied.", float64(owner.PatchCount))
+	sample.AddCounter("metadata_patch_groups_total", "Bodies stored for patches; each holds all the patches that waited for its key.", float64(owner.PatchGroupCount))
 	sample.AddCounter("metadata_replayed_outcomes_total", "Retries answered with their original outcome.", float64(owner.ReplayedCount))
 	sample.AddCounter("metadata_relayed_requests_total", "Requests passed on for a gateway that cannot reach their owner.", float64(owner.RelayedCount))
 	sample.AddCounter("metadata_fenced_total", "Times that the server was fenced and joined again.", float64(owner.FenceCount))

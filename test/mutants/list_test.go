@@ -121,7 +121,7 @@ func listOutcomeMutants() []mutant {
 			setTest("internal/gateway", "TestLatestRetryFindsItsOutcome"),
 		newMutant(16, "a bucket's outcome has no slack for steps of cluster time", "controller/changes.go", " - t.options.getMaxTimeAdvance()", "").
 			setTest("internal/controller", "TestLatestRetryOfABucketOperationNeverAppliesTwice"),
-		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "if w.Stamp.Add(", "if false && w.Stamp.Add(").
+		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "return stamp.Add(", "return false && stamp.Add(").
 			setTest("internal/gateway", "TestRequestOlderThanMarginIsRefused"),
 		newMutant(16, "cluster time follows the wall clock", "controller/term.go",
 			"draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance()))", "max(draft.ClusterTime, clustermap.ClusterTime(t.runtime.GetWallTime().UnixMilli()-1_800_000_000_000))"),

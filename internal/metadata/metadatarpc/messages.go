@@ -64,6 +64,7 @@ const (
 	OperationPutPart
 	OperationCompleteUpload
 	OperationAbortUpload
+	OperationPatch // Applies Details.Patch to the current version.
 )
 
 // Write is a client's mutation of one key.
@@ -80,7 +81,7 @@ type Write struct {
 	Details *WriteDetails
 }
 
-// WriteDetails holds the parameters of copies and multipart uploads.
+// WriteDetails holds the parameters of copies, multipart uploads and patches.
 type WriteDetails struct {
 	UploadID         string
 	PartNumber       int32
@@ -91,6 +92,8 @@ type WriteDetails struct {
 	Status           Status
 	// Format1RequestID is the ID under which format 1, whose scopes had no upload and part number, recorded the request.
 	Format1RequestID object.RequestID
+	// Patch is an RFC 6902 JSON Patch of at most object.MaxPatchBytes.
+	Patch []byte `msg:",limit=262144"`
 }
 
 // VersionID distinguishes a version from the other versions of its key. A relocation keeps it.
@@ -109,6 +112,8 @@ type Outcome struct {
 	Status   Status
 	Result   object.WriteResult
 	UploadID string
+	// Message names the cause of a patch's refusal.
+	Message string
 }
 
 // Lookup reads the current version of a key.
@@ -181,7 +186,10 @@ type Statistics struct {
 	RefusedCount  uint64
 	OverloadCount uint64
 	ReplayedCount uint64
-	RelayedCount  uint64
+	// PatchCount counts applied patches, and PatchGroupCount the bodies that were stored for them.
+	PatchCount      uint64
+	PatchGroupCount uint64
+	RelayedCount    uint64
 	// BatchCount, LogBytes and FenceCheckCount start with the incarnation.
 	BatchCount      uint64
 	LogBytes        uint64

@@ -362,8 +362,8 @@ func (z Operation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Result.MarshalMsg(o)
 	if err != nil {
@@ -371,6 +371,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.UploadID)
+	o = msgp.AppendString(o, z.Message)
 	return
 }
 
@@ -411,6 +412,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Message, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Message")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -425,7 +434,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Result.Msgsize() + msgp.StringPrefixSize + len(z.UploadID)
+	s = 1 + msgp.Uint8Size + z.Result.Msgsize() + msgp.StringPrefixSize + len(z.UploadID) + msgp.StringPrefixSize + len(z.Message)
 	return
 }
 
@@ -1305,9 +1314,9 @@ func (z *Scan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 19
+	// map header, size 21
 	// string "Incarnation"
-	o = append(o, 0xde, 0x0, 0x13, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x15, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1333,6 +1342,12 @@ func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "ReplayedCount"
 	o = append(o, 0xad, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x79, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.ReplayedCount)
+	// string "PatchCount"
+	o = append(o, 0xaa, 0x50, 0x61, 0x74, 0x63, 0x68, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.PatchCount)
+	// string "PatchGroupCount"
+	o = append(o, 0xaf, 0x50, 0x61, 0x74, 0x63, 0x68, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.PatchGroupCount)
 	// string "RelayedCount"
 	o = append(o, 0xac, 0x52, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.RelayedCount)
@@ -1456,6 +1471,18 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.ReplayedCount, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ReplayedCount")
+				return
+			}
+		case "PatchCount":
+			z.PatchCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PatchCount")
+				return
+			}
+		case "PatchGroupCount":
+			z.PatchGroupCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PatchGroupCount")
 				return
 			}
 		case "RelayedCount":
@@ -1588,7 +1615,7 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Statistics) Msgsize() (s int) {
-	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 14 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Uint64Size + 16 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.HotKeys {
 		s += 1 + 7 + msgp.Uint32Size + 4 + msgp.StringPrefixSize + len(z.HotKeys[za0001].Key) + 18 + msgp.Float64Size
 	}
@@ -1825,8 +1852,8 @@ func (z *Write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.PartNumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -1861,6 +1888,7 @@ func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Format1RequestID")
 		return
 	}
+	o = msgp.AppendBytes(o, z.Patch)
 	return
 }
 
@@ -1984,6 +2012,30 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Patch")
+			return
+		}
+		if zb0005 > 262144 {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Patch == nil || uint32(cap(z.Patch)) < zb0005 {
+			z.Patch = make([]byte, zb0005)
+		} else {
+			z.Patch = z.Patch[:zb0005]
+		}
+		if uint32(len(bts)) < zb0005 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Patch, bts[:zb0005])
+		bts = bts[zb0005:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2002,6 +2054,6 @@ func (z *WriteDetails) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize()
+	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch)
 	return
 }

@@ -36,6 +36,10 @@ const (
 	StatusChecksumMismatch
 	StatusNoSuchCopyBucket
 	StatusBucketExists
+	StatusMalformedPatch
+	StatusPatchPathNotFound
+	StatusNotJSON
+	StatusPatchLimit
 )
 
 // Statuses that record nothing.
@@ -54,6 +58,8 @@ const (
 	StatusSourceChanged
 	// StatusUndecided means that the request has no outcome yet.
 	StatusUndecided
+	// StatusPatchQueueFull means that too many patches wait. Unlike StatusOverloaded, it reaches the client at once.
+	StatusPatchQueueFull
 )
 
 var refusalErrors = [...]error{
@@ -71,6 +77,10 @@ var refusalErrors = [...]error{
 	StatusChecksumMismatch:   object.ErrChecksumMismatch,
 	StatusNoSuchCopyBucket:   object.ErrNoSuchBucket,
 	StatusBucketExists:       object.ErrBucketExists,
+	StatusMalformedPatch:     object.ErrMalformedPatch,
+	StatusPatchPathNotFound:  object.ErrPatchPathNotFound,
+	StatusNotJSON:            object.ErrNotJSON,
+	StatusPatchLimit:         object.ErrPatchLimit,
 }
 
 // GetError returns nil for StatusOK, the sentinel of a refusal, or else object.ErrUnavailable.

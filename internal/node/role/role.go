@@ -25,6 +25,9 @@ import (
 // renewalsPerLease is how many batches an idle owner commits within one lease.
 const renewalsPerLease = 8
 
+// patchStorageTimeout limits an owner's read or write of a patched body.
+const patchStorageTimeout = 2 * time.Second
+
 // Environment is a node's identity and its access to the cluster.
 type Environment struct {
 	Endpoint rpc.Endpoint
@@ -103,6 +106,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher, Logger: environment.Logger,
+		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger),
 	}, options.Metadata)
 	started.Controller = controller.Start(ctx, controller.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
@@ -116,6 +120,13 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		Name: environment.Node.Name, Logger: environment.Logger,
 	}, options.Collector)
 	return started
+}
+
+// getPatchExtentOptions returns the options with which an owner reads and writes the bodies of patched objects.
+func getPatchExtentOptions(options extent.Options) extent.Options {
+	// The owner caches parsed documents instead of bodies. Other writes of a key wait for its patches, so those must fail well within the limit of P5.
+	options.CacheBytes, options.OperationTimeout = 0, min(options.OperationTimeout, patchStorageTimeout)
+	return options
 }
 
 // Storage is a running storage server.

@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+)
+
+// PatchObject has the owner of the key apply a JSON Patch to its current version (R29).
+func (g *Gateway) PatchObject(input *object.PatchInput) (object.WriteResult, error) {
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPatch, requestScope{operation: namePatch})
+	if err != nil {
+		return object.WriteResult{}, err
+	}
+	write.Details = &metadatarpc.WriteDetails{Patch: input.Patch}
+	write.Object.Creator.Fingerprint = computeFingerprint(&input.Write, nil, input.Patch)
+	outcome, err := g.commitWrite(write)
+	if outcome.Message != "" {
+		err = &object.DetailedError{Cause: err, Message: outcome.Message}
+	}
+	return outcome.Result, err
+}

@@ -1,0 +1,298 @@
+package metadata
+
+import (
+	"bytes"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+	"tenure/internal/object/checksum"
+	"tenure/internal/platform/sched"
+)
+
+// outcomeReadConcurrency limits the backend reads of one group. After a takeover, most of its patches are retries.
+const outcomeReadConcurrency = 64
+
+// errPatchBaseChanged makes the gateways resend a group's patches.
+var errPatchBaseChanged = errors.New("the version, the rules or the volumes changed while patches were applied")
+
+// patchGroup decides consecutive patches of one key with one body and one log record (R29).
+// It is a single decision in the key's order, in three steps:
+//
+//  1. captureBase, under the shard's mutex, reads the current version and the bucket.
+//  2. prepare, without the mutex, finds the retries, applies the other patches, and stores the
+//     body. Other writes of the key wait meanwhile. Reads of the key, and all other keys, do not.
+//  3. stage, under the mutex, checks what step 1 read again, and stages the version and every outcome.
+type patchGroup struct {
+	patchTarget
+	document *cachedDocument
+	members  []patchMember
+	// decided is notified once the group no longer uses document.
+	decided sched.Signal
+
+	// Step 1 sets these. stored is the key's index entry, and base is the version that conditions see. Both may be nil.
+	stored, base *object.Object
+	settings     *clustermap.Bucket
+	clusterTime  clustermap.ClusterTime
+
+	// Step 2 sets these. last is the member that wrote version, or nil if no patch was applied.
+	isPrepared   bool
+	last         *patchMember
+	version      object.Object
+	appliedCount uint64
+	storedBytes  int64
+}
+
+// patchMember is one attempt of a patch request.
+type patchMember struct {
+	call *inboundCall
+	*metadatarpc.Write
+	outcome metadatarpc.Outcome
+	// isNew is set if the group decides the request, and so records outcome.
+	isNew bool
+	// original is the earlier member of the group that has the same request ID, if any.
+	original *patchMember
+}
+
+func newPatchGroup(target patchTarget, document *cachedDocument, calls []*inboundCall) *patchGroup {
+	group := &patchGroup{
+		patchTarget: target, document: document, members: make([]patchMember, len(calls)), decided: target.shard.owner.Endpoint.Runtime.NewSignal(),
+	}
+	for index, call := range calls {
+		group.members[index] = patchMember{call: call, Write: call.request.Write}
+	}
+	return group
+}
+
+// decide implements decision. It returns StatusOK if each member has its own outcome.
+func (g *patchGroup) decide(t *transaction) (outcome metadatarpc.Outcome, err error) {
+	switch bucket := findServableBucket(t.clusterMap, g.bucket); {
+	case bucket == nil:
+		outcome.Status = metadatarpc.StatusBucketUnavailable
+	case !g.isPrepared:
+		err = g.captureBase(t, bucket)
+	default:
+		outcome.Status, err = metadatarpc.StatusOK, g.stage(t, bucket)
+	}
+	if !errors.Is(err, errNeedsRead) {
+		g.decided.Notify()
+	}
+	return outcome, err
+}
+
+func (g *patchGroup) captureBase(t *transaction, bucket *clustermap.Bucket) (err error) {
+	if g.stored, g.base, err = g.loadVersions(t); err != nil {
+		return err
+	}
+	g.settings, g.clusterTime = bucket, t.clusterMap.ClusterTime
+	return t.runBlocking(g.prepare)
+}
+
+func (g *patchGroup) loadVersions(t *transaction) (stored, visible *object.Object, err error) {
+	stored, err = t.loadObject(g.bucket, g.key)
+	return stored, stored, err
+}
+
+func (g *patchGroup) prepare() error {
+	if err := g.findRetries(); err != nil {
+		return err
+	}
+	err := g.applyPatches()
+	if err == nil && g.last != nil {
+		err = g.storeBody()
+	}
+	if err != nil {
+		g.abandonNewRequests(err)
+	}
+	g.isPrepared = true
+	return nil
+}
+
+// abandonNewRequests leaves them undecided after a failure of storage. The retries of decided requests still get their outcomes.
+func (g *patchGroup) abandonNewRequests(cause error) {
+	g.shard.owner.logFailure("applying patches failed", cause)
+	g.last, g.version = nil, object.Object{}
+	for index := range g.members {
+		if member := &g.members[index]; member.isNew {
+			member.isNew, member.outcome = false, metadatarpc.Outcome{Status: metadatarpc.StatusRetry}
+		}
+	}
+}
+
+// findRetries answers the members that are too old (R16), or whose request has an outcome (R15).
+// Only decisions on this key write those outcomes, so they do not change while the group holds the key.
+func (g *patchGroup) findRetries() error {
+	owner, originals := g.shard.owner, make(map[object.RequestID]*patchMember, len(g.members))
+	var unread []*patchMember
+	var indexKey []byte
+	for index := range g.members {
+		member := &g.members[index]
+		id := member.Object.Creator.ID
+		if owner.isStampExpired(member.Stamp, g.clusterTime) {
+			member.outcome.Status = metadatarpc.StatusStampExpired
+			continue
+		}
+		if member.original = originals[id]; member.original != nil {
+			continue
+		}
+		originals[id], member.isNew, indexKey = member, true, appendOutcomeKey(indexKey[:0], id)
+		if g.stored != nil && g.stored.Creator.ID == id {
+			g.replayOutcome(member, getCreatorOutcome(g.stored))
+		} else if _, found, ready := g.shard.index.TryGet(indexKey); found || !ready {
+			unread = append(unread, member)
+		}
+	}
+	return sched.RunParallel(owner.Endpoint.Runtime, len(unread), outcomeReadConcurrency, func(index int) error {
+		return g.readOutcome(unread[index])
+	})
+}
+
+func (g *patchGroup) readOutcome(member *patchMember) error {
+	indexKey := appendOutcomeKey(nil, member.Object.Creator.ID)
+	value, found, err := g.shard.index.Get(indexKey)
+	if !found {
+		return err
+	}
+	var recorded storedOutcome
+	if err := decodeValue(indexKey, value, &recorded); err != nil {
+		return err
+	}
+	g.replayOutcome(member, recorded)
+	return nil
+}
+
+func (g *patchGroup) replayOutcome(member *patchMember, recorded storedOutcome) {
+	member.isNew = false
+	if recorded.Fingerprint != member.Object.Creator.Fingerprint {
+		member.outcome = metadatarpc.Outcome{Status: metadatarpc.StatusRequestMismatch}
+		return
+	}
+	member.outcome = recorded.Outcome
+	g.shard.owner.counters.replayed.Add(1)
+}
+
+// applyPatches decides each new request in order. The version after a patch has an opaque ETag, since it has no body.
+func (g *patchGroup) applyPatches() error {
+	owner := g.shard.owner
+	write := clientWrite{bucket: g.settings, key: g.key, current: g.base}
+	for index := range g.members {
+		member := &g.members[index]
+		if !member.isNew {
+			continue
+		}
+		if write.Write, member.outcome.Status = member.Write, metadatarpc.StatusNoSuchKey; g.base != nil {
+			member.outcome.Status = write.checkConditions()
+		}
+		if member.outcome.Status != metadatarpc.StatusOK {
+			continue
+		}
+		if g.last == nil {
+			if err := g.document.load(owner.Data, g.base, owner.options.Patch.MaxDocumentBytes); err != nil {
+				return err
+			}
+		}
+		if refusal := g.document.applyPatch(member.Details.Patch); refusal != nil {
+			member.outcome.Status, _ = metadatarpc.FindRefusal(refusal)
+			member.outcome.Message = refusal.Message
+			continue
+		}
+		g.version.ETag = object.DeriveOpaqueETag(write.current.ETag, object.ETag{}, member.Object.Creator.ID)
+		member.outcome.Result.ETag, g.last, write.current = g.version.ETag, member, &g.version
+		g.appliedCount++
+	}
+	return nil
+}
+
+// storeBody returns once the patched document has two synced copies (P1).
+func (g *patchGroup) storeBody() (err error) {
+	text := g.document.encode()
+	g.storedBytes = int64(len(text))
+	if g.version.Pieces, err = g.shard.owner.Data.Write(bytes.NewReader(text), g.storedBytes, clustermap.ClassVolatile); err != nil {
+		return fmt.Errorf("store the patched body: %w", err)
+	}
+	g.version.Size, g.version.Attributes.Headers = g.storedBytes, g.base.Attributes.Headers
+	algorithm := g.base.Attributes.Checksum.Algorithm
+	if hash, isSupported := checksum.New(algorithm); isSupported {
+		hash.Write(text)
+		g.version.Attributes.Checksum = object.Checksum{Algorithm: algorithm, Value: hash.Sum(nil)}
+	}
+	// The last patch gets the MD5, unless that would make an If-Match true that was refused after it.
+	contentTag := object.ETag{Digest: md5.Sum(text)}
+	if !slices.ContainsFunc(g.members, func(member patchMember) bool {
+		return member.outcome.Status == metadatarpc.StatusPreconditionFailed && contentTag.Matches(member.Conditions.IfMatch)
+	}) {
+		g.version.ETag = contentTag
+	}
+	return nil
+}
+
+func (g *patchGroup) stage(t *transaction, bucket *clustermap.Bucket) error {
+	_, current, err := g.loadVersions(t)
+	if err != nil {
+		return err
+	}
+	if !g.isStillValid(t, bucket, current) {
+		return errPatchBaseChanged
+	}
+	write := clientWrite{transaction: t, bucket: bucket, key: g.key, current: current}
+	if g.last != nil {
+		write.Write = g.last.Write
+		if g.last.outcome, err = write.stageVersion(g.version); err != nil {
+			return err
+		}
+		g.document.version = metadatarpc.VersionID{Creator: g.last.Object.Creator, ETag: g.last.outcome.Result.ETag}
+		t.shard.owner.counters.patches.Add(g.appliedCount)
+		t.shard.owner.counters.patchGroups.Add(1)
+	}
+	for index := range g.members {
+		if member := &g.members[index]; member.isNew && member != g.last {
+			if write.Write = member.Write; member.outcome.Status == metadatarpc.StatusOK {
+				member.outcome.Result.ModifiedAt = g.last.outcome.Result.ModifiedAt
+			}
+			write.recordOutcome(member.outcome)
+		}
+	}
+	return nil
+}
+
+// isStillValid reports whether the decisions of step 2 hold in the state of t.
+func (g *patchGroup) isStillValid(t *transaction, bucket *clustermap.Bucket, current *object.Object) bool {
+	hasSameBase := current == g.base || current != nil && g.base != nil && metadatarpc.GetVersionID(current) == metadatarpc.GetVersionID(g.base)
+	// An outcome that step 2 did not find may have expired, if its request is too old by now (R16).
+	hasExpiredStamp := slices.ContainsFunc(g.members, func(member patchMember) bool {
+		return member.isNew && t.shard.owner.isStampExpired(member.Stamp, t.clusterMap.ClusterTime)
+	})
+	return hasSameBase && !hasExpiredStamp && slices.Equal(bucket.WriteRules, g.settings.WriteRules) && t.acceptsPieces(g.version.Pieces)
+}
+
+// finish answers in a goroutine of its own, so that a large group does not delay the other waiters of its batch.
+func (g *patchGroup) finish(shared metadatarpc.Outcome, err error) {
+	g.decided.Notify()
+	g.shard.owner.Endpoint.Runtime.Go(func() {
+		for index := range g.members {
+			member := &g.members[index]
+			if err != nil || shared.Status != metadatarpc.StatusOK {
+				member.call.finishWithOutcome(shared, err)
+				continue
+			}
+			if original := member.original; original != nil {
+				g.replayDuplicate(member, original)
+			}
+			member.call.finishWithOutcome(member.outcome, nil)
+		}
+	})
+}
+
+// replayDuplicate gives member the outcome of original, an attempt with the same request ID.
+func (g *patchGroup) replayDuplicate(member, original *patchMember) {
+	// After a mismatch, the recorded fingerprint may be that of member.
+	if status := original.outcome.Status; status == metadatarpc.StatusRequestMismatch || status == metadatarpc.StatusRetry {
+		member.outcome.Status = metadatarpc.StatusRetry
+		return
+	}
+	g.replayOutcome(member, storedOutcome{Fingerprint: original.Object.Creator.Fingerprint, Outcome: original.outcome})
+}
