@@ -26,6 +26,10 @@ certificate and reopen its access log, and has no effect on other roles.`,
 	}
 	loadConfig := addConfigFlag(command)
 	name := command.Flags().String("name", "", "name of the node in the configuration file")
+	var arguments node.Arguments
+	if role == config.RoleBackend {
+		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "refill an empty data_dir from the only backend disk that is left, which may lack the latest writes")
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := node.ApplyTimerSlack(role); err != nil {
 			return err
@@ -41,7 +45,8 @@ certificate and reopen its access log, and has no effect on other roles.`,
 			return err
 		}
 		handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.Monitoring.GetLogLevel(), ReplaceAttr: formatLogAttribute})
-		return node.Run(settings, self, command.Root().Version, signals, slog.New(handler).With("node", self.Name))
+		arguments.Version = command.Root().Version
+		return node.Run(settings, self, arguments, signals, slog.New(handler).With("node", self.Name))
 	}
 	return command
 }

@@ -9,6 +9,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -38,6 +39,8 @@ type Dependencies struct {
 	Node     clustermap.Node
 	Owner    Owner
 	Logger   *slog.Logger
+	// Exit ends the process. It does not block.
+	Exit func(reason error)
 }
 
 // Controller is one metadata server's part in controlling the cluster.
@@ -142,6 +145,10 @@ func (c *Controller) runReports(ctx context.Context) {
 			_, err = term.handleMemberReport(report)
 		} else {
 			_, err = c.router.Call(controllerrpc.Request{Member: report}, c.options.getCallTimeout())
+		}
+		if errors.Is(err, controllerrpc.ErrRejected) {
+			c.dependencies.Exit(err)
+			return
 		}
 		if isInvalidRequest(err) && err.Error() != lastError {
 			lastError = err.Error()

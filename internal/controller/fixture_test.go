@@ -129,7 +129,7 @@ func (c *cluster) startMetadata(name string) {
 	process, node, watcher, logger := c.startProcess(name)
 	endpoint, store := process.GetEndpoint(), c.backend.Connect(process)
 	server := metadata.Start(c.t.Context(), metadata.Dependencies{Endpoint: endpoint, Backend: store, Watcher: watcher, Logger: logger}, metadata.GetDefaultOptions())
-	dependencies := controller.Dependencies{Endpoint: endpoint, Backend: store, Watcher: watcher, Node: node, Owner: server, Logger: logger}
+	dependencies := controller.Dependencies{Endpoint: endpoint, Backend: store, Watcher: watcher, Node: node, Owner: server, Logger: logger, Exit: c.Fail}
 	c.metadata[name] = metadataNode{Process: process, Controller: controller.Start(c.t.Context(), dependencies, c.options)}
 }
 
@@ -146,8 +146,11 @@ func (c *cluster) startStorage(name string) {
 		}
 		return nil
 	})
-	storage.Start(c.t.Context(), storage.Dependencies{Endpoint: process.GetEndpoint(), Watcher: watcher, Disk: disk, Name: name, Logger: logger}, options)
-	client.New(process.GetEndpoint(), watcher, client.GetDefaultOptions(), logger).StartStorageRegistration(c.t.Context(), node)
+	bootID := clustermap.BootID(process.Random())
+	storage.Start(c.t.Context(), storage.Dependencies{Endpoint: process.GetEndpoint(), Watcher: watcher, Disk: disk, Name: name, BootID: bootID, Logger: logger}, options)
+	client.New(process.GetEndpoint(), watcher, client.GetDefaultOptions(), logger).StartStorageRegistration(c.t.Context(), client.StorageProcess{
+		Node: node, BootID: bootID, Disk: c.devices[name], Exit: c.Fail,
+	})
 	c.storage[name] = process
 }
 
@@ -158,7 +161,7 @@ func (c *cluster) startGateway(name string) {
 	caller := client.New(endpoint, watcher, client.GetDefaultOptions(), logger)
 	data := extent.NewClient(c.t.Context(), endpoint, watcher, options, logger)
 	started := gateway.New(gateway.Dependencies{Endpoint: endpoint, Watcher: watcher, Data: data, Buckets: caller}, gateway.GetDefaultOptions())
-	caller.StartGatewayRegistration(c.t.Context(), node, started.GetUnreachableOwners)
+	caller.StartGatewayRegistration(c.t.Context(), node, started.GetUnreachableOwners, c.Fail)
 	c.gateways = append(c.gateways, gatewayNode{Gateway: started, client: caller})
 }
 

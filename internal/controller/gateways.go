@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +20,19 @@ type gatewayTable struct {
 type receivedHeartbeat struct {
 	heartbeat  *controllerrpc.GatewayHeartbeat
 	receivedAt time.Duration
+}
+
+// handleGatewayHeartbeat rejects a second gateway under the name of one that runs.
+func (t *term) handleGatewayHeartbeat(heartbeat *controllerrpc.GatewayHeartbeat) error {
+	t.gateways.mutex.Lock()
+	holder := t.gateways.heartbeats[heartbeat.Node.Name].heartbeat
+	t.gateways.mutex.Unlock()
+	if holder != nil && holder.Node.Address != heartbeat.Node.Address {
+		if err := t.probeNameHolder(holder.Node); errors.Is(err, controllerrpc.ErrRejected) {
+			return err
+		}
+	}
+	return t.gateways.recordHeartbeat(heartbeat, t.runtime.Now())
 }
 
 func (g *gatewayTable) recordHeartbeat(heartbeat *controllerrpc.GatewayHeartbeat, now time.Duration) error {

@@ -59,7 +59,9 @@ func (t *term) handleMemberReport(report *controllerrpc.MemberReport) (*controll
 // checkNameConflict keeps two running processes with one name from sealing each other in turn.
 func (t *term) checkNameConflict(current *clustermap.Map, node clustermap.Node) error {
 	if other := current.FindMemberByName(node.Name); other != nil && other.Address != node.Address && !t.detector.getHealth(other.Incarnation).isFailed() {
-		return fmt.Errorf("%w: the name %q belongs to the running metadata server at %s", controllerrpc.ErrInvalidRequest, node.Name, other.Address)
+		if err := t.probeNameHolder(other.Node); err != nil {
+			return err
+		}
 	}
 	if len(current.Members) >= controllerrpc.MaxServerCount {
 		return fmt.Errorf("%w: the cluster already has %d metadata servers", controllerrpc.ErrInvalidRequest, len(current.Members))

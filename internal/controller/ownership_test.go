@@ -307,15 +307,25 @@ func TestDuplicateNameIsRefused(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		node := clustermap.Node{Name: c.findMember(false), Address: "elsewhere", Host: "elsewhere"}
-		for _, request := range []*controllerrpc.Request{
-			{Member: &controllerrpc.MemberReport{Node: node, Report: clustermap.OwnerReport{Incarnation: 1}}},
-			{Storage: &clustermap.Node{Name: "storage-0", Address: "elsewhere", Host: "elsewhere"}},
-			{Storage: &clustermap.Node{Name: "no-host", Address: "elsewhere"}},
-			{},
-		} {
-			_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), simulator.GetDefaultPeer(c.findMember(true)), time.Second, request)
-			require.ErrorIs(t, err, controllerrpc.ErrInvalidRequest)
+		claim := &controllerrpc.StorageRegistration{
+			Node:       clustermap.Node{Name: "storage-0", Address: "elsewhere", Host: "elsewhere"},
+			CreationID: c.getMap().CreationID, BootID: 1, PreviousBootID: c.getMap().FindStorageServer("storage-0").BootID,
 		}
+		gateway := clustermap.Node{Name: "gateway-0", Address: "elsewhere", Host: "elsewhere"}
+		for _, test := range []struct {
+			request  controllerrpc.Request
+			expected error
+		}{
+			{controllerrpc.Request{Member: &controllerrpc.MemberReport{Node: node, Report: clustermap.OwnerReport{Incarnation: 1}}}, controllerrpc.ErrRejected},
+			{controllerrpc.Request{Storage: claim}, controllerrpc.ErrRejected},
+			{controllerrpc.Request{Gateway: &controllerrpc.GatewayHeartbeat{Node: gateway}}, controllerrpc.ErrRejected},
+			{controllerrpc.Request{Storage: &controllerrpc.StorageRegistration{Node: clustermap.Node{Name: "no-host", Address: "elsewhere"}}}, controllerrpc.ErrInvalidRequest},
+			{controllerrpc.Request{}, controllerrpc.ErrInvalidRequest},
+		} {
+			_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), simulator.GetDefaultPeer(c.findMember(true)), time.Second, &test.request)
+			require.ErrorIs(t, err, test.expected)
+		}
+		require.Len(t, c.getStatus().Refusals, 3)
 	})
 }
 

@@ -1,47 +1,115 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/identity"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/storage/storagerpc"
 )
 
-func (s *storageManager) handleRegistration(node clustermap.Node) (*controllerrpc.Reply, error) {
-	if err := controllerrpc.ValidateNode(node); err != nil {
+// handleRegistration binds a storage server's name to one process and one disk (R23).
+func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistration) (*controllerrpc.Reply, error) {
+	if err := controllerrpc.ValidateNode(claim.Node); err != nil {
 		return nil, err
 	}
 	current := s.getMap()
-	listed := current.FindStorageServer(node.Name)
-	if listed == nil && len(current.StorageServers) >= controllerrpc.MaxServerCount {
+	if claim.CreationID != current.CreationID {
+		return nil, fmt.Errorf("%w: %s: it has creation ID %016x, and the backend servers hold the map of %016x; mount the right disks, or empty this server's data_dir",
+			controllerrpc.ErrRejected, identity.ErrOtherCreation.Error(), claim.CreationID, current.CreationID)
+	}
+	listed := current.FindStorageServer(claim.Node.Name)
+	switch {
+	case listed == nil && len(current.StorageServers) >= controllerrpc.MaxServerCount:
 		return nil, fmt.Errorf("%w: the cluster already has %d storage servers", controllerrpc.ErrInvalidRequest, len(current.StorageServers))
-	}
-	if err := s.recordHeartbeat(node); err != nil {
-		return nil, err
-	}
-	if listed == nil || listed.Node != node {
-		var err error
-		if current, err = s.submitTransition(func(draft *clustermap.Draft) { draft.RegisterStorageServer(node) }); err != nil {
+	case listed == nil:
+	case listed.BootID == claim.BootID:
+		s.recordHeartbeat(claim.Node.Name)
+		return &controllerrpc.Reply{MapVersion: current.Version}, nil
+	case listed.BootID != claim.PreviousBootID:
+		return &controllerrpc.Reply{MapVersion: current.Version}, nil // The sender decides again from the newer map.
+	default:
+		if err := s.checkPredecessorStopped(listed, claim); err != nil {
 			return nil, err
 		}
 	}
-	return &controllerrpc.Reply{MapVersion: current.Version}, nil
+	var refusal error
+	published, err := s.submitTransition(func(draft *clustermap.Draft) {
+		if refusal = s.checkDiskChange(&draft.Map, claim); refusal == nil {
+			draft.RegisterStorageServer(clustermap.StorageServer{Node: claim.Node, DiskID: claim.DiskID, BootID: claim.BootID}, claim.PreviousBootID)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &controllerrpc.Reply{MapVersion: published.Version}, refusal
 }
 
-func (s *storageManager) recordHeartbeat(node clustermap.Node) error {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	state := s.servers[node.Name]
-	if state == nil {
+// checkPredecessorStopped keeps a second process from displacing one that works. Safety does not depend on it.
+func (s *storageManager) checkPredecessorStopped(listed *clustermap.StorageServer, claim *controllerrpc.StorageRegistration) error {
+	if listed.Address == claim.Node.Address && s.getView(s.getMap()).isServerDown(listed.Name) {
 		return nil
 	}
-	if state.Address != node.Address && !state.isDown() {
-		return fmt.Errorf("%w: the name %q belongs to the running storage server at %s", controllerrpc.ErrInvalidRequest, node.Name, state.Address)
+	status, err := storagerpc.GetStatus.Call(s.dependencies.Endpoint, listed.GetPeer(), s.options.StorageTimeout, &storagerpc.StatusRequest{})
+	switch {
+	case err == nil && status.BootID == listed.BootID:
+		return newNameConflict(listed.Node)
+	case err == nil || errors.Is(err, rpc.ErrRefused) || s.getView(s.getMap()).isServerDown(listed.Name):
+		return nil
+	}
+	return fmt.Errorf("%w: %s may still be running", object.ErrUnavailable, listed.GetPeer())
+}
+
+func (v storageView) isServerDown(name string) bool {
+	return v.byName[name] == nil || v.byName[name].isDown()
+}
+
+// checkDiskChange refuses an empty disk in place of a volume's last copy, which a failed mount may
+// only hide. It also refuses a replaced disk, unless that is at the name's present address or is needed.
+func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
+	name := claim.Node.Name
+	listed := current.FindStorageServer(name)
+	if listed == nil || listed.DiskID == claim.DiskID || listed.Lost || claim.WasRegistered && listed.Address == claim.Node.Address {
+		return nil
+	}
+	view := s.getView(current)
+	for index := range current.Volumes {
+		volume := &current.Volumes[index]
+		if !volume.HasServer(name) {
+			continue
+		}
+		partner := view.byName[volume.GetPartner(name)]
+		if partner.Lost || volume.IsAssignedTo(partner.Name, partner.DiskID) && !(claim.WasRegistered && partner.isDown()) || partner.isReplicaComplete(volume.ID) {
+			continue
+		}
+		if !claim.WasRegistered {
+			return fmt.Errorf("%w: data_dir is empty, and %s has no complete copy of volume %d either; mount the disk of either server, or run 'tenure drain %s --lost' if both are lost",
+				controllerrpc.ErrDeferred, partner.Name, volume.ID, name)
+		}
+		if volume.IsAssignedTo(name, claim.DiskID) {
+			return nil
+		}
+	}
+	if claim.WasRegistered {
+		return fmt.Errorf("%w: its disk was replaced by that of %s; to use this machine again, empty its data_dir", controllerrpc.ErrRejected, listed.GetPeer())
+	}
+	return nil
+}
+
+func (s *storageManager) recordHeartbeat(name string) {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	state := s.servers[name]
+	if state == nil {
+		return
 	}
 	state.heardAt = s.runtime.Now()
 	if state.isDown() {
 		state.nextPollAt = 0
 		s.wakeRound.Notify()
 	}
-	return nil
 }

@@ -28,7 +28,7 @@ type copyJob struct {
 	mapVersion clustermap.Version
 	previous   string
 	source     string
-	target     clustermap.Node
+	target     clustermap.StorageServer
 	reason     moveReason
 
 	// repairer.mutex protects these fields.
@@ -77,6 +77,9 @@ func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view 
 }
 
 func (r *repairer) publishCopy(draft *clustermap.Draft, job *copyJob) {
+	if target := draft.FindStorageServer(job.target.Name); target == nil || target.BootID != job.target.BootID {
+		return // The name may now stand for a disk without the copy (R23).
+	}
 	replaceReplica := draft.ReplaceReplica
 	if job.progress.Partial {
 		replaceReplica = draft.ReplaceUnreadReplica
@@ -163,7 +166,7 @@ func (r *repairer) startRebalance(ctx context.Context, current *clustermap.Map, 
 }
 
 func (r *repairer) startCopy(ctx context.Context, current *clustermap.Map, move pendingMove, source, target *serverState) {
-	job := &copyJob{volume: *move.volume, mapVersion: current.Version, previous: move.previous.Name, source: source.Name, target: target.Node, reason: move.reason}
+	job := &copyJob{volume: *move.volume, mapVersion: current.Version, previous: move.previous.Name, source: source.Name, target: target.StorageServer, reason: move.reason}
 	r.jobs[move.volume.ID] = job
 	r.endpoint.Runtime.Go(func() {
 		defer r.jobEnded.Notify()

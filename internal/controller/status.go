@@ -22,7 +22,7 @@ func (t *term) buildStatus() *controllerrpc.Status {
 		MapVersion: current.Version, ClusterTime: current.ClusterTime, Controller: t.dependencies.Node.Name,
 		LeaseDuration: t.options.LeaseDuration, Members: t.describeMembers(current), Shards: current.Shards,
 		Gateways: t.listGateways(), Copies: t.storage.repairs.listCopies(), Handoffs: t.handoffs.listHandoffs(),
-		DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
+		Refusals: t.refusals.listRefusals(t.runtime.Now()), DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
 	}
 	status.StorageServers, status.Volumes = describeStorage(current, repairPolicy{view: t.storage.getView(current), repairDelay: t.options.RepairDelay})
 	for _, running := range status.Copies {

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -87,7 +88,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 	interval := max(s.options.StoragePollInterval, time.Duration(len(current.StorageServers))*pollIntervalPerServer)
 	for _, server := range current.StorageServers {
 		state := s.servers[server.Name]
-		if state == nil || state.Address != server.Address {
+		if state == nil || state.BootID != server.BootID {
 			state = &serverState{}
 			s.servers[server.Name] = state
 		}
@@ -147,6 +148,9 @@ func (s *storageManager) selectRelay(current *clustermap.Map, state *serverState
 func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Status, err error) {
 	wasHealthy, wasDown := state.isHealthy(), state.isDown()
 	state.polling = false
+	if err == nil && status.BootID != state.BootID {
+		err = fmt.Errorf("%w: the process at %s has not registered", rpc.ErrRefused, state.Address)
+	}
 	if err == nil {
 		state.recordStatus(status, s.runtime.Now())
 	} else {
@@ -174,7 +178,7 @@ func (s *storageManager) getView(current *clustermap.Map) storageView {
 	states := make([]serverState, len(current.StorageServers))
 	for index, server := range current.StorageServers {
 		state := &states[index]
-		if observed := s.servers[server.Name]; observed != nil {
+		if observed := s.servers[server.Name]; observed != nil && observed.BootID == server.BootID {
 			*state = *observed
 		}
 		state.StorageServer = server

@@ -50,6 +50,7 @@ type term struct {
 	wake      sched.Signal
 	committed sched.Condition
 	gateways  gatewayTable
+	refusals  refusalTable
 	storage   *storageManager
 
 	// Only the commit goroutine uses these fields.
@@ -73,6 +74,9 @@ func startTerm(c *Controller, writer *mapstore.Writer, self clustermap.Incarnati
 	}
 	t.storage = newStorageManager(t)
 	draft := clustermap.NewDraft(writer.GetBase())
+	if writer.GetBase().Version == 0 {
+		draft.CreationID = clustermap.CreationID(max(1, c.runtime.Random()))
+	}
 	draft.Initialize(c.options.ShardCount)
 	if draft.FindMember(self) == nil {
 		if err := t.checkAdmission(c.dependencies.Node, self); err != nil {
@@ -251,14 +255,20 @@ func (t *term) submitUntilEnd(transition func(*clustermap.Draft)) {
 	}
 }
 
-func (t *term) handleRequest(request *controllerrpc.Request) (*controllerrpc.Reply, error) {
+func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerrpc.Reply, err error) {
 	switch {
 	case request.Member != nil:
-		return t.handleMemberReport(request.Member)
+		reply, err = t.handleMemberReport(request.Member)
+		t.refusals.recordResult(request.Member.Node, err, t.runtime.Now())
+		return reply, err
 	case request.Gateway != nil:
-		return &controllerrpc.Reply{MapVersion: t.getMap().Version}, t.gateways.recordHeartbeat(request.Gateway, t.runtime.Now())
+		err = t.handleGatewayHeartbeat(request.Gateway)
+		t.refusals.recordResult(request.Gateway.Node, err, t.runtime.Now())
+		return &controllerrpc.Reply{MapVersion: t.getMap().Version}, err
 	case request.Storage != nil:
-		return t.storage.handleRegistration(*request.Storage)
+		reply, err = t.storage.handleRegistration(request.Storage)
+		t.refusals.recordResult(request.Storage.Node, err, t.runtime.Now())
+		return reply, err
 	case request.Change != nil:
 		return t.handleChange(request.Change)
 	case request.Status:

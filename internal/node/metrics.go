@@ -12,7 +12,7 @@ import (
 // docs/monitoring.md lists these metrics, and deploy/monitoring uses them. A test checks both.
 
 func (p *process) collectCommonMetrics(sample *telemetry.Sample) {
-	sample.AddGauge("node_info", "Identity of the node.", 1, "cluster", p.settings.Cluster.ID, "node", p.self.Name, "role", string(p.self.Role), "version", p.version)
+	sample.AddGauge("node_info", "Identity of the node.", 1, "cluster", p.settings.Cluster.ID, "node", p.self.Name, "role", string(p.self.Role), "version", p.arguments.Version)
 	transport := p.Transport.GetStatistics()
 	sample.AddGauge("rpc_connections", "Open connections to and from other nodes.", float64(transport.OpenConnections))
 	sample.AddCounter("rpc_sent_frames_total", "Requests and replies sent to other nodes.", float64(transport.FramesSent))

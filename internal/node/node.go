@@ -38,11 +38,18 @@ type service interface {
 	stop(handOver bool) error
 }
 
+// Arguments holds the settings of a process that are not in the configuration file.
+type Arguments struct {
+	Version string
+	// AcceptLoss is identity.Admission.AcceptLoss.
+	AcceptLoss bool
+}
+
 // process is what all roles have in common.
 type process struct {
 	*Connection
-	self    config.Node
-	version string
+	self      config.Node
+	arguments Arguments
 	// loops is set for a gateway, and is then also its runtime.
 	loops *eventloop.Pool
 	// directory is nil for a node without data_dir. Only the exit of the process
@@ -57,12 +64,12 @@ type process struct {
 
 // Run runs the node self until it receives a value from signals. SIGTERM hands
 // its work over first, any other signal skips that, and a second signal ends the wait.
-func Run(settings *config.Config, self config.Node, version string, signals <-chan os.Signal, logger *slog.Logger) error {
+func Run(settings *config.Config, self config.Node, arguments Arguments, signals <-chan os.Signal, logger *slog.Logger) error {
 	ballast := tuneRuntime(self)
 	defer runtime.KeepAlive(ballast)
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
-	p := &process{self: self, version: version, failures: make(chan error, 1)}
+	p := &process{self: self, arguments: arguments, failures: make(chan error, 1)}
 	scheduler, err := p.startRuntime()
 	if err != nil {
 		return err
@@ -71,6 +78,7 @@ func Run(settings *config.Config, self config.Node, version string, signals <-ch
 		return err
 	}
 	defer p.Transport.Close()
+	p.Exit = p.reportFailure
 	if err := p.openDataDirectory(); err != nil {
 		return err
 	}
@@ -90,7 +98,7 @@ func Run(settings *config.Config, self config.Node, version string, signals <-ch
 	if err := p.serveMonitoring(running); err != nil {
 		return err
 	}
-	logger.Info("node started", "version", version, "pid", os.Getpid(), "address", self.Address, "tls", settings.TLS.Enabled, "max_procs", runtime.GOMAXPROCS(0))
+	logger.Info("node started", "version", arguments.Version, "pid", os.Getpid(), "address", self.Address, "tls", settings.TLS.Enabled, "max_procs", runtime.GOMAXPROCS(0))
 	select {
 	case err := <-p.failures:
 		return err
@@ -149,7 +157,7 @@ func (p *process) checkReadiness(running service) error {
 
 func (p *process) handleProbes(running service) {
 	admin.HandleProbes(p.Endpoint, p.Transport.ListFailedPeers, func() *admin.NodeReport {
-		report := &admin.NodeReport{Name: p.self.Name, Version: p.version, UptimeSeconds: p.Endpoint.Runtime.Now().Seconds()}
+		report := &admin.NodeReport{Name: p.self.Name, Version: p.arguments.Version, UptimeSeconds: p.Endpoint.Runtime.Now().Seconds()}
 		if err := p.checkReadiness(running); err != nil {
 			report.NotReadyReason = err.Error()
 		}
@@ -169,7 +177,7 @@ func (p *process) startService(ctx context.Context) (service, error) {
 	case config.RoleStorage:
 		return p.startStorage(ctx)
 	default:
-		return p.startBackend(ctx)
+		return p.startBackendAfterAdmission(ctx), nil
 	}
 }
 

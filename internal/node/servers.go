@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,17 +56,17 @@ func (p *process) startStorage(ctx context.Context) (service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &storageService{p, role.StartStorage(ctx, p.Environment, disk, p.Options)}, nil
+	return &storageService{p, role.StartStorage(ctx, p.Environment, disk, p.directory, p.Options)}, nil
 }
 
 func (s *storageService) checkReadiness() error {
-	if status := s.Server.GetStatus(false); !status.Ready {
+	if s.Watcher.GetMap() == nil {
 		return errNoMap
-	} else if status.DiskError != "" {
-		return fmt.Errorf("the disk has failed: %s", status.DiskError)
 	}
-	if current := s.Watcher.GetMap(); current.FindStorageServer(s.self.Name) == nil && !current.IsDrained(s.self.Name) {
-		return errors.New("the server has not joined the cluster yet")
+	if status := s.Server.GetStatus(false); status.DiskError != "" {
+		return fmt.Errorf("the disk has failed: %s", status.DiskError)
+	} else if !status.Ready {
+		return cmp.Or(s.Registration.GetError(), errors.New("the server has not joined the cluster yet"))
 	}
 	if count := s.Server.GetStatistics().CatchingUpVolumes; count > 0 {
 		return fmt.Errorf("%d volumes are catching up with their other copies", count)

@@ -142,6 +142,7 @@ func (c *cluster) startRole(n *node) (err error) {
 	environment := role.Environment{
 		Endpoint: process.GetEndpoint(), Node: clustermap.Node{Name: n.name, Address: n.name, Host: n.getHost()}, Logger: c.logger.With("node", n.name),
 	}
+	environment.Exit = func(reason error) { c.exitProcess(n, process, reason) }
 	if n.role == roleBackend {
 		store := n.replicaDisk.Open(process, diskLatency)
 		n.replica, err = replication.Start(ctx, environment.Endpoint, c.topology, n.name, store, replication.GetDefaultOptions(), environment.Logger)
@@ -155,7 +156,7 @@ func (c *cluster) startRole(n *node) (err error) {
 		n.metadata = role.StartMetadata(ctx, environment, options)
 		c.maps.followWatcher(n.name, n.metadata.Watcher)
 	case roleStorage:
-		n.storage = role.StartStorage(ctx, environment, n.device.Mount(c.newDiskHook(n)), options)
+		n.storage = role.StartStorage(ctx, environment, n.device.Mount(c.newDiskHook(n)), n.device, options)
 		c.maps.followWatcher(n.name, n.storage.Watcher)
 	default:
 		n.gateway = role.StartGateway(ctx, environment, options)

@@ -47,7 +47,7 @@ func (s *Server) handleSeal(request *storagerpc.SealRequest) (*storagerpc.SealRe
 		if v.loadState != loaded || v.pendingAppendCount > 0 {
 			return false
 		}
-		reply, err = &storagerpc.SealReply{CaughtUp: v.caughtUp, Ranges: slices.Clone(v.stored)}, nil
+		reply, err = &storagerpc.SealReply{Assigned: s.isAssigned(v), CaughtUp: v.caughtUp, Ranges: slices.Clone(v.stored)}, nil
 		return true
 	})
 	return reply, err
@@ -55,10 +55,12 @@ func (s *Server) handleSeal(request *storagerpc.SealRequest) (*storagerpc.SealRe
 
 // mergeReplicas seals peers in order, and copies the records that v lacks (R18). It returns no
 // errors if v then has every acknowledged record that still exists. That holds after a complete copy of one
-// caught-up peer, or after all peers were read: each acknowledged record is on at least one of them, or on v.
+// caught-up peer, or after all peers were read: each acknowledged record is on at least one of them, or on v,
+// provided that one of these replicas is on a disk that was assigned the volume (R23).
 func (s *Server) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
 	s.mutex.Lock()
 	request := &storagerpc.SealRequest{Volume: v.id, MapVersion: s.getMapVersion()}
+	hasAssignedDisk := s.isAssigned(v)
 	s.mutex.Unlock()
 	if len(peers) == 0 {
 		return peerErrors{"": fmt.Errorf("the map lists no other server for volume %d", v.id)}
@@ -73,6 +75,7 @@ func (s *Server) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
 		}
 		if err == nil {
 			listed.AddAll(ranges)
+			hasAssignedDisk = hasAssignedDisk || reply.Assigned || reply.CaughtUp
 			unfetched, err = s.fetchRecords(v, peer, s.findLackingRecords(v, ranges))
 		}
 		if err != nil {
@@ -81,7 +84,9 @@ func (s *Server) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
 			return nil
 		}
 	}
-	if len(failures) == 0 {
+	if len(failures) == 0 && !hasAssignedDisk {
+		failures[peers[0].Name] = fmt.Errorf("every disk that held volume %d was replaced", v.id)
+	} else if len(failures) == 0 {
 		s.reportLostRecords(v, s.findLackingRecords(v, listed))
 	}
 	return failures

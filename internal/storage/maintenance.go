@@ -24,6 +24,7 @@ const (
 	catchUpPool
 	repairPool
 	copyPool
+	handoverPool
 	taskPoolCount
 )
 
@@ -49,13 +50,14 @@ func (s *Server) startTasks() {
 		if v.taskRunning || now < v.retryAt {
 			continue
 		}
-		if next := selectTask(v); next.run != nil && s.taskCounts[next.pool] < tasksPerPool {
+		if next := s.selectTask(v); next.run != nil && s.taskCounts[next.pool] < tasksPerPool {
 			s.startTask(v, next)
 		}
 	}
 }
 
-func selectTask(v *volume) task {
+// selectTask requires s.mutex.
+func (s *Server) selectTask(v *volume) task {
 	switch {
 	case v.removed && v.userCount == 0:
 		return task{"delete", manifestPool, (*Server).deleteVolume}
@@ -65,6 +67,8 @@ func selectTask(v *volume) task {
 		return task{"load the manifest", manifestPool, (*Server).loadManifest}
 	case v.loadState == scanRequired:
 		return task{"scan", scanPool, (*Server).scanVolume}
+	case s.isMoved(v):
+		return task{"hand over", handoverPool, (*Server).handOverVolume}
 	case v.listed && !v.caughtUp:
 		return task{"catch up", catchUpPool, (*Server).catchUpVolume}
 	case v.entry != nil && len(v.damaged) > 0:

@@ -4,7 +4,7 @@
 // Invariants:
 //
 //   - An append is acknowledged only after its records are synced (P1).
-//   - Only a volume that was allocated after this process read its first map
+//   - Only a volume that was allocated after this process registered
 //     accepts appends. A seal therefore needs no durable state: a restart seals everything (R18).
 //   - A replica is caught up if it has received every record that both replicas
 //     acknowledged. A copy is caught up if its source was, or if it has merged every server that may hold records.
@@ -12,6 +12,7 @@
 //     append can be acknowledged afterwards, so the manifest proves completeness even on an old disk.
 //   - A replica is deleted only when a published map drops the volume, or has
 //     changed the volume since giving it to this server and names it neither as a replica nor as the former server.
+//     In the second case, both listed replicas first receive every record that they lack (R23).
 package storage
 
 import (
@@ -37,8 +38,9 @@ type Dependencies struct {
 	Endpoint rpc.Endpoint
 	Watcher  clustermap.Watcher
 	Disk     Disk
-	// Name is the server's name in the map.
+	// Name is the server's name in the map. The process acts only on maps that give the name to BootID (R23).
 	Name   string
+	BootID clustermap.BootID
 	Logger *slog.Logger
 }
 
@@ -57,8 +59,8 @@ type Server struct {
 	volumeChanged sched.Condition
 
 	mutex sync.Mutex
-	// firstNewVolumeID is the lowest ID that neither an earlier process nor an applied map has seen.
-	firstNewVolumeID clustermap.VolumeID
+	// hasListedVolumes is set once volumes includes those on the disk. No map is applied earlier.
+	hasListedVolumes bool
 	// clusterMap is the last map that was applied, or nil until the server is ready.
 	clusterMap        *clustermap.Map
 	volumes           []*volume // Sorted by ID.
@@ -90,6 +92,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)
 	storagerpc.Hold.HandleInline(endpoint, s.handleHold)
 	storagerpc.Seal.Handle(endpoint, s.handleSeal)
+	storagerpc.Restore.Handle(endpoint, s.handleRestore)
 	storagerpc.Copy.Handle(endpoint, s.handleCopy)
 	dependencies.Watcher.Subscribe(s.maintenanceWake.Notify)
 	s.runtime.Go(s.run)
@@ -98,7 +101,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 
 func (s *Server) run() {
 	defer s.files.closeFiles(func(*cachedFile) bool { return true }, false)
-	if !s.retryUntilSuccess("list the stored volumes", s.listStoredVolumes) || !s.retryUntilSuccess("read the latest map", s.applyFirstMap) {
+	if !s.retryUntilSuccess("list the stored volumes", s.listStoredVolumes) {
 		return
 	}
 	sched.RunPeriodically(s.ctx, s.runtime, probeInterval, s.probeDisk)
@@ -141,34 +144,19 @@ func (s *Server) listStoredVolumes() error {
 	for _, id := range ids {
 		s.addVolume(id).loadState = manifestUnread
 	}
+	s.hasListedVolumes = true
 	return nil
 }
 
-func (s *Server) applyFirstMap() error {
-	volumeIDLimit, err := s.dependencies.Watcher.ReadVolumeIDLimit()
-	if err != nil {
-		return err
-	}
-	latest, err := s.dependencies.Watcher.Refresh()
-	if err != nil {
-		return err
-	}
-	if latest == nil {
-		return fmt.Errorf("%w: no map is published", storagerpc.ErrNotReady)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	// The previous process may have used a newer map than latest, if its publication has not finished (R18).
-	s.firstNewVolumeID = max(volumeIDLimit, latest.NextVolumeID)
-	s.updateVolumes(latest)
-	return nil
-}
-
-// applyMap ignores next if it is not newer than the current map, or the server is not ready.
+// applyMap ignores next unless it is newer than the current map and belongs to this process (R23).
 func (s *Server) applyMap(next *clustermap.Map) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.clusterMap != nil && next != nil && next.Version > s.clusterMap.Version {
+	if !s.hasListedVolumes || next == nil || next.Version <= s.getMapVersion() {
+		return
+	}
+	// A map without the name follows a drain, and gives the server no replica.
+	if self := next.FindStorageServer(s.dependencies.Name); self == nil && s.clusterMap != nil || self != nil && self.BootID == s.dependencies.BootID {
 		s.updateVolumes(next)
 	}
 }

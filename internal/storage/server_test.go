@@ -88,7 +88,7 @@ func TestSealWaitsForAppendsInProgress(t *testing.T) {
 		c.Sleep(50 * time.Millisecond)
 		reply, err := storagerpc.Seal.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(server.Name), time.Second, &storagerpc.SealRequest{Volume: volume})
 		require.NoError(t, err)
-		require.Equal(t, &storagerpc.SealReply{CaughtUp: true, Ranges: []record.Range{{Extent: 7, Start: 5, End: 6}}}, reply)
+		require.Equal(t, &storagerpc.SealReply{Assigned: true, CaughtUp: true, Ranges: []record.Range{{Extent: 7, Start: 5, End: 6}}}, reply)
 		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 6)), storagerpc.ErrSealed)
 	})
 }

@@ -57,7 +57,7 @@ func (s *Server) relayStatusRequest(request *storagerpc.StatusRequest, respond f
 func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	status := storagerpc.Status{Ready: s.clusterMap != nil, MapVersion: s.getMapVersion(), CapacityBytes: s.capacityBytes, FreeBytes: s.freeBytes, HeadroomBytes: s.headroomBytes}
+	status := storagerpc.Status{BootID: s.dependencies.BootID, Ready: s.clusterMap != nil, MapVersion: s.getMapVersion(), CapacityBytes: s.capacityBytes, FreeBytes: s.freeBytes, HeadroomBytes: s.headroomBytes}
 	now := s.runtime.Now()
 	status.ScrubPeriod = s.options.ScrubPeriod
 	if err := s.disk.getFailure(now); err != nil {

@@ -65,14 +65,23 @@ func (s *Server) fetchChunk(v *volume, source rpc.Peer, chunk record.Range) (rec
 	if expectedSize := chunk.GetCount() * record.Size; int64(len(records)) != expectedSize {
 		return nil, fmt.Errorf("read %v on %s: reply has %d bytes, expected %d", request.Address, source, len(records), expectedSize)
 	}
-	valid := record.FindValid(records, request.Address)
-	for _, run := range valid {
-		if err := s.storeFetchedRecords(v, run, records[(run.Start-chunk.Start)*record.Size:(run.End-chunk.Start)*record.Size]); err != nil {
-			return nil, err
-		}
+	valid, err := s.storeValidRecords(v, request.Address, records)
+	if err != nil {
+		return nil, err
 	}
 	if reply.Unreadable {
 		return valid, fmt.Errorf("%w: server=%s %v", errUnreadable, source.Name, request.Address)
+	}
+	return valid, nil
+}
+
+// storeValidRecords syncs and returns the valid ones of records, which start at address.
+func (s *Server) storeValidRecords(v *volume, address record.Address, records []byte) (record.Set, error) {
+	valid := record.FindValid(records, address)
+	for _, run := range valid {
+		if err := s.storeFetchedRecords(v, run, records[(run.Start-address.Index)*record.Size:(run.End-address.Index)*record.Size]); err != nil {
+			return nil, err
+		}
 	}
 	return valid, nil
 }

@@ -27,6 +27,8 @@ type volume struct {
 	listed bool
 	// assignedAt is the highest ChangedAt under which this server was listed or was asked to copy.
 	assignedAt clustermap.Version
+	// handedOverAt is the latest ChangedAt under which both listed replicas had every record of this one.
+	handedOverAt clustermap.Version
 	// openAt is when the replica last saw the volume open in its map.
 	openAt time.Duration
 
@@ -92,11 +94,16 @@ func (s *Server) addVolume(id clustermap.VolumeID) *volume {
 	return s.volumes[index]
 }
 
-// updateVolumes makes next the current map. The volumes with IDs from
-// firstNewVolumeID were allocated after this process started, so no earlier process
-// can have acknowledged an append to them or sealed them.
+// updateVolumes makes next the current map. A volume that was allocated after this process
+// registered is empty when it first appears: no other process acts on a map that lists this one (R23).
 func (s *Server) updateVolumes(next *clustermap.Map) {
-	now := s.runtime.Now()
+	now, firstNewVolumeID := s.runtime.Now(), next.NextVolumeID
+	if self := next.FindStorageServer(s.dependencies.Name); self != nil {
+		firstNewVolumeID = self.FirstVolumeID
+	}
+	if s.clusterMap != nil {
+		firstNewVolumeID = max(firstNewVolumeID, s.clusterMap.NextVolumeID)
+	}
 	for _, v := range s.volumes {
 		if v.isOpenInMap() {
 			v.openAt = now
@@ -110,22 +117,38 @@ func (s *Server) updateVolumes(next *clustermap.Map) {
 		}
 		v := s.addVolume(entry.ID)
 		v.entry, v.listed, v.assignedAt = entry, true, max(v.assignedAt, entry.ChangedAt)
-		if entry.ID >= s.firstNewVolumeID && v.loadState == loaded {
+		if entry.ID >= firstNewVolumeID && v.loadState == loaded {
 			v.caughtUp, v.sealed, v.openAt = true, entry.State != clustermap.VolumeOpen, now
 			v.tails = map[uint64]*extentTail{}
 		}
 	}
-	s.clusterMap, s.firstNewVolumeID = next, max(s.firstNewVolumeID, next.NextVolumeID)
+	s.clusterMap = next
 	s.maintenanceWake.Notify()
 }
 
 // isObsolete reports whether the current map permits deleting the replica.
 func (s *Server) isObsolete(v *volume) bool {
 	if v.entry == nil {
-		// An ID that the map has not allocated yet belongs to another cluster's data, which is kept.
-		return v.id < s.clusterMap.NextVolumeID && s.runtime.Now() >= v.heldUntil
+		// An ID that the map has not allocated yet belongs to a newer map.
+		return s.clusterMap != nil && v.id < s.clusterMap.NextVolumeID && s.runtime.Now() >= v.heldUntil
 	}
-	return !v.listed && !s.isFormerServer(v.entry) && v.loadState != manifestUnread && v.entry.ChangedAt > v.assignedAt
+	return s.isMoved(v) && v.handedOverAt == v.entry.ChangedAt
+}
+
+// isMoved reports whether the current map keeps the volume on other servers, and no longer needs this replica.
+func (s *Server) isMoved(v *volume) bool {
+	return v.entry != nil && !v.listed && !s.isFormerServer(v.entry) && v.loadState != manifestUnread && v.entry.ChangedAt > v.assignedAt
+}
+
+// isAssigned reports whether the replica is on a disk that was given the volume (R23). A
+// replacement of that disk lacks records without any sign of it. Two replacements therefore
+// prove nothing to each other, unless an operator has declared a replaced disk lost.
+func (s *Server) isAssigned(v *volume) bool {
+	self := s.clusterMap.FindStorageServer(s.dependencies.Name)
+	if !v.listed {
+		return s.isFormerServer(v.entry) && len(v.stored) > 0
+	}
+	return self != nil && (self.Lost || v.entry.IsAssignedTo(self.Name, self.DiskID))
 }
 
 // isFormerServer reports whether entry, which may be nil, tells this server to keep a replaced replica (R27).

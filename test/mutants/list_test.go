@@ -146,11 +146,8 @@ func listDataMutants() []mutant {
 	}
 }`).
 			setTest(simulationPackage, "TestBodySurvivesAnUnknownOutcome"),
-		newMutant(18, "a restarted storage server trusts its disk", "storage/server.go", "= max(volumeIDLimit, latest.NextVolumeID)", "= min(volumeIDLimit, 0)").
+		newMutant(18, "a restarted storage server trusts its disk", "storage/volume.go", "firstNewVolumeID = self.FirstVolumeID", "firstNewVolumeID = 0").
 			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
-		newMutant(18, "a restarted storage server ignores maps that are being published", "storage/server.go",
-			"= max(volumeIDLimit, latest.NextVolumeID)", "= max(min(volumeIDLimit, 0), latest.NextVolumeID)").
-			setTest(simulationPackage, "TestDiskLossDuringPublicationIsRepaired"),
 		newMutant(18, "a replica that has not caught up is a copy source", "storage/catchup.go", "reply.CaughtUp && len(unfetched) == 0", "len(unfetched) == 0").
 			setTest("internal/storage", "TestReplicaIsNoSourceUntilCaughtUp"),
 		newMutant(18, "a seal does not wait for appends in progress", "storage/catchup.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded").

@@ -11,7 +11,7 @@ import (
 // ComputeDelta returns the delta that turns previous into next. Lists that the two maps share are not scanned.
 func ComputeDelta(previous, next *Map) Delta {
 	delta := Delta{
-		Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
+		CreationID: next.CreationID, Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
 		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)), StorageFull: next.StorageFull,
 	}
 	for index, shard := range next.Shards {
@@ -58,7 +58,10 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 		return fmt.Errorf("delta version=%d does not follow map version=%d", delta.Version, m.Version)
 	}
 	if m.Version == 0 {
-		m.Shards = make([]Shard, delta.ShardCount)
+		m.CreationID, m.Shards = delta.CreationID, make([]Shard, delta.ShardCount)
+	}
+	if delta.CreationID != m.CreationID {
+		return fmt.Errorf("delta version=%d has creation ID %016x, and the map has %016x", delta.Version, delta.CreationID, m.CreationID)
 	}
 	if delta.ShardCount == 0 || int(delta.ShardCount) != len(m.Shards) {
 		return fmt.Errorf("delta version=%d has shard_count=%d, and the map has %d", delta.Version, delta.ShardCount, len(m.Shards))

@@ -15,6 +15,15 @@ type ClusterTime int64
 // IncarnationID identifies one run of a metadata server. It is random and never 0.
 type IncarnationID uint64
 
+// CreationID identifies one creation of a cluster (R24). It is random, or 0 if the cluster was created with data directory format 1.
+type CreationID uint64
+
+// DiskID identifies a storage server's disk (R23). It is random, or 0 if the disk was first used with data directory format 1.
+type DiskID uint32
+
+// BootID identifies one run of a storage server (R23). It is random, or 0 in a map of data directory format 1.
+type BootID uint64
+
 // ShardID is an index into Map.Shards.
 type ShardID uint16
 
@@ -29,6 +38,7 @@ const NoBucket BucketID = 0
 
 // Map is the cluster's configuration at one Version. A published Map is immutable.
 type Map struct {
+	CreationID  CreationID
 	Version     Version
 	ClusterTime ClusterTime
 	// Controller is the member that committed this map, or 0 if it resigned.
@@ -103,7 +113,12 @@ type Source struct {
 // StorageServer is a storage server that has joined.
 type StorageServer struct {
 	Node
-	Draining bool
+	// DiskID and BootID identify the only process that may act under Name.
+	DiskID DiskID
+	BootID BootID
+	// FirstVolumeID is the lowest ID that was allocated after BootID registered.
+	FirstVolumeID VolumeID
+	Draining      bool
 	// Lost is set once an operator has declared the server's disk permanently lost.
 	Lost bool
 }
@@ -139,6 +154,8 @@ type Volume struct {
 	ChangedAt Version
 	// FormerServer is empty, or names a replaced server that may hold records which both replicas lack (R27).
 	FormerServer string
+	// Disks holds, for each of Servers, the disk that was assigned the replica. Any other disk starts without its records.
+	Disks [2]DiskID
 }
 
 // Bucket is one bucket and its settings.
@@ -255,6 +272,7 @@ type OwnerReport struct {
 // Delta is the difference between the map at Version-1 and the map at Version.
 // A list holds the added and changed items, and its Removed list the keys of the removed ones.
 type Delta struct {
+	CreationID            CreationID `msg:",omitempty"`
 	Version               Version
 	ClusterTime           ClusterTime
 	Controller            IncarnationID

@@ -376,6 +376,34 @@ func (z *AccessKey) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z BootID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BootID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = BootID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BootID) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -858,89 +886,126 @@ func (z ClusterTime) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z CreationID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CreationID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CreationID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CreationID) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
-	if z.StorageFull == false {
+	if z.CreationID == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x1
 	}
-	if z.Shards == nil {
+	if z.StorageFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Members == nil {
+	if z.Shards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.RemovedMembers == nil {
+	if z.Members == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.StorageServers == nil {
+	if z.RemovedMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.RemovedStorageServers == nil {
+	if z.StorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Volumes == nil {
+	if z.RemovedStorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.RemovedVolumes == nil {
+	if z.Volumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Buckets == nil {
+	if z.RemovedVolumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.RemovedBuckets == nil {
+	if z.Buckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.AccessKeys == nil {
+	if z.RemovedBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.RemovedAccessKeys == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.SealedLogs == nil {
+	if z.RemovedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.RemovedSealedLogs == nil {
+	if z.SealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.DrainedNames == nil {
+	if z.RemovedSealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.RemovedDrainedNames == nil {
+	if z.DrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Outcomes == nil {
+	if z.RemovedDrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.RemovedOutcomes == nil {
+	if z.Outcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.RemovedOutcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "CreationID"
+			o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+			o = msgp.AppendUint64(o, uint64(z.CreationID))
+		}
 		// string "Version"
 		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint64(o, uint64(z.Version))
@@ -959,12 +1024,12 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ShardCount"
 		o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 		o = msgp.AppendUint16(o, z.ShardCount)
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "StorageFull"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 			o = msgp.AppendBool(o, z.StorageFull)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Shards"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
@@ -982,7 +1047,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Members"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -994,7 +1059,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "RemovedMembers"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedMembers)))
@@ -1002,28 +1067,19 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedMembers[za0003]))
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "StorageServers"
 			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
 			for za0004 := range z.StorageServers {
-				// map header, size 3
-				// string "Node"
-				o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-				o, err = z.StorageServers[za0004].Node.MarshalMsg(o)
+				o, err = z.StorageServers[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "StorageServers", za0004, "Node")
+					err = msgp.WrapError(err, "StorageServers", za0004)
 					return
 				}
-				// string "Draining"
-				o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
-				o = msgp.AppendBool(o, z.StorageServers[za0004].Draining)
-				// string "Lost"
-				o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-				o = msgp.AppendBool(o, z.StorageServers[za0004].Lost)
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "RemovedStorageServers"
 			o = append(o, 0xb5, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedStorageServers)))
@@ -1031,7 +1087,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedStorageServers[za0005])
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Volumes"
 			o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
@@ -1043,7 +1099,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "RemovedVolumes"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
@@ -1051,7 +1107,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0007]))
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Buckets"
 			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
@@ -1063,7 +1119,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "RemovedBuckets"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedBuckets)))
@@ -1071,7 +1127,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedBuckets[za0009]))
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "AccessKeys"
 			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
@@ -1083,7 +1139,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "RemovedAccessKeys"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedAccessKeys)))
@@ -1091,7 +1147,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedAccessKeys[za0011])
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "SealedLogs"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
@@ -1099,7 +1155,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0012]))
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "RemovedSealedLogs"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
@@ -1107,7 +1163,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "DrainedNames"
 			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
@@ -1115,7 +1171,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DrainedNames[za0014])
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "RemovedDrainedNames"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
@@ -1123,7 +1179,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedDrainedNames[za0015])
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Outcomes"
 			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
@@ -1135,7 +1191,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "RemovedOutcomes"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
@@ -1169,55 +1225,65 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Version":
+		case "CreationID":
 			{
 				var zb0002 uint64
 				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "CreationID")
+					return
+				}
+				z.CreationID = CreationID(zb0002)
+			}
+		case "Version":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "Version")
 					return
 				}
-				z.Version = Version(zb0002)
+				z.Version = Version(zb0003)
 			}
 		case "ClusterTime":
 			{
-				var zb0003 int64
-				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0004 int64
+				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ClusterTime")
 					return
 				}
-				z.ClusterTime = ClusterTime(zb0003)
+				z.ClusterTime = ClusterTime(zb0004)
 			}
 		case "Controller":
 			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Controller")
 					return
 				}
-				z.Controller = IncarnationID(zb0004)
+				z.Controller = IncarnationID(zb0005)
 			}
 		case "NextVolumeID":
-			{
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "NextVolumeID")
-					return
-				}
-				z.NextVolumeID = VolumeID(zb0005)
-			}
-		case "NextBucketID":
 			{
 				var zb0006 uint32
 				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "NextVolumeID")
+					return
+				}
+				z.NextVolumeID = VolumeID(zb0006)
+			}
+		case "NextBucketID":
+			{
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "NextBucketID")
 					return
 				}
-				z.NextBucketID = BucketID(zb0006)
+				z.NextBucketID = BucketID(zb0007)
 			}
 		case "ShardCount":
 			z.ShardCount, bts, err = msgp.ReadUint16Bytes(bts)
@@ -1232,34 +1298,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Shards":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if zb0007 > zaffed733limitArrays {
+			if zb0008 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shards) >= int(zb0007) {
-				z.Shards = (z.Shards)[:zb0007]
+			if cap(z.Shards) >= int(zb0008) {
+				z.Shards = (z.Shards)[:zb0008]
 			} else {
-				z.Shards = make([]ShardChange, zb0007)
+				z.Shards = make([]ShardChange, zb0008)
 			}
 			for za0001 := range z.Shards {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Shards", za0001)
 					return
 				}
-				if zb0008 > zaffed733limitMaps {
+				if zb0009 > zaffed733limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Shards", za0001)
@@ -1268,13 +1334,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0009 uint16
-							zb0009, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0010 uint16
+							zb0010, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Shards", za0001, "ID")
 								return
 							}
-							z.Shards[za0001].ID = ShardID(zb0009)
+							z.Shards[za0001].ID = ShardID(zb0010)
 						}
 					case "Shard":
 						bts, err = z.Shards[za0001].Shard.UnmarshalMsg(bts)
@@ -1292,20 +1358,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Members":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Members")
 				return
 			}
-			if zb0010 > zaffed733limitArrays {
+			if zb0011 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Members) >= int(zb0010) {
-				z.Members = (z.Members)[:zb0010]
+			if cap(z.Members) >= int(zb0011) {
+				z.Members = (z.Members)[:zb0011]
 			} else {
-				z.Members = make([]Member, zb0010)
+				z.Members = make([]Member, zb0011)
 			}
 			for za0002 := range z.Members {
 				bts, err = z.Members[za0002].UnmarshalMsg(bts)
@@ -1315,92 +1381,53 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedMembers":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedMembers")
 				return
 			}
-			if zb0011 > zaffed733limitArrays {
+			if zb0012 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedMembers) >= int(zb0011) {
-				z.RemovedMembers = (z.RemovedMembers)[:zb0011]
+			if cap(z.RemovedMembers) >= int(zb0012) {
+				z.RemovedMembers = (z.RemovedMembers)[:zb0012]
 			} else {
-				z.RemovedMembers = make([]IncarnationID, zb0011)
+				z.RemovedMembers = make([]IncarnationID, zb0012)
 			}
 			for za0003 := range z.RemovedMembers {
 				{
-					var zb0012 uint64
-					zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0013 uint64
+					zb0013, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedMembers", za0003)
 						return
 					}
-					z.RemovedMembers[za0003] = IncarnationID(zb0012)
+					z.RemovedMembers[za0003] = IncarnationID(zb0013)
 				}
 			}
 		case "StorageServers":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StorageServers")
 				return
 			}
-			if zb0013 > zaffed733limitArrays {
+			if zb0014 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.StorageServers) >= int(zb0013) {
-				z.StorageServers = (z.StorageServers)[:zb0013]
+			if cap(z.StorageServers) >= int(zb0014) {
+				z.StorageServers = (z.StorageServers)[:zb0014]
 			} else {
-				z.StorageServers = make([]StorageServer, zb0013)
+				z.StorageServers = make([]StorageServer, zb0014)
 			}
 			for za0004 := range z.StorageServers {
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.StorageServers[za0004].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "StorageServers", za0004)
 					return
-				}
-				if zb0014 > zaffed733limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0014 > 0 {
-					zb0014--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "StorageServers", za0004)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Node":
-						bts, err = z.StorageServers[za0004].Node.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "StorageServers", za0004, "Node")
-							return
-						}
-					case "Draining":
-						z.StorageServers[za0004].Draining, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "StorageServers", za0004, "Draining")
-							return
-						}
-					case "Lost":
-						z.StorageServers[za0004].Lost, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "StorageServers", za0004, "Lost")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "StorageServers", za0004)
-							return
-						}
-					}
 				}
 			}
 		case "RemovedStorageServers":
@@ -1732,7 +1759,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].Shard.Msgsize()
 	}
@@ -1742,7 +1769,7 @@ func (z *Delta) Msgsize() (s int) {
 	}
 	s += 15 + msgp.ArrayHeaderSize + (len(z.RemovedMembers) * (msgp.Uint64Size)) + 15 + msgp.ArrayHeaderSize
 	for za0004 := range z.StorageServers {
-		s += 1 + 5 + z.StorageServers[za0004].Node.Msgsize() + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+		s += z.StorageServers[za0004].Msgsize()
 	}
 	s += 22 + msgp.ArrayHeaderSize
 	for za0005 := range z.RemovedStorageServers {
@@ -1831,6 +1858,34 @@ func (z Deltas) Msgsize() (s int) {
 	for zb0003 := range z {
 		s += z[zb0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DiskID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DiskID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = DiskID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DiskID) Msgsize() (s int) {
+	s = msgp.Uint32Size
 	return
 }
 
@@ -2055,9 +2110,12 @@ func (z *LifecycleRule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 15
+	// map header, size 16
+	// string "CreationID"
+	o = append(o, 0xde, 0x0, 0x10, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+	o = msgp.AppendUint64(o, uint64(z.CreationID))
 	// string "Version"
-	o = append(o, 0x8f, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	// string "ClusterTime"
 	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
@@ -2089,20 +2147,11 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
 	for za0003 := range z.StorageServers {
-		// map header, size 3
-		// string "Node"
-		o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o, err = z.StorageServers[za0003].Node.MarshalMsg(o)
+		o, err = z.StorageServers[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "StorageServers", za0003, "Node")
+			err = msgp.WrapError(err, "StorageServers", za0003)
 			return
 		}
-		// string "Draining"
-		o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
-		o = msgp.AppendBool(o, z.StorageServers[za0003].Draining)
-		// string "Lost"
-		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-		o = msgp.AppendBool(o, z.StorageServers[za0003].Lost)
 	}
 	// string "Volumes"
 	o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
@@ -2190,51 +2239,61 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Version":
+		case "CreationID":
 			{
 				var zb0002 uint64
 				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "CreationID")
+					return
+				}
+				z.CreationID = CreationID(zb0002)
+			}
+		case "Version":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "Version")
 					return
 				}
-				z.Version = Version(zb0002)
+				z.Version = Version(zb0003)
 			}
 		case "ClusterTime":
 			{
-				var zb0003 int64
-				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0004 int64
+				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ClusterTime")
 					return
 				}
-				z.ClusterTime = ClusterTime(zb0003)
+				z.ClusterTime = ClusterTime(zb0004)
 			}
 		case "Controller":
 			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Controller")
 					return
 				}
-				z.Controller = IncarnationID(zb0004)
+				z.Controller = IncarnationID(zb0005)
 			}
 		case "Members":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Members")
 				return
 			}
-			if zb0005 > zaffed733limitArrays {
+			if zb0006 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Members) >= int(zb0005) {
-				z.Members = (z.Members)[:zb0005]
+			if cap(z.Members) >= int(zb0006) {
+				z.Members = (z.Members)[:zb0006]
 			} else {
-				z.Members = make([]Member, zb0005)
+				z.Members = make([]Member, zb0006)
 			}
 			for za0001 := range z.Members {
 				bts, err = z.Members[za0001].UnmarshalMsg(bts)
@@ -2244,20 +2303,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Shards":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if zb0006 > zaffed733limitArrays {
+			if zb0007 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shards) >= int(zb0006) {
-				z.Shards = (z.Shards)[:zb0006]
+			if cap(z.Shards) >= int(zb0007) {
+				z.Shards = (z.Shards)[:zb0007]
 			} else {
-				z.Shards = make([]Shard, zb0006)
+				z.Shards = make([]Shard, zb0007)
 			}
 			for za0002 := range z.Shards {
 				bts, err = z.Shards[za0002].UnmarshalMsg(bts)
@@ -2267,65 +2326,26 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "StorageServers":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StorageServers")
 				return
 			}
-			if zb0007 > zaffed733limitArrays {
+			if zb0008 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.StorageServers) >= int(zb0007) {
-				z.StorageServers = (z.StorageServers)[:zb0007]
+			if cap(z.StorageServers) >= int(zb0008) {
+				z.StorageServers = (z.StorageServers)[:zb0008]
 			} else {
-				z.StorageServers = make([]StorageServer, zb0007)
+				z.StorageServers = make([]StorageServer, zb0008)
 			}
 			for za0003 := range z.StorageServers {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.StorageServers[za0003].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "StorageServers", za0003)
 					return
-				}
-				if zb0008 > zaffed733limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0008 > 0 {
-					zb0008--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "StorageServers", za0003)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Node":
-						bts, err = z.StorageServers[za0003].Node.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "StorageServers", za0003, "Node")
-							return
-						}
-					case "Draining":
-						z.StorageServers[za0003].Draining, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "StorageServers", za0003, "Draining")
-							return
-						}
-					case "Lost":
-						z.StorageServers[za0003].Lost, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "StorageServers", za0003, "Lost")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "StorageServers", za0003)
-							return
-						}
-					}
 				}
 			}
 		case "Volumes":
@@ -2510,7 +2530,7 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Map) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
@@ -2520,7 +2540,7 @@ func (z *Map) Msgsize() (s int) {
 	}
 	s += 15 + msgp.ArrayHeaderSize
 	for za0003 := range z.StorageServers {
-		s += 1 + 5 + z.StorageServers[za0003].Node.Msgsize() + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+		s += z.StorageServers[za0003].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0004 := range z.Volumes {
@@ -3450,14 +3470,23 @@ func (z SourceKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 6
 	// string "Node"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x86, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
 		return
 	}
+	// string "DiskID"
+	o = append(o, 0xa6, 0x44, 0x69, 0x73, 0x6b, 0x49, 0x44)
+	o = msgp.AppendUint32(o, uint32(z.DiskID))
+	// string "BootID"
+	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, uint64(z.BootID))
+	// string "FirstVolumeID"
+	o = append(o, 0xad, 0x46, 0x69, 0x72, 0x73, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
+	o = msgp.AppendUint32(o, uint32(z.FirstVolumeID))
 	// string "Draining"
 	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Draining)
@@ -3495,6 +3524,36 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Node")
 				return
 			}
+		case "DiskID":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DiskID")
+					return
+				}
+				z.DiskID = DiskID(zb0002)
+			}
+		case "BootID":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BootID")
+					return
+				}
+				z.BootID = BootID(zb0003)
+			}
+		case "FirstVolumeID":
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FirstVolumeID")
+					return
+				}
+				z.FirstVolumeID = VolumeID(zb0004)
+			}
 		case "Draining":
 			z.Draining, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3521,7 +3580,7 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageServer) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 14 + msgp.Uint32Size + 9 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 
@@ -3556,8 +3615,8 @@ func (z Version) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Volume) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint8(o, uint8(z.Class))
@@ -3568,6 +3627,10 @@ func (z *Volume) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.CapacityBytes)
 	o = msgp.AppendUint64(o, uint64(z.ChangedAt))
 	o = msgp.AppendString(o, z.FormerServer)
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0002 := range z.Disks {
+		o = msgp.AppendUint32(o, uint32(z.Disks[za0002]))
+	}
 	return
 }
 
@@ -3664,6 +3727,30 @@ func (z *Volume) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disks")
+			return
+		}
+		if zb0007 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0007}
+			return
+		}
+		for za0002 := range z.Disks {
+			{
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disks", za0002)
+					return
+				}
+				z.Disks[za0002] = DiskID(zb0008)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3682,7 +3769,7 @@ func (z *Volume) Msgsize() (s int) {
 	for za0001 := range z.Servers {
 		s += msgp.StringPrefixSize + len(z.Servers[za0001])
 	}
-	s += msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerServer)
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerServer) + msgp.ArrayHeaderSize + (2 * (msgp.Uint32Size))
 	return
 }
 

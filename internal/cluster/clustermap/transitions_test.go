@@ -138,7 +138,7 @@ func TestStaleReportChangesNothing(t *testing.T) {
 func TestReplicaMovesOnlyIfTheVolumeIsUnchanged(t *testing.T) {
 	open := applyTransition(newSettledMap(t, 1, 1), func(draft *clustermap.Draft) {
 		for index := range 6 {
-			draft.RegisterStorageServer(newNode(index))
+			draft.RegisterStorageServer(clustermap.StorageServer{Node: newNode(index)}, 0)
 		}
 		draft.AddVolume(clustermap.ClassStable, [2]string{"node-0", "node-1"}, 1)
 		draft.AddVolume(clustermap.ClassStable, [2]string{"node-0", "node-2"}, 1)
@@ -170,7 +170,10 @@ func applyRandomTransition(t *rapid.T, draft *clustermap.Draft, history []*clust
 		func() { draft.ApplyReport(buildReport(past, incarnation)) },
 		func() { draft.AssignShards(listEligible(&draft.Map)) },
 		func() { draft.RequestReleases(listEligible(&draft.Map), other) },
-		func() { draft.RegisterStorageServer(node); draft.RegisterStorageServer(newNode(other)) },
+		func() {
+			draft.RegisterStorageServer(clustermap.StorageServer{Node: node}, 0)
+			draft.RegisterStorageServer(clustermap.StorageServer{Node: newNode(other)}, 0)
+		},
 		func() { draft.DeclareLost(node.Name) },
 		func() { draft.RemoveStorageServer(node.Name) },
 		func() { draft.AddVolume(clustermap.ClassStable, [2]string{node.Name, newNode(other).Name}, 1) },

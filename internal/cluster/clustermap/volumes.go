@@ -16,20 +16,33 @@ func (v *Volume) GetPartner(name string) string {
 	return v.Servers[0]
 }
 
-// RegisterStorageServer adds a storage server, or updates its address and labels.
-func (d *Draft) RegisterStorageServer(node Node) {
-	server := StorageServer{Node: node}
-	if existing := d.FindStorageServer(node.Name); existing != nil {
+// IsAssignedTo reports whether disk was assigned the replica of the server named name.
+// Only such a disk has received the replica's records without catching up (R23).
+func (v *Volume) IsAssignedTo(name string, disk DiskID) bool {
+	index := slices.Index(v.Servers[:], name)
+	return index >= 0 && v.Disks[index] == disk
+}
+
+// RegisterStorageServer gives server.Name to the process with server.BootID, if
+// the name is free or belongs to the process previous (R23).
+func (d *Draft) RegisterStorageServer(server StorageServer, previous BootID) {
+	if existing := d.FindStorageServer(server.Name); existing != nil {
+		if existing.BootID != previous || existing.BootID == server.BootID {
+			return
+		}
 		server.Lost = existing.Lost
 	}
+	server.FirstVolumeID = d.NextVolumeID
 	d.putStorageServer(server)
 }
 
 // DeclareLost drains a storage server, and gives up the records that only it may hold.
 func (d *Draft) DeclareLost(name string) {
 	if server := d.FindStorageServer(name); server != nil {
+		lost := *server
+		lost.Lost = true
 		d.SetDrained(name, true)
-		d.putStorageServer(StorageServer{Node: server.Node, Lost: true})
+		d.putStorageServer(lost)
 	}
 }
 
@@ -59,7 +72,8 @@ func (d *Draft) isValidPair(servers [2]string) bool {
 func (d *Draft) AddVolume(class VolumeClass, servers [2]string, capacityBytes int64) {
 	if d.isValidPair(servers) {
 		d.NextVolumeID++
-		d.putVolume(Volume{ID: d.NextVolumeID - 1, Class: class, Servers: servers, CapacityBytes: capacityBytes})
+		disks := [2]DiskID{d.FindStorageServer(servers[0]).DiskID, d.FindStorageServer(servers[1]).DiskID}
+		d.putVolume(Volume{ID: d.NextVolumeID - 1, Class: class, Servers: servers, Disks: disks, CapacityBytes: capacityBytes})
 	}
 }
 
@@ -104,6 +118,7 @@ func (d *Draft) ReplaceReplica(copied Volume, previous, next string) bool {
 	if !d.isValidPair(copied.Servers) {
 		return false
 	}
+	copied.Disks[slices.Index(copied.Servers[:], next)] = d.FindStorageServer(next).DiskID
 	d.putVolume(copied)
 	return true
 }

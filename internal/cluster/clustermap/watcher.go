@@ -12,11 +12,6 @@ type Watcher interface {
 	// IsRecent reports whether GetMap now includes every map that was published two
 	// poll intervals ago. It is false after a pause of the process, and while reads fail.
 	IsRecent() bool
-	// ReadVolumeIDLimit covers the maps that are still being published, which
-	// other processes may act on although Refresh misses them. Every volume that
-	// any process knew before the call is below the result, or below the
-	// NextVolumeID of a Refresh that starts after the call.
-	ReadVolumeIDLimit() (VolumeID, error)
 	// RequestRefresh starts a rate-limited refresh in the background. It never blocks.
 	RequestRefresh()
 	// WaitForVersion returns a map whose version is at least minimum, refreshing

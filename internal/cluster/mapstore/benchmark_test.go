@@ -25,7 +25,7 @@ func newLargeMap(storageCount, volumeCount int) *clustermap.Map {
 	}
 	draft.AssignShards(members)
 	for index := range storageCount {
-		draft.RegisterStorageServer(newNode("storage", index))
+		draft.RegisterStorageServer(clustermap.StorageServer{Node: newNode("storage", index)}, 0)
 	}
 	for index := range volumeCount {
 		servers := [2]string{draft.StorageServers[index%storageCount].Name, draft.StorageServers[(index+1)%storageCount].Name}

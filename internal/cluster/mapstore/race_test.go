@@ -2,7 +2,6 @@ package mapstore
 
 import (
 	"fmt"
-	"log/slog"
 	"strings"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
-	"tenure/internal/platform/sched"
 )
 
 // interceptedStore calls beforeGet, which makes the key absent by returning false.
@@ -63,10 +61,6 @@ func TestReaderSkipsKeysWhosePutIsInProgress(t *testing.T) {
 			require.Len(t, loaded.Buckets, int(expected))
 		}
 	}
-	watcher := newWatcher(sched.NewSystem(), GetDefaultOptions(), slog.New(slog.DiscardHandler))
-	watcher.store = hideVersion(proposalPrefix)
-	_, err := watcher.ReadVolumeIDLimit()
-	require.NoError(t, err)
 }
 
 // The reader pauses before one of its gets, while the writer collects everything that it has listed.

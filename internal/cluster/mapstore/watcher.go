@@ -174,21 +174,6 @@ func (w *Watcher) Refresh() (*clustermap.Map, error) {
 // IsRecent implements clustermap.Watcher.
 func (w *Watcher) IsRecent() bool { return w.runtime.Now() < time.Duration(w.recentUntil.Load()) }
 
-// ReadVolumeIDLimit implements clustermap.Watcher. A map's proposal is durable
-// before its publication starts, and every higher proposal derives from it (R12).
-// A listed proposal that is absent is either not durable yet, or was collected after a higher map was published.
-func (w *Watcher) ReadVolumeIDLimit() (clustermap.VolumeID, error) {
-	var record clustermap.Deltas
-	key, err := findPresentKey(w.store, proposalPrefix, "", func(key string) (err error) {
-		record, err = readRecord(w.store, key)
-		return err
-	})
-	if key == "" || err != nil {
-		return 0, err
-	}
-	return record[len(record)-1].NextVolumeID, nil
-}
-
 // RequestRefresh implements clustermap.Watcher.
 func (w *Watcher) RequestRefresh() {
 	if !w.requested.Load() && !w.requested.Swap(true) {

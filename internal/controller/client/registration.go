@@ -12,22 +12,17 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// StartStorageRegistration keeps node listed as a storage server until ctx is canceled.
-func (c *Client) StartStorageRegistration(ctx context.Context, node clustermap.Node) {
-	c.startHeartbeats(ctx, c.options.StorageHeartbeatInterval, func(*clustermap.Map) controllerrpc.Request {
-		return controllerrpc.Request{Storage: &node}
-	})
-}
-
 // StartGatewayRegistration reports node and the members that it cannot reach
 // until ctx is canceled, and follows the controller's announcements of maps.
-func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.Node, getUnreachableOwners func() []clustermap.IncarnationID) {
+// It calls exit if another running gateway has the name.
+func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.Node, getUnreachableOwners func() []clustermap.IncarnationID, exit func(reason error)) {
 	controllerrpc.HandleAnnouncements(c.endpoint, c.watcher)
 	var unreachable []clustermap.IncarnationID
-	c.startHeartbeats(ctx, c.options.GatewayHeartbeatInterval, func(current *clustermap.Map) controllerrpc.Request {
+	buildRequest := func(current *clustermap.Map) (controllerrpc.Request, error) {
 		unreachable = c.confirmUnreachable(current, slices.Concat(unreachable, getUnreachableOwners()))
-		return controllerrpc.Request{Gateway: &controllerrpc.GatewayHeartbeat{Node: node, MapVersion: current.Version, Unreachable: unreachable}}
-	})
+		return controllerrpc.Request{Gateway: &controllerrpc.GatewayHeartbeat{Node: node, MapVersion: current.Version, Unreachable: unreachable}}, nil
+	}
+	c.startHeartbeats(ctx, heartbeatSource{interval: c.options.GatewayHeartbeatInterval, buildRequest: buildRequest, exit: exit})
 }
 
 // confirmUnreachable probes suspects and isolated members, which receive no
@@ -49,27 +44,47 @@ func (c *Client) confirmUnreachable(current *clustermap.Map, suspects []clusterm
 	return slices.DeleteFunc(unreachable, func(incarnation clustermap.IncarnationID) bool { return incarnation == 0 })
 }
 
+// heartbeatSource is the part of startHeartbeats that depends on the role.
+type heartbeatSource struct {
+	interval     time.Duration
+	buildRequest func(*clustermap.Map) (controllerrpc.Request, error)
+	// recordResult may be nil. Until it reports that the registration has settled, requests are repeated sooner.
+	recordResult func(error) (settled bool)
+	// exit is called if the controller rejects the process.
+	exit func(reason error)
+}
+
 // startHeartbeats sends a request every interval, and sooner after a failure.
-func (c *Client) startHeartbeats(ctx context.Context, interval time.Duration, buildRequest func(*clustermap.Map) controllerrpc.Request) {
+func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 	c.runtime.Go(func() {
 		// Heartbeats have their own Router. The timeout of a slow operation would otherwise divert them to a relay.
-		router, retryDelay := controllerrpc.NewRouter(c.endpoint, c.watcher), minRetryDelay
+		router, retryDelay, loggedRefusal := controllerrpc.NewRouter(c.endpoint, c.watcher), minRetryDelay, ""
 		for ctx.Err() == nil {
 			current := c.watcher.GetMap()
 			if current == nil {
 				c.runtime.Sleep(2 * minRetryDelay)
 				continue
 			}
-			_, err := router.Call(buildRequest(current), c.options.AttemptTimeout)
+			request, err := source.buildRequest(current)
+			if err == nil {
+				_, err = router.Call(request, c.options.AttemptTimeout)
+			}
+			settled := source.recordResult == nil || source.recordResult(err)
 			switch {
-			case err == nil:
+			case err == nil && settled:
 				retryDelay = minRetryDelay
-				c.runtime.Sleep(interval)
-			case errors.Is(err, controllerrpc.ErrInvalidRequest):
-				c.logger.Error("the controller refuses this server's registration", "error", err)
-				c.runtime.Sleep(c.options.RequestTimeout)
+				c.runtime.Sleep(source.interval)
+			case errors.Is(err, controllerrpc.ErrRejected):
+				source.exit(err)
+				return
+			case errors.Is(err, controllerrpc.ErrInvalidRequest) || errors.Is(err, controllerrpc.ErrDeferred):
+				if err.Error() != loggedRefusal {
+					loggedRefusal = err.Error()
+					c.logger.Error("the controller refuses this server's registration", "error", err)
+				}
+				c.runtime.Sleep(source.interval / 2)
 			default:
-				retryDelay = min(2*retryDelay, interval/2)
+				retryDelay = min(2*retryDelay, source.interval/2)
 				c.runtime.Sleep(retryDelay)
 			}
 		}

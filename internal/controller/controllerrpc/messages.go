@@ -31,11 +31,11 @@ type Request struct {
 	// Relay asks a metadata server that is not the controller to forward the request, within Timeout.
 	Relay   bool
 	Timeout time.Duration
-	Member  *MemberReport     `msg:",omitempty"`
-	Gateway *GatewayHeartbeat `msg:",omitempty"`
-	Storage *clustermap.Node  `msg:",omitempty"`
-	Change  *Change           `msg:",omitempty"`
-	Status  bool              `msg:",omitempty"`
+	Member  *MemberReport        `msg:",omitempty"`
+	Gateway *GatewayHeartbeat    `msg:",omitempty"`
+	Storage *StorageRegistration `msg:",omitempty"`
+	Change  *Change              `msg:",omitempty"`
+	Status  bool                 `msg:",omitempty"`
 }
 
 // Reply answers a Request.
@@ -146,7 +146,9 @@ type Status struct {
 	Volumes        VolumeSummary
 	Copies         []CopyStatus
 	// Handoffs lists recent changes of ownership, oldest first.
-	Handoffs     []Handoff
+	Handoffs []Handoff
+	// Refusals lists the processes that were recently refused a name.
+	Refusals     []Refusal
 	DrainedNames []string
 	BucketCount  int
 }

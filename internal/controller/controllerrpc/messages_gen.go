@@ -1595,7 +1595,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Storage = nil
 			} else {
 				if z.Storage == nil {
-					z.Storage = new(clustermap.Node)
+					z.Storage = new(StorageRegistration)
 				}
 				bts, err = z.Storage.UnmarshalMsg(bts)
 				if err != nil {
@@ -1671,9 +1671,9 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "MapVersion"
-	o = append(o, 0x8d, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8e, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	// string "ClusterTime"
 	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
@@ -1757,11 +1757,21 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Refusals"
+	o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
+	for za0007 := range z.Refusals {
+		o, err = z.Refusals[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0007)
+			return
+		}
+	}
 	// string "DrainedNames"
 	o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
-	for za0007 := range z.DrainedNames {
-		o = msgp.AppendString(o, z.DrainedNames[za0007])
+	for za0008 := range z.DrainedNames {
+		o = msgp.AppendString(o, z.DrainedNames[za0008])
 	}
 	// string "BucketCount"
 	o = append(o, 0xab, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -1992,26 +2002,49 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "DrainedNames":
+		case "Refusals":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DrainedNames")
+				err = msgp.WrapError(err, "Refusals")
 				return
 			}
 			if zb0011 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0011) {
-				z.DrainedNames = (z.DrainedNames)[:zb0011]
+			if cap(z.Refusals) >= int(zb0011) {
+				z.Refusals = (z.Refusals)[:zb0011]
 			} else {
-				z.DrainedNames = make([]string, zb0011)
+				z.Refusals = make([]Refusal, zb0011)
 			}
-			for za0007 := range z.DrainedNames {
-				z.DrainedNames[za0007], bts, err = msgp.ReadStringBytes(bts)
+			for za0007 := range z.Refusals {
+				bts, err = z.Refusals[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DrainedNames", za0007)
+					err = msgp.WrapError(err, "Refusals", za0007)
+					return
+				}
+			}
+		case "DrainedNames":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrainedNames")
+				return
+			}
+			if zb0012 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DrainedNames) >= int(zb0012) {
+				z.DrainedNames = (z.DrainedNames)[:zb0012]
+			} else {
+				z.DrainedNames = make([]string, zb0012)
+			}
+			for za0008 := range z.DrainedNames {
+				z.DrainedNames[za0008], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DrainedNames", za0008)
 					return
 				}
 			}
@@ -2059,9 +2092,13 @@ func (z *Status) Msgsize() (s int) {
 	for za0006 := range z.Handoffs {
 		s += z.Handoffs[za0006].Msgsize()
 	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0007 := range z.Refusals {
+		s += z.Refusals[za0007].Msgsize()
+	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0007 := range z.DrainedNames {
-		s += msgp.StringPrefixSize + len(z.DrainedNames[za0007])
+	for za0008 := range z.DrainedNames {
+		s += msgp.StringPrefixSize + len(z.DrainedNames[za0008])
 	}
 	s += 12 + msgp.IntSize
 	return

@@ -54,7 +54,7 @@ func (r *Router) Call(request Request, timeout time.Duration) (*Reply, error) {
 		if reply.MapVersion > r.watcher.GetMap().Version {
 			r.watcher.RequestRefresh()
 		}
-	case errors.Is(err, ErrInvalidRequest) || errors.Is(err, object.ErrUnavailable): // The controller answered.
+	case errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrRejected) || errors.Is(err, ErrDeferred) || errors.Is(err, object.ErrUnavailable): // The controller answered.
 	case request.Relay:
 		r.failedCall.Store(nil)
 		r.watcher.RequestRefresh()

@@ -9,8 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"tenure/internal/cluster/identity"
 )
 
 // FormatVersion is the newest layout of a data directory that this program can open.
@@ -38,13 +41,17 @@ type Identity struct {
 	Role          string `json:"role"`
 	// Layout summarizes the settings that decide which keys a backend server holds. It is empty for other roles.
 	Layout string `json:"layout,omitempty"`
+	// Disk is not compared with the expected value: the cluster verifies it.
+	Disk identity.Disk `json:"disk,omitzero"`
 }
 
 // Directory is a locked data directory.
 type Directory struct {
 	// ContentPath is the subdirectory for the role's own files.
-	ContentPath string
-	lock        *os.File
+	ContentPath  string
+	lock         *os.File
+	identityPath string
+	recorded     atomic.Pointer[Identity]
 }
 
 // Close releases the lock.
@@ -57,8 +64,8 @@ func Open(path string, expected Identity) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{ContentPath: filepath.Join(path, contentName), lock: lock}
-	err = verifyIdentity(path, expected)
+	directory := &Directory{ContentPath: filepath.Join(path, contentName), identityPath: filepath.Join(path, identityFileName), lock: lock}
+	err = directory.verifyIdentity(path, expected)
 	if err == nil {
 		err = os.MkdirAll(directory.ContentPath, 0o700)
 	}
@@ -71,10 +78,10 @@ func Open(path string, expected Identity) (*Directory, error) {
 	return directory, nil
 }
 
-func verifyIdentity(path string, expected Identity) error {
-	encoded, err := os.ReadFile(filepath.Join(path, identityFileName))
+func (d *Directory) verifyIdentity(path string, expected Identity) error {
+	encoded, err := os.ReadFile(d.identityPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		return claimDirectory(path, expected)
+		return d.claimDirectory(path, expected)
 	} else if err != nil {
 		return err
 	}
@@ -89,14 +96,19 @@ func verifyIdentity(path string, expected Identity) error {
 			ErrForeign, found.Role, found.Node, found.ClusterID, expected.Role, expected.Node, expected.ClusterID)
 	case found.Layout != expected.Layout:
 		return fmt.Errorf("%w: it was created for backend layout %q, and the configuration has %q; restore cluster.backend and the list of backend nodes", ErrForeign, found.Layout, expected.Layout)
-	case found.FormatVersion < FormatVersion:
-		// The role's files of every earlier format are readable. The new version excludes the releases that cannot read what follows.
-		return WriteJSON(filepath.Join(path, identityFileName), expected)
 	}
+	if expected.Disk, err = d.migrateDisk(found); err != nil {
+		return err
+	}
+	if expected != found {
+		// The role's files of every earlier format are readable. The new version excludes the releases that cannot read what follows.
+		return d.saveIdentity(expected)
+	}
+	d.recorded.Store(&found)
 	return nil
 }
 
-func claimDirectory(path string, identity Identity) error {
+func (d *Directory) claimDirectory(path string, owner Identity) error {
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return err
@@ -106,7 +118,7 @@ func claimDirectory(path string, identity Identity) error {
 			return fmt.Errorf("%w: it holds %q and no %s; set data_dir to an empty directory", ErrForeign, name, identityFileName)
 		}
 	}
-	return WriteJSON(filepath.Join(path, identityFileName), identity)
+	return d.saveIdentity(owner)
 }
 
 // Lock creates the directory at path if necessary, and excludes other processes

@@ -10,6 +10,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller"
 	controllerclient "tenure/internal/controller/client"
@@ -34,6 +35,8 @@ type Environment struct {
 	Backend  backend.Backend
 	Node     clustermap.Node
 	Logger   *slog.Logger
+	// Exit ends a process that has lost its name, or was refused it (R23). It does not block.
+	Exit func(reason error)
 }
 
 // Options holds the tunables of every component.
@@ -103,6 +106,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	environment.Backend = store
 	started := &Metadata{Follower: StartFollower(ctx, environment, options)}
 	store.Start(ctx, started.Watcher, environment.Node.Name)
+	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher, Logger: environment.Logger,
@@ -110,7 +114,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	}, options.Metadata)
 	started.Controller = controller.Start(ctx, controller.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
-		Node: environment.Node, Owner: started.Server, Logger: environment.Logger,
+		Node: environment.Node, Owner: started.Server, Logger: environment.Logger, Exit: environment.Exit,
 	}, options.Controller)
 	// Relocation reads each body once.
 	options.Extent.CacheBytes, options.Extent.MayUseHeadroom = 0, true
@@ -132,16 +136,21 @@ func getPatchExtentOptions(options extent.Options) extent.Options {
 // Storage is a running storage server.
 type Storage struct {
 	Follower
-	Server *storage.Server
+	Server       *storage.Server
+	Registration *controllerclient.StorageRegistration
 }
 
 // StartStorage starts a storage server on disk, which runs until ctx is canceled.
-func StartStorage(ctx context.Context, environment Environment, disk storage.Disk, options Options) *Storage {
+func StartStorage(ctx context.Context, environment Environment, disk storage.Disk, diskIdentity identity.Store, options Options) *Storage {
 	started := &Storage{Follower: StartFollower(ctx, environment, options)}
+	bootID := clustermap.BootID(max(1, environment.Endpoint.Runtime.Random()))
+	identity.ServeDisk(environment.Endpoint, diskIdentity)
 	started.Server = storage.Start(ctx, storage.Dependencies{
-		Endpoint: environment.Endpoint, Watcher: started.Watcher, Disk: disk, Name: environment.Node.Name, Logger: environment.Logger,
+		Endpoint: environment.Endpoint, Watcher: started.Watcher, Disk: disk, Name: environment.Node.Name, BootID: bootID, Logger: environment.Logger,
 	}, options.Storage)
-	started.ControllerClient.StartStorageRegistration(ctx, environment.Node)
+	started.Registration = started.ControllerClient.StartStorageRegistration(ctx, controllerclient.StorageProcess{
+		Node: environment.Node, BootID: bootID, Disk: diskIdentity, Exit: environment.Exit,
+	})
 	return started
 }
 
@@ -160,7 +169,8 @@ func StartGateway(ctx context.Context, environment Environment, options Options)
 	started.Store = gateway.New(gateway.Dependencies{
 		Endpoint: environment.Endpoint, Watcher: started.Watcher, Data: started.Data, Buckets: started.ControllerClient,
 	}, options.Gateway)
-	started.ControllerClient.StartGatewayRegistration(ctx, environment.Node, started.Store.GetUnreachableOwners)
+	started.ControllerClient.StartGatewayRegistration(ctx, environment.Node, started.Store.GetUnreachableOwners, environment.Exit)
+	identity.ServeWatcher(environment.Endpoint, watcher)
 	collector.StartUploadReports(ctx, environment.Endpoint, started.Watcher, started.Data.GetStreamingVolumes, options.Collector, environment.Logger)
 	return started
 }

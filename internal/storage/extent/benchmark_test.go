@@ -54,11 +54,10 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 		disk, err := filedisk.Open(b.TempDir())
 		require.NoError(b, err)
 		transport, name := createTransport(fmt.Sprint(index)), fmt.Sprint(index)
-		server := storage.Start(b.Context(), storage.Dependencies{
+		storage.Start(b.Context(), storage.Dependencies{
 			Endpoint: rpc.Endpoint{Runtime: c.runtime, Transport: transport}, Watcher: watcher, Disk: disk, Name: name, Logger: logger,
 		}, storage.GetDefaultOptions())
 		go transport.Serve(listener)
-		require.Eventually(b, func() bool { return server.GetStatus(false).Ready }, time.Minute, time.Millisecond)
 		servers = append(servers, clustermap.StorageServer{Node: clustermap.Node{Name: name, Address: listener.Addr().String()}})
 	}
 	watcher.UpdateMap(func(next *clustermap.Map) {

@@ -13,6 +13,7 @@ import (
 //msgp:vartuple AppendRequest AppendReply ReadRequest ReadReply VolumeStatus
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.Version with:uint64
+//msgp:replace clustermap.BootID with:uint64
 //msgp:limit arrays:1048576
 
 // MaxRecordCount limits the records of one append or read.
@@ -27,7 +28,7 @@ var (
 	Append = rpc.NewMethod[AppendRequest, AppendReply]("storage.append", rpc.LaneData)
 	// Read returns consecutive records.
 	Read = rpc.NewMethod[ReadRequest, ReadReply]("storage.read", rpc.LaneData)
-	// Ping succeeds if the server has read a map since it started, and its disk has not failed.
+	// Ping succeeds if the server is ready, and its disk has not failed.
 	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("storage.ping", rpc.LaneInteractive)
 	// GetStatus reports space and volume states from memory.
 	GetStatus = rpc.NewMethod[StatusRequest, Status]("storage.get_status", rpc.LaneInteractive)
@@ -35,6 +36,8 @@ var (
 	Hold = rpc.NewMethod[HoldRequest, rpc.Empty]("storage.hold", rpc.LaneInteractive)
 	// Seal makes a replica refuse appends permanently, and returns its contents.
 	Seal = rpc.NewMethod[SealRequest, SealReply]("storage.seal", rpc.LaneBackground)
+	// Restore adds the valid ones of the records to a sealed replica, and replies after they are synced.
+	Restore = rpc.NewMethod[AppendRequest, rpc.Empty]("storage.restore", rpc.LaneBackground)
 	// Copy starts or polls the copy of a sealed volume to the called server. It
 	// returns the error of a failed attempt once; the next call starts another.
 	Copy = rpc.NewMethod[CopyRequest, CopyReply]("storage.copy", rpc.LaneInteractive)
@@ -99,8 +102,8 @@ type StatusRequest struct {
 
 // Status is the state of one storage server.
 type Status struct {
-	// Ready is set once the server has read the latest map and sealed the volumes
-	// in it. A volume that is allocated earlier may be sealed at once.
+	BootID clustermap.BootID
+	// Ready is set once the server has read a map that lists BootID, and sealed the volumes in it.
 	Ready      bool
 	MapVersion clustermap.Version
 	// CapacityBytes is the size of the disk, and FreeBytes what remains of it above the reserve.
@@ -146,6 +149,8 @@ type SealRequest struct {
 
 // SealReply lists the records that a sealed replica has stored.
 type SealReply struct {
+	// Assigned is set if the replica is on a disk that was given the volume, and not on a replacement of that disk.
+	Assigned bool
 	CaughtUp bool
 	Ranges   []record.Range
 }

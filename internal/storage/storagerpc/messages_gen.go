@@ -491,9 +491,12 @@ func (z *ReadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SealReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
+	// string "Assigned"
+	o = append(o, 0x83, 0xa8, 0x41, 0x73, 0x73, 0x69, 0x67, 0x6e, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Assigned)
 	// string "CaughtUp"
-	o = append(o, 0x82, 0xa8, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
+	o = append(o, 0xa8, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 	o = msgp.AppendBool(o, z.CaughtUp)
 	// string "Ranges"
 	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
@@ -526,6 +529,12 @@ func (z *SealReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "Assigned":
+			z.Assigned, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Assigned")
+				return
+			}
 		case "CaughtUp":
 			z.CaughtUp, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -569,7 +578,7 @@ func (z *SealReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SealReply) Msgsize() (s int) {
-	s = 1 + 9 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 1 + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
 	}
@@ -648,9 +657,12 @@ func (z SealRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
+	// string "BootID"
+	o = append(o, 0x8b, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, uint64(z.BootID))
 	// string "Ready"
-	o = append(o, 0x8a, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
+	o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
 	o = msgp.AppendBool(o, z.Ready)
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -707,6 +719,16 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "BootID":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BootID")
+					return
+				}
+				z.BootID = clustermap.BootID(zb0002)
+			}
 		case "Ready":
 			z.Ready, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -715,13 +737,13 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "MapVersion":
 			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MapVersion")
 					return
 				}
-				z.MapVersion = clustermap.Version(zb0002)
+				z.MapVersion = clustermap.Version(zb0003)
 			}
 		case "CapacityBytes":
 			z.CapacityBytes, bts, err = msgp.ReadInt64Bytes(bts)
@@ -766,20 +788,20 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Volumes":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Volumes")
 				return
 			}
-			if zb0003 > z2c18a699limitArrays {
+			if zb0004 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Volumes) >= int(zb0003) {
-				z.Volumes = (z.Volumes)[:zb0003]
+			if cap(z.Volumes) >= int(zb0004) {
+				z.Volumes = (z.Volumes)[:zb0004]
 			} else {
-				z.Volumes = make([]VolumeStatus, zb0003)
+				z.Volumes = make([]VolumeStatus, zb0004)
 			}
 			for za0001 := range z.Volumes {
 				bts, err = z.Volumes[za0001].UnmarshalMsg(bts)
@@ -802,7 +824,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
+	s = 1 + 7 + msgp.Uint64Size + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Volumes {
 		s += z.Volumes[za0001].Msgsize()
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/identity"
 	"tenure/internal/storage"
 	"tenure/internal/storage/record"
 )
@@ -37,6 +38,7 @@ type Device struct {
 	mutex         sync.Mutex
 	capacityBytes int64
 	mountCount    int
+	identity      identity.Disk
 	volumes       map[clustermap.VolumeID]*volumeState
 }
 
@@ -53,7 +55,8 @@ type extentState struct {
 
 // Snapshot is the synced contents of a Device at one time.
 type Snapshot struct {
-	volumes map[clustermap.VolumeID]*volumeState
+	identity identity.Disk
+	volumes  map[clustermap.VolumeID]*volumeState
 }
 
 // NewDevice returns an empty Device.
@@ -67,6 +70,21 @@ func (d *Device) Mount(hook Hook) storage.Disk {
 	defer d.mutex.Unlock()
 	d.mountCount++
 	return &disk{device: d, mountIndex: d.mountCount, hook: hook}
+}
+
+// GetDisk implements identity.Store.
+func (d *Device) GetDisk() identity.Disk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.identity
+}
+
+// SaveDisk implements identity.Store.
+func (d *Device) SaveDisk(disk identity.Disk) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.identity = disk
+	return nil
 }
 
 // LosePower unmounts the device, and keeps, drops or tears each unsynced record as random decides.
@@ -94,7 +112,7 @@ func (d *Device) LosePower(random func() uint64) {
 func (d *Device) TakeSnapshot() Snapshot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return Snapshot{volumes: cloneSynced(d.volumes)}
+	return Snapshot{identity: d.identity, volumes: cloneSynced(d.volumes)}
 }
 
 // RollBack unmounts the device, and replaces its contents with snapshot.
@@ -102,7 +120,7 @@ func (d *Device) RollBack(snapshot Snapshot) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.mountCount++
-	d.volumes = cloneSynced(snapshot.volumes)
+	d.identity, d.volumes = snapshot.identity, cloneSynced(snapshot.volumes)
 }
 
 // Wipe unmounts the device, and erases it.

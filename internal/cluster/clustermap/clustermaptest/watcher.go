@@ -64,9 +64,6 @@ func (w *Watcher) Refresh() (*clustermap.Map, error) { return w.GetMap(), nil }
 // IsRecent implements clustermap.Watcher.
 func (*Watcher) IsRecent() bool { return true }
 
-// ReadVolumeIDLimit implements clustermap.Watcher. No map is ever in the middle of its publication.
-func (*Watcher) ReadVolumeIDLimit() (clustermap.VolumeID, error) { return 0, nil }
-
 // RequestRefresh implements clustermap.Watcher.
 func (*Watcher) RequestRefresh() {}
 

@@ -17,6 +17,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/clustermap/clustermaptest"
+	"tenure/internal/cluster/identity"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage"
@@ -106,9 +107,18 @@ func (c *Cluster) StartServer(server *Server) {
 		}
 		return nil
 	})
+	bootID := clustermap.BootID(process.Random())
+	if !server.Device.GetDisk().Joined {
+		require.NoError(c.t, identity.Join(server.Device, 0, process.Random()))
+	}
+	c.PublishMap(func(next *clustermap.Map) {
+		next.StorageServers = slices.Clone(next.StorageServers)
+		listed := next.FindStorageServer(server.Name)
+		listed.DiskID, listed.BootID, listed.FirstVolumeID = server.Device.GetDisk().ID, bootID, next.NextVolumeID
+	})
 	server.Process, c.watchers[server.Name] = process, clustermaptest.NewWatcher(process, c.Maps.GetMap())
 	server.Server = storage.Start(c.t.Context(), storage.Dependencies{
-		Endpoint: process.GetEndpoint(), Watcher: c.watchers[server.Name], Disk: disk, Name: server.Name, Logger: slog.New(slog.DiscardHandler),
+		Endpoint: process.GetEndpoint(), Watcher: c.watchers[server.Name], Disk: disk, Name: server.Name, BootID: bootID, Logger: slog.New(slog.DiscardHandler),
 	}, c.ServerOptions)
 	c.RequireSoon("the server is ready", func() bool { return server.GetStatus(false).Ready })
 }
@@ -123,7 +133,9 @@ func (c *Cluster) RequireSoon(description string, predicate func() bool) {
 func (c *Cluster) PublishMap(edit func(*clustermap.Map)) {
 	next := c.Maps.UpdateMap(edit)
 	for _, server := range c.Servers {
-		c.watchers[server.Name].SetMap(next)
+		if watcher := c.watchers[server.Name]; watcher != nil {
+			watcher.SetMap(next)
+		}
 	}
 }
 
@@ -134,6 +146,7 @@ func (c *Cluster) AddVolume(first, second int) (id clustermap.VolumeID) {
 		next.NextVolumeID++
 		next.Volumes = append(next.Volumes, clustermap.Volume{
 			ID: id, Servers: [2]string{c.Servers[first].Name, c.Servers[second].Name}, CapacityBytes: 256 << 20, ChangedAt: next.Version,
+			Disks: [2]clustermap.DiskID{c.Servers[first].Device.GetDisk().ID, c.Servers[second].Device.GetDisk().ID},
 		})
 	})
 	return id

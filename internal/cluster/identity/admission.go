@@ -1,0 +1,160 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	pollTimeout     = 500 * time.Millisecond
+	minPollInterval = 10 * time.Millisecond
+	maxPollInterval = 250 * time.Millisecond
+	// quorumSize is the number of backend disks that together hold every acknowledged write.
+	quorumSize = 2
+	// maxListedNames limits the node names in one message.
+	maxListedNames = 5
+)
+
+// ErrOtherCreation means that a disk holds the data of another creation of the cluster.
+var ErrOtherCreation = errors.New("the disk belongs to another creation of the cluster")
+
+// Admission decides whether a backend server may serve from its disk (R24). Empty
+// backend disks would answer that no key exists, and a new map would form on them.
+type Admission struct {
+	Endpoint rpc.Endpoint
+	Store    Store
+	// Name is this server's name.
+	Name string
+	// The other nodes of the configuration, by role. StatelessNodes holds the gateways and the metadata servers.
+	BackendServers, StorageServers, StatelessNodes []rpc.Peer
+	// AcceptLoss lets an empty disk join when only one backend disk of the cluster remains.
+	AcceptLoss bool
+	// ReportDelay receives the reason after each attempt that does not admit the server.
+	ReportDelay func(reason error)
+}
+
+// Wait returns nil once the server may start. An empty disk has joined a creation by then.
+func (a *Admission) Wait(ctx context.Context) error {
+	runtime := a.Endpoint.Runtime
+	for interval := minPollInterval; ctx.Err() == nil; interval = min(2*interval, maxPollInterval) {
+		disk, backends := a.Store.GetDisk(), a.pollNodes(a.BackendServers)
+		var err error
+		if disk.Joined {
+			if err = checkCreation(disk.CreationID, backends); err == nil || errors.Is(err, ErrOtherCreation) {
+				return err
+			}
+		} else {
+			var creation clustermap.CreationID
+			if creation, err = a.chooseCreation(backends); err == nil {
+				return Join(a.Store, creation, runtime.Random())
+			}
+		}
+		a.ReportDelay(err)
+		runtime.Sleep(interval)
+	}
+	return ctx.Err()
+}
+
+// pollResult groups the names of the polled nodes by their answers.
+type pollResult struct {
+	joined, empty, silent []string
+	// creations is parallel to joined.
+	creations []clustermap.CreationID
+}
+
+func (a *Admission) pollNodes(peers []rpc.Peer) (result pollResult) {
+	replies := make([]*membership, len(peers))
+	_ = sched.RunParallel(a.Endpoint.Runtime, len(peers), len(peers), func(index int) error {
+		replies[index], _ = getMembership.Call(a.Endpoint, peers[index], pollTimeout, &rpc.Empty{})
+		return nil
+	})
+	for index, reply := range replies {
+		switch name := peers[index].Name; {
+		case reply == nil:
+			result.silent = append(result.silent, name)
+		case reply.Joined:
+			result.joined, result.creations = append(result.joined, name), append(result.creations, reply.CreationID)
+		default:
+			result.empty = append(result.empty, name)
+		}
+	}
+	return result
+}
+
+func (r *pollResult) countMembers(creation clustermap.CreationID) (count int) {
+	for _, other := range r.creations {
+		if other == creation {
+			count++
+		}
+	}
+	return count
+}
+
+// findLargestCreation returns the creation that most nodes have joined, and their number.
+func (r *pollResult) findLargestCreation() (largest clustermap.CreationID, memberCount int) {
+	for _, creation := range r.creations {
+		if count := r.countMembers(creation); count > memberCount {
+			largest, memberCount = creation, count
+		}
+	}
+	return largest, memberCount
+}
+
+// checkCreation admits a used disk if another backend disk confirms its creation, and no other creation has more.
+func checkCreation(own clustermap.CreationID, backends pollResult) error {
+	ownCount := 1 + backends.countMembers(own)
+	if largest, count := backends.findLargestCreation(); count > ownCount {
+		return fmt.Errorf("%w: it has creation ID %016x, and %d backend servers have %016x; mount the right disk, or empty data_dir", ErrOtherCreation, own, count, largest)
+	}
+	if ownCount < quorumSize {
+		return fmt.Errorf("waiting for another backend server with a disk of this cluster (empty data_dir: %s; no answer: %s; another creation of the cluster: %s)",
+			formatNames(backends.empty), formatNames(backends.silent), formatNames(backends.joined))
+	}
+	return nil
+}
+
+// chooseCreation returns the creation that an empty disk may join: one that has
+// kept a quorum of its backend disks, or a new one while no node holds any state.
+func (a *Admission) chooseCreation(backends pollResult) (clustermap.CreationID, error) {
+	creation, memberCount := backends.findLargestCreation()
+	if memberCount >= quorumSize || memberCount > 0 && a.AcceptLoss {
+		return creation, nil
+	}
+	storage, stateless := a.pollNodes(a.StorageServers), a.pollNodes(a.StatelessNodes)
+	used := slices.Concat(storage.joined, stateless.joined)
+	switch {
+	case len(used) > 0 && memberCount == 0 && len(backends.silent) == 0:
+		return 0, fmt.Errorf("the data_dir of every backend server is empty, but the cluster already exists on %s; mount the backend disks and restart the backend servers. "+
+			"To discard the cluster instead, stop every node and empty the data_dir of every storage server", formatNames(used))
+	case len(used) > 0:
+		return 0, fmt.Errorf("data_dir is empty, and only %d of the %d backend servers that are needed to refill it have their data (empty data_dir: %s; no answer: %s); "+
+			"start the others with their disks. If only one backend disk is left, start the empty servers with --accept-loss", memberCount, quorumSize, formatNames(backends.empty), formatNames(backends.silent))
+	case 2*len(storage.empty) <= len(a.StorageServers):
+		return 0, fmt.Errorf("data_dir is empty, so most storage servers must confirm that the cluster is new (no answer: %s)", formatNames(storage.silent))
+	case memberCount > 0:
+		return creation, nil
+	}
+	// Only the server with the lowest name draws the ID, so that all agree on it.
+	if slices.ContainsFunc(a.BackendServers, func(peer rpc.Peer) bool { return peer.Name < a.Name }) || len(backends.empty) < quorumSize {
+		return 0, fmt.Errorf("the cluster is new, and waits for its backend servers (no answer: %s)", formatNames(backends.silent))
+	}
+	return clustermap.CreationID(max(1, a.Endpoint.Runtime.Random())), nil
+}
+
+func formatNames(names []string) string {
+	switch {
+	case len(names) == 0:
+		return "none"
+	case len(names) > maxListedNames:
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+	}
+	return strings.Join(names, ", ")
+}

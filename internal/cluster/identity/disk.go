@@ -1,0 +1,32 @@
+// Package identity binds each disk to one creation of the cluster (R24).
+//
+// A creation begins when backend servers first start on empty disks. The
+// configuration cannot tell creations apart, because an operator may empty every
+// directory and start again with the same file, and a failed mount looks the same.
+package identity
+
+import "tenure/internal/cluster/clustermap"
+
+// Disk is what the disk of a storage or backend server records about itself. The zero value describes an empty disk.
+type Disk struct {
+	// Joined is set before the disk receives any data. ID and CreationID are constant afterwards.
+	Joined bool `json:"joined"`
+	// ID and CreationID are random, or 0 on a disk of data directory format 1.
+	ID         clustermap.DiskID     `json:"id,string"`
+	CreationID clustermap.CreationID `json:"creation_id,string"`
+	// Registered is set once a map has listed the disk of a storage server.
+	Registered bool `json:"registered"`
+}
+
+// Store keeps a Disk on the disk that it describes. It is safe for concurrent use.
+type Store interface {
+	// GetDisk does not block.
+	GetDisk() Disk
+	// SaveDisk replaces the Disk atomically and durably.
+	SaveDisk(disk Disk) error
+}
+
+// Join binds an empty disk to creation, under an ID that derives from random.
+func Join(store Store, creation clustermap.CreationID, random uint64) error {
+	return store.SaveDisk(Disk{Joined: true, ID: max(1, clustermap.DiskID(random)), CreationID: creation})
+}

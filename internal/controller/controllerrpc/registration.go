@@ -1,0 +1,37 @@
+package controllerrpc
+
+import (
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:replace clustermap.DiskID with:uint32
+//msgp:replace clustermap.BootID with:uint64
+//msgp:replace clustermap.CreationID with:uint64
+
+// Errors with which the controller refuses a process its name (R23).
+var (
+	// ErrRejected is final: the process must exit.
+	ErrRejected = rpc.NewError("controller.rejected", "this process may not join the cluster")
+	// ErrDeferred lasts until the state of other nodes changes.
+	ErrDeferred = rpc.NewError("controller.deferred", "this process may not join the cluster yet")
+)
+
+// StorageRegistration claims Node.Name for a storage process. It is a heartbeat once the map lists BootID.
+type StorageRegistration struct {
+	Node       clustermap.Node
+	CreationID clustermap.CreationID
+	DiskID     clustermap.DiskID
+	BootID     clustermap.BootID
+	// PreviousBootID is the only process that the claim may supersede, so a delayed claim has no effect.
+	PreviousBootID clustermap.BootID
+	// WasRegistered is set if a map has listed DiskID before.
+	WasRegistered bool
+}
+
+// Refusal is a recent ErrRejected or ErrDeferred.
+type Refusal struct {
+	Node   clustermap.Node
+	Reason string
+}
