@@ -45,6 +45,7 @@ func Run(version string, arguments []string, stdout, stderr io.Writer) int {
 		newFsckCommand(),
 		newKeyCommand(),
 		newRuleCommand(),
+		newBucketCommand(),
 		newPublicCommand(),
 	)
 	root.SetArgs(arguments)

@@ -32,6 +32,7 @@ var changeHandlers = map[controllerrpc.ChangeKind]changeHandler{
 	controllerrpc.DeleteWriteRule:    {name: "delete_write_rule", apply: editBucket(changeWriteRule), waitsForOwners: true},
 	controllerrpc.SetPublicPrefix:    {name: "set_public_prefix", apply: editBucket(changePublicPrefix)},
 	controllerrpc.DeletePublicPrefix: {name: "delete_public_prefix", apply: editBucket(changePublicPrefix)},
+	controllerrpc.SetBucketLimits:    {name: "set_bucket_limits", apply: editBucket(setBucketLimits), waitsForOwners: true},
 	controllerrpc.CreateAccessKey:    {name: "create_access_key", apply: createAccessKey},
 	controllerrpc.UpdateAccessKey:    {name: "update_access_key", apply: updateAccessKey},
 	controllerrpc.RotateAccessKey:    {name: "rotate_access_key", apply: updateAccessKey},
@@ -91,6 +92,11 @@ func setLifecycleRules(current *clustermap.Map, bucket *clustermap.Bucket, chang
 	previous := bucket.LifecycleRules
 	bucket.LifecycleRules = change.LifecycleRules
 	return checkResize(current, controllerrpc.MeasureLifecycleRules(previous), controllerrpc.MeasureLifecycleRules(bucket.LifecycleRules))
+}
+
+func setBucketLimits(_ *clustermap.Map, bucket *clustermap.Bucket, change *controllerrpc.Change) *rpc.Error {
+	change.Limits.ApplyTo(&bucket.Limits)
+	return nil
 }
 
 func changeWriteRule(current *clustermap.Map, bucket *clustermap.Bucket, change *controllerrpc.Change) *rpc.Error {

@@ -53,10 +53,11 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 		closing[server.Name] = false
 	}
 	var open []clustermap.Volume
+	partnerCounts := getPartnerCounts(current)
 	for index := range current.Volumes {
 		switch volume := &current.Volumes[index]; {
 		case volume.State != clustermap.VolumeOpen:
-		case refusing[volume.ID] || closing[volume.Servers[0]] || closing[volume.Servers[1]] || view.byName[volume.Servers[0]].Host == view.byName[volume.Servers[1]].Host:
+		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || closing[volume.Servers[0]] || closing[volume.Servers[1]] || view.byName[volume.Servers[0]].Host == view.byName[volume.Servers[1]].Host:
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
 		default:
 			open = append(open, *volume)
@@ -65,10 +66,10 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	if !canReplace || len(current.Volumes) >= controllerrpc.MaxVolumeCount {
 		return transitions
 	}
-	for class, partnerCount := range []int{clustermap.ClassStable: stablePartnerCount, clustermap.ClassVolatile: volatilePartnerCount} {
-		for _, pair := range choosePairs(view, writable, open, clustermap.VolumeClass(class), partnerCount, s.runtime.Random) {
+	for class := range clustermap.ClassCount {
+		for _, pair := range choosePairs(view, writable, open, class, partnerCounts[class], s.runtime.Random) {
 			capacityBytes := computeVolumeCapacity(view.byName[pair[0]], view.byName[pair[1]], s.options.VolumeCapacityBytes)
-			transitions = append(transitions, func(draft *clustermap.Draft) { draft.AddVolume(clustermap.VolumeClass(class), pair, capacityBytes) })
+			transitions = append(transitions, func(draft *clustermap.Draft) { draft.AddVolume(class, pair, capacityBytes) })
 		}
 	}
 	return transitions
@@ -89,6 +90,17 @@ func isStorageFull(current *clustermap.Map, policy repairPolicy) bool {
 		}
 	}
 	return spansTwoHosts(counted) && !spansTwoHosts(withSpace)
+}
+
+// getPartnerCounts returns the number of partners for each class, which is 0 for a class that no bucket uses.
+func getPartnerCounts(current *clustermap.Map) (counts [clustermap.ClassCount]int) {
+	for class := range clustermap.ClassCount {
+		if current.IsClassInUse(class) {
+			counts[class] = stablePartnerCount
+		}
+	}
+	counts[clustermap.ClassVolatile] = volatilePartnerCount
+	return counts
 }
 
 func computeVolumeCapacity(first, second *serverState, maxBytes int64) int64 {

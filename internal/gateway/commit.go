@@ -148,7 +148,7 @@ func (g *Gateway) movePieces(write *pendingWrite, ownerVersion clustermap.Versio
 		return err
 	}
 	defer reader.Close()
-	pieces, err := g.data.Write(reader, write.Object.Size, selectVolumeClass(write.Conditions))
+	pieces, err := g.data.Write(reader, write.Object.Size, g.selectVolumeClass(write))
 	if err == nil {
 		write.Object.Pieces = pieces
 	}

@@ -151,14 +151,12 @@ func TestBodyInCondemnedVolumeIsUploadedAgain(t *testing.T) {
 	})
 }
 
-func (f *fixture) scanEntries(key string) (entries []metadatarpc.Entry) {
-	owner, _ := f.findOwner(key)
-	_, err := owner.ScanShard(f.watcher.GetMap().GetShardID(1, key), func(entry *metadatarpc.Entry) error {
-		entries = append(entries, *entry)
-		return nil
-	})
+func (f *fixture) scanEntries(key string) []metadatarpc.Entry {
+	shard, endpoint := f.watcher.GetMap().GetShardID(1, key), f.process.GetEndpoint()
+	request := &metadatarpc.Request{Shards: []clustermap.ShardID{shard}, Scan: &metadatarpc.Scan{Limit: 100}}
+	reply, err := metadataclient.NewRouter(endpoint, f.watcher).Call(shard, request, endpoint.Runtime.Now()+time.Second)
 	require.NoError(f.t, err)
-	return entries
+	return reply.Page.Entries
 }
 
 func TestReaderFollowsRelocation(t *testing.T) {

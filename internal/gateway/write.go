@@ -8,11 +8,11 @@ import (
 	"tenure/internal/object"
 )
 
-func selectVolumeClass(conditions object.Conditions) clustermap.VolumeClass {
-	if conditions.IfMatch != "" {
+func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass {
+	if write.Conditions.IfMatch != "" {
 		return clustermap.ClassVolatile
 	}
-	return clustermap.ClassStable
+	return g.watcher.GetMap().GetVolumeClass(write.request.Bucket, write.name.Key)
 }
 
 // PutObject stores an object from a request body.
@@ -34,7 +34,7 @@ func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) 
 func (g *Gateway) storeBody(write *pendingWrite, body object.Body, size int64) (err error) {
 	version := &write.Object
 	write.spaceErr = nil
-	if version.Pieces, err = g.data.Write(body, size, selectVolumeClass(write.Conditions)); errors.Is(err, object.ErrInsufficientStorage) {
+	if version.Pieces, err = g.data.Write(body, size, g.selectVolumeClass(write)); errors.Is(err, object.ErrInsufficientStorage) {
 		err = g.discardBody(write, body, size, err)
 	}
 	if err != nil {

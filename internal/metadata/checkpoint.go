@@ -23,9 +23,10 @@ const (
 // caller holds checkpointLock, or the shard is not yet serving. throttle may be nil.
 func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle *sched.Throttle) error {
 	log := s.owner.log
-	s.mutex.Lock()
-	replayStart, hasChanges := log.GetOpenSequence(), shardIndex.Freeze()
-	s.mutex.Unlock()
+	replayStart, hasChanges, err := s.freezeIndex(shardIndex)
+	if err != nil {
+		return err
+	}
 	if final {
 		replayStart = commitlog.NoReplay
 	}
@@ -98,8 +99,10 @@ func (s *shard) preloadIndex() {
 // startMerge starts one merge step if the shard needs one. The next checkpoint commits its result.
 func (s *shard) startMerge() {
 	o := s.owner
+	current := o.Watcher.GetMap()
+	s.index.SetCutoffs(o.retention.getCutoffs(current))
 	// Cluster time advances in steps, so a stamp can exceed the true time since a decision. The last term covers that.
-	expireBefore := o.Watcher.GetMap().ClusterTime.Add(-o.options.RetryWindow - o.options.RequestAgeLimit - o.options.RequestAgeLimit/16)
+	expireBefore := current.ClusterTime.Add(-o.options.RetryWindow - o.options.RequestAgeLimit - o.options.RequestAgeLimit/16)
 	if !s.index.NeedsMerge(expireBefore) || s.merging.Swap(true) {
 		return
 	}

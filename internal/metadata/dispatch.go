@@ -109,14 +109,19 @@ func (c *inboundCall) decideWrite(t *transaction) (metadatarpc.Outcome, error) {
 
 func (c *inboundCall) dispatchLookup() {
 	target, keyHash := c.findKeyShard()
-	if target == nil || target.getState() != stateServing {
+	// The cutoffs are read before the entry: later ones may cover a version that was replaced in time (R20).
+	var current *clustermap.Map
+	if target != nil {
+		current = target.getServingMap()
+	}
+	if current == nil {
 		c.finish(errNotServing)
 		return
 	}
 	c.owner.countRequest(&c.owner.counters.reads, c.request)
 	indexKey := appendObjectKey(make([]byte, 0, bucketPrefixBytes+len(c.request.Key)), c.request.Bucket, c.request.Key)
 	if value, found, ready := target.index.TryGet(indexKey); ready {
-		c.confirmLookup(target, keyHash, value, found)
+		c.confirmLookup(target, keyHash, current, value, found)
 		return
 	}
 	c.runBlocking(func() {
@@ -125,16 +130,16 @@ func (c *inboundCall) dispatchLookup() {
 			c.finish(err)
 			return
 		}
-		c.confirmLookup(target, keyHash, value, found)
+		c.confirmLookup(target, keyHash, current, value, found)
 	})
 }
 
-func (c *inboundCall) confirmLookup(target *shard, keyHash uint64, value []byte, found bool) {
+func (c *inboundCall) confirmLookup(target *shard, keyHash uint64, current *clustermap.Map, value []byte, found bool) {
 	// The bucket is checked after the read, since collection deletes the entries of a deleted bucket.
 	switch {
 	case findServableBucket(c.owner.Watcher.GetMap(), c.request.Bucket) == nil:
 		c.reply.Status = metadatarpc.StatusBucketUnavailable
-	case found:
+	case found && c.owner.retention.checkHit(current, c.request.Bucket, c.request.Key, value):
 		c.reply.Status, c.reply.Object = metadatarpc.StatusOK, value
 	default:
 		c.reply.Status = metadatarpc.StatusNoSuchKey

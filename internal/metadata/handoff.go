@@ -46,9 +46,9 @@ func (o *owner) openFromSource(source clustermap.Source, group []*shard) {
 	_ = sched.RunParallel(runtime, len(group), openConcurrency, func(position int) error {
 		target, err := group[position], sourceErr
 		if state := states[target.id]; state != nil {
-			err = target.open(state.Manifest, state.Payloads)
+			err = target.open(state.Manifest, state.Payloads, state.ReplayStart)
 		} else if err == nil {
-			err = target.open(source.Manifest, nil)
+			err = target.open(source.Manifest, nil, 0)
 		}
 		o.finishTransition(target, err)
 		return nil
@@ -56,17 +56,13 @@ func (o *owner) openFromSource(source clustermap.Source, group []*shard) {
 }
 
 // open loads manifest, replays records, and serves once its own checkpoint is committed.
-func (s *shard) open(manifest string, records [][]byte) error {
+func (s *shard) open(manifest string, records [][]byte, replayStart uint64) error {
 	opened, err := s.owner.indexStore.Open(s.id, s.epoch, manifest)
 	if err != nil {
 		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
 	}
-	for _, record := range records {
-		if err == nil {
-			err = applyRecord(record, opened.Apply)
-		}
-	}
-	if err == nil {
+	s.ledger, s.applier = &ledger{epoch: s.epoch}, recordApplier{}
+	if err = s.applier.replayRecords(opened, s.owner.Watcher.GetMap(), records, replayStart); err == nil {
 		err = s.commitCheckpoint(opened, false, nil)
 	}
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 const (
 	rangeCompletion    = 'c' // Upload ID. Value: storedOutcome.
 	rangeDisplacedETag = 'e' // Hash of bucket ID, key and ETag. Value: displacedETagValue.
+	rangeUsage         = 'l' // Epoch, sequence. Value: a map version or 0, and a usage.Table.
 	rangeObject        = 'o' // Bucket ID, key. Value: object.Object.
 	rangePart          = 'p' // Upload ID, part number. Value: metadatarpc.Entry.
 	rangeUpload        = 'q' // Bucket ID, escaped key, terminator, upload ID. Value: metadatarpc.Entry.
@@ -38,11 +39,25 @@ func appendObjectKey(indexKey []byte, bucket clustermap.BucketID, key string) []
 	return append(appendBucketPrefix(indexKey, rangeObject, bucket), key...)
 }
 
+func isObjectKey(indexKey []byte) bool {
+	return len(indexKey) >= bucketPrefixBytes && indexKey[0] == rangeObject
+}
+
+// splitObjectKey requires isObjectKey. key aliases indexKey.
+func splitObjectKey(indexKey []byte) (bucket clustermap.BucketID, key []byte) {
+	return clustermap.BucketID(binary.BigEndian.Uint32(indexKey[1:])), indexKey[bucketPrefixBytes:]
+}
+
+func getUsagePrefix(epoch clustermap.Version) []byte {
+	return binary.BigEndian.AppendUint64([]byte{rangeUsage}, uint64(epoch))
+}
+
 func parseObjectKey(indexKey []byte) (clustermap.BucketID, string, error) {
-	if len(indexKey) < bucketPrefixBytes {
+	if !isObjectKey(indexKey) {
 		return 0, "", errMalformedKey
 	}
-	return clustermap.BucketID(binary.BigEndian.Uint32(indexKey[1:])), string(indexKey[bucketPrefixBytes:]), nil
+	bucket, key := splitObjectKey(indexKey)
+	return bucket, string(key), nil
 }
 
 // appendUploadPrefix appends the common prefix of the uploads of all keys that start with keyPrefix.
@@ -74,16 +89,4 @@ func getWriterKey(number object.WriterNumber) []byte {
 func appendDisplacedETagKey(indexKey []byte, bucket clustermap.BucketID, key string, tag object.ETag) []byte {
 	hash := xxh3.HashSeed(tag.Digest[:], clustermap.HashKey(bucket, key)+uint64(tag.Suffix))
 	return binary.BigEndian.AppendUint64(append(indexKey, rangeDisplacedETag), hash)
-}
-
-// getPrefixEnd returns the lowest key above all keys that start with prefix,
-// whose first byte is a range.
-func getPrefixEnd(prefix []byte) []byte {
-	last := len(prefix) - 1
-	for prefix[last] == 0xff {
-		last--
-	}
-	end := append([]byte(nil), prefix[:last+1]...)
-	end[last]++
-	return end
 }

@@ -38,7 +38,7 @@ type listing struct {
 
 func readListPage(runtime sched.Runtime, views []shardView, request *metadatarpc.Request) (*metadatarpc.Reply, error) {
 	merge := &listing{List: request.List, runtime: runtime, bucket: request.Bucket}
-	upper := getPrefixEnd(merge.encodePrefix(merge.Prefix))
+	upper := index.GetPrefixEnd(merge.encodePrefix(merge.Prefix))
 	for _, view := range views {
 		iterator := view.snapshot.NewIterator(upper, false)
 		defer iterator.Close()
@@ -81,11 +81,11 @@ func (l *listing) getLowerBound() []byte {
 	case l.After == "" || l.After < l.Prefix:
 		return l.encodePrefix(l.Prefix)
 	case rolledUp:
-		return getPrefixEnd(l.encodePrefix(commonPrefix))
+		return index.GetPrefixEnd(l.encodePrefix(commonPrefix))
 	case !l.Uploads:
 		return append(l.encodePrefix(l.After), 0)
 	case l.AfterUploadID == "":
-		return getPrefixEnd(getUploadKey(l.bucket, l.After, ""))
+		return index.GetPrefixEnd(getUploadKey(l.bucket, l.After, ""))
 	default:
 		return append(getUploadKey(l.bucket, l.After, l.AfterUploadID), 0)
 	}
@@ -121,7 +121,7 @@ func (l *listing) appendNextEntry(page *metadatarpc.Page) error {
 	}
 	if commonPrefix, rolledUp := l.findCommonPrefix(entry.Key); rolledUp {
 		page.ListEntries = append(page.ListEntries, object.ListEntry{Key: commonPrefix, IsPrefix: true})
-		return l.seekIterators(getPrefixEnd(l.encodePrefix(commonPrefix)), false)
+		return l.seekIterators(index.GetPrefixEnd(l.encodePrefix(commonPrefix)), false)
 	}
 	page.ListEntries = append(page.ListEntries, object.ListEntry{
 		Key: entry.Key, UploadID: entry.UploadID, Size: entry.Object.Size, ETag: entry.Object.ETag, ModifiedAt: entry.Object.ModifiedAt,

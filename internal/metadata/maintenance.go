@@ -13,7 +13,7 @@ import (
 
 // Errors of the maintenance calls.
 var (
-	// ErrEntryChanged means that the entry is gone or differs from the expected one. Nothing was changed.
+	// ErrEntryChanged means that the entry is gone, is covered, or differs from the expected one. Nothing was changed.
 	ErrEntryChanged = errors.New("entry changed since it was scanned")
 	// ErrVolumeRejected means that a replacement piece is in a volume that the map lacks or has condemned.
 	ErrVolumeRejected = errors.New("replacement piece is in an unknown or condemned volume")
@@ -24,16 +24,6 @@ var (
 type ShardStatus struct {
 	ID    clustermap.ShardID
 	Epoch clustermap.Version
-	// MutationCount changes with every logged decision at this epoch.
-	MutationCount uint64
-}
-
-// ScanResult identifies the state that ScanShard visited.
-type ScanResult struct {
-	ShardStatus
-	// Map is no newer than the map of any decision that the scan did not see. So
-	// no pointer is added later into a volume that Map has condemned (R19).
-	Map *clustermap.Map
 }
 
 // ListShards returns the shards that are being served, in order of ID.
@@ -44,25 +34,42 @@ func (s *Server) ListShards() []ShardStatus {
 	}
 	var statuses []ShardStatus
 	for _, serving := range current.listServingShards() {
-		serving.mutex.Lock()
-		statuses = append(statuses, ShardStatus{serving.id, serving.epoch, serving.mutationCount})
-		serving.mutex.Unlock()
+		statuses = append(statuses, ShardStatus{serving.id, serving.epoch})
 	}
 	return statuses
 }
 
-// ScanShard visits every object, part and upload in one snapshot of a shard,
-// and then confirms the snapshot under R5. visit may block, and may keep a copy of *entry.
-func (s *Server) ScanShard(id clustermap.ShardID, visit func(entry *metadatarpc.Entry) error) (result ScanResult, err error) {
-	current := s.owner.Load()
-	if current == nil {
-		return result, errNotServing
+// GetRequestCount returns the number of reads and writes that clients have sent.
+func (s *Server) GetRequestCount() uint64 { return s.counters.reads.Load() + s.counters.writes.Load() }
+
+func (s *Server) findServingShard(id clustermap.ShardID) (*shard, error) {
+	if active := s.owner.Load(); active != nil {
+		if target := active.findShard(id); target != nil && target.getState() == stateServing {
+			return target, nil
+		}
 	}
-	err = current.readViews([]clustermap.ShardID{id}, func(views []shardView) error {
-		result = ScanResult{views[0].status, views[0].clusterMap}
-		return visitShard(views[0].snapshot, nil, func(_ []byte, entry *metadatarpc.Entry) error { return visit(entry) })
+	return nil, errNotServing
+}
+
+// Refresh points entry's object to replacement, which holds the same bytes, and dates it now, if that version is
+// current and not covered. The ETag and Last-Modified stay. It returns after the commit.
+func (s *Server) Refresh(entry *metadatarpc.Entry, replacement []object.Piece) error {
+	return s.modifyEntry(entry, func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error {
+		bucket := t.clusterMap.FindBucket(entry.Bucket)
+		if !isSameVersion(current, entry) || !isRefreshable(bucket, entry.Key) || isCovered(t.clusterMap, entry.Bucket, entry.Key, &current.Object) {
+			return ErrEntryChanged
+		}
+		if !t.acceptsPieces(replacement) {
+			return ErrVolumeRejected
+		}
+		current.Object.Pieces, current.Object.WrittenAt = replacement, t.getWriteTime(bucket, current.Object.WrittenAt)
+		t.stageValue(index.KindSet, indexKey, &current.Object)
+		return nil
 	})
-	return result, err
+}
+
+func isSameVersion(left, right *metadatarpc.Entry) bool {
+	return left.Object.Creator == right.Object.Creator && left.Object.WrittenAt == right.Object.WrittenAt && left.Object.ETag == right.Object.ETag
 }
 
 // Relocate replaces the piece old of entry's object or part by replacement,
@@ -70,7 +77,7 @@ func (s *Server) ScanShard(id clustermap.ShardID, visit func(entry *metadatarpc.
 func (s *Server) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {
 	return s.modifyEntry(entry, func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error {
 		position := slices.Index(current.Object.Pieces, old)
-		if position < 0 {
+		if position < 0 || current.UploadID == "" && isCovered(t.clusterMap, current.Bucket, current.Key, &current.Object) {
 			return ErrEntryChanged
 		}
 		if !t.acceptsPieces(replacement) {
@@ -90,7 +97,7 @@ func (s *Server) Relocate(entry *metadatarpc.Entry, old object.Piece, replacemen
 // is still current. It ignores write rules, and returns after the commit.
 func (s *Server) Expire(entry *metadatarpc.Entry) error {
 	return s.modifyEntry(entry, func(t *transaction, _ []byte, current *metadatarpc.Entry) error {
-		if entry.PartNumber != 0 || current.Object.Creator != entry.Object.Creator || current.Object.WrittenAt != entry.Object.WrittenAt {
+		if entry.PartNumber != 0 || !isSameVersion(current, entry) {
 			return ErrEntryChanged
 		}
 		if current.UploadID == "" {

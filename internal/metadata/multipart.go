@@ -201,7 +201,7 @@ func summarizeParts(parts []object.Part, includeChecksums bool) []object.PartSum
 // readParts returns the first limit parts after afterNumber, or all of them if limit is negative.
 func readParts(snapshot *index.Snapshot, uploadID string, afterNumber int32, limit int) (parts []metadatarpc.Entry, truncated bool, err error) {
 	lower := append(getPartKey(uploadID, afterNumber), 0)
-	err = visitEntries(snapshot, lower, getPrefixEnd(getPartPrefix(uploadID)), false, func(_ []byte, part *metadatarpc.Entry) error {
+	err = visitEntries(snapshot, lower, index.GetPrefixEnd(getPartPrefix(uploadID)), false, func(_ []byte, part *metadatarpc.Entry) error {
 		if truncated = len(parts) == limit; truncated {
 			return errStopVisit
 		}

@@ -94,7 +94,7 @@ func (g *patchGroup) captureBase(t *transaction, bucket *clustermap.Bucket) (err
 
 func (g *patchGroup) loadVersions(t *transaction) (stored, visible *object.Object, err error) {
 	stored, err = t.loadObject(g.bucket, g.key)
-	return stored, stored, err
+	return stored, t.hideCovered(g.bucket, g.key, stored), err
 }
 
 func (g *patchGroup) prepare() error {
@@ -244,6 +244,12 @@ func (g *patchGroup) stage(t *transaction, bucket *clustermap.Bucket) error {
 		if g.last.outcome, err = write.stageVersion(g.version); err != nil {
 			return err
 		}
+		if isAdmitted, err := write.admitGrowth(); !isAdmitted {
+			if err == nil {
+				g.refuseGrowth(&write)
+			}
+			return err
+		}
 		g.document.version = metadatarpc.VersionID{Creator: g.last.Object.Creator, ETag: g.last.outcome.Result.ETag}
 		t.shard.owner.counters.patches.Add(g.appliedCount)
 		t.shard.owner.counters.patchGroups.Add(1)
@@ -257,6 +263,18 @@ func (g *patchGroup) stage(t *transaction, bucket *clustermap.Bucket) error {
 		}
 	}
 	return nil
+}
+
+// refuseGrowth refuses the applied patches for the bucket's quota. Other refusals may depend on those patches, so they are sent again.
+func (g *patchGroup) refuseGrowth(write *clientWrite) {
+	for index := range g.members {
+		if member := &g.members[index]; member.isNew && member.outcome.Status == metadatarpc.StatusOK {
+			write.Write = member.Write
+			member.outcome = write.recordStatus(metadatarpc.StatusQuotaExceeded)
+		} else if member.isNew {
+			member.outcome = metadatarpc.Outcome{Status: metadatarpc.StatusRetry}
+		}
+	}
 }
 
 // isStillValid reports whether the decisions of step 2 hold in the state of t.

@@ -34,8 +34,8 @@ func appendMutation(record []byte, kind index.Kind, key, value []byte) []byte {
 	return msgp.AppendBytes(msgp.AppendBytes(msgp.AppendUint8(record, uint8(kind)), key), value)
 }
 
-// applyRecord passes each change in record to apply.
-func applyRecord(record []byte, apply func(key, value []byte, kind index.Kind)) error {
+// visitRecord passes each change in record to visit, until that returns an error.
+func visitRecord(record []byte, visit func(key, value []byte, kind index.Kind) error) error {
 	for len(record) > 0 {
 		var key, value []byte
 		kind, remaining, err := msgp.ReadUint8Bytes(record)
@@ -48,7 +48,9 @@ func applyRecord(record []byte, apply func(key, value []byte, kind index.Kind)) 
 		if err != nil {
 			return fmt.Errorf("decode log record: %w", err)
 		}
-		apply(key, value, index.Kind(kind))
+		if err := visit(key, value, index.Kind(kind)); err != nil {
+			return err
+		}
 		record = remaining
 	}
 	return nil

@@ -10,11 +10,14 @@ import (
 	"tenure/internal/object"
 )
 
-func FuzzApplyRecord(f *testing.F) {
+func FuzzVisitRecord(f *testing.F) {
 	f.Add(appendMutation(appendMutation(nil, index.KindSet, []byte("key"), []byte("value")), index.KindDelete, []byte("other"), nil))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		decodedBytes := 0
-		_ = applyRecord(record, func(key, value []byte, _ index.Kind) { decodedBytes += len(key) + len(value) })
+		_ = visitRecord(record, func(key, value []byte, _ index.Kind) error {
+			decodedBytes += len(key) + len(value)
+			return nil
+		})
 		require.LessOrEqual(t, decodedBytes, len(record))
 	})
 }

@@ -13,25 +13,30 @@ const maxPageEntries = 10000
 // errStopVisit ends visitEntries without an error.
 var errStopVisit = errors.New("stop visiting entries")
 
-// visitEntries decodes the objects, parts and uploads in [lower, upper), in order.
-// The entry's slices are not reused.
-func visitEntries(snapshot *index.Snapshot, lower, upper []byte, background bool, visit func(indexKey []byte, entry *metadatarpc.Entry) error) error {
+// visitValues visits the index entries in [lower, upper), in order. indexKey is valid during the call.
+func visitValues(snapshot *index.Snapshot, lower, upper []byte, background bool, visit func(indexKey, value []byte) error) error {
 	iterator := snapshot.NewIterator(upper, background)
 	defer iterator.Close()
-	var entry metadatarpc.Entry
 	for valid := iterator.SeekGE(lower); valid; valid = iterator.Next() {
-		var err error
-		if entry, err = decodeEntry(iterator.Key(), iterator.Value()); err == nil {
-			err = visit(iterator.Key(), &entry)
-		}
-		if errors.Is(err, errStopVisit) {
+		if err := visit(iterator.Key(), iterator.Value()); errors.Is(err, errStopVisit) {
 			return nil
-		}
-		if err != nil {
+		} else if err != nil {
 			return err
 		}
 	}
 	return iterator.Err()
+}
+
+// visitEntries decodes the objects, parts and uploads in [lower, upper), in order.
+// The entry's slices are not reused.
+func visitEntries(snapshot *index.Snapshot, lower, upper []byte, background bool, visit func(indexKey []byte, entry *metadatarpc.Entry) error) error {
+	var entry metadatarpc.Entry
+	return visitValues(snapshot, lower, upper, background, func(indexKey, value []byte) (err error) {
+		if entry, err = decodeEntry(indexKey, value); err != nil {
+			return err
+		}
+		return visit(indexKey, &entry)
+	})
 }
 
 // visitShard visits every object, part and upload after cursor.

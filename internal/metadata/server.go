@@ -69,6 +69,7 @@ type serverState struct {
 	indexStore     *index.Store
 	counters       counters
 	hotKeys        hotKeySampler
+	retention      retentionState
 	reportListener atomic.Pointer[func()]
 	lastFailureLog atomic.Int64
 }
@@ -87,6 +88,7 @@ type Server struct {
 // Start registers the server's methods and follows the published maps.
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Server {
 	endpoint := dependencies.Endpoint
+	options.Index.ReadWriteTime = readWriteTime
 	indexStore := index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger)
 	server := &Server{Dependencies: dependencies, serverState: &serverState{options: options, indexStore: indexStore}, ctx: ctx}
 	server.chooseIncarnation()
@@ -130,6 +132,7 @@ func (s *Server) followMap() {
 	if current == nil {
 		return
 	}
+	s.retention.observeTime(current.ClusterTime, s.Endpoint.Runtime.Now())
 	incarnation := clustermap.IncarnationID(s.incarnation.Load())
 	isMember := current.FindMember(incarnation) != nil
 	active := s.owner.Load()

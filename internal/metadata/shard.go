@@ -48,6 +48,8 @@ type shard struct {
 	merging atomic.Bool
 	// preloaded belongs to the goroutine that loads filters.
 	preloaded bool
+	// ledger is replaced only before state leaves stateOpening.
+	ledger *ledger
 
 	mutex sync.Mutex
 	state shardState
@@ -59,7 +61,7 @@ type shard struct {
 	// by key hash, so that a read does not wait for writes to other keys.
 	lastSequence  uint64
 	sequenceSlots [sequenceSlotCount]uint64
-	mutationCount uint64
+	applier       recordApplier
 	// keyQueues has an element for each key hash whose first submission is reading from the backend.
 	keyQueues   map[uint64][]submission
 	transaction transaction
@@ -80,6 +82,17 @@ func (s *shard) getState() shardState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.state
+}
+
+// getServingMap returns nil unless the shard is serving. Every decision that used an older
+// map has been applied, so a read that starts now is ordered after the map's cutoffs (R20).
+func (s *shard) getServingMap() *clustermap.Map {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state != stateServing {
+		return nil
+	}
+	return s.owner.Watcher.GetMap()
 }
 
 func (s *shard) setState(state shardState) {
@@ -123,7 +136,9 @@ func (s *shard) tryDecision(keyHash uint64, request submission, values *prefetch
 	if s.state == stateServing {
 		// The map is read under the mutex, so that a snapshot orders decisions against map versions (R19).
 		s.transaction.reset(s.owner.Watcher.GetMap(), values)
-		outcome, err = request.decide(&s.transaction)
+		if outcome, err = request.decide(&s.transaction); err == nil {
+			err = s.transaction.stageDisplaced()
+		}
 	}
 	if errors.Is(err, errNeedsRead) {
 		return nil, err
@@ -151,17 +166,16 @@ func (s *shard) appendRecord(keyHash uint64, record []byte, waiter commitlog.Wai
 	if err != nil {
 		return err
 	}
-	if err := applyRecord(record, s.index.Apply); err != nil {
+	if err := s.applier.applyRecord(s.index, s.transaction.clusterMap, record, 1); err != nil {
 		panic(fmt.Sprintf("apply a record that shard %d staged: %v", s.id, err))
 	}
 	s.lastSequence, *s.getSequenceSlot(keyHash) = sequence, sequence
-	s.mutationCount++
 	return nil
 }
 
 // drainKeyQueue decides a key's submissions in order, reading what each needs.
 func (s *shard) drainKeyQueue(keyHash uint64) {
-	values := &prefetched{values: map[string][]byte{}}
+	values := s.newPrefetched()
 	for {
 		s.mutex.Lock()
 		request := s.keyQueues[keyHash][0]
@@ -180,8 +194,12 @@ func (s *shard) drainKeyQueue(keyHash uint64) {
 		if !s.advanceKeyQueue(keyHash) {
 			return
 		}
-		values = &prefetched{values: map[string][]byte{}}
+		values = s.newPrefetched()
 	}
+}
+
+func (s *shard) newPrefetched() *prefetched {
+	return &prefetched{values: map[string][]byte{}, mapVersion: s.owner.Watcher.GetMap().Version}
 }
 
 // advanceKeyQueue removes the first submission, and reports whether another waits.
@@ -216,6 +234,10 @@ func (s *shard) prefetch(values *prefetched, indexKey []byte, uploadID string, t
 	defer view.snapshot.Close()
 	values.parts, _, err = readParts(view.snapshot, uploadID, 0, -1)
 	values.partsLoaded = true
+	for position := 0; err == nil && position < len(values.parts); position++ {
+		part := &values.parts[position]
+		values.values[string(getEntryKey(part))], err = part.MarshalMsg(nil)
+	}
 	return err
 }
 
@@ -234,6 +256,7 @@ func (s *shard) confirmRead(keyHash uint64, waiter commitlog.Waiter) {
 
 // shardView is a point-in-time state. It may be reported once sequence is confirmed.
 type shardView struct {
+	// snapshot hides the entries that clusterMap covers.
 	snapshot *index.Snapshot
 	sequence uint64
 	// clusterMap is no newer than the map of any decision that snapshot lacks.
@@ -244,8 +267,14 @@ type shardView struct {
 func (s *shard) takeView() (shardView, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.takeViewLocked()
+}
+
+func (s *shard) takeViewLocked() (shardView, error) {
 	if s.state != stateServing {
 		return shardView{}, errNotServing
 	}
-	return shardView{s.index.NewSnapshot(), s.lastSequence, s.owner.Watcher.GetMap(), ShardStatus{s.id, s.epoch, s.mutationCount}}, nil
+	view := shardView{s.index.NewSnapshot(), s.lastSequence, s.owner.Watcher.GetMap(), ShardStatus{s.id, s.epoch}}
+	view.snapshot.SetCutoffs(s.owner.retention.getCutoffs(view.clusterMap))
+	return view, nil
 }

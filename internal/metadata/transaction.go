@@ -9,6 +9,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/metadata/usage"
 )
 
 // errNeedsRead aborts a decision that needs a backend read. It runs again after the read.
@@ -27,6 +28,8 @@ type prefetched struct {
 	// parts holds all parts of the request's upload, once partsLoaded is set.
 	parts       []metadatarpc.Entry
 	partsLoaded bool
+	// mapVersion is that of the first decision that needed a read.
+	mapVersion clustermap.Version
 }
 
 // transaction is a decision's view of a shard. Each shard reuses one under its mutex.
@@ -42,6 +45,9 @@ type transaction struct {
 	record []byte
 	// keyScratch and valueScratch are valid until the next call that builds a key or value.
 	keyScratch, valueScratch []byte
+	// objectKey and objectValue are the last object entry that getValue returned.
+	objectKey, objectValue []byte
+	footprint              usage.Footprint
 	// write is the storage of decideWrite.
 	write clientWrite
 }
@@ -49,7 +55,7 @@ type transaction struct {
 func (t *transaction) reset(clusterMap *clustermap.Map, values *prefetched) {
 	t.clusterMap, t.prefetched = clusterMap, values
 	t.missingKey, t.missingParts, t.missingTask = nil, "", nil
-	t.record = t.record[:0]
+	t.record, t.objectKey, t.objectValue = t.record[:0], t.objectKey[:0], nil
 	if cap(t.record) > 1<<16 {
 		t.record, t.valueScratch = nil, nil
 	}
@@ -72,7 +78,28 @@ func (t *transaction) load(indexKey []byte, target msgp.Unmarshaler) (bool, erro
 
 // getValue returns nil if indexKey is absent.
 func (t *transaction) getValue(indexKey []byte) ([]byte, error) {
+	value, err := t.findValue(indexKey)
+	if err == nil && isObjectKey(indexKey) {
+		t.objectKey, t.objectValue = append(t.objectKey[:0], indexKey...), value
+	}
+	return value, err
+}
+
+// discardStaleObject forgets a prefetched object if a group of its bucket may have been removed since
+// the read. A merge may have dropped that entry, and the map would no longer show that it is covered (R20).
+func (t *transaction) discardStaleObject(indexKey []byte) {
+	id, _ := splitObjectKey(indexKey)
+	if bucket := t.clusterMap.FindBucket(id); bucket != nil && bucket.Retention.GroupsChangedAt > t.prefetched.mapVersion {
+		delete(t.prefetched.values, string(indexKey))
+		t.prefetched.mapVersion = t.clusterMap.Version
+	}
+}
+
+func (t *transaction) findValue(indexKey []byte) ([]byte, error) {
 	if t.prefetched != nil {
+		if isObjectKey(indexKey) {
+			t.discardStaleObject(indexKey)
+		}
 		if value, cached := t.prefetched.values[string(indexKey)]; cached {
 			return value, nil
 		}

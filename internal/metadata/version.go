@@ -33,7 +33,7 @@ func (w *clientWrite) stageVersion(version object.Object) (metadatarpc.Outcome, 
 func (w *clientWrite) stampVersion(version *object.Object) {
 	version.Creator = w.Object.Creator
 	version.ModifiedAt = w.shard.owner.Endpoint.Runtime.GetWallTime().UnixMilli()
-	version.WrittenAt = max(w.Stamp, w.clusterMap.ClusterTime)
+	version.WrittenAt = w.getWriteTime(w.bucket, w.Stamp)
 }
 
 // selectETag returns the tag of a version that displaces the current one. That is

@@ -63,7 +63,8 @@ func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outc
 	if outcome, err := write.begin(t, request); outcome.Status != metadatarpc.StatusUndecided {
 		return outcome, err
 	}
-	return operationHandlers[write.Operation].decide(write)
+	write.current = t.hideCovered(request.Bucket, request.Key, write.current)
+	return write.applyLimits(operationHandlers[write.Operation].decide(write))
 }
 
 // begin loads the key's current version. It returns StatusUndecided if request

@@ -82,7 +82,7 @@ func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options.Collector.Interval = settings.Collection.Interval.GetValue()
 	options.Collector.GracePeriod = settings.Collection.GracePeriod.GetValue()
 	options.Collector.RelocationBytesPerSecond = settings.Collection.RelocationRate.GetValue()
-	options.Collector.RelocationDutyPercent = settings.Collection.RelocationPercent
+	options.Collector.RelocationPercent = settings.Collection.RelocationPercent
 	options.Collector.DayLength = cmp.Or(settings.Collection.DayLength.GetValue(), options.Collector.DayLength)
 	return options
 }

@@ -6,6 +6,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller"
+	"tenure/internal/metadata/collector"
 	"tenure/internal/node/telemetry"
 )
 
@@ -87,15 +88,36 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 
 	collection := m.Collector.GetStatistics()
 	sample.AddCounter("collector_relocated_bytes_total", "Live bytes copied out of condemned volumes.", float64(collection.RelocatedBytes))
-	sample.AddCounter("collector_expired_total", "Objects and uploads deleted by lifecycle rules.", float64(collection.ExpiredCount))
+	sample.AddCounter("collector_relocated_pieces_total", "Live pieces copied out of condemned volumes.", float64(collection.RelocatedCount))
+	sample.AddCounter("collector_refreshed_bytes_total", "Bytes of cached objects that were copied forward after a hit.", float64(collection.RefreshedBytes))
+	sample.AddCounter("collector_dropped_hits_total", "Hits whose object was not refreshed in time.", float64(collection.DroppedHitCount))
+	sample.AddCounter("collector_scanned_entries_total", "Index entries that the collector's scans have read.", float64(collection.ScannedEntryCount))
+	sample.AddCounter("collector_expired_total", "Entries that were removed one by one, such as aborted uploads.", float64(collection.ExpiredCount))
 	sample.AddCounter("collector_removed_volumes_total", "Volumes whose space was reclaimed.", float64(collection.RemovedVolumeCount))
 	sample.AddCounter("collector_failures_total", "Scans, relocations and expirations that failed and will be repeated.", float64(collection.FailureCount))
 	sample.AddGauge("collector_stored_bytes", "Size of one copy of all volumes. Only the controller reports it.", float64(collection.StoredBytes))
 	sample.AddGauge("collector_live_bytes", "Referenced part of the stored bytes. Only the controller reports it.", float64(collection.LiveBytes))
+	sample.AddGauge("collector_removal_lag_seconds", "Longest wait of a condemned volume, or for the counts of a shard. Only the controller reports it.", collection.RemovalLag.Seconds())
+	collectBucketMetrics(sample, m.Collector.GetUsage())
 	if current := m.Watcher.GetMap(); current != nil {
 		collectMapMetrics(sample, current)
 	}
 	collectControllerMetrics(sample, m.Controller.GetStatistics())
+}
+
+// collectBucketMetrics adds nothing except on the controller, while every shard is counted.
+func collectBucketMetrics(sample *telemetry.Sample, usage *collector.Usage) {
+	if !usage.IsComplete {
+		return
+	}
+	for _, bucket := range usage.Buckets {
+		sample.AddGauge("bucket_objects", "Objects in the bucket.", float64(bucket.ObjectCount), "bucket", bucket.Name)
+		sample.AddGauge("bucket_bytes", "Size of the bucket's objects.", float64(bucket.ObjectBytes), "bucket", bucket.Name)
+		sample.AddGauge("bucket_upload_bytes", "Size of the parts of the bucket's unfinished uploads.", float64(bucket.UploadBytes), "bucket", bucket.Name)
+		sample.AddGauge("bucket_cache_size_bytes", "Size above which the bucket's objects are evicted, or 0.", float64(bucket.Limits.CacheBytes), "bucket", bucket.Name)
+		sample.AddGauge("bucket_quota_bytes", "Size above which the bucket refuses writes, or 0.", float64(bucket.Limits.QuotaBytes), "bucket", bucket.Name)
+		sample.AddGauge("bucket_retention_age_seconds", "Age of the bucket's oldest object that will expire or be evicted.", bucket.RetentionAge.Seconds(), "bucket", bucket.Name)
+	}
 }
 
 func collectMapMetrics(sample *telemetry.Sample, current *clustermap.Map) {

@@ -14,6 +14,7 @@ var (
 	ErrRequestMismatch    = errorcode.New("object.request_mismatch", "the request ID was used with other parameters")
 	ErrCreateOnly         = errorcode.New("object.create_only", "a create-only rule forbids overwriting or deleting the key")
 	ErrConditionRequired  = errorcode.New("object.condition_required", "a write rule requires If-Match or If-None-Match for the key")
+	ErrQuotaExceeded      = errorcode.New("object.quota_exceeded", "the write would exceed the bucket's quota")
 	ErrNoSuchUpload       = errorcode.New("object.no_such_upload", "the multipart upload does not exist")
 	ErrInvalidPart        = errorcode.New("object.invalid_part", "a listed part does not exist, or has another ETag or checksum")
 	ErrPartTooSmall       = errorcode.New("object.part_too_small", "a part other than the last is smaller than 5 MiB")

@@ -131,12 +131,12 @@ func (s *Scenario) setHostCount(count int) {
 // drawCollectionOptions makes volumes be condemned while pointers into them are still being committed.
 func drawCollectionOptions(random *rand.Rand, options *collector.Options, mode FaultMode) {
 	options.Interval = chooseOne(random, 200*time.Millisecond, 500*time.Millisecond)
-	options.CallTimeout, options.ScanDutyPercent, options.MinOpenGarbageBytes = time.Second, 100, 1
+	options.CallTimeout, options.MinScanYieldBytes, options.MinOpenGarbageBytes = time.Second, 0, 1
 	options.GracePeriod = 4 * options.Interval
 	if mode == ModeOverlapping {
 		options.GracePeriod = chooseOne(random, 0, options.GracePeriod)
 	}
-	options.DayLength = 2 * time.Second
+	options.DayLength, options.MinAgeMargin = 2*time.Second, 0
 }
 
 // drawOptions makes thresholds so small that a few hundred requests reach every path.

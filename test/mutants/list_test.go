@@ -69,7 +69,7 @@ func listLogMutants() []mutant {
 			"return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])", "return nil").
 			setTest("internal/metadata/commitlog", "TestSealPutsWalkedBatchesAgain"),
 		newMutant(9, "a seal does not walk past committed", "metadata/commitlog/seal.go", "		if !found {\n			break", "		if !found || true {\n			break"),
-		newMutant(10, "an open replays no decisions", "metadata/handoff.go", "target.open(state.Manifest, state.Payloads)", "target.open(state.Manifest, nil)"),
+		newMutant(10, "an open replays no decisions", "metadata/handoff.go", "target.open(state.Manifest, state.Payloads,", "target.open(state.Manifest, nil,"),
 	}
 }
 
@@ -170,7 +170,7 @@ func listDataMutants() []mutant {
 		newMutant(19, "a reader does not follow a relocation", "gateway/read.go", "case slices.Equal(current.Pieces, r.version.Pieces):", "case slices.Equal(current.Pieces, current.Pieces):").
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),
 		newMutant(19, "expiry deletes any version", "metadata/maintenance.go",
-			" || current.Object.Creator != entry.Object.Creator || current.Object.WrittenAt != entry.Object.WrittenAt", "").
+			" || !isSameVersion(current, entry) {", " {").
 			setTest("internal/gateway", "TestExpiryLeavesRefreshedVersion"),
 		newMutant(19, "a condemned bucket accepts writes", "metadata/write.go", "bucket != nil && !bucket.Condemned", "bucket != nil"),
 	}

@@ -140,6 +140,8 @@ type VolumeClass uint8
 const (
 	ClassStable   VolumeClass = iota // Created once.
 	ClassVolatile                    // Written by replace-if-match.
+	ClassExpiring                    // The first of the classes of groups, in ascending order of lifetime.
+	ClassCount    = ClassExpiring + 4
 )
 
 // Volume is a set of extents that is stored on two storage servers.
@@ -177,6 +179,8 @@ type Bucket struct {
 	Predecessors []BucketID `msg:",omitempty"`
 	// ETagHistoryStart is the time since which owners record displaced ETags (R28). It is 0 in a format-1 map.
 	ETagHistoryStart ClusterTime `msg:",omitempty"`
+	Limits           BucketLimits
+	Retention        Retention
 }
 
 // Request identifies a change of configuration and its retries, and summarizes its parameters.

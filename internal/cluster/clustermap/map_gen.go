@@ -407,8 +407,8 @@ func (z BootID) Msgsize() (s int) {
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.PublicPrefixes == nil {
 		zb0001Len--
@@ -487,6 +487,20 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ETagHistoryStart"
 			o = append(o, 0xb0, 0x45, 0x54, 0x61, 0x67, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79, 0x53, 0x74, 0x61, 0x72, 0x74)
 			o = msgp.AppendInt64(o, int64(z.ETagHistoryStart))
+		}
+		// string "Limits"
+		o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
+		o, err = z.Limits.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Limits")
+			return
+		}
+		// string "Retention"
+		o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Retention.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention")
+			return
 		}
 	}
 	return
@@ -717,6 +731,18 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ETagHistoryStart = ClusterTime(zb0011)
 			}
+		case "Limits":
+			bts, err = z.Limits.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limits")
+				return
+			}
+		case "Retention":
+			bts, err = z.Retention.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -743,7 +769,7 @@ func (z *Bucket) Msgsize() (s int) {
 	for za0003 := range z.PublicPrefixes {
 		s += msgp.StringPrefixSize + len(z.PublicPrefixes[za0003])
 	}
-	s += 13 + msgp.ArrayHeaderSize + (len(z.Predecessors) * (msgp.Uint32Size)) + 17 + msgp.Int64Size
+	s += 13 + msgp.ArrayHeaderSize + (len(z.Predecessors) * (msgp.Uint32Size)) + 17 + msgp.Int64Size + 7 + z.Limits.Msgsize() + 10 + z.Retention.Msgsize()
 	return
 }
 

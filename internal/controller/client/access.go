@@ -54,3 +54,8 @@ func (c *Client) DeleteAccessKey(id string) error {
 func (c *Client) changeAccessKey(kind controllerrpc.ChangeKind, id string, change *controllerrpc.AccessKeyChange) error {
 	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: kind, Name: id, AccessKey: change})
 }
+
+// SetBucketLimits changes the limits of bucket that change holds, and returns once every owner uses them.
+func (c *Client) SetBucketLimits(bucket string, change controllerrpc.LimitsChange) error {
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.SetBucketLimits, Name: bucket, Limits: &change})
+}

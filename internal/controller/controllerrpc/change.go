@@ -28,6 +28,10 @@ func (c *Change) findDefect() string {
 		return "an access key must accompany exactly the changes that store one"
 	case needsAccessKey:
 		return c.AccessKey.findDefect(c.Kind)
+	case (c.Kind == SetBucketLimits) != (c.Limits != nil):
+		return "limits must accompany exactly the change that sets them"
+	case c.Limits != nil:
+		return c.Limits.findDefect()
 	case c.Kind == SetWriteRule && c.RuleKind != clustermap.RuleCreateOnly && c.RuleKind != clustermap.RuleConditionalOnly:
 		return fmt.Sprintf("the write rule has unknown kind=%d", c.RuleKind)
 	case slices.ContainsFunc(c.LifecycleRules, func(rule clustermap.LifecycleRule) bool { return rule.ExpirationDays < 0 || rule.AbortUploadDays < 0 }):
@@ -70,6 +74,8 @@ func (c *Change) ListLogAttributes() []any {
 		attributes = append(attributes, "prefix", c.Prefix, "rule", c.RuleKind.String())
 	case DeleteWriteRule, SetPublicPrefix, DeletePublicPrefix:
 		attributes = append(attributes, "prefix", c.Prefix)
+	case SetBucketLimits:
+		attributes = append(attributes, c.Limits.listLogAttributes()...)
 	case RotateAccessKey:
 		attributes = append(attributes, "overlap", c.AccessKey.Overlap.String())
 	}

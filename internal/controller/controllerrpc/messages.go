@@ -80,6 +80,7 @@ const (
 	RotateAccessKey
 	SetPublicPrefix
 	DeletePublicPrefix
+	SetBucketLimits
 )
 
 // Change is a change of configuration. It applies at most once for each Request.ID (P4).
@@ -99,6 +100,7 @@ type Change struct {
 	Prefix    string                   `msg:",omitempty"`
 	RuleKind  clustermap.WriteRuleKind `msg:",omitempty"`
 	AccessKey *AccessKeyChange         `msg:",omitempty"`
+	Limits    *LimitsChange            `msg:",omitempty"`
 	// Actor names the caller in the log. It is not part of the fingerprint.
 	Actor string `msg:",omitempty"`
 }
@@ -111,6 +113,14 @@ type AccessKeyChange struct {
 	Secret    *clustermap.Secret
 	// Overlap is how long a rotation keeps the replaced secret valid.
 	Overlap time.Duration
+}
+
+// LimitsChange holds the fields of clustermap.BucketLimits to set. A nil field keeps its value, and 0 removes the limit.
+type LimitsChange struct {
+	CacheBytes  *int64
+	CacheMinAge *time.Duration
+	ExpireAfter *time.Duration
+	QuotaBytes  *int64
 }
 
 // Permissions is what an access key may do.

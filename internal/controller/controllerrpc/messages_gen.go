@@ -4,6 +4,7 @@ package controllerrpc
 
 import (
 	"tenure/internal/cluster/clustermap"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -281,8 +282,8 @@ func (z Announcement) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.LifecycleRules == nil {
 		zb0001Len--
@@ -300,9 +301,13 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Actor == "" {
+	if z.Limits == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Actor == "" {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -361,6 +366,19 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Limits"
+			o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
+			if z.Limits == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Limits.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Limits")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Actor"
 			o = append(o, 0xa5, 0x41, 0x63, 0x74, 0x6f, 0x72)
 			o = msgp.AppendString(o, z.Actor)
@@ -475,6 +493,23 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Limits":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Limits = nil
+			} else {
+				if z.Limits == nil {
+					z.Limits = new(LimitsChange)
+				}
+				bts, err = z.Limits.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Limits")
+					return
+				}
+			}
 		case "Actor":
 			z.Actor, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -504,6 +539,12 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.AccessKey.Msgsize()
+	}
+	s += 7
+	if z.Limits == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Limits.Msgsize()
 	}
 	s += 6 + msgp.StringPrefixSize + len(z.Actor)
 	return
@@ -912,6 +953,168 @@ func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Handoff) Msgsize() (s int) {
 	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.Int64Size + 5 + msgp.StringPrefixSize + len(z.From) + 3 + msgp.StringPrefixSize + len(z.To) + 11 + msgp.IntSize + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LimitsChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "CacheBytes"
+	o = append(o, 0x84, 0xaa, 0x43, 0x61, 0x63, 0x68, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	if z.CacheBytes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, *z.CacheBytes)
+	}
+	// string "CacheMinAge"
+	o = append(o, 0xab, 0x43, 0x61, 0x63, 0x68, 0x65, 0x4d, 0x69, 0x6e, 0x41, 0x67, 0x65)
+	if z.CacheMinAge == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendDuration(o, *z.CacheMinAge)
+	}
+	// string "ExpireAfter"
+	o = append(o, 0xab, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+	if z.ExpireAfter == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendDuration(o, *z.ExpireAfter)
+	}
+	// string "QuotaBytes"
+	o = append(o, 0xaa, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x42, 0x79, 0x74, 0x65, 0x73)
+	if z.QuotaBytes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, *z.QuotaBytes)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LimitsChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "CacheBytes":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CacheBytes = nil
+			} else {
+				if z.CacheBytes == nil {
+					z.CacheBytes = new(int64)
+				}
+				*z.CacheBytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CacheBytes")
+					return
+				}
+			}
+		case "CacheMinAge":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CacheMinAge = nil
+			} else {
+				if z.CacheMinAge == nil {
+					z.CacheMinAge = new(time.Duration)
+				}
+				*z.CacheMinAge, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CacheMinAge")
+					return
+				}
+			}
+		case "ExpireAfter":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ExpireAfter = nil
+			} else {
+				if z.ExpireAfter == nil {
+					z.ExpireAfter = new(time.Duration)
+				}
+				*z.ExpireAfter, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExpireAfter")
+					return
+				}
+			}
+		case "QuotaBytes":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.QuotaBytes = nil
+			} else {
+				if z.QuotaBytes == nil {
+					z.QuotaBytes = new(int64)
+				}
+				*z.QuotaBytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "QuotaBytes")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LimitsChange) Msgsize() (s int) {
+	s = 1 + 11
+	if z.CacheBytes == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += 12
+	if z.CacheMinAge == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.DurationSize
+	}
+	s += 12
+	if z.ExpireAfter == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.DurationSize
+	}
+	s += 11
+	if z.QuotaBytes == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
 	return
 }
 

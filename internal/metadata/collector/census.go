@@ -9,7 +9,9 @@ import (
 
 // census is the sum of usage reports that together cover every shard.
 type census struct {
-	liveBytes map[clustermap.VolumeID]int64
+	liveBytes  map[clustermap.VolumeID]int64
+	isAging    map[clustermap.VolumeID]bool
+	entryCount int64
 	// countedAt and mapVersion are the lowest of any shard.
 	countedAt  clustermap.ClusterTime
 	mapVersion clustermap.Version
@@ -18,20 +20,21 @@ type census struct {
 // buildCensus sums the reports whose shards all have their epochs in current. It
 // returns nil unless those cover every shard.
 func buildCensus(current *clustermap.Map, reports []*usageReport) *census {
-	sum := &census{liveBytes: map[clustermap.VolumeID]int64{}, countedAt: math.MaxInt64, mapVersion: math.MaxUint64}
+	sum := &census{liveBytes: map[clustermap.VolumeID]int64{}, isAging: map[clustermap.VolumeID]bool{}, countedAt: math.MaxInt64, mapVersion: math.MaxUint64}
 	isCovered := make([]bool, len(current.Shards))
 	for _, report := range reports {
-		if slices.ContainsFunc(report.Shards, func(scanned scannedShard) bool {
-			return int(scanned.ID) >= len(current.Shards) || current.Shards[scanned.ID].Epoch != scanned.Epoch
-		}) {
+		if !hasCurrentEpochs(current, report.Shards) {
 			continue
 		}
 		for _, scanned := range report.Shards {
 			isCovered[scanned.ID], sum.mapVersion = true, min(sum.mapVersion, scanned.MapVersion)
 		}
-		sum.countedAt = min(sum.countedAt, report.CountedAt)
+		sum.countedAt, sum.entryCount = min(sum.countedAt, report.CountedAt), sum.entryCount+report.EntryCount
 		for _, volume := range report.Volumes {
 			sum.liveBytes[volume.ID] += volume.LiveBytes
+			if volume.IsAging {
+				sum.isAging[volume.ID] = true
+			}
 		}
 	}
 	if slices.Contains(isCovered, false) {
@@ -40,8 +43,14 @@ func buildCensus(current *clustermap.Map, reports []*usageReport) *census {
 	return sum
 }
 
-// isRemovable is the condition of R19: every shard had no pointer into volume in
-// a snapshot after which its owner knew of the condemnation. Later owners know of
+func hasCurrentEpochs(current *clustermap.Map, shards []scannedShard) bool {
+	return !slices.ContainsFunc(shards, func(scanned scannedShard) bool {
+		return int(scanned.ID) >= len(current.Shards) || current.Shards[scanned.ID].Epoch != scanned.Epoch
+	})
+}
+
+// isRemovable is the condition of R19: every shard had no row of volume in
+// a state after which its owner knew of the condemnation. Later owners know of
 // it too, since their epochs are higher versions, so a true result stays true.
 func (c *census) isRemovable(volume clustermap.Volume) bool {
 	return volume.State == clustermap.VolumeCondemned && volume.ChangedAt <= c.mapVersion && c.liveBytes[volume.ID] == 0

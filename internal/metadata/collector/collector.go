@@ -1,14 +1,13 @@
-// Package collector reclaims the space of overwritten, deleted, expired and
-// uncommitted data. It runs on every metadata server, and has two parts.
+// Package collector removes expired and evicted objects, and reclaims the space of all
+// dead data. It runs on every metadata server, and stores nothing outside the cluster map.
 //
-// The sweeper scans the server's shards. It counts the live bytes in each volume,
-// moves live pieces out of condemned volumes, applies lifecycle rules, and reports
-// the counts to the server that runs the controller.
+// On the server that runs the controller, the bucket planner raises the cutoffs that remove
+// objects (R20). The volume planner condemns mostly dead volumes, and removes a condemned
+// volume from the map once R19 allows it. Storage servers then delete it.
 //
-// The planner, on that server, condemns mostly dead volumes, and removes a
-// condemned volume from the map once R19 allows it. Storage servers then delete it.
-//
-// Neither part stores anything: after a crash or a handoff, a new scan recomputes the counts.
+// On every server, the sweeper reports the counts of its shards to both planners, moves live
+// pieces out of condemned volumes, and aborts old uploads. The refresher copies forward the
+// objects of a cache that are still being read.
 package collector
 
 import (
@@ -21,6 +20,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/metadata/usage"
 	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
@@ -28,21 +28,22 @@ import (
 
 // Options holds the tunables of collection.
 type Options struct {
-	// Interval is the time between rounds of the sweeper, of the planner, and of a gateway's upload reports.
+	// Interval is the time between rounds of the sweeper, of the volume planner, and of a gateway's upload reports.
 	Interval time.Duration
 	// CallTimeout limits one report or request for volume sizes.
 	CallTimeout time.Duration
-	// ScanDutyPercent limits the share of the time that the sweeper spends scanning.
-	ScanDutyPercent int
+	// ScannedEntriesPerSecond limits each server's scans.
+	ScannedEntriesPerSecond int64
 	// RelocationBytesPerSecond limits each server's copying. A piece counts as at least 8 KiB.
 	RelocationBytesPerSecond int64
-	// RelocationDutyPercent limits the share of the time that the sweeper spends copying.
-	// Copies take longer on a loaded cluster, so relocation yields to clients.
-	RelocationDutyPercent int
-	// ExpirationsPerSecond limits each server's deletes.
+	// RelocationPercent limits the pieces that a busy server relocates, for each 100 requests of clients, unless space is short.
+	RelocationPercent int
+	// ExpirationsPerSecond limits each server's removals of single entries.
 	ExpirationsPerSecond int64
 	// DayLength is the cluster time that lifecycle rules count as one day. Only tests change it.
 	DayLength time.Duration
+	// MinAgeMargin is the least that is added to an age limit. It exceeds the usual age of a process's map.
+	MinAgeMargin time.Duration
 
 	// GracePeriod is the cluster time from a volume's last write or upload report to
 	// the earliest count that can condemn it, during which pending pointers commit.
@@ -55,6 +56,8 @@ type Options struct {
 	// RelocationBacklogBytes limits the live bytes in condemned volumes, for each
 	// metadata server. The limit is never below a twentieth of all stored bytes.
 	RelocationBacklogBytes int64
+	// MinScanYieldBytes is the garbage for each live entry below which no volume that needs a scan is condemned, unless space is short.
+	MinScanYieldBytes int64
 }
 
 // GetDefaultOptions returns the options for production use.
@@ -62,29 +65,42 @@ func GetDefaultOptions() Options {
 	return Options{
 		Interval:                 5 * time.Second,
 		CallTimeout:              5 * time.Second,
-		ScanDutyPercent:          10,
-		RelocationBytesPerSecond: 16 << 20,
-		RelocationDutyPercent:    25,
+		ScannedEntriesPerSecond:  1_000_000,
+		RelocationBytesPerSecond: 64 << 20,
+		RelocationPercent:        10,
 		ExpirationsPerSecond:     20_000,
 		DayLength:                24 * time.Hour,
+		MinAgeMargin:             4 * time.Second,
 		GracePeriod:              30 * time.Second,
 		MaxLivePercent:           67,
 		MinOpenGarbageBytes:      16 << 20,
 		RelocationBacklogBytes:   256 << 20,
+		MinScanYieldBytes:        256,
 	}
 }
 
-// computePause returns the pause after which work of busyDuration is dutyPercent of the time.
-func (o *Options) computePause(busyDuration time.Duration, dutyPercent int) time.Duration {
-	// The limit keeps a stalled backend or a paused process from causing a far longer pause.
-	return min(busyDuration*time.Duration(100-dutyPercent)/time.Duration(dutyPercent), o.Interval)
-}
+// getBucketInterval returns the time between reports of bucket sizes, and between raises of cutoffs.
+func (o *Options) getBucketInterval() time.Duration { return min(o.Interval, time.Second) }
 
 // Owner is the maintenance interface of a *metadata.Server.
 type Owner interface {
 	ListShards() []metadata.ShardStatus
-	ScanShard(id clustermap.ShardID, visit func(entry *metadatarpc.Entry) error) (metadata.ScanResult, error)
+	GetRequestCount() uint64
+
+	CountShard(id clustermap.ShardID, pause metadata.PauseFunc) error
+	ReadVolumeUsage(read func(*metadata.ShardUsage)) error
+	ReadBucketUsage(read func(*metadata.ShardUsage))
+	ExchangeBucketSizes(exchange func() (sizes []usage.BucketSize, isComplete bool))
+	SetQuotaListener(listener func())
+	SetHitListener(listener metadata.HitListener)
+
+	ScanCondemned(id clustermap.ShardID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error)
+	FinishEvacuation(done metadata.Evacuation)
+	ScanUploads(id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause metadata.PauseFunc, visit metadata.VisitFunc) error
+	ScanCovered(id clustermap.ShardID, bucket clustermap.BucketID, group clustermap.Group, pause metadata.PauseFunc, visit metadata.VisitFunc) (isClear bool, err error)
+
 	Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error
+	Refresh(entry *metadatarpc.Entry, replacement []object.Piece) error
 	Expire(entry *metadatarpc.Entry) error
 }
 
@@ -102,11 +118,12 @@ type Controller interface {
 
 // Dependencies is a Collector's access to the outside.
 type Dependencies struct {
-	Endpoint   rpc.Endpoint
-	Watcher    clustermap.Watcher
-	Owner      Owner
-	Data       DataStore
-	Controller Controller
+	Endpoint rpc.Endpoint
+	Watcher  clustermap.Watcher
+	Owner    Owner
+	// Data may write to the space that full storage servers keep for relocation, and RefreshData may not.
+	Data, RefreshData DataStore
+	Controller        Controller
 	// Name is the metadata server's node name.
 	Name   string
 	Logger *slog.Logger
@@ -114,25 +131,31 @@ type Dependencies struct {
 
 // Statistics is a snapshot of a Collector's counters and gauges.
 type Statistics struct {
-	// Counters of the sweeper.
-	ScanCount         int64
+	// Counters of the sweeper and the refresher.
 	ScannedEntryCount int64
+	RelocatedCount    int64
 	RelocatedBytes    int64
+	RefreshedBytes    int64
+	DroppedHitCount   int64
 	ExpiredCount      int64
 	FailureCount      int64
 
-	// Counters of the planner.
+	// Counters of the volume planner.
 	CondemnedVolumeCount int64
 	RemovedVolumeCount   int64
 
 	// Gauges over all volumes, for one copy. They are 0 except on the controller's server.
 	StoredBytes int64
 	LiveBytes   int64
+	// RemovalLag is how long the oldest condemned volume has waited, or the planner has lacked the counts of some shard.
+	RemovalLag time.Duration
 }
 
 type counters struct {
-	scanCount, scannedEntryCount, relocatedBytes, expiredCount, failureCount atomic.Int64
-	condemnedVolumeCount, removedVolumeCount, storedBytes, liveBytes         atomic.Int64
+	scannedEntryCount, relocatedCount, relocatedBytes, refreshedBytes atomic.Int64
+	droppedHitCount, expiredCount, failureCount                       atomic.Int64
+	condemnedVolumeCount, removedVolumeCount                          atomic.Int64
+	storedBytes, liveBytes, removalLag                                atomic.Int64
 }
 
 // Collector is the collection service of one metadata server.
@@ -141,38 +164,71 @@ type Collector struct {
 	ctx      context.Context
 	options  Options
 	counters counters
+	buckets  *bucketPlanner
+	// isUrgent is set while the volume planner asks relocation not to yield to clients.
+	isUrgent atomic.Bool
+	// nextFailureLog is the earliest time at which recordFailure logs again.
+	nextFailureLog atomic.Int64
 }
 
-// Start registers the planner's methods, and collects in the background until ctx is canceled.
+// Start registers the planners' methods, and collects in the background until ctx is canceled.
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Collector {
 	collector := &Collector{Dependencies: dependencies, ctx: ctx, options: options}
-	volumePlanner := newPlanner(collector)
-	reportUsage.Handle(dependencies.Endpoint, volumePlanner.handleUsageReport)
-	reportUploads.Handle(dependencies.Endpoint, volumePlanner.handleUploadReport)
-	sched.RunPeriodically(ctx, dependencies.Endpoint.Runtime, options.Interval, volumePlanner.runRound)
-	sched.RunPeriodically(ctx, dependencies.Endpoint.Runtime, options.Interval, newSweeper(collector).runRound)
+	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
+	volumes, shards := newPlanner(collector), newSweeper(collector)
+	collector.buckets = &bucketPlanner{Collector: collector, reports: map[string]receivedReport{}}
+	reportUsage.Handle(endpoint, volumes.handleUsageReport)
+	reportUploads.Handle(endpoint, volumes.handleUploadReport)
+	reportBuckets.Handle(endpoint, collector.buckets.handleReport)
+	getUsage.Handle(endpoint, func(*rpc.Empty) (*Usage, error) { return collector.GetUsage(), nil })
+
+	sched.RunPeriodically(ctx, runtime, options.Interval, volumes.runRound)
+	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), collector.buckets.runRound)
+	// Each of these has its own loop, so that a long scan delays no report.
+	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), shards.countShards)
+	dependencies.Owner.SetQuotaListener(sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), shards.reportBuckets).Notify)
+	shards.wakeVolumeReporter = sched.RunPeriodically(ctx, runtime, options.Interval, shards.reportVolumes)
+	sched.RunPeriodically(ctx, runtime, options.Interval, shards.evacuateVolumes)
+	sched.RunPeriodically(ctx, runtime, options.Interval, shards.removeEntries)
+	startRefresher(collector)
 	return collector
 }
+
+// GetUsage returns the usage of every bucket if the server runs the controller, and otherwise an empty result.
+func (c *Collector) GetUsage() *Usage { return c.buckets.getUsage() }
 
 // GetStatistics returns the current counters and gauges.
 func (c *Collector) GetStatistics() Statistics {
 	return Statistics{
-		ScanCount:            c.counters.scanCount.Load(),
 		ScannedEntryCount:    c.counters.scannedEntryCount.Load(),
+		RelocatedCount:       c.counters.relocatedCount.Load(),
 		RelocatedBytes:       c.counters.relocatedBytes.Load(),
+		RefreshedBytes:       c.counters.refreshedBytes.Load(),
+		DroppedHitCount:      c.counters.droppedHitCount.Load(),
 		ExpiredCount:         c.counters.expiredCount.Load(),
 		FailureCount:         c.counters.failureCount.Load(),
 		CondemnedVolumeCount: c.counters.condemnedVolumeCount.Load(),
 		RemovedVolumeCount:   c.counters.removedVolumeCount.Load(),
 		StoredBytes:          c.counters.storedBytes.Load(),
 		LiveBytes:            c.counters.liveBytes.Load(),
+		RemovalLag:           time.Duration(c.counters.removalLag.Load()),
 	}
 }
 
-// recordFailure counts and logs an error after which a later round tries again.
+// isLeading reports whether current, which may be nil, names this server as the controller.
+func (c *Collector) isLeading(current *clustermap.Map) bool {
+	leader := findController(current)
+	return leader != nil && leader.Name == c.Name
+}
+
+// recordFailure counts an error after which a later round tries again, and logs at most one each second.
 func (c *Collector) recordFailure(level slog.Level, message string, err error) {
-	if c.ctx.Err() == nil {
-		c.counters.failureCount.Add(1)
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.counters.failureCount.Add(1)
+	now, next := c.Endpoint.Runtime.Now(), c.nextFailureLog.Load()
+	if c.Logger.Enabled(c.ctx, level) && int64(now) >= next && c.nextFailureLog.CompareAndSwap(next, int64(now+time.Second)) {
 		c.Logger.Log(c.ctx, level, message, "error", err)
 	}
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
@@ -138,82 +136,37 @@ func TestRelocationIsThrottledAndDeadestVolumeIsFirst(t *testing.T) {
 	})
 }
 
-func TestSlowCopiesLengthenThePause(t *testing.T) {
-	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
-		const copyDuration = 200 * time.Millisecond
-		owner := c.owners[0]
-		c.beforeOpen = func() { c.Sleep(copyDuration) }
-		entry := c.uploadBody("key")
-		owner.putEntry(entry)
-		tasks, start := newBatch(owner.collector), c.Now()
-		tasks.appendTask(task{entry: entry, piece: entry.Object.Pieces[0]})
-		tasks.executeTasks()
-		require.EqualValues(t, objectBytes, owner.collector.GetStatistics().RelocatedBytes)
-		require.InDelta(t, 4*copyDuration, c.Now()-start, float64(copyDuration/10))
-	})
-}
-
-func setLifecycleRules(c *fakeCluster, rules ...clustermap.LifecycleRule) {
-	c.changeMap(func(draft *clustermap.Map) { draft.Buckets[0].LifecycleRules = rules })
-}
-
-func TestUnchangedShardExpiresObjectsOnTime(t *testing.T) {
+func TestRelocationYieldsToClientsUnlessSpaceIsShort(t *testing.T) {
+	const pieceCount, requestRate = 2000, 10_000
 	options := GetDefaultOptions()
-	options.DayLength = time.Minute
+	options.Interval = time.Hour
 	runFakeCluster(t, options, func(c *fakeCluster) {
 		owner := c.owners[1]
-		owner.putEntry(c.uploadBody("cache/a"))
-		owner.putEntry(c.uploadBody("release/a"))
-		c.Sleep(options.DayLength)
-		setLifecycleRules(c, clustermap.LifecycleRule{Enabled: true, Prefix: "cache/", ExpirationDays: 3})
-		require.True(t, c.WaitUntil(time.Hour, func() bool { return len(owner.entries) < 2 }))
-		require.InDelta(t, (3*options.DayLength + 2*options.Interval).Milliseconds(), int64(c.current.ClusterTime), float64(2*options.Interval.Milliseconds()))
-		require.Contains(t, owner.entries, "release/a")
-
-		c.changeMap(func(draft *clustermap.Map) { draft.Buckets = nil })
-		require.True(t, c.WaitUntil(time.Minute, func() bool { return len(owner.entries) == 0 }), "entries of a deleted bucket are dropped")
+		measureRate := func() float64 {
+			c.Sleep(time.Second)
+			throttle, start := newSweeper(owner.collector).throttle, c.Now()
+			for range pieceCount {
+				throttle.waitForPiece(objectBytes)
+			}
+			return pieceCount / (c.Now() - start).Seconds()
+		}
+		fullRate := options.RelocationBytesPerSecond / minRelocationCostBytes
+		require.InEpsilon(t, fullRate, measureRate(), 0.15)
+		owner.getRequestCount = func() uint64 { return uint64(c.Now().Seconds() * requestRate) }
+		require.InEpsilon(t, requestRate*options.RelocationPercent/100, measureRate(), 0.15)
+		owner.collector.isUrgent.Store(true)
+		require.InEpsilon(t, fullRate, measureRate(), 0.15)
 	})
 }
 
-func TestRuleRemovedDuringScanExpiresNothing(t *testing.T) {
+func TestScanWaitsForEnoughGarbage(t *testing.T) {
 	options := GetDefaultOptions()
-	options.DayLength = time.Second
+	options.MinScanYieldBytes = 2 * objectBytes
 	runFakeCluster(t, options, func(c *fakeCluster) {
-		owner := c.owners[1]
-		owner.putEntry(c.uploadBody("a"))
-		c.Sleep(time.Minute)
-		setLifecycleRules(c, clustermap.LifecycleRule{Enabled: true, ExpirationDays: 1})
-		owner.afterSnapshot = func() error { setLifecycleRules(c); return nil }
-		c.Sleep(time.Minute)
-		require.Empty(t, c.current.Buckets[0].LifecycleRules)
-		require.Contains(t, owner.entries, "a")
+		halfLive := c.fillSealedVolume(50)
+		c.waitForRemoval(c.fillSealedVolume(0))
+		c.requireLastingState(halfLive, clustermap.VolumeSealed)
+		c.fillSealedVolume(10)
+		c.waitForRemoval(halfLive)
 	})
-}
-
-func TestGetExpiryTime(t *testing.T) {
-	const day, margin, writtenAt = 24_000, 1000, 5
-	current := &clustermap.Map{NextBucketID: 3, Buckets: []clustermap.Bucket{{ID: 1, LifecycleRules: []clustermap.LifecycleRule{
-		{Enabled: true, Prefix: "a", ExpirationDays: 7, AbortUploadDays: 1},
-		{Enabled: true, Prefix: "ab", ExpirationDays: 2},
-		{Enabled: false, Prefix: "b", ExpirationDays: 1},
-		{Enabled: true, Prefix: "c", ExpirationDays: math.MaxInt32},
-	}}}}
-	for _, test := range []struct {
-		name     string
-		entry    metadatarpc.Entry
-		expected clustermap.ClusterTime
-	}{
-		{"one rule", metadatarpc.Entry{Bucket: 1, Key: "a"}, writtenAt + 7*day + margin},
-		{"earliest rule", metadatarpc.Entry{Bucket: 1, Key: "abc"}, writtenAt + 2*day + margin},
-		{"disabled rule", metadatarpc.Entry{Bucket: 1, Key: "b"}, noExpiry},
-		{"largest day count", metadatarpc.Entry{Bucket: 1, Key: "c"}, writtenAt + math.MaxInt32*day + margin},
-		{"upload", metadatarpc.Entry{Bucket: 1, Key: "abc", UploadID: "u"}, writtenAt + day + margin},
-		{"upload without an abort rule", metadatarpc.Entry{Bucket: 1, Key: "c", UploadID: "u"}, noExpiry},
-		{"part", metadatarpc.Entry{Bucket: 1, Key: "a", UploadID: "u", PartNumber: 1}, noExpiry},
-		{"deleted bucket", metadatarpc.Entry{Bucket: 2, Key: "a", UploadID: "u"}, 0},
-		{"bucket newer than the map", metadatarpc.Entry{Bucket: 3, Key: "a"}, noExpiry},
-	} {
-		test.entry.Object.WrittenAt = writtenAt
-		require.Equal(t, test.expected, getExpiryTime(current, &test.entry, day*time.Millisecond), test.name)
-	}
 }

@@ -18,6 +18,7 @@ import (
 	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/metadata/usage"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage/storagerpc"
@@ -46,13 +47,16 @@ type fakeCluster struct {
 
 // fakeOwner is the Owner of one shard.
 type fakeOwner struct {
-	collector *Collector
-	watcher   *clustermaptest.Watcher
-	status    metadata.ShardStatus
-	entries   map[string]metadatarpc.Entry
+	// Owner is nil. It stands for the methods that serve cutoffs, which tests with real owners cover.
+	Owner
+	getRequestCount func() uint64
+	collector       *Collector
+	watcher         *clustermaptest.Watcher
+	status          metadata.ShardStatus
+	entries         map[string]metadatarpc.Entry
 	// isMapStale stops the delivery of maps.
 	isMapStale bool
-	// afterSnapshot, if set, is called by each scan before it visits entries.
+	// afterSnapshot, if set, confirms each report of volumes.
 	afterSnapshot func() error
 }
 
@@ -76,9 +80,10 @@ func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) 
 		for index, member := range c.current.Members {
 			process := s.StartProcess(member.Name)
 			owner := &fakeOwner{
-				watcher: clustermaptest.NewWatcher(process, c.current),
-				status:  metadata.ShardStatus{ID: clustermap.ShardID(index), Epoch: 1},
-				entries: map[string]metadatarpc.Entry{},
+				watcher:         clustermaptest.NewWatcher(process, c.current),
+				status:          metadata.ShardStatus{ID: clustermap.ShardID(index), Epoch: 1},
+				entries:         map[string]metadatarpc.Entry{},
+				getRequestCount: func() uint64 { return 0 },
 			}
 			c.owners[index], owner.collector = owner, Start(context.Background(), Dependencies{
 				Endpoint: process.GetEndpoint(), Watcher: owner.watcher, Owner: owner, Data: c, Controller: c,
@@ -215,26 +220,50 @@ func (c *fakeCluster) requireLastingState(id clustermap.VolumeID, expected clust
 	require.Equal(c.t, expected, c.current.FindVolume(id).State)
 }
 
-func (o *fakeOwner) putEntry(entry metadatarpc.Entry) {
-	o.entries[entry.Key] = entry
-	o.status.MutationCount++
-}
+func (o *fakeOwner) putEntry(entry metadatarpc.Entry) { o.entries[entry.Key] = entry }
 
 func (o *fakeOwner) ListShards() []metadata.ShardStatus { return []metadata.ShardStatus{o.status} }
 
-func (o *fakeOwner) ScanShard(_ clustermap.ShardID, visit func(*metadatarpc.Entry) error) (metadata.ScanResult, error) {
-	result, snapshot := metadata.ScanResult{ShardStatus: o.status, Map: o.watcher.GetMap()}, maps.Clone(o.entries)
-	if o.afterSnapshot != nil {
-		if err := o.afterSnapshot(); err != nil {
-			return result, err
-		}
+func (o *fakeOwner) GetRequestCount() uint64 { return o.getRequestCount() }
+
+func (*fakeOwner) CountShard(clustermap.ShardID, metadata.PauseFunc) error { return nil }
+
+func (*fakeOwner) SetQuotaListener(func()) {}
+
+func (*fakeOwner) SetHitListener(metadata.HitListener) {}
+
+func (*fakeOwner) FinishEvacuation(metadata.Evacuation) {}
+
+func (*fakeOwner) ExchangeBucketSizes(exchange func() ([]usage.BucketSize, bool)) { exchange() }
+
+func (*fakeOwner) ScanUploads(clustermap.ShardID, func(clustermap.BucketID) bool, metadata.PauseFunc, metadata.VisitFunc) error {
+	return nil
+}
+
+func (o *fakeOwner) ReadBucketUsage(read func(*metadata.ShardUsage)) {
+	current, table := o.watcher.GetMap(), &usage.Table{}
+	for _, entry := range o.entries {
+		table.AddFootprint(current, []byte(entry.Key), &usage.Footprint{Bucket: entry.Bucket, WrittenAt: entry.Object.WrittenAt, Pieces: entry.Object.Pieces}, 1)
 	}
+	read(&metadata.ShardUsage{ShardStatus: o.status, Map: current, Table: table, CountedVersion: current.Version})
+}
+
+func (o *fakeOwner) ReadVolumeUsage(read func(*metadata.ShardUsage)) error {
+	o.ReadBucketUsage(read)
+	if o.afterSnapshot != nil {
+		return o.afterSnapshot()
+	}
+	return nil
+}
+
+func (o *fakeOwner) ScanCondemned(_ clustermap.ShardID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error) {
+	snapshot := maps.Clone(o.entries)
 	for _, key := range slices.Sorted(maps.Keys(snapshot)) {
 		if err := visit(new(snapshot[key])); err != nil {
-			return result, err
+			return metadata.Evacuation{}, err
 		}
 	}
-	return result, nil
+	return metadata.Evacuation{ShardStatus: o.status}, pause(len(snapshot))
 }
 
 func (o *fakeOwner) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {
@@ -244,11 +273,5 @@ func (o *fakeOwner) Relocate(entry *metadatarpc.Entry, old object.Piece, replace
 	}
 	current.Object.Pieces = replacement
 	o.putEntry(current)
-	return nil
-}
-
-func (o *fakeOwner) Expire(entry *metadatarpc.Entry) error {
-	delete(o.entries, entry.Key)
-	o.status.MutationCount++
 	return nil
 }

@@ -1,39 +1,53 @@
 package collector
 
 import (
+	"time"
+
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/usage"
 	"tenure/internal/platform/rpc"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple scannedShard volumeUsage
+//msgp:vartuple scannedShard volumeUsage bucketShare groupReference
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.ShardID with:uint16
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
+//msgp:replace clustermap.BucketID with:uint32
 //msgp:limit arrays:4194304
 
-// The methods that the planner answers.
+// The methods that the planners answer.
 var (
-	reportUsage   = rpc.NewMethod[usageReport, rpc.Empty]("collector.report_usage", rpc.LaneBackground)
+	reportUsage   = rpc.NewMethod[usageReport, usageReply]("collector.report_usage", rpc.LaneBackground)
 	reportUploads = rpc.NewMethod[uploadReport, rpc.Empty]("collector.report_uploads", rpc.LaneInteractive)
+	reportBuckets = rpc.NewMethod[bucketReport, bucketReply]("collector.report_buckets", rpc.LaneInteractive)
+	getUsage      = rpc.NewMethod[rpc.Empty, Usage]("collector.get_usage", rpc.LaneInteractive)
 )
 
-// usageReport is the sum of one metadata server's latest scans.
+// usageReport is the sum of the volume rows of one metadata server's shards.
 type usageReport struct {
 	Server string
 	Shards []scannedShard
 	// CountedAt is a cluster time at or after which each shard had the reported contents.
 	CountedAt clustermap.ClusterTime
-	// Volumes has every volume that a scan saw a pointer into.
+	// Volumes has every volume that one of the shards may point into (R22).
 	Volumes []volumeUsage
+	// EntryCount is the number of live entries, which a scan would read.
+	EntryCount int64
 }
 
-// scannedShard identifies one snapshot that was confirmed under R5.
+// usageReply answers a usageReport.
+type usageReply struct {
+	// IsUrgent is set while space is so short that relocation must not yield to clients.
+	IsUrgent bool
+}
+
+// scannedShard identifies one state of a shard.
 type scannedShard struct {
 	ID    clustermap.ShardID
 	Epoch clustermap.Version
-	// MapVersion is no higher than that of any decision after the snapshot.
+	// MapVersion is no higher than that of any decision after that state.
 	MapVersion clustermap.Version
 }
 
@@ -41,6 +55,61 @@ type scannedShard struct {
 type volumeUsage struct {
 	ID        clustermap.VolumeID
 	LiveBytes int64
+	// IsAging is set if the volume should take no more appends, so that all of its data expires at about the same time.
+	IsAging bool
+}
+
+// bucketReport is the sum of the slots of one metadata server's shards.
+type bucketReport struct {
+	Server  string
+	Shards  []scannedShard
+	Buckets []*bucketShare // Sorted by ID.
+	// ClearedGroups cover no entry in any of Shards.
+	ClearedGroups []groupReference
+}
+
+// bucketShare is the part of a bucket in some shards.
+type bucketShare struct {
+	ID                                    clustermap.BucketID
+	ObjectCount, ObjectBytes, UploadBytes int64
+	// OldestWrite is usage.Undated if no object is in a group.
+	OldestWrite clustermap.ClusterTime
+	// Slots is set for a cache.
+	Slots usage.Histogram
+}
+
+// groupReference identifies a group at one value of its cutoff.
+type groupReference struct {
+	Bucket clustermap.BucketID
+	Prefix string
+	Cutoff clustermap.ClusterTime
+}
+
+// bucketReply answers a bucketReport.
+type bucketReply struct {
+	Sizes []usage.BucketSize
+	// IsComplete is set if Sizes counts every shard.
+	IsComplete bool
+}
+
+// Usage describes every bucket, as of about a second ago.
+type Usage struct {
+	Buckets []BucketUsage // Sorted by ID.
+	// IsComplete is clear while some shard is being moved or counted, and is missing from Buckets.
+	IsComplete bool
+}
+
+// BucketUsage describes one bucket.
+type BucketUsage struct {
+	ID          clustermap.BucketID
+	Name        string
+	Limits      clustermap.BucketLimits
+	ObjectCount int64
+	ObjectBytes int64
+	// UploadBytes is the size of the parts of unfinished uploads.
+	UploadBytes int64
+	// RetentionAge is the age of the oldest object that a rule or limit will remove, or 0.
+	RetentionAge time.Duration
 }
 
 // uploadReport lists the volumes that hold parts of bodies that a gateway is still receiving.

@@ -4,6 +4,7 @@ package collector
 
 import (
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/usage"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -12,6 +13,734 @@ import (
 const (
 	z2c18a699limitArrays = 4194304
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "ID"
+	o = append(o, 0x87, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint32(o, uint32(z.ID))
+	// string "Name"
+	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Limits"
+	o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
+	o, err = z.Limits.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Limits")
+		return
+	}
+	// string "ObjectCount"
+	o = append(o, 0xab, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.ObjectCount)
+	// string "ObjectBytes"
+	o = append(o, 0xab, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.ObjectBytes)
+	// string "UploadBytes"
+	o = append(o, 0xab, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.UploadBytes)
+	// string "RetentionAge"
+	o = append(o, 0xac, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e, 0x41, 0x67, 0x65)
+	o = msgp.AppendDuration(o, z.RetentionAge)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				z.ID = clustermap.BucketID(zb0002)
+			}
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Limits":
+			bts, err = z.Limits.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limits")
+				return
+			}
+		case "ObjectCount":
+			z.ObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ObjectCount")
+				return
+			}
+		case "ObjectBytes":
+			z.ObjectBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ObjectBytes")
+				return
+			}
+		case "UploadBytes":
+			z.UploadBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UploadBytes")
+				return
+			}
+		case "RetentionAge":
+			z.RetentionAge, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetentionAge")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BucketUsage) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + z.Limits.Msgsize() + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 13 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Buckets"
+	o = append(o, 0x82, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0001 := range z.Buckets {
+		o, err = z.Buckets[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Buckets", za0001)
+			return
+		}
+	}
+	// string "IsComplete"
+	o = append(o, 0xaa, 0x49, 0x73, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.IsComplete)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Buckets":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Buckets) >= int(zb0002) {
+				z.Buckets = (z.Buckets)[:zb0002]
+			} else {
+				z.Buckets = make([]BucketUsage, zb0002)
+			}
+			for za0001 := range z.Buckets {
+				bts, err = z.Buckets[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0001)
+					return
+				}
+			}
+		case "IsComplete":
+			z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsComplete")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Usage) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Buckets {
+		s += z.Buckets[za0001].Msgsize()
+	}
+	s += 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *bucketReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Sizes"
+	o = append(o, 0x82, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
+	for za0001 := range z.Sizes {
+		o, err = z.Sizes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sizes", za0001)
+			return
+		}
+	}
+	// string "IsComplete"
+	o = append(o, 0xaa, 0x49, 0x73, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.IsComplete)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *bucketReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Sizes":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sizes")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Sizes) >= int(zb0002) {
+				z.Sizes = (z.Sizes)[:zb0002]
+			} else {
+				z.Sizes = make([]usage.BucketSize, zb0002)
+			}
+			for za0001 := range z.Sizes {
+				bts, err = z.Sizes[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sizes", za0001)
+					return
+				}
+			}
+		case "IsComplete":
+			z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsComplete")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *bucketReply) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Sizes {
+		s += z.Sizes[za0001].Msgsize()
+	}
+	s += 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *bucketReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Server"
+	o = append(o, 0x84, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Server)
+	// string "Shards"
+	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0001 := range z.Shards {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint16(o, uint16(z.Shards[za0001].ID))
+		o = msgp.AppendUint64(o, uint64(z.Shards[za0001].Epoch))
+		o = msgp.AppendUint64(o, uint64(z.Shards[za0001].MapVersion))
+	}
+	// string "Buckets"
+	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0002 := range z.Buckets {
+		if z.Buckets[za0002] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Buckets[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets", za0002)
+				return
+			}
+		}
+	}
+	// string "ClearedGroups"
+	o = append(o, 0xad, 0x43, 0x6c, 0x65, 0x61, 0x72, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ClearedGroups)))
+	for za0003 := range z.ClearedGroups {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.ClearedGroups[za0003].Bucket))
+		o = msgp.AppendString(o, z.ClearedGroups[za0003].Prefix)
+		o = msgp.AppendInt64(o, int64(z.ClearedGroups[za0003].Cutoff))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *bucketReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Server":
+			z.Server, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Server")
+				return
+			}
+		case "Shards":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Shards) >= int(zb0002) {
+				z.Shards = (z.Shards)[:zb0002]
+			} else {
+				z.Shards = make([]scannedShard, zb0002)
+			}
+			for za0001 := range z.Shards {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					{
+						var zb0004 uint16
+						zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001, "ID")
+							return
+						}
+						z.Shards[za0001].ID = clustermap.ShardID(zb0004)
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					{
+						var zb0005 uint64
+						zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001, "Epoch")
+							return
+						}
+						z.Shards[za0001].Epoch = clustermap.Version(zb0005)
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					{
+						var zb0006 uint64
+						zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001, "MapVersion")
+							return
+						}
+						z.Shards[za0001].MapVersion = clustermap.Version(zb0006)
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Buckets":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if zb0007 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Buckets) >= int(zb0007) {
+				z.Buckets = (z.Buckets)[:zb0007]
+			} else {
+				z.Buckets = make([]*bucketShare, zb0007)
+			}
+			for za0002 := range z.Buckets {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Buckets[za0002] = nil
+				} else {
+					if z.Buckets[za0002] == nil {
+						z.Buckets[za0002] = new(bucketShare)
+					}
+					bts, err = z.Buckets[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Buckets", za0002)
+						return
+					}
+				}
+			}
+		case "ClearedGroups":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClearedGroups")
+				return
+			}
+			if zb0008 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ClearedGroups) >= int(zb0008) {
+				z.ClearedGroups = (z.ClearedGroups)[:zb0008]
+			} else {
+				z.ClearedGroups = make([]groupReference, zb0008)
+			}
+			for za0003 := range z.ClearedGroups {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearedGroups", za0003)
+					return
+				}
+				for zb0009 > 0 {
+					{
+						var zb0010 uint32
+						zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearedGroups", za0003, "Bucket")
+							return
+						}
+						z.ClearedGroups[za0003].Bucket = clustermap.BucketID(zb0010)
+					}
+					if zb0009--; zb0009 == 0 {
+						break
+					}
+					z.ClearedGroups[za0003].Prefix, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ClearedGroups", za0003, "Prefix")
+						return
+					}
+					if zb0009--; zb0009 == 0 {
+						break
+					}
+					{
+						var zb0011 int64
+						zb0011, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearedGroups", za0003, "Cutoff")
+							return
+						}
+						z.ClearedGroups[za0003].Cutoff = clustermap.ClusterTime(zb0011)
+					}
+					if zb0009--; zb0009 == 0 {
+						break
+					}
+					for ; zb0009 > 0; zb0009-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *bucketReport) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Server) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Buckets {
+		if z.Buckets[za0002] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Buckets[za0002].Msgsize()
+		}
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0003 := range z.ClearedGroups {
+		s += 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.ClearedGroups[za0003].Prefix) + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *bucketShare) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint32(o, uint32(z.ID))
+	o = msgp.AppendInt64(o, z.ObjectCount)
+	o = msgp.AppendInt64(o, z.ObjectBytes)
+	o = msgp.AppendInt64(o, z.UploadBytes)
+	o = msgp.AppendInt64(o, int64(z.OldestWrite))
+	o, err = z.Slots.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slots")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *bucketShare) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = clustermap.BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObjectCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ObjectBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObjectBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UploadBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UploadBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestWrite")
+				return
+			}
+			z.OldestWrite = clustermap.ClusterTime(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Slots.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slots")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *bucketShare) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Slots.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z groupReference) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Bucket))
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendInt64(o, int64(z.Cutoff))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *groupReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+			z.Bucket = clustermap.BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cutoff")
+				return
+			}
+			z.Cutoff = clustermap.ClusterTime(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z groupReference) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.Int64Size
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z scannedShard) MarshalMsg(b []byte) (o []byte, err error) {
@@ -164,11 +893,63 @@ func (z *uploadReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z usageReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "IsUrgent"
+	o = append(o, 0x81, 0xa8, 0x49, 0x73, 0x55, 0x72, 0x67, 0x65, 0x6e, 0x74)
+	o = msgp.AppendBool(o, z.IsUrgent)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "IsUrgent":
+			z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUrgent")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z usageReply) Msgsize() (s int) {
+	s = 1 + 9 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *usageReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Server"
-	o = append(o, 0x84, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = append(o, 0x85, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Server)
 	// string "Shards"
 	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
@@ -187,11 +968,15 @@ func (z *usageReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
 	for za0002 := range z.Volumes {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint32(o, uint32(z.Volumes[za0002].ID))
 		o = msgp.AppendInt64(o, z.Volumes[za0002].LiveBytes)
+		o = msgp.AppendBool(o, z.Volumes[za0002].IsAging)
 	}
+	// string "EntryCount"
+	o = append(o, 0xaa, 0x45, 0x6e, 0x74, 0x72, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.EntryCount)
 	return
 }
 
@@ -342,6 +1127,14 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					if zb0009--; zb0009 == 0 {
 						break
 					}
+					z.Volumes[za0002].IsAging, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Volumes", za0002, "IsAging")
+						return
+					}
+					if zb0009--; zb0009 == 0 {
+						break
+					}
 					for ; zb0009 > 0; zb0009-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -350,6 +1143,12 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					}
 				}
+			}
+		case "EntryCount":
+			z.EntryCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EntryCount")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -365,17 +1164,18 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usageReport) Msgsize() (s int) {
-	s = 1 + 7 + msgp.StringPrefixSize + len(z.Server) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize + (len(z.Volumes) * (14 + msgp.Uint32Size + msgp.Int64Size))
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Server) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize + (len(z.Volumes) * (22 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize)) + 11 + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z volumeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.LiveBytes)
+	o = msgp.AppendBool(o, z.IsAging)
 	return
 }
 
@@ -408,6 +1208,14 @@ func (z *volumeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAging, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAging")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -422,6 +1230,6 @@ func (z *volumeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z volumeUsage) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize
 	return
 }

@@ -3,6 +3,7 @@ package collector
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
@@ -17,7 +18,9 @@ const statusConcurrency = 32
 type planner struct {
 	*Collector
 	// activity is used only by runRound's goroutine.
-	activity map[clustermap.VolumeID]volumeActivity
+	activity     map[clustermap.VolumeID]volumeActivity
+	lag          lagTracker
+	isSpaceShort atomic.Bool
 
 	mutex sync.Mutex
 	// reports has the latest report of each server.
@@ -30,11 +33,11 @@ func newPlanner(collector *Collector) *planner {
 	return &planner{Collector: collector, reports: map[string]*usageReport{}, uploadVolumes: map[clustermap.VolumeID]bool{}}
 }
 
-func (p *planner) handleUsageReport(report *usageReport) (*rpc.Empty, error) {
+func (p *planner) handleUsageReport(report *usageReport) (*usageReply, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.reports[report.Server] = report
-	return &rpc.Empty{}, nil
+	return &usageReply{IsUrgent: p.isSpaceShort.Load()}, nil
 }
 
 func (p *planner) handleUploadReport(report *uploadReport) (*rpc.Empty, error) {
@@ -63,9 +66,10 @@ func (p *planner) takeReports(members []clustermap.Member) (reports []*usageRepo
 
 func (p *planner) runRound() {
 	current := p.Watcher.GetMap()
-	if leader := findController(current); leader == nil || leader.Name != p.Name {
+	if !p.isLeading(current) {
 		p.takeReports(nil)
-		p.activity = nil
+		p.activity, p.lag = nil, lagTracker{}
+		p.counters.removalLag.Store(0)
 		p.counters.storedBytes.Store(0)
 		p.counters.liveBytes.Store(0)
 		return
@@ -75,6 +79,7 @@ func (p *planner) runRound() {
 	reports, uploadVolumes := p.takeReports(current.Members)
 	p.updateActivity(current, sizes, uploadVolumes)
 	counts := buildCensus(current, reports)
+	p.counters.removalLag.Store(int64(p.lag.measureLag(current, counts != nil)))
 	if counts == nil {
 		return
 	}
@@ -83,6 +88,7 @@ func (p *planner) runRound() {
 		p.activity[id] = observed
 	}
 	next := buildPlan(current, counts, p.activity, space, &p.options)
+	p.isSpaceShort.Store(space.isShort(current))
 	p.counters.storedBytes.Store(next.storedBytes)
 	p.counters.liveBytes.Store(next.liveBytes)
 	if len(next.sealed)+len(next.condemned)+len(next.removed) == 0 {

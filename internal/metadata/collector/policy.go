@@ -98,6 +98,9 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 			small = append(small, usage)
 		}
 	}
+	if !space.isShort(current) {
+		candidates = deferScan(candidates, counts, options)
+	}
 	if len(small) > max(minSmallVolumeCount, len(current.Volumes)/smallVolumeShareDivisor) {
 		candidates = append(candidates, small...)
 	}
@@ -117,6 +120,7 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 			backlogBytes += selected.liveBytes
 		}
 	}
+	result.sealed = append(result.sealed, selectAgingVolumes(current, counts, activity, options)...)
 	return result
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
@@ -23,20 +24,19 @@ func StartUploadReports(ctx context.Context, endpoint rpc.Endpoint, watcher clus
 		if len(report.Volumes) == 0 {
 			return
 		}
-		if err := sendReport(reportUploads, endpoint, watcher, report, &options); err != nil {
+		if _, err := callPlanner(reportUploads, endpoint, watcher, report, options.CallTimeout); err != nil {
 			logger.Debug("reporting the volumes of unfinished uploads failed", "error", err)
 		}
 	})
 }
 
-// sendReport sends report to the planner.
-func sendReport[Report any](method rpc.Method[Report, rpc.Empty], endpoint rpc.Endpoint, watcher clustermap.Watcher, report *Report, options *Options) error {
+// callPlanner calls the server that runs the controller.
+func callPlanner[Request, Reply any](method rpc.Method[Request, Reply], endpoint rpc.Endpoint, watcher clustermap.Watcher, request *Request, timeout time.Duration) (*Reply, error) {
 	leader := findController(watcher.GetMap())
 	if leader == nil {
-		return errNoController
+		return nil, errNoController
 	}
-	_, err := method.Call(endpoint, leader.GetPeer(), options.CallTimeout, report)
-	return err
+	return method.Call(endpoint, leader.GetPeer(), timeout, request)
 }
 
 // findController returns the member that runs the controller, or nil. current may be nil.

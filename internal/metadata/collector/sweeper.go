@@ -1,160 +1,162 @@
 package collector
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
-	"time"
+	"sync"
+	"sync/atomic"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/platform/sched"
 )
 
-const (
-	// scanStepEntryCount is the number of entries between pauses of a scan.
-	scanStepEntryCount = 2048
-	// minPieceBytes is the least that a piece adds to its volume's live bytes. It covers
-	// the padding of appends, which relocating a volume of tiny objects would not reclaim.
-	minPieceBytes = 512
-)
+// scanConcurrency is the number of shards that are scanned at once, so that their round trips overlap.
+const scanConcurrency = 8
 
-// shardScan is the result of one shard's latest scan.
-type shardScan struct {
-	metadata.ShardStatus
-	mapVersion clustermap.Version
-	// countedAt is a cluster time at or after which the shard had the scanned contents.
-	countedAt clustermap.ClusterTime
-	liveBytes map[clustermap.VolumeID]int64
-	// nextExpiry is the earliest expiry time of an entry, under the rules of buckets.
-	nextExpiry clustermap.ClusterTime
-	buckets    []clustermap.Bucket
-}
-
-// sweeper scans the shards of one metadata server. Only runRound's goroutine uses it.
+// sweeper does the work on one metadata server's shards that needs a scan.
 type sweeper struct {
 	*Collector
-	scans map[clustermap.ShardID]*shardScan
-	// stepStart is when the scanning that has not been followed by a pause began.
-	stepStart time.Duration
+	pipeline                     *pipeline
+	throttle                     *relocationThrottle
+	scanThrottle, removeThrottle *sched.Throttle
+	// wakeVolumeReporter is notified once a shard has stopped pointing into a condemned volume.
+	wakeVolumeReporter sched.Signal
+
+	mutex sync.Mutex
+	// clearedShards has, for each group that is due for removal, the shards that hold no entry that it covers.
+	clearedShards map[groupReference]map[clustermap.ShardID]bool
 }
 
 func newSweeper(collector *Collector) *sweeper {
-	return &sweeper{Collector: collector, scans: map[clustermap.ShardID]*shardScan{}}
+	runtime, options := collector.Endpoint.Runtime, &collector.options
+	return &sweeper{
+		Collector: collector, pipeline: newPipeline(runtime),
+		throttle:       &relocationThrottle{Collector: collector, throttle: sched.NewThrottle(runtime, options.RelocationBytesPerSecond)},
+		scanThrottle:   sched.NewThrottle(runtime, options.ScannedEntriesPerSecond),
+		removeThrottle: sched.NewThrottle(runtime, options.ExpirationsPerSecond),
+		clearedShards:  map[groupReference]map[clustermap.ShardID]bool{},
+	}
 }
 
-// runRound scans each shard whose latest scan is out of date, and reports the counts.
-func (s *sweeper) runRound() {
-	// The map is read first, so that unchanged shards were unchanged at its time or later.
-	start := s.Watcher.GetMap()
+// runOnShards calls task for each shard. A later round repeats a task that fails.
+func (s *sweeper) runOnShards(description string, task func(clustermap.ShardID) error) {
 	shards := s.Owner.ListShards()
-	previousScans, batch := s.scans, newBatch(s.Collector)
-	s.scans = make(map[clustermap.ShardID]*shardScan, len(shards))
-	if start == nil || len(shards) == 0 {
+	_ = sched.RunParallel(s.Endpoint.Runtime, len(shards), scanConcurrency, func(index int) error {
+		if err := task(shards[index].ID); err != nil && !metadata.IsShardUnavailable(err) {
+			s.recordFailure(slog.LevelInfo, description+" failed", fmt.Errorf("shard=%d: %w", shards[index].ID, err))
+		}
+		return nil
+	})
+}
+
+func (s *sweeper) pauseScan(entryCount int) error {
+	if entryCount > 0 {
+		s.counters.scannedEntryCount.Add(int64(entryCount))
+		s.scanThrottle.WaitForBytes(int64(entryCount))
+	}
+	return s.ctx.Err()
+}
+
+func (s *sweeper) countShards() {
+	s.runOnShards("counting a shard", func(id clustermap.ShardID) error { return s.Owner.CountShard(id, s.pauseScan) })
+}
+
+func (s *sweeper) evacuateVolumes() {
+	current := s.Watcher.GetMap()
+	if current == nil || !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.State == clustermap.VolumeCondemned }) {
 		return
 	}
-	s.stepStart = s.Endpoint.Runtime.Now()
-	for _, shard := range shards {
-		scan := previousScans[shard.ID]
-		if scan != nil && scan.ShardStatus == shard && !scan.hasWork(s.Watcher.GetMap()) {
-			scan.countedAt = max(scan.countedAt, start.ClusterTime)
-		} else {
-			var err error
-			if scan, err = s.scanShard(shard.ID, batch); err != nil {
-				// A handoff during the scan is the usual cause.
-				s.recordFailure(slog.LevelInfo, "scanning a shard failed", fmt.Errorf("shard=%d: %w", shard.ID, err))
-				continue
+	var isChanged atomic.Bool
+	s.runOnShards("scanning a shard for relocation", func(id clustermap.ShardID) error {
+		isShardChanged, err := s.evacuateShard(id)
+		if isShardChanged {
+			isChanged.Store(true)
+		}
+		return err
+	})
+	if isChanged.Load() {
+		s.wakeVolumeReporter.Notify()
+	}
+}
+
+// removeEntries does the removals that take one decision for each entry.
+func (s *sweeper) removeEntries() {
+	if current := s.Watcher.GetMap(); current != nil {
+		s.abortUploads(current)
+		s.clearGroups(current)
+	}
+}
+
+// startRemoval deletes entry in the background, if that version is still current.
+func (s *sweeper) startRemoval(tasks *taskGroup, entry *metadatarpc.Entry) error {
+	s.removeThrottle.WaitForBytes(1)
+	tasks.startTask(0, func() {
+		if err := s.Owner.Expire(entry); err == nil {
+			s.counters.expiredCount.Add(1)
+		} else if !errors.Is(err, metadata.ErrEntryChanged) {
+			s.recordFailure(slog.LevelWarn, "removal failed; the next scan retries it", fmt.Errorf("bucket=%d key=%q: %w", entry.Bucket, entry.Key, err))
+		}
+	})
+	return s.ctx.Err()
+}
+
+// abortUploads removes the uploads that a lifecycle rule aborts, and those of deleted buckets. No cutoff covers them.
+func (s *sweeper) abortUploads(current *clustermap.Map) {
+	hasAbortRule := func(id clustermap.BucketID) bool {
+		bucket := current.FindBucket(id)
+		return current.IsBucketDeleted(id) || bucket != nil && slices.ContainsFunc(bucket.LifecycleRules, func(rule clustermap.LifecycleRule) bool {
+			return rule.Enabled && rule.AbortUploadDays > 0
+		})
+	}
+	s.runOnShards("scanning a shard's uploads", func(id clustermap.ShardID) error {
+		tasks := s.pipeline.newGroup()
+		defer tasks.waitForTasks()
+		return s.Owner.ScanUploads(id, hasAbortRule, s.pauseScan, func(upload *metadatarpc.Entry) error {
+			if !s.options.isUploadExpired(current, upload) {
+				return nil
 			}
-		}
-		s.scans[shard.ID] = scan
-	}
-	if err := sendReport(reportUsage, s.Endpoint, s.Watcher, s.buildReport(), &s.options); err != nil {
-		s.recordFailure(slog.LevelDebug, "reporting live bytes failed", err)
-	}
-	s.pauseScan()
-	batch.executeTasks()
-}
-
-// hasWork reports whether current requires a new scan of a shard that has not changed.
-func (s *shardScan) hasWork(current *clustermap.Map) bool {
-	hasSameRules := slices.EqualFunc(s.buckets, current.Buckets, func(left, right clustermap.Bucket) bool {
-		return left.ID == right.ID && slices.Equal(left.LifecycleRules, right.LifecycleRules)
-	})
-	return !hasSameRules || s.nextExpiry <= current.ClusterTime || slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
-		return volume.State == clustermap.VolumeCondemned && (volume.ChangedAt > s.mapVersion || s.liveBytes[volume.ID] > 0)
-	})
-}
-
-// scanShard counts every pointer in one snapshot, and adds the relocations and
-// expirations that are due to batch. Their effect is counted only by the next scan (R19).
-func (s *sweeper) scanShard(id clustermap.ShardID, batch *batch) (*shardScan, error) {
-	current := s.Watcher.GetMap()
-	condemned := map[clustermap.VolumeID]bool{}
-	for _, volume := range current.Volumes {
-		if volume.State == clustermap.VolumeCondemned {
-			condemned[volume.ID] = true
-		}
-	}
-	scan := &shardScan{liveBytes: map[clustermap.VolumeID]int64{}, nextExpiry: noExpiry, buckets: current.Buckets}
-	var entryCount int64
-	result, err := s.Owner.ScanShard(id, func(entry *metadatarpc.Entry) error {
-		expiry := getExpiryTime(current, entry, s.options.DayLength)
-		isExpired := expiry <= current.ClusterTime
-		scan.nextExpiry = min(scan.nextExpiry, expiry)
-		if isExpired {
-			s.addTask(batch, task{entry: *entry, isExpiration: true})
-		}
-		for _, piece := range entry.Object.Pieces {
-			scan.liveBytes[piece.Volume] += max(piece.Length, minPieceBytes)
-			if !isExpired && condemned[piece.Volume] {
-				s.addTask(batch, task{entry: *entry, piece: piece})
+			// The rule may have been removed during the scan.
+			if latest, err := s.Watcher.Refresh(); err != nil || !s.options.isUploadExpired(latest, upload) {
+				return err
 			}
-		}
-		if entryCount++; entryCount%scanStepEntryCount == 0 {
-			s.pauseScan()
-		}
-		return s.ctx.Err()
+			return s.startRemoval(tasks, upload)
+		})
 	})
-	s.pauseScan()
-	if err != nil {
-		return nil, err
-	}
-	s.counters.scanCount.Add(1)
-	s.counters.scannedEntryCount.Add(entryCount)
-	scan.ShardStatus, scan.mapVersion, scan.countedAt = result.ShardStatus, result.Map.Version, result.Map.ClusterTime
-	return scan, nil
 }
 
-// addTask executes batch once it is full. That time is not scanning time, since a batch has its own rate limits.
-func (s *sweeper) addTask(batch *batch, added task) {
-	if batch.appendTask(added); batch.isFull() {
-		start := s.Endpoint.Runtime.Now()
-		batch.executeTasks()
-		s.stepStart += s.Endpoint.Runtime.Now() - start
+// clearGroups deletes the entries that the groups which are due for removal cover, and records the shards that have none left.
+func (s *sweeper) clearGroups(current *clustermap.Map) {
+	due := listDueGroups(current)
+	s.mutex.Lock()
+	maps.DeleteFunc(s.clearedShards, func(group groupReference, _ map[clustermap.ShardID]bool) bool { return !slices.Contains(due, group) })
+	s.mutex.Unlock()
+	for _, group := range due {
+		s.runOnShards("scanning a shard for covered entries", func(id clustermap.ShardID) error {
+			if s.isCleared(group, id) {
+				return nil
+			}
+			tasks := s.pipeline.newGroup()
+			defer tasks.waitForTasks()
+			isClear, err := s.Owner.ScanCovered(id, group.Bucket, clustermap.Group{Prefix: group.Prefix, Cutoff: group.Cutoff}, s.pauseScan,
+				func(entry *metadatarpc.Entry) error { return s.startRemoval(tasks, entry) })
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.clearedShards[group] == nil {
+				s.clearedShards[group] = map[clustermap.ShardID]bool{}
+			}
+			s.clearedShards[group][id] = isClear
+			return err
+		})
 	}
 }
 
-// pauseScan sleeps long enough to keep scanning within Options.ScanDutyPercent.
-func (s *sweeper) pauseScan() {
-	runtime := s.Endpoint.Runtime
-	runtime.Sleep(s.options.computePause(runtime.Now()-s.stepStart, s.options.ScanDutyPercent))
-	s.stepStart = runtime.Now()
-}
-
-func (s *sweeper) buildReport() *usageReport {
-	report, liveBytes := &usageReport{Server: s.Name, CountedAt: math.MaxInt64}, map[clustermap.VolumeID]int64{}
-	for _, id := range slices.Sorted(maps.Keys(s.scans)) {
-		scan := s.scans[id]
-		report.Shards = append(report.Shards, scannedShard{ID: id, Epoch: scan.Epoch, MapVersion: scan.mapVersion})
-		report.CountedAt = min(report.CountedAt, scan.countedAt)
-		for volume, byteCount := range scan.liveBytes {
-			liveBytes[volume] += byteCount
-		}
-	}
-	for _, volume := range slices.Sorted(maps.Keys(liveBytes)) {
-		report.Volumes = append(report.Volumes, volumeUsage{ID: volume, LiveBytes: liveBytes[volume]})
-	}
-	return report
+func (s *sweeper) isCleared(group groupReference, id clustermap.ShardID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.clearedShards[group][id]
 }

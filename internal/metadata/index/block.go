@@ -12,13 +12,20 @@ import (
 // kindBits is the width of the Kind that is packed with a value's length.
 const kindBits = 2
 
+// storedKindDated is the stored kind of a KindSet entry that has a date.
+const storedKindDated = 3
+
 // appendBlockEntry appends item to a block whose last key is previousKey, which is empty for an empty block.
 func appendBlockEntry(block, previousKey []byte, item *entry) []byte {
 	sharedLength := getSharedPrefixLength(previousKey, item.key)
 	block = binary.AppendUvarint(block, uint64(sharedLength))
 	block = binary.AppendUvarint(block, uint64(len(item.key)-sharedLength))
-	block = binary.AppendUvarint(block, uint64(len(item.value))<<kindBits|uint64(item.kind))
-	if item.kind == KindSetExpiring {
+	kind := item.kind
+	if kind == KindSet && item.date != 0 {
+		kind = storedKindDated
+	}
+	block = binary.AppendUvarint(block, uint64(len(item.value))<<kindBits|uint64(kind))
+	if kind == KindSetExpiring || kind == storedKindDated {
 		block = binary.AppendUvarint(block, uint64(item.date))
 	}
 	return append(append(block, item.key[sharedLength:]...), item.value...)
@@ -64,11 +71,14 @@ func (r *blockReader) readEntry() (*entry, error) {
 	sharedLength, suffixLength, packed := r.readUvarint(), r.readUvarint(), r.readUvarint()
 	valueLength, kind := packed>>kindBits, Kind(packed&(1<<kindBits-1))
 	r.current.kind, r.current.date = kind, 0
-	if kind == KindSetExpiring {
+	if kind == KindSetExpiring || kind == storedKindDated {
 		r.current.date = clustermap.ClusterTime(r.readUvarint())
 	}
+	if kind == storedKindDated {
+		r.current.kind = KindSet
+	}
 	available := uint64(len(r.remaining))
-	if r.truncated || kind > KindDelete || sharedLength > uint64(len(r.current.key)) ||
+	if r.truncated || sharedLength > uint64(len(r.current.key)) ||
 		suffixLength > available || valueLength > available-suffixLength {
 		return nil, fmt.Errorf("%w: block entry has kind=%d sharedLength=%d suffixLength=%d valueLength=%d with %d bytes available",
 			ErrMalformed, kind, sharedLength, suffixLength, valueLength, available)

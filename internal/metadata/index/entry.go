@@ -28,7 +28,7 @@ type entry struct {
 	key   []byte
 	value []byte
 	kind  Kind
-	// date is set only for a KindSetExpiring entry of a run.
+	// date is the time of the flush. It is set only in a run, for a KindSetExpiring entry or one with a write time.
 	date clustermap.ClusterTime
 }
 

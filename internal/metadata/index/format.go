@@ -1,13 +1,13 @@
 package index
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple manifestRecord runRecord summaryRecord separatorTable
+//msgp:vartuple manifestRecord runRecord summaryRecord sampleRecord separatorTable
 //msgp:limit arrays:1048576
 
 // msgp applies the limit on arrays to byte slices too. Each byte slice therefore has its own limit, backend.MaxValueBytes.
 
-// formatVersion is the envelope version of blocks, summaries and manifests.
-const formatVersion = 1
+// formatVersion is the envelope version of blocks, summaries and manifests. Version 2 only adds to version 1.
+const formatVersion = 2
 
 // manifestRecord is the stored form of a manifest.
 type manifestRecord struct {
@@ -33,6 +33,8 @@ type runRecord struct {
 	ExpiringCount int64
 	OldestDate    int64
 	NewestDate    int64
+	// IsSampled is set from version 2, whose summaries have samples and write times.
+	IsSampled bool
 }
 
 // summaryRecord is the stored form of a segment's filter and block index.
@@ -48,6 +50,18 @@ type summaryRecord struct {
 	BlockOffsets []uint32
 	// ChunkEnds has, for each chunk, the index of the first block after it.
 	ChunkEnds []uint32
+	// BlockWriteTimes has the highest write time in each block.
+	BlockWriteTimes []int64
+	// Samples represents the SampledCount entries that have a write time.
+	Samples      []sampleRecord
+	SampledCount int64
+}
+
+// sampleRecord describes one entry, from which a merge's yield is estimated.
+type sampleRecord struct {
+	Key       []byte `msg:",limit=16777216"`
+	WrittenAt int64
+	Date      int64
 }
 
 // separatorTable is a non-empty ascending list of keys. Key i is Prefix followed by Suffixes[Ends[i-1]:Ends[i]].

@@ -85,8 +85,8 @@ func (z *manifestRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *runRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o, err = z.Segments.MarshalMsg(o)
 	if err != nil {
@@ -105,6 +105,7 @@ func (z *runRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ExpiringCount)
 	o = msgp.AppendInt64(o, z.OldestDate)
 	o = msgp.AppendInt64(o, z.NewestDate)
+	o = msgp.AppendBool(o, z.IsSampled)
 	return
 }
 
@@ -238,6 +239,14 @@ func (z *runRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSampled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSampled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -252,7 +261,85 @@ func (z *runRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *runRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Segments.Msgsize() + msgp.BytesPrefixSize + len(z.LastKey) + msgp.ArrayHeaderSize + (len(z.SummaryNumbers) * (msgp.Uint32Size)) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Segments.Msgsize() + msgp.BytesPrefixSize + len(z.LastKey) + msgp.ArrayHeaderSize + (len(z.SummaryNumbers) * (msgp.Uint32Size)) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sampleRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, z.Key)
+	o = msgp.AppendInt64(o, z.WrittenAt)
+	o = msgp.AppendInt64(o, z.Date)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sampleRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0002 > 16777216 {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Key == nil || uint32(cap(z.Key)) < zb0002 {
+			z.Key = make([]byte, zb0002)
+		} else {
+			z.Key = z.Key[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Key, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WrittenAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WrittenAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Date, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Date")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sampleRecord) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Key) + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -373,8 +460,8 @@ func (z *separatorTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *summaryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.FilterSeed)
 	o = msgp.AppendUint32(o, z.FilterSegmentLength)
 	o = msgp.AppendUint32(o, z.FilterSegmentCount)
@@ -392,6 +479,19 @@ func (z *summaryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.ChunkEnds {
 		o = msgp.AppendUint32(o, z.ChunkEnds[za0002])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.BlockWriteTimes)))
+	for za0003 := range z.BlockWriteTimes {
+		o = msgp.AppendInt64(o, z.BlockWriteTimes[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Samples)))
+	for za0004 := range z.Samples {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, z.Samples[za0004].Key)
+		o = msgp.AppendInt64(o, z.Samples[za0004].WrittenAt)
+		o = msgp.AppendInt64(o, z.Samples[za0004].Date)
+	}
+	o = msgp.AppendInt64(o, z.SampledCount)
 	return
 }
 
@@ -510,6 +610,114 @@ func (z *summaryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BlockWriteTimes")
+			return
+		}
+		if zb0005 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.BlockWriteTimes) >= int(zb0005) {
+			z.BlockWriteTimes = (z.BlockWriteTimes)[:zb0005]
+		} else {
+			z.BlockWriteTimes = make([]int64, zb0005)
+		}
+		for za0003 := range z.BlockWriteTimes {
+			z.BlockWriteTimes[za0003], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BlockWriteTimes", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Samples")
+			return
+		}
+		if zb0006 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Samples) >= int(zb0006) {
+			z.Samples = (z.Samples)[:zb0006]
+		} else {
+			z.Samples = make([]sampleRecord, zb0006)
+		}
+		for za0004 := range z.Samples {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Samples", za0004)
+				return
+			}
+			for zb0007 > 0 {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Samples", za0004, "Key")
+					return
+				}
+				if zb0008 > 16777216 {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.Samples[za0004].Key == nil || uint32(cap(z.Samples[za0004].Key)) < zb0008 {
+					z.Samples[za0004].Key = make([]byte, zb0008)
+				} else {
+					z.Samples[za0004].Key = z.Samples[za0004].Key[:zb0008]
+				}
+				if uint32(len(bts)) < zb0008 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.Samples[za0004].Key, bts[:zb0008])
+				bts = bts[zb0008:]
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Samples[za0004].WrittenAt, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Samples", za0004, "WrittenAt")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Samples[za0004].Date, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Samples", za0004, "Date")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SampledCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SampledCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -524,6 +732,10 @@ func (z *summaryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *summaryRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Fingerprints) + z.Blocks.Msgsize() + msgp.ArrayHeaderSize + (len(z.BlockOffsets) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.ChunkEnds) * (msgp.Uint32Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Fingerprints) + z.Blocks.Msgsize() + msgp.ArrayHeaderSize + (len(z.BlockOffsets) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.ChunkEnds) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.BlockWriteTimes) * (msgp.Int64Size)) + msgp.ArrayHeaderSize
+	for za0004 := range z.Samples {
+		s += 1 + msgp.BytesPrefixSize + len(z.Samples[za0004].Key) + msgp.Int64Size + msgp.Int64Size
+	}
+	s += msgp.Int64Size
 	return
 }

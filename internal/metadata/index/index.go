@@ -25,6 +25,7 @@ type Index struct {
 	partition backend.Partition
 	epoch     clustermap.Version
 	closed    atomic.Bool
+	cutoffs   atomic.Pointer[Cutoffs]
 
 	// Each of these serializes one operation, and is held across backend calls.
 	flushMutex, mergeMutex, manifestMutex, collectMutex *sched.Semaphore

@@ -25,7 +25,7 @@ type rewrite struct {
 	replaceSources func(current state, output []*run) *state
 }
 
-// Flush writes the frozen memtables as one run, and dates their KindSetExpiring
+// Flush writes the frozen memtables as one run, and dates their
 // entries now. throttle may be nil. After an error nothing has changed, and Flush may be called again.
 func (x *Index) Flush(now clustermap.ClusterTime, throttle *sched.Throttle) error {
 	x.flushMutex.Acquire(1, sched.Forever)
@@ -60,12 +60,12 @@ func (x *Index) Flush(now clustermap.ClusterTime, throttle *sched.Throttle) erro
 
 // NeedsMerge reports whether Merge has work. It never blocks.
 func (x *Index) NeedsMerge(expireBefore clustermap.ClusterTime) bool {
-	first, end := selectMerge(x.getState().runs, expireBefore, &x.store.options)
+	first, end := selectMerge(x.getState().runs, x.cutoffs.Load(), expireBefore, &x.store.options)
 	return first < end
 }
 
 // Merge replaces some adjacent runs by one, if NeedsMerge. It drops overwritten
-// entries, tombstones that hide nothing, and KindSetExpiring entries dated before
+// entries, tombstones that hide nothing, and KindSetExpiring or covered entries dated before
 // expireBefore. Lookups and flushes proceed meanwhile. After an error nothing has changed.
 func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) error {
 	x.mergeMutex.Acquire(1, sched.Forever)
@@ -73,18 +73,14 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 	x.store.mergeSlots.Acquire(1, sched.Forever)
 	defer x.store.mergeSlots.Release(1)
 	// Only a merge removes runs, so these stay referenced without a pin.
-	runs := x.getState().runs
-	first, end := selectMerge(runs, expireBefore, &x.store.options)
+	runs, cutoffs := x.getState().runs, x.cutoffs.Load()
+	first, end := selectMerge(runs, cutoffs, expireBefore, &x.store.options)
 	if first == end {
 		return nil
 	}
 	job := &rewrite{
-		olderRuns: runs[end:],
-		updateEntry: func(item *entry) {
-			if item.kind == KindSetExpiring && item.date < expireBefore {
-				item.kind, item.value = KindDelete, nil
-			}
-		},
+		olderRuns:   runs[end:],
+		updateEntry: func(item *entry) { x.expireEntry(item, cutoffs, expireBefore) },
 		beforePut: func(byteCount int) error {
 			x.store.mergeThrottle.WaitForBytes(int64(float64(byteCount) * x.getMergeSlowdown()))
 			if err := ctx.Err(); err != nil {

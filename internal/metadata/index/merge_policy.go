@@ -7,13 +7,17 @@ import (
 )
 
 // selectMerge returns the bounds of the runs to merge next. They are equal if no merge is due.
-func selectMerge(runs []*run, expireBefore clustermap.ClusterTime, options *Options) (first, end int) {
-	var entryCount, garbageCount int64
+func selectMerge(runs []*run, cutoffs *Cutoffs, expireBefore clustermap.ClusterTime, options *Options) (first, end int) {
+	var entryCount, garbageCount, byteCount int64
+	hasExpiredRun := false
 	for _, candidate := range runs {
-		entryCount += candidate.EntryCount
-		garbageCount += candidate.TombstoneCount + candidate.ShadowingCount + candidate.estimateExpiredCount(int64(expireBefore))
+		entryCount, byteCount = entryCount+candidate.EntryCount, byteCount+candidate.ByteCount
+		hasExpiredRun = hasExpiredRun || candidate.ExpiringCount > 0 && candidate.NewestDate < int64(expireBefore)
+		garbageCount += candidate.TombstoneCount + candidate.ShadowingCount + candidate.estimateExpiredCount(int64(expireBefore)) +
+			candidate.estimateCoveredCount(cutoffs, expireBefore)
 	}
-	if garbageCount*100 >= entryCount*options.MaxGarbagePercent {
+	// In a tiny index, the few permanent entries of its owner would keep garbage below any share.
+	if garbageCount*100 >= entryCount*options.MaxGarbagePercent || hasExpiredRun && byteCount <= options.MinRunBytes {
 		return 0, len(runs)
 	}
 	// The longest sequence that multiplies the size of each input by MergeRatio. An

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"tenure/internal/backend"
-	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/sched"
 )
 
@@ -17,6 +16,7 @@ type run struct {
 	store     *Store
 	partition backend.Partition
 	cacheID   uint64
+	estimate  estimateCache
 }
 
 // segment is the part of a run that one summary describes.
@@ -102,7 +102,7 @@ func (r *run) readBlocks(part *segment, firstBlock, endBlock int, background boo
 			return err
 		}
 		for index := range len(offsets) - 1 {
-			payload, err := envelope.Unwrap(formatVersion, data[offsets[index]-offsets[0]:offsets[index+1]-offsets[0]])
+			payload, err := unwrapValue(data[offsets[index]-offsets[0] : offsets[index+1]-offsets[0]])
 			if err != nil {
 				return fmt.Errorf("verify block of partition=%q run=%q number=%d: %w", r.partition.Name, r.Name, number, err)
 			}

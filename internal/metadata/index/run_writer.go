@@ -7,6 +7,7 @@ import (
 
 	"github.com/FastFilter/xorfilter"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/sched"
 )
@@ -36,6 +37,8 @@ type runWriter struct {
 	blockSeparators [][]byte
 	blockOffsets    []uint32
 	chunkEnds       []uint32
+	blockWriteTimes []int64
+	sampler         sampler
 	chunkBlocks     [][]byte
 	chunkBytes      int
 	block           []byte
@@ -51,12 +54,14 @@ func (w *runWriter) addEntry(item *entry, hash uint64) error {
 			separator = getSeparator(previousKey, item.key)
 		}
 		w.blockSeparators, previousKey = append(w.blockSeparators, bytes.Clone(separator)), nil
+		w.blockWriteTimes = append(w.blockWriteTimes, 0)
 	}
+	options := &w.index.store.options
+	w.recordWriteTime(item, options.getWriteTime(item))
 	w.block = appendBlockEntry(w.block, previousKey, item)
 	w.hashes = append(w.hashes, hash)
 	w.record.countEntry(item)
 
-	options := &w.index.store.options
 	if len(w.block) < options.BlockBytes {
 		return nil
 	}
@@ -73,6 +78,19 @@ func (w *runWriter) addEntry(item *entry, hash uint64) error {
 		return nil
 	}
 	return w.putBufferedValues()
+}
+
+// recordWriteTime also clears the date of a KindSet entry that no cutoff can cover.
+func (w *runWriter) recordWriteTime(item *entry, writtenAt clustermap.ClusterTime) {
+	newest := &w.blockWriteTimes[len(w.blockWriteTimes)-1]
+	*newest = max(*newest, int64(writtenAt))
+	switch {
+	case item.kind != KindSet:
+	case writtenAt == clustermap.EndOfTime:
+		item.date = 0
+	default:
+		w.sampler.addEntry(item, writtenAt)
+	}
 }
 
 func (r *runRecord) countEntry(item *entry) {
@@ -124,7 +142,12 @@ func (w *runWriter) finishSegment() error {
 		blocks:       newSeparatorTable(w.blockSeparators),
 		blockOffsets: slices.Clone(w.blockOffsets),
 		chunkEnds:    slices.Clone(w.chunkEnds),
+
+		blockWriteTimes: slices.Clone(w.blockWriteTimes),
+		samples:         w.sampler.samples,
+		sampledCount:    w.sampler.entryCount,
 	}
+	w.blockWriteTimes, w.sampler = w.blockWriteTimes[:0], sampler{}
 	value, err := encodeSummary(finished)
 	if err != nil {
 		return err
@@ -167,7 +190,7 @@ func (w *runWriter) finishRun() ([]*run, error) {
 	if err := w.putBufferedValues(); err != nil {
 		return nil, err
 	}
-	w.record.Segments = newSeparatorTable(w.segmentSeparators)
+	w.record.Segments, w.record.IsSampled = newSeparatorTable(w.segmentSeparators), true
 	finished := w.index.newRun(w.record)
 	for index, built := range w.summaries {
 		finished.segments[index].summary.Store(built)

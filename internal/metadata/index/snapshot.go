@@ -10,6 +10,7 @@ type Snapshot struct {
 	// activeView holds the records that state.active had when the Snapshot was taken.
 	activeView arena
 	closed     bool
+	cutoffs    *Cutoffs
 }
 
 // NewSnapshot returns a view that contains exactly the mutations applied before the call. It never blocks.
@@ -38,7 +39,10 @@ func (s *Snapshot) NewIterator(upper []byte, background bool) *Iterator {
 			sources = append(sources, &runCursor{run: source, background: background})
 		}
 	}
-	return &Iterator{merged: mergingCursor{runtime: s.index.store.runtime, sources: sources}, upper: bytes.Clone(upper)}
+	return &Iterator{
+		merged: mergingCursor{runtime: s.index.store.runtime, sources: sources}, upper: bytes.Clone(upper),
+		filter: coverFilter{cutoffs: s.cutoffs, options: &s.index.store.options},
+	}
 }
 
 func appendMemtableCursors(sources []cursor, frozen []*memtable) []cursor {
@@ -53,6 +57,7 @@ func appendMemtableCursors(sources []cursor, frozen []*memtable) []cursor {
 type Iterator struct {
 	merged  mergingCursor
 	upper   []byte
+	filter  coverFilter
 	current *entry
 	err     error
 }
@@ -72,8 +77,8 @@ func (i *Iterator) Next() bool {
 }
 
 func (i *Iterator) skipTombstones(item *entry, err error) bool {
-	for ; item != nil && (i.upper == nil || bytes.Compare(item.key, i.upper) < 0); item, err = i.merged.readEntry() {
-		if item.kind != KindDelete {
+	for ; item != nil && (i.upper == nil || bytes.Compare(item.key, i.upper) < 0); item, err = i.filter.readAfter(&i.merged, item, i.upper) {
+		if item.kind != KindDelete && !i.filter.isCovered(item) {
 			i.current = item
 			return true
 		}

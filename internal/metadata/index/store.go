@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/sched"
 )
 
@@ -60,6 +61,8 @@ type Options struct {
 	// OrphanScanInterval is the time between listings of a shard's partition, which
 	// find late puts and deleted keys that returned.
 	OrphanScanInterval time.Duration
+	// ReadWriteTime, if set, returns the time that Cutoffs compares for a KindSet entry, or clustermap.EndOfTime if it has none.
+	ReadWriteTime func(key, value []byte) clustermap.ClusterTime
 }
 
 // GetDefaultOptions returns the options for production use.

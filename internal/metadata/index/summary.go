@@ -18,6 +18,10 @@ type summary struct {
 	blocks       separatorTable
 	blockOffsets []uint32
 	chunkEnds    []uint32
+	// These are empty in format 1.
+	blockWriteTimes []int64
+	samples         []sampleRecord
+	sampledCount    int64
 }
 
 // buildFilter returns a filter of hashes, which it reorders.
@@ -45,6 +49,9 @@ func encodeSummary(source *summary) ([]byte, error) {
 		Blocks:              source.blocks,
 		BlockOffsets:        source.blockOffsets,
 		ChunkEnds:           source.chunkEnds,
+		BlockWriteTimes:     source.blockWriteTimes,
+		Samples:             source.samples,
+		SampledCount:        source.sampledCount,
 	}
 	payload, err := record.MarshalMsg(nil)
 	return envelope.Wrap(formatVersion, payload), err
@@ -63,10 +70,14 @@ func decodeSummary(value []byte) (*summary, error) {
 	}
 	blockCount, chunkCount := len(record.Blocks.Ends), len(record.ChunkEnds)
 	if !record.Blocks.isValid() || len(record.BlockOffsets) != blockCount+1 || !slices.IsSorted(record.BlockOffsets) ||
-		chunkCount == 0 || !slices.IsSorted(record.ChunkEnds) || int(record.ChunkEnds[chunkCount-1]) != blockCount {
+		chunkCount == 0 || !slices.IsSorted(record.ChunkEnds) || int(record.ChunkEnds[chunkCount-1]) != blockCount ||
+		len(record.BlockWriteTimes) != 0 && len(record.BlockWriteTimes) != blockCount {
 		return nil, fmt.Errorf("%w: inconsistent block index with blockCount=%d chunkCount=%d", ErrMalformed, blockCount, chunkCount)
 	}
-	decoded := &summary{blocks: record.Blocks, blockOffsets: record.BlockOffsets, chunkEnds: record.ChunkEnds}
+	decoded := &summary{
+		blocks: record.Blocks, blockOffsets: record.BlockOffsets, chunkEnds: record.ChunkEnds,
+		blockWriteTimes: record.BlockWriteTimes, samples: record.Samples, sampledCount: record.SampledCount,
+	}
 	decoded.filter = xorfilter.BinaryFuse[uint16]{
 		Seed:               record.FilterSeed,
 		SegmentLength:      length,
@@ -79,9 +90,17 @@ func decodeSummary(value []byte) (*summary, error) {
 	return decoded, err
 }
 
+// unwrapValue returns the verified payload of a value of format 1 or formatVersion.
+func unwrapValue(value []byte) ([]byte, error) {
+	if len(value) > 0 && value[0] == 1 {
+		return envelope.Unwrap(1, value)
+	}
+	return envelope.Unwrap(formatVersion, value)
+}
+
 // unwrapRecord verifies the envelope of value and decodes its payload into record.
 func unwrapRecord(value []byte, record interface{ UnmarshalMsg([]byte) ([]byte, error) }) error {
-	payload, err := envelope.Unwrap(formatVersion, value)
+	payload, err := unwrapValue(value)
 	if err != nil {
 		return err
 	}

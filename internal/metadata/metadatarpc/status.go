@@ -40,6 +40,7 @@ const (
 	StatusPatchPathNotFound
 	StatusNotJSON
 	StatusPatchLimit
+	StatusQuotaExceeded
 )
 
 // Statuses that record nothing.
@@ -81,6 +82,7 @@ var refusalErrors = [...]error{
 	StatusPatchPathNotFound:  object.ErrPatchPathNotFound,
 	StatusNotJSON:            object.ErrNotJSON,
 	StatusPatchLimit:         object.ErrPatchLimit,
+	StatusQuotaExceeded:      object.ErrQuotaExceeded,
 }
 
 // GetError returns nil for StatusOK, the sentinel of a refusal, or else object.ErrUnavailable.

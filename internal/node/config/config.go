@@ -90,7 +90,7 @@ type Collection struct {
 	Interval          Duration `toml:"interval" comment:"Time between rounds."`
 	GracePeriod       Duration `toml:"grace_period" comment:"Time from a volume's last write until it can be collected."`
 	RelocationRate    ByteSize `toml:"relocation_rate" comment:"Live bytes per second that one metadata server copies out of collected volumes."`
-	RelocationPercent int      `toml:"relocation_percent" comment:"Largest share of the time spent on those copies, which slows them while clients load the cluster."`
+	RelocationPercent int      `toml:"relocation_percent" comment:"Pieces that a busy metadata server copies for each 100 requests of clients, unless space is short."`
 	// DayLength, if set, replaces 24 hours as the unit of lifecycle rules. It exists for tests.
 	DayLength Duration `toml:"day_length,omitempty"`
 }
@@ -179,7 +179,7 @@ func getDefaults() *Config {
 			RepairDelay: "1m", ScrubPeriod: "24h", RepairRate: "64MiB", VolumeSize: "256MiB", IndexCacheSize: "256MiB",
 		},
 		S3:         S3{Region: "us-east-1", CacheSize: "256MiB"},
-		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "16MiB", RelocationPercent: 25},
+		Collection: Collection{Interval: "5s", GracePeriod: "30s", RelocationRate: "64MiB", RelocationPercent: 10},
 		Monitoring: Monitoring{LogLevel: "info"},
 		TLS:        TLS{Enabled: true},
 	}

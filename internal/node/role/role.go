@@ -116,11 +116,14 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
 		Node: environment.Node, Owner: started.Server, Logger: environment.Logger, Exit: environment.Exit,
 	}, options.Controller)
-	// Relocation reads each body once.
-	options.Extent.CacheBytes, options.Extent.MayUseHeadroom = 0, true
+	// The collector reads each body once.
+	options.Extent.CacheBytes = 0
+	refreshData := extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger)
+	collector.StartUploadReports(ctx, environment.Endpoint, started.Watcher, refreshData.GetStreamingVolumes, options.Collector, environment.Logger)
+	options.Extent.MayUseHeadroom = true
 	started.Collector = collector.Start(ctx, collector.Dependencies{
 		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Controller: started.Controller,
-		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger),
+		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger), RefreshData: refreshData,
 		Name: environment.Node.Name, Logger: environment.Logger,
 	}, options.Collector)
 	return started

@@ -54,7 +54,7 @@ type batcher struct {
 func (b *batcher) addWrite(class clustermap.VolumeClass, write *batchedWrite) {
 	b.mutex.Lock()
 	batch := &b.batches[class]
-	if class == clustermap.ClassStable {
+	if class != clustermap.ClassVolatile {
 		b.stableCount++
 	}
 	if len(batch.writes) == 0 {

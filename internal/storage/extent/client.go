@@ -26,7 +26,7 @@ const (
 	chunkRecordCount  = 256
 	chunkPayloadBytes = chunkRecordCount * record.PayloadSize
 
-	classCount = int(clustermap.ClassVolatile) + 1
+	classCount = int(clustermap.ClassCount)
 )
 
 // Errors that a Client reports, beside rpc.ErrOverloaded, object.ErrUnavailable and those of a body.

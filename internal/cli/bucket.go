@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/collector"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
+	"tenure/internal/object"
+)
+
+// bucketRow is one element of the output of `tenure bucket list --json`. A limit that is not set is 0.
+type bucketRow struct {
+	Name                string  `json:"name"`
+	ObjectCount         int64   `json:"objects"`
+	ObjectBytes         int64   `json:"bytes"`
+	UploadBytes         int64   `json:"upload_bytes"`
+	CacheBytes          int64   `json:"cache_size_bytes"`
+	CacheMinAgeSeconds  float64 `json:"cache_min_age_seconds"`
+	ExpireAfterSeconds  float64 `json:"expire_after_seconds"`
+	QuotaBytes          int64   `json:"quota_bytes"`
+	RetentionAgeSeconds float64 `json:"retention_age_seconds"`
+	// IsComplete is false if the counts lack some shards.
+	IsComplete bool `json:"complete"`
+}
+
+func newBucketCommand() *cobra.Command {
+	list := &cobra.Command{Use: "list", Short: "List each bucket's objects, bytes, limits and retention age", Args: requireArguments(0)}
+	useJSON := addJSONFlag(list)
+	return newCommandGroup("bucket", "Show the usage of buckets, and set their limits", newBucketSetCommand(),
+		bindAdminAction(list, func(c adminContext) error { return printBucketUsage(c, *useJSON) }))
+}
+
+func newBucketSetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set BUCKET", Short: "Make a bucket a cache, or give it a lifetime or a quota", Args: requireArguments(1),
+		Long: `Change the limits of a bucket. A limit whose flag is not passed keeps its value, and the value 0 removes a limit.
+
+--cache-size and --expire-after DELETE objects, also under a create-only rule. Raising the limit later does not bring them back.`,
+		Example: "  tenure bucket set build-cache --cache-size 20TiB\n  tenure bucket set releases --quota 500GiB",
+	}
+	flags := command.Flags()
+	flags.String("cache-size", "", "evict the least recently used objects above this size")
+	flags.String("quota", "", "refuse writes above this size")
+	flags.Duration("cache-min-age", 0, fmt.Sprintf("never evict an object younger than this (0 selects %v)", clustermap.DefaultCacheMinAge))
+	flags.Duration("expire-after", 0, "delete every object at this age, such as 90s or 48h")
+	return bindAdminAction(command, func(c adminContext) (err error) {
+		var change controllerrpc.LimitsChange
+		var errs [4]error
+		change.CacheBytes, errs[0] = readSizeFlag(command, "cache-size")
+		change.QuotaBytes, errs[1] = readSizeFlag(command, "quota")
+		change.CacheMinAge, errs[2] = readAgeFlag(command, "cache-min-age")
+		change.ExpireAfter, errs[3] = readAgeFlag(command, "expire-after")
+		if err = errors.Join(errs[:]...); err != nil {
+			return err
+		}
+		if change == (controllerrpc.LimitsChange{}) {
+			return errors.New("pass at least one of --cache-size, --cache-min-age, --expire-after and --quota")
+		}
+		name := strings.TrimPrefix(c.arguments[0], "s3://")
+		if err = c.ControllerClient.SetBucketLimits(name, change); errors.Is(err, object.ErrNoSuchBucket) {
+			return fmt.Errorf("bucket %q does not exist; see 'tenure bucket list'", name)
+		}
+		return err
+	})
+}
+
+// readSizeFlag returns nil if the flag was not passed.
+func readSizeFlag(command *cobra.Command, name string) (*int64, error) {
+	text, err := command.Flags().GetString(name)
+	if err != nil || !command.Flags().Changed(name) {
+		return nil, err
+	}
+	size := config.ByteSize(text).GetValue()
+	if size < 0 {
+		return nil, fmt.Errorf("--%s %q is invalid; use a size with a unit, such as 500GiB, or 0 for no limit", name, text)
+	}
+	return &size, nil
+}
+
+// readAgeFlag returns nil if the flag was not passed.
+func readAgeFlag(command *cobra.Command, name string) (*time.Duration, error) {
+	age, err := command.Flags().GetDuration(name)
+	if err != nil || !command.Flags().Changed(name) {
+		return nil, err
+	}
+	if age != 0 && age < controllerrpc.MinAgeLimit {
+		return nil, fmt.Errorf("--%s %v is invalid; use at least %v, or 0", name, age, controllerrpc.MinAgeLimit)
+	}
+	return &age, nil
+}
+
+func printBucketUsage(c adminContext, useJSON bool) error {
+	usage, err := c.ReadUsage()
+	if err != nil {
+		return err
+	}
+	if !usage.IsComplete {
+		fmt.Fprintln(c.progress, "Some shards are being moved or counted, so these counts are too low.")
+	}
+	slices.SortFunc(usage.Buckets, func(left, right collector.BucketUsage) int { return strings.Compare(left.Name, right.Name) })
+	rows := []bucketRow{}
+	if !useJSON {
+		c.printf("BUCKET\tOBJECTS\tSIZE\tUPLOADS\tCACHE SIZE\tMIN AGE\tEXPIRE AFTER\tQUOTA\tRETENTION AGE\n")
+	}
+	for _, bucket := range usage.Buckets {
+		limits := bucket.Limits
+		if limits.CacheBytes > 0 {
+			limits.CacheMinAge = limits.GetCacheMinAge()
+		}
+		rows = append(rows, bucketRow{
+			bucket.Name, bucket.ObjectCount, bucket.ObjectBytes, bucket.UploadBytes, limits.CacheBytes,
+			limits.CacheMinAge.Seconds(), limits.ExpireAfter.Seconds(), limits.QuotaBytes, bucket.RetentionAge.Seconds(), usage.IsComplete,
+		})
+		if !useJSON {
+			c.printf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, humanize.Comma(bucket.ObjectCount), admin.FormatBytes(bucket.ObjectBytes),
+				formatIfSet(bucket.UploadBytes, admin.FormatBytes), formatIfSet(limits.CacheBytes, admin.FormatBytes),
+				formatIfSet(limits.CacheMinAge, time.Duration.String), formatIfSet(limits.ExpireAfter, time.Duration.String),
+				formatIfSet(limits.QuotaBytes, admin.FormatBytes), formatIfSet(bucket.RetentionAge.Round(time.Second), time.Duration.String))
+		}
+	}
+	if useJSON {
+		return c.printJSON(rows)
+	}
+	return nil
+}
+
+func formatIfSet[Value ~int64](value Value, format func(Value) string) string {
+	if value == 0 {
+		return "-"
+	}
+	return format(value)
+}

@@ -1,0 +1,126 @@
+package clustermap
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Group
+//msgp:replace ClusterTime with:int64
+//msgp:replace Version with:uint64
+//msgp:replace VolumeClass with:uint8
+//msgp:limit arrays:65536
+
+// EndOfTime is above every cluster time. It is the cutoff of a deleted bucket.
+const EndOfTime = ClusterTime(math.MaxInt64)
+
+// DefaultCacheMinAge applies to a cache whose BucketLimits.CacheMinAge is 0.
+const DefaultCacheMinAge = 10 * time.Minute
+
+// BucketLimits holds an administrator's limits on one bucket. A field that is 0 is not set.
+type BucketLimits struct {
+	// CacheBytes declares the bucket a cache, whose oldest objects are evicted above this size.
+	CacheBytes int64
+	// CacheMinAge is the age below which no object is evicted.
+	CacheMinAge time.Duration
+	// ExpireAfter is the age at which every object of the bucket expires.
+	ExpireAfter time.Duration
+	// QuotaBytes is the size above which writes are refused.
+	QuotaBytes int64
+}
+
+// Retention is the state of a bucket's expiry and eviction, which the collector derives from its rules and limits.
+type Retention struct {
+	Groups []Group // Sorted by Prefix.
+	// GroupsChangedAt is the version of the map that last added or removed a group.
+	GroupsChangedAt Version
+	// RefreshBefore is the write time below which a hit moves an object of a cache to the present.
+	RefreshBefore ClusterTime
+}
+
+// Group is the objects of one bucket whose keys start with Prefix, and that a rule or limit removes by age.
+type Group struct {
+	Prefix string
+	// Cutoff covers the objects that were written before it. It never falls (R20).
+	Cutoff ClusterTime
+	// Class is the class of the group's volumes. It is ClassStable once no rule or limit names the group.
+	Class VolumeClass
+}
+
+// IsActive reports whether a rule or limit still raises the group's cutoff.
+func (g *Group) IsActive() bool { return g.Class >= ClassExpiring }
+
+// GetCacheMinAge returns the minimum age that applies.
+func (l *BucketLimits) GetCacheMinAge() time.Duration {
+	if l.CacheMinAge == 0 {
+		return DefaultCacheMinAge
+	}
+	return l.CacheMinAge
+}
+
+// IsEqual reports whether r and other have the same contents.
+func (r *Retention) IsEqual(other *Retention) bool {
+	return r.GroupsChangedAt == other.GroupsChangedAt && r.RefreshBefore == other.RefreshBefore && slices.Equal(r.Groups, other.Groups)
+}
+
+// FindGroups returns, of the groups that key is in, the one with the longest prefix and the one with the highest cutoff, or nil.
+func FindGroups[Key string | []byte](retention *Retention, key Key) (longest, highest *Group) {
+	for index := range retention.Groups {
+		if group := &retention.Groups[index]; len(key) >= len(group.Prefix) && string(key[:len(group.Prefix)]) == group.Prefix {
+			if longest = group; highest == nil || group.Cutoff > highest.Cutoff {
+				highest = group
+			}
+		}
+	}
+	return longest, highest
+}
+
+// GetCutoff returns the write time below which an object of key in bucket is covered: absent for every purpose
+// except the retries of its creator (R20, R21). The cutoff holds for every key that starts with key[:prefixLength].
+func GetCutoff[Key string | []byte](current *Map, bucket BucketID, key Key) (cutoff ClusterTime, prefixLength int) {
+	if found := current.FindBucket(bucket); found != nil {
+		if _, highest := FindGroups(&found.Retention, key); highest != nil {
+			return highest.Cutoff, len(highest.Prefix)
+		}
+	} else if current.IsBucketDeleted(bucket) {
+		return EndOfTime, 0
+	}
+	return 0, 0
+}
+
+// IsBucketDeleted reports whether the bucket existed in an earlier map, and does not in m.
+func (m *Map) IsBucketDeleted(id BucketID) bool {
+	return id != NoBucket && id < m.NextBucketID && m.FindBucket(id) == nil
+}
+
+// HasExpiry reports whether a rule or limit gives key a fixed lifetime.
+func (b *Bucket) HasExpiry(key string) bool {
+	return b.Limits.ExpireAfter > 0 || slices.ContainsFunc(b.LifecycleRules, func(rule LifecycleRule) bool {
+		return rule.Enabled && rule.ExpirationDays > 0 && strings.HasPrefix(key, rule.Prefix)
+	})
+}
+
+// GetVolumeClass returns the class for a body of key in bucket that is not expected to be replaced.
+func (m *Map) GetVolumeClass(bucket BucketID, key string) VolumeClass {
+	class := ClassStable
+	if found := m.FindBucket(bucket); found != nil {
+		for index := range found.Retention.Groups {
+			group := &found.Retention.Groups[index]
+			// A lower class has a shorter lifetime.
+			if group.IsActive() && strings.HasPrefix(key, group.Prefix) && (class == ClassStable || group.Class < class) {
+				class = group.Class
+			}
+		}
+	}
+	return class
+}
+
+// IsClassInUse reports whether class needs open volumes.
+func (m *Map) IsClassInUse(class VolumeClass) bool {
+	return class < ClassExpiring || slices.ContainsFunc(m.Buckets, func(bucket Bucket) bool {
+		return slices.ContainsFunc(bucket.Retention.Groups, func(group Group) bool { return group.Class == class })
+	})
+}

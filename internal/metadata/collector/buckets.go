@@ -1,0 +1,142 @@
+package collector
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/usage"
+	"tenure/internal/platform/rpc"
+)
+
+// bucketPlanner sums the sizes of buckets and raises their cutoffs while its server runs the controller.
+type bucketPlanner struct {
+	*Collector
+	// histories is used only by runRound's goroutine.
+	histories map[clustermap.BucketID]*cacheHistory
+
+	mutex sync.Mutex
+	// reports has the latest report of each server.
+	reports map[string]receivedReport
+}
+
+type receivedReport struct {
+	*bucketReport
+	receivedAt time.Duration
+}
+
+// ReadUsage asks the controller's server for the usage of every bucket.
+func ReadUsage(endpoint rpc.Endpoint, watcher clustermap.Watcher, timeout time.Duration) (*Usage, error) {
+	return callPlanner(getUsage, endpoint, watcher, &rpc.Empty{}, timeout)
+}
+
+func (p *bucketPlanner) handleReport(report *bucketReport) (*bucketReply, error) {
+	p.mutex.Lock()
+	p.reports[report.Server] = receivedReport{report, p.Endpoint.Runtime.Now()}
+	p.mutex.Unlock()
+	total := p.getUsage()
+	reply := &bucketReply{IsComplete: total.IsComplete}
+	for _, bucket := range total.Buckets {
+		reply.Sizes = append(reply.Sizes, usage.BucketSize{Bucket: bucket.ID, ByteCount: bucket.ObjectBytes + bucket.UploadBytes})
+	}
+	return reply, nil
+}
+
+// selectReports returns recent reports that count no shard twice, and whether they count every shard.
+func (p *bucketPlanner) selectReports(current *clustermap.Map) (reports []*bucketReport, isComplete bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	retained, shardCount := make(map[string]receivedReport, len(current.Members)), 0
+	for _, member := range current.Members {
+		received, isKnown := p.reports[member.Name]
+		if _, isRepeated := retained[member.Name]; !isKnown || isRepeated || p.Endpoint.Runtime.Now()-received.receivedAt > p.options.Interval+p.options.CallTimeout {
+			continue
+		}
+		if retained[member.Name] = received; hasCurrentEpochs(current, received.Shards) {
+			reports, shardCount = append(reports, received.bucketReport), shardCount+len(received.Shards)
+		}
+	}
+	p.reports = retained
+	return reports, shardCount == len(current.Shards)
+}
+
+// getUsage returns an empty result unless the server runs the controller.
+func (p *bucketPlanner) getUsage() *Usage {
+	current := p.Watcher.GetMap()
+	if !p.isLeading(current) {
+		return &Usage{}
+	}
+	reports, isComplete := p.selectReports(current)
+	total := &Usage{IsComplete: isComplete, Buckets: make([]BucketUsage, len(current.Buckets))}
+	for index := range current.Buckets {
+		bucket, oldestWrite := &current.Buckets[index], usage.Undated
+		sum := BucketUsage{ID: bucket.ID, Name: bucket.Name, Limits: bucket.Limits}
+		for _, report := range reports {
+			if share := report.findBucket(bucket.ID); share != nil {
+				sum.ObjectCount, sum.ObjectBytes = sum.ObjectCount+share.ObjectCount, sum.ObjectBytes+share.ObjectBytes
+				sum.UploadBytes, oldestWrite = sum.UploadBytes+share.UploadBytes, min(oldestWrite, share.OldestWrite)
+			}
+		}
+		sum.RetentionAge = time.Duration(max(current.ClusterTime-oldestWrite, 0)) * time.Millisecond
+		total.Buckets[index] = sum
+	}
+	return total
+}
+
+func (r *bucketReport) findBucket(id clustermap.BucketID) *bucketShare {
+	index, found := slices.BinarySearchFunc(r.Buckets, id, func(share *bucketShare, id clustermap.BucketID) int { return int(share.ID) - int(id) })
+	if !found {
+		return nil
+	}
+	return r.Buckets[index]
+}
+
+func (p *bucketPlanner) runRound() {
+	current := p.Watcher.GetMap()
+	if !p.isLeading(current) {
+		p.histories = nil
+		return
+	}
+	reports, isComplete := p.selectReports(current)
+	change := &retentionChange{options: &p.options, evictions: p.planEvictions(current, reports, isComplete)}
+	if isComplete {
+		change.clearedGroups = slices.DeleteFunc(listDueGroups(current), func(group groupReference) bool {
+			return slices.ContainsFunc(reports, func(report *bucketReport) bool { return !slices.Contains(report.ClearedGroups, group) })
+		})
+	}
+	trial := clustermap.NewDraft(current)
+	if change.applyChange(trial); !trial.IsChanged() {
+		return
+	}
+	if _, err := p.Controller.Submit(change.applyChange); err != nil {
+		p.recordFailure(slog.LevelInfo, "publishing cutoffs failed", err)
+	}
+}
+
+func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports []*bucketReport, isComplete bool) map[clustermap.BucketID]eviction {
+	evictions, histories := map[clustermap.BucketID]eviction{}, map[clustermap.BucketID]*cacheHistory{}
+	for index := range current.Buckets {
+		bucket := &current.Buckets[index]
+		if bucket.Limits.CacheBytes == 0 {
+			continue
+		}
+		var slots usage.Histogram
+		for _, report := range reports {
+			if share := report.findBucket(bucket.ID); share != nil {
+				slots.AddHistogram(share.Slots)
+			}
+		}
+		history := p.histories[bucket.ID]
+		if history == nil {
+			history = &cacheHistory{}
+		}
+		if histories[bucket.ID] = history; !isComplete {
+			history = nil
+		}
+		evictions[bucket.ID] = p.options.planEviction(current, bucket, slots, history)
+	}
+	p.histories = histories
+	return evictions
+}

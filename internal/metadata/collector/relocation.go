@@ -1,0 +1,126 @@
+package collector
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// minRelocationCostBytes is the least that a piece counts toward Options.RelocationBytesPerSecond.
+	minRelocationCostBytes = 8 << 10
+	// A server is busy above busyRequestRate client requests per second, over windows of
+	// requestRateWindow. It then still relocates minBusyRelocationRate pieces per second.
+	busyRequestRate       = 1000
+	requestRateWindow     = 100 * time.Millisecond
+	minBusyRelocationRate = 500
+	// throttleSteps is the most times per second that relocation sleeps, since a short sleep overshoots.
+	throttleSteps = 100
+)
+
+// relocationThrottle limits the rate of one server's relocations, and makes them yield to clients.
+type relocationThrottle struct {
+	*Collector
+	throttle *sched.Throttle
+
+	mutex            sync.Mutex
+	unchargedBytes   int64
+	windowStart      time.Duration
+	windowStartCount uint64
+	requestRate      float64
+}
+
+// waitForPiece blocks until a piece of length bytes may be copied.
+func (t *relocationThrottle) waitForPiece(length int64) {
+	now, rate := t.Endpoint.Runtime.Now(), t.options.RelocationBytesPerSecond
+	t.mutex.Lock()
+	if elapsed := now - t.windowStart; elapsed >= requestRateWindow {
+		count := t.Owner.GetRequestCount()
+		t.requestRate, t.windowStart, t.windowStartCount = float64(count-t.windowStartCount)/elapsed.Seconds(), now, count
+	}
+	cost := max(length, minRelocationCostBytes)
+	if t.requestRate > busyRequestRate && t.options.RelocationPercent < 100 && !t.isUrgent.Load() {
+		cost = max(cost, rate/max(minBusyRelocationRate, int64(t.requestRate)*int64(t.options.RelocationPercent)/100))
+	}
+	var chargedBytes int64
+	if t.unchargedBytes += cost; t.unchargedBytes >= rate/throttleSteps {
+		chargedBytes, t.unchargedBytes = t.unchargedBytes, 0
+	}
+	t.mutex.Unlock()
+	if chargedBytes > 0 {
+		t.throttle.WaitForBytes(chargedBytes)
+	}
+}
+
+// evacuateShard moves the shard's live pieces out of all condemned volumes in one scan. A volume
+// for which nothing failed then has no pointer in the shard, and needs no second scan (R19).
+func (s *sweeper) evacuateShard(id clustermap.ShardID) (isChanged bool, err error) {
+	tasks := s.pipeline.newGroup()
+	var mutex sync.Mutex
+	unfinished := map[clustermap.VolumeID]bool{}
+	evacuation, err := s.Owner.ScanCondemned(id, s.pauseScan, func(entry *metadatarpc.Entry) error {
+		current := s.Watcher.GetMap()
+		for _, piece := range entry.Object.Pieces {
+			if volume := current.FindVolume(piece.Volume); volume == nil || volume.State != clustermap.VolumeCondemned {
+				continue
+			}
+			s.throttle.waitForPiece(piece.Length)
+			tasks.startTask(piece.Length, func() {
+				if !s.relocatePiece(entry, piece) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					unfinished[piece.Volume] = true
+				}
+			})
+		}
+		return s.ctx.Err()
+	})
+	if tasks.waitForTasks(); err != nil {
+		return false, err
+	}
+	evacuation.Volumes = slices.DeleteFunc(evacuation.Volumes, func(id clustermap.VolumeID) bool { return unfinished[id] })
+	s.Owner.FinishEvacuation(evacuation)
+	return len(evacuation.Volumes) > 0, nil
+}
+
+// relocatePiece copies piece and replaces the pointer. It reports whether the shard no longer points to
+// piece. A copy whose pointer is not committed is garbage for a later round (R17).
+func (s *sweeper) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) bool {
+	replacement, err := copyPieces(s.Data, []object.Piece{piece}, piece.Length, s.Watcher.GetMap().GetVolumeClass(entry.Bucket, entry.Key))
+	if err == nil {
+		err = s.Owner.Relocate(entry, piece, replacement)
+	}
+	switch {
+	case err == nil:
+		s.counters.relocatedBytes.Add(piece.Length)
+		s.counters.relocatedCount.Add(1)
+		return true
+	case errors.Is(err, metadata.ErrEntryChanged):
+		// A completion moves the pointers of a part to an object, which only a later scan sees.
+		return entry.UploadID == ""
+	}
+	s.recordFailure(slog.LevelWarn, "relocation failed; the next scan retries it",
+		fmt.Errorf("relocate bucket=%d key=%q from volume=%d: %w", entry.Bucket, entry.Key, piece.Volume, err))
+	return false
+}
+
+func copyPieces(data DataStore, pieces []object.Piece, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
+	if size == 0 {
+		return nil, nil
+	}
+	body, err := data.Open(pieces, 0, size)
+	if err != nil {
+		return nil, err
+	}
+	replacement, err := data.Write(body, size, class)
+	return replacement, errors.Join(err, body.Close())
+}

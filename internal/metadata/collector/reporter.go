@@ -1,0 +1,109 @@
+package collector
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata"
+	"tenure/internal/metadata/usage"
+)
+
+const (
+	// An open volume is aging once its oldest data has lived for 1/agingDivisor of its lifetime.
+	agingDivisor = 4
+	// After a report of bucket sizes, the next waits for minReportPause, and for reportPauseFactor times as long as the counting took.
+	minReportPause    = 5 * time.Millisecond
+	reportPauseFactor = 10
+)
+
+// reportVolumes sends the planner the volumes that the server's shards may point into.
+func (s *sweeper) reportVolumes() {
+	report, volumes := &usageReport{Server: s.Name, CountedAt: clustermap.EndOfTime}, map[clustermap.VolumeID]volumeUsage{}
+	err := s.Owner.ReadVolumeUsage(func(shard *metadata.ShardUsage) {
+		now := shard.Map.ClusterTime
+		report.Shards = append(report.Shards, scannedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.Map.Version})
+		report.CountedAt = min(report.CountedAt, now)
+		for index := range shard.Table.Groups {
+			group := &shard.Table.Groups[index]
+			entryCount, _ := group.Slots.GetTotals()
+			report.EntryCount += entryCount
+			cutoff := group.Key.GetCutoff(shard.Map)
+			for _, row := range group.Volumes {
+				sum := volumes[row.ID]
+				sum.LiveBytes += row.LiveBytes
+				sum.IsAging = sum.IsAging || cutoff > 0 && now-row.Oldest > (now-cutoff)/agingDivisor
+				volumes[row.ID] = sum
+			}
+		}
+	})
+	if err != nil || len(report.Shards) == 0 {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(volumes)) {
+		// A row proves nothing by its count, so its volume is reported even if that is 0 (R22).
+		report.Volumes = append(report.Volumes, volumeUsage{ID: id, LiveBytes: max(volumes[id].LiveBytes, 1), IsAging: volumes[id].IsAging})
+	}
+	reply, err := callPlanner(reportUsage, s.Endpoint, s.Watcher, report, s.options.CallTimeout)
+	if err != nil {
+		s.recordFailure(slog.LevelDebug, "reporting live bytes failed", err)
+		return
+	}
+	s.isUrgent.Store(reply.IsUrgent)
+}
+
+// reportBuckets sends the server's share of each bucket, and gives the owner the totals for its quotas.
+func (s *sweeper) reportBuckets() {
+	current, runtime := s.Watcher.GetMap(), s.Endpoint.Runtime
+	if current == nil {
+		return
+	}
+	start, report, buckets := runtime.Now(), &bucketReport{Server: s.Name}, map[clustermap.BucketID]*bucketShare{}
+	s.Owner.ReadBucketUsage(func(shard *metadata.ShardUsage) {
+		report.Shards = append(report.Shards, scannedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.CountedVersion})
+		for index := range shard.Table.Groups {
+			group := &shard.Table.Groups[index]
+			if bucket := shard.Map.FindBucket(group.Key.Bucket); bucket != nil {
+				if buckets[bucket.ID] == nil {
+					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated}
+				}
+				buckets[bucket.ID].addGroup(group, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
+			}
+		}
+	})
+	report.Buckets = slices.SortedFunc(maps.Values(buckets), func(left, right *bucketShare) int { return cmp.Compare(left.ID, right.ID) })
+	for _, group := range listDueGroups(current) {
+		if !slices.ContainsFunc(report.Shards, func(shard scannedShard) bool { return !s.isCleared(group, shard.ID) }) {
+			report.ClearedGroups = append(report.ClearedGroups, group)
+		}
+	}
+	pause := max(minReportPause, min(reportPauseFactor*(runtime.Now()-start), s.options.Interval))
+	s.Owner.ExchangeBucketSizes(func() ([]usage.BucketSize, bool) {
+		reply, err := callPlanner(reportBuckets, s.Endpoint, s.Watcher, report, s.options.CallTimeout)
+		if err != nil {
+			s.Logger.Debug("reporting the sizes of buckets failed", "error", err)
+			return nil, false
+		}
+		return reply.Sizes, reply.IsComplete
+	})
+	runtime.Sleep(pause)
+}
+
+// addGroup adds the counts of group. isEvictable is set if its slots are those of a cache.
+func (b *bucketShare) addGroup(group *usage.Group, isEvictable bool) {
+	entryCount, byteCount := group.Slots.GetTotals()
+	if group.Key.IsUpload {
+		b.UploadBytes += byteCount
+		return
+	}
+	b.ObjectCount, b.ObjectBytes = b.ObjectCount+entryCount, b.ObjectBytes+byteCount
+	if len(group.Slots) > 0 {
+		b.OldestWrite = min(b.OldestWrite, group.Slots[0].Last)
+	}
+	if isEvictable {
+		b.Slots.AddHistogram(group.Slots)
+	}
+}

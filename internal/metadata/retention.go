@@ -1,0 +1,151 @@
+package metadata
+
+import (
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/metadata/usage"
+	"tenure/internal/object"
+)
+
+// maxClockExtrapolation is the usual time between two values of the cluster time.
+const maxClockExtrapolation = 2 * time.Second
+
+// HitListener receives the encoded version of an object that a cache should refresh. It must not block.
+type HitListener func(bucket clustermap.BucketID, key string, version []byte)
+
+// retentionState is the part of serverState that serves expiry, eviction and quotas.
+type retentionState struct {
+	clock       atomic.Pointer[observedTime]
+	cutoffs     atomic.Pointer[mapCutoffs]
+	hitListener atomic.Pointer[HitListener]
+	quotas      quotaTracker
+}
+
+// observedTime is a cluster time, and the local time at which the server first saw it.
+type observedTime struct {
+	clusterTime clustermap.ClusterTime
+	seenAt      time.Duration
+}
+
+// mapCutoffs holds the cutoffs of one map, or nil if it has none.
+type mapCutoffs struct {
+	source  *clustermap.Map
+	cutoffs *index.Cutoffs
+}
+
+// SetHitListener makes the server call listener for each hit on an object in the oldest part of a cache.
+func (s *Server) SetHitListener(listener HitListener) { s.retention.hitListener.Store(&listener) }
+
+func (r *retentionState) observeTime(clusterTime clustermap.ClusterTime, now time.Duration) {
+	if previous := r.clock.Load(); previous == nil || previous.clusterTime < clusterTime {
+		r.clock.Store(&observedTime{clusterTime, now})
+	}
+}
+
+// getCutoffs returns the cutoffs of current in terms of index keys, or nil if it covers nothing.
+func (r *retentionState) getCutoffs(current *clustermap.Map) *index.Cutoffs {
+	if cached := r.cutoffs.Load(); cached != nil && cached.source == current {
+		return cached.cutoffs
+	}
+	cutoffs := &index.Cutoffs{Now: current.ClusterTime, FindCutoff: func(indexKey []byte) (clustermap.ClusterTime, int) {
+		return findCutoff(current, indexKey)
+	}}
+	for position := range current.Buckets {
+		cutoffs.IsActive = cutoffs.IsActive || len(current.Buckets[position].Retention.Groups) > 0
+	}
+	if hasDeletedBuckets := len(current.Buckets) < int(current.NextBucketID)-1; !cutoffs.IsActive && !hasDeletedBuckets {
+		cutoffs = nil
+	}
+	r.cutoffs.Store(&mapCutoffs{current, cutoffs})
+	return cutoffs
+}
+
+// findCutoff implements index.Cutoffs.FindCutoff. No cutoff covers a part or an upload.
+func findCutoff(current *clustermap.Map, indexKey []byte) (cutoff clustermap.ClusterTime, prefixLength int) {
+	if !isObjectKey(indexKey) {
+		return 0, 0
+	}
+	bucket, key := splitObjectKey(indexKey)
+	cutoff, prefixLength = clustermap.GetCutoff(current, bucket, key)
+	return cutoff, bucketPrefixBytes + prefixLength
+}
+
+// readWriteTime implements index.Options.ReadWriteTime. An entry that does not decode is kept for its reader to report (R2).
+func readWriteTime(indexKey, value []byte) clustermap.ClusterTime {
+	if isObjectKey(indexKey) {
+		if writtenAt, err := usage.ReadWrittenAt(value); err == nil {
+			return writtenAt
+		}
+	}
+	return clustermap.EndOfTime
+}
+
+// isCovered reports whether current makes version absent (R20).
+func isCovered(current *clustermap.Map, bucket clustermap.BucketID, key string, version *object.Object) bool {
+	cutoff, _ := clustermap.GetCutoff(current, bucket, key)
+	return version.WrittenAt < cutoff
+}
+
+// hideCovered returns nil for a covered version. The caller has already consulted it as an outcome (R21).
+func (t *transaction) hideCovered(bucket clustermap.BucketID, key string, version *object.Object) *object.Object {
+	if version != nil && isCovered(t.clusterMap, bucket, key, version) {
+		return nil
+	}
+	return version
+}
+
+// getWriteTime returns the WrittenAt of a new version, which is at least every cutoff in the map (R20).
+// A cache needs a finer order of its objects than the steps of the cluster time give.
+func (t *transaction) getWriteTime(bucket *clustermap.Bucket, stamp clustermap.ClusterTime) clustermap.ClusterTime {
+	writtenAt, o := max(stamp, t.clusterMap.ClusterTime), t.shard.owner
+	if bucket.Limits.CacheBytes > 0 {
+		observed := o.retention.clock.Load()
+		writtenAt = max(writtenAt, observed.clusterTime.Add(min(o.Endpoint.Runtime.Now()-observed.seenAt, maxClockExtrapolation)))
+	}
+	return writtenAt
+}
+
+// checkHit reports whether the encoded version of key is uncovered in current, and then requests its refresh if that is due.
+func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketID, key string, version []byte) bool {
+	bucket := current.FindBucket(id)
+	if bucket == nil || len(bucket.Retention.Groups) == 0 {
+		return true
+	}
+	writtenAt, err := usage.ReadWrittenAt(version)
+	if err != nil {
+		return true
+	}
+	if _, highest := clustermap.FindGroups(&bucket.Retention, key); highest != nil && writtenAt < highest.Cutoff {
+		return false
+	}
+	if listener := r.hitListener.Load(); listener != nil && writtenAt < bucket.Retention.RefreshBefore && isRefreshable(bucket, key) {
+		(*listener)(id, key, version)
+	}
+	return true
+}
+
+// isRefreshable is false for a key with a fixed lifetime, which a refresh would extend.
+func isRefreshable(bucket *clustermap.Bucket, key string) bool {
+	return bucket != nil && bucket.Limits.CacheBytes > 0 && !bucket.HasExpiry(key)
+}
+
+// applyLimits follows the decision of a client's write. It enforces the bucket's quota, and treats a refused create as a hit.
+func (w *clientWrite) applyLimits(outcome metadatarpc.Outcome, err error) (metadatarpc.Outcome, error) {
+	switch status := outcome.Status; {
+	case err != nil || w.bucket == nil:
+	case status == metadatarpc.StatusOK:
+		var isAdmitted bool
+		if isAdmitted, err = w.admitGrowth(); !isAdmitted && err == nil {
+			outcome = w.recordStatus(metadatarpc.StatusQuotaExceeded)
+		}
+	case w.current != nil && (status == metadatarpc.StatusPreconditionFailed && w.Conditions.IfMatch == "" || status == metadatarpc.StatusCreateOnly):
+		if w.Operation != metadatarpc.OperationDelete {
+			w.shard.owner.retention.checkHit(w.clusterMap, w.bucket.ID, w.key, w.objectValue)
+		}
+	}
+	return outcome, err
+}

@@ -1,0 +1,206 @@
+package metadata
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/commitlog"
+	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/metadata/usage"
+	"tenure/internal/object"
+	"tenure/internal/platform/sched"
+)
+
+// scanStepEntryCount is the number of entries between the pauses of a scan.
+const scanStepEntryCount = 2048
+
+// PauseFunc throttles a scan that has read entryCount more entries. Its error ends the scan.
+type PauseFunc func(entryCount int) error
+
+// VisitFunc receives an entry that a scan has selected. It may block, and may keep entry. Its error ends the scan.
+type VisitFunc func(entry *metadatarpc.Entry) error
+
+// Evacuation lists the condemned volumes whose pointers a scan of one shard has visited.
+type Evacuation struct {
+	ShardStatus
+	Volumes []clustermap.VolumeID // Sorted.
+}
+
+// keyRange is the index keys from lower up to but excluding upper.
+type keyRange struct{ lower, upper []byte }
+
+func getObjectRange(bucket clustermap.BucketID, prefix string) keyRange {
+	lower := appendObjectKey(nil, bucket, prefix)
+	return keyRange{lower, index.GetPrefixEnd(lower)}
+}
+
+// scanRanges visits each entry of ranges once. Any two ranges are nested or disjoint.
+func scanRanges(snapshot *index.Snapshot, ranges []keyRange, pause PauseFunc, visit func(indexKey, value []byte) error) error {
+	slices.SortFunc(ranges, func(left, right keyRange) int { return bytes.Compare(left.lower, right.lower) })
+	var end []byte
+	entryCount := 0
+	for _, scanned := range ranges {
+		if bytes.Compare(scanned.lower, end) < 0 {
+			continue
+		}
+		end = scanned.upper
+		err := visitValues(snapshot, scanned.lower, scanned.upper, true, func(indexKey, value []byte) error {
+			if entryCount++; entryCount%scanStepEntryCount == 0 {
+				if err := pause(scanStepEntryCount); err != nil {
+					return err
+				}
+			}
+			return visit(indexKey, value)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return pause(entryCount % scanStepEntryCount)
+}
+
+func decodeAndVisit(indexKey, value []byte, visit VisitFunc) error {
+	entry, err := decodeEntry(indexKey, value)
+	if err != nil {
+		return err
+	}
+	return visit(&entry)
+}
+
+// planScan returns a view of the shard, and passes plan a table that includes the view's pointers. It
+// fails if the shard's counts are not known.
+func (s *Server) planScan(id clustermap.ShardID, plan func(current *clustermap.Map, table *usage.Table)) (shardView, error) {
+	target, err := s.findServingShard(id)
+	if err != nil {
+		return shardView{}, err
+	}
+	l := target.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.countedVersion == 0 {
+		return shardView{}, errNotServing
+	}
+	view, err := target.takeCountedView()
+	if err == nil {
+		plan(view.clusterMap, &l.total)
+	}
+	return view, err
+}
+
+// ScanCondemned visits, in one snapshot, every entry that is not covered and points into a volume of the result.
+// It reads only the groups that have a row of a condemned volume, so it reads nothing for volumes that expired whole.
+func (s *Server) ScanCondemned(id clustermap.ShardID, pause PauseFunc, visit VisitFunc) (Evacuation, error) {
+	var ranges []keyRange
+	var volumes []clustermap.VolumeID
+	view, err := s.planScan(id, func(current *clustermap.Map, table *usage.Table) {
+		table.PruneRows(current)
+		for _, group := range table.Groups {
+			previousCount := len(volumes)
+			for _, row := range group.Volumes {
+				if volume := current.FindVolume(row.ID); volume != nil && volume.State == clustermap.VolumeCondemned {
+					volumes = append(volumes, row.ID)
+				}
+			}
+			if len(volumes) > previousCount && group.Key.IsUpload {
+				ranges = append(ranges, keyRange{[]byte{rangePart}, []byte{rangePart + 1}})
+			} else if len(volumes) > previousCount {
+				ranges = append(ranges, getObjectRange(group.Key.Bucket, group.Key.Prefix))
+			}
+		}
+	})
+	if err != nil {
+		return Evacuation{}, err
+	}
+	defer view.snapshot.Close()
+	slices.Sort(volumes)
+	result := Evacuation{view.status, slices.Compact(volumes)}
+	var footprint usage.Footprint
+	return result, scanRanges(view.snapshot, ranges, pause, func(indexKey, value []byte) error {
+		err := readFootprint(&footprint, indexKey, value)
+		if err != nil || !slices.ContainsFunc(footprint.Pieces, result.Includes) {
+			return err
+		}
+		return decodeAndVisit(indexKey, value, visit)
+	})
+}
+
+// Includes reports whether piece is in one of the volumes.
+func (e *Evacuation) Includes(piece object.Piece) bool {
+	_, found := slices.BinarySearch(e.Volumes, piece.Volume)
+	return found
+}
+
+// FinishEvacuation removes the shard's rows of the volumes of done. For each piece in them that
+// the scan visited, Relocate has succeeded, or has returned ErrEntryChanged for an object.
+func (s *Server) FinishEvacuation(done Evacuation) {
+	target, err := s.findServingShard(done.ID)
+	if err != nil || target.epoch != done.Epoch || len(done.Volumes) == 0 {
+		return
+	}
+	l := target.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if view, err := target.takeCountedView(); err == nil {
+		view.snapshot.Close()
+		l.total.RemoveVolumes(func(id clustermap.VolumeID) bool { return done.Includes(object.Piece{Volume: id}) })
+	}
+}
+
+// ScanUploads visits the unfinished uploads of the buckets that isSelected accepts.
+func (s *Server) ScanUploads(id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause PauseFunc, visit VisitFunc) error {
+	var ranges []keyRange
+	view, err := s.planScan(id, func(_ *clustermap.Map, table *usage.Table) {
+		for _, group := range table.Groups {
+			if entryCount, _ := group.Slots.GetTotals(); group.Key.IsUpload && entryCount != 0 && isSelected(group.Key.Bucket) {
+				lower := appendUploadPrefix(nil, group.Key.Bucket, "")
+				ranges = append(ranges, keyRange{lower, index.GetPrefixEnd(lower)})
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer view.snapshot.Close()
+	return scanRanges(view.snapshot, ranges, pause, func(indexKey, value []byte) error { return decodeAndVisit(indexKey, value, visit) })
+}
+
+// ScanCovered visits the entries that group covers. It returns true if there is none, and a
+// checkpoint without any is committed. The shard then never needs the group's cutoff again (R20).
+func (s *Server) ScanCovered(id clustermap.ShardID, bucket clustermap.BucketID, group clustermap.Group, pause PauseFunc, visit VisitFunc) (isClear bool, err error) {
+	target, err := s.findServingShard(id)
+	if err != nil {
+		return false, err
+	}
+	view, err := target.takeView()
+	if err != nil {
+		return false, err
+	}
+	defer view.snapshot.Close()
+	view.snapshot.SetCutoffs(nil)
+	isClear = true
+	err = scanRanges(view.snapshot, []keyRange{getObjectRange(bucket, group.Prefix)}, pause, func(indexKey, value []byte) error {
+		if readWriteTime(indexKey, value) >= group.Cutoff {
+			return nil
+		}
+		isClear = false
+		return decodeAndVisit(indexKey, value, visit)
+	})
+	if err != nil || !isClear {
+		return false, err
+	}
+	// The snapshot may lack an entry only because of a merge that no checkpoint has committed.
+	target.checkpointLock.Acquire(1, sched.Forever)
+	defer target.checkpointLock.Release(1)
+	if err = errNotServing; target.getState() == stateServing {
+		err = target.commitCheckpoint(target.index, false, nil)
+	}
+	return err == nil, err
+}
+
+// IsShardUnavailable reports whether err only means that a shard is being moved or counted.
+func IsShardUnavailable(err error) bool {
+	return errors.Is(err, errNotServing) || errors.Is(err, commitlog.ErrFenced)
+}
