@@ -5,7 +5,6 @@
 package faults_test
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -22,7 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster/clustertest"
-	"tenure/internal/cli/localcluster/sdktest"
 	"tenure/internal/tools/verify"
 )
 
@@ -37,7 +35,7 @@ const shortSeedCount = 2
 
 func TestFaults(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the suite starts real clusters for about one minute")
+		t.Skip("the suite starts real clusters for about two minutes")
 	}
 	totals := &summary{outages: map[string][]time.Duration{}, counts: map[string]int{}}
 	t.Cleanup(func() { t.Log(totals.formatTable()) })
@@ -77,18 +75,21 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary) {
 	options.ReadStatus = f.GetAdminClient().ReadStatus
 	verifier, err := verify.Start(t.Context(), f.NewClient(bucketName), options)
 	require.NoError(t, err)
-	probeCtx, stopProber := context.WithCancel(t.Context())
-	defer stopProber()
-	f.prober = startProber(probeCtx, sdktest.NewClient(f.Cluster, 0), f.WaitForBalance())
-	f.holdFault()
-	f.prober.takeResult()
+	f.probers = []*prober{f.startProber(0, probePrefix)}
+	f.holdLoad()
+	f.probers[0].takeResult()
 
 	f.random.Shuffle(len(scenarios), func(left, right int) { scenarios[left], scenarios[right] = scenarios[right], scenarios[left] })
 	for _, next := range scenarios {
-		totals.addOutage(next.name, f.runScenario(next, verifier))
+		if outage := f.runScenario(next, verifier); f.skipReason == nil {
+			totals.addOutage(next.name, outage)
+		} else {
+			t.Run(next.name, func(t *testing.T) { t.Skip(f.skipReason) })
+			f.skipReason = nil
+		}
 	}
-	stopProber()
-	f.prober.running.Wait()
+	f.probers[0].stopCycles()
+	f.requireSampleObjects()
 	f.requireTwoCopies()
 	report := verifier.Finish(t.Context())
 	t.Log("\n" + report.FormatText())
@@ -104,9 +105,10 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary) {
 // runScenario returns the longest request of the prober from the fault until the cluster is healthy again.
 func (f *fixture) runScenario(next scenario, verifier *verify.Verifier) time.Duration {
 	victim, description, start := next.target.drawProcess(f), next.name, time.Now()
-	if victim != nil {
-		description += " (" + victim.Name + ")"
+	if f.affectedName = ""; victim != nil {
+		description, f.affectedName = description+" ("+victim.Name+")", victim.Name
 	}
+	f.writeSampleObjects()
 	f.t.Logf("%s %s", start.Format("15:04:05.000"), description)
 	verifier.RecordEvent(description)
 	next.run(f, victim)
@@ -114,7 +116,8 @@ func (f *fixture) runScenario(next scenario, verifier *verify.Verifier) time.Dur
 	f.WaitForBalance()
 	f.WaitForHealth()
 	f.requireService()
-	result := f.prober.takeResult()
+	f.mayExit.Clear()
+	result := f.probers[0].takeResult()
 	f.t.Logf("    duration=%v longest_request=%v sdk_retries=%d", time.Since(start).Round(time.Millisecond), result.longestRequest.Round(time.Millisecond), result.retryCount)
 	require.NoError(f.t, result.err, description)
 	assert.LessOrEqual(f.t, result.longestRequest, maxOutage, description)

@@ -8,9 +8,10 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 )
@@ -44,9 +46,16 @@ type fixture struct {
 	t       *testing.T
 	random  *rand.Rand
 	network *network
-	prober  *prober
-	// corruptProcess, if set, may exit by itself.
-	corruptProcess atomic.Pointer[process]
+	// probers starts with that of probedGateway.
+	probers []*prober
+	// sampleKeys lists objects from every scenario so far, which never change.
+	sampleKeys []string
+	// affectedName is the node or host that the status must name during the current fault.
+	affectedName string
+	// mayExit holds the processes that may exit by themselves in the current scenario.
+	mayExit sync.Map
+	// skipReason is set if the machine does not permit the current scenario.
+	skipReason error
 }
 
 func startFixture(t *testing.T, seed uint64, directory string) *fixture {
@@ -58,7 +67,7 @@ func startFixture(t *testing.T, seed uint64, directory string) *fixture {
 			assignHosts(settings, getHostCount(seed))
 		},
 		OnExit: func(exited *process, err error) {
-			if exited != f.corruptProcess.Load() {
+			if _, mayExit := f.mayExit.Load(exited); !mayExit {
 				t.Errorf("%s exited unexpectedly: %v\n%s", exited.Name, err, exited.ReadLogTail(100))
 			}
 		},
@@ -134,14 +143,28 @@ func (f *fixture) sleepUpTo(limit time.Duration) {
 // requireService fails unless every shard serves within P5's bound. Scenarios call it before
 // they undo a fault, so the cluster has to recover without the failed part.
 func (f *fixture) requireService() {
-	require.NoError(f.t, f.prober.waitForService(maxOutage))
+	for _, p := range f.probers {
+		require.NoError(f.t, p.waitForService(maxOutage), "through %s", p.gatewayName)
+	}
 }
 
-// holdFault requires service, and then keeps the fault for a random time.
-func (f *fixture) holdFault() {
+// holdLoad requires service, and then lets the load run for a random time.
+func (f *fixture) holdLoad() {
 	f.requireService()
 	f.sleepUpTo(time.Second)
 	f.requireService()
+}
+
+// holdFault is holdLoad during a fault. The status must name affectedName, and its advice on stops must be right.
+func (f *fixture) holdFault() {
+	f.holdLoad()
+	f.stopSafeNodes(f.waitUntilNamed(f.affectedName))
+}
+
+// suspendProber is for faults that P5 does not cover, which outlast an SDK's retries. Call the result to resume.
+func (f *fixture) suspendProber() func() {
+	f.probers[0].suspension.Lock()
+	return f.probers[0].suspension.Unlock
 }
 
 // waitForStatus fails unless sendRequest returns the HTTP status expected within P5's bound.
@@ -216,6 +239,29 @@ func (f *fixture) countDegradedPieces() int64 {
 func (f *fixture) requireTwoCopies() {
 	f.WaitForHealth()
 	require.Zero(f.t, f.countDegradedPieces())
+}
+
+// waitForRepair returns once no volume has a replica on lost, and requires two good copies of every piece.
+func (f *fixture) waitForRepair(lost ...*process) {
+	f.WaitForMap(func(current *clustermap.Map) bool {
+		return !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
+			return slices.ContainsFunc(lost, func(p *process) bool { return volume.HasServer(p.Name) })
+		})
+	})
+	require.Zero(f.t, f.countDegradedPieces())
+}
+
+func (f *fixture) requireProgram(name string, arguments ...string) {
+	output, err := exec.CommandContext(f.t.Context(), name, arguments...).CombinedOutput()
+	require.NoError(f.t, err, "%s %q: %s", name, arguments, output)
+}
+
+// copyDirectory copies the data directory of a running process at one instant.
+func (f *fixture) copyDirectory(p *process, destination string) {
+	p.Pause()
+	defer p.Resume()
+	time.Sleep(stopDelay)
+	f.requireProgram("cp", "-a", p.DataDirectory, destination)
 }
 
 // corruptFiles inverts one random byte in each nonempty file under directory whose extension is in extensions.

@@ -17,7 +17,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/middleware"
 
+	"tenure/internal/cli/localcluster/sdktest"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/config"
 )
 
 const (
@@ -37,7 +39,9 @@ type probeResult struct {
 // one writer, so every replace-if-match must succeed and every read must return the preceding write.
 // It shares no code with the history checker.
 type prober struct {
-	client *s3.Client
+	client              *s3.Client
+	gatewayName, prefix string
+	cancel              context.CancelFunc
 	// suspension is held for reading during each cycle.
 	suspension sync.RWMutex
 	running    sync.WaitGroup
@@ -47,17 +51,28 @@ type prober struct {
 	result      probeResult
 }
 
-func startProber(ctx context.Context, client *s3.Client, current *clustermap.Map) *prober {
-	p := &prober{client: client, cycleCounts: make([]int, len(current.Shards))}
+// startProber probes through the gateway with the given index, on keys under prefix, until stopCycles.
+func (f *fixture) startProber(gatewayIndex int, prefix string) *prober {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	current := f.WaitForBalance()
+	p := &prober{
+		client: sdktest.NewClient(f.Cluster, gatewayIndex), gatewayName: config.FormatNodeName(config.RoleGateway, gatewayIndex),
+		prefix: prefix, cancel: cancel, cycleCounts: make([]int, len(current.Shards)),
+	}
 	bucketID, isCovered := current.FindBucketByName(bucketName).ID, map[clustermap.ShardID]bool{}
 	for index := 0; len(isCovered) < len(current.Shards); index++ {
-		key := fmt.Sprintf("%s%d", probePrefix, index)
+		key := fmt.Sprintf("%s%d", prefix, index)
 		if shard := current.GetShardID(bucketID, key); !isCovered[shard] {
 			isCovered[shard] = true
 			p.running.Go(func() { p.runCycles(ctx, shard, key) })
 		}
 	}
 	return p
+}
+
+func (p *prober) stopCycles() {
+	p.cancel()
+	p.running.Wait()
 }
 
 // runCycles ends at the first error, because the key's state is then unknown.
@@ -110,7 +125,7 @@ func (p *prober) runCycle(ctx context.Context, input s3.PutObjectInput) (etag st
 // checkListing needs every shard. The history checker does not bound the outage of listings.
 func (p *prober) checkListing(ctx context.Context, key, etag string) error {
 	start := time.Now()
-	listing, err := p.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: aws.String(bucketName), Prefix: aws.String(probePrefix)})
+	listing, err := p.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: aws.String(bucketName), Prefix: &p.prefix})
 	if err != nil {
 		return err
 	}

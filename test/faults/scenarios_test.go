@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster/clustertest"
-	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/config"
 	"tenure/internal/tools/s3client"
 )
@@ -103,10 +101,8 @@ func runPause(f *fixture, victim *process) {
 	victim.Resume()
 }
 
-// runClusterKill suspends the prober, because no SDK retries for as long as a cluster takes to start.
 func runClusterKill(f *fixture, _ *process) {
-	f.prober.suspension.Lock()
-	defer f.prober.suspension.Unlock()
+	defer f.suspendProber()()
 	f.KillAll()
 	f.StartAll()
 }
@@ -165,6 +161,7 @@ func runDrainWithGatewayCutOff(f *fixture, victim *process) {
 	require.Equal(f.t, http.StatusOK, readWithKey())
 
 	f.network.cutLinks([]string{probedGateway}, f.getNames(config.RoleBackend))
+	f.affectedName = probedGateway
 	f.requireCommand("key", "delete", "revoked")
 	f.requireCommand("drain", victim.Name, "--wait", clustertest.ReadyTimeout.String())
 	f.holdFault()
@@ -180,6 +177,7 @@ func runStaleGatewayMap(f *fixture, victim *process) {
 	victim.Pause()
 	f.requireService()
 	victim.Resume()
+	f.affectedName = faultyGateway
 	f.holdFault()
 	f.network.restoreLinks()
 }
@@ -196,13 +194,14 @@ func runSecondFailure(f *fixture, victim *process) {
 func runSlowServer(f *fixture, victim *process) {
 	f.network.setDelay(victim.Name, slowServerDelay)
 	time.Sleep(time.Second)
-	f.holdFault()
+	f.holdLoad()
 	f.network.restoreLinks()
 }
 
 // runWipe is also the procedure that replaces a backend server.
 func runWipe(f *fixture, victim *process) {
 	f.wipeProcess(victim)
+	f.waitUntilNamed(victim.Name)
 	f.sleepUpTo(time.Second)
 	f.restartProcess(victim)
 	f.requireTwoCopies()
@@ -211,12 +210,8 @@ func runWipe(f *fixture, victim *process) {
 // runRollback copies the directory of a running server, so the copy ends inside open volumes and logs.
 func runRollback(f *fixture, victim *process) {
 	snapshotPath := victim.DataDirectory + ".snapshot"
-	victim.Pause()
-	time.Sleep(stopDelay)
-	output, err := exec.CommandContext(f.t.Context(), "cp", "-a", victim.DataDirectory, snapshotPath).CombinedOutput()
-	require.NoError(f.t, err, "%s", output)
-	victim.Resume()
-	f.holdFault()
+	f.copyDirectory(victim, snapshotPath)
+	f.holdLoad()
 	f.wipeProcess(victim)
 	require.NoError(f.t, os.Rename(snapshotPath, victim.DataDirectory))
 	f.restartProcess(victim)
@@ -229,7 +224,7 @@ func runStorageCorruption(f *fixture, victim *process) {
 	f.killProcess(victim)
 	f.corruptFiles(victim.DataDirectory, ".extent")
 	f.restartProcess(victim)
-	f.holdFault()
+	f.holdLoad()
 	for start := time.Now(); f.countDegradedPieces() > 0; f.WaitForHealth() {
 		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "the corrupt records of %s were not repaired", victim.Name)
 	}
@@ -240,24 +235,20 @@ func runStorageCorruption(f *fixture, victim *process) {
 func runBackendCorruption(f *fixture, victim *process) {
 	f.killProcess(victim)
 	f.corruptFiles(victim.DataDirectory, ".log", ".sst", ".blob")
-	f.corruptProcess.Store(victim)
+	f.mayExit.Store(victim, nil)
 	f.launchProcess(victim)
 	time.Sleep(time.Second)
-	f.holdFault()
+	f.holdLoad()
 	f.wipeProcess(victim)
-	f.corruptProcess.Store(nil)
+	f.mayExit.Clear()
 	f.restartProcess(victim)
 }
 
 func runRepair(f *fixture, victim *process) {
 	f.wipeProcess(victim)
 	f.requireService()
-	f.WaitForMap(func(current *clustermap.Map) bool {
-		return !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
-			return slices.Contains(volume.Servers[:], victim.Name)
-		})
-	})
-	require.Zero(f.t, f.countDegradedPieces())
+	f.waitForRepair(victim)
+	f.holdFault()
 	f.restartProcess(victim)
 }
 
