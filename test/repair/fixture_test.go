@@ -30,15 +30,17 @@ const (
 
 type fixture struct {
 	*clustertest.Cluster
-	t      *testing.T
+	t      testing.TB
 	client *s3.Client
 	// keys lists the objects that writeObjects has stored.
 	keys []string
 }
 
 // createFixture starts no process. configure may be nil.
-func createFixture(t *testing.T, storageCount int, configure func(*config.Config)) *fixture {
-	t.Parallel()
+func createFixture(t testing.TB, storageCount int, configure func(*config.Config)) *fixture {
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
 	return &fixture{t: t, Cluster: clustertest.Create(t, localcluster.Options{StorageServers: storageCount, Configure: func(settings *config.Config) {
 		settings.Cluster.ShardCount, settings.Cluster.VolumeSize, settings.Cluster.RepairDelay, settings.S3.CacheSize = 6, "1MiB", "2s", "0"
 		if configure != nil {
@@ -47,7 +49,7 @@ func createFixture(t *testing.T, storageCount int, configure func(*config.Config
 	}})}
 }
 
-func startFixture(t *testing.T, storageCount int, configure func(*config.Config)) *fixture {
+func startFixture(t testing.TB, storageCount int, configure func(*config.Config)) *fixture {
 	f := createFixture(t, storageCount, configure)
 	f.StartAll()
 	f.createBucket()
