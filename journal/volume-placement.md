@@ -19,10 +19,9 @@ any host must leave some open, and a dead server's partners should be many, beca
 The volatile class uses two partners, the fewest that survive the loss of a host. A server with under a quarter of the
 mean free space needs only one.
 
-## Not built
+## Servers that the controller cannot reach
 
-Sealed volumes do not move to a server that joins. It takes its share of new writes, and a cache turns over. To empty a
-server sooner, drain it.
+Rebalance came later, and is in [full-store.md](full-store.md). [repair.md](repair.md) describes polling through a relay.
 
 A volume on a server that the controller cannot reach is sealed only if two other hosts can replace it. Otherwise a
 controller that is cut off from storage would close every volume while the gateways can still write.

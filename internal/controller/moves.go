@@ -32,6 +32,13 @@ type pendingMove struct {
 	reason         moveReason
 }
 
+// acceptsTarget reports whether the replica may move to server. An incomplete replica also
+// catches up where it is, so its move must not use up the space that writes need.
+func (m pendingMove) acceptsTarget(server *serverState) bool {
+	const maxUsedToFreeRatio = 4
+	return !m.volume.RefersTo(server.Name) && (m.reason != moveForIncompleteReplica || server.status.UsedBytes < maxUsedToFreeRatio*server.status.FreeBytes)
+}
+
 // repairPolicy decides from one view which replicas must move. It has no side effects.
 type repairPolicy struct {
 	view        storageView

@@ -141,7 +141,8 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 		partnersByServer[move.kept] = slices.DeleteFunc(partnersByServer[move.kept], func(server *serverState) bool {
 			return targetCounts[server.Name] >= r.options.MaxCopiesPerServer
 		})
-		candidates := slices.DeleteFunc(slices.Clone(partnersByServer[move.kept]), func(server *serverState) bool { return move.volume.RefersTo(server.Name) })
+		candidates := slices.DeleteFunc(slices.Clone(partnersByServer[move.kept]), func(server *serverState) bool { return !move.acceptsTarget(server) })
+		candidates = preferServers(candidates, func(server *serverState) bool { return server.status.FreeBytes >= move.volume.CapacityBytes })
 		if target := drawByFreeSpace(candidates, r.endpoint.Runtime.Random); target != nil {
 			r.startCopy(ctx, current, move, source, target)
 			sourceCounts[source.Name]++
