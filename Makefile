@@ -7,6 +7,7 @@ SEED_COUNT ?= 10000
 WORKERS ?= $(shell nproc)
 
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
+HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 
 .PHONY: test-clients test-faults simulate test-mutants release test-release test-models bench build test test-race lint format generate check-generated fuzz clean help
 
@@ -19,9 +20,10 @@ test: ## Run every test, including those that start real clusters
 test-race: ## Run the short tests with the race detector
 	go test -race -short ./...
 
-test-clients: $(CLIENT_TOOLS)/installed ## Run the aws CLI, boto3, rclone, sccache, OpenTofu, delta-rs and restic (needs micromamba and cc)
+test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl and haproxy)
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata
-	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$$PATH" go test ./test/clients -count=1 -clients
+	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$$PATH:/usr/sbin" \
+		go test ./test/clients -count=1 -clients
 
 test-faults: ## Inject 1,060 faults into 20 clusters of real processes, and print the count of each kind
 	go test ./test/faults -count=1 -timeout 0 -v -parallel 6 -seed-count 20
@@ -72,6 +74,11 @@ $(CLIENT_TOOLS)/installed:
 	micromamba create -y -q -p $(CLIENT_TOOLS)/aws -c conda-forge awscli=2.36.47
 	micromamba create -y -q -p $(CLIENT_TOOLS)/tools -c conda-forge boto3=1.43.107 deltalake=1.5.0 pyarrow mypy \
 		rclone=1.73.3 sccache=0.11.0 opentofu=1.11.5 restic=0.18.1
+	touch $@
+
+$(HTTP_CLIENT_TOOLS)/installed:
+	micromamba create -y -q -p $(HTTP_CLIENT_TOOLS)/tools -c conda-forge s5cmd=2.3.0 minio-client=2025.08.13 s3cmd=2.4.0 ccache=4.14 pip=26.2.1
+	micromamba create -y -q -p $(HTTP_CLIENT_TOOLS)/gradle -c conda-forge gradle=9.3.1
 	touch $@
 
 $(GOLANGCI_LINT):

@@ -21,6 +21,7 @@ import (
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/config"
 )
 
 var runClients = flag.Bool("clients", false, "run the tools that `make test-clients` installs")
@@ -34,20 +35,28 @@ type fixture struct {
 }
 
 // startFixture starts a cluster with the bucket "cache". The tools inherit nothing but PATH.
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T, edits ...func(*config.Config)) *fixture {
 	t.Helper()
 	if !*runClients {
 		t.Skip("run `make test-clients`")
 	}
 	t.Parallel()
-	f := &fixture{Cluster: clustertest.Start(t, localcluster.Options{}), t: t, directory: t.TempDir()}
+	options := localcluster.Options{Configure: func(settings *config.Config) {
+		for _, edit := range edits {
+			edit(settings)
+		}
+	}}
+	f := &fixture{Cluster: clustertest.Start(t, options), t: t, directory: t.TempDir()}
 	f.NewClient("cache")
 	f.endpoint = "http://" + f.GetEndpoints()[0]
 	f.environment = []string{
-		"PATH=" + os.Getenv("PATH"), "HOME=" + f.directory, "AWS_EC2_METADATA_DISABLED=true", "CHECKPOINT_DISABLE=1",
+		"PATH=" + filepath.Join(f.directory, "bin") + ":" + os.Getenv("PATH"), "TENURE_CONFIG=" + f.ConfigPath, "LANG=C.UTF-8", "HOME=" + f.directory, "AWS_EC2_METADATA_DISABLED=true", "CHECKPOINT_DISABLE=1",
+		"PIP_DISABLE_PIP_VERSION_CHECK=1", "MC_UPDATE=off",
 		"AWS_ENDPOINT_URL=" + f.endpoint, "AWS_REGION=us-east-1",
 		"AWS_ACCESS_KEY_ID=" + f.Config.S3.AccessKey, "AWS_SECRET_ACCESS_KEY=" + f.Config.S3.SecretKey,
 	}
+	require.NoError(t, os.Mkdir(filepath.Join(f.directory, "bin"), 0o700))
+	require.NoError(t, os.Symlink(f.Executable, filepath.Join(f.directory, "bin", "tenure")))
 	return f
 }
 
@@ -82,10 +91,15 @@ func (f *fixture) runThroughOwnerDeath(key, script string) {
 // readSnippet returns the first code block under a heading of docs/clients.md.
 func (f *fixture) readSnippet(heading string) string {
 	f.t.Helper()
-	page, err := os.ReadFile("../../docs/clients.md")
-	require.NoError(f.t, err)
+	return readPageSnippet(f.t, "clients.md", heading)
+}
+
+func readPageSnippet(t *testing.T, name, heading string) string {
+	t.Helper()
+	page, err := os.ReadFile("../../docs/" + name)
+	require.NoError(t, err)
 	match := regexp.MustCompile("(?s)\n## " + regexp.QuoteMeta(heading) + "\n.*?```\\w+\n(.*?)```").FindSubmatch(page)
-	require.NotNil(f.t, match, "docs/clients.md has no code block under heading %q", heading)
+	require.NotNil(t, match, "docs/%s has no code block under heading %q", name, heading)
 	return string(match[1])
 }
 

@@ -1,0 +1,78 @@
+package clients_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// createKey returns a shell command that selects a new access key with the given grants.
+func (f *fixture) createKey(flags ...string) (exportCommand string) {
+	output, err := f.RunCommand(append([]string{"key", "create", "--json"}, flags...)...)
+	require.NoError(f.t, err)
+	var created struct {
+		AccessKey string `json:"access_key"`
+		SecretKey string `json:"secret_key"`
+	}
+	require.NoError(f.t, json.Unmarshal([]byte(output), &created))
+	return "export AWS_ACCESS_KEY_ID=" + created.AccessKey + " AWS_SECRET_ACCESS_KEY=" + created.SecretKey + "\n"
+}
+
+func TestCcache(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("main.c", []byte("int main(void) { return 0; }\n"))
+	compileWith := func(exportCommand string) (statistics string) {
+		return f.runScript("rm -rf main.o local-cache; export CCACHE_DIR=$PWD/local-cache\n" + exportCommand + f.readSnippet("ccache") + "test -s main.o; ccache --print-stats")
+	}
+	writer, reader, outsider := f.createKey("--write", "cache/ccache/"), f.createKey("--read", "cache/ccache/"), f.createKey("--write", "cache/other/")
+	require.Contains(t, compileWith(reader), "remote_storage_hit\t0\n")
+	require.Contains(t, compileWith(writer), "remote_storage_hit\t0\n", "the reader must not have stored an entry")
+	require.Contains(t, compileWith(reader), "remote_storage_hit\t1\n")
+	require.Contains(t, compileWith(outsider), "remote_storage_hit\t0\n")
+}
+
+func TestGradle(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("settings.gradle", []byte(f.readSnippet("Gradle")+"buildCache.local.enabled = false\n"))
+	f.copyTestData("build.gradle")
+	writer := f.createKey("--write", "cache/gradle/")
+	t.Cleanup(func() { f.runScript("gradle --gradle-user-home gradle-home --stop") })
+	const build = "rm -rf build .gradle; gradle --gradle-user-home gradle-home --build-cache --console plain generate; grep -q generated build/output.txt"
+	require.NotContains(t, f.runScript(writer+build), "FROM-CACHE")
+	require.Contains(t, f.runScript(writer+build), ":generate FROM-CACHE")
+}
+
+func buildWheel(t *testing.T) []byte {
+	var wheel bytes.Buffer
+	archive := zip.NewWriter(&wheel)
+	for name, content := range map[string]string{
+		"demo.py":                     "VERSION: str = '1.0'\n",
+		"demo-1.0.dist-info/METADATA": "Metadata-Version: 2.1\nName: demo\nVersion: 1.0\n",
+		"demo-1.0.dist-info/WHEEL":    "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n",
+		"demo-1.0.dist-info/RECORD":   "",
+	} {
+		member, err := archive.Create(name)
+		require.NoError(t, err)
+		_, err = member.Write([]byte(content))
+		require.NoError(t, err)
+	}
+	require.NoError(t, archive.Close())
+	return wheel.Bytes()
+}
+
+func TestPip(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("demo-1.0-py3-none-any.whl", buildWheel(t))
+	f.environment = append(f.environment, "PIP_TARGET=installed", "PIP_NO_CACHE_DIR=1", "PIP_NO_INPUT=1", "PIP_CONFIG_FILE=/dev/null")
+	f.runScript(f.readSnippet("pip") + `
+		test -s installed/demo.py; rm -r installed
+		tenure public delete cache/simple/
+		timeout 60 sh -c 'while curl -sf "$AWS_ENDPOINT_URL/cache/simple/demo/"; do sleep 0.1; done'
+		if pip install --index-url "$AWS_ENDPOINT_URL/cache/simple/" demo; then exit 1; fi
+		` + f.createKey("--read", "cache/simple/") + `
+		pip install --index-url "http://$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY@${AWS_ENDPOINT_URL#*://}/cache/simple/" demo
+		test -s installed/demo.py`)
+}

@@ -1,0 +1,26 @@
+"""Checks the requests of boto3 whose form a proxy changes, or that signers encode differently."""
+
+import io
+import logging
+
+import boto3
+
+BUCKET = "cache"
+
+debug_log = io.StringIO()
+logger = logging.getLogger("botocore.awsrequest")
+logger.addHandler(logging.StreamHandler(debug_log))
+logger.setLevel(logging.DEBUG)
+
+
+def round_trip_object(key: str, metadata: dict[str, str]) -> None:
+    client = boto3.client("s3")
+    client.put_object(Bucket=BUCKET, Key=key, Body=b"content", Metadata=metadata)
+    stored = client.get_object(Bucket=BUCKET, Key=key)
+    assert (stored["Body"].read(), stored["Metadata"]) == (b"content", metadata), stored
+
+
+# botocore waits 1 s for the interim response, so one of several attempts must see it even on a busy machine.
+for number in range(5):
+    round_trip_object(f"a b/{number}", {"note": "first\t second"})
+assert "100 Continue response seen" in debug_log.getvalue(), debug_log.getvalue()

@@ -1,0 +1,70 @@
+package clients_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCRTTransferClient(t *testing.T) {
+	f := startFixture(t)
+	f.writeTree()
+	f.runScript(f.readSnippet("CRT transfer client") + `
+		diff -r tree restored
+		aws s3 cp --endpoint-url "$AWS_ENDPOINT_URL" --debug s3://cache/tree/empty empty 2>debug.log
+		grep -q s3transfer.crt debug.log
+		cmp empty tree/empty`)
+}
+
+func TestMinioCommandLine(t *testing.T) {
+	f := startFixture(t)
+	f.writeTree()
+	require.Contains(t, f.runScript(f.readSnippet("mc")), "scratch/")
+	// A mirror from the store lists with metadata=true, and exits with 0 even if that fails.
+	f.runScript(`mc mirror --preserve tenure/cache/tree tenure/cache/copy
+		mc mirror --preserve tenure/cache/copy restored
+		diff -r tree restored
+		mc stat tenure/cache/tree/large
+		mc rb --force tenure/cache`)
+}
+
+func TestS5cmd(t *testing.T) {
+	f := startFixture(t)
+	f.writeTree()
+	// s5cmd encodes a space in a copy's source as a plus sign.
+	f.writeFile("tree/a b", []byte("space"))
+	f.writeFile("tree/a+b", []byte("plus"))
+	f.runScript(f.readSnippet("s5cmd") + `
+		s5cmd cp 's3://cache/copy/*' restored/
+		diff -r tree restored
+		s5cmd rm 's3://cache/*'
+		s5cmd rb s3://cache`)
+}
+
+func TestS3cmd(t *testing.T) {
+	f := startFixture(t)
+	f.writeTree()
+	f.runScript(f.readSnippet("s3cmd") + `
+		s3cmd cp --recursive s3://cache/tree/ s3://cache/copy/
+		mkdir restored
+		s3cmd sync s3://cache/copy/ restored/
+		diff -r tree restored
+		s3cmd info s3://cache/tree/large
+		s3cmd rb --recursive --force s3://cache`)
+}
+
+// The versions have equal sizes, so only the ETag shows that they differ.
+func TestSynchronizationCopiesAConditionalReplace(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("tree/manifest", []byte("v=1"))
+	f.writeFile("next", []byte("v=2"))
+	f.runScript(f.readSnippet("rclone") + f.readSnippet("s3cmd") + `
+		mkdir rclone-backup s3cmd-backup
+		back_up() { rclone sync --checksum tenure:cache/tree rclone-backup; s3cmd sync s3://cache/tree/ s3cmd-backup/; }
+		back_up
+		etag=$(aws s3api head-object --bucket cache --key tree/manifest --query ETag --output text)
+		aws s3api put-object --bucket cache --key tree/manifest --body next --if-match "$etag"
+		back_up
+		cmp next rclone-backup/manifest
+		cmp next s3cmd-backup/manifest`)
+}
