@@ -33,7 +33,7 @@ func TestMigrationProcedure(t *testing.T) {
 	runStep("4. Stop the writers, and copy the rest")
 	runStep("5. Set the rules, and switch the clients")
 	old.KillAll()
-	require.NotContains(t, f.runScript("aws s3 ls --recursive s3://builds"), "index/", "the page says that rclone skips such keys")
+	f.runScript("aws s3api get-object --bucket builds --key index/ page; grep -qx 1 page")
 
 	f.environment = append(f.environment, "AWS_ACCESS_KEY_ID="+runnerID, "AWS_SECRET_ACCESS_KEY="+runnerSecret)
 	require.Equal(t, "application/json\tinfra\n", f.runScript("aws s3api head-object --bucket builds --key manifests/a --query '[ContentType,Metadata.team]' --output text"))
