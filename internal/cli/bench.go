@@ -44,6 +44,7 @@ Workloads:
   steady     publish and lookups, in a bucket that evicts or expires its objects
   cache      ten lookups for each create, misses included
   manifests  replace-if-match on --keys manifests
+  patches    JSON Patches of one manifest, which only Tenure implements
   read       GET, HEAD and misses over existing objects, with Zipf popularity
   list       pages of 1,000 keys from random positions
   churn      creates, overwrites and deletes, with at most --keys live objects
@@ -119,7 +120,7 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 
 func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	o := &f.options
-	flags.StringVarP(&o.Workload, "workload", "w", o.Workload, "publish, steady, cache, manifests, read, list or churn")
+	flags.StringVarP(&o.Workload, "workload", "w", o.Workload, "publish, steady, cache, manifests, patches, read, list or churn")
 	flags.Func("size", "mean body `size`, such as 64 or 64MiB (default 8KiB)", func(text string) error {
 		size, err := humanize.ParseBytes(text)
 		o.Sizes.MeanBytes = int(size)
@@ -134,6 +135,13 @@ func (f *benchFlags) addWorkloadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.MinimumAge, "min-age", 0, "time for which the bucket of a steady run keeps every object")
 	flags.IntVar(&o.KeyCount, "keys", o.KeyCount, "number of manifests, or the bound on live objects for churn")
 	flags.BoolVar(&o.ExclusiveWriters, "one-writer-each", false, "give each manifest one writer, which needs no read before a replace")
+	flags.Float64Var(&o.PatchRate, "patch-rate", 0, "patches per second of one manifest beside the workload, over all clients")
+	flags.Func("patched-size", "`size` of the patched manifest (default 64KiB)", func(text string) error {
+		size, err := humanize.ParseBytes(text)
+		o.PatchedBytes = int(size)
+		return err
+	})
+	flags.Float64Var(&o.LostReplyRatio, "lost-reply-ratio", 0, "share of patches whose reply is discarded, and that are sent again")
 	flags.Float64Var(&o.ZipfExponent, "zipf", o.ZipfExponent, "exponent of key popularity, above 1")
 	flags.Float64Var(&o.MissRatio, "miss-ratio", o.MissRatio, "share of lookups for absent keys")
 	flags.Float64Var(&o.HeadRatio, "head-ratio", o.HeadRatio, "share of lookups that use HEAD")

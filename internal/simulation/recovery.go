@@ -106,7 +106,7 @@ func (w *workload) checkRecovery() error {
 			err = w.waitForSuccess("listing "+prefix, func() error { return final.sendAttempt(final.newListing(prefix)) })
 		}
 	}
-	for _, key := range w.keys {
+	for _, key := range append(slices.Clone(w.keys), documentKey) {
 		if err == nil {
 			err = w.waitForSuccess("reading both copies of "+key, func() error { return final.checkKey(key) })
 		}

@@ -30,6 +30,7 @@ func startWorkload(c *cluster) *workload {
 	for id := range c.scenario.ClientCount {
 		w.startTask((&client{workload: w, id: id, gatewayIndex: id}).runObjectRequests)
 	}
+	w.startPatchClients()
 	if c.DrawChance(0.5) {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount}).runBucketRounds)
 	}
@@ -116,7 +117,9 @@ func (c *client) newGet(key string) *request {
 		_, err = io.ReadFull(reader, body)
 		digest := md5.Sum(body)
 		record.ETag, record.Content = version.ETag.String(), hex.EncodeToString(digest[:])
-		if err == nil && !slices.Equal(version.Attributes.Headers, deriveHeaders(key, record.Content)) {
+		if err == nil && key == documentKey {
+			c.parseDocument(record, body)
+		} else if err == nil && !slices.Equal(version.Attributes.Headers, deriveHeaders(key, record.Content)) {
 			c.Fail(fmt.Errorf("P3: key=%q has the headers of another version than its body %s", key, record.Content))
 		}
 		return errors.Join(err, reader.Close())

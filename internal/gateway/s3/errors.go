@@ -92,6 +92,10 @@ var storeErrors = []struct {
 	{object.ErrTooLarge, errTooLarge},
 	{object.ErrInvalidRange, newArgumentError("x-amz-copy-source-range is outside the source object.")},
 	{object.ErrChecksumMismatch, newError(400, "BadDigest", "The object's checksum or size differs from the expected value.")},
+	{object.ErrMalformedPatch, newError(400, "MalformedPatch", "The body is not an RFC 6902 JSON Patch.")},
+	{object.ErrPatchLimit, newError(400, "PatchLimitExceeded", "The patch or the document exceeds a limit.")},
+	{object.ErrPatchPathNotFound, newError(422, "PatchPathNotFound", "A path of the patch does not exist in the document.")},
+	{object.ErrNotJSON, newError(422, "ObjectNotJSON", "The object is not a JSON document.")},
 	{object.ErrInsufficientStorage, newError(507, "InsufficientStorage", "The cluster has no free space. Delete objects or add servers.")},
 }
 

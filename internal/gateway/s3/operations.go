@@ -31,6 +31,7 @@ func newOperations(store Store, runtime sched.Runtime, options *Options) []opera
 		newOperation("UploadPart", "PUT", scopeObject, "uploadId", partParameters, 0, permitWrite, uploads.uploadPart),
 		newOperation("CopyObject", "PUT", scopeObject, "", nil, copySourceFields|writeConditionFields, permitWrite, writes.copyObject),
 		newOperation("PutObject", "PUT", scopeObject, "", nil, writeConditionFields, permitWrite, writes.putObject),
+		newOperation("PatchObject", "PATCH", scopeObject, "", nil, 1<<fieldIfMatch, permitWrite, patchHandler{store}.patchObject),
 		newOperation("ListParts", "GET", scopeObject, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, 0, permitRead, uploads.listParts),
 		newOperation("GetObjectTagging", "GET", scopeObject, "tagging", versionParameters, 0, permitRead, reads.getObjectTagging),
 		newOperation("GetObjectAcl", "GET", scopeObject, "acl", versionParameters, 0, permitRead, reads.getObjectACL),

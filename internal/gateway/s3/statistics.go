@@ -14,7 +14,7 @@ const (
 )
 
 // statusCodes lists every status that the server sends.
-var statusCodes = [...]int{200, 404, 412, 204, 206, 304, 400, 401, 403, 409, 411, 416, 501, 503, 507}
+var statusCodes = [...]int{200, 404, 412, 204, 206, 304, 400, 401, 403, 409, 411, 415, 416, 422, 501, 503, 507}
 
 // Statistics is a snapshot of a Server's counters.
 type Statistics struct {

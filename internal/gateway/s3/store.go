@@ -16,6 +16,7 @@ type Store interface {
 	bucketStore
 	readStore
 	writeStore
+	patchStore
 	deleteStore
 	listStore
 	uploadStore

@@ -132,12 +132,17 @@ func (t *manifestTable) incrementCount(counts []uint64, index uint64) {
 // createManifest writes the version with counter 0, unless another process of the run has.
 func (t *manifestTable) createManifest(w *worker, index uint64) {
 	w.body = t.fillBody(w.body, index, 0, index)
-	request := &s3client.Request{Method: http.MethodPut, Key: t.getKey(index), IfAbsent: true, Body: w.body}
+	w.createSharedKey(t.getKey(index), w.body)
+}
+
+// createSharedKey creates a key that every process of the run tries to create.
+func (w *worker) createSharedKey(key string, body []byte) {
+	request := &s3client.Request{Method: http.MethodPut, Key: key, IfAbsent: true, Body: body}
 	if !w.sendRequest(operationCreate, request) || w.response.Status == http.StatusPreconditionFailed && w.options.ClientCount > 1 {
 		return
 	}
 	if err := w.checkPut(request); err != nil {
-		w.finishRequest(fmt.Errorf("%w; seed %d must not have been used in this bucket", err, t.seed))
+		w.finishRequest(fmt.Errorf("%w; seed %d must not have been used in this bucket", err, w.options.Seed))
 	}
 }
 

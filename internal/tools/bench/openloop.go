@@ -13,6 +13,7 @@ const maximumUnstartedCount = 128
 // openLoop gives each scheduled operation to the most recently idle worker, or to a new one.
 type openLoop struct {
 	*run
+	operation           func(*worker)
 	inFlight, unstarted chan struct{}
 	group               sync.WaitGroup
 	mutex               sync.Mutex
@@ -22,9 +23,9 @@ type openLoop struct {
 
 // runOpenLoop starts operations at the times of a Poisson process. The schedule never
 // slips: a late operation keeps its scheduled time, from which its latency is measured.
-func (r *run) runOpenLoop(scheduledTime, endTime time.Time) {
-	loop := &openLoop{run: r, inFlight: make(chan struct{}, r.options.MaximumInFlight), unstarted: make(chan struct{}, maximumUnstartedCount)}
-	meanGap := float64(time.Second) * float64(r.options.ClientCount) / r.options.Rate
+func (r *run) runOpenLoop(rate float64, operation func(*worker), scheduledTime, endTime time.Time) {
+	loop := &openLoop{run: r, operation: operation, inFlight: make(chan struct{}, r.options.MaximumInFlight), unstarted: make(chan struct{}, maximumUnstartedCount)}
+	meanGap := float64(time.Second) * float64(r.options.ClientCount) / rate
 	for !r.stopped.Load() {
 		if scheduledTime = scheduledTime.Add(time.Duration(rand.ExpFloat64() * meanGap)); scheduledTime.After(endTime) {
 			break
@@ -65,7 +66,7 @@ func (l *openLoop) acquireWorker() chan time.Time {
 		w := newWorker(l.run)
 		for w.scheduledTime = range schedule {
 			<-l.unstarted
-			w.runOperation()
+			l.operation(w)
 			l.mutex.Lock()
 			l.idle = append(l.idle, schedule)
 			l.mutex.Unlock()

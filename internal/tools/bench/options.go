@@ -16,6 +16,7 @@ const (
 	WorkloadSteady    = "steady"
 	WorkloadCache     = "cache"
 	WorkloadManifests = "manifests"
+	WorkloadPatches   = "patches"
 	WorkloadRead      = "read"
 	WorkloadList      = "list"
 	WorkloadChurn     = "churn"
@@ -68,6 +69,12 @@ type Options struct {
 	// ExclusiveWriters gives each manifest one writer, which remembers the ETag instead of reading it.
 	ExclusiveWriters bool    `json:"exclusive_writers"`
 	ZipfExponent     float64 `json:"zipf_exponent"`
+	// PatchRate is the mean number of patches per second, over all clients, that an open loop sends beside the workload.
+	PatchRate float64 `json:"patch_rate"`
+	// PatchedBytes is the size of the patched manifest.
+	PatchedBytes int `json:"patched_bytes"`
+	// LostReplyRatio is the share of patches whose reply is discarded, and that are sent again through another endpoint.
+	LostReplyRatio float64 `json:"lost_reply_ratio"`
 	// MissRatio and HeadRatio are the shares of lookups that name an absent key, and that use HEAD.
 	MissRatio float64 `json:"miss_ratio"`
 	HeadRatio float64 `json:"head_ratio"`
@@ -94,7 +101,7 @@ func GetDefaultOptions() Options {
 		Concurrency: 256, MaximumInFlight: 8192, MaximumSendDelay: 5 * time.Second,
 		Warmup: 2 * time.Second, Duration: 10 * time.Second,
 		Sizes: Sizes{MeanBytes: 8192}, DuplicateRatio: 0.01, ManifestRatio: 0.025, ReadRatio: 0.2,
-		KeyCount: 1000, ZipfExponent: 1.01, MissRatio: 0.3, HeadRatio: 0.2,
+		KeyCount: 1000, PatchedBytes: 64 << 10, ZipfExponent: 1.01, MissRatio: 0.3, HeadRatio: 0.2,
 		Interval: time.Second, WaitThreshold: 250 * time.Millisecond,
 	}
 }
@@ -109,7 +116,7 @@ func (o *Options) hasPublishMix() bool {
 }
 
 func (o *Options) validate() error {
-	workloads := []string{WorkloadPublish, WorkloadSteady, WorkloadCache, WorkloadManifests, WorkloadRead, WorkloadList, WorkloadChurn}
+	workloads := []string{WorkloadPublish, WorkloadSteady, WorkloadCache, WorkloadManifests, WorkloadPatches, WorkloadRead, WorkloadList, WorkloadChurn}
 	createsArtifacts := o.hasPublishMix() && o.ManifestRatio < 1 || o.Workload == WorkloadCache
 	readsArtifacts := o.Workload == WorkloadCache || o.Workload == WorkloadRead || o.Workload == WorkloadList
 	switch {
@@ -142,6 +149,9 @@ func (o *Options) validate() error {
 		checkRange("duplicate ratio", o.DuplicateRatio, 0, 1),
 		checkRange("manifest ratio", o.ManifestRatio, 0, 1),
 		checkRange("read ratio", o.ReadRatio, 0, 1),
+		checkRange("patch rate", o.PatchRate, 0, math.MaxInt32),
+		checkRange("patched size", o.PatchedBytes, o.getMinimumPatchedBytes(), maximumPatchedBytes),
+		checkRange("lost reply ratio", o.LostReplyRatio, 0, 1),
 		checkRange("miss ratio", o.MissRatio, 0, 1),
 		checkRange("head ratio", o.HeadRatio, 0, 1),
 	)

@@ -32,6 +32,7 @@ type run struct {
 	creator   *creator
 	reader    *reader
 	manifests *manifestTable
+	patched   *patchedManifest
 	churn     *churnTable
 	lister    *lister
 	// racers holds the workers that send racing creates.
@@ -104,6 +105,10 @@ func (r *run) prepareWorkload() error {
 			r.runUnmeasured(uint64(options.KeyCount), r.manifests.createManifest)
 		}
 	}
+	if options.hasPatches() {
+		r.patched = newPatchedManifest(options)
+		r.runUnmeasured(1, r.patched.createManifest)
+	}
 	return r.recorder.getFirstProblem()
 }
 
@@ -116,6 +121,9 @@ func (r *run) finishWorkload(report *Report) {
 	if r.manifests != nil {
 		r.runUnmeasured(uint64(r.options.KeyCount), r.manifests.checkFinalVersion)
 		report.Manifests = []ManifestSet{r.manifests.getSet()}
+	}
+	if r.patched != nil {
+		r.patched.readManifest(newWorker(r))
 	}
 	if r.churn != nil {
 		r.runUnmeasured(uint64(r.options.KeyCount), r.churn.checkSlot)
@@ -154,11 +162,16 @@ func (r *run) measureLoad(startTime time.Time) *Report {
 		usage = measureUsage(loadCtx, append([]Process{getOwnProcess()}, r.options.Servers...), windowStart, windowEnd)
 	})
 	r.recorder.startWindow(windowStart, windowEnd)
+	var patchLoop sync.WaitGroup
+	if r.options.PatchRate > 0 {
+		patchLoop.Go(func() { r.runOpenLoop(r.options.PatchRate, r.patched.runOperation, startTime, windowEnd) })
+	}
 	if r.options.Rate > 0 {
-		r.runOpenLoop(startTime, windowEnd)
+		r.runOpenLoop(r.options.Rate, (*worker).runOperation, startTime, windowEnd)
 	} else {
 		r.runClosedLoop(windowEnd)
 	}
+	patchLoop.Wait()
 	if !r.stopped.Load() {
 		sleepUntil(r.ctx, windowEnd)
 	}

@@ -20,6 +20,7 @@ func getTestOptions(workload string) Options {
 	options.Workload, options.Seed, options.Concurrency, options.KeyCount = workload, 1, 4, 3
 	options.Warmup, options.Duration, options.Sizes.MeanBytes = 0, 100*time.Millisecond, 200
 	options.DuplicateRatio, options.ManifestRatio, options.Prefill = 0.3, 0.3, 120
+	options.PatchedBytes, options.LostReplyRatio = 200, 0.3
 	return options
 }
 
@@ -57,6 +58,7 @@ func TestCorrectStorePassesEveryWorkload(t *testing.T) {
 		WorkloadPublish:   {operationCreate, operationGet, operationReplace},
 		WorkloadCache:     {operationCreate, operationGet, operationHead, operationMiss},
 		WorkloadManifests: {operationGet, operationReplace},
+		WorkloadPatches:   {operationPatch},
 		WorkloadRead:      {operationGet, operationHead, operationMiss},
 		WorkloadList:      {operationList, operationListNext},
 		WorkloadChurn:     {operationCreate, operationReplace, operationDelete, operationGet, operationMiss},
@@ -84,6 +86,7 @@ func TestDefectsAreReportedAsWrongAnswers(t *testing.T) {
 	for workload, defects := range map[string][]s3mock.Defect{
 		WorkloadPublish:   {s3mock.DefectIgnoredIfAbsent, s3mock.DefectFalseRefusal, s3mock.DefectLostWrite},
 		WorkloadManifests: {s3mock.DefectIgnoredIfMatch, s3mock.DefectFalseRefusal, s3mock.DefectLostWrite, s3mock.DefectStaleRead, s3mock.DefectCorruptBody},
+		WorkloadPatches:   {s3mock.DefectLostWrite, s3mock.DefectForgottenRequestID, s3mock.DefectStalePatch},
 		WorkloadRead:      {s3mock.DefectStaleRead, s3mock.DefectCorruptBody},
 		WorkloadList:      {s3mock.DefectIncompleteListing},
 		WorkloadChurn:     {s3mock.DefectLostWrite, s3mock.DefectStaleRead, s3mock.DefectCorruptBody},
@@ -104,6 +107,15 @@ func TestDefectsAreReportedAsWrongAnswers(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPatchesRunBesideAnotherWorkload(t *testing.T) {
+	server, options := s3mock.Start(t), getTestOptions(WorkloadPublish)
+	options.PatchRate = 500
+	runUntil(t, options, func(options Options) *Report { return requireRun(t, server.NewClient(t), options) }, func(report *Report) bool {
+		require.NoError(t, report.GetError(), report.FormatText())
+		return report.getOperation(operationPatch).Succeeded > 0 && report.getOperation(operationCreate).Succeeded > 0
+	})
 }
 
 func TestExclusiveWritersAreNeverRefused(t *testing.T) {

@@ -17,6 +17,7 @@ const cacheWriteRatio = 1.0 / 11
 const (
 	operationCreate   = "create"
 	operationReplace  = "replace"
+	operationPatch    = "patch"
 	operationDelete   = "delete"
 	operationGet      = "get"
 	operationHead     = "head"
@@ -26,7 +27,7 @@ const (
 )
 
 func isWrite(operation string) bool {
-	return operation == operationCreate || operation == operationReplace || operation == operationDelete
+	return operation == operationCreate || operation == operationReplace || operation == operationPatch || operation == operationDelete
 }
 
 // worker holds the buffers of one operation at a time.
@@ -65,6 +66,8 @@ func (w *worker) runOperation() {
 		w.manifests.updateManifest(w)
 	case w.options.hasPublishMix(), workload == WorkloadCache && w.random.Float64() < cacheWriteRatio:
 		w.creator.createNext(w)
+	case workload == WorkloadPatches:
+		w.patched.runOperation(w)
 	case workload == WorkloadList:
 		w.lister.listPages(w)
 	case workload == WorkloadChurn:

@@ -66,7 +66,7 @@ func (e *event) isSatisfiedBy(state version) bool {
 // response that is wrong in every order.
 func (k *keyHistory) buildEvents(requests []request) (events []event, isValid bool) {
 	table, isValid := k.buildVersionTable(requests)
-	if !isValid {
+	if !isValid || !k.resolvePredecessors(table, requests) {
 		return nil, false
 	}
 	events = make([]event, len(requests))
@@ -78,6 +78,10 @@ func (k *keyHistory) buildEvents(requests []request) (events []event, isValid bo
 			e.guard, e.operand = guardEqual, cmp.Or(table.byETag[attempt.IfMatch], versionNeverWritten)
 		}
 		switch outcome := attempt.Outcome; {
+		case attempt.Kind == KindPatch:
+			if !k.initializePatch(e, table, version(index+1)) {
+				return nil, false
+			}
 		case outcome == OutcomeNotFound && (isMatch || attempt.Kind == KindSelfCopy || !attempt.Kind.IsWrite()):
 			e.guard = guardAbsent
 		case outcome == OutcomePreconditionFailed && isMatch && table.mayHaveChangedETag(e.operand):

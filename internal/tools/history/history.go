@@ -25,15 +25,20 @@ const (
 	KindDeleteIfMatch Kind = "delete-if-match"
 	// KindSelfCopy copies a key onto itself. It must keep the content, and may change the ETag.
 	KindSelfCopy Kind = "self-copy"
-	KindGet      Kind = "get"
-	KindHead     Kind = "head"
-	KindList     Kind = "list"
+	// KindPatch appends its Content to the elements of a document. See BuildPatch.
+	KindPatch Kind = "patch"
+	KindGet   Kind = "get"
+	KindHead  Kind = "head"
+	KindList  Kind = "list"
 )
 
 // IsWrite reports whether the operation can change a key.
 func (k Kind) IsWrite() bool { return k != KindGet && k != KindHead && k != KindList }
 
-func (k Kind) isPut() bool { return k == KindPut || k == KindPutIfAbsent || k == KindPutIfMatch }
+// isPut reports whether the operation gives its key new content.
+func (k Kind) isPut() bool {
+	return k == KindPut || k == KindPutIfAbsent || k == KindPutIfMatch || k == KindPatch
+}
 
 // API is the S3 operation that carried a write.
 type API string
@@ -43,6 +48,7 @@ const (
 	APIPutObject     API = "PutObject"
 	APICopyObject    API = "CopyObject"
 	APIComplete      API = "CompleteMultipartUpload"
+	APIPatchObject   API = "PatchObject"
 	APIDeleteObject  API = "DeleteObject"
 	APIDeleteObjects API = "DeleteObjects"
 )
@@ -72,8 +78,12 @@ type Operation struct {
 	RequestID string `json:"request_id,omitempty"`
 	// IfMatch is the single ETag that a conditional put or delete requires.
 	IfMatch string `json:"if_match,omitempty"`
-	// Content is the hex MD5 of the body that a put sent or a get received.
+	// Content is the hex MD5 of the body that a put sent or a get received. For a document it is the last element.
 	Content string `json:"content,omitempty"`
+	// IfContent is the last element that a patch requires by an operation "test".
+	IfContent string `json:"if_content,omitempty"`
+	// Elements holds the elements of the document that a get received.
+	Elements []string `json:"elements,omitempty"`
 	// Start and End are read from one monotonic clock, before the request is sent
 	// and after the response has arrived.
 	Start   time.Duration `json:"start"`
@@ -103,6 +113,7 @@ func (o *Operation) String() string {
 	appendField("api", string(o.API))
 	appendField("request_id", o.RequestID)
 	appendField("if_match", o.IfMatch)
+	appendField("if_content", o.IfContent)
 	appendField("content", o.Content)
 	text += " -> " + string(o.Outcome)
 	appendField("etag", o.ETag)

@@ -78,7 +78,7 @@ func (k *keyHistory) checkWinners(events []event) (isValid bool) {
 	hasDelete := slices.ContainsFunc(events, func(e event) bool { return e.isWrite && e.written == versionAbsent })
 	winners := map[string]*Operation{}
 	for _, e := range events {
-		if !e.isWrite || e.isOptional || e.guard == guardAny || e.guard == guardAbsent && hasDelete {
+		if !e.isWrite || e.isOptional || e.guard == guardAny || e.guard == guardAbsent && hasDelete || e.attempt.Kind == KindPatch && e.attempt.IfMatch == "" {
 			continue
 		}
 		ifMatch := e.attempt.IfMatch

@@ -6,6 +6,8 @@ import "cmp"
 // except that the MD5 of a body is never the ETag of another body.
 type versionTable struct {
 	byContent, byETag map[string]version
+	// predecessors holds the version that each patch was applied to, if a get shows it.
+	predecessors map[version]version
 	// hasSecondETag holds the versions to which a self-copy gave another ETag.
 	hasSecondETag map[version]bool
 	// hasUnresolvedSelfCopy is set if a self-copy may have given another ETag to any version.

@@ -71,6 +71,11 @@ type Request struct {
 	Timeout time.Duration
 }
 
+// NewPatch returns a request that applies an RFC 6902 JSON Patch to key.
+func NewPatch(key string, patch []byte) *Request {
+	return &Request{Method: http.MethodPatch, Key: key, Body: patch, Headers: map[string]string{"content-type": "application/json-patch+json"}}
+}
+
 // Response is a final response. Do reuses the capacity of Body.
 type Response struct {
 	Status int

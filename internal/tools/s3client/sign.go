@@ -67,7 +67,7 @@ func (c *Client) appendHead(head []byte, host string, request *Request, payloadH
 		}
 		slices.SortFunc(signed.Headers, func(left, right sigv4.Header) int { return bytes.Compare(left.Name, right.Name) })
 	}
-	if request.Method == http.MethodPut || request.Method == http.MethodPost {
+	if request.Method == http.MethodPut || request.Method == http.MethodPost || request.Method == http.MethodPatch {
 		head = append(strconv.AppendInt(append(head, "content-length: "...), int64(len(request.Body)), 10), "\r\n"...)
 	}
 	head = signed.AppendAuthorization(append(head, "authorization: "...), c.options.AccessKey, state.key, state.timestamp)

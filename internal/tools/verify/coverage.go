@@ -16,13 +16,15 @@ const (
 	FeatureSelfCopy    Feature = "self-copy"
 	FeatureMultipart   Feature = "multipart"
 	FeatureBatchDelete Feature = "delete-objects"
+	// FeaturePatch is PATCH, which S3 does not have.
+	FeaturePatch Feature = "patch"
 	// FeatureLimits is keys and metadata of the maximum size.
 	FeatureLimits Feature = "limits"
 )
 
 // ListFeatures returns every feature.
 func ListFeatures() []Feature {
-	return []Feature{FeatureCopy, FeatureSelfCopy, FeatureMultipart, FeatureBatchDelete, FeatureLimits}
+	return []Feature{FeatureCopy, FeatureSelfCopy, FeatureMultipart, FeatureBatchDelete, FeaturePatch, FeatureLimits}
 }
 
 func (o *Options) isEnabled(feature Feature) bool {
@@ -64,6 +66,7 @@ func listUntestedWrites(operations []history.Operation) []string {
 	}
 	checkCondition(history.APIDeleteObject, history.KindDeleteIfMatch, "If-Match")
 	checkCondition(history.APIDeleteObjects, history.KindDeleteIfMatch, "an ETag")
+	checkCondition(history.APIPatchObject, history.KindPatch, "a condition")
 	if !isObserved[observation{history.APICopyObject, history.KindSelfCopy, history.OutcomeSuccess}] {
 		untested = append(untested, "a copy of a key onto itself")
 	}

@@ -78,7 +78,14 @@ func (r *request) buildMessage(bucket string) (message *s3client.Request, conten
 	first := r.targets[0]
 	message = &s3client.Request{Method: http.MethodPut, Key: first.key, IfAbsent: first.kind == history.KindPutIfAbsent, IfMatch: first.ifMatch, ID: r.id}
 	switch r.api {
+	case history.APIPatchObject:
+		message = s3client.NewPatch(first.key, history.BuildPatch(r.element, r.ifContent))
+		message.IfMatch, message.ID, content = first.ifMatch, r.id, r.element
 	case history.APIPutObject:
+		if r.element != "" {
+			message.Body = history.BuildDocument(r.element)
+			return message, r.element
+		}
 		seed := r.bodySeed
 		if r.id == "" {
 			// Without a request ID, each attempt is a separate write and needs content of its own.
@@ -153,6 +160,9 @@ func parseResponse(response *s3client.Response, operation *history.Operation) er
 		operation.Outcome, operation.ETag = history.OutcomeSuccess, strings.Trim(response.FindElement("ETag"), `"`)
 	default:
 		operation.Outcome, operation.ETag = history.OutcomeSuccess, response.ETag
+		if operation.Kind == history.KindGet && isDocumentKey(operation.Key) {
+			return operation.ParseDocument(response.Body)
+		}
 		if operation.Kind == history.KindGet {
 			operation.Content = computeContent(response.Body)
 			if response.HeaderValue != deriveMetadata(operation.Key, operation.Content) {

@@ -46,7 +46,9 @@ type request struct {
 	content                      string
 	sourceKey, checksumAlgorithm string
 	uploadID, partETag           string
-	creationTime                 time.Time
+	// element is what a put or a patch adds to a document, and ifContent is the last element that a patch tests for.
+	element, ifContent string
+	creationTime       time.Time
 }
 
 func newRead(kind history.Kind, key string) *request {
@@ -79,7 +81,7 @@ func (v *Verifier) sendRequest(ctx context.Context, clientIndex, endpointIndex i
 		}
 		operations := make([]history.Operation, len(r.targets))
 		for index, t := range r.targets {
-			operations[index] = history.Operation{Client: clientIndex, Kind: t.kind, API: r.api, Key: t.key, RequestID: r.id, IfMatch: t.ifMatch, Outcome: history.OutcomeUnknown}
+			operations[index] = history.Operation{Client: clientIndex, Kind: t.kind, API: r.api, Key: t.key, RequestID: r.id, IfMatch: t.ifMatch, IfContent: r.ifContent, Outcome: history.OutcomeUnknown}
 		}
 		first := &operations[0]
 		var err error

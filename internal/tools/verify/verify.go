@@ -101,6 +101,9 @@ func Start(ctx context.Context, store *s3client.Client, options Options) (*Verif
 		return nil, err
 	}
 	v := &Verifier{options: options, store: store, prefix: "verify/" + rand.Text()[:10] + "/", startTime: time.Now()}
+	if options.isEnabled(FeaturePatch) && v.lacksPatches(ctx) {
+		v.options.SkippedFeatures = append(slices.Clone(options.SkippedFeatures), string(FeaturePatch))
+	}
 	ctx, v.stopClients = context.WithCancel(ctx)
 	for groupIndex := range options.GroupCount {
 		group := newKeyGroup(v.prefix, groupIndex, &options)

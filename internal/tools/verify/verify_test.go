@@ -65,6 +65,8 @@ func TestEachDefectBreaksItsPromise(t *testing.T) {
 		s3mock.DefectUnconditionalCopy:        {history.PromiseTotalOrder},
 		s3mock.DefectUnconditionalCompletion:  {history.PromiseTotalOrder},
 		s3mock.DefectUnconditionalBatchDelete: {history.PromiseTotalOrder, history.PromiseFreshReads, history.PromiseDurability},
+		s3mock.DefectRepeatedPatch:            {history.PromiseExactlyOnce},
+		s3mock.DefectStalePatch:               {history.PromiseTotalOrder, history.PromiseFreshReads},
 		s3mock.DefectStaleSelfCopy:            {history.PromiseTotalOrder, history.PromiseFreshReads},
 	} {
 		t.Run(string(defect), func(t *testing.T) {

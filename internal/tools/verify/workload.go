@@ -76,6 +76,8 @@ type client struct {
 	ctx context.Context
 	// etags holds the last ETag that the client saw for each mutable key. It is often stale.
 	etags map[string]string
+	// lastElement is the last element that the client saw in its group's document.
+	lastElement string
 	// replays holds earlier writes. Higher indexes are replaced less often, so ages vary widely.
 	replays [replayCount]*request
 }
@@ -89,6 +91,9 @@ func (c *client) runSteps(ctx context.Context) {
 	meanGap := float64(time.Second) * float64(c.options.GroupCount*groupSize) / c.options.Rate
 	for ctx.Err() == nil {
 		nextStep := time.After(time.Duration(rand.ExpFloat64() * meanGap))
+		if rand.IntN(5) == 0 {
+			c.mutateDocument()
+		}
 		switch choice := rand.IntN(100); {
 		case choice < 15:
 			c.raceCreates()

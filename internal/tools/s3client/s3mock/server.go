@@ -46,6 +46,8 @@ const (
 	DefectUnconditionalCompletion  Defect = "ignores the condition of a completion"
 	DefectUnconditionalBatchDelete Defect = "ignores an ETag in DeleteObjects"
 	DefectStaleSelfCopy            Defect = "restores the previous version in a self-copy"
+	DefectRepeatedPatch            Defect = "applies a patch twice"
+	DefectStalePatch               Defect = "applies a patch to the previous version"
 	DefectTruncatedMetadata        Defect = "truncates metadata"
 )
 

@@ -35,6 +35,8 @@ func (s *Server) dispatchWrite(request *http.Request, key string, body []byte) o
 	maps.DeleteFunc(next.metadata, func(name string, _ []string) bool { return !strings.HasPrefix(name, "X-Amz-Meta-") })
 	query := request.URL.Query()
 	switch upload := s.uploads[query.Get("uploadId")]; {
+	case request.Method == http.MethodPatch:
+		return s.patchObject(key, required, body)
 	case query.Has("delete"):
 		return s.deleteObjects(body)
 	case query.Has("uploads"):
