@@ -53,7 +53,7 @@ func TestRefusedRequestsDoNotReachTheStore(t *testing.T) {
 		{"DELETE /bucket/key?versionId=7", "", "", "NotImplemented"},
 		{"DELETE /bucket?policy", "", "", "NotImplemented"},
 		{"PUT /bucket?versioning", "", "", "NotImplemented"},
-		{"PATCH /bucket/key", "", "", "NotImplemented"},
+		{"TRACE /bucket/key", "", "", "NotImplemented"},
 		{"PUT /bucket/key", "If-Match: a|If-None-Match: *", "", "NotImplemented"},
 		{"PUT /bucket/key", "If-Unmodified-Since: Sun, 06 Nov 1994 08:49:37 GMT", "", "NotImplemented"},
 		{"PUT /bucket/key", "Content-Range: bytes 0-0/2", "a", "NotImplemented"},
