@@ -2,8 +2,10 @@ package storage
 
 import (
 	"fmt"
+	"log/slog"
 
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
@@ -19,7 +21,7 @@ type write struct {
 	// isAppend is set for a gateway's write, which a seal must wait for.
 	isAppend       bool
 	mayUseHeadroom bool
-	// done is called without Server.mutex, after the records are synced or have failed.
+	// done is called without replicaTable.mutex, after the records are synced or have failed.
 	done func(error)
 }
 
@@ -40,7 +42,19 @@ func (q *writeQueue) takeGroup() []write {
 	return group
 }
 
-func (s *Server) handleAppend(request *storagerpc.AppendRequest, respond func(*storagerpc.AppendReply, error)) {
+// recordWriter writes and syncs records, with one goroutine for each extent that has queued writes.
+type recordWriter struct {
+	runtime sched.Runtime
+	logger  *slog.Logger
+	options *Options
+	health  *diskHealth
+	files   *fileCache
+	table   *replicaTable
+	// table.mutex guards queuedAppendBytes.
+	queuedAppendBytes int64
+}
+
+func (w *recordWriter) handleAppend(request *storagerpc.AppendRequest, respond func(*storagerpc.AppendReply, error)) {
 	records := request.Data.GetBytes()
 	count, size := int64(len(records)/record.Size), int64(len(records))
 	if !isValidRequest(request.Address, count) || !record.AreValid(records, request.Address, count) {
@@ -50,26 +64,26 @@ func (s *Server) handleAppend(request *storagerpc.AppendRequest, respond func(*s
 	}
 	finish := func(err error) {
 		request.Data.Release()
-		s.mutex.Lock()
-		s.queuedAppendBytes -= size
-		reply := &storagerpc.AppendReply{MapVersion: s.getMapVersion()}
-		s.mutex.Unlock()
+		w.table.mutex.Lock()
+		w.queuedAppendBytes -= size
+		reply := &storagerpc.AppendReply{MapVersion: w.table.getMapVersion()}
+		w.table.mutex.Unlock()
 		respond(reply, err)
 	}
 	appended := write{address: request.Address, records: records, isAppend: true, mayUseHeadroom: request.MayUseHeadroom, done: finish}
 
-	s.mutex.Lock()
+	w.table.mutex.Lock()
 	var err error
-	switch s.queuedAppendBytes += size; {
-	case s.queuedAppendBytes > s.options.MaxQueuedAppendBytes:
-		s.statistics.OverloadCount++
-		err = fmt.Errorf("%w: MaxQueuedAppendBytes=%d", rpc.ErrOverloaded, s.options.MaxQueuedAppendBytes)
-	case s.findVolume(request.Address.Volume) == nil && s.getMapVersion() < request.MapVersion:
-		s.runtime.Go(func() { s.appendAfterMap(request, appended) })
+	switch w.queuedAppendBytes += size; {
+	case w.queuedAppendBytes > w.options.MaxQueuedAppendBytes:
+		w.table.statistics.OverloadCount++
+		err = fmt.Errorf("%w: MaxQueuedAppendBytes=%d", rpc.ErrOverloaded, w.options.MaxQueuedAppendBytes)
+	case w.table.findVolume(request.Address.Volume) == nil && w.table.getMapVersion() < request.MapVersion:
+		w.runtime.Go(func() { w.appendAfterMap(request, appended) })
 	default:
-		err = s.admitAppend(appended)
+		err = w.admitAppend(appended)
 	}
-	s.mutex.Unlock()
+	w.table.mutex.Unlock()
 	if err != nil {
 		finish(err)
 	}
@@ -79,53 +93,48 @@ func isValidRequest(address record.Address, count int64) bool {
 	return count <= storagerpc.MaxRecordCount && address.GetRange(count).IsValid()
 }
 
-func (s *Server) appendAfterMap(request *storagerpc.AppendRequest, appended write) {
-	err := s.waitForMap(request.MapVersion)
+func (w *recordWriter) appendAfterMap(request *storagerpc.AppendRequest, appended write) {
+	err := w.table.waitForMap(request.MapVersion)
 	if err == nil {
-		s.mutex.Lock()
-		err = s.admitAppend(appended)
-		s.mutex.Unlock()
+		w.table.mutex.Lock()
+		err = w.admitAppend(appended)
+		w.table.mutex.Unlock()
 	}
 	if err != nil {
 		appended.done(err)
 	}
 }
 
-// admitAppend requires s.mutex. It calls appended.done later only if it returns nil.
-func (s *Server) admitAppend(appended write) error {
-	v := s.findVolume(appended.address.Volume)
+// admitAppend requires w.table.mutex. It calls appended.done later only if it returns nil.
+func (w *recordWriter) admitAppend(appended write) error {
+	v := w.table.findVolume(appended.address.Volume)
 	if v == nil {
 		return fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, appended.address.Volume)
 	}
 	if v.sealed || !v.listed || v.usedBytes/capacityFactor >= v.entry.CapacityBytes {
 		return fmt.Errorf("%w: volume=%d", storagerpc.ErrSealed, v.id)
 	}
-	if err := s.enqueueWrite(v, appended); err != nil {
+	if err := w.enqueueWrite(v, appended); err != nil {
 		return err
 	}
 	if extent := appended.address.Extent; v.tails[extent] == nil {
 		v.tails[extent] = newExtentTail()
 	}
 	v.pendingAppendCount++
-	s.statistics.AppendCount++
-	s.statistics.AppendBytes += uint64(len(appended.records))
+	w.table.statistics.AppendCount++
+	w.table.statistics.AppendBytes += uint64(len(appended.records))
 	return nil
 }
 
-// enqueueWrite requires s.mutex. It calls added.done later only if it returns nil.
-func (s *Server) enqueueWrite(v *volume, added write) error {
+// enqueueWrite requires w.table.mutex. It calls added.done later only if it returns nil.
+func (w *recordWriter) enqueueWrite(v *volume, added write) error {
 	size := int64(len(added.records))
 	if v.removed {
 		return fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, v.id)
 	}
-	if added.mayUseHeadroom && s.freeBytes < size && s.headroomBytes >= size {
-		s.freeBytes, s.headroomBytes = s.freeBytes+size, s.headroomBytes-size
+	if !w.table.space.allocateBytes(size, added.mayUseHeadroom) {
+		return fmt.Errorf("%w: ReserveBytes=%d MaxUsedBytes=%d", storagerpc.ErrDiskFull, w.options.ReserveBytes, w.options.MaxUsedBytes)
 	}
-	if s.freeBytes < size {
-		s.freeBytes = 0
-		return fmt.Errorf("%w: ReserveBytes=%d MaxUsedBytes=%d", storagerpc.ErrDiskFull, s.options.ReserveBytes, s.options.MaxUsedBytes)
-	}
-	s.freeBytes -= size
 	extent := added.address.Extent
 	queue := v.writeQueues[extent]
 	if queue == nil {
@@ -135,55 +144,55 @@ func (s *Server) enqueueWrite(v *volume, added write) error {
 		queue = &writeQueue{}
 		v.writeQueues[extent] = queue
 		v.userCount++
-		s.runtime.Go(func() { s.drainWriteQueue(v, extent, queue) })
+		w.runtime.Go(func() { w.drainWriteQueue(v, extent, queue) })
 	}
 	queue.writes = append(queue.writes, added)
 	return nil
 }
 
-func (s *Server) drainWriteQueue(v *volume, extent uint64, queue *writeQueue) {
+func (w *recordWriter) drainWriteQueue(v *volume, extent uint64, queue *writeQueue) {
 	var err error
 	for {
-		s.mutex.Lock()
+		w.table.mutex.Lock()
 		writes, tail := queue.takeGroup(), v.tails[extent]
 		if len(writes) == 0 {
 			delete(v.writeQueues, extent)
-			s.releaseVolume(v)
-			s.mutex.Unlock()
+			w.table.releaseVolume(v)
+			w.table.mutex.Unlock()
 			return
 		}
-		s.mutex.Unlock()
+		w.table.mutex.Unlock()
 		if err == nil { // After an error, the writes that were queued behind it fail too.
-			err = s.files.useFile(fileKey{v.id, extent}, true, func(file File) error { return s.writeAndSync(file, writes, tail) })
+			err = w.files.useFile(fileKey{v.id, extent}, true, func(file File) error { return w.writeAndSync(file, writes, tail) })
 		}
-		s.finishWrites(v, writes, err)
+		w.finishWrites(v, writes, err)
 	}
 }
 
-func (s *Server) writeAndSync(file File, writes []write, tail *extentTail) error {
+func (w *recordWriter) writeAndSync(file File, writes []write, tail *extentTail) error {
 	for _, next := range writes {
 		if err := file.Write(next.records, next.address.Index*record.Size); err != nil {
 			return err
 		}
 	}
 	if tail != nil {
-		if err := tail.prewriteZeros(file, writes, s.options.PrewriteBytes); err != nil {
+		if err := tail.prewriteZeros(file, writes, w.options.PrewriteBytes); err != nil {
 			return err
 		}
 	}
 	return file.Sync()
 }
 
-func (s *Server) finishWrites(v *volume, writes []write, err error) {
-	s.mutex.Lock()
+func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
+	w.table.mutex.Lock()
 	if err == nil {
-		s.statistics.SyncCount++
+		w.table.statistics.SyncCount++
 	} else {
-		s.statistics.DiskErrorCount++
-		s.dependencies.Logger.Error("write failed; the replica is sealed", "volume", v.id, "error", err)
+		w.table.statistics.DiskErrorCount++
+		w.logger.Error("write failed; the replica is sealed", "volume", v.id, "error", err)
 		v.sealed = true
-		if s.disk.recordError(err); isOutOfSpace(err) {
-			s.freeBytes, s.headroomBytes, err = 0, 0, fmt.Errorf("%w: %w", storagerpc.ErrDiskFull, err)
+		if w.health.recordError(err); isOutOfSpace(err) {
+			w.table.space.freeBytes, w.table.space.headroomBytes, err = 0, 0, fmt.Errorf("%w: %w", storagerpc.ErrDiskFull, err)
 		}
 	}
 	for _, finished := range writes {
@@ -195,9 +204,9 @@ func (s *Server) finishWrites(v *volume, writes []write, err error) {
 		}
 	}
 	if v.sealed && v.pendingAppendCount == 0 {
-		s.volumeChanged.Broadcast()
+		w.table.volumeChanged.Broadcast()
 	}
-	s.mutex.Unlock()
+	w.table.mutex.Unlock()
 	for _, finished := range writes {
 		finished.done(err)
 	}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
@@ -23,18 +25,31 @@ func (p peerErrors) getError() error {
 	return fmt.Errorf("%w: %v", storagerpc.ErrNoSource, map[string]error(p))
 }
 
+// replicator makes the replicas of a volume equal: it seals, catches up, repairs, copies and hands over.
+type replicator struct {
+	runtime   sched.Runtime
+	endpoint  rpc.Endpoint
+	logger    *slog.Logger
+	options   *Options
+	table     *replicaTable
+	reader    *recordReader
+	loader    *replicaLoader
+	transfers *transferClient
+	tasks     *taskRunner
+}
+
 // handleSeal waits for the appends in progress, so that its reply includes
 // every record that this replica has acknowledged or ever will.
-func (s *Server) handleSeal(request *storagerpc.SealRequest) (*storagerpc.SealReply, error) {
-	if err := s.waitForMap(request.MapVersion); err != nil {
+func (r *replicator) handleSeal(request *storagerpc.SealRequest) (*storagerpc.SealReply, error) {
+	if err := r.table.waitForMap(request.MapVersion); err != nil {
 		return nil, err
 	}
 	var reply *storagerpc.SealReply
 	err := fmt.Errorf("%w: volume=%d", storagerpc.ErrNotReady, request.Volume)
-	s.volumeChanged.WaitUntil(s.runtime, s.options.PeerTimeout/2, func() bool {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		v, isFormer := s.findVolume(request.Volume), s.isFormerServer(s.clusterMap.FindVolume(request.Volume))
+	r.table.volumeChanged.WaitUntil(r.runtime, r.options.PeerTimeout/2, func() bool {
+		r.table.mutex.Lock()
+		defer r.table.mutex.Unlock()
+		v, isFormer := r.table.findVolume(request.Volume), r.table.isFormerServer(r.table.clusterMap.FindVolume(request.Volume))
 		if v == nil && isFormer { // The disk was replaced.
 			reply, err = &storagerpc.SealReply{}, nil
 			return true
@@ -47,7 +62,7 @@ func (s *Server) handleSeal(request *storagerpc.SealRequest) (*storagerpc.SealRe
 		if v.loadState != loaded || v.pendingAppendCount > 0 {
 			return false
 		}
-		reply, err = &storagerpc.SealReply{Assigned: s.isAssigned(v), CaughtUp: v.caughtUp, Ranges: slices.Clone(v.stored)}, nil
+		reply, err = &storagerpc.SealReply{Assigned: r.table.isAssigned(v), CaughtUp: v.caughtUp, Ranges: slices.Clone(v.stored)}, nil
 		return true
 	})
 	return reply, err
@@ -57,18 +72,18 @@ func (s *Server) handleSeal(request *storagerpc.SealRequest) (*storagerpc.SealRe
 // errors if v then has every acknowledged record that still exists. That holds after a complete copy of one
 // caught-up peer, or after all peers were read: each acknowledged record is on at least one of them, or on v,
 // provided that one of these replicas is on a disk that was assigned the volume (R23).
-func (s *Server) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
-	s.mutex.Lock()
-	request := &storagerpc.SealRequest{Volume: v.id, MapVersion: s.getMapVersion()}
-	hasAssignedDisk := s.isAssigned(v)
-	s.mutex.Unlock()
+func (r *replicator) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
+	r.table.mutex.Lock()
+	request := &storagerpc.SealRequest{Volume: v.id, MapVersion: r.table.getMapVersion()}
+	hasAssignedDisk := r.table.isAssigned(v)
+	r.table.mutex.Unlock()
 	if len(peers) == 0 {
 		return peerErrors{"": fmt.Errorf("the map lists no other server for volume %d", v.id)}
 	}
 	failures := peerErrors{}
 	var listed record.Set
 	for _, peer := range peers {
-		reply, err := storagerpc.Seal.Call(s.dependencies.Endpoint, peer, s.options.PeerTimeout, request)
+		reply, err := storagerpc.Seal.Call(r.endpoint, peer, r.options.PeerTimeout, request)
 		var ranges, unfetched record.Set
 		if err == nil {
 			ranges, err = record.NewSet(reply.Ranges)
@@ -76,7 +91,7 @@ func (s *Server) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
 		if err == nil {
 			listed.AddAll(ranges)
 			hasAssignedDisk = hasAssignedDisk || reply.Assigned || reply.CaughtUp
-			unfetched, err = s.fetchRecords(v, peer, s.findLackingRecords(v, ranges))
+			unfetched, err = r.transfers.fetchRecords(v, peer, r.transfers.findLackingRecords(v, ranges))
 		}
 		if err != nil {
 			failures[peer.Name] = err
@@ -87,32 +102,32 @@ func (s *Server) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
 	if len(failures) == 0 && !hasAssignedDisk {
 		failures[peers[0].Name] = fmt.Errorf("every disk that held volume %d was replaced", v.id)
 	} else if len(failures) == 0 {
-		s.reportLostRecords(v, s.findLackingRecords(v, listed))
+		r.reportLostRecords(v, r.transfers.findLackingRecords(v, listed))
 	}
 	return failures
 }
 
 // catchUpVolume gives a listed replica the records that only its partner or the volume's former server has.
-func (s *Server) catchUpVolume(v *volume) error {
-	peers := s.listSources(v, "")
-	if failures := s.mergeReplicas(v, peers); len(failures) > 0 {
-		return s.recordPeerErrors(v, peers, failures)
+func (r *replicator) catchUpVolume(v *volume) error {
+	peers := r.listSources(v, "")
+	if failures := r.mergeReplicas(v, peers); len(failures) > 0 {
+		return r.recordPeerErrors(v, peers, failures)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
 	v.caughtUp = true
 	return nil
 }
 
 // repairVolume replaces the damaged records with those of the other replicas.
-func (s *Server) repairVolume(v *volume) error {
-	s.mutex.Lock()
+func (r *replicator) repairVolume(v *volume) error {
+	r.table.mutex.Lock()
 	damaged := slices.Clone(v.damaged)
-	s.mutex.Unlock()
-	peers, failures, unfetched := s.listSources(v, ""), peerErrors{}, damaged
+	r.table.mutex.Unlock()
+	peers, failures, unfetched := r.listSources(v, ""), peerErrors{}, damaged
 	for _, peer := range peers {
 		var err error
-		if unfetched, err = s.fetchRecords(v, peer, unfetched); err != nil {
+		if unfetched, err = r.transfers.fetchRecords(v, peer, unfetched); err != nil {
 			failures[peer.Name] = err
 		}
 	}
@@ -120,34 +135,34 @@ func (s *Server) repairVolume(v *volume) error {
 	var invalid record.Set
 	var readErr error
 	for _, chunk := range damaged.Split(chunkRecordCount) {
-		records, chunkInvalid, err := s.salvageRecords(v, chunk)
+		records, chunkInvalid, err := r.reader.salvageRecords(v, chunk)
 		records.Release()
 		invalid.AddAll(chunkInvalid)
 		readErr = cmp.Or(readErr, err)
 	}
-	s.mutex.Lock()
-	s.statistics.RepairedRecordCount += uint64(damaged.Subtract(unfetched).Subtract(invalid).GetCount())
+	r.table.mutex.Lock()
+	r.table.statistics.RepairedRecordCount += uint64(damaged.Subtract(unfetched).Subtract(invalid).GetCount())
 	v.damaged = v.damaged.Subtract(damaged)
 	isSettled := len(invalid) == 0 || readErr == nil && len(failures) == 0
 	if !isSettled {
 		v.damaged.AddAll(invalid)
 	}
-	s.mutex.Unlock()
+	r.table.mutex.Unlock()
 	switch {
 	case isSettled:
-		s.reportLostRecords(v, invalid)
+		r.reportLostRecords(v, invalid)
 		return nil
 	case len(failures) > 0:
-		return s.recordPeerErrors(v, peers, failures)
+		return r.recordPeerErrors(v, peers, failures)
 	}
 	return readErr
 }
 
 // listSources returns the other servers that may hold records of v, with the one named first at index 0.
-func (s *Server) listSources(v *volume, first string) []rpc.Peer {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	peers := s.listPeers(v)
+func (r *replicator) listSources(v *volume, first string) []rpc.Peer {
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
+	peers := r.table.listPeers(v)
 	if index := slices.IndexFunc(peers, func(peer rpc.Peer) bool { return peer.Name == first }); index > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
 	}
@@ -155,22 +170,22 @@ func (s *Server) listSources(v *volume, first string) []rpc.Peer {
 }
 
 // recordPeerErrors notes whether v lacks only what the volume's former server may have, and returns the errors.
-func (s *Server) recordPeerErrors(v *volume, peers []rpc.Peer, failures peerErrors) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if v.listed && v.entry.FormerServer != "" && len(peers) > 0 && peers[0].Name == v.entry.GetPartner(s.dependencies.Name) && failures.hasAnswered(peers[0].Name) {
+func (r *replicator) recordPeerErrors(v *volume, peers []rpc.Peer, failures peerErrors) error {
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
+	if v.listed && v.entry.FormerServer != "" && len(peers) > 0 && peers[0].Name == v.entry.GetPartner(r.table.name) && failures.hasAnswered(peers[0].Name) {
 		v.matchesPartner = true
 	}
 	return failures.getError()
 }
 
 // reportLostRecords counts the records that are invalid on every replica. A lost record may belong to no object.
-func (s *Server) reportLostRecords(v *volume, lost record.Set) {
+func (r *replicator) reportLostRecords(v *volume, lost record.Set) {
 	if len(lost) == 0 {
 		return
 	}
-	s.mutex.Lock()
-	s.statistics.LostRecordCount += uint64(lost.GetCount())
-	s.mutex.Unlock()
-	s.dependencies.Logger.Error("records are invalid on both replicas", "volume", v.id, "record_count", lost.GetCount(), "first", lost[0].GetAddress(v.id))
+	r.table.mutex.Lock()
+	r.table.statistics.LostRecordCount += uint64(lost.GetCount())
+	r.table.mutex.Unlock()
+	r.logger.Error("records are invalid on both replicas", "volume", v.id, "record_count", lost.GetCount(), "first", lost[0].GetAddress(v.id))
 }

@@ -18,21 +18,21 @@ type copyProgress struct {
 	err error
 }
 
-func (s *Server) handleCopy(request *storagerpc.CopyRequest) (*storagerpc.CopyReply, error) {
-	if err := s.waitForMap(request.MapVersion); err != nil {
+func (r *replicator) handleCopy(request *storagerpc.CopyRequest) (*storagerpc.CopyReply, error) {
+	if err := r.table.waitForMap(request.MapVersion); err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	entry := s.clusterMap.FindVolume(request.Volume)
-	if entry == nil || entry.State == clustermap.VolumeOpen || entry.ChangedAt != request.ChangedAt || entry.RefersTo(s.dependencies.Name) {
-		return nil, fmt.Errorf("%w: volume=%d changed_at=%d map_version=%d", storagerpc.ErrStaleCopy, request.Volume, request.ChangedAt, s.clusterMap.Version)
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
+	entry := r.table.clusterMap.FindVolume(request.Volume)
+	if entry == nil || entry.State == clustermap.VolumeOpen || entry.ChangedAt != request.ChangedAt || entry.RefersTo(r.table.name) {
+		return nil, fmt.Errorf("%w: volume=%d changed_at=%d map_version=%d", storagerpc.ErrStaleCopy, request.Volume, request.ChangedAt, r.table.clusterMap.Version)
 	}
-	v := s.findVolume(request.Volume)
-	if (v == nil || !v.taskRunning && v.copyProgress.doneAt != request.ChangedAt) && s.taskCounts[copyPool] >= s.options.MaxConcurrentCopies {
-		return nil, fmt.Errorf("%w: MaxConcurrentCopies=%d", rpc.ErrOverloaded, s.options.MaxConcurrentCopies)
+	v := r.table.findVolume(request.Volume)
+	if (v == nil || !v.taskRunning && v.copyProgress.doneAt != request.ChangedAt) && r.tasks.taskCounts[copyPool] >= r.options.MaxConcurrentCopies {
+		return nil, fmt.Errorf("%w: MaxConcurrentCopies=%d", rpc.ErrOverloaded, r.options.MaxConcurrentCopies)
 	}
-	if v = s.addVolume(request.Volume); v.removed {
+	if v = r.table.addVolume(request.Volume); v.removed {
 		return nil, fmt.Errorf("%w: an earlier replica of volume %d is being deleted", storagerpc.ErrNotReady, v.id)
 	}
 	v.entry, v.assignedAt = entry, request.ChangedAt
@@ -45,15 +45,15 @@ func (s *Server) handleCopy(request *storagerpc.CopyRequest) (*storagerpc.CopyRe
 	}
 	done := progress.doneAt == request.ChangedAt && (progress.partial || v.caughtUp && len(v.damaged) == 0)
 	if !done && !v.taskRunning && v.loadState == loaded {
-		s.startTask(v, task{"copy", copyPool, func(s *Server, v *volume) error { return s.runCopy(v, request) }})
+		r.tasks.startTask(v, task{"copy", copyPool, func(v *volume) error { return r.runCopy(v, request) }})
 	}
 	return &storagerpc.CopyReply{Done: done, Partial: done && progress.partial, CopiedBytes: v.usedBytes, TotalBytes: max(v.expectedBytes, v.usedBytes)}, nil
 }
 
-func (s *Server) runCopy(v *volume, request *storagerpc.CopyRequest) error {
-	partial, err := s.copyVolume(v, request)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (r *replicator) runCopy(v *volume, request *storagerpc.CopyRequest) error {
+	partial, err := r.copyVolume(v, request)
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
 	if v.copyProgress = (copyProgress{err: err}); err == nil {
 		v.copyProgress = copyProgress{doneAt: request.ChangedAt, partial: partial}
 	}
@@ -62,16 +62,16 @@ func (s *Server) runCopy(v *volume, request *storagerpc.CopyRequest) error {
 
 // copyVolume seals the source and copies its records (R18). If that does not give it every
 // acknowledged record, it reads the other servers too. The copy is partial if one of those fails.
-func (s *Server) copyVolume(v *volume, request *storagerpc.CopyRequest) (partial bool, err error) {
-	peers := s.listSources(v, request.Source)
-	if failures := s.mergeReplicas(v, peers); len(failures) > 0 {
+func (r *replicator) copyVolume(v *volume, request *storagerpc.CopyRequest) (partial bool, err error) {
+	peers := r.listSources(v, request.Source)
+	if failures := r.mergeReplicas(v, peers); len(failures) > 0 {
 		if len(peers) == 0 || !failures.hasAnswered(peers[0].Name) {
 			return false, failures.getError()
 		}
 		return true, nil
 	}
-	s.mutex.Lock()
+	r.table.mutex.Lock()
 	v.caughtUp, v.manifestSaved = true, false
-	s.mutex.Unlock()
-	return false, s.saveManifest(v)
+	r.table.mutex.Unlock()
+	return false, r.loader.saveManifest(v)
 }

@@ -13,63 +13,74 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-func (s *Server) handleRead(request *storagerpc.ReadRequest, respond func(*storagerpc.ReadReply, error)) {
-	v, err := s.admitRead(request)
+// recordReader reads and verifies records, with one goroutine for each request.
+type recordReader struct {
+	runtime   sched.Runtime
+	options   *Options
+	files     *fileCache
+	table     *replicaTable
+	readSlots *sched.Semaphore
+	// table.mutex guards queuedReadBytes.
+	queuedReadBytes int64
+}
+
+func (r *recordReader) handleRead(request *storagerpc.ReadRequest, respond func(*storagerpc.ReadReply, error)) {
+	v, err := r.admitRead(request)
 	if err != nil {
 		respond(nil, err)
 		return
 	}
-	s.runtime.Go(func() {
-		records, err := s.serveRead(v, request)
+	r.runtime.Go(func() {
+		records, err := r.serveRead(v, request)
 		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil}
 		if request.Unverified {
 			err = nil
 		}
 		respond(reply, err)
 		records.Release()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.queuedReadBytes -= request.RecordCount * record.Size
-		s.releaseVolume(v)
+		r.table.mutex.Lock()
+		defer r.table.mutex.Unlock()
+		r.queuedReadBytes -= request.RecordCount * record.Size
+		r.table.releaseVolume(v)
 	})
 }
 
-func (s *Server) admitRead(request *storagerpc.ReadRequest) (*volume, error) {
+func (r *recordReader) admitRead(request *storagerpc.ReadRequest) (*volume, error) {
 	if !isValidRequest(request.Address, request.RecordCount) {
 		return nil, fmt.Errorf("%w: read of %d records at %v", storagerpc.ErrBadRequest, request.RecordCount, request.Address)
 	}
 	size := request.RecordCount * record.Size
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	v := s.findVolume(request.Address.Volume)
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
+	v := r.table.findVolume(request.Address.Volume)
 	if v == nil {
 		return nil, fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, request.Address.Volume)
 	}
-	if s.queuedReadBytes+size > s.options.MaxQueuedReadBytes {
-		s.statistics.OverloadCount++
-		return nil, fmt.Errorf("%w: MaxQueuedReadBytes=%d", rpc.ErrOverloaded, s.options.MaxQueuedReadBytes)
+	if r.queuedReadBytes+size > r.options.MaxQueuedReadBytes {
+		r.table.statistics.OverloadCount++
+		return nil, fmt.Errorf("%w: MaxQueuedReadBytes=%d", rpc.ErrOverloaded, r.options.MaxQueuedReadBytes)
 	}
-	s.queuedReadBytes += size
-	s.statistics.ReadCount++
-	s.statistics.ReadBytes += uint64(size)
+	r.queuedReadBytes += size
+	r.table.statistics.ReadCount++
+	r.table.statistics.ReadBytes += uint64(size)
 	v.userCount++
 	return v, nil
 }
 
-func (s *Server) serveRead(v *volume, request *storagerpc.ReadRequest) (*buffer.Buffer, error) {
-	s.readSlots.Acquire(1, sched.Forever)
-	defer s.readSlots.Release(1)
-	read := (*Server).readRecords
+func (r *recordReader) serveRead(v *volume, request *storagerpc.ReadRequest) (*buffer.Buffer, error) {
+	r.readSlots.Acquire(1, sched.Forever)
+	defer r.readSlots.Release(1)
+	read := (*recordReader).readRecords
 	if request.Unverified {
-		read = (*Server).salvageRecords
+		read = (*recordReader).salvageRecords
 	}
-	records, invalid, err := read(s, v, request.Address.GetRange(request.RecordCount))
+	records, invalid, err := read(r, v, request.Address.GetRange(request.RecordCount))
 	if len(invalid) == 0 {
 		return records, nil
 	}
-	s.mutex.Lock()
-	s.markDamaged(v, invalid)
-	s.mutex.Unlock()
+	r.table.mutex.Lock()
+	r.table.markDamaged(v, invalid)
+	r.table.mutex.Unlock()
 	if err != nil || request.Unverified {
 		return records, err
 	}
@@ -80,18 +91,18 @@ func (s *Server) serveRead(v *volume, request *storagerpc.ReadRequest) (*buffer.
 // readRecords returns the bytes of selected, and the records among them that
 // are invalid. After an error, all of them count as invalid. The caller must
 // hold a use of v, or be its task.
-func (s *Server) readRecords(v *volume, selected record.Range) (records *buffer.Buffer, invalid record.Set, err error) {
+func (r *recordReader) readRecords(v *volume, selected record.Range) (records *buffer.Buffer, invalid record.Set, err error) {
 	records = buffer.Allocate(int(selected.GetCount() * record.Size))
-	err = s.files.useFile(fileKey{v.id, selected.Extent}, false, func(file File) error {
+	err = r.files.useFile(fileKey{v.id, selected.Extent}, false, func(file File) error {
 		return file.Read(records.Bytes, selected.Start*record.Size)
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		clear(records.Bytes)
 	} else if err != nil {
 		records.Release()
-		s.mutex.Lock()
-		s.statistics.DiskErrorCount++
-		s.mutex.Unlock()
+		r.table.mutex.Lock()
+		r.table.statistics.DiskErrorCount++
+		r.table.mutex.Unlock()
 		return nil, record.Set{selected}, fmt.Errorf("read %v: %w", selected.GetAddress(v.id), err)
 	}
 	address := selected.GetAddress(v.id)
@@ -103,18 +114,36 @@ func (s *Server) readRecords(v *volume, selected record.Range) (records *buffer.
 
 // salvageRecords is readRecords, except that after a read error it reads each record
 // by itself. It always returns a buffer, with zeros for the records that it cannot read.
-func (s *Server) salvageRecords(v *volume, selected record.Range) (records *buffer.Buffer, invalid record.Set, err error) {
-	if records, invalid, err = s.readRecords(v, selected); err == nil {
+func (r *recordReader) salvageRecords(v *volume, selected record.Range) (records *buffer.Buffer, invalid record.Set, err error) {
+	if records, invalid, err = r.readRecords(v, selected); err == nil {
 		return records, invalid, nil
 	}
 	records, invalid, err = buffer.Allocate(int(selected.GetCount()*record.Size)), nil, nil
 	clear(records.Bytes)
 	for index := selected.Start; index < selected.End; index++ {
-		single, singleInvalid, singleErr := s.readRecords(v, record.Range{Extent: selected.Extent, Start: index, End: index + 1})
+		single, singleInvalid, singleErr := r.readRecords(v, record.Range{Extent: selected.Extent, Start: index, End: index + 1})
 		copy(records.Bytes[(index-selected.Start)*record.Size:], single.GetBytes())
 		single.Release()
 		invalid.AddAll(singleInvalid)
 		err = cmp.Or(err, singleErr)
 	}
 	return records, invalid, err
+}
+
+// verifyRecords reads selected unless v is being deleted, and schedules the repair of the invalid records. It returns a read error.
+func (r *recordReader) verifyRecords(v *volume, selected record.Range) error {
+	r.table.mutex.Lock()
+	if v.removed {
+		r.table.mutex.Unlock()
+		return nil
+	}
+	v.userCount++
+	r.table.mutex.Unlock()
+	records, invalid, err := r.readRecords(v, selected)
+	records.Release()
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
+	r.table.markDamaged(v, invalid)
+	r.table.releaseVolume(v)
+	return err
 }

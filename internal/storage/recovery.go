@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 
 	"tenure/internal/storage/record"
 )
@@ -11,32 +13,42 @@ import (
 // chunkRecordCount is the size of one read by a scan, scrub or transfer.
 const chunkRecordCount = 256
 
+// replicaLoader finds out which records a stored replica has, and saves that in its manifest.
+type replicaLoader struct {
+	ctx    context.Context
+	logger *slog.Logger
+	disk   Disk
+	files  *fileCache
+	table  *replicaTable
+	reader *recordReader
+}
+
 // loadManifest marks the replica caught up if it has a valid manifest, and schedules a scan otherwise.
-func (s *Server) loadManifest(v *volume) error {
-	contents, err := s.readManifest(v)
+func (l *replicaLoader) loadManifest(v *volume) error {
+	contents, err := l.readManifest(v)
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
-			s.dependencies.Logger.Warn("manifest is unusable; the replica will be scanned", "volume", v.id, "error", err)
+			l.logger.Warn("manifest is unusable; the replica will be scanned", "volume", v.id, "error", err)
 		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+		l.table.mutex.Lock()
+		defer l.table.mutex.Unlock()
 		v.loadState = scanRequired
 		return nil
 	}
-	present, err := s.listFileRanges(v)
+	present, err := l.listFileRanges(v)
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	l.table.mutex.Lock()
+	defer l.table.mutex.Unlock()
 	v.setStored(contents.Ranges)
 	v.loadState, v.caughtUp, v.manifestSaved, v.assignedAt = loaded, true, true, max(v.assignedAt, contents.AssignedAt)
-	s.markDamaged(v, v.stored.Subtract(present))
+	l.table.markDamaged(v, v.stored.Subtract(present))
 	return nil
 }
 
-func (s *Server) readManifest(v *volume) (*manifest, error) {
-	encoded, err := s.dependencies.Disk.ReadManifest(v.id)
+func (l *replicaLoader) readManifest(v *volume) (*manifest, error) {
+	encoded, err := l.disk.ReadManifest(v.id)
 	if err != nil {
 		return nil, err
 	}
@@ -47,25 +59,25 @@ func (s *Server) readManifest(v *volume) (*manifest, error) {
 	return contents, err
 }
 
-func (s *Server) saveManifest(v *volume) error {
-	s.mutex.Lock()
+func (l *replicaLoader) saveManifest(v *volume) error {
+	l.table.mutex.Lock()
 	encoded, err := encodeManifest(&manifest{Volume: v.id, AssignedAt: v.assignedAt, Ranges: v.stored})
-	s.mutex.Unlock()
+	l.table.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	if err := s.dependencies.Disk.WriteManifest(v.id, encoded); err != nil {
+	if err := l.disk.WriteManifest(v.id, encoded); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	l.table.mutex.Lock()
+	defer l.table.mutex.Unlock()
 	v.manifestSaved, v.tails = true, nil
 	return nil
 }
 
 // listFileRanges returns the records that the sizes of the replica's files permit.
-func (s *Server) listFileRanges(v *volume) (record.Set, error) {
-	extents, err := s.dependencies.Disk.ListExtents(v.id)
+func (l *replicaLoader) listFileRanges(v *volume) (record.Set, error) {
+	extents, err := l.disk.ListExtents(v.id)
 	var present record.Set
 	for _, extent := range extents {
 		if count := min(extent.SizeBytes/record.Size, record.MaxIndex); count > 0 {
@@ -76,23 +88,23 @@ func (s *Server) listFileRanges(v *volume) (record.Set, error) {
 }
 
 // scanVolume finds the valid records of a replica that has no manifest.
-func (s *Server) scanVolume(v *volume) error {
-	present, err := s.listFileRanges(v)
+func (l *replicaLoader) scanVolume(v *volume) error {
+	present, err := l.listFileRanges(v)
 	if err != nil {
 		return err
 	}
 	var absent, unreadable record.Set
 	for _, extent := range present {
 		// The previous process may have written records that it never synced.
-		if err := s.files.useFile(fileKey{v.id, extent.Extent}, false, File.Sync); err != nil {
+		if err := l.files.useFile(fileKey{v.id, extent.Extent}, false, File.Sync); err != nil {
 			unreadable.Add(extent)
 		}
 	}
 	for _, chunk := range present.Split(chunkRecordCount) {
-		if err := s.ctx.Err(); err != nil {
+		if err := l.ctx.Err(); err != nil {
 			return err
 		}
-		records, invalid, err := s.readRecords(v, chunk)
+		records, invalid, err := l.reader.readRecords(v, chunk)
 		records.Release()
 		if err != nil {
 			unreadable.Add(chunk)
@@ -100,10 +112,10 @@ func (s *Server) scanVolume(v *volume) error {
 			absent.AddAll(invalid)
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	l.table.mutex.Lock()
+	defer l.table.mutex.Unlock()
 	v.setStored(present.Subtract(absent))
 	v.loadState = loaded
-	s.markDamaged(v, unreadable)
+	l.table.markDamaged(v, unreadable)
 	return nil
 }

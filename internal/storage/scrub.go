@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -15,9 +16,18 @@ const (
 	scrubPauseDivisor = 24
 )
 
+// scrubber verifies all stored records in the background, in one goroutine.
+type scrubber struct {
+	ctx     context.Context
+	runtime sched.Runtime
+	options *Options
+	table   *replicaTable
+	reader  *recordReader
+}
+
 // runScrub verifies every stored record once in each ScrubPeriod, so that corruption is
 // repaired while the partner's copy is still valid.
-func (s *Server) runScrub() {
+func (s *scrubber) runScrub() {
 	// A random start covers all volumes even if restarts interrupt every pass.
 	firstIndex := int(s.runtime.Random() >> 33)
 	for startAt := s.runtime.Now() + s.options.ScrubDelay; s.ctx.Err() == nil; {
@@ -26,7 +36,10 @@ func (s *Server) runScrub() {
 			continue
 		}
 		passSeconds := s.options.ScrubPeriod.Seconds() * scrubPassPercent / 100
-		limit := sched.NewThrottle(s.runtime, max(s.options.MinScrubBytesPerSecond, int64(float64(s.GetStatistics().UsedBytes)/passSeconds)))
+		s.table.mutex.Lock()
+		usedBytes := s.table.sumUsedBytes()
+		s.table.mutex.Unlock()
+		limit := sched.NewThrottle(s.runtime, max(s.options.MinScrubBytesPerSecond, int64(float64(usedBytes)/passSeconds)))
 		for _, v := range s.listVolumesByScrubAge(firstIndex) {
 			s.scrubVolume(v, limit)
 		}
@@ -35,53 +48,35 @@ func (s *Server) runScrub() {
 }
 
 // listVolumesByScrubAge returns the replicas, least recently verified first. Ties are in order from firstIndex.
-func (s *Server) listVolumesByScrubAge(firstIndex int) []*volume {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	firstIndex %= max(len(s.volumes), 1)
-	volumes := slices.Concat(s.volumes[firstIndex:], s.volumes[:firstIndex])
+func (s *scrubber) listVolumesByScrubAge(firstIndex int) []*volume {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	firstIndex %= max(len(s.table.volumes), 1)
+	volumes := slices.Concat(s.table.volumes[firstIndex:], s.table.volumes[:firstIndex])
 	slices.SortStableFunc(volumes, func(left, right *volume) int { return int(left.verifiedAt/time.Second - right.verifiedAt/time.Second) })
 	return volumes
 }
 
-func (s *Server) scrubVolume(v *volume, limit *sched.Throttle) {
+func (s *scrubber) scrubVolume(v *volume, limit *sched.Throttle) {
 	startedAt := s.runtime.Now()
-	s.mutex.Lock()
+	s.table.mutex.Lock()
 	chunks := v.stored.Split(chunkRecordCount)
-	s.mutex.Unlock()
+	s.table.mutex.Unlock()
 	for _, chunk := range chunks {
 		size := chunk.GetCount() * record.Size
 		limit.WaitForBytes(size)
-		_ = s.verifyRecords(v, chunk) // The records are marked as damaged.
-		s.mutex.Lock()
-		s.statistics.ScrubbedBytes += uint64(size)
+		_ = s.reader.verifyRecords(v, chunk) // The records are marked as damaged.
+		s.table.mutex.Lock()
+		s.table.statistics.ScrubbedBytes += uint64(size)
 		isRemoved := v.removed
-		s.mutex.Unlock()
+		s.table.mutex.Unlock()
 		if isRemoved || s.ctx.Err() != nil {
 			return
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
 	if v.loadState == loaded {
 		v.verifiedAt = startedAt
 	}
-}
-
-// verifyRecords reads selected unless v is being deleted, and schedules the repair of the invalid records. It returns a read error.
-func (s *Server) verifyRecords(v *volume, selected record.Range) error {
-	s.mutex.Lock()
-	if v.removed {
-		s.mutex.Unlock()
-		return nil
-	}
-	v.userCount++
-	s.mutex.Unlock()
-	records, invalid, err := s.readRecords(v, selected)
-	records.Release()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.markDamaged(v, invalid)
-	s.releaseVolume(v)
-	return err
 }

@@ -17,9 +17,7 @@ package storage
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -28,10 +26,7 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-const (
-	startRetryInterval = 50 * time.Millisecond
-	mapWaitTimeout     = time.Second
-)
+const startRetryInterval = 50 * time.Millisecond
 
 // Dependencies holds what a Server needs from its process.
 type Dependencies struct {
@@ -44,73 +39,69 @@ type Dependencies struct {
 	Logger *slog.Logger
 }
 
-// Server is a running storage server.
+// Server is a running storage server. It connects parts that each do one job, and reports their state.
+//
+// The only lock order is replicaTable.mutex before diskHealth.mutex.
 type Server struct {
-	dependencies     Dependencies
-	options          Options
-	ctx              context.Context
-	runtime          sched.Runtime
-	files            *fileCache
-	disk             diskHealth
-	readSlots        *sched.Semaphore
-	transferThrottle *sched.Throttle
-	maintenanceWake  sched.Signal
-	// volumeChanged is broadcast when a sealed replica becomes idle, and when a task ends.
-	volumeChanged sched.Condition
-
-	mutex sync.Mutex
-	// hasListedVolumes is set once volumes includes those on the disk. No map is applied earlier.
-	hasListedVolumes bool
-	// clusterMap is the last map that was applied, or nil until the server is ready.
-	clusterMap        *clustermap.Map
-	volumes           []*volume // Sorted by ID.
-	capacityBytes     int64
-	freeBytes         int64
-	headroomBytes     int64
-	queuedAppendBytes int64
-	queuedReadBytes   int64
-	taskCounts        [taskPoolCount]int
-	statistics        Statistics
+	dependencies Dependencies
+	options      *Options
+	ctx          context.Context
+	runtime      sched.Runtime
+	table        *replicaTable
+	health       *diskHealth
+	prober       *diskProber
 }
 
 // Start registers the server's handlers and returns without blocking. The server runs until ctx is canceled.
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Server {
-	endpoint := dependencies.Endpoint
-	s := &Server{
-		dependencies:     dependencies,
-		options:          options,
-		ctx:              ctx,
-		runtime:          endpoint.Runtime,
-		files:            &fileCache{disk: dependencies.Disk, capacity: options.MaxOpenFiles, files: map[fileKey]*cachedFile{}},
-		readSlots:        sched.NewSemaphore(endpoint.Runtime, int64(options.MaxConcurrentReads)),
-		transferThrottle: sched.NewThrottle(endpoint.Runtime, options.TransferBytesPerSecond),
-		maintenanceWake:  endpoint.Runtime.NewSignal(),
+	endpoint, runtime, disk, logger := dependencies.Endpoint, dependencies.Endpoint.Runtime, dependencies.Disk, dependencies.Logger
+	files, health := &fileCache{disk: disk, capacity: options.MaxOpenFiles, files: map[fileKey]*cachedFile{}}, &diskHealth{}
+	table := &replicaTable{
+		runtime: runtime, logger: logger, watcher: dependencies.Watcher, name: dependencies.Name, bootID: dependencies.BootID, maintenanceWake: runtime.NewSignal(),
 	}
-	storagerpc.Append.HandleInline(endpoint, s.handleAppend)
-	storagerpc.Read.HandleInline(endpoint, s.handleRead)
+	writer := &recordWriter{runtime: runtime, logger: logger, options: &options, health: health, files: files, table: table}
+	reader := &recordReader{
+		runtime: runtime, options: &options, files: files, table: table, readSlots: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
+	}
+	loader := &replicaLoader{ctx: ctx, logger: logger, disk: disk, files: files, table: table, reader: reader}
+	tasks := &taskRunner{ctx: ctx, runtime: runtime, logger: logger, table: table}
+	transfers := &transferClient{
+		ctx: ctx, runtime: runtime, endpoint: endpoint, options: &options, table: table, reader: reader, writer: writer,
+		transferThrottle: sched.NewThrottle(runtime, options.TransferBytesPerSecond),
+	}
+	replication := &replicator{
+		runtime: runtime, endpoint: endpoint, logger: logger, options: &options, table: table, reader: reader, loader: loader, transfers: transfers, tasks: tasks,
+	}
+	maintenance := &maintainer{
+		runtime: runtime, options: &options, disk: disk, files: files, table: table, loader: loader, tasks: tasks, replicator: replication,
+	}
+	scrub := &scrubber{ctx: ctx, runtime: runtime, options: &options, table: table, reader: reader}
+	prober := &diskProber{runtime: runtime, logger: logger, options: &options, disk: disk, health: health, table: table, reader: reader}
+	s := &Server{dependencies: dependencies, options: &options, ctx: ctx, runtime: runtime, table: table, health: health, prober: prober}
+
+	storagerpc.Append.HandleInline(endpoint, writer.handleAppend)
+	storagerpc.Read.HandleInline(endpoint, reader.handleRead)
 	storagerpc.Ping.HandleInline(endpoint, s.handlePing)
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)
-	storagerpc.Hold.HandleInline(endpoint, s.handleHold)
-	storagerpc.Seal.Handle(endpoint, s.handleSeal)
-	storagerpc.Restore.Handle(endpoint, s.handleRestore)
-	storagerpc.Copy.Handle(endpoint, s.handleCopy)
-	dependencies.Watcher.Subscribe(s.maintenanceWake.Notify)
-	s.runtime.Go(s.run)
+	storagerpc.Hold.HandleInline(endpoint, table.handleHold)
+	storagerpc.Seal.Handle(endpoint, replication.handleSeal)
+	storagerpc.Restore.Handle(endpoint, replication.handleRestore)
+	storagerpc.Copy.Handle(endpoint, replication.handleCopy)
+	dependencies.Watcher.Subscribe(table.maintenanceWake.Notify)
+	runtime.Go(func() {
+		defer files.closeFiles(func(*cachedFile) bool { return true }, false)
+		if !s.retryUntilSuccess("list the stored volumes", s.listStoredVolumes) {
+			return
+		}
+		sched.RunPeriodically(ctx, runtime, probeInterval, prober.probeDisk)
+		runtime.Go(scrub.runScrub)
+		for ctx.Err() == nil {
+			table.applyMap(dependencies.Watcher.GetMap())
+			maintenance.startTasks()
+			table.maintenanceWake.Wait(maintenanceInterval)
+		}
+	})
 	return s
-}
-
-func (s *Server) run() {
-	defer s.files.closeFiles(func(*cachedFile) bool { return true }, false)
-	if !s.retryUntilSuccess("list the stored volumes", s.listStoredVolumes) {
-		return
-	}
-	sched.RunPeriodically(s.ctx, s.runtime, probeInterval, s.probeDisk)
-	s.runtime.Go(s.runScrub)
-	for s.ctx.Err() == nil {
-		s.applyMap(s.dependencies.Watcher.GetMap())
-		s.startTasks()
-		s.maintenanceWake.Wait(maintenanceInterval)
-	}
 }
 
 // retryUntilSuccess returns false if the server stops first.
@@ -132,66 +123,34 @@ func (s *Server) retryUntilSuccess(action string, attempt func() error) bool {
 // listStoredVolumes makes the stored volumes readable. Records verify
 // themselves, so reads wait for neither the map nor catch-up.
 func (s *Server) listStoredVolumes() error {
-	if err := s.updateSpace(); err != nil {
+	if err := s.prober.updateSpace(); err != nil {
 		return err
 	}
 	ids, err := s.dependencies.Disk.ListVolumes()
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
 	for _, id := range ids {
-		s.addVolume(id).loadState = manifestUnread
+		s.table.addVolume(id).loadState = manifestUnread
 	}
-	s.hasListedVolumes = true
+	s.table.hasListedVolumes = true
 	return nil
-}
-
-// applyMap ignores next unless it is newer than the current map and belongs to this process (R23).
-func (s *Server) applyMap(next *clustermap.Map) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.hasListedVolumes || next == nil || next.Version <= s.getMapVersion() {
-		return
-	}
-	// A map without the name follows a drain, and gives the server no replica.
-	if self := next.FindStorageServer(s.dependencies.Name); self == nil && s.clusterMap != nil || self != nil && self.BootID == s.dependencies.BootID {
-		s.updateVolumes(next)
-	}
-}
-
-// waitForMap returns nil once the server has applied a map whose version is at least minimum.
-func (s *Server) waitForMap(minimum clustermap.Version) error {
-	s.applyMap(s.dependencies.Watcher.WaitForVersion(minimum, mapWaitTimeout))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.getMapVersion() < max(minimum, 1) {
-		return fmt.Errorf("%w: map version is %d, expected at least %d", storagerpc.ErrNotReady, s.getMapVersion(), minimum)
-	}
-	return nil
-}
-
-// getMapVersion requires s.mutex.
-func (s *Server) getMapVersion() clustermap.Version {
-	if s.clusterMap == nil {
-		return 0
-	}
-	return s.clusterMap.Version
 }
 
 // Shutdown seals every replica, and waits up to timeout for their manifests, so
 // that the next start needs neither a scan nor the partners. It is optional.
 // Call it before canceling the server's context.
 func (s *Server) Shutdown(timeout time.Duration) {
-	s.volumeChanged.WaitUntil(s.runtime, timeout, func() bool {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+	s.table.volumeChanged.WaitUntil(s.runtime, timeout, func() bool {
+		s.table.mutex.Lock()
+		defer s.table.mutex.Unlock()
 		finished := true
-		for _, v := range s.volumes {
+		for _, v := range s.table.volumes {
 			if !v.sealed {
 				v.sealed = true
-				s.maintenanceWake.Notify()
+				s.table.maintenanceWake.Notify()
 			}
 			finished = finished && (!v.caughtUp || v.removed || v.manifestSaved)
 		}

@@ -5,26 +5,18 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
-	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
 
-const (
-	// headroomDivisor is the lowest ratio of the capacity to the headroom.
-	headroomDivisor = 8
-	// remainderDivisor is the lowest ratio of the capacity to the free space that counts as none.
-	remainderDivisor = 64
-)
-
 func (s *Server) handlePing(_ *rpc.Empty, respond func(*rpc.Empty, error)) {
-	s.mutex.Lock()
-	ready := s.clusterMap != nil
-	s.mutex.Unlock()
+	s.table.mutex.Lock()
+	ready := s.table.clusterMap != nil
+	s.table.mutex.Unlock()
 	if !ready {
 		respond(nil, storagerpc.ErrNotReady)
 		return
 	}
-	respond(&rpc.Empty{}, s.disk.getFailure(s.runtime.Now()))
+	respond(&rpc.Empty{}, s.health.getFailure(s.runtime.Now()))
 }
 
 func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
@@ -55,18 +47,20 @@ func (s *Server) relayStatusRequest(request *storagerpc.StatusRequest, respond f
 
 // GetStatus returns what storagerpc.GetStatus reports.
 func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	status := storagerpc.Status{BootID: s.dependencies.BootID, Ready: s.clusterMap != nil, MapVersion: s.getMapVersion(), CapacityBytes: s.capacityBytes, FreeBytes: s.freeBytes, HeadroomBytes: s.headroomBytes}
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	status := storagerpc.Status{
+		BootID: s.dependencies.BootID, Ready: s.table.clusterMap != nil, MapVersion: s.table.getMapVersion(),
+		CapacityBytes: s.table.space.capacityBytes, FreeBytes: s.table.space.freeBytes, HeadroomBytes: s.table.space.headroomBytes, ScrubPeriod: s.options.ScrubPeriod,
+	}
 	now := s.runtime.Now()
-	status.ScrubPeriod = s.options.ScrubPeriod
-	if err := s.disk.getFailure(now); err != nil {
+	if err := s.health.getFailure(now); err != nil {
 		status.DiskError = err.Error()
 	}
-	for _, v := range s.volumes {
+	for _, v := range s.table.volumes {
 		status.UsedBytes += v.usedBytes
 		status.ScrubAge = max(status.ScrubAge, now-v.verifiedAt)
-		if v.entry == nil || v.removed || s.isFormerServer(v.entry) {
+		if v.entry == nil || v.removed || s.table.isFormerServer(v.entry) {
 			continue
 		}
 		if allVolumes || v.isOpenInMap() || !v.caughtUp || len(v.damaged) > 0 || !v.listed {
@@ -82,12 +76,12 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 
 // GetStatistics returns a snapshot of the server's counters and gauges.
 func (s *Server) GetStatistics() Statistics {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	statistics, now := s.statistics, s.runtime.Now()
-	statistics.DiskFailed = s.disk.getFailure(now) != nil
-	statistics.Volumes, statistics.FreeBytes = int64(len(s.volumes)), s.freeBytes
-	for _, v := range s.volumes {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	statistics, now := s.table.statistics, s.runtime.Now()
+	statistics.DiskFailed = s.health.getFailure(now) != nil
+	statistics.Volumes, statistics.FreeBytes = int64(len(s.table.volumes)), s.table.space.freeBytes
+	for _, v := range s.table.volumes {
 		statistics.UsedBytes += v.usedBytes
 		statistics.ScrubAge = max(statistics.ScrubAge, now-v.verifiedAt)
 		if v.listed && !v.caughtUp && (!v.matchesPartner || v.entry.FormerServer == "") {
@@ -98,27 +92,4 @@ func (s *Server) GetStatistics() Statistics {
 		}
 	}
 	return statistics
-}
-
-// updateSpace resets the estimate of free space, which each write decreases.
-func (s *Server) updateSpace() error {
-	capacityBytes, freeBytes, err := s.dependencies.Disk.GetSpace()
-	if err != nil {
-		return err
-	}
-	if freeBytes -= s.options.ReserveBytes; s.disk.isFull() {
-		freeBytes = 0
-	}
-	if limit := s.options.MaxUsedBytes; limit > 0 {
-		capacityBytes, freeBytes = min(capacityBytes, limit), min(freeBytes, limit-s.GetStatistics().UsedBytes)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.headroomBytes = min(max(freeBytes, 0), s.options.MaxHeadroomBytes, capacityBytes/headroomDivisor)
-	s.capacityBytes, s.freeBytes = capacityBytes, max(freeBytes, 0)-s.headroomBytes
-	// A remainder that is too small for most appends would make the server alternate between full and not full.
-	if s.freeBytes < min(chunkRecordCount*record.Size, capacityBytes/remainderDivisor) {
-		s.freeBytes = 0
-	}
-	return nil
 }

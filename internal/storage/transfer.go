@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -16,29 +17,41 @@ const transferConcurrency = 2
 // errUnreadable means that a peer's disk failed a read. Unlike an invalid record, that record may be readable later.
 var errUnreadable = errors.New("the server cannot read some records")
 
+// transferClient moves records between this server and its peers, within the repair rate.
+type transferClient struct {
+	ctx              context.Context
+	runtime          sched.Runtime
+	endpoint         rpc.Endpoint
+	options          *Options
+	table            *replicaTable
+	reader           *recordReader
+	writer           *recordWriter
+	transferThrottle *sched.Throttle
+}
+
 // findLackingRecords returns the records of listed that v does not hold intact.
-func (s *Server) findLackingRecords(v *volume, listed record.Set) record.Set {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (c *transferClient) findLackingRecords(v *volume, listed record.Set) record.Set {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
 	v.expectedBytes = v.usedBytes + listed.Subtract(v.stored).GetCount()*record.Size
 	return listed.Subtract(v.stored.Subtract(v.damaged))
 }
 
 // fetchRecords copies the selected records from source, and
 // syncs them. It returns those that it did not get. It continues after errUnreadable, and stops at any other error.
-func (s *Server) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (invalid record.Set, err error) {
+func (c *transferClient) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (invalid record.Set, err error) {
 	chunks := selected.Split(chunkRecordCount)
 	var mutex sync.Mutex
 	var fetched record.Set
 	var firstErr error
-	_ = sched.RunParallel(s.runtime, len(chunks), transferConcurrency, func(index int) error {
+	_ = sched.RunParallel(c.runtime, len(chunks), transferConcurrency, func(index int) error {
 		mutex.Lock()
 		failed := firstErr != nil && !errors.Is(firstErr, errUnreadable)
 		mutex.Unlock()
 		if failed {
 			return nil
 		}
-		valid, err := s.fetchChunk(v, source, chunks[index])
+		valid, err := c.fetchChunk(v, source, chunks[index])
 		mutex.Lock()
 		defer mutex.Unlock()
 		fetched.AddAll(valid)
@@ -50,13 +63,13 @@ func (s *Server) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (
 	return selected.Subtract(fetched), firstErr
 }
 
-func (s *Server) fetchChunk(v *volume, source rpc.Peer, chunk record.Range) (record.Set, error) {
-	if err := s.ctx.Err(); err != nil {
+func (c *transferClient) fetchChunk(v *volume, source rpc.Peer, chunk record.Range) (record.Set, error) {
+	if err := c.ctx.Err(); err != nil {
 		return nil, err
 	}
-	s.transferThrottle.WaitForBytes(chunk.GetCount() * record.Size)
+	c.transferThrottle.WaitForBytes(chunk.GetCount() * record.Size)
 	request := &storagerpc.ReadRequest{Address: chunk.GetAddress(v.id), RecordCount: chunk.GetCount(), Unverified: true}
-	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(s.dependencies.Endpoint, source, s.options.PeerTimeout, request)
+	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(c.endpoint, source, c.options.PeerTimeout, request)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +78,7 @@ func (s *Server) fetchChunk(v *volume, source rpc.Peer, chunk record.Range) (rec
 	if expectedSize := chunk.GetCount() * record.Size; int64(len(records)) != expectedSize {
 		return nil, fmt.Errorf("read %v on %s: reply has %d bytes, expected %d", request.Address, source, len(records), expectedSize)
 	}
-	valid, err := s.storeValidRecords(v, request.Address, records)
+	valid, err := c.storeValidRecords(v, request.Address, records)
 	if err != nil {
 		return nil, err
 	}
@@ -76,25 +89,25 @@ func (s *Server) fetchChunk(v *volume, source rpc.Peer, chunk record.Range) (rec
 }
 
 // storeValidRecords syncs and returns the valid ones of records, which start at address.
-func (s *Server) storeValidRecords(v *volume, address record.Address, records []byte) (record.Set, error) {
+func (c *transferClient) storeValidRecords(v *volume, address record.Address, records []byte) (record.Set, error) {
 	valid := record.FindValid(records, address)
 	for _, run := range valid {
-		if err := s.storeFetchedRecords(v, run, records[(run.Start-address.Index)*record.Size:(run.End-address.Index)*record.Size]); err != nil {
+		if err := c.storeFetchedRecords(v, run, records[(run.Start-address.Index)*record.Size:(run.End-address.Index)*record.Size]); err != nil {
 			return nil, err
 		}
 	}
 	return valid, nil
 }
 
-func (s *Server) storeFetchedRecords(v *volume, run record.Range, records []byte) error {
+func (c *transferClient) storeFetchedRecords(v *volume, run record.Range, records []byte) error {
 	var writeErr error
-	written := s.runtime.NewSignal()
-	s.mutex.Lock()
-	err := s.enqueueWrite(v, write{address: run.GetAddress(v.id), records: records, done: func(err error) {
+	written := c.runtime.NewSignal()
+	c.table.mutex.Lock()
+	err := c.writer.enqueueWrite(v, write{address: run.GetAddress(v.id), records: records, done: func(err error) {
 		writeErr = err
 		written.Notify()
 	}})
-	s.mutex.Unlock()
+	c.table.mutex.Unlock()
 	if err != nil {
 		return err
 	}
@@ -102,9 +115,21 @@ func (s *Server) storeFetchedRecords(v *volume, run record.Range, records []byte
 	if writeErr != nil {
 		return writeErr
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.statistics.TransferredBytes += uint64(len(records))
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	c.table.statistics.TransferredBytes += uint64(len(records))
 	v.damaged = v.damaged.Subtract(record.Set{run})
 	return nil
+}
+
+func (c *transferClient) sendRecords(v *volume, peer rpc.Peer, chunk record.Range) error {
+	c.transferThrottle.WaitForBytes(chunk.GetCount() * record.Size)
+	records, _, err := c.reader.readRecords(v, chunk)
+	if err != nil {
+		return err
+	}
+	defer records.Release()
+	request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: chunk.GetAddress(v.id)}
+	_, err = storagerpc.Restore.Call(c.endpoint, peer, c.options.PeerTimeout, request)
+	return err
 }

@@ -1,0 +1,207 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/record"
+	"tenure/internal/storage/storagerpc"
+)
+
+const mapWaitTimeout = time.Second
+
+// replicaTable holds the state of every replica, and applies maps to it. Its mutex also guards the
+// fields of each volume, and is never held across a disk operation or a call.
+type replicaTable struct {
+	runtime sched.Runtime
+	logger  *slog.Logger
+	watcher clustermap.Watcher
+	name    string
+	bootID  clustermap.BootID
+	// maintenanceWake asks for a round of maintenance.
+	maintenanceWake sched.Signal
+	// volumeChanged is broadcast when a sealed replica becomes idle, and when a task ends.
+	volumeChanged sched.Condition
+
+	mutex sync.Mutex
+	// hasListedVolumes is set once volumes includes those on the disk. No map is applied earlier.
+	hasListedVolumes bool
+	// clusterMap is the last map that was applied, or nil until the server is ready.
+	clusterMap *clustermap.Map
+	volumes    []*volume // Sorted by ID.
+	space      diskSpace
+	statistics Statistics
+}
+
+// applyMap ignores next unless it is newer than the current map and belongs to this process (R23).
+func (t *replicaTable) applyMap(next *clustermap.Map) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.hasListedVolumes || next == nil || next.Version <= t.getMapVersion() {
+		return
+	}
+	// A map without the name follows a drain, and gives the server no replica.
+	if self := next.FindStorageServer(t.name); self == nil && t.clusterMap != nil || self != nil && self.BootID == t.bootID {
+		t.updateVolumes(next)
+	}
+}
+
+// waitForMap returns nil once the server has applied a map whose version is at least minimum.
+func (t *replicaTable) waitForMap(minimum clustermap.Version) error {
+	t.applyMap(t.watcher.WaitForVersion(minimum, mapWaitTimeout))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.getMapVersion() < max(minimum, 1) {
+		return fmt.Errorf("%w: map version is %d, expected at least %d", storagerpc.ErrNotReady, t.getMapVersion(), minimum)
+	}
+	return nil
+}
+
+// handleHold delays the deletion of the replicas that a download still needs.
+func (t *replicaTable) handleHold(request *storagerpc.HoldRequest, respond func(*rpc.Empty, error)) {
+	t.mutex.Lock()
+	for _, id := range request.Volumes {
+		if v := t.findVolume(id); v != nil {
+			v.heldUntil = t.runtime.Now() + storagerpc.HoldDuration
+		}
+	}
+	t.mutex.Unlock()
+	respond(&rpc.Empty{}, nil)
+}
+
+// The methods below require t.mutex.
+
+func (t *replicaTable) getMapVersion() clustermap.Version {
+	if t.clusterMap == nil {
+		return 0
+	}
+	return t.clusterMap.Version
+}
+
+func (t *replicaTable) searchVolumes(id clustermap.VolumeID) (int, bool) {
+	return slices.BinarySearchFunc(t.volumes, id, func(v *volume, id clustermap.VolumeID) int { return cmp.Compare(v.id, id) })
+}
+
+// findVolume returns nil if the server has no replica of the volume, or is deleting it.
+func (t *replicaTable) findVolume(id clustermap.VolumeID) *volume {
+	if index, found := t.searchVolumes(id); found && !t.volumes[index].removed {
+		return t.volumes[index]
+	}
+	return nil
+}
+
+// addVolume returns the replica of the volume. A new one is empty, sealed and not caught up.
+func (t *replicaTable) addVolume(id clustermap.VolumeID) *volume {
+	index, found := t.searchVolumes(id)
+	if !found {
+		t.volumes = slices.Insert(t.volumes, index, &volume{id: id, sealed: true, verifiedAt: t.runtime.Now()})
+	}
+	return t.volumes[index]
+}
+
+// updateVolumes makes next the current map. A volume that was allocated after this process
+// registered is empty when it first appears: no other process acts on a map that lists this one (R23).
+func (t *replicaTable) updateVolumes(next *clustermap.Map) {
+	now, firstNewVolumeID := t.runtime.Now(), next.NextVolumeID
+	if self := next.FindStorageServer(t.name); self != nil {
+		firstNewVolumeID = self.FirstVolumeID
+	}
+	if t.clusterMap != nil {
+		firstNewVolumeID = max(firstNewVolumeID, t.clusterMap.NextVolumeID)
+	}
+	for _, v := range t.volumes {
+		if v.isOpenInMap() {
+			v.openAt = now
+		}
+		v.entry, v.listed = next.FindVolume(v.id), false
+	}
+	for index := range next.Volumes {
+		entry := &next.Volumes[index]
+		if entry.Servers[0] != t.name && entry.Servers[1] != t.name {
+			continue
+		}
+		v := t.addVolume(entry.ID)
+		v.entry, v.listed, v.assignedAt = entry, true, max(v.assignedAt, entry.ChangedAt)
+		if entry.ID >= firstNewVolumeID && v.loadState == loaded {
+			v.caughtUp, v.sealed, v.openAt = true, entry.State != clustermap.VolumeOpen, now
+			v.tails = map[uint64]*extentTail{}
+		}
+	}
+	t.clusterMap = next
+	t.maintenanceWake.Notify()
+}
+
+// isObsolete reports whether the current map permits deleting the replica.
+func (t *replicaTable) isObsolete(v *volume) bool {
+	if v.entry == nil {
+		// An ID that the map has not allocated yet belongs to a newer map.
+		return t.clusterMap != nil && v.id < t.clusterMap.NextVolumeID && t.runtime.Now() >= v.heldUntil
+	}
+	return t.isMoved(v) && v.handedOverAt == v.entry.ChangedAt
+}
+
+// isMoved reports whether the current map keeps the volume on other servers, and no longer needs this replica.
+func (t *replicaTable) isMoved(v *volume) bool {
+	return v.entry != nil && !v.listed && !t.isFormerServer(v.entry) && v.loadState != manifestUnread && v.entry.ChangedAt > v.assignedAt
+}
+
+// isAssigned reports whether the replica is on a disk that was given the volume (R23). A
+// replacement of that disk lacks records without any sign of it. Two replacements therefore
+// prove nothing to each other, unless an operator has declared a replaced disk lost.
+func (t *replicaTable) isAssigned(v *volume) bool {
+	self := t.clusterMap.FindStorageServer(t.name)
+	if !v.listed {
+		return t.isFormerServer(v.entry) && len(v.stored) > 0
+	}
+	return self != nil && (self.Lost || v.entry.IsAssignedTo(self.Name, self.DiskID))
+}
+
+// isFormerServer reports whether entry, which may be nil, tells this server to keep a replaced replica (R27).
+func (t *replicaTable) isFormerServer(entry *clustermap.Volume) bool {
+	return entry != nil && entry.FormerServer == t.name
+}
+
+// listPeers returns the other servers that hold the volume's replicas.
+func (t *replicaTable) listPeers(v *volume) []rpc.Peer {
+	if v.entry == nil {
+		return nil
+	}
+	var peers []rpc.Peer
+	for _, name := range [...]string{v.entry.Servers[0], v.entry.Servers[1], v.entry.FormerServer} {
+		if server := t.clusterMap.FindStorageServer(name); server != nil && name != t.name {
+			peers = append(peers, server.GetPeer())
+		}
+	}
+	return peers
+}
+
+// releaseVolume ends one use of the replica's files.
+func (t *replicaTable) releaseVolume(v *volume) {
+	if v.userCount--; v.userCount == 0 && v.removed {
+		t.maintenanceWake.Notify()
+	}
+}
+
+// markDamaged schedules the repair of those of the invalid records that the replica should hold.
+func (t *replicaTable) markDamaged(v *volume, invalid record.Set) {
+	if added := invalid.Subtract(invalid.Subtract(v.stored)).Subtract(v.damaged); len(added) > 0 {
+		t.logger.Warn("stored records are missing or corrupt", "volume", v.id, "record_count", added.GetCount())
+		v.damaged.AddAll(added)
+		v.matchesPartner = false
+		t.maintenanceWake.Notify()
+	}
+}
+
+func (t *replicaTable) sumUsedBytes() (usedBytes int64) {
+	for _, v := range t.volumes {
+		usedBytes += v.usedBytes
+	}
+	return usedBytes
+}

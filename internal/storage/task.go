@@ -1,0 +1,71 @@
+package storage
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"tenure/internal/platform/sched"
+)
+
+const (
+	minTaskRetryDelay  = 100 * time.Millisecond
+	maxTaskRetryDelay  = 3 * time.Second
+	failuresPerWarning = 20
+)
+
+// taskPool is a class of tasks with its own concurrency limit, so that a task
+// that waits for a dead partner or a long scan delays no other class.
+type taskPool uint8
+
+const (
+	manifestPool taskPool = iota
+	scanPool
+	catchUpPool
+	repairPool
+	copyPool
+	handoverPool
+	taskPoolCount
+)
+
+type task struct {
+	name string
+	pool taskPool
+	run  func(*volume) error
+}
+
+// taskRunner runs at most one task for each replica, each in its own goroutine.
+type taskRunner struct {
+	ctx     context.Context
+	runtime sched.Runtime
+	logger  *slog.Logger
+	table   *replicaTable
+	// table.mutex guards taskCounts.
+	taskCounts [taskPoolCount]int
+}
+
+// startTask requires r.table.mutex.
+func (r *taskRunner) startTask(v *volume, started task) {
+	v.taskRunning = true
+	r.taskCounts[started.pool]++
+	r.runtime.Go(func() {
+		err := started.run(v)
+		r.table.mutex.Lock()
+		defer r.table.mutex.Unlock()
+		v.taskRunning = false
+		r.taskCounts[started.pool]--
+		if err == nil {
+			v.failureCount = 0
+		} else {
+			v.retryAt = r.runtime.Now() + min(minTaskRetryDelay<<min(v.failureCount, 16), maxTaskRetryDelay)
+			v.failureCount++
+			level := slog.LevelDebug
+			if v.failureCount%failuresPerWarning == 0 {
+				level = slog.LevelWarn
+			}
+			r.logger.Log(r.ctx, level, "volume task failed", "task", started.name, "volume", v.id, "failure_count", v.failureCount, "error", err)
+		}
+		r.table.volumeChanged.Broadcast()
+		r.table.maintenanceWake.Notify()
+	})
+}
