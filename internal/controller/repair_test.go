@@ -230,3 +230,32 @@ func TestServerBehindACutLinkKeepsItsVolumes(t *testing.T) {
 		require.Positive(t, server.OpenVolumeCount)
 	})
 }
+
+func TestCopyOfAnEmptyReplacementIsNoCopy(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		c.writeObjects(60)
+		c.cutLinks("storage-0", "storage-1")
+		c.storage["storage-1"].Crash()
+		c.devices["storage-1"].Wipe()
+		c.startStorage("storage-1")
+		c.Sleep(2 * time.Second)
+		c.storage["storage-0"].LosePower()
+		c.waitUntilEmpty("storage-0", c.options.RepairDelay+10*time.Second)
+		c.Sleep(10 * time.Second)
+		require.Positive(t, c.getStatus().Volumes.UnavailableCount)
+	})
+}
+
+func TestDelayedHandoverPublishesNoMaps(t *testing.T) {
+	t.Parallel()
+	runCluster(t, shape{metadataCount: 1, storageCount: 4, gatewayCount: 1}, func(c *cluster) {
+		c.writeObjects(60)
+		c.cutLinks("storage-0", "storage-1", "storage-2", "storage-3")
+		require.NoError(t, c.getClient().DrainServer("storage-0"))
+		c.waitUntilEmpty("storage-0", 10*time.Second)
+		volumes := c.getMap().Volumes
+		c.Sleep(5 * time.Second)
+		require.Equal(t, volumes, c.getMap().Volumes)
+	})
+}

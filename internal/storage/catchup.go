@@ -13,6 +13,9 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
+// errReplacedDisks means that the replicas which were read are on disks that never had all of the volume.
+var errReplacedDisks = errors.New("every reachable disk that held the volume was replaced")
+
 // peerErrors holds, by server name, the errors of the peers that a merge or a repair could not read completely.
 type peerErrors map[string]error
 
@@ -99,8 +102,8 @@ func (r *replicator) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
 			return nil
 		}
 	}
-	if len(failures) == 0 && !hasAssignedDisk {
-		failures[peers[0].Name] = fmt.Errorf("every disk that held volume %d was replaced", v.id)
+	if failures[peers[0].Name] == nil && !hasAssignedDisk {
+		failures[peers[0].Name] = fmt.Errorf("%w: volume=%d", errReplacedDisks, v.id)
 	} else if len(failures) == 0 {
 		r.reportLostRecords(v, r.transfers.findLackingRecords(v, listed))
 	}

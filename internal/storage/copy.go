@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 
 	"tenure/internal/cluster/clustermap"
@@ -65,7 +66,7 @@ func (r *replicator) runCopy(v *volume, request *storagerpc.CopyRequest) error {
 func (r *replicator) copyVolume(v *volume, request *storagerpc.CopyRequest) (partial bool, err error) {
 	peers := r.listSources(v, request.Source)
 	if failures := r.mergeReplicas(v, peers); len(failures) > 0 {
-		if len(peers) == 0 || !failures.hasAnswered(peers[0].Name) {
+		if len(peers) == 0 || !failures.hasAnswered(peers[0].Name) && !errors.Is(failures[peers[0].Name], errReplacedDisks) {
 			return false, failures.getError()
 		}
 		return true, nil

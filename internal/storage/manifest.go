@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"errors"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/storage/record"
@@ -11,13 +13,19 @@ import (
 //msgp:replace clustermap.Version with:uint64
 //msgp:limit arrays:1048576
 
-const manifestVersion = 1
+const (
+	manifestVersion = 2
+	// oldestManifestVersion lacks VerifiedAt.
+	oldestManifestVersion = 1
+)
 
 // manifest states that a sealed replica holds every acknowledged record of Volume within Ranges.
 type manifest struct {
 	Volume     clustermap.VolumeID
 	AssignedAt clustermap.Version
 	Ranges     []record.Range
+	// VerifiedAt is when the records were written or last scrubbed, in Unix milliseconds, or 0 if that is unknown.
+	VerifiedAt int64
 }
 
 func encodeManifest(contents *manifest) ([]byte, error) {
@@ -28,6 +36,9 @@ func encodeManifest(contents *manifest) ([]byte, error) {
 // decodeManifest returns a manifest whose Ranges form a record.Set.
 func decodeManifest(encoded []byte) (*manifest, error) {
 	payload, err := envelope.Unwrap(manifestVersion, encoded)
+	if errors.Is(err, envelope.ErrUnsupportedVersion) && encoded[0] == oldestManifestVersion {
+		payload, err = envelope.Unwrap(oldestManifestVersion, encoded)
+	}
 	if err != nil {
 		return nil, err
 	}

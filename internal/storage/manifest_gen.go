@@ -17,9 +17,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Volume"
-	o = append(o, 0x83, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
+	o = append(o, 0x84, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
 	o = msgp.AppendUint32(o, uint32(z.Volume))
 	// string "AssignedAt"
 	o = append(o, 0xaa, 0x41, 0x73, 0x73, 0x69, 0x67, 0x6e, 0x65, 0x64, 0x41, 0x74)
@@ -34,6 +34,9 @@ func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "VerifiedAt"
+	o = append(o, 0xaa, 0x56, 0x65, 0x72, 0x69, 0x66, 0x69, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendInt64(o, z.VerifiedAt)
 	return
 }
 
@@ -98,6 +101,12 @@ func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "VerifiedAt":
+			z.VerifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VerifiedAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -116,5 +125,6 @@ func (z *manifest) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
 	}
+	s += 11 + msgp.Int64Size
 	return
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"time"
 
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
 
@@ -15,12 +17,13 @@ const chunkRecordCount = 256
 
 // replicaLoader finds out which records a stored replica has, and saves that in its manifest.
 type replicaLoader struct {
-	ctx    context.Context
-	logger *slog.Logger
-	disk   Disk
-	files  *fileCache
-	table  *replicaTable
-	reader *recordReader
+	ctx     context.Context
+	runtime sched.Runtime
+	logger  *slog.Logger
+	disk    Disk
+	files   *fileCache
+	table   *replicaTable
+	reader  *recordReader
 }
 
 // loadManifest marks the replica caught up if it has a valid manifest, and schedules a scan otherwise.
@@ -42,6 +45,9 @@ func (l *replicaLoader) loadManifest(v *volume) error {
 	l.table.mutex.Lock()
 	defer l.table.mutex.Unlock()
 	v.setStored(contents.Ranges)
+	if contents.VerifiedAt != 0 {
+		v.verifiedAt = l.runtime.Now() - max(0, l.runtime.GetWallTime().Sub(time.UnixMilli(contents.VerifiedAt)))
+	}
 	v.loadState, v.caughtUp, v.manifestSaved, v.assignedAt = loaded, true, true, max(v.assignedAt, contents.AssignedAt)
 	l.table.markDamaged(v, v.stored.Subtract(present))
 	return nil
@@ -61,7 +67,8 @@ func (l *replicaLoader) readManifest(v *volume) (*manifest, error) {
 
 func (l *replicaLoader) saveManifest(v *volume) error {
 	l.table.mutex.Lock()
-	encoded, err := encodeManifest(&manifest{Volume: v.id, AssignedAt: v.assignedAt, Ranges: v.stored})
+	verifiedAt := l.runtime.GetWallTime().Add(v.verifiedAt - l.runtime.Now())
+	encoded, err := encodeManifest(&manifest{Volume: v.id, AssignedAt: v.assignedAt, Ranges: v.stored, VerifiedAt: verifiedAt.UnixMilli()})
 	l.table.mutex.Unlock()
 	if err != nil {
 		return err

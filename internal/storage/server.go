@@ -63,7 +63,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	reader := &recordReader{
 		runtime: runtime, options: &options, files: files, table: table, readSlots: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
 	}
-	loader := &replicaLoader{ctx: ctx, logger: logger, disk: disk, files: files, table: table, reader: reader}
+	loader := &replicaLoader{ctx: ctx, runtime: runtime, logger: logger, disk: disk, files: files, table: table, reader: reader}
 	tasks := &taskRunner{ctx: ctx, runtime: runtime, logger: logger, table: table}
 	transfers := &transferClient{
 		ctx: ctx, runtime: runtime, endpoint: endpoint, options: &options, table: table, reader: reader, writer: writer,

@@ -60,7 +60,7 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 	for _, v := range s.table.volumes {
 		status.UsedBytes += v.usedBytes
 		status.ScrubAge = max(status.ScrubAge, now-v.verifiedAt)
-		if v.entry == nil || v.removed || s.table.isFormerServer(v.entry) {
+		if v.entry == nil || v.removed || s.table.isFormerServer(v.entry) || s.table.isMoved(v) {
 			continue
 		}
 		if allVolumes || v.isOpenInMap() || !v.caughtUp || len(v.damaged) > 0 || !v.listed {

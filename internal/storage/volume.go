@@ -35,7 +35,7 @@ type volume struct {
 	manifestSaved bool
 	// matchesPartner is set once the replica has all that its partner can read, although it awaits the former server.
 	matchesPartner bool
-	// verifiedAt is when the last complete scrub of the replica started, or when this process added the replica.
+	// verifiedAt is when the last complete scrub of the replica started, or else when the replica was created or scanned.
 	verifiedAt time.Duration
 	// heldUntil delays the deletion of a volume that the map has dropped, for downloads in progress.
 	heldUntil time.Duration

@@ -134,6 +134,10 @@ func (d *Draft) ReplaceUnreadReplica(copied Volume, previous, next string) bool 
 	}
 	replaced := *d.FindVolume(copied.ID)
 	replaced.FormerServer = previous
+	// A partial copy of a replacement disk is no better than that disk (R23).
+	if kept := d.FindStorageServer(copied.GetPartner(previous)); !copied.IsAssignedTo(kept.Name, kept.DiskID) {
+		replaced.Disks = copied.Disks
+	}
 	d.putVolume(replaced)
 	return true
 }
@@ -143,6 +147,9 @@ func (d *Draft) ReplaceUnreadReplica(copied Volume, previous, next string) bool 
 func (d *Draft) ReleaseFormerServer(observed Volume) {
 	if volume := d.FindVolume(observed.ID); volume != nil && *volume == observed {
 		observed.FormerServer = ""
+		for index, name := range observed.Servers {
+			observed.Disks[index] = d.FindStorageServer(name).DiskID
+		}
 		d.putVolume(observed)
 	}
 }

@@ -135,7 +135,7 @@ type VolumeStatus struct {
 	CaughtUp bool
 	// Damaged is set while records that are missing or corrupt await repair from the partner.
 	Damaged bool
-	// Unlisted is set for a copy that the server's map does not list.
+	// Unlisted is set for a copy that the server's map does not list yet.
 	Unlisted bool
 	// AwaitsFormerServer is set if the replica has every record that its partner can read, and the volume has a FormerServer.
 	AwaitsFormerServer bool
