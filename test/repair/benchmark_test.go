@@ -24,7 +24,7 @@ func BenchmarkRestoreEmptiedServer(b *testing.B) {
 				time.Sleep(10 * time.Millisecond) // Volumes are replaced before they exceed their capacity.
 			}
 			emptied := f.FindProcess("storage-1")
-			emptiedMiB := float64(f.WaitForHealth().FindNode(emptied.Name).Storage.UsedBytes)/(1<<20)
+			emptiedMiB := float64(f.WaitForHealth().FindNode(emptied.Name).Storage.UsedBytes) / (1 << 20)
 			emptied.Kill()
 			require.NoError(b, emptied.Wipe())
 			start := time.Now()
