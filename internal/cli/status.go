@@ -35,7 +35,7 @@ The exit status is 1 if no controller answers, or if the condition of --wait or
 		status, err := pollStatus(c, *timeout, func(status *admin.Status) (string, error) {
 			if flags.Changed("safe-to-stop") {
 				return findStopRisk(status, *stoppedName)
-			} else if *timeout > 0 {
+			} else if *timeout > 0 && !status.IsSettled() {
 				return status.FormatProblems(), nil
 			}
 			return "", nil

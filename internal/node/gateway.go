@@ -78,6 +78,7 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 		}
 	}()
 	gateway.probeErr.Store(&errNoMap)
+	go p.checkFirstMap(ctx, gateway.Watcher)
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(writeProbeInterval) {
 			err := gateway.probeWritePath()
@@ -113,7 +114,7 @@ func (p *process) fitOpenFileLimit(options *s3.Options) error {
 // sync a byte. The byte is garbage, which collection reclaims.
 func (g *gatewayService) probeWritePath() error {
 	if g.Watcher.GetMap() == nil {
-		return errNoMap
+		return explainMissingMap(g.Watcher)
 	}
 	if _, err := metadataclient.CheckBucket(g.Endpoint, g.Watcher, 0, 0, writeProbeTimeout); err != nil {
 		return fmt.Errorf("a shard is not served: %w", err)

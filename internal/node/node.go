@@ -158,6 +158,7 @@ func (p *process) checkReadiness(running service) error {
 func (p *process) handleProbes(running service) {
 	admin.HandleProbes(p.Endpoint, p.Transport.ListFailedPeers, func() *admin.NodeReport {
 		report := &admin.NodeReport{Name: p.self.Name, Version: p.arguments.Version, UptimeSeconds: p.Endpoint.Runtime.Now().Seconds()}
+		report.Settings = p.settings.ListSettings(p.self)
 		if err := p.checkReadiness(running); err != nil {
 			report.NotReadyReason = err.Error()
 		}

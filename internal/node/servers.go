@@ -24,6 +24,7 @@ type metadataService struct {
 
 func (p *process) startMetadata(ctx context.Context) service {
 	started := role.StartMetadata(ctx, p.Environment, p.Options)
+	go p.checkFirstMap(ctx, started.Watcher)
 	p.statusPage = admin.NewStatusPage(p.newAdminClient(started.Follower).ReadStatus)
 	return &metadataService{p, started}
 }
@@ -31,7 +32,7 @@ func (p *process) startMetadata(ctx context.Context) service {
 func (m *metadataService) checkReadiness() error {
 	current := m.Watcher.GetMap()
 	if current == nil {
-		return errNoMap
+		return explainMissingMap(m.Watcher)
 	}
 	if current.FindMember(m.Server.GetReport().Incarnation) == nil {
 		return errors.New("this incarnation has not joined the cluster yet")
@@ -56,12 +57,14 @@ func (p *process) startStorage(ctx context.Context) (service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &storageService{p, role.StartStorage(ctx, p.Environment, disk, p.directory, p.Options)}, nil
+	started := role.StartStorage(ctx, p.Environment, disk, p.directory, p.Options)
+	go p.checkFirstMap(ctx, started.Watcher)
+	return &storageService{p, started}, nil
 }
 
 func (s *storageService) checkReadiness() error {
 	if s.Watcher.GetMap() == nil {
-		return errNoMap
+		return explainMissingMap(s.Watcher)
 	}
 	if status := s.Server.GetStatus(false); status.DiskError != "" {
 		return fmt.Errorf("the disk has failed: %s", status.DiskError)

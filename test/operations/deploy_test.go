@@ -79,8 +79,10 @@ func TestDeployAndAddServers(t *testing.T) {
 		})
 		startCommand(t, executable, role, "--name", role+"-4")
 	}
-	expected := regexp.MustCompile(`(?s)metadata-4 +new +ready +\S+ +64 shards.*storage-4 +new +ready +\S+ +[1-9]\d* volumes`)
-	waitUntil(t, "the new servers have their share", func() bool { return expected.MatchString(runTenure("status", "--wait", waitTimeout.String())) })
+	expected := regexp.MustCompile(`(?s)metadata-4 +new +ready +\S+ +64 shards.*storage-4 +new +ready +\S+ +[1-9]\d* volume`)
+	waitUntil(t, "the new servers have their share", func() bool {
+		return expected.MatchString(runTenure("status", "--nodes", "--wait", waitTimeout.String()))
+	})
 	requireObjects(t, client, keys...)
 
 	options.Endpoints = []string{"https://" + subnet + ".4:26010"}

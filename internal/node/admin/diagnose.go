@@ -29,6 +29,7 @@ func (s *Status) addProblems(source *snapshot) {
 	s.addShardProblems()
 	s.addStorageImpact(source.current)
 	s.addNodeProblems()
+	s.addIdentityProblems(source)
 	s.addLinkProblems()
 	s.addDiskProblems()
 	if source.controller == nil {

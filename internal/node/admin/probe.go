@@ -3,7 +3,7 @@ package admin
 import "tenure/internal/platform/rpc"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:limit arrays:1024
+//msgp:limit arrays:1024 maps:1024
 
 // Every role answers these methods.
 var (
@@ -29,6 +29,8 @@ type NodeReport struct {
 	NotReadyReason string
 	// UnreachablePeers lists the nodes that did not answer the process's ping.
 	UnreachablePeers []Peer
+	// Settings is the result of config.Config.ListSettings for the file that the process has read.
+	Settings map[string]string
 	// Traffic is empty except on a gateway.
 	Traffic TrafficWindow
 }

@@ -9,14 +9,15 @@ import (
 // Size limits for msgp deserialization
 const (
 	zbc86c05blimitArrays = 1024
+	zbc86c05blimitMaps   = 1024
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Name"
-	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x87, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -39,6 +40,13 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
 		o = msgp.AppendString(o, z.UnreachablePeers[za0001].Address)
 	}
+	// string "Settings"
+	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Settings)))
+	for za0002, za0003 := range z.Settings {
+		o = msgp.AppendString(o, za0002)
+		o = msgp.AppendString(o, za0003)
+	}
 	// string "Traffic"
 	o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
 	o, err = z.Traffic.MarshalMsg(o)
@@ -57,6 +65,10 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zbc86c05blimitMaps {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -114,6 +126,10 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "UnreachablePeers", za0001)
 					return
 				}
+				if zb0003 > zbc86c05blimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
 				for zb0003 > 0 {
 					zb0003--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -143,6 +159,38 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Settings":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings")
+				return
+			}
+			if zb0004 > zbc86c05blimitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Settings == nil {
+				z.Settings = make(map[string]string, zb0004)
+			} else if len(z.Settings) > 0 {
+				clear(z.Settings)
+			}
+			for zb0004 > 0 {
+				var za0003 string
+				zb0004--
+				var za0002 string
+				za0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settings")
+					return
+				}
+				za0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settings", za0002)
+					return
+				}
+				z.Settings[za0002] = za0003
+			}
 		case "Traffic":
 			bts, err = z.Traffic.UnmarshalMsg(bts)
 			if err != nil {
@@ -166,6 +214,13 @@ func (z *NodeReport) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Version) + 14 + msgp.Float64Size + 15 + msgp.StringPrefixSize + len(z.NotReadyReason) + 17 + msgp.ArrayHeaderSize
 	for za0001 := range z.UnreachablePeers {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.UnreachablePeers[za0001].Name) + 8 + msgp.StringPrefixSize + len(z.UnreachablePeers[za0001].Address)
+	}
+	s += 9 + msgp.MapHeaderSize
+	if z.Settings != nil {
+		for za0002, za0003 := range z.Settings {
+			_ = za0003
+			s += msgp.StringPrefixSize + len(za0002) + msgp.StringPrefixSize + len(za0003)
+		}
 	}
 	s += 8 + z.Traffic.Msgsize()
 	return
@@ -201,6 +256,10 @@ func (z *OperationCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zbc86c05blimitMaps {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {
@@ -293,6 +352,10 @@ func (z *Peer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+	if zb0001 > zbc86c05blimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -360,6 +423,10 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
+	if zb0001 > zbc86c05blimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	for zb0001 > 0 {
 		zb0001--
 		field, bts, err = msgp.ReadMapKeyZC(bts)
@@ -389,6 +456,10 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Peers", za0001)
+					return
+				}
+				if zb0003 > zbc86c05blimitMaps {
+					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0003 > 0 {
@@ -475,6 +546,10 @@ func (z *TrafficWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zbc86c05blimitMaps {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	for zb0001 > 0 {

@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// addIdentityProblems reports the processes that were refused a name, and the settings on which the cluster and the file disagree.
+func (s *Status) addIdentityProblems(source *snapshot) {
+	if source.controller != nil {
+		for _, refusal := range source.controller.Refusals {
+			s.addProblem(KindProcessRefused, []string{refusal.Node.Name}, "the controller refused %s: %s", refusal.Node.GetPeer(), refusal.Reason)
+		}
+	}
+	if source.current != nil {
+		if err := source.settings.CheckShardCount(len(source.current.Shards)); err != nil {
+			s.addProblem(KindConfigurationMismatch, nil, "%s", err)
+		}
+	}
+	namesByDifference := map[string][]string{}
+	for _, node := range source.nodes {
+		// A node that the file lacks has no expected settings. Adding a node needs no restart of the others.
+		if configured, err := source.settings.FindNode(node.Role, node.Name); err == nil && node.report != nil {
+			if difference := describeDifference(node.report.Settings, source.settings.ListSettings(configured)); difference != "" {
+				namesByDifference[difference] = append(namesByDifference[difference], node.Name)
+			}
+		}
+	}
+	for _, difference := range slices.Sorted(maps.Keys(namesByDifference)) {
+		names := namesByDifference[difference]
+		s.addProblem(KindConfigurationMismatch, names, "%s %s with another version of the configuration: %s; give every node the same file, and restart %s",
+			formatNames(names), selectForm(len(names), "runs", "run"), difference, selectForm(len(names), "this node", "these nodes"))
+	}
+}
+
+func describeDifference(running, configured map[string]string) string {
+	var differences []string
+	for _, key := range slices.Sorted(maps.Keys(running)) {
+		if expected, found := configured[key]; found && running[key] != expected {
+			differences = append(differences, fmt.Sprintf("%s is %q, and %q in this file", key, running[key], expected))
+		}
+	}
+	return strings.Join(differences, "; ")
+}
+
+// IsSettled reports whether the only problems are configuration mismatches, which last throughout a rolling restart.
+func (s *Status) IsSettled() bool {
+	return !slices.ContainsFunc(s.Problems, func(problem Problem) bool { return problem.Kind != KindConfigurationMismatch })
+}
