@@ -59,8 +59,8 @@ func (t *term) handleMemberReport(report *controllerrpc.MemberReport) (*controll
 // checkNameConflict keeps two running processes with one name from sealing each other in turn.
 func (t *term) checkNameConflict(current *clustermap.Map, node clustermap.Node) error {
 	if other := current.FindMemberByName(node.Name); other != nil && other.Address != node.Address && !t.detector.getHealth(other.Incarnation).isFailed() {
-		if err := t.probeNameHolder(other.Node); err != nil {
-			return err
+		if err := t.probeNameHolder(other.Node); err != nil && t.getMap().FindMember(other.Incarnation) != nil {
+			return err // Otherwise the holder was sealed during the probe, and it is the one that must exit.
 		}
 	}
 	if len(current.Members) >= controllerrpc.MaxServerCount {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -23,6 +24,7 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 			controllerrpc.ErrRejected, identity.ErrOtherCreation.Error(), claim.CreationID, current.CreationID)
 	}
 	listed := current.FindStorageServer(claim.Node.Name)
+	var refusal error
 	switch {
 	case listed == nil && len(current.StorageServers) >= controllerrpc.MaxServerCount:
 		return nil, fmt.Errorf("%w: the cluster already has %d storage servers", controllerrpc.ErrInvalidRequest, len(current.StorageServers))
@@ -33,13 +35,14 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 	case listed.BootID != claim.PreviousBootID:
 		return &controllerrpc.Reply{MapVersion: current.Version}, nil // The sender decides again from the newer map.
 	default:
-		if err := s.checkPredecessorStopped(listed, claim); err != nil {
-			return nil, err
+		if refusal = s.checkPredecessorStopped(listed, claim); errors.Is(refusal, object.ErrUnavailable) {
+			return nil, refusal
 		}
 	}
-	var refusal error
 	published, err := s.submitTransition(func(draft *clustermap.Draft) {
-		if refusal = s.checkDiskChange(&draft.Map, claim); refusal == nil {
+		if holder := draft.FindStorageServer(claim.Node.Name); holder != nil && holder.BootID != claim.PreviousBootID {
+			refusal = nil // It concerns a former holder. An earlier attempt of the sender may have succeeded meanwhile.
+		} else if refusal = cmp.Or(refusal, s.checkDiskChange(&draft.Map, claim)); refusal == nil {
 			draft.RegisterStorageServer(clustermap.StorageServer{Node: claim.Node, DiskID: claim.DiskID, BootID: claim.BootID}, claim.PreviousBootID)
 		}
 	})

@@ -32,6 +32,7 @@ func TestCopiedStorageDirectoryNeverRunsBesideTheOriginal(t *testing.T) {
 	original.Resume()
 	f.waitForExit(original, "this process is superseded")
 	f.createObjects()
+	require.True(t, clone.IsRunning(), clone.ReadLogTail(3))
 	f.requireTwoCopies()
 }
 

@@ -92,13 +92,17 @@ func (f *fixture) requireTwoCopies() {
 // requireNoWrongAnswer requires that an object is read correctly or not at all, and that its create does not succeed again.
 func (f *fixture) requireNoWrongAnswer() {
 	f.t.Helper()
+	options := s3client.GetDefaultOptions()
+	options.Endpoints, options.Bucket, options.AttemptTimeout = f.GetEndpoints(), "bucket", 2*time.Second
+	options.AccessKey, options.SecretKey = f.Config.S3.AccessKey, f.Config.S3.SecretKey
+	client, err := s3client.New(options)
+	require.NoError(f.t, err)
+	defer client.Close()
 	key := f.keys[0]
 	for _, request := range []s3client.Request{{Method: http.MethodGet, Key: key}, {Method: http.MethodPut, Key: key, IfAbsent: true, Body: []byte("other")}} {
-		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
 		var response s3client.Response
 		request.SingleAttempt = true
-		err := f.client.Do(ctx, &request, &response)
-		cancel()
+		err := client.Do(f.t.Context(), &request, &response)
 		if err == nil && response.Status < http.StatusInternalServerError && response.Status != http.StatusPreconditionFailed {
 			require.Equal(f.t, buildBody(key), response.Body, "%s returned status %d", request.Method, response.Status)
 		}

@@ -22,6 +22,7 @@ func TestReplacedStorageProcessExitsAndNeverRegainsItsName(t *testing.T) {
 	original.Resume()
 	f.waitForExit(original, "this process is superseded")
 	f.createObjects()
+	require.True(t, replacement.IsRunning(), replacement.ReadLogTail(3))
 
 	// A supervisor restarts the original, also while the replacement is down.
 	require.NoError(t, original.Start())

@@ -76,7 +76,7 @@ func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 				c.runtime.Sleep(source.interval)
 			case errors.Is(err, controllerrpc.ErrRejected):
 				source.exit(err)
-				return
+				c.runtime.Sleep(source.interval)
 			case errors.Is(err, controllerrpc.ErrInvalidRequest) || errors.Is(err, controllerrpc.ErrDeferred):
 				if err.Error() != loggedRefusal {
 					loggedRefusal = err.Error()

@@ -37,7 +37,13 @@ func (c *Client) StartStorageRegistration(ctx context.Context, process StoragePr
 	r := &StorageRegistration{process: process, random: c.runtime.Random}
 	c.watcher.Subscribe(func() { r.observeMap(c.watcher.GetMap()) })
 	c.startHeartbeats(ctx, heartbeatSource{
-		interval: c.options.StorageHeartbeatInterval, exit: process.Exit, buildRequest: r.buildRequest,
+		interval: c.options.StorageHeartbeatInterval, buildRequest: r.buildRequest,
+		exit: func(reason error) {
+			// A delayed attempt may have registered the process since the rejected one was decided.
+			if latest, err := c.watcher.Refresh(); err == nil && !r.isListed(latest) {
+				process.Exit(reason)
+			}
+		},
 		recordResult: func(err error) (settled bool) {
 			r.lastError.Store(&err)
 			return r.wasListed.Load() && process.Disk.GetDisk().Registered
@@ -52,6 +58,11 @@ func (r *StorageRegistration) GetError() error {
 		return *err
 	}
 	return nil
+}
+
+func (r *StorageRegistration) isListed(current *clustermap.Map) bool {
+	listed := current.FindStorageServer(r.process.Node.Name)
+	return listed != nil && listed.BootID == r.process.BootID
 }
 
 func (r *StorageRegistration) observeMap(current *clustermap.Map) {
