@@ -95,12 +95,15 @@ func pollStatus(c adminContext, timeout time.Duration, describeRemaining func(*a
 }
 
 func printStatus(c adminContext, status *admin.Status, listNodes, listShards bool) {
-	if status.Healthy {
+	if status.Healthy && len(status.Warnings) == 0 {
 		c.printf("Health\tgood: every node is ready, every shard is served, every volume has two copies\n")
 	} else {
 		c.printf("Health\t%s\n", status.FormatHealth())
 	}
 	printProblems(c, "Clients", status.ListProblems(admin.CategoryImpact))
+	for _, warning := range status.Warnings {
+		c.printf("Warning\t%s\n", warning)
+	}
 	c.printf("Traffic\t%s\n", status.FormatTraffic())
 	printProblems(c, "Cause", status.ListProblems(admin.CategoryCause))
 	c.printf("\nROLE\tREADY\tOTHERS\tHOLDS\n")

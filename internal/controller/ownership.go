@@ -180,15 +180,15 @@ func (t *term) updateIsolation(draft *clustermap.Draft) {
 	if len(gateways) == 0 || t.runtime.Now()-t.startedAt < t.options.LeaseDuration/2 {
 		return // Too few gateways have reported in this term to form a majority.
 	}
-	complaintCounts := map[clustermap.IncarnationID]int{}
+	unreachableReportCounts := map[clustermap.IncarnationID]int{}
 	for _, gateway := range gateways {
 		for _, incarnation := range gateway.Heartbeat.Unreachable {
-			complaintCounts[incarnation]++
+			unreachableReportCounts[incarnation]++
 		}
 	}
 	for _, member := range draft.Members {
-		// Only a gateway with requests for the member complains, so one complaint suffices if this process's probes fail too.
-		count := complaintCounts[member.Incarnation]
+		// Only a gateway with requests for the member reports it, so one report suffices if this process's probes fail too.
+		count := unreachableReportCounts[member.Incarnation]
 		draft.SetIsolated(member.Incarnation, 2*count > len(gateways) || count > 0 && !t.detector.getHealth(member.Incarnation).isReachable())
 	}
 }
@@ -219,8 +219,8 @@ func (t *term) hasAnswered(member clustermap.IncarnationID) bool {
 }
 
 // isCutOffFromGateways breaks a tie between the two halves of a partition. A
-// new term has no heartbeats yet, which is no evidence. A complaint about this
-// process shows a partition that lets requests in and no replies out.
+// new term has no heartbeats yet, which is no evidence. A report that this
+// process is unreachable shows a partition that lets requests in and no replies out.
 func (t *term) isCutOffFromGateways() bool {
 	gateways := t.listGateways()
 	if len(gateways) == 0 {

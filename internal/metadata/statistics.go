@@ -39,25 +39,30 @@ type hotKeySampler struct {
 }
 
 func (o *owner) countRequest(counter *atomic.Uint64, request *metadatarpc.Request) {
-	if counter.Add(1)%samplingInterval != 0 {
-		return
+	if counter.Add(1)%samplingInterval == 0 {
+		o.hotKeys.recordSample(sampledKey{request.Bucket, request.Key}, o.Endpoint.Runtime.Now())
 	}
-	sampler := &o.hotKeys
-	sampler.mutex.Lock()
-	defer sampler.mutex.Unlock()
-	sampler.keys[sampler.next], sampler.times[sampler.next] = sampledKey{request.Bucket, request.Key}, o.Endpoint.Runtime.Now()
-	sampler.next = (sampler.next + 1) % sampleCount
+}
+
+func (h *hotKeySampler) recordSample(key sampledKey, now time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.keys[h.next], h.times[h.next] = key, now
+	h.next = (h.next + 1) % sampleCount
 }
 
 func (h *hotKeySampler) listHotKeys(now time.Duration) []metadatarpc.HotKey {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	counts := map[sampledKey]int{}
-	window := time.Millisecond
+	// The samples cover all of sampleRetention, unless the ring has overwritten some of that time.
+	window := sampleRetention
+	if oldestTime := h.times[h.next]; oldestTime != 0 {
+		window = min(window, max(now-oldestTime, time.Millisecond))
+	}
 	for position, key := range h.keys {
-		if age := now - h.times[position]; key.bucket != 0 && age < sampleRetention {
+		if key.bucket != 0 && now-h.times[position] <= window {
 			counts[key]++
-			window = max(window, age)
 		}
 	}
 	var hotKeys []metadatarpc.HotKey
@@ -88,7 +93,7 @@ func (s *Server) GetStatistics() metadatarpc.Statistics {
 	}
 	log := current.log.GetStatistics()
 	statistics.BatchCount, statistics.LogBytes, statistics.FenceCheckCount = log.CommittedSequence, log.AppendedBytes, log.FenceCheckCount
-	statistics.WaitingRequests = log.WaiterCount + int(current.blockedCount.Load())
+	statistics.WaitingRequests = log.WaiterCount
 	statistics.UnflushedBytes = current.unflushedBytes.Load()
 	for _, serving := range current.listServingShards() {
 		indexStatistics := serving.index.GetStatistics()

@@ -23,6 +23,9 @@ import (
 	"tenure/internal/storage/extent"
 )
 
+// scrubDelayDivisor keeps the delay before the first scrub from using much of a short scrub_period.
+const scrubDelayDivisor = 20
+
 // Connection is a process's access to the cluster that a configuration describes.
 type Connection struct {
 	role.Environment
@@ -76,6 +79,7 @@ func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options.Controller.RepairDelay = settings.Cluster.RepairDelay.GetValue()
 	options.Controller.VolumeCapacityBytes = settings.Cluster.VolumeSize.GetValue()
 	options.Storage.ScrubPeriod = settings.Cluster.ScrubPeriod.GetValue()
+	options.Storage.ScrubDelay = min(options.Storage.ScrubDelay, options.Storage.ScrubPeriod/scrubDelayDivisor)
 	options.Storage.TransferBytesPerSecond = settings.Cluster.RepairRate.GetValue()
 	options.Storage.MaxUsedBytes = max(0, self.DiskQuota.GetValue())
 	options.Extent.CacheBytes = settings.S3.CacheSize.GetValue()

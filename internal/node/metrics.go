@@ -15,7 +15,7 @@ import (
 func (p *process) collectCommonMetrics(sample *telemetry.Sample) {
 	sample.AddGauge("node_info", "Identity of the node.", 1, "cluster", p.settings.Cluster.ID, "node", p.self.Name, "role", string(p.self.Role), "version", p.arguments.Version)
 	transport := p.Transport.GetStatistics()
-	sample.AddGauge("rpc_connections", "Open connections to and from other nodes.", float64(transport.OpenConnections))
+	sample.AddGauge("rpc_connections", "Open connections to and from other nodes and administration commands.", float64(transport.OpenConnections))
 	sample.AddCounter("rpc_sent_frames_total", "Requests and replies sent to other nodes.", float64(transport.FramesSent))
 	sample.AddCounter("rpc_sent_bytes_total", "Bytes sent to other nodes.", float64(transport.BytesSent))
 	sample.AddCounter("rpc_writes_total", "Batches of frames written to sockets.", float64(transport.Writes))
@@ -41,19 +41,19 @@ func (g *gatewayService) collectMetrics(sample *telemetry.Sample) {
 		for status, count := range operation.StatusCounts {
 			sample.AddCounter("s3_requests_total", "Answered S3 requests, by operation and HTTP status.", float64(count), "operation", operation.Name, "status", strconv.Itoa(status))
 		}
-		sample.AddHistogram("s3_request_duration_seconds", "Time to answer an S3 request, by operation.", front.LatencyBounds, operation.LatencyCounts, operation.LatencySum, "operation", operation.Name)
+		sample.AddHistogram("s3_request_duration_seconds", "Time until the response headers are ready, by operation.", front.LatencyBounds, operation.LatencyCounts, operation.LatencySum, "operation", operation.Name)
 	}
 	sample.AddGauge("s3_connections", "Open client connections.", float64(front.OpenConnections))
 	sample.AddGauge("s3_requests_in_flight", "S3 requests in progress.", float64(front.RequestsInFlight))
 	sample.AddCounter("s3_rejected_requests_total", "S3 requests refused by admission control.", float64(front.RejectedRequests))
-	sample.AddCounter("s3_received_bytes_total", "Bytes received from clients.", float64(front.ReceivedBytes))
-	sample.AddCounter("s3_sent_bytes_total", "Bytes sent to clients.", float64(front.SentBytes))
+	sample.AddCounter("s3_received_bytes_total", "Bytes of object content received from clients.", float64(front.ReceivedBytes))
+	sample.AddCounter("s3_sent_bytes_total", "Bytes of object content sent to clients.", float64(front.SentBytes))
 
 	sample.AddGauge("s3_certificate_expiry_timestamp_seconds", "Unix time at which the HTTPS certificate expires, or +Inf without one.", g.getCertificateExpiry())
 	g.collectAccessLogMetrics(sample)
 
 	routing := g.Store.GetStatistics()
-	sample.AddGauge("gateway_held_requests", "Requests that wait for an owner.", float64(routing.HeldRequests))
+	sample.AddGauge("gateway_held_requests", "Requests that are being repeated because no owner has served them yet.", float64(routing.HeldRequests))
 	sample.AddCounter("gateway_owner_retries_total", "Requests sent to an owner again.", float64(routing.RetryCount))
 	data := g.Data.GetStatistics()
 	sample.AddCounter("gateway_bodies_total", "Bodies written to storage servers.", float64(data.WriteCount))
@@ -70,8 +70,8 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	owner := m.Server.GetStatistics()
 	sample.AddGauge("metadata_shards", "Shards that the server serves.", float64(owner.ServingShards))
 	sample.AddGauge("metadata_waiting_requests", "Requests that wait for a commit or a fence check.", float64(owner.WaitingRequests))
-	sample.AddCounter("metadata_writes_total", "Decided writes.", float64(owner.WriteCount))
-	sample.AddCounter("metadata_reads_total", "Answered reads.", float64(owner.ReadCount))
+	sample.AddCounter("metadata_writes_total", "Writes received as an owner, including refused ones, retries and relocations.", float64(owner.WriteCount))
+	sample.AddCounter("metadata_reads_total", "Reads of one key received as an owner.", float64(owner.ReadCount))
 	sample.AddCounter("metadata_refused_writes_total", "Writes refused by a precondition or a rule.", float64(owner.RefusedCount))
 	sample.AddCounter("metadata_overloaded_requests_total", "Requests sent back to a gateway because the owner's queues were full.", float64(owner.OverloadCount))
 	sample.AddCounter("metadata_patches_total", "Patches applied.", float64(owner.PatchCount))
@@ -82,7 +82,7 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("metadata_log_batches_total", "Batches in the current incarnation's log.", float64(owner.BatchCount))
 	sample.AddCounter("metadata_log_bytes_total", "Bytes in the current incarnation's log.", float64(owner.LogBytes))
 	sample.AddGauge("metadata_unflushed_bytes", "Log bytes that a takeover would replay.", float64(owner.UnflushedBytes))
-	sample.AddGauge("metadata_index_entries", "Index entries of the served shards, old versions and outcomes included.", float64(owner.IndexEntries))
+	sample.AddGauge("metadata_index_entries", "Index entries of the served shards, including old versions, outcomes and writers.", float64(owner.IndexEntries))
 	sample.AddGauge("metadata_index_runs", "Sorted runs of the served shards.", float64(owner.IndexRuns))
 	sample.AddGauge("metadata_index_bytes", "Size of the served shards' sorted runs.", float64(owner.IndexBytes))
 
@@ -105,13 +105,13 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	collectControllerMetrics(sample, m.Controller.GetStatistics())
 }
 
-// collectBucketMetrics adds nothing except on the controller, while every shard is counted.
+// collectBucketMetrics adds nothing except on the controller, for an authenticated scrape, while every shard is counted.
 func collectBucketMetrics(sample *telemetry.Sample, usage *collector.Usage) {
-	if !usage.IsComplete {
+	if !sample.IsAuthenticated || !usage.IsComplete {
 		return
 	}
 	for _, bucket := range usage.Buckets {
-		sample.AddGauge("bucket_objects", "Objects in the bucket.", float64(bucket.ObjectCount), "bucket", bucket.Name)
+		sample.AddGauge("bucket_objects", "Objects in the bucket. Only the controller reports the metrics of buckets.", float64(bucket.ObjectCount), "bucket", bucket.Name)
 		sample.AddGauge("bucket_bytes", "Size of the bucket's objects.", float64(bucket.ObjectBytes), "bucket", bucket.Name)
 		sample.AddGauge("bucket_upload_bytes", "Size of the parts of the bucket's unfinished uploads.", float64(bucket.UploadBytes), "bucket", bucket.Name)
 		sample.AddGauge("bucket_cache_size_bytes", "Size above which the bucket's objects are evicted, or 0.", float64(bucket.Limits.CacheBytes), "bucket", bucket.Name)

@@ -164,6 +164,8 @@ func (p *process) handleProbes(running service) {
 		}
 		if gateway, ok := running.(*gatewayService); ok {
 			report.Traffic = gateway.traffic.getWindow()
+		} else if storage, ok := running.(*storageService); ok {
+			report.LostRecordCount = storage.Server.GetStatistics().LostRecordCount
 		}
 		return report
 	})

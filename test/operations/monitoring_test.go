@@ -48,9 +48,10 @@ func TestMonitoring(t *testing.T) {
 
 // checkMetrics compares the dashboard, the alert rules and the manual with what the nodes export.
 func checkMetrics(t *testing.T, cluster *clustertest.Cluster) {
+	runCommand(t, cluster, "bucket", "list") // It returns once the controller has counted the bucket.
 	var exported string
 	for _, process := range cluster.Processes {
-		status, body := fetchURL(t, "http://"+process.MonitoringAddress+"/metrics")
+		status, body := fetchURL(t, "http://admin:"+cluster.Config.Monitoring.Password+"@"+process.MonitoringAddress+"/metrics")
 		require.Equal(t, http.StatusOK, status, body)
 		problems, err := promlint.New(strings.NewReader(body)).Lint()
 		require.NoError(t, err)

@@ -49,7 +49,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default: // Such as the limit of open files.
-			s.logRarely("accepting an S3 connection failed", "error", err)
+			s.logFailure("accepting an S3 connection failed", "error", err)
 			time.Sleep(pollInterval)
 		}
 	}

@@ -119,7 +119,7 @@ func (r *request) finishResponse(err error) {
 		case failure == errOverloaded:
 			r.server.counters.rejectedRequests.Add(1)
 		case failure == errUnavailable:
-			r.server.logRarely("S3 request failed", "operation", r.operation.name,
+			r.server.logFailure("S3 request failed", "operation", r.operation.name,
 				"bucket", r.name.Bucket, "key", r.name.Key, "request_id", string(r.id[:]), "error", err)
 		}
 		r.response.setError(failure, r.id[:])

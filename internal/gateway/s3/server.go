@@ -15,13 +15,12 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/logging"
 )
 
 const (
 	// maxPooledBytes is the largest buffer that a pooled request keeps.
 	maxPooledBytes = 64 << 10
-	// failureLogInterval is the minimum time between two log records of Store failures.
-	failureLogInterval = time.Second
 )
 
 // Server is an S3 endpoint.
@@ -39,14 +38,14 @@ type Server struct {
 
 	connectionCount, requestCount atomic.Int64
 	counters                      counters
-	// failureLoggedAt is in Unix nanoseconds.
-	failureLoggedAt atomic.Int64
+	startedAt                     time.Time
+	failureLog                    logging.Limiter
 }
 
 // NewServer returns a Server that is ready for Serve. options starts from GetDefaultOptions.
 // Requests run on loops, so store must block only through loops as its sched.Runtime.
 func NewServer(store Store, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
-	server := &Server{loops: loops, options: options, logger: logger}
+	server := &Server{loops: loops, options: options, logger: logger, startedAt: time.Now()}
 	server.open.connections = map[*trackedConnection]struct{}{}
 	server.memory.limitBytes = options.MaxBufferedBytes
 	server.authenticator = newAuthenticator(store, &options)
@@ -55,10 +54,7 @@ func NewServer(store Store, loops *eventloop.Pool, options Options, logger *slog
 	return server
 }
 
-// logRarely logs at most one warning per failureLogInterval.
-func (s *Server) logRarely(message string, attributes ...any) {
-	now, previous := time.Now().UnixNano(), s.failureLoggedAt.Load()
-	if time.Duration(now-previous).Abs() >= failureLogInterval && s.failureLoggedAt.CompareAndSwap(previous, now) {
-		s.logger.Warn(message, attributes...)
-	}
+// logFailure logs at most one warning per second.
+func (s *Server) logFailure(message string, attributes ...any) {
+	s.failureLog.Log(s.logger, slog.LevelWarn, time.Since(s.startedAt), message, attributes...)
 }

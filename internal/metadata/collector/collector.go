@@ -22,6 +22,7 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
 	"tenure/internal/object"
+	"tenure/internal/platform/logging"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -166,9 +167,8 @@ type Collector struct {
 	counters counters
 	buckets  *bucketPlanner
 	// isUrgent is set while the volume planner asks relocation not to yield to clients.
-	isUrgent atomic.Bool
-	// nextFailureLog is the earliest time at which recordFailure logs again.
-	nextFailureLog atomic.Int64
+	isUrgent   atomic.Bool
+	failureLog logging.Limiter
 }
 
 // Start registers the planners' methods, and collects in the background until ctx is canceled.
@@ -227,8 +227,5 @@ func (c *Collector) recordFailure(level slog.Level, message string, err error) {
 		return
 	}
 	c.counters.failureCount.Add(1)
-	now, next := c.Endpoint.Runtime.Now(), c.nextFailureLog.Load()
-	if c.Logger.Enabled(c.ctx, level) && int64(now) >= next && c.nextFailureLog.CompareAndSwap(next, int64(now+time.Second)) {
-		c.Logger.Log(c.ctx, level, message, "error", err)
-	}
+	c.failureLog.Log(c.Logger, level, c.Endpoint.Runtime.Now(), message, "error", err)
 }

@@ -20,7 +20,7 @@ const (
 // buildStatus performs no I/O.
 func (s *snapshot) buildStatus() *Status {
 	status := &Status{
-		ClusterID: s.settings.Cluster.ID, Backend: s.settings.Cluster.Backend, Problems: []Problem{}, HotKeys: s.listHotKeys(),
+		ClusterID: s.settings.Cluster.ID, Backend: s.settings.Cluster.Backend, Problems: []Problem{}, Warnings: s.listWarnings(), HotKeys: s.listHotKeys(),
 		Shards: []ShardStatus{}, Copies: []CopyProgress{}, Takeovers: []Takeover{}, Handoffs: []Handoff{}, nodeIndexes: map[string]int{},
 	}
 	status.addNodes(s.nodes)
@@ -35,6 +35,19 @@ func (s *snapshot) buildStatus() *Status {
 	status.addStopAdvice(s)
 	status.Healthy = len(status.Problems) == 0
 	return status
+}
+
+func (s *snapshot) listWarnings() []string {
+	var names []string
+	for _, node := range s.nodes {
+		if node.report != nil && node.report.LostRecordCount > 0 {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) == 0 {
+		return []string{}
+	}
+	return []string{formatNames(names) + " found records that are invalid in both copies; 'tenure fsck' lists the objects that are lost, if any"}
 }
 
 func (s *snapshot) listHotKeys() []HotKey {

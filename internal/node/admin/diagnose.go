@@ -167,6 +167,8 @@ func (s *Status) addStorageImpact(current *clustermap.Map) {
 			return node.Role == config.RoleStorage && node.State != StateDrained && !node.isWritableStorage()
 		})
 		s.addProblem(KindWritesUnavailable, names, "writes fail: they need running storage servers with free space on two hosts, and %s", formatCount(hostCount, "host has one", "hosts have one"))
+	} else if current != nil && current.StorageFull {
+		s.addProblem(KindWritesUnavailable, nil, "writes fail: fewer than two hosts have storage servers with enough free space")
 	} else if s.Controller != "" && s.Volumes.OpenCount == 0 {
 		s.addProblem(KindWritesUnavailable, nil, "writes wait or fail: no volume is open; that needs storage servers with free space on two hosts")
 	}

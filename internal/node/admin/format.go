@@ -16,8 +16,9 @@ import (
 
 const (
 	maxNamesInMessage = 3
-	// MaxSummaryRows limits the takeovers and the copies in a summary, and MaxSummaryNodes its nodes.
-	MaxSummaryRows  = 3
+	// MaxSummaryRows limits the takeovers and the copies in a summary.
+	MaxSummaryRows = 3
+	// MaxSummaryNodes limits the nodes in a summary.
 	MaxSummaryNodes = 5
 )
 
@@ -51,7 +52,7 @@ func (s *Status) IsClientAffected() bool { return len(s.ListProblems(CategoryImp
 // FormatHealth returns the verdict in a few words.
 func (s *Status) FormatHealth() string {
 	switch {
-	case s.Healthy:
+	case s.Healthy && len(s.Warnings) == 0:
 		return "good"
 	case s.IsClientAffected():
 		return "clients are affected"

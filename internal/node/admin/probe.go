@@ -31,6 +31,8 @@ type NodeReport struct {
 	UnreachablePeers []Peer
 	// Settings is the result of config.Config.ListSettings for the file that the process has read.
 	Settings map[string]string
+	// LostRecordCount counts the records that a storage server has found invalid in both copies since it started.
+	LostRecordCount uint64
 	// Traffic is empty except on a gateway.
 	Traffic TrafficWindow
 }

@@ -34,6 +34,8 @@ type Status struct {
 	Healthy bool `json:"healthy"`
 	// Problems is ordered by category, and within one the more fundamental problem comes first.
 	Problems []Problem `json:"problems"`
+	// Warnings lists past events that no recovery undoes, so waiting for health must not depend on them.
+	Warnings []string `json:"warnings"`
 	// Controller is empty if no controller answered. Shards, Volumes, Copies, Takeovers and Handoffs are then unknown, and empty.
 	Controller        string             `json:"controller"`
 	MapVersion        clustermap.Version `json:"map_version"`

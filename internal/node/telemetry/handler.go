@@ -30,15 +30,17 @@ type Endpoints struct {
 }
 
 // NewHandler returns the handler of a node's monitoring address. /healthz,
-// /readyz and /metrics need no password, and contain no bucket name or key.
+// /readyz and /metrics need no password, and without it contain no bucket name or key.
 func NewHandler(endpoints Endpoints) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectFunc(func(sample *Sample) {
-		sample.AddFlag("ready", "Whether the node can do its job.", endpoints.CheckReadiness() == nil)
-		endpoints.Collect(sample)
-	}))
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	anonymous, authenticated := newMetricsHandler(endpoints, false), requirePassword(endpoints.Password, newMetricsHandler(endpoints, true))
+	mux.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
+		if _, _, hasCredentials := request.BasicAuth(); hasCredentials {
+			authenticated.ServeHTTP(writer, request)
+		} else {
+			anonymous.ServeHTTP(writer, request)
+		}
+	})
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "alive") })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		if err := endpoints.CheckReadiness(); err != nil {
@@ -56,6 +58,16 @@ func NewHandler(endpoints Endpoints) http.Handler {
 		}
 	}
 	return mux
+}
+
+func newMetricsHandler(endpoints Endpoints, isAuthenticated bool) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectFunc(func(sample *Sample) {
+		sample.IsAuthenticated = isAuthenticated
+		sample.AddFlag("ready", "Whether the node can do its job.", endpoints.CheckReadiness() == nil)
+		endpoints.Collect(sample)
+	}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
 }
 
 func requirePassword(expected string, next http.Handler) http.Handler {

@@ -9,7 +9,11 @@ import (
 const metricPrefix = "tenure_"
 
 // Sample receives the metrics of one scrape. Names get the prefix "tenure_", and labels alternate names and values.
-type Sample struct{ metrics chan<- prometheus.Metric }
+type Sample struct {
+	// IsAuthenticated is set if the scrape carries the monitoring password. Only then may a label name a bucket.
+	IsAuthenticated bool
+	metrics         chan<- prometheus.Metric
+}
 
 // AddCounter adds a value that only increases while the process runs.
 func (s *Sample) AddCounter(name, help string, value float64, labels ...string) {

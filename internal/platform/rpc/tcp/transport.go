@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/platform/logging"
 	"tenure/internal/platform/rpc"
 )
 
@@ -100,12 +101,12 @@ type Transport struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	handlers        sync.Map                // rpc.MethodID to rpc.Handler.
-	peers           [rpc.LaneCount]sync.Map // rpc.Peer to *peer.
-	failureTimes    sync.Map                // rpc.Peer to the time.Duration of its latest failed call.
-	handshakeCount  atomic.Int64
-	nextWarningTime atomic.Int64
-	counters        counters
+	handlers       sync.Map                // rpc.MethodID to rpc.Handler.
+	peers          [rpc.LaneCount]sync.Map // rpc.Peer to *peer.
+	failureTimes   sync.Map                // rpc.Peer to the time.Duration of its latest failed call.
+	handshakeCount atomic.Int64
+	warnings       logging.Limiter
+	counters       counters
 }
 
 var errClosed = fmt.Errorf("%w: the transport is closed", rpc.ErrDisconnected)
@@ -194,8 +195,5 @@ func (t *Transport) getTime() time.Duration { return time.Since(t.origin) }
 
 // logWarning logs at most one message per second, since peers retry continually.
 func (t *Transport) logWarning(message, address string, err error) {
-	now, next := t.getTime(), t.nextWarningTime.Load()
-	if int64(now) >= next && t.nextWarningTime.CompareAndSwap(next, int64(now+time.Second)) {
-		t.logger.Warn(message, "address", address, "error", err)
-	}
+	t.warnings.Log(t.logger, slog.LevelWarn, t.getTime(), message, "address", address, "error", err)
 }
