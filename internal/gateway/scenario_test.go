@@ -89,6 +89,7 @@ var scenarioEvents = map[string]func(*scenario, command){
 	"hold-log":       (*scenario).holdLog,
 	"release":        func(s *scenario, _ command) { s.isHolding = false },
 	"fail-storage":   func(s *scenario, _ command) { s.data.writeErr = object.ErrUnavailable },
+	"fill-storage":   func(s *scenario, _ command) { s.data.writeErr = object.ErrInsufficientStorage },
 	"repair-storage": func(s *scenario, _ command) { s.data.writeErr = nil },
 	"condemn-volume": func(s *scenario, _ command) {
 		s.publishMap(func(next *clustermap.Map) { next.Volumes[0].State = clustermap.VolumeCondemned })

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"fmt"
-	"io"
 	"sync/atomic"
 
 	"tenure/internal/metadata/jsonpatch"
@@ -33,7 +32,7 @@ func (d *cachedDocument) drop() {
 }
 
 // load makes d the body of version, unless it is that already. It fails if all documents together exceed maxTotalBytes.
-func (d *cachedDocument) load(data DataStore, version *object.Object, maxTotalBytes int64) error {
+func (d *cachedDocument) load(version *object.Object, readBody func(*object.Object) ([]byte, error), maxTotalBytes int64) error {
 	id := metadatarpc.GetVersionID(version)
 	if d.version == id {
 		return nil
@@ -48,25 +47,14 @@ func (d *cachedDocument) load(data DataStore, version *object.Object, maxTotalBy
 		return errOverloaded
 	}
 	d.setMemoryBytes(version.Size)
-	text, err := readBody(data, version)
+	text, err := readBody(version)
 	if err != nil {
-		return fmt.Errorf("read the body to patch: %w", err)
+		return err
 	}
 	d.setMemoryBytes(jsonpatch.EstimateMemory(text))
 	d.version = id
 	d.parsed, d.refusal = jsonpatch.ParseDocument(text)
 	return nil
-}
-
-func readBody(data DataStore, version *object.Object) ([]byte, error) {
-	reader, err := data.Open(version.Pieces, 0, version.Size)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	body := make([]byte, version.Size)
-	_, err = io.ReadFull(reader, body)
-	return body, err
 }
 
 // applyPatch returns nil if d now holds the result of text, and so no longer the body of a version.

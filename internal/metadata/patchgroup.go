@@ -1,10 +1,8 @@
 package metadata
 
 import (
-	"bytes"
 	"crypto/md5"
 	"errors"
-	"fmt"
 	"slices"
 
 	"tenure/internal/cluster/clustermap"
@@ -114,11 +112,15 @@ func (g *patchGroup) prepare() error {
 
 // abandonNewRequests leaves them undecided after a failure of storage. The retries of decided requests still get their outcomes.
 func (g *patchGroup) abandonNewRequests(cause error) {
-	g.shard.owner.logFailure("applying patches failed", cause)
+	status := metadatarpc.StatusStorageFull
+	if !errors.Is(cause, object.ErrInsufficientStorage) {
+		status = metadatarpc.StatusRetry
+		g.shard.owner.logFailure("applying patches failed", cause)
+	}
 	g.last, g.version = nil, object.Object{}
 	for index := range g.members {
 		if member := &g.members[index]; member.isNew {
-			member.isNew, member.outcome = false, metadatarpc.Outcome{Status: metadatarpc.StatusRetry}
+			member.isNew, member.outcome = false, metadatarpc.Outcome{Status: status}
 		}
 	}
 }
@@ -191,7 +193,7 @@ func (g *patchGroup) applyPatches() error {
 			continue
 		}
 		if g.last == nil {
-			if err := g.document.load(owner.Data, g.base, owner.options.Patch.MaxDocumentBytes); err != nil {
+			if err := g.document.load(g.base, owner.readBody, owner.options.Patch.MaxDocumentBytes); err != nil {
 				return err
 			}
 		}
@@ -211,8 +213,8 @@ func (g *patchGroup) applyPatches() error {
 func (g *patchGroup) storeBody() (err error) {
 	text := g.document.encode()
 	g.storedBytes = int64(len(text))
-	if g.version.Pieces, err = g.shard.owner.Data.Write(bytes.NewReader(text), g.storedBytes, clustermap.ClassVolatile); err != nil {
-		return fmt.Errorf("store the patched body: %w", err)
+	if g.version.Pieces, err = g.shard.owner.writeBody(text); err != nil {
+		return err
 	}
 	g.version.Size, g.version.Attributes.Headers = g.storedBytes, g.base.Attributes.Headers
 	algorithm := g.base.Attributes.Checksum.Algorithm
@@ -308,7 +310,7 @@ func (g *patchGroup) finish(shared metadatarpc.Outcome, err error) {
 // replayDuplicate gives member the outcome of original, an attempt with the same request ID.
 func (g *patchGroup) replayDuplicate(member, original *patchMember) {
 	// After a mismatch, the recorded fingerprint may be that of member.
-	if status := original.outcome.Status; status == metadatarpc.StatusRequestMismatch || status == metadatarpc.StatusRetry {
+	if status := original.outcome.Status; status == metadatarpc.StatusRequestMismatch || !status.IsFinal() {
 		member.outcome.Status = metadatarpc.StatusRetry
 		return
 	}

@@ -1,26 +1,17 @@
 package metadata
 
 import (
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
-	"tenure/internal/object"
 	"tenure/internal/platform/sched"
 )
 
 // queuedPatchOverheadBytes estimates the memory of a queued patch besides its text.
 const queuedPatchOverheadBytes = 1 << 10
-
-// DataStore reads and writes the bodies of patched objects.
-type DataStore interface {
-	// Write reads body to io.EOF, and returns once it has two synced copies.
-	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
-	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
-}
 
 // PatchOptions tunes how an owner applies patches. See journal/patches.md.
 type PatchOptions struct {

@@ -67,6 +67,7 @@ type Dependencies struct {
 type serverState struct {
 	options        Options
 	indexStore     *index.Store
+	bodies         *patchBodies
 	counters       counters
 	hotKeys        hotKeySampler
 	retention      retentionState
@@ -91,7 +92,9 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	options.Index.ReadWriteTime = readWriteTime
 	indexStore := index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger)
 	server := &Server{Dependencies: dependencies, serverState: &serverState{options: options, indexStore: indexStore}, ctx: ctx}
+	server.bodies = &patchBodies{endpoint: endpoint, watcher: dependencies.Watcher, data: dependencies.Data}
 	server.chooseIncarnation()
+	metadatarpc.TransferBody.Handle(endpoint, server.bodies.transferDirectly)
 	metadatarpc.Execute.HandleInline(endpoint, server.handleRequest)
 	metadatarpc.Relay.HandleInline(endpoint, server.handleRelay)
 	metadatarpc.GetStatistics.Handle(endpoint, func(*rpc.Empty) (*metadatarpc.Statistics, error) {

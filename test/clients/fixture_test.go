@@ -103,7 +103,7 @@ func readPageSnippet(t *testing.T, name, heading string) string {
 	return string(match[1])
 }
 
-// startLossyProxy closes the client's connection instead of forwarding the replies to PUT that shouldDrop selects.
+// startLossyProxy closes the client's connection instead of forwarding the replies to PUT and PATCH that shouldDrop selects.
 func (f *fixture) startLossyProxy(shouldDrop func(*http.Response) bool) (endpoint string, dropCount *atomic.Int32) {
 	target, err := url.Parse(f.endpoint)
 	require.NoError(f.t, err)
@@ -111,7 +111,7 @@ func (f *fixture) startLossyProxy(shouldDrop func(*http.Response) bool) (endpoin
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.Transport = &http.Transport{DisableCompression: true}
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.Request.Method == http.MethodPut && shouldDrop(response) {
+		if (response.Request.Method == http.MethodPut || response.Request.Method == http.MethodPatch) && shouldDrop(response) {
 			dropCount.Add(1)
 			panic(http.ErrAbortHandler)
 		}

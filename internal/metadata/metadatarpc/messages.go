@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page RelayRequest
+//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page RelayRequest Body
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.ShardID with:uint16
@@ -172,6 +172,12 @@ type Entry struct {
 type RelayRequest struct {
 	Owner   clustermap.IncarnationID
 	Request Request
+}
+
+// Body asks a metadata server to read Pieces or, if there are none, to store Bytes. The reply has the other field.
+type Body struct {
+	Pieces []object.Piece
+	Bytes  []byte `msg:",limit=4194304"`
 }
 
 // Statistics describes a metadata server. Its counters start at process start.

@@ -16,6 +16,7 @@ const LaterAttemptTimeout = 2 * time.Second
 var (
 	Execute       = rpc.NewMethod[Request, Reply]("metadata.execute", rpc.LaneInteractive)
 	Relay         = rpc.NewMethod[RelayRequest, Reply]("metadata.relay", rpc.LaneInteractive)
+	TransferBody  = rpc.NewMethod[Body, Body]("metadata.transfer_body", rpc.LaneData)
 	GetStatistics = rpc.NewMethod[rpc.Empty, Statistics]("metadata.get_statistics", rpc.LaneInteractive)
 )
 
@@ -61,6 +62,8 @@ const (
 	StatusUndecided
 	// StatusPatchQueueFull means that too many patches wait. Unlike StatusOverloaded, it reaches the client at once.
 	StatusPatchQueueFull
+	// StatusStorageFull means that the storage servers have no space for a patched body.
+	StatusStorageFull
 )
 
 var refusalErrors = [...]error{
@@ -85,6 +88,9 @@ var refusalErrors = [...]error{
 	StatusQuotaExceeded:      object.ErrQuotaExceeded,
 }
 
+// IsFinal reports whether s is a success or a refusal, which every attempt of the request gets.
+func (s Status) IsFinal() bool { return s < StatusRetry }
+
 // GetError returns nil for StatusOK, the sentinel of a refusal, or else object.ErrUnavailable.
 func (s Status) GetError() error {
 	switch {
@@ -92,6 +98,8 @@ func (s Status) GetError() error {
 		return nil
 	case s > StatusOK && int(s) < len(refusalErrors):
 		return refusalErrors[s]
+	case s == StatusStorageFull:
+		return object.ErrInsufficientStorage
 	default:
 		return fmt.Errorf("%w: the owner answered status %d", object.ErrUnavailable, s)
 	}

@@ -22,6 +22,11 @@ const (
 
 func (o *Options) hasPatches() bool { return o.Workload == WorkloadPatches || o.PatchRate > 0 }
 
+// GetPatchedKey returns the key of the manifest that the run patches.
+func (o *Options) GetPatchedKey() string {
+	return fmt.Sprintf("%spatched-%d.json", manifestPrefix, o.Seed)
+}
+
 // getMinimumPatchedBytes leaves a slot for each client.
 func (o *Options) getMinimumPatchedBytes() int {
 	if !o.hasPatches() {
@@ -47,7 +52,7 @@ type patchedManifest struct {
 func newPatchedManifest(options *Options) *patchedManifest {
 	count := (options.PatchedBytes - 1) / slotBytes
 	m := &patchedManifest{
-		key: fmt.Sprintf("%spatched-%d.json", manifestPrefix, options.Seed), slotCount: count,
+		key: options.GetPatchedKey(), slotCount: count,
 		idle: make(chan int, count), acknowledgedCounts: make([]atomic.Int64, count), sentCounts: make([]atomic.Int64, count),
 	}
 	for slot := options.ClientIndex; slot < count; slot += options.ClientCount {
