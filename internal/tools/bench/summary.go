@@ -90,9 +90,16 @@ func (r *Report) summarizeTimeline() {
 	r.Summary.setFigure("backlog_s", float64(max(0, lastBacklogIndex-firstBacklogIndex+1))*r.Options.Interval.Seconds())
 	wholeCount := min(len(r.Timeline), int(r.EndTime.Sub(r.StartTime)/r.Options.Interval))
 	var firstTenthCount, lastTenthCount float64
+	var firstTenthLatency, lastTenthLatency Histogram
 	for index := range wholeCount / 10 {
 		firstTenthCount += float64(r.Timeline[index].Succeeded)
 		lastTenthCount += float64(r.Timeline[wholeCount-1-index].Succeeded)
+		firstTenthLatency.Merge(r.Timeline[index].Latency)
+		lastTenthLatency.Merge(r.Timeline[wholeCount-1-index].Latency)
+	}
+	if wholeCount >= 10 {
+		r.Summary.setFigure("first_tenth_p99_ms", firstTenthLatency.GetMilliseconds(99))
+		r.Summary.setFigure("last_tenth_p99_ms", lastTenthLatency.GetMilliseconds(99))
 	}
 	r.Summary.setFigure("last_to_first_tenth", lastTenthCount/firstTenthCount)
 }
