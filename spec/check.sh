@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [log|map|quorum|shard]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [log|map|quorum|retention|shard]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -121,12 +121,24 @@ check_shard() {
 	check_case shard runs_readable MUTANT_REFERENCES_BEFORE_LIST BATCH_COUNT=3
 }
 
-(($# > 0)) || set -- log map quorum shard
+check_retention() {
+	check_case retention pass
+	check_large_case retention pass MAX_TIME=4 WRITE_COUNT=5
+	check_case retention pointer_valid MUTANT_FIRST_TIME_AS_MAXIMUM
+	check_case retention pointer_valid MUTANT_PRUNE_BY_PUBLISHED_CUTOFF
+	check_case retention pointer_valid MUTANT_CUTOFF_COVERS_PARTS
+	check_case retention pointer_valid MUTANT_REPORT_WITH_OLDER_MAP
+	check_case retention no_return MUTANT_SUCCESSOR_WITH_OLDER_MAP
+	check_case retention no_return MUTANT_REFRESH_AFTER_CUTOFF
+	check_case retention absence_observable MUTANT_CUTOFF_AFTER_ENTRY
+}
+
+(($# > 0)) || set -- log map quorum retention shard
 for model in "$@"; do
 	case $model in
-	log | map | quorum | shard) "check_$model" ;;
+	log | map | quorum | retention | shard) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected log, map, quorum or shard" >&2
+		echo "unknown model '$model': expected log, map, quorum, retention or shard" >&2
 		exit 2
 		;;
 	esac

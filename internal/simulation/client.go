@@ -71,6 +71,8 @@ type workload struct {
 	keys []string
 	// etags holds the last ETag that any client saw for each key.
 	etags map[string]string
+	// finalChecks run once the cluster has recovered.
+	finalChecks []func() error
 }
 
 func (w *workload) startTask(task func()) {

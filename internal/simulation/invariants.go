@@ -21,6 +21,8 @@ type mapChecker struct {
 	// latest is the highest version that any process has seen.
 	latest  *clustermap.Map
 	scratch []byte
+	// highestCacheCutoff is over all maps and all groups of cacheBucket.
+	highestCacheCutoff clustermap.ClusterTime
 }
 
 func (m *mapChecker) followWatcher(name string, watcher clustermap.Watcher) {
@@ -81,7 +83,7 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 	if next.Controller != previous.Controller {
 		s.CountFault("reached: controller changed")
 	}
-	return nil
+	return m.checkCutoffs(next)
 }
 
 // checkSyncedCopies verifies, on the disks themselves, that a visible version has two synced copies (P1).

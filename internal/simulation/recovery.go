@@ -111,6 +111,14 @@ func (w *workload) checkRecovery() error {
 			err = w.waitForSuccess("reading both copies of "+key, func() error { return final.checkKey(key) })
 		}
 	}
+	for _, check := range w.finalChecks {
+		if err == nil {
+			err = check()
+		}
+	}
+	if err == nil {
+		err = w.waitForSuccess("counting the buckets", w.checkUsage)
+	}
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,7 @@ func startWorkload(c *cluster) *workload {
 	}
 	if c.scenario.Options.Collector.DayLength < time.Hour {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 1}).runExpiration)
+		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 2}).runCache)
 	}
 	return w
 }

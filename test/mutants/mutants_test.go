@@ -86,7 +86,7 @@ func TestEveryRuleHasAMutantThatApplies(t *testing.T) {
 		m.applyEdits(t)
 		mutantCounts[m.rule]++
 	}
-	for rule := 3; rule <= 19; rule++ {
+	for rule := 3; rule <= 22; rule++ {
 		require.Positive(t, mutantCounts[rule], "R%d has no mutant", rule)
 	}
 }

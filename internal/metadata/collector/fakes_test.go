@@ -50,10 +50,12 @@ type fakeOwner struct {
 	// Owner is nil. It stands for the methods that serve cutoffs, which tests with real owners cover.
 	Owner
 	getRequestCount func() uint64
-	collector       *Collector
-	watcher         *clustermaptest.Watcher
-	status          metadata.ShardStatus
-	entries         map[string]metadatarpc.Entry
+	// countWeight multiplies the counts. It is 1 unless a test needs a miscount.
+	countWeight int64
+	collector   *Collector
+	watcher     *clustermaptest.Watcher
+	status      metadata.ShardStatus
+	entries     map[string]metadatarpc.Entry
 	// isMapStale stops the delivery of maps.
 	isMapStale bool
 	// afterSnapshot, if set, confirms each report of volumes.
@@ -84,6 +86,7 @@ func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) 
 				status:          metadata.ShardStatus{ID: clustermap.ShardID(index), Epoch: 1},
 				entries:         map[string]metadatarpc.Entry{},
 				getRequestCount: func() uint64 { return 0 },
+				countWeight:     1,
 			}
 			c.owners[index], owner.collector = owner, Start(context.Background(), Dependencies{
 				Endpoint: process.GetEndpoint(), Watcher: owner.watcher, Owner: owner, Data: c, Controller: c,
@@ -243,7 +246,7 @@ func (*fakeOwner) ScanUploads(clustermap.ShardID, func(clustermap.BucketID) bool
 func (o *fakeOwner) ReadBucketUsage(read func(*metadata.ShardUsage)) {
 	current, table := o.watcher.GetMap(), &usage.Table{}
 	for _, entry := range o.entries {
-		table.AddFootprint(current, []byte(entry.Key), &usage.Footprint{Bucket: entry.Bucket, WrittenAt: entry.Object.WrittenAt, Pieces: entry.Object.Pieces}, 1)
+		table.AddFootprint(current, []byte(entry.Key), &usage.Footprint{Bucket: entry.Bucket, WrittenAt: entry.Object.WrittenAt, Pieces: entry.Object.Pieces}, o.countWeight)
 	}
 	read(&metadata.ShardUsage{ShardStatus: o.status, Map: current, Table: table, CountedVersion: current.Version})
 }
@@ -257,13 +260,18 @@ func (o *fakeOwner) ReadVolumeUsage(read func(*metadata.ShardUsage)) error {
 }
 
 func (o *fakeOwner) ScanCondemned(_ clustermap.ShardID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error) {
-	snapshot := maps.Clone(o.entries)
+	snapshot, evacuation := maps.Clone(o.entries), metadata.Evacuation{ShardStatus: o.status}
+	for _, volume := range o.watcher.GetMap().Volumes {
+		if volume.State == clustermap.VolumeCondemned {
+			evacuation.Volumes = append(evacuation.Volumes, volume.ID)
+		}
+	}
 	for _, key := range slices.Sorted(maps.Keys(snapshot)) {
 		if err := visit(new(snapshot[key])); err != nil {
 			return metadata.Evacuation{}, err
 		}
 	}
-	return metadata.Evacuation{ShardStatus: o.status}, pause(len(snapshot))
+	return evacuation, pause(len(snapshot))
 }
 
 func (o *fakeOwner) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {

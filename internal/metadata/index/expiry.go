@@ -108,14 +108,16 @@ func (r *run) estimateCoveredCount(cutoffs *Cutoffs, expireBefore clustermap.Clu
 	stride := 1 + len(r.segments)/maxSampledSegments
 	for index := 0; index < len(r.segments); index += stride {
 		loaded := r.segments[index].summary.Load()
-		if loaded == nil {
+		if loaded == nil || len(loaded.samples) == 0 {
 			continue
 		}
+		var coveredSampleCount int64
 		for _, sample := range loaded.samples {
 			if cutoff, _ := cutoffs.FindCutoff(sample.Key); sample.WrittenAt < int64(cutoff) && sample.Date < int64(expireBefore) {
-				entryCount += loaded.sampledCount * int64(min(stride, len(r.segments)-index)) / int64(len(loaded.samples))
+				coveredSampleCount++
 			}
 		}
+		entryCount += coveredSampleCount * loaded.sampledCount * int64(min(stride, len(r.segments)-index)) / int64(len(loaded.samples))
 	}
 	r.estimate.Store(&garbageEstimate{cutoffs, entryCount})
 	return entryCount

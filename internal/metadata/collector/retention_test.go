@@ -1,0 +1,179 @@
+package collector
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/metadata/usage"
+)
+
+const hour = clustermap.ClusterTime(3_600_000)
+
+// applyToMap returns the map after one round of the bucket planner.
+func applyToMap(current *clustermap.Map, change retentionChange) *clustermap.Map {
+	draft := clustermap.NewDraft(current)
+	change.options = new(GetDefaultOptions())
+	change.applyChange(draft)
+	return &draft.Map
+}
+
+func newRule(prefix string, dayCount int32) clustermap.LifecycleRule {
+	return clustermap.LifecycleRule{Enabled: true, Prefix: prefix, ExpirationDays: dayCount}
+}
+
+func TestCutoffsFollowTheRulesAndNeverFall(t *testing.T) {
+	const now = 100 * 24 * hour
+	current := applyToMap(&clustermap.Map{ClusterTime: now, Buckets: []clustermap.Bucket{{ID: 1, LifecycleRules: []clustermap.LifecycleRule{
+		newRule("a", 7), newRule("ab", 2), newRule("ab", 3), {Prefix: "disabled", ExpirationDays: 1}, newRule("long", math.MaxInt32),
+	}}}}, retentionChange{})
+	requireAge := func(key string, age clustermap.ClusterTime) {
+		cutoff, _ := clustermap.GetCutoff(current, 1, key)
+		require.LessOrEqual(t, cutoff, now-age-hour, key)
+		require.Greater(t, cutoff, now-(age+hour)*65/64, key)
+	}
+	requireAge("a", 7*24*hour)
+	requireAge("abc", 2*24*hour)
+	for _, key := range []string{"disabled", "long", "other"} {
+		cutoff, _ := clustermap.GetCutoff(current, 1, key)
+		require.Zero(t, cutoff, key)
+	}
+	require.Equal(t, []clustermap.VolumeClass{clustermap.ClassExpiring, clustermap.ClassExpiring + 1, clustermap.ClassStable},
+		[]clustermap.VolumeClass{current.GetVolumeClass(1, "abc"), current.GetVolumeClass(1, "a"), current.GetVolumeClass(1, "other")})
+
+	current.Buckets[0].LifecycleRules = []clustermap.LifecycleRule{newRule("a", 30)}
+	current.ClusterTime += 24 * hour
+	current = applyToMap(current, retentionChange{})
+	requireAge("a", 7*24*hour)
+	requireAge("abc", 2*24*hour)
+	require.Len(t, current.Buckets[0].Retention.Groups, 2, "a group that covers nothing is removed at once")
+	require.False(t, current.IsClassInUse(clustermap.ClassExpiring+1))
+}
+
+func TestInactiveGroupsAreRemovedOnlyOnceTheyAreCleared(t *testing.T) {
+	bucket := clustermap.Bucket{ID: 1}
+	for number := range 20 {
+		bucket.Retention.Groups = append(bucket.Retention.Groups, clustermap.Group{Prefix: fmt.Sprintf("%032d", number), Cutoff: clustermap.ClusterTime(1 + number)})
+	}
+	current := applyToMap(&clustermap.Map{ClusterTime: hour, Buckets: []clustermap.Bucket{bucket}}, retentionChange{})
+	require.Equal(t, bucket, current.Buckets[0])
+	due := listDueGroups(current)
+	require.Len(t, due, 12)
+	current.Buckets[0].Retention.Groups[0].Cutoff++ // The rule returned for a moment after the shards were cleared.
+	current = applyToMap(current, retentionChange{clearedGroups: due})
+	require.Len(t, current.Buckets[0].Retention.Groups, 9)
+	require.Equal(t, current.Version, current.Buckets[0].Retention.GroupsChangedAt)
+}
+
+// newCache returns a map with a cache, and slots with 1,000 bytes in each of its first 100 minutes.
+func newCache(limits clustermap.BucketLimits) (current *clustermap.Map, slots usage.Histogram) {
+	for minute := range clustermap.ClusterTime(100) {
+		slots.AddSlot(usage.Slot{Last: minute * 60_000, ObjectCount: 1, ByteCount: 1000})
+	}
+	return applyToMap(&clustermap.Map{ClusterTime: 100 * 60_000, Buckets: []clustermap.Bucket{{ID: 1, Limits: limits}}}, retentionChange{}), slots
+}
+
+func planRound(current *clustermap.Map, slots usage.Histogram, history *cacheHistory) retentionChange {
+	planned := new(GetDefaultOptions()).planEviction(current, &current.Buckets[0], append(usage.Histogram{}, slots...), history)
+	return retentionChange{evictions: map[clustermap.BucketID]eviction{1: planned}}
+}
+
+func getRetainedBytes(current *clustermap.Map, slots usage.Histogram) int64 {
+	return slots.GetBytesSince(current.Buckets[0].Retention.Groups[0].Cutoff)
+}
+
+func TestEvictionProceedsInStepsAndKeepsTheMinimumAge(t *testing.T) {
+	current, slots := newCache(clustermap.BucketLimits{CacheBytes: 5000, CacheMinAge: 20 * time.Minute})
+	current = applyToMap(current, planRound(current, slots, nil))
+	require.InDelta(t, 75_000, getRetainedBytes(current, slots), 2000)
+	for range 20 {
+		current = applyToMap(current, planRound(current, slots, nil))
+	}
+	require.InDelta(t, 21_000, getRetainedBytes(current, slots), 1000)
+	current.Buckets[0].Limits.CacheMinAge = time.Second
+	for range 20 {
+		current = applyToMap(current, planRound(current, slots, nil))
+	}
+	require.EqualValues(t, 5000, getRetainedBytes(current, slots))
+}
+
+func TestPlanForAnEarlierLimitEvictsNothing(t *testing.T) {
+	current, slots := newCache(clustermap.BucketLimits{CacheBytes: 5000})
+	planned := planRound(current, slots, nil)
+	current.Buckets[0].Limits.CacheBytes = 1 << 30
+	current = applyToMap(current, planned)
+	require.EqualValues(t, 100_000, getRetainedBytes(applyToMap(current, planRound(current, slots, nil)), slots))
+}
+
+func TestReadsAloneRefreshAtMostAQuarterOfACache(t *testing.T) {
+	current, slots := newCache(clustermap.BucketLimits{CacheBytes: 100_000})
+	history, refreshedBytes := &cacheHistory{}, int64(0)
+	for range 10 {
+		current = applyToMap(current, planRound(current, slots, history))
+		// Every object that is due is read.
+		dueBytes := 100_000 - slots.GetBytesSince(current.Buckets[0].Retention.RefreshBefore)
+		slots.Prune(current.Buckets[0].Retention.RefreshBefore, current.ClusterTime)
+		slots.AddSlot(usage.Slot{Last: current.ClusterTime, ObjectCount: 1, ByteCount: dueBytes})
+		current.ClusterTime, refreshedBytes = current.ClusterTime+60_000, refreshedBytes+dueBytes
+	}
+	require.InDelta(t, 25_000, refreshedBytes, 2000)
+}
+
+func TestUploadExpiresByItsOwnRule(t *testing.T) {
+	options := GetDefaultOptions()
+	current := &clustermap.Map{ClusterTime: 25*hour + 1, NextBucketID: 3, Buckets: []clustermap.Bucket{{ID: 1, LifecycleRules: []clustermap.LifecycleRule{
+		{Enabled: true, Prefix: "a", AbortUploadDays: 1}, {Prefix: "b", AbortUploadDays: 1}, newRule("c", 1), {Enabled: true, Prefix: "d", AbortUploadDays: 2},
+	}}}}
+	for name, expected := range map[string]bool{"1/a": true, "1/b": false, "1/c": false, "1/d": false, "2/deleted": true, "3/newer-than-the-map": false} {
+		bucket, key, _ := strings.Cut(name, "/")
+		require.Equal(t, expected, options.isUploadExpired(current, &metadatarpc.Entry{Bucket: clustermap.BucketID(bucket[0] - '0'), Key: key}), name)
+	}
+}
+
+func TestRowWithoutLiveBytesKeepsItsVolume(t *testing.T) {
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		id := c.fillSealedVolume(1)
+		c.owners[0].countWeight, c.unreadable = 0, c.owners[0].entries["1/0"].Object.Pieces[0]
+		c.requireLastingState(id, clustermap.VolumeCondemned)
+	})
+}
+
+func TestChangedPartLeavesItsVolumeUnproven(t *testing.T) {
+	options := GetDefaultOptions()
+	options.Interval = time.Hour
+	runFakeCluster(t, options, func(c *fakeCluster) {
+		owner, part := c.owners[0], c.uploadBody("key")
+		part.UploadID, part.PartNumber = "upload", 1
+		owner.putEntry(part)
+		c.Sleep(time.Second)
+		c.changeMap(func(draft *clustermap.Map) { draft.Volumes[0].State = clustermap.VolumeCondemned })
+		c.beforeOpen = func() { // The upload is completed meanwhile.
+			delete(owner.entries, part.Key)
+			c.beforeOpen = nil
+		}
+		shards := newSweeper(owner.collector)
+		for _, expected := range []bool{false, true} {
+			isProven, err := shards.evacuateShard(0)
+			require.NoError(t, err)
+			require.Equal(t, expected, isProven)
+		}
+	})
+}
+
+func TestOpenVolumeIsSealedLongBeforeItsDataExpires(t *testing.T) {
+	options := GetDefaultOptions()
+	options.MinOpenGarbageBytes = objectBytes
+	runFakeCluster(t, options, func(c *fakeCluster) {
+		c.changeMap(func(draft *clustermap.Map) { draft.Buckets[0].Limits.ExpireAfter = 4 * time.Minute })
+		c.Sleep(5 * time.Minute)
+		id, start := c.fillVolume(100), c.Now()
+		c.waitForState(id, clustermap.VolumeSealed)
+		require.InDelta(t, 70, (c.Now() - start).Seconds(), 10)
+	})
+}
