@@ -392,7 +392,7 @@ func TestReplayThatOverlapsItsCheckpointCountsOnce(t *testing.T) {
 		require.Zero(t, f.countShards())
 		expected.entryCount, expected.byteCount = expected.entryCount-1, expected.byteCount-5
 		require.Equal(t, expected, f.readUsage())
-	}, setFlushInterval(flushInterval))
+	}, setFlushInterval(flushInterval), func(options *metadata.Options) { options.Log.MaxConcurrentPuts = 1 })
 }
 
 // removeGroup removes the bucket's only group, of which merges have dropped every covered entry.
