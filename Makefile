@@ -5,11 +5,12 @@ FUZZ_TIME ?= 10s
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 WORKERS ?= $(shell nproc)
+RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join|wipe)
 
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
 HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 
-.PHONY: test-clients test-faults simulate test-mutants release test-release test-models bench build test test-race lint format generate check-generated fuzz clean help
+.PHONY: test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
@@ -17,15 +18,20 @@ build: ## Build bin/tenure
 test: ## Run every test, including those that start real clusters
 	go test ./...
 
-test-race: ## Run the short tests with the race detector
-	go test -race -short ./...
+# The whole-cluster simulation runs one task at a time, so it has no race to detect.
+test-race: build-race ## Run the short unit tests, and clusters under faults, with the race detector
+	CGO_ENABLED=1 go test -race -short $$(go list ./internal/... | grep -v '/simulation$$')
+	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -parallel 1 -scenarios '$(RACE_SCENARIOS)'
+
+build-race:
+	CGO_ENABLED=1 go build -race -buildvcs=false -o bin/race/tenure ./cmd/tenure
 
 test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl and haproxy)
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata
 	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$$PATH:/usr/sbin" \
 		go test ./test/clients -count=1 -clients
 
-test-faults: ## Inject 1,060 faults into 20 clusters of real processes, and print the count of each kind
+test-faults: ## Run every fault scenario on each of 20 clusters of real processes, and print the count of each kind
 	go test ./test/faults -count=1 -timeout 0 -v -parallel 6 -seed-count 20
 
 test-models: ## Check the quick cases of the models in spec/ (needs spin and gcc)
