@@ -35,7 +35,7 @@ const shortSeedCount = 2
 
 func TestFaults(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the suite starts real clusters for about two minutes")
+		t.Skip("the suite starts real clusters for several minutes")
 	}
 	totals := &summary{outages: map[string][]time.Duration{}, counts: map[string]int{}}
 	t.Cleanup(func() { t.Log(totals.formatTable()) })

@@ -24,12 +24,13 @@ const secondPortOffset = 1000
 
 // An operator's mistake must end in a clear refusal or a right result, and never in deleted data.
 func init() {
-	addScenarios("a replaced process returns", false, runReturnOfReplacedProcess, ownerTarget)
+	addScenarios("a replaced process returns", false, runReturnOfReplacedProcess, storageTarget, ownerTarget)
 	addScenarios("a copy of the directory runs too", false, runClone, storageTarget)
 	addScenarios("a new storage server gets the address", false, runAddressReuse, storageTarget, backendTarget, ownerTarget)
 	addScenarios("swapped directories", false, runDirectorySwap, storageTarget, backendTarget)
 	addScenarios("all backend directories are missing", false, runMissingBackendDirectories, clusterTarget)
 	addScenarios("changed host label", false, runHostLabelChange, storageTarget)
+	addScenarios("another retry window", false, newConfigurationScenario(func(settings *config.Config) { settings.Cluster.RetryWindow = "2h" }), ownerTarget)
 	addScenarios("another secret", false, newConfigurationScenario(func(settings *config.Config) { settings.Cluster.Secret += "x" }), gatewayTarget, storageTarget, backendTarget)
 	addScenarios("drains race", false, newDrainRace(config.RoleMetadata), target{"metadata servers", clusterTarget.drawProcess})
 	addScenarios("drains race", false, newDrainRace(config.RoleStorage), target{"storage servers", clusterTarget.drawProcess})
@@ -91,6 +92,11 @@ func runReturnOfReplacedProcess(f *fixture, victim *process) {
 
 	replacement.Kill()
 	f.holdFault()
+	if victim.Role == config.RoleStorage {
+		require.NoError(f.t, victim.Start())
+		f.requireRefusal(victim, "its disk was replaced")
+		f.wipeProcess(victim)
+	}
 	f.restartProcess(victim)
 	f.requireTwoCopies()
 }
