@@ -35,3 +35,16 @@ forgotten when the controller changes.
 Moving towards equal utilization never stops in a cache, whose servers differ by a few volumes all the time. So a server receives only
 while it is 15% and two volumes below the mean. That alone leaves a cluster of 60 full servers and one with space unwritable, so a
 second rule moves volumes from any server with less than one volume free to one with three.
+
+## Relocation used up its own headroom
+
+The first version passed its test while relocation was sequential, and deadlocked once that was pipelined: three servers with no headroom,
+and a condemned volume half moved. A log of each round's space showed three causes.
+
+- The planner always allowed one condemned volume, and took the next before the servers had deleted the last. Now a volume is condemned only
+  if its live bytes fit into the space that exists on two hosts.
+- An append that one server refused was still stored by the other, and was retried every 40 ms. A client now leaves a full server alone for a second.
+- A server with little space got a volume of every unused class in each round, which the next round sealed: 272 empty volumes in a second.
+
+By reading, there was a fourth: the backlog is sized from the free space, which clients can then take. So the headroom grows by the size of the
+condemned volumes. That is capped at a sixteenth, or deleting a large bucket would stop writes until its volumes are gone.

@@ -154,7 +154,7 @@ func choosePairs(view storageView, writable []*serverState, open []clustermap.Vo
 	for _, server := range writable {
 		expectedCount := partnerCount
 		if server.status.FreeBytes < meanFreeBytes/lowSpaceDivisor {
-			expectedCount = 1
+			expectedCount = min(partnerCount, 1)
 		}
 		for countDistinct(partnerHosts[server]) < expectedCount {
 			candidates := slices.DeleteFunc(listPartners(writable, server), func(other *serverState) bool {

@@ -89,3 +89,9 @@ func TestNoHostIsInEveryOpenVolume(t *testing.T) {
 		}
 	})
 }
+
+func TestUnusedClassGetsNoVolumeOnAServerWithLittleSpace(t *testing.T) {
+	view := newStorageView(3, 3, 1)
+	view.servers[0].status.FreeBytes = 1
+	require.Empty(t, choosePairs(view, view.usable, nil, clustermap.ClassStable, 0, rand.Uint64))
+}

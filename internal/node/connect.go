@@ -78,6 +78,8 @@ func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options.Controller.ShardCount = settings.Cluster.ShardCount
 	options.Controller.RepairDelay = settings.Cluster.RepairDelay.GetValue()
 	options.Controller.VolumeCapacityBytes = settings.Cluster.VolumeSize.GetValue()
+	// A replica can grow to four times its capacity, and the headroom must hold the live data of one.
+	options.Storage.MaxHeadroomBytes = max(options.Storage.MaxHeadroomBytes, 4*options.Controller.VolumeCapacityBytes)
 	options.Storage.ScrubPeriod = settings.Cluster.ScrubPeriod.GetValue()
 	options.Storage.ScrubDelay = min(options.Storage.ScrubDelay, options.Storage.ScrubPeriod/scrubDelayDivisor)
 	options.Storage.TransferBytesPerSecond = settings.Cluster.RepairRate.GetValue()

@@ -82,6 +82,7 @@ func (p *diskProber) updateSpace() error {
 	}
 	p.table.mutex.Lock()
 	defer p.table.mutex.Unlock()
-	p.table.space = computeSpace(capacityBytes, freeBytes, p.table.sumUsedBytes(), p.options)
+	usedBytes, condemnedBytes := p.table.sumUsedBytes()
+	p.table.space = computeSpace(capacityBytes, freeBytes, usedBytes, condemnedBytes, p.options)
 	return nil
 }

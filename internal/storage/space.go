@@ -5,6 +5,8 @@ import "tenure/internal/storage/record"
 const (
 	// headroomDivisor is the lowest ratio of the capacity to the headroom.
 	headroomDivisor = 8
+	// condemnedDivisor is the lowest ratio of the capacity to the additional headroom for condemned volumes.
+	condemnedDivisor = 16
 	// remainderDivisor is the lowest ratio of the capacity to the free space that counts as none.
 	remainderDivisor = 64
 )
@@ -16,18 +18,23 @@ type diskSpace struct {
 	headroomBytes int64
 }
 
-// computeSpace applies the reserve, the quota and the headroom to the figures of the file system. usedBytes is the size of all replicas.
-func computeSpace(capacityBytes, freeBytes, usedBytes int64, options *Options) diskSpace {
+// computeSpace applies the reserve, the quota and the headroom to the figures of the file system. usedBytes is the size
+// of all replicas, and condemnedBytes that of the condemned ones. Those are freed only after their last live
+// piece has moved, so the headroom grows by their size. Otherwise clients could take the space that their relocation needs.
+func computeSpace(capacityBytes, freeBytes, usedBytes, condemnedBytes int64, options *Options) diskSpace {
 	freeBytes -= options.ReserveBytes
 	if limit := options.MaxUsedBytes; limit > 0 {
 		capacityBytes, freeBytes = min(capacityBytes, limit), min(freeBytes, limit-usedBytes)
 	}
-	headroomBytes := min(max(freeBytes, 0), options.MaxHeadroomBytes, capacityBytes/headroomDivisor)
+	headroomBytes := min(freeBytes, min(options.MaxHeadroomBytes, capacityBytes/headroomDivisor)+min(condemnedBytes, capacityBytes/condemnedDivisor))
 	// A remainder that is too small for most appends would make the server alternate between full and not full.
-	if freeBytes -= headroomBytes; freeBytes < min(chunkRecordCount*record.Size, capacityBytes/remainderDivisor) {
-		freeBytes = 0
+	dropRemainder := func(byteCount int64) int64 {
+		if byteCount < min(chunkRecordCount*record.Size, capacityBytes/remainderDivisor) {
+			return 0
+		}
+		return byteCount
 	}
-	return diskSpace{capacityBytes: capacityBytes, freeBytes: freeBytes, headroomBytes: headroomBytes}
+	return diskSpace{capacityBytes: capacityBytes, freeBytes: dropRemainder(freeBytes - headroomBytes), headroomBytes: dropRemainder(headroomBytes)}
 }
 
 // allocateBytes takes size bytes. If they do not fit, it returns false and sets the free space to 0.

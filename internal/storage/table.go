@@ -199,9 +199,11 @@ func (t *replicaTable) markDamaged(v *volume, invalid record.Set) {
 	}
 }
 
-func (t *replicaTable) sumUsedBytes() (usedBytes int64) {
+func (t *replicaTable) sumUsedBytes() (usedBytes, condemnedBytes int64) {
 	for _, v := range t.volumes {
-		usedBytes += v.usedBytes
+		if usedBytes += v.usedBytes; v.listed && v.entry.State == clustermap.VolumeCondemned {
+			condemnedBytes += v.usedBytes
+		}
 	}
-	return usedBytes
+	return usedBytes, condemnedBytes
 }

@@ -20,11 +20,13 @@ import (
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/platform/sched"
+	"tenure/internal/storage/record"
 )
 
 const (
-	bucketName  = "repair"
-	objectBytes = 20 << 10
+	bucketName = "repair"
+	// objectBytes needs no padding, which collection could reclaim without any deletion.
+	objectBytes = 5 * record.PayloadSize
 	concurrency = 16
 )
 

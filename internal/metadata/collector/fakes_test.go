@@ -68,9 +68,10 @@ func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) 
 	require.NoError(t, simulator.Run(1, simulation, func(s *simulator.Simulator) {
 		c := &fakeCluster{Simulator: s, t: t, volumes: map[clustermap.VolumeID][]byte{}, current: &clustermap.Map{
 			Version: 1, Controller: 1, NextVolumeID: 2, NextBucketID: testBucket + 1,
-			Volumes:        []clustermap.Volume{{ID: 1}},
-			Buckets:        []clustermap.Bucket{{ID: testBucket}},
-			StorageServers: []clustermap.StorageServer{{Node: clustermap.Node{Name: "storage", Address: "storage"}}},
+			Volumes: []clustermap.Volume{{ID: 1}},
+			Buckets: []clustermap.Bucket{{ID: testBucket}},
+			// One process answers for two hosts, since relocation needs space on two.
+			StorageServers: []clustermap.StorageServer{{Node: clustermap.Node{Name: "storage", Address: "storage"}}, {Node: clustermap.Node{Name: "storage", Address: "storage", Host: "second"}}},
 		}}
 		storage := s.StartProcess("storage")
 		storagerpc.GetStatus.Handle(storage.GetEndpoint(), c.getStorageStatus)

@@ -118,15 +118,22 @@ func (p *planner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clusterma
 		p.Logger.Debug("reading volume sizes failed", "error", err)
 	}
 	sizes = make(map[clustermap.VolumeID]int64, len(current.Volumes))
-	for _, status := range statuses {
+	var availableBytes, largestHostBytes int64
+	hostBytes := map[string]int64{}
+	for index, status := range statuses {
 		if status == nil {
 			continue
 		}
-		space = storageSpace{space.usedBytes + status.UsedBytes, space.freeBytes + status.FreeBytes, space.headroomBytes + status.HeadroomBytes}
+		space.usedBytes, space.freeBytes = space.usedBytes+status.UsedBytes, space.freeBytes+status.FreeBytes
+		if server := &current.StorageServers[index]; status.DiskError == "" {
+			hostBytes[server.Host] += status.FreeBytes + status.HeadroomBytes
+			availableBytes, largestHostBytes = availableBytes+status.FreeBytes+status.HeadroomBytes, max(largestHostBytes, hostBytes[server.Host])
+		}
 		for _, replica := range status.Volumes {
 			sizes[replica.ID] = max(sizes[replica.ID], replica.UsedBytes)
 		}
 	}
+	space.relocatableBytes = min(availableBytes/2, availableBytes-largestHostBytes)
 	return sizes, space
 }
 

@@ -26,8 +26,8 @@ const (
 // storageSpace is the sum over the storage servers that answered.
 type storageSpace struct {
 	usedBytes, freeBytes int64
-	// headroomBytes is the space beyond freeBytes that only relocation may use.
-	headroomBytes int64
+	// relocatableBytes is how much relocation can write, in two copies on different hosts. It includes the headroom.
+	relocatableBytes int64
 }
 
 func (s storageSpace) isShort(current *clustermap.Map) bool {
@@ -106,8 +106,9 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveRatio(), right.getLiveRatio()) })
 	backlogLimit := max(options.RelocationBacklogBytes*int64(len(current.Members)), result.storedBytes/minBacklogDivisor)
-	// A volume is freed only after its last piece has moved, so two copies of the backlog must fit, with a margin of 2.
-	spaceLimit := (space.freeBytes + space.headroomBytes) / 4
+	// A volume is freed only after its last piece has moved, so the backlog must fit, or no space would ever be freed again.
+	// The margin is for failed appends, and is smaller for a single volume.
+	spaceLimit, singleVolumeLimit := space.relocatableBytes/2, space.relocatableBytes/4*3
 	for _, selected := range candidates {
 		switch {
 		case selected.volume.State == clustermap.VolumeOpen:
@@ -115,7 +116,8 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 			if len(result.sealed) == 0 {
 				result.sealed = append(result.sealed, selected.volume.ID)
 			}
-		case selected.liveBytes == 0 || backlogBytes == 0 || backlogBytes < backlogLimit && backlogBytes+selected.liveBytes <= spaceLimit:
+		case selected.liveBytes == 0 || backlogBytes == 0 && selected.liveBytes <= singleVolumeLimit ||
+			backlogBytes < backlogLimit && backlogBytes+selected.liveBytes <= spaceLimit:
 			result.condemned = append(result.condemned, selected.volume.ID)
 			backlogBytes += selected.liveBytes
 		}

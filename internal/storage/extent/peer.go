@@ -17,6 +17,8 @@ const (
 	minLag       = 10 * time.Millisecond
 	maxLagCount  = 3
 	pingTimeout  = time.Second
+	// fullDiskDelay spaces the appends to a full server. Each leaves garbage on its partner, which could fill that too.
+	fullDiskDelay = time.Second
 )
 
 // health ranks storage servers. Lower is better. It affects only speed.
@@ -41,6 +43,8 @@ type peer struct {
 	pingAt     time.Duration
 	penalty    time.Duration
 	penaltyEnd time.Duration
+	// fullUntil excludes the server's volumes after it has refused an append for lack of space.
+	fullUntil time.Duration
 }
 
 func (p *peer) getHealth(now time.Duration) health {

@@ -31,6 +31,10 @@ type reservation struct {
 	volumes []clustermap.VolumeID
 }
 
+func (t *target) acceptsAppends(now time.Duration) bool {
+	return !t.closed && now >= max(t.servers[0].fullUntil, t.servers[1].fullUntil)
+}
+
 func (t *target) getHealth(now time.Duration) health {
 	return max(t.bestHealth, t.servers[0].getHealth(now), t.servers[1].getHealth(now))
 }
@@ -90,7 +94,7 @@ func (c *Client) selectTarget(class clustermap.VolumeClass, worst health, now ti
 	const sampleCount = 4
 	if preferred := c.targets[class]; len(preferred) > 0 {
 		for range sampleCount {
-			if sample := preferred[c.runtime.Random()%uint64(len(preferred))]; !sample.closed && sample.getHealth(now) == healthy {
+			if sample := preferred[c.runtime.Random()%uint64(len(preferred))]; sample.acceptsAppends(now) && sample.getHealth(now) == healthy {
 				return sample
 			}
 		}
@@ -101,7 +105,7 @@ func (c *Client) selectTarget(class clustermap.VolumeClass, worst health, now ti
 		targets := c.targets[(int(class)+classOffset)%classCount]
 		firstIndex := int(c.runtime.Random() >> 33)
 		for index := range targets {
-			if candidate := targets[(firstIndex+index)%len(targets)]; !candidate.closed && candidate.getHealth(now) < bestHealth {
+			if candidate := targets[(firstIndex+index)%len(targets)]; candidate.acceptsAppends(now) && candidate.getHealth(now) < bestHealth {
 				best, bestHealth = candidate, candidate.getHealth(now)
 			}
 		}
@@ -145,7 +149,7 @@ func (c *Client) placeUpload(u *upload, worst health, now time.Duration) (*targe
 // left only for a healthy one, or a loaded cluster would store large bodies in many pieces.
 func (c *Client) canContinuePiece(u *upload, now time.Duration) bool {
 	reserved := u.reservation
-	if reserved.target == nil || reserved.target.closed || reserved.target == u.lastTarget || reserved.next.Index+u.recordCount > reserved.end {
+	if reserved.target == nil || !reserved.target.acceptsAppends(now) || reserved.target == u.lastTarget || reserved.next.Index+u.recordCount > reserved.end {
 		return false
 	}
 	if reserved.target.servers[0].failed || reserved.target.servers[1].failed {

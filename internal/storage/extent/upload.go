@@ -169,12 +169,14 @@ func (c *Client) recordLatencies(u *upload, succeeded *attempt, now time.Duratio
 	}
 }
 
-// recordAppendError requires c.mutex. Afterwards refused is closed or not healthy, so an immediate retry goes elsewhere.
+// recordAppendError requires c.mutex. Afterwards refused is closed, full or not healthy, so an immediate retry goes elsewhere.
 func (c *Client) recordAppendError(refused *target, server *peer, err error) {
 	switch {
 	case errors.Is(err, storagerpc.ErrSealed), errors.Is(err, storagerpc.ErrUnknownVolume):
 		refused.closed = true
-	case errors.Is(err, rpc.ErrOverloaded), errors.Is(err, storagerpc.ErrDiskFull):
+	case errors.Is(err, storagerpc.ErrDiskFull):
+		server.fullUntil = c.runtime.Now() + fullDiskDelay
+	case errors.Is(err, rpc.ErrOverloaded):
 		server.addPenalty(c.runtime.Now())
 	default:
 		c.markFailed(server, err)
