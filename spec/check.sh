@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [log|map|quorum|retention|shard]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [log|map|move|quorum|retention|shard]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -87,21 +87,33 @@ check_map() {
 }
 
 check_quorum() {
-	# Trusting announcements holds only if they and their replies are never delayed.
-	check_case quorum pass
-	check_case quorum get_returned_absent DELAYED_ANNOUNCEMENTS RESTART_LIMIT=1
-	check_case quorum get_returned_absent DELAYED_REPLIES RESTART_LIMIT=2
-	# R3, and mutants of it.
-	local rule_macros=(FETCH_BOOT_ID RESTART_LIMIT=2)
-	check_case quorum pass FETCH_BOOT_ID RESTART_LIMIT=1 ANY_REPLICA_LOSES_DISK
-	check_large_case quorum pass "${rule_macros[@]}"
-	check_large_case quorum pass "${rule_macros[@]}" ANY_REPLICA_LOSES_DISK
-	check_case quorum get_returned_absent FETCH_BOOT_ID RESTART_LIMIT=1 MUTANT_NO_BOOT_ID_AGREEMENT
-	check_case quorum get_returned_absent FETCH_BOOT_ID RESTART_LIMIT=1 MUTANT_CATCH_UP_FROM_ONE_PEER
-	check_case quorum get_returned_absent FETCH_BOOT_ID RESTART_LIMIT=1 MUTANT_MERGE_BEFORE_ANNOUNCEMENT
-	check_case quorum get_returned_absent FETCH_BOOT_ID RESTART_LIMIT=1 MUTANT_BOOT_IDS_READ_BEFORE_WRITE
-	# Includes a restart of all three replicas. Takes about 7 minutes and 8 GB.
-	check_large_case quorum pass FETCH_BOOT_ID RESTART_LIMIT=3
+	check_case quorum pass ROLLBACK
+	check_case quorum pass REPLACEMENT
+	check_case quorum pass OPERATOR
+	check_large_case quorum pass BOOT_LIMIT=2
+	check_large_case quorum pass BOOT_LIMIT=2 RESTART_LIMIT=1 ROLLBACK
+	check_large_case quorum pass BOOT_LIMIT=2 REPLACEMENT EXCLUSION_LIMIT=0
+	check_large_case quorum pass BOOT_LIMIT=2 OPERATOR
+	check_large_case quorum pass EXCLUSION_LIMIT=2
+	local mutant
+	for mutant in NO_BOOT_ID_AGREEMENT CATCH_UP_FROM_ONE_PEER MERGE_BEFORE_ANNOUNCEMENT BOOT_IDS_READ_BEFORE_WRITE \
+		EXCLUDED_REPLICA_COUNTS SKIP_UNCOVERED_PEER COVER_WITHOUT_MERGE COVER_FROM_RECOVERING_PEER COVER_BEFORE_PEER_EXCLUDES; do
+		check_case quorum get_returned_absent "MUTANT_$mutant"
+	done
+	check_case quorum get_returned_absent MUTANT_RECORD_ANY_BOOT_ID REPLACEMENT EXCLUSION_LIMIT=0
+	check_case quorum get_returned_absent MUTANT_OPERATOR_AFTER_DISK_LOSS OPERATOR
+	check_case quorum get_returned_absent MUTANT_COVER_OUTLIVES_EXCLUSION BOOT_LIMIT=2 RESTART_LIMIT=1
+	check_large_case quorum get_returned_absent MUTANT_CONFIRM_OWN_RECORD_ONLY BOOT_LIMIT=3 RESTART_LIMIT=2
+}
+
+check_move() {
+	check_case move pass
+	check_large_case move pass LOSS_LIMIT=2
+	local mutant
+	for mutant in SERVE_BEFORE_IMPORT SOURCE_KEEPS_SERVING IMPORT_BEFORE_SOURCE_STOPS IMPORT_FROM_ONE_SOURCE LAYOUT_READ_BEFORE_WRITE \
+		IMPORT_WITHOUT_BOOT_ID_AGREEMENT FINISH_AFTER_ONE_IMPORT FINISH_WITHOUT_BOOT_ID_AGREEMENT CATCH_UP_IGNORES_LAYOUT; do
+		check_case move get_returned_absent "MUTANT_$mutant"
+	done
 }
 
 check_shard() {
@@ -133,12 +145,12 @@ check_retention() {
 	check_case retention absence_observable MUTANT_CUTOFF_AFTER_ENTRY
 }
 
-(($# > 0)) || set -- log map quorum retention shard
+(($# > 0)) || set -- log map move quorum retention shard
 for model in "$@"; do
 	case $model in
-	log | map | quorum | retention | shard) "check_$model" ;;
+	log | map | move | quorum | retention | shard) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected log, map, quorum, retention or shard" >&2
+		echo "unknown model '$model': expected log, map, move, quorum, retention or shard" >&2
 		exit 2
 		;;
 	esac

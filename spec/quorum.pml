@@ -1,232 +1,341 @@
 /*
- * Replica recovery: R3 of docs/architecture.md, for one write-once key on three replicas.
+ * Replica recovery and exclusion: R3 and R25 of docs/architecture.md, for one write-once key on one replica set.
  *
- * Replica 0 can lose its disk or roll back at a restart; for one write-once key
- * both remove the value. With ANY_REPLICA_LOSES_DISK every replica can, but only
- * while no other replica is still recovering from such a loss. Every replica
- * can restart with its disk intact. At most one process runs per replica.
+ * A process keeps the highest boot ID that it has heard for each position, on its disk. An even ID names a run of
+ * a process. The next odd ID excludes that run. A process chooses any unused ID above its record of itself.
  *
- * Boot IDs are unique and are compared only for equality, since neither the disk
- * nor a clock can order them. The records of peers' boot IDs are volatile.
+ * Any process can restart. A disk can be emptied, or rolled back to its snapshot, but only while no other is
+ * recovering from such a loss. With REPLACEMENT, process 3 takes position 0 with an empty disk or the snapshot while
+ * process 0 keeps running. Any process excludes any peer at any time, so no timeout is trusted. With OPERATOR, a
+ * process that has lost no disk may be told to catch up without an excluded peer, after which it loses none.
  *
- * How a replica learns a peer's boot ID:
- *   default                 weaker than R3: from the peer's announcement, or from
- *                           the reply to its own. Delivery is instantaneous.
- *   DELAYED_ANNOUNCEMENTS   as default, and a copy of an earlier announcement
- *                           can arrive at any time.
- *   DELAYED_REPLIES         as default, and the reply to an announcement can be
- *                           delayed. No message is duplicated.
- *   FETCH_BOOT_ID           R3: only from the reply to its own latest
- *                           fetch from that peer. An announcement only triggers a
- *                           fetch, and is acknowledged once the record equals the
- *                           announced ID. Fetches start at any time, which covers
- *                           delayed and duplicate announcements, and their replies
- *                           are delayed without bound.
+ * BOOT_LIMIT bounds the new boot IDs, and EXCLUSION_LIMIT the exclusions.
  */
 
+#ifndef BOOT_LIMIT
+#define BOOT_LIMIT 1
+#endif
+#ifndef EXCLUSION_LIMIT
+#define EXCLUSION_LIMIT 1
+#endif
 #ifndef RESTART_LIMIT
-#define RESTART_LIMIT 3
+#define RESTART_LIMIT BOOT_LIMIT
 #endif
-#define REPLICA_COUNT 3
-#define NO_REPLICA REPLICA_COUNT
-#define UNKNOWN_BOOT_ID 0
-
-#define get_pair_index(replica, peer) ((replica) * REPLICA_COUNT + (peer))
-#define get_known_boot_id(replica, peer) known_boot_id[get_pair_index(replica, peer)]
-#define get_boot_id(replica) get_known_boot_id(replica, replica)
-#define get_pending_boot_id(replica, peer) pending_boot_id[get_pair_index(replica, peer)]
-#define is_announced(replica, peer) announced[get_pair_index(replica, peer)]
-#define is_merged(replica, peer) merged[get_pair_index(replica, peer)]
-#define get_next_peer(replica) (((replica) + 1) % REPLICA_COUNT)
-#define get_previous_peer(replica) (((replica) + 2) % REPLICA_COUNT)
-
-/* Replica state. */
-bool has_value[REPLICA_COUNT];
-byte known_boot_id[REPLICA_COUNT * REPLICA_COUNT] = 1;
-byte pending_boot_id[REPLICA_COUNT * REPLICA_COUNT]; /* Boot ID in a reply that is in flight. */
-bool announced[REPLICA_COUNT * REPLICA_COUNT] = true;
-bool merged[REPLICA_COUNT * REPLICA_COUNT] = true;
-byte restart_count;
-byte last_loss_replica;
-
-/*
- * Client state. The client saves any one reply and pairs it with any later one,
- * which covers retries and delayed requests and replies. The get starts at any
- * time after the put returned success.
- */
-bool put_succeeded;
-byte saved_replica = NO_REPLICA;
-byte saved_boot_id[REPLICA_COUNT];
-bool get_returned_absent;
-
-#ifdef MUTANT_BOOT_IDS_READ_BEFORE_WRITE
-/* Boot IDs that replica 1 read for its reply before it applied the put. */
-byte early_boot_id[REPLICA_COUNT];
-#endif
-
-#define has_announced_to_both(replica) \
-	(is_announced(replica, get_next_peer(replica)) && is_announced(replica, get_previous_peer(replica)))
-#ifdef MUTANT_CATCH_UP_FROM_ONE_PEER
-#define is_serving(replica) (has_announced_to_both(replica) && \
-	(is_merged(replica, get_next_peer(replica)) || is_merged(replica, get_previous_peer(replica))))
+#ifdef REPLACEMENT
+#define PROCESS_COUNT 4
 #else
-#define is_serving(replica) (has_announced_to_both(replica) && \
-	is_merged(replica, get_next_peer(replica)) && is_merged(replica, get_previous_peer(replica)))
+#define PROCESS_COUNT 3
 #endif
+#define NO_PROCESS 4
+#define FIRST_BOOT_ID 2
 
-#ifdef MUTANT_MERGE_BEFORE_ANNOUNCEMENT
-#define can_merge(replica, peer) true
-#else
-#define can_merge(replica, peer) is_announced(replica, peer)
-#endif
+#define get_position(process) ((process) % 3)
+#define get_next(process) (((process) + 1) % 3)
+#define get_previous(process) (((process) + 2) % 3)
+#define get_third(process, peer) (3 - get_position(process) - get_position(peer))
+#define get_record(process, position) record[(process) * 3 + (position)]
+#define get_progress(process, position) progress[(process) * 3 + (position)]
+#define is_excluded(process, position) (get_record(process, position) % 2 == 1)
+#define is_current(process) (boot_id[process] == get_record(process, get_position(process)))
+#define is_running(process) ((process) < 3 || has_replacement)
+#define has_same_records(left, right) (get_record(left, 0) == get_record(right, 0) && \
+	get_record(left, 1) == get_record(right, 1) && get_record(left, 2) == get_record(right, 2))
 
-/* State reduction: replicas 1 and 2 are symmetric, so replica 1 restarts first. */
-#define can_restart(replica) (restart_count < RESTART_LIMIT && ((replica) != 2 || get_boot_id(1) > 1))
+/* The values of progress. Any change of a record resets it. */
+#define UNCONFIRMED 0
+#define CONFIRMED 1 /* The peer's current run has shown that it durably holds the same records. */
+#define MERGED 2
 
-#ifdef ANY_REPLICA_LOSES_DISK
-#define can_lose_disk(replica) ((replica) == last_loss_replica || is_serving(last_loss_replica))
-#else
-#define can_lose_disk(replica) ((replica) == 0)
-#endif
+/* On disk. */
+bool has_value[PROCESS_COUNT];
+byte record[PROCESS_COUNT * 3] = FIRST_BOOT_ID;
+/* 1 + the position whose current exclusion this disk covers: it holds every write that the position acknowledged. */
+byte covered[PROCESS_COUNT];
 
-#define has_other_reply(replica) (saved_replica != NO_REPLICA && saved_replica != (replica))
+/* In memory. */
+byte boot_id[PROCESS_COUNT] = FIRST_BOOT_ID;
+bool is_serving[PROCESS_COUNT] = true;
+byte progress[PROCESS_COUNT * 3];
+/* 1 + the position that catch-up may skip, since the other peer covers it or the operator said so. */
+byte skipped[PROCESS_COUNT];
+
+/* One snapshot. */
+byte snapshot_owner = NO_PROCESS;
+bool snapshot_has_value;
+byte snapshot_record[3];
+byte snapshot_covered;
+
+byte restart_count, boot_count, exclusion_count;
+byte used_boot_ids[3];
+byte lossy_process = NO_PROCESS;
+bool has_replacement, has_operator_acted;
+
+/* The client saves any one reply and pairs it with any later one. The get starts after the put has succeeded. */
+bool put_succeeded, get_returned_absent;
+byte saved_position = NO_PROCESS;
+byte saved_record[3];
+
+hidden byte element, new_id;
+
+#define can_lose_disk(process) (!has_operator_acted && (lossy_process == NO_PROCESS || lossy_process == (process)))
+
+#define has_other_reply(process) (saved_position != NO_PROCESS && saved_position != get_position(process))
 #ifdef MUTANT_NO_BOOT_ID_AGREEMENT
-#define forms_quorum(replica) has_other_reply(replica)
+#define forms_quorum(process) has_other_reply(process)
+#elif defined(MUTANT_EXCLUDED_REPLICA_COUNTS)
+#define forms_quorum(process) (has_other_reply(process) && \
+	saved_record[get_position(process)] / 2 == boot_id[process] / 2 && \
+	saved_record[saved_position] / 2 == get_record(process, saved_position) / 2)
 #else
-#define forms_quorum(replica) (has_other_reply(replica) && \
-	saved_boot_id[replica] == get_boot_id(replica) && \
-	saved_boot_id[saved_replica] == get_known_boot_id(replica, saved_replica))
+#define forms_quorum(process) (has_other_reply(process) && saved_record[get_position(process)] == boot_id[process] && \
+	saved_record[saved_position] == get_record(process, saved_position))
 #endif
 
-/*
- * State reduction: a peer's ID in the saved reply is compared only with that
- * peer's current ID, so an outdated one is stored as UNKNOWN_BOOT_ID.
- */
-#define get_current_known_boot_id(replica, peer) \
-	(get_known_boot_id(replica, peer) == get_boot_id(peer) -> get_boot_id(peer) : UNKNOWN_BOOT_ID)
+#ifdef MUTANT_SKIP_UNCOVERED_PEER
+#define can_skip(process, position) is_excluded(process, position)
+#elif defined(MUTANT_CATCH_UP_FROM_ONE_PEER)
+#define can_skip(process, position) (get_progress(process, get_third(process, position)) != UNCONFIRMED)
+#else
+#define can_skip(process, position) (skipped[process] == 1 + (position) || covered[process] == 1 + (position))
+#endif
+#define has_reached(process, position, step) (get_progress(process, position) >= (step) || can_skip(process, position))
+#define has_reached_all(process, step) \
+	((get_progress(process, get_next(process)) >= (step) || get_progress(process, get_previous(process)) >= (step)) && \
+	has_reached(process, get_next(process), step) && has_reached(process, get_previous(process), step))
 
-inline save_reply(replica) {
-	saved_replica = replica;
-	saved_boot_id[0] = get_current_known_boot_id(replica, 0);
-	saved_boot_id[1] = get_current_known_boot_id(replica, 1);
-	saved_boot_id[2] = get_current_known_boot_id(replica, 2)
+#ifdef MUTANT_CONFIRM_OWN_RECORD_ONLY
+#define can_confirm(process, peer) (get_record(peer, get_position(process)) == boot_id[process])
+#elif defined(MUTANT_MERGE_BEFORE_ANNOUNCEMENT)
+#define can_confirm(process, peer) true
+#else
+#define can_confirm(process, peer) (is_current(peer) && has_same_records(process, peer))
+#endif
+
+inline reset_progress(process) {
+	get_progress(process, 0) = UNCONFIRMED;
+	get_progress(process, 1) = UNCONFIRMED;
+	get_progress(process, 2) = UNCONFIRMED;
+	skipped[process] = 0
 }
 
-inline complete_put() {
-	put_succeeded = true;
-	saved_replica = NO_REPLICA;
-	saved_boot_id[0] = UNKNOWN_BOOT_ID;
-	saved_boot_id[1] = UNKNOWN_BOOT_ID;
-	saved_boot_id[2] = UNKNOWN_BOOT_ID
+inline set_record(process, position, id) {
+	get_record(process, position) = id;
+#ifndef MUTANT_COVER_OUTLIVES_EXCLUSION
+	covered[process] = (covered[process] == 1 + position -> 0 : covered[process]);
+#endif
+	is_serving[process] = is_serving[process] && is_current(process);
+#ifdef MUTANT_CONFIRM_OWN_RECORD_ONLY
+	if
+	:: position == get_position(process) -> reset_progress(process)
+	:: else
+	fi
+#else
+	reset_progress(process)
+#endif
 }
 
-inline reset_peer_state(replica, peer) {
-	get_known_boot_id(replica, peer) = UNKNOWN_BOOT_ID;
-	get_pending_boot_id(replica, peer) = UNKNOWN_BOOT_ID;
-	is_announced(replica, peer) = false;
-	is_merged(replica, peer) = false
+inline exclude_peer(process, peer) {
+	exclusion_count++;
+	new_id = get_record(process, get_position(peer)) + 1;
+	set_record(process, get_position(peer), new_id)
 }
 
-inline restart_replica(replica) {
+inline stop_process(process) {
 	restart_count++;
-	get_boot_id(replica)++;
-	saved_boot_id[replica] = (replica == saved_replica -> saved_boot_id[replica] : UNKNOWN_BOOT_ID);
-	reset_peer_state(replica, get_next_peer(replica));
-	reset_peer_state(replica, get_previous_peer(replica))
+	boot_id[process] = 0;
+	is_serving[process] = false;
+	reset_progress(process)
 }
 
-proctype run_replica(byte replica) {
+inline load_disk(process, from_snapshot) {
+	for (element : 0 .. 2) { get_record(process, element) = (from_snapshot -> snapshot_record[element] : 0) }
+	has_value[process] = from_snapshot && snapshot_has_value;
+	covered[process] = (from_snapshot -> snapshot_covered : 0);
+	lossy_process = process
+}
+
+inline save_reply(position, first, second, third) {
+	saved_position = position;
+	saved_record[0] = first;
+	saved_record[1] = second;
+	saved_record[2] = third
+}
+
+#define get_boot_bit(id) (1 << ((id) / 2 - 1))
+#define can_choose(process, id) (!is_current(process) || boot_id[process] == 0) && \
+	is_running(process) && boot_count < BOOT_LIMIT && (id) <= FIRST_BOOT_ID + 2 * BOOT_LIMIT && \
+	(id) > get_record(process, get_position(process)) && (used_boot_ids[get_position(process)] & get_boot_bit(id)) == 0 && \
+	!(has_replacement && (process) == 0)
+
+inline choose_boot_id(process, id) {
+	boot_count++;
+	used_boot_ids[get_position(process)] = used_boot_ids[get_position(process)] | get_boot_bit(id);
+	boot_id[process] = id;
+	set_record(process, get_position(process), id)
+}
+
+proctype run_process(byte process) {
 	do
-	:: d_step { can_restart(replica) -> restart_replica(replica) }
+	:: d_step { is_running(process) && restart_count < RESTART_LIMIT -> stop_process(process) }
 	:: d_step {
-		can_restart(replica) && can_lose_disk(replica) ->
-		has_value[replica] = false;
-		last_loss_replica = replica;
-		restart_replica(replica)
+		is_running(process) && restart_count < RESTART_LIMIT && can_lose_disk(process) ->
+		stop_process(process);
+		load_disk(process, false)
+	}
+#ifdef ROLLBACK
+	/* State reduction: the positions are symmetric, so only process 0 has a snapshot. */
+	:: d_step {
+		process == 0 && snapshot_owner == NO_PROCESS && restart_count < RESTART_LIMIT ->
+		for (element : 0 .. 2) { snapshot_record[element] = get_record(process, element) }
+		snapshot_has_value = has_value[process];
+		snapshot_covered = covered[process];
+		snapshot_owner = process
+	}
+	:: d_step {
+		is_running(process) && snapshot_owner == get_position(process) && restart_count < RESTART_LIMIT && can_lose_disk(process) ->
+		stop_process(process);
+		load_disk(process, true)
+	}
+#endif
+#ifdef REPLACEMENT
+	:: d_step {
+		process == 3 && !has_replacement && can_lose_disk(process) ->
+		has_replacement = true;
+		stop_process(process);
+		load_disk(process, (snapshot_owner == 0))
+	}
+#endif
+	:: d_step { can_choose(process, 4) -> choose_boot_id(process, 4) }
+	:: d_step { can_choose(process, 6) -> choose_boot_id(process, 6) }
+	:: d_step { can_choose(process, 8) -> choose_boot_id(process, 8) }
+	:: d_step {
+		is_running(process) && !is_serving[process] && boot_id[process] != 0 && is_current(process) && has_reached_all(process, MERGED) ->
+		is_serving[process] = true;
+		lossy_process = (lossy_process == process -> NO_PROCESS : lossy_process);
+		reset_progress(process)
 	}
 	/* The write of the put. A write after put_succeeded only adds a copy and is omitted. */
-	:: d_step { !put_succeeded && is_serving(replica) && !has_value[replica] -> has_value[replica] = true }
-	/* A reply to the put. The boot IDs are read after the write. */
-	:: d_step { !put_succeeded && is_serving(replica) && has_value[replica] -> save_reply(replica) }
-	:: d_step { !put_succeeded && is_serving(replica) && has_value[replica] && forms_quorum(replica) -> complete_put() }
-	/* A reply to the get. A quorum that includes the value satisfies the property. */
-	:: d_step { put_succeeded && is_serving(replica) && !has_value[replica] -> save_reply(replica) }
+	:: d_step { !put_succeeded && is_serving[process] && !has_value[process] -> has_value[process] = true }
+	/* A reply to the put, or one to the get that lacks the value. The boot IDs are read after the write. */
 	:: d_step {
-		put_succeeded && is_serving(replica) && !has_value[replica] && forms_quorum(replica) ->
-		get_returned_absent = true;
-		assert(!get_returned_absent)
+		is_serving[process] && has_value[process] != put_succeeded ->
+		save_reply(get_position(process), get_record(process, 0), get_record(process, 1), get_record(process, 2))
+	}
+	:: d_step {
+		is_serving[process] && has_value[process] != put_succeeded && forms_quorum(process) ->
+		get_returned_absent = put_succeeded;
+		assert(!get_returned_absent);
+		put_succeeded = true;
+		save_reply(NO_PROCESS, 0, 0, 0)
 	}
 #ifdef MUTANT_BOOT_IDS_READ_BEFORE_WRITE
+	/* Process 1 read the first boot IDs for its reply, and writes only now. */
 	:: d_step {
-		replica == 1 && is_serving(1) ->
-		early_boot_id[0] = get_known_boot_id(1, 0);
-		early_boot_id[1] = get_boot_id(1)
-	}
-	:: d_step {
-		replica == 1 && !put_succeeded && saved_replica == 0 && early_boot_id[1] == get_boot_id(1) &&
-		saved_boot_id[0] == early_boot_id[0] && saved_boot_id[1] == early_boot_id[1] ->
+		process == 1 && boot_id[1] == FIRST_BOOT_ID && !put_succeeded && saved_position == 0 && saved_record[0] == FIRST_BOOT_ID &&
+		saved_record[1] == FIRST_BOOT_ID ->
 		has_value[1] = true;
-		complete_put()
+		put_succeeded = true;
+		save_reply(NO_PROCESS, 0, 0, 0)
 	}
 #endif
 	od
 }
 
-/* Requests from replica to peer. The peer answers them even while it is recovering. */
-proctype synchronize_peer(byte replica; byte peer) {
+#ifdef MUTANT_RECORD_ANY_BOOT_ID
+#define get_heard_id(process, peer, position) \
+	((position) == get_position(peer) && boot_id[peer] != 0 && is_current(peer) -> boot_id[peer] : get_record(process, position))
+#else
+#define get_heard_id(process, peer, position) \
+	(get_record(peer, position) > get_record(process, position) -> get_record(peer, position) : get_record(process, position))
+#endif
+#define has_newer_record(process, peer, position) (get_heard_id(process, peer, position) != get_record(process, position))
+
+#ifdef MUTANT_COVER_FROM_RECOVERING_PEER
+#define can_cover_from(peer) true
+#else
+#define can_cover_from(peer) is_serving[peer]
+#endif
+#define needs_cover(process, peer) \
+	(is_serving[process] && is_excluded(process, get_third(process, peer)) && covered[process] != 1 + get_third(process, peer))
+
+/* What process does with peer. A peer answers even while it recovers. */
+proctype synchronize_peer(byte process; byte peer) {
 	do
-#ifdef FETCH_BOOT_ID
 	:: d_step {
-		get_known_boot_id(replica, peer) != get_boot_id(peer) ->
-		get_pending_boot_id(replica, peer) = get_boot_id(peer)
+		is_running(process) && is_running(peer) && (has_newer_record(process, peer, 0) || has_newer_record(process, peer, 1) || has_newer_record(process, peer, 2)) ->
+		for (element : 0 .. 2) {
+			if
+			:: has_newer_record(process, peer, element) -> new_id = get_heard_id(process, peer, element); set_record(process, element, new_id)
+			:: else
+			fi
+		}
+		new_id = 0
 	}
 	:: d_step {
-		get_pending_boot_id(replica, peer) != UNKNOWN_BOOT_ID ->
-		get_known_boot_id(replica, peer) = get_pending_boot_id(replica, peer);
-		get_pending_boot_id(replica, peer) = UNKNOWN_BOOT_ID
+		boot_id[process] != 0 && is_current(process) && get_progress(process, get_position(peer)) == UNCONFIRMED &&
+		boot_id[peer] != 0 && can_confirm(process, peer) && (!is_serving[process] || needs_cover(process, peer) && can_cover_from(peer)) ->
+		get_progress(process, get_position(peer)) = CONFIRMED;
+		skipped[process] = (!is_serving[process] && covered[peer] == 1 + get_third(process, peer) -> covered[peer] : skipped[process])
+	}
+	/* A merge names the run that it expects. */
+	:: d_step {
+		get_progress(process, get_position(peer)) == CONFIRMED && boot_id[peer] == get_record(process, get_position(peer)) &&
+		(is_serving[process] || has_reached_all(process, CONFIRMED)) ->
+		has_value[process] = has_value[process] || has_value[peer];
+		get_progress(process, get_position(peer)) = MERGED
 	}
 	:: d_step {
-		!is_announced(replica, peer) && get_known_boot_id(peer, replica) == get_boot_id(replica) ->
-		is_announced(replica, peer) = true
+		is_serving[process] && exclusion_count < EXCLUSION_LIMIT && !is_excluded(process, get_position(peer)) ->
+		exclude_peer(process, peer)
 	}
-#elif defined(DELAYED_REPLIES)
+#ifdef MUTANT_COVER_WITHOUT_MERGE
+	:: d_step { needs_cover(process, peer) && get_progress(process, get_position(peer)) == CONFIRMED -> covered[process] = 1 + get_third(process, peer) }
+#elif defined(MUTANT_COVER_BEFORE_PEER_EXCLUDES)
 	:: d_step {
-		!is_announced(replica, peer) && get_pending_boot_id(replica, peer) == UNKNOWN_BOOT_ID ->
-		get_known_boot_id(peer, replica) = get_boot_id(replica);
-		get_pending_boot_id(replica, peer) = get_boot_id(peer)
-	}
-	:: d_step {
-		get_pending_boot_id(replica, peer) != UNKNOWN_BOOT_ID ->
-		get_known_boot_id(replica, peer) = get_pending_boot_id(replica, peer);
-		get_pending_boot_id(replica, peer) = UNKNOWN_BOOT_ID;
-		is_announced(replica, peer) = true
+		needs_cover(process, peer) && is_serving[peer] ->
+		has_value[process] = has_value[process] || has_value[peer];
+		covered[process] = 1 + get_third(process, peer)
 	}
 #else
 	:: d_step {
-		!is_announced(replica, peer) ->
-		get_known_boot_id(peer, replica) = get_boot_id(replica);
-		get_known_boot_id(replica, peer) = get_boot_id(peer);
-		is_announced(replica, peer) = true
+		needs_cover(process, peer) && get_progress(process, get_position(peer)) == MERGED ->
+		covered[process] = 1 + get_third(process, peer);
+		reset_progress(process)
 	}
 #endif
-#if defined(DELAYED_ANNOUNCEMENTS) && !defined(FETCH_BOOT_ID)
-	:: d_step { get_boot_id(replica) > 1 -> get_known_boot_id(peer, replica) = get_boot_id(replica) - 1 }
-#endif
+#ifdef OPERATOR
 	:: d_step {
-		!is_merged(replica, peer) && can_merge(replica, peer) ->
-		has_value[replica] = has_value[replica] || has_value[peer];
-		is_merged(replica, peer) = true
+#ifndef MUTANT_OPERATOR_AFTER_DISK_LOSS
+		(lossy_process == NO_PROCESS || lossy_process == peer) &&
+#endif
+		!is_serving[process] && skipped[process] == 0 && (is_excluded(process, get_position(peer)) || exclusion_count < EXCLUSION_LIMIT) ->
+		if
+		:: !is_excluded(process, get_position(peer)) ->
+			exclude_peer(process, peer)
+		:: else
+		fi;
+		has_operator_acted = true;
+		skipped[process] = 1 + get_position(peer)
 	}
+#endif
 	od
 }
 
 init {
-	byte replica;
+	byte process, peer;
 	atomic {
-		for (replica : 0 .. REPLICA_COUNT - 1) {
-			run run_replica(replica);
-			run synchronize_peer(replica, get_next_peer(replica));
-			run synchronize_peer(replica, get_previous_peer(replica))
+#ifdef REPLACEMENT
+		is_serving[3] = false;
+		boot_id[3] = 0;
+#endif
+		for (process : 0 .. PROCESS_COUNT - 1) {
+			run run_process(process);
+			for (peer : 0 .. PROCESS_COUNT - 1) {
+				if
+				:: get_position(process) != get_position(peer) -> run synchronize_peer(process, peer)
+				:: else
+				fi
+			}
 		}
 	}
 }
