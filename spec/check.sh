@@ -92,7 +92,7 @@ check_quorum() {
 	check_case quorum pass OPERATOR
 	check_large_case quorum pass BOOT_LIMIT=2
 	check_large_case quorum pass BOOT_LIMIT=2 RESTART_LIMIT=1 ROLLBACK
-	check_large_case quorum pass BOOT_LIMIT=2 REPLACEMENT EXCLUSION_LIMIT=0
+	check_large_case quorum pass BOOT_LIMIT=2 REPLACEMENT
 	check_large_case quorum pass BOOT_LIMIT=2 OPERATOR
 	check_large_case quorum pass EXCLUSION_LIMIT=2
 	local mutant
@@ -103,6 +103,7 @@ check_quorum() {
 	check_case quorum get_returned_absent MUTANT_RECORD_ANY_BOOT_ID REPLACEMENT EXCLUSION_LIMIT=0
 	check_case quorum get_returned_absent MUTANT_OPERATOR_AFTER_DISK_LOSS OPERATOR
 	check_case quorum get_returned_absent MUTANT_COVER_OUTLIVES_EXCLUSION BOOT_LIMIT=2 RESTART_LIMIT=1
+	check_large_case quorum get_returned_absent MUTANT_BLANK_DISK_TRUSTS_COVER BOOT_LIMIT=2 REPLACEMENT
 	check_large_case quorum get_returned_absent MUTANT_CONFIRM_OWN_RECORD_ONLY BOOT_LIMIT=3 RESTART_LIMIT=2
 }
 

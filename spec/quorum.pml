@@ -51,6 +51,8 @@ bool has_value[PROCESS_COUNT];
 byte record[PROCESS_COUNT * 3] = FIRST_BOOT_ID;
 /* 1 + the position whose current exclusion this disk covers: it holds every write that the position acknowledged. */
 byte covered[PROCESS_COUNT];
+/* The disk was emptied, and has not caught up since. */
+bool is_blank[PROCESS_COUNT];
 
 /* In memory. */
 byte boot_id[PROCESS_COUNT] = FIRST_BOOT_ID;
@@ -151,6 +153,7 @@ inline load_disk(process, from_snapshot) {
 	for (element : 0 .. 2) { get_record(process, element) = (from_snapshot -> snapshot_record[element] : 0) }
 	has_value[process] = from_snapshot && snapshot_has_value;
 	covered[process] = (from_snapshot -> snapshot_covered : 0);
+	is_blank[process] = !from_snapshot;
 	lossy_process = process
 }
 
@@ -211,6 +214,7 @@ proctype run_process(byte process) {
 	:: d_step {
 		is_running(process) && !is_serving[process] && boot_id[process] != 0 && is_current(process) && has_reached_all(process, MERGED) ->
 		is_serving[process] = true;
+		is_blank[process] = false;
 		lossy_process = (lossy_process == process -> NO_PROCESS : lossy_process);
 		reset_progress(process)
 	}
@@ -250,6 +254,13 @@ proctype run_process(byte process) {
 #endif
 #define has_newer_record(process, peer, position) (get_heard_id(process, peer, position) != get_record(process, position))
 
+/* A blank disk cannot tell a replaced process from its successor. It needs the operator's word that there is none. */
+#if defined(MUTANT_BLANK_DISK_TRUSTS_COVER) || !defined(REPLACEMENT)
+#define can_trust_cover(process) true
+#else
+#define can_trust_cover(process) (!is_blank[process])
+#endif
+
 #ifdef MUTANT_COVER_FROM_RECOVERING_PEER
 #define can_cover_from(peer) true
 #else
@@ -275,7 +286,7 @@ proctype synchronize_peer(byte process; byte peer) {
 		boot_id[process] != 0 && is_current(process) && get_progress(process, get_position(peer)) == UNCONFIRMED &&
 		boot_id[peer] != 0 && can_confirm(process, peer) && (!is_serving[process] || needs_cover(process, peer) && can_cover_from(peer)) ->
 		get_progress(process, get_position(peer)) = CONFIRMED;
-		skipped[process] = (!is_serving[process] && covered[peer] == 1 + get_third(process, peer) -> covered[peer] : skipped[process])
+		skipped[process] = (!is_serving[process] && can_trust_cover(process) && covered[peer] == 1 + get_third(process, peer) -> covered[peer] : skipped[process])
 	}
 	/* A merge names the run that it expects. */
 	:: d_step {

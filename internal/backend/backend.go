@@ -59,3 +59,12 @@ func (o GetOptions) ClipValue(value []byte) []byte {
 	}
 	return value
 }
+
+// Hints is advice that a backend gives besides its four calls. No guarantee depends on it, and the zero value gives none.
+type Hints struct {
+	// IsSpaceLow reports whether only the reserve for deletes, flushes and takeovers is left. It never blocks.
+	IsSpaceLow func() bool
+	// IsPreferred reports whether this process should use partition, where it has the choice, to spread load evenly.
+	// About one random name in 256 is preferred.
+	IsPreferred func(partition Partition) bool
+}

@@ -1,6 +1,7 @@
 package backend_test
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -20,6 +21,8 @@ import (
 
 const syncDuration = 500 * time.Microsecond
 
+var growthSeedCount = flag.Uint64("growth-seed-count", 3, "seeds of the test that injects faults while slots move")
+
 var (
 	models           = []backend.Model{backend.ModelOrdered, backend.ModelWideColumn}
 	controlPartition = backend.Partition{Class: backend.ClassControl, Name: "cluster"}
@@ -31,7 +34,7 @@ var (
 // testCluster runs the real servers on simulated time, network and disks.
 type testCluster struct {
 	*simulator.Simulator
-	t        *testing.T
+	t        testing.TB
 	topology backend.Topology
 	options  replication.Options
 	servers  []*testServer
@@ -44,6 +47,8 @@ type testServer struct {
 	*simulator.Process
 	disk   *localstore.MemoryDisk
 	server *replication.Server
+	// exitErr is why the latest process has ended itself.
+	exitErr error
 }
 
 func buildTopology(model backend.Model, serverCount int) backend.Topology {
@@ -55,7 +60,7 @@ func buildTopology(model backend.Model, serverCount int) backend.Topology {
 	return topology
 }
 
-func runCluster(t *testing.T, model backend.Model, serverCount int, seed uint64, test func(c *testCluster)) {
+func runCluster(t testing.TB, model backend.Model, serverCount int, seed uint64, test func(c *testCluster)) {
 	require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		c := &testCluster{Simulator: s, t: t, topology: buildTopology(model, serverCount), options: replication.GetDefaultOptions()}
 		for index := range serverCount {
@@ -65,6 +70,9 @@ func runCluster(t *testing.T, model backend.Model, serverCount int, seed uint64,
 		c.client, c.clientProcess = c.startClient("client", client.GetDefaultOptions())
 		c.waitForCatchUp(time.Second)
 		test(c)
+		for index, node := range c.servers {
+			require.NoError(t, node.exitErr, "seed=%d server=%d", seed, index)
+		}
 	}), "seed=%d", seed)
 }
 
@@ -87,11 +95,22 @@ func (c *testCluster) startClient(name string, options client.Options) (*client.
 	return store, process
 }
 
-func (c *testCluster) tryStartServer(index int) (err error) {
-	node, description := c.servers[index], c.topology.Servers[index]
-	node.Process = c.StartPeer(description.GetPeer())
-	node.server, err = replication.Start(c.t.Context(), node.GetEndpoint(), c.topology, description.Name,
-		node.disk.Open(node.Process, syncDuration), c.options, slog.New(slog.DiscardHandler))
+func (c *testCluster) tryStartServer(index int) error {
+	return c.startProcess(c.servers[index], c.topology, index)
+}
+
+// startProcess runs node as the server at index of topology.
+func (c *testCluster) startProcess(node *testServer, topology backend.Topology, index int) (err error) {
+	description := topology.Servers[index]
+	node.Process, node.exitErr = c.StartPeer(description.GetPeer()), nil
+	process := node.Process
+	node.server, err = replication.Start(c.t.Context(), replication.Dependencies{
+		Endpoint: node.GetEndpoint(), Topology: topology, Name: description.Name, Store: node.disk.Open(process, syncDuration),
+		Logger: slog.New(slog.DiscardHandler), Exit: func(reason error) {
+			node.exitErr = reason
+			c.Schedule(0, process.Crash)
+		},
+	}, c.options)
 	return err
 }
 
@@ -131,36 +150,55 @@ func (c *testCluster) waitForCatchUp(timeout time.Duration) {
 
 // isolateServer blocks every link of a server, and returns the function that unblocks them.
 func (c *testCluster) isolateServer(index int) (heal func()) {
+	name, others := c.servers[index].GetName(), []string{}
+	for _, other := range c.topology.Servers {
+		if other.Address != name {
+			others = append(others, other.Address)
+		}
+	}
+	restoreLinks := c.cutLinks(name, others...)
+	c.BlockLink("client", name)
+	return func() {
+		restoreLinks()
+		c.UnblockLink("client", name)
+	}
+}
+
+// cutLinks blocks both directions between address and each of others, and returns the function that unblocks them.
+func (c *testCluster) cutLinks(address string, others ...string) (heal func()) {
 	updateLinks := func(update func(source, destination string)) {
-		name := c.servers[index].GetName()
-		update("client", name)
-		for _, other := range c.topology.Servers {
-			if other.Address != name {
-				update(other.Address, name)
-				update(name, other.Address)
-			}
+		for _, other := range others {
+			update(other, address)
+			update(address, other)
 		}
 	}
 	updateLinks(c.BlockLink)
 	return func() { updateLinks(c.UnblockLink) }
 }
 
-// getRoute returns the Route for a raw request to a server.
-func (c *testCluster) getRoute(index int) backendrpc.Route {
+// getRoute returns the Route for a raw request to a backend that has moved no slot.
+func (c *testCluster) getRoute() backendrpc.Route {
 	layout, err := placement.New(c.topology)
 	require.NoError(c.t, err)
-	return layout.GetRoute(index)
+	return layout.GetRoute(0)
 }
 
 // getFromReplica reads key from one replica.
 func (c *testCluster) getFromReplica(index int, partition backend.Partition, key string) (*backendrpc.GetReply, error) {
-	request := &backendrpc.GetRequest{Route: c.getRoute(index), Key: encodeKey(c.t, partition, key)}
+	request := &backendrpc.GetRequest{Route: c.getRoute(), Key: encodeKey(c.t, partition, key)}
 	return backendrpc.Get.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].GetPeer(), time.Second, request)
+}
+
+// getBootIDs returns the boot IDs in a reply of one of three servers.
+func (c *testCluster) getBootIDs(index int) backendrpc.BootIDs {
+	reply, err := c.getFromReplica(index, logPartition, "absent")
+	require.NoError(c.t, err)
+	return reply.BootIDs
 }
 
 // putOnReplica writes key to one replica, as a put that then fails does.
 func (c *testCluster) putOnReplica(index int, partition backend.Partition, key string, version uint64, value string) {
-	request := newPutRequest(c.getRoute(index), encodeKey(c.t, partition, key), version, value)
+	request := newPutRequest(c.getRoute(), encodeKey(c.t, partition, key), version, value)
 	_, err := backendrpc.Put.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].GetPeer(), time.Second, request)
 	require.NoError(c.t, err)
 }

@@ -48,7 +48,10 @@ func startPebbleCluster(t testing.TB, model backend.Model, fileSystem vfs.FS) *c
 		store, err := pebblestore.Open(t.TempDir(), options, logger)
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
-		_, err = replication.Start(ctx, rpc.Endpoint{Runtime: runtime, Transport: transports[index]}, topology, server.Name, store, replication.GetDefaultOptions(), logger)
+		_, err = replication.Start(ctx, replication.Dependencies{
+			Endpoint: rpc.Endpoint{Runtime: runtime, Transport: transports[index]}, Topology: topology, Name: server.Name,
+			Store: store, Logger: logger, Exit: func(reason error) { t.Error(reason) },
+		}, replication.GetDefaultOptions())
 		require.NoError(t, err)
 	}
 	options := client.GetDefaultOptions()

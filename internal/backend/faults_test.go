@@ -190,7 +190,7 @@ func TestAcknowledgedPutsSurviveRandomFaults(t *testing.T) {
 					if key := fmt.Sprintf("%d/%06d", writer, sequence); c.client.Put(logPartition, key, []byte(key)) == nil {
 						acknowledged = append(acknowledged, key)
 					}
-					if len(acknowledged) > 0 && checkVisibility(t, c.client, acknowledged[max(0, len(acknowledged)-1-c.GetRandom().IntN(30))]) {
+					if len(acknowledged) > 0 && checkVisibility(t, c.client, logPartition, acknowledged[max(0, len(acknowledged)-1-c.GetRandom().IntN(30))]) {
 						readCount++
 					}
 					c.Sleep(c.DrawDuration(0, 50*time.Millisecond))
@@ -218,13 +218,13 @@ func TestAcknowledgedPutsSurviveRandomFaults(t *testing.T) {
 }
 
 // checkVisibility returns false if the backend was unavailable.
-func checkVisibility(t *testing.T, store backend.Backend, key string) bool {
-	value, _, err := store.Get(logPartition, key, backend.GetOptions{})
+func checkVisibility(t testing.TB, store backend.Backend, partition backend.Partition, key string) bool {
+	value, _, err := store.Get(partition, key, backend.GetOptions{})
 	if err != nil {
 		return false
 	}
 	require.Equal(t, key, string(value))
-	keys, err := store.List(logPartition, key, "", 1)
+	keys, err := store.List(partition, key, "", 1)
 	if err != nil {
 		return false
 	}

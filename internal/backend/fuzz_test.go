@@ -27,6 +27,10 @@ func FuzzRequests(f *testing.F) {
 	layout, err := placement.New(buildTopology(backend.ModelWideColumn, 3))
 	require.NoError(f, err)
 	route, key := layout.GetRoute(0), encodeKey(f, logPartition, "key")
+	// A seed fixes the boot IDs, so this route is valid in every run below.
+	set := backendrpc.ReplicaSet{0, 1, 2}
+	peerRoute := backendrpc.PeerRoute{Set: set}
+	runCluster(f, backend.ModelWideColumn, 3, 1, func(c *testCluster) { peerRoute.BootID = c.getBootIDs(0)[0] })
 	methods := []struct {
 		name    string
 		call    func(*testCluster, string, []byte) error
@@ -36,11 +40,17 @@ func FuzzRequests(f *testing.F) {
 		{"delete", callWithRawRequest[backendrpc.WriteReply], &backendrpc.DeleteRequest{Route: route, Version: 1, Keys: []string{key}}},
 		{"get", callWithRawRequest[backendrpc.GetReply], &backendrpc.GetRequest{Route: route, Key: key, Offset: 1, Length: 9}},
 		{"list", callWithRawRequest[backendrpc.ListReply], &backendrpc.ListRequest{Route: route, Start: key, End: "\x02", Limit: 1}},
-		{"announce", callWithRawRequest[rpc.Empty], &backendrpc.AnnounceRequest{Route: route, SenderIndex: 1}},
-		{"get_digests", callWithRawRequest[backendrpc.DigestsReply], &backendrpc.DigestsRequest{Route: route, Groups: []uint16{767}}},
-		{"diff", callWithRawRequest[backendrpc.DiffReply], &backendrpc.DiffRequest{Route: route, Group: uint16(layout.LocateGroup(key))}},
-		{"fetch", callWithRawRequest[backendrpc.FetchReply], &backendrpc.FetchRequest{Route: route, Keys: []string{key}}},
-		{"repair", callWithRawRequest[rpc.Empty], &backendrpc.RepairRequest{Route: route, Tombstones: []backendrpc.Entry{{Key: key, Stamp: backendrpc.Stamp{Version: 1, Deleted: true}}}}},
+		{"check_space", callWithRawRequest[backendrpc.WriteReply], &backendrpc.SpaceRequest{Group: 767}},
+		{"get_layout", callWithRawRequest[backendrpc.LayoutReply], &backendrpc.LayoutRequest{}},
+		{"offer_layout", callWithRawRequest[rpc.Empty], layout.Layout},
+		{"probe_group", callWithRawRequest[backendrpc.ProbeReply], &backendrpc.ProbeRequest{Set: set, Group: 767, PhaseVersion: 1}},
+		{"exclude", callWithRawRequest[rpc.Empty], &backendrpc.ExcludeRequest{Name: "backend-01"}},
+		{"drain", callWithRawRequest[rpc.Empty], &backendrpc.DrainRequest{Name: "backend-01", IsDrained: true}},
+		{"exchange_heartbeats", callWithRawRequest[backendrpc.Heartbeat], &backendrpc.Heartbeat{Fingerprint: layout.Fingerprint, Set: set, Position: 1}},
+		{"get_digests", callWithRawRequest[backendrpc.DigestsReply], &backendrpc.DigestsRequest{Route: peerRoute, Groups: []uint16{767}}},
+		{"diff", callWithRawRequest[backendrpc.DiffReply], &backendrpc.DiffRequest{Route: peerRoute, Group: uint16(layout.LocateGroup(key))}},
+		{"fetch", callWithRawRequest[backendrpc.FetchReply], &backendrpc.FetchRequest{Route: peerRoute, Keys: []string{key}}},
+		{"repair", callWithRawRequest[rpc.Empty], &backendrpc.RepairRequest{Route: peerRoute, Tombstones: []backendrpc.Entry{{Key: key, Stamp: backendrpc.Stamp{Version: 1, Deleted: true}}}}},
 	}
 	for index, method := range methods {
 		message, err := method.example.MarshalMsg(nil)
@@ -69,7 +79,7 @@ func TestInvalidCallsAreRefused(t *testing.T) {
 		_, _, err := c.client.Get(logPartition, "key", backend.GetOptions{Length: 1})
 		require.ErrorIs(t, err, backendrpc.ErrInvalidRequest)
 
-		request := newPutRequest(c.getRoute(0), encodeKey(t, logPartition, "key"), 1, "value")
+		request := newPutRequest(c.getRoute(), encodeKey(t, logPartition, "key"), 1, "value")
 		request.Entry.Stamp.Checksum++
 		_, err = backendrpc.Put.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetPeer(), time.Second, request)
 		require.ErrorIs(t, err, backendrpc.ErrCorrupt)

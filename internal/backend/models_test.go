@@ -102,7 +102,7 @@ func TestWideColumnBreaksTiesByValue(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "c", string(reply.Data.GetBytes()))
 		}
-		request := &backendrpc.DeleteRequest{Route: c.getRoute(0), Version: 5, Keys: []string{encodeKey(t, logPartition, "key")}}
+		request := &backendrpc.DeleteRequest{Route: c.getRoute(), Version: 5, Keys: []string{encodeKey(t, logPartition, "key")}}
 		_, err := backendrpc.Delete.Call(c.clientProcess.GetEndpoint(), c.servers[0].GetPeer(), time.Second, request)
 		require.NoError(t, err)
 		c.servers[1].Pause()

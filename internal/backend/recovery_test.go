@@ -62,17 +62,19 @@ func TestAcknowledgementFromLostDiskDoesNotCount(t *testing.T) {
 
 func TestDelayedAnnouncementIsNotRecorded(t *testing.T) {
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
-		announcement := &backendrpc.AnnounceRequest{Route: c.getRoute(1), SenderIndex: 0, BootID: c.getStatus(0).BootID}
+		oldBoot := backendrpc.Boot{ID: c.getBootIDs(0)[0], Address: c.topology.Servers[0].Address}
+		announcement := &backendrpc.Heartbeat{Fingerprint: c.getRoute().Fingerprint, Set: backendrpc.ReplicaSet{0, 1, 2}, BootID: oldBoot.ID}
+		announcement.Membership.Boots[0] = oldBoot
 		c.restartServer(0, localstore.NewMemoryDisk())
 		c.waitForCatchUp(time.Second)
+		newBootID := c.getBootIDs(0)[0]
+		require.NotEqual(t, oldBoot.ID, newBootID)
 		c.servers[0].Pause()
 		for range 2 {
-			_, err := backendrpc.Announce.Call(c.clientProcess.GetEndpoint(), c.servers[1].GetPeer(), 2*time.Second, announcement)
-			require.Error(t, err)
-			reply, err := c.getFromReplica(1, logPartition, "key")
+			reply, err := backendrpc.ExchangeHeartbeats.Call(c.clientProcess.GetEndpoint(), c.servers[1].GetPeer(), 2*time.Second, announcement)
 			require.NoError(t, err)
-			require.Contains(t, reply.BootIDs, c.getStatus(0).BootID)
-			require.NotContains(t, reply.BootIDs, announcement.BootID)
+			require.Equal(t, newBootID, reply.Membership.Boots[0].ID)
+			require.Equal(t, newBootID, c.getBootIDs(1)[0])
 			c.servers[0].Resume()
 		}
 	})
@@ -180,14 +182,11 @@ func TestReplacementAtNewAddress(t *testing.T) {
 		c.topology.Servers[0].Address, c.topology.Servers[0].Host = "new-address", "new-host"
 		c.servers[0].disk = localstore.NewMemoryDisk()
 		c.startServer(0)
-		// The peers read the new address at their next start.
-		for index := 1; index <= 2; index++ {
-			c.restartServer(index, c.servers[index].disk)
-		}
 		c.waitForCatchUp(2 * time.Second)
+		// Neither the peers nor the client have the new address in their configuration.
+		c.waitForAllServers(time.Second, func(status *backendrpc.Status) bool { return status.Layout.Servers[0].Address == "new-address" })
 		c.crashServer(1)
-		reader, _ := c.startClient("reader", client.GetDefaultOptions())
-		requireValue(t, reader, logPartition, "key", "key")
+		requireValue(t, c.client, logPartition, "key", "key")
 	})
 }
 

@@ -13,8 +13,8 @@ import (
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NODE",
-		Short: "Move all shards or volumes off a metadata or storage server",
-		Long: `Move all shards or volumes off a metadata or storage server, and show progress.
+		Short: "Empty a metadata, storage or backend server",
+		Long: `Move all shards, volumes or slots off a metadata, storage or backend server, and show progress.
 
 The drain continues if this command is interrupted. The server stays empty, even
 after a restart, until --cancel.`,
@@ -28,7 +28,7 @@ after a restart, until --cancel.`,
 	return bindAdminAction(command, func(c adminContext) error {
 		name := c.arguments[0]
 		if *cancel {
-			if err := c.ControllerClient.CancelDrain(name); err != nil {
+			if err := cancelDrain(c, name); err != nil {
 				return fmt.Errorf("cancel the drain of %q: %w", name, err)
 			}
 			c.printf("%s is back in service.\n", name)
@@ -56,17 +56,26 @@ func startDrain(c adminContext, name string, lost bool) error {
 		return fmt.Errorf("the cluster has no node named %q; see 'tenure status'", name)
 	case node.Role == config.RoleGateway:
 		return fmt.Errorf("%s is a gateway and holds nothing; stop it with SIGTERM", name)
-	case node.Role == config.RoleBackend:
-		return fmt.Errorf("%s is a backend server, and is replaced instead: stop it permanently, start an empty one with the same name, and run 'tenure status --wait 1h'", name)
 	case lost && (node.Role != config.RoleStorage || node.IsRunning()):
 		return fmt.Errorf("--lost applies only to a storage server that does not answer; drain %s without it", name)
 	case lost:
 		return c.ControllerClient.DeclareServerLost(name)
 	}
+	if node.Role == config.RoleBackend {
+		return c.SetBackendDrain(status, name, true)
+	}
 	if err := status.CheckDrainTargets(node); err != nil {
 		return err
 	}
 	return c.ControllerClient.DrainServer(name)
+}
+
+func cancelDrain(c adminContext, name string) error {
+	status := c.ReadStatus()
+	if node := status.FindNode(name); node != nil && node.Role == config.RoleBackend {
+		return c.SetBackendDrain(status, name, false)
+	}
+	return c.ControllerClient.CancelDrain(name)
 }
 
 func describeDrain(status *admin.Status, name string) (string, error) {

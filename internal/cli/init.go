@@ -12,7 +12,7 @@ import (
 	"tenure/internal/node/config"
 )
 
-// defaultBackendCount limits the backend servers that --hosts places, since their number cannot change later.
+// defaultBackendCount limits the backend servers that --hosts places, since more are needed only for the largest loads, and can be added later.
 const defaultBackendCount = 9
 
 type initOptions struct {

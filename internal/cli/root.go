@@ -42,6 +42,7 @@ func Run(version string, arguments []string, stdout, stderr io.Writer) int {
 		newStatusCommand(),
 		newLocateCommand(),
 		newDrainCommand(),
+		newExcludeCommand(),
 		newFsckCommand(),
 		newKeyCommand(),
 		newRuleCommand(),

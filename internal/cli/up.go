@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tenure/internal/backend/placement"
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/node/config"
 )
@@ -44,7 +45,7 @@ and not restarted: run its "command" from cluster.json to restart it.`,
 		{"gateways", "number of gateways", &options.Gateways, localcluster.DefaultGatewayCount, 1, 2000},
 		{"metadata-servers", "number of metadata servers", &options.MetadataServers, localcluster.DefaultServerCount, 1, 2000},
 		{"storage-servers", "number of storage servers", &options.StorageServers, localcluster.DefaultServerCount, 2, 2000},
-		{"backend-servers", "number of backend servers", &options.BackendServers, localcluster.DefaultServerCount, 3, 2000},
+		{"backend-servers", "number of backend servers", &options.BackendServers, localcluster.DefaultServerCount, 3, placement.MaxServerCount},
 		{"base-port", "S3 port of the first gateway; the other gateways' follow, then two ports for each node", &options.BasePort, localcluster.DefaultBasePort, 1, 65000},
 	}
 	for _, number := range numbers {

@@ -163,3 +163,7 @@ func (o *owner) getReport() clustermap.OwnerReport {
 	}
 	return report
 }
+
+func (o *owner) isBackendSpaceLow() bool {
+	return o.BackendHints.IsSpaceLow != nil && o.BackendHints.IsSpaceLow()
+}

@@ -99,7 +99,10 @@ func (g *patchGroup) prepare() error {
 	if err := g.findRetries(); err != nil {
 		return err
 	}
-	err := g.applyPatches()
+	var err error = object.ErrInsufficientStorage
+	if !g.shard.owner.isBackendSpaceLow() {
+		err = g.applyPatches()
+	}
 	if err == nil && g.last != nil {
 		err = g.storeBody()
 	}

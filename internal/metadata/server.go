@@ -61,6 +61,8 @@ type Dependencies struct {
 	Watcher  clustermap.Watcher
 	Data     DataStore
 	Logger   *slog.Logger
+	// BackendHints may be the zero value.
+	BackendHints backend.Hints
 }
 
 // serverState is what the successive incarnations of one process share.
@@ -127,7 +129,9 @@ func (s *serverState) notifyReportListener() {
 	}
 }
 
-func (s *Server) chooseIncarnation() { s.incarnation.Store(max(s.Endpoint.Runtime.Random(), 1)) }
+func (s *Server) chooseIncarnation() {
+	s.incarnation.Store(uint64(commitlog.DrawIncarnation(s.Endpoint.Runtime, s.BackendHints)))
+}
 
 // followMap starts, updates or replaces the incarnation. Only one goroutine calls it.
 func (s *Server) followMap() {

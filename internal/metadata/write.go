@@ -24,19 +24,21 @@ type operationHandler struct {
 	// decide runs if the request has no outcome yet.
 	decide       func(*clientWrite) (metadatarpc.Outcome, error)
 	needsDetails bool
+	// mayUseReserve admits the operation while the backend is low on space.
+	mayUseReserve bool
 }
 
 var operationHandlers = [...]operationHandler{
 	metadatarpc.OperationPut:            {decide: (*clientWrite).decidePut},
-	metadatarpc.OperationDelete:         {decide: (*clientWrite).decideDelete},
+	metadatarpc.OperationDelete:         {decide: (*clientWrite).decideDelete, mayUseReserve: true},
 	metadatarpc.OperationCopyInPlace:    {decide: (*clientWrite).decideCopyInPlace, needsDetails: true},
 	metadatarpc.OperationRewrite:        {decide: (*clientWrite).decideRewrite, needsDetails: true},
-	metadatarpc.OperationRecordStatus:   {decide: (*clientWrite).decideRecordStatus, needsDetails: true},
-	metadatarpc.OperationFindOutcome:    {decide: (*clientWrite).decideFindOutcome},
+	metadatarpc.OperationRecordStatus:   {decide: (*clientWrite).decideRecordStatus, needsDetails: true, mayUseReserve: true},
+	metadatarpc.OperationFindOutcome:    {decide: (*clientWrite).decideFindOutcome, mayUseReserve: true},
 	metadatarpc.OperationCreateUpload:   {decide: (*clientWrite).decideCreateUpload, needsDetails: true},
 	metadatarpc.OperationPutPart:        {decide: (*clientWrite).decidePutPart, needsDetails: true},
 	metadatarpc.OperationCompleteUpload: {decide: (*clientWrite).decideCompleteUpload, needsDetails: true},
-	metadatarpc.OperationAbortUpload:    {decide: (*clientWrite).decideAbortUpload, needsDetails: true},
+	metadatarpc.OperationAbortUpload:    {decide: (*clientWrite).decideAbortUpload, needsDetails: true, mayUseReserve: true},
 }
 
 func isValidWrite(write *metadatarpc.Write) bool {
@@ -63,8 +65,12 @@ func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outc
 	if outcome, err := write.begin(t, request); outcome.Status != metadatarpc.StatusUndecided {
 		return outcome, err
 	}
+	handler := &operationHandlers[write.Operation]
+	if !handler.mayUseReserve && t.shard.owner.isBackendSpaceLow() {
+		return metadatarpc.Outcome{Status: metadatarpc.StatusStorageFull}, nil
+	}
 	write.current = t.hideCovered(request.Bucket, request.Key, write.current)
-	return write.applyLimits(operationHandlers[write.Operation].decide(write))
+	return write.applyLimits(handler.decide(write))
 }
 
 // begin loads the key's current version. It returns StatusUndecided if request

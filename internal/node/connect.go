@@ -3,11 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"os/user"
+	"slices"
 	"strconv"
 
 	"tenure/internal/backend"
@@ -66,6 +66,10 @@ func connectWithRuntime(settings *config.Config, self config.Node, runtime sched
 		Endpoint: endpoint, Backend: connection.BackendClient, Logger: logger,
 		Node: clustermap.Node{Name: self.Name, Address: self.Address, Host: self.Host, Zone: self.Zone},
 	}
+	if self.Role == config.RoleMetadata {
+		ordinal := slices.IndexFunc(settings.GetNodes(self.Role), func(node config.Node) bool { return node.Name == self.Name })
+		connection.BackendHints = connection.BackendClient.GetHints(max(0, ordinal))
+	}
 	return connection, nil
 }
 
@@ -99,11 +103,6 @@ func buildTopology(settings *config.Config) backend.Topology {
 		topology.Servers = append(topology.Servers, backend.Server{Name: node.Name, Address: node.Address, Host: node.Host, Zone: node.Zone})
 	}
 	return topology
-}
-
-// describeBackendLayout summarizes the placement of backend keys. It is recorded in backend servers' data directories.
-func (c *Connection) describeBackendLayout() string {
-	return fmt.Sprintf("%s-%d-%016x", c.settings.Cluster.Backend, len(c.placement.Servers), c.placement.Fingerprint)
 }
 
 // ConnectAdmin returns an administrator's client for the cluster of settings, and a function that closes it.

@@ -142,7 +142,7 @@ func (p *process) openDataDirectory() (err error) {
 	}
 	identity := datadir.Identity{ClusterID: p.settings.Cluster.ID, Node: p.self.Name, Role: string(p.self.Role)}
 	if p.self.Role == config.RoleBackend {
-		identity.Layout = p.describeBackendLayout()
+		identity.Layout = p.settings.Cluster.Backend
 	}
 	p.directory, err = datadir.Open(p.self.DataDirectory, identity)
 	return err

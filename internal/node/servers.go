@@ -85,20 +85,26 @@ func (s *storageService) stop(bool) error {
 type backendService struct{ server *replication.Server }
 
 func (p *process) startBackend(ctx context.Context) (service, error) {
-	store, err := pebblestore.Open(p.directory.ContentPath, pebblestore.GetDefaultOptions(), p.Logger)
+	storeOptions := pebblestore.GetDefaultOptions()
+	storeOptions.MaxUsedBytes = p.self.DiskQuota.GetValue()
+	store, err := pebblestore.Open(p.directory.ContentPath, storeOptions, p.Logger)
 	if err != nil {
 		return nil, err
 	}
 	options := replication.GetDefaultOptions()
 	options.FetchBytesPerSecond = p.settings.Cluster.RepairRate.GetValue()
-	server, err := replication.Start(ctx, p.Endpoint, buildTopology(p.settings), p.self.Name, store, options, p.Logger)
+	options.ScrubPeriod = p.settings.Cluster.ScrubPeriod.GetValue()
+	server, err := replication.Start(ctx, replication.Dependencies{
+		Endpoint: p.Endpoint, Topology: buildTopology(p.settings), Name: p.self.Name, Store: store, Logger: p.Logger, Exit: p.reportFailure,
+	}, options)
 	return &backendService{server}, err
 }
 
 func (b *backendService) checkReadiness() error {
-	if status := b.server.GetStatus(); !status.IsCaughtUp() {
-		return fmt.Errorf("catching up with its peers, which must be running: %d of %d groups, %s copied",
-			status.CaughtUpGroupCount, status.GroupCount, admin.FormatBytes(status.FetchedBytes))
+	if status := b.server.GetStatus(); status.DiskError != "" {
+		return fmt.Errorf("the disk has failed: %s", status.DiskError)
+	} else if !status.IsCaughtUp() {
+		return errors.New(status.DescribeCatchUp())
 	}
 	return nil
 }

@@ -144,11 +144,9 @@ func (c *cluster) startRole(n *node) (err error) {
 	}
 	environment.Exit = func(reason error) { c.exitProcess(n, process, reason) }
 	if n.role == roleBackend {
-		store := n.replicaDisk.Open(process, diskLatency)
-		n.replica, err = replication.Start(ctx, environment.Endpoint, c.topology, n.name, store, replication.GetDefaultOptions(), environment.Logger)
-		return err
+		return c.startReplica(ctx, n, environment)
 	}
-	if environment.Backend, err = c.connectBackend(process); err != nil {
+	if environment.Backend, environment.BackendHints, err = c.connectBackend(process); err != nil {
 		return err
 	}
 	switch n.role {
@@ -165,15 +163,15 @@ func (c *cluster) startRole(n *node) (err error) {
 	return nil
 }
 
-func (c *cluster) connectBackend(process *simulator.Process) (backend.Backend, error) {
+func (c *cluster) connectBackend(process *simulator.Process) (backend.Backend, backend.Hints, error) {
 	if c.hostile != nil {
-		return c.hostile.Connect(process), nil
+		return c.hostile.Connect(process), backend.Hints{}, nil
 	}
 	client, err := backendclient.New(process.GetEndpoint(), c.topology, backendclient.GetDefaultOptions())
 	if err != nil {
-		return nil, err
+		return nil, backend.Hints{}, err
 	}
-	return c.monitor.Wrap(process, client), nil
+	return c.monitor.Wrap(process, client), client.GetHints(max(0, slices.IndexFunc(c.nodes, func(n *node) bool { return n.process == process }))), nil
 }
 
 func (c *cluster) newDiskHook(n *node) storagetest.Hook {

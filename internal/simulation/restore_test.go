@@ -36,7 +36,7 @@ func TestRestoredLogBatchesAreDeletedAgain(t *testing.T) {
 func checkRestoredBatches(t *testing.T, c *cluster, isRetired bool) {
 	require.NoError(t, c.waitForFormation())
 	c.Sleep(5 * time.Second)
-	store, err := c.connectBackend(c.StartProcess("observer"))
+	store, _, err := c.connectBackend(c.StartProcess("observer"))
 	require.NoError(t, err)
 	owner, replica := c.listNodes(roleMetadata)[0], c.listNodes(roleBackend)[0]
 	incarnation := owner.metadata.Server.GetReport().Incarnation

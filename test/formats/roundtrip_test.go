@@ -53,6 +53,7 @@ func listMessages() []codec {
 		&storagerpc.AppendRequest{}, &storagerpc.ReadRequest{}, &storagerpc.Status{}, &storagerpc.SealRequest{}, &storagerpc.SealReply{}, &storagerpc.CopyRequest{},
 		&backendrpc.PutRequest{}, &backendrpc.DeleteRequest{}, &backendrpc.ListReply{}, &backendrpc.DigestsRequest{}, &backendrpc.DigestsReply{},
 		&backendrpc.DiffReply{}, &backendrpc.FetchRequest{}, &backendrpc.FetchReply{}, &backendrpc.RepairRequest{}, &backendrpc.Status{},
+		&backendrpc.Heartbeat{}, &backendrpc.LayoutReply{}, &backendrpc.ProbeRequest{}, &backendrpc.ProbeReply{},
 	}
 }
 

@@ -25,15 +25,6 @@ func listBackendMutants() []mutant {
 		newMutant(1, "a retried batch has a new header", "metadata/commitlog/commit.go",
 			"return l.store.Put(l.partition, key, value)",
 			"batchHeader.Committed = l.committed; _ = value; return l.store.Put(l.partition, key, encodeBatch(batchHeader, closed.records))"),
-		newMutant(3, "a replica answers before it has caught up", "backend/replication/group.go",
-			"return g.unmergedPeerCount.Load() == 0", "return true").
-			setTest("internal/backend", "TestReplicaAnswersOnlyAfterMergingBothPeers"),
-		newMutant(3, "a replica merges only one peer", "backend/replication/group.go",
-			"return g.unmergedPeerCount.Load() == 0", "return g.unmergedPeerCount.Load() <= 1").
-			setTest("internal/backend", "TestReplicaAnswersOnlyAfterMergingBothPeers"),
-		newMutant(3, "a quorum ignores boot IDs", "backend/client/quorum.go",
-			"if bootIDs[position] == otherBootIDs[position] &&", "if true || bootIDs[position] == otherBootIDs[position] &&").
-			setTest("internal/backend", "TestAcknowledgementFromLostDiskDoesNotCount"),
 	}
 }
 

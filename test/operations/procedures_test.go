@@ -60,7 +60,7 @@ func TestDrainAndCancel(t *testing.T) {
 	client := cluster.NewClient("bucket")
 	keys := createObjects(t, client, 50)
 	requireCommandError(t, cluster, `no node named "storage-9"`, "drain", "storage-9")
-	requireCommandError(t, cluster, "is replaced instead", "drain", "backend-1")
+	requireCommandError(t, cluster, "add a server first", "drain", "backend-1")
 	requireCommandError(t, cluster, "--lost applies only to a storage server that does not answer", "drain", "storage-1", "--lost")
 
 	for _, name := range []string{"metadata-1", "storage-1"} {

@@ -139,7 +139,6 @@ func TestUpKeepsDataAndLeavesNoProcess(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(directory, localcluster.DescriptionFileName))
 
 	requireFailure(t, "created with --backend widecolumn", "up", "--dir", directory, "--backend", "ordered")
-	requireFailure(t, "created with --backend-servers 3", "up", "--dir", directory, "--backend-servers", "4")
 	requireFailure(t, "run 'tenure drain storage-3'", "up", "--dir", directory, "--storage-servers", "2")
 	up, restarted := startUp(t, directory)
 	require.Equal(t, description.Endpoints, restarted.Endpoints)

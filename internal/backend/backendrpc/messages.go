@@ -3,18 +3,26 @@ package backendrpc
 import "tenure/internal/platform/rpc"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Stamp Entry Record Route PutRequest DeleteRequest WriteReply GetRequest GetReply ListRequest ListReply
+//msgp:vartuple Stamp Entry Record Route PutRequest DeleteRequest WriteReply GetRequest GetReply ListRequest ListReply Slot
 //msgp:limit arrays:1024
 
 // ReplicaCount is the number of replicas of every key.
 const ReplicaCount = 3
 
+// SlotCount is the number of slots. A slot is the unit of placement, and has one group per class.
+const SlotCount = 256
+
 // BucketCount is the number of digests per group. A key's hash selects its bucket.
 const BucketCount = 32
 
 // BootIDs holds one replica's view of the boot IDs of a group's replicas, in
-// placement order. An unknown ID is 0.
+// the order of its ReplicaSet. An unknown ID is 0.
 type BootIDs [ReplicaCount]uint64
+
+// CanFormQuorum reports whether two replies agree on the boot IDs at both repliers' positions (R3).
+func CanFormQuorum(left BootIDs, leftPosition int, right BootIDs, rightPosition int) bool {
+	return left[leftPosition] == right[leftPosition] && left[rightPosition] == right[rightPosition]
+}
 
 // Stamp identifies one state of a key. Its zero value means that the key is absent.
 type Stamp struct {
@@ -39,11 +47,10 @@ type Record struct {
 	Value []byte `msg:",limit=16777216"`
 }
 
-// Route names the intended receiver of a request. Any other server refuses it,
-// so that a wrong address or topology never counts toward a quorum.
+// Route names the placement of a request's slot. A server with any other refuses the request (R26).
 type Route struct {
 	Fingerprint uint64
-	ServerIndex int
+	Epoch       uint64
 }
 
 // PutRequest carries its value as the attachment.
@@ -66,6 +73,8 @@ type WriteReply struct {
 	// ConflictVersion is the highest version of a different state that the
 	// replica held with at least the written version, or 0.
 	ConflictVersion uint64
+	// IsSpaceLow asks the client's caller to stop adding data.
+	IsSpaceLow bool
 }
 
 // GetRequest asks for one key. Offset and Length are those of backend.GetOptions.
@@ -98,22 +107,18 @@ type ListReply struct {
 	Truncated bool
 }
 
-// PeerRequest has no parameters.
-type PeerRequest struct{ Route Route }
+// SpaceRequest asks whether the replica set of Group is low on space.
+type SpaceRequest struct{ Group uint16 }
 
-// BootIDReply carries the replier's own boot ID.
-type BootIDReply struct{ BootID uint64 }
-
-// AnnounceRequest succeeds once the receiver's record of the sender equals BootID (R3).
-type AnnounceRequest struct {
-	Route       Route
-	SenderIndex int
-	BootID      uint64
+// PeerRoute names one boot of one member of a replica set. Any other boot refuses the request.
+type PeerRoute struct {
+	Set    ReplicaSet
+	BootID uint64
 }
 
 // DigestsRequest asks for one digest per group.
 type DigestsRequest struct {
-	Route  Route
+	Route  PeerRoute
 	Groups []uint16
 }
 
@@ -123,7 +128,7 @@ type DigestsReply struct{ Digests []uint64 }
 // DiffRequest asks for a page of the entries that have a value, from Start on,
 // in the buckets whose digest differs from Buckets.
 type DiffRequest struct {
-	Route   Route
+	Route   PeerRoute
 	Group   uint16
 	Buckets [BucketCount]uint64
 	Start   string
@@ -137,7 +142,7 @@ type DiffReply struct {
 
 // FetchRequest asks for the current records of Keys.
 type FetchRequest struct {
-	Route Route
+	Route PeerRoute
 	Keys  []string
 }
 
@@ -149,14 +154,132 @@ type FetchReply struct {
 
 // RepairRequest carries tombstones of one group.
 type RepairRequest struct {
-	Route      Route
+	Route      PeerRoute
 	Tombstones []Entry
+}
+
+// ReplicaSet holds, in ascending order, the indexes in Layout.Servers of three servers that replicate some slots.
+type ReplicaSet [ReplicaCount]int
+
+// Boot is the latest known run of one member of a replica set. IDs only increase. An even ID names a
+// run, and the next odd one excludes that run (R25).
+type Boot struct {
+	ID      uint64
+	Address string
+}
+
+// Membership is what a server stores about one of its replica sets.
+type Membership struct {
+	Boots [ReplicaCount]Boot
+	// IsCovered means that the position is excluded, and that this disk holds every write that it acknowledged.
+	IsCovered [ReplicaCount]bool
+	// OwnBootID is the last ID that a process chose on this disk.
+	OwnBootID uint64
+	// HasCaughtUp means that this disk has counted toward quorums at some time.
+	HasCaughtUp bool
+}
+
+// Heartbeat is both the request and the reply between two members of a replica set.
+type Heartbeat struct {
+	Fingerprint uint64
+	Set         ReplicaSet
+	Position    int
+	// BootID is 0 until the sender has chosen one.
+	BootID uint64
+	// Membership is on the sender's disk.
+	Membership Membership
+	// LayoutVersion is read after Membership (R26).
+	LayoutVersion uint64
+	IsCaughtUp    bool
+	IsSpaceLow    bool
+	IsDiskStalled bool
+	// IsSilent marks the positions that the sender is ready to exclude.
+	IsSilent [ReplicaCount]bool
+}
+
+// ExcludeRequest states that the server with Name is down, and that its peers' disks are intact.
+type ExcludeRequest struct{ Name string }
+
+// Phase is the step that the move of a slot has reached.
+type Phase uint8
+
+// The phases, in order.
+const (
+	PhaseStable    Phase = iota
+	PhaseCopying         // Replicas serves, and Others copies from it.
+	PhaseSwitching       // Others has stopped serving, and each member of Replicas serves once it has imported from it.
+)
+
+// Slot is the placement of one slot.
+type Slot struct {
+	Replicas ReplicaSet
+	// Epoch is the version of the Layout that assigned Replicas.
+	Epoch uint64
+	Phase Phase
+	// Others is unused in PhaseStable.
+	Others ReplicaSet
+	// PhaseVersion is the version of the Layout that started Phase.
+	PhaseVersion uint64
+}
+
+// LayoutServer describes one server of a Layout.
+type LayoutServer struct {
+	Name      string
+	Address   string
+	Host      string
+	Zone      string
+	IsDrained bool
+}
+
+// Layout assigns every slot to a replica set. Each Version has one content (R26).
+type Layout struct {
+	// Fingerprint is a hash of the first version.
+	Fingerprint uint64
+	Version     uint64
+	Model       string
+	// Servers only grows, so an index keeps its meaning.
+	Servers []LayoutServer
+	Slots   [SlotCount]Slot
+}
+
+// LayoutRequest describes the Layout that the caller has.
+type LayoutRequest struct {
+	Fingerprint uint64
+	Version     uint64
+}
+
+// LayoutReply has a nil Layout if the caller's is as recent.
+type LayoutReply struct{ Layout *Layout }
+
+// DrainRequest starts or cancels the drain of the server with Name.
+type DrainRequest struct {
+	Name      string
+	IsDrained bool
+}
+
+// ProbeRequest succeeds on a member of Set that has caught up on Group, and whose layout has PhaseVersion for its slot.
+type ProbeRequest struct {
+	Set          ReplicaSet
+	Group        uint16
+	PhaseVersion uint64
+}
+
+// ProbeReply states with IsCopied that the replier has completed the phase's copy or import.
+type ProbeReply struct {
+	BootIDs  BootIDs
+	IsCopied bool
 }
 
 // Status describes one backend server.
 type Status struct {
-	Name   string `json:"name"`
-	BootID uint64 `json:"boot_id"`
+	Name string `json:"name"`
+	// Layout is nil, and LayoutVersion is 0, until a layout names the server.
+	Layout        *Layout `json:"-"`
+	LayoutVersion uint64  `json:"layout_version"`
+	// IsLayoutUnconfirmed means that the layout gives the server no keys, and may be outdated.
+	IsLayoutUnconfirmed bool `json:"-"`
+	// SlotCount slots have a replica here, or are moving to or from here.
+	SlotCount int `json:"slot_count"`
 	// GroupCount groups have a replica here, and CaughtUpGroupCount of those count toward quorums.
 	GroupCount         int `json:"group_count"`
 	CaughtUpGroupCount int `json:"caught_up_group_count"`
@@ -169,9 +292,15 @@ type Status struct {
 	CorruptKeyCount    int64 `json:"corrupt_key_count"`
 	DiskUsedBytes      int64 `json:"disk_used_bytes"`
 	DiskAvailableBytes int64 `json:"disk_available_bytes"`
-	// FailingPeers names the peers with which the last synchronization failed.
+	// IsSpaceLow concerns this server. RefusesGrowth means that one of its replica sets lacks two members with space.
+	IsSpaceLow    bool `json:"space_low"`
+	RefusesGrowth bool `json:"refuses_growth"`
+	// DiskError describes a recent read error, or a write that does not complete.
+	DiskError string `json:"disk_error,omitempty"`
+	// FailingPeers names the peers that the last heartbeat did not reach.
 	FailingPeers []string `json:"failing_peers"`
+	// AwaitedPeers names those of them without which the server cannot catch up.
+	AwaitedPeers []string `json:"awaited_peers"`
+	// ExcludedPeers names the peers whose exclusion this disk covers, so that a restart of the third server does not need them.
+	ExcludedPeers []string `json:"excluded_peers"`
 }
-
-// IsCaughtUp reports whether every replica on the server counts toward quorums.
-func (s *Status) IsCaughtUp() bool { return s.CaughtUpGroupCount == s.GroupCount }

@@ -12,26 +12,20 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *AnnounceRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Route"
-	o = append(o, 0x83, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
-	// string "SenderIndex"
-	o = append(o, 0xab, 0x53, 0x65, 0x6e, 0x64, 0x65, 0x72, 0x49, 0x6e, 0x64, 0x65, 0x78)
-	o = msgp.AppendInt(o, z.SenderIndex)
-	// string "BootID"
-	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.BootID)
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "Address"
+	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+	o = msgp.AppendString(o, z.Address)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *AnnounceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -48,48 +42,16 @@ func (z *AnnounceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Route":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Route")
+				err = msgp.WrapError(err, "ID")
 				return
 			}
-			for zb0002 > 0 {
-				z.Route.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Route", "Fingerprint")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Route", "ServerIndex")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		case "SenderIndex":
-			z.SenderIndex, bts, err = msgp.ReadIntBytes(bts)
+		case "Address":
+			z.Address, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "SenderIndex")
-				return
-			}
-		case "BootID":
-			z.BootID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "BootID")
+				err = msgp.WrapError(err, "Address")
 				return
 			}
 		default:
@@ -105,60 +67,8 @@ func (z *AnnounceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *AnnounceRequest) Msgsize() (s int) {
-	s = 1 + 6 + 1 + msgp.Uint64Size + msgp.IntSize + 12 + msgp.IntSize + 7 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z BootIDReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "BootID"
-	o = append(o, 0x81, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.BootID)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *BootIDReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "BootID":
-			z.BootID, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "BootID")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z BootIDReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size
+func (z Boot) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Address)
 	return
 }
 
@@ -209,7 +119,7 @@ func (z *DeleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
+	o = msgp.AppendUint64(o, z.Route.Epoch)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
@@ -242,9 +152,9 @@ func (z *DeleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
+			z.Route.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Route", "ServerIndex")
+				err = msgp.WrapError(err, "Route", "Epoch")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -308,7 +218,7 @@ func (z *DeleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeleteRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Keys {
 		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
@@ -410,18 +320,24 @@ func (z *DiffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 4
 	// string "Route"
 	o = append(o, 0x84, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
+	// map header, size 2
+	// string "Set"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Route.Set {
+		o = msgp.AppendInt(o, z.Route.Set[za0001])
+	}
+	// string "BootID"
+	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.Route.BootID)
 	// string "Group"
 	o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
 	o = msgp.AppendUint16(o, z.Group)
 	// string "Buckets"
 	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(BucketCount))
-	for za0001 := range z.Buckets {
-		o = msgp.AppendUint64(o, z.Buckets[za0001])
+	for za0002 := range z.Buckets {
+		o = msgp.AppendUint64(o, z.Buckets[za0002])
 	}
 	// string "Start"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
@@ -449,32 +365,47 @@ func (z *DiffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		switch msgp.UnsafeString(field) {
 		case "Route":
 			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Route")
 				return
 			}
 			for zb0002 > 0 {
-				z.Route.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Route", "Fingerprint")
+					err = msgp.WrapError(err, "Route")
 					return
 				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Route", "ServerIndex")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
+				switch msgp.UnsafeString(field) {
+				case "Set":
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "Set")
+						return
+					}
+					if zb0003 != uint32(ReplicaCount) {
+						err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
+						return
+					}
+					for za0001 := range z.Route.Set {
+						z.Route.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Route", "Set", za0001)
+							return
+						}
+					}
+				case "BootID":
+					z.Route.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "BootID")
+						return
+					}
+				default:
 					bts, err = msgp.Skip(bts)
 					if err != nil {
-						err = msgp.WrapError(err)
+						err = msgp.WrapError(err, "Route")
 						return
 					}
 				}
@@ -486,20 +417,20 @@ func (z *DiffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Buckets":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0003 != uint32(BucketCount) {
-				err = msgp.ArrayError{Wanted: uint32(BucketCount), Got: zb0003}
+			if zb0004 != uint32(BucketCount) {
+				err = msgp.ArrayError{Wanted: uint32(BucketCount), Got: zb0004}
 				return
 			}
-			for za0001 := range z.Buckets {
-				z.Buckets[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0002 := range z.Buckets {
+				z.Buckets[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Buckets", za0001)
+					err = msgp.WrapError(err, "Buckets", za0002)
 					return
 				}
 			}
@@ -523,7 +454,7 @@ func (z *DiffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DiffRequest) Msgsize() (s int) {
-	s = 1 + 6 + 1 + msgp.Uint64Size + msgp.IntSize + 6 + msgp.Uint16Size + 8 + msgp.ArrayHeaderSize + (BucketCount * (msgp.Uint64Size)) + 6 + msgp.StringPrefixSize + len(z.Start)
+	s = 1 + 6 + 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size + 6 + msgp.Uint16Size + 8 + msgp.ArrayHeaderSize + (BucketCount * (msgp.Uint64Size)) + 6 + msgp.StringPrefixSize + len(z.Start)
 	return
 }
 
@@ -605,15 +536,21 @@ func (z *DigestsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 2
 	// string "Route"
 	o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
+	// map header, size 2
+	// string "Set"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Route.Set {
+		o = msgp.AppendInt(o, z.Route.Set[za0001])
+	}
+	// string "BootID"
+	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.Route.BootID)
 	// string "Groups"
 	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
-	for za0001 := range z.Groups {
-		o = msgp.AppendUint16(o, z.Groups[za0001])
+	for za0002 := range z.Groups {
+		o = msgp.AppendUint16(o, z.Groups[za0002])
 	}
 	return
 }
@@ -638,56 +575,71 @@ func (z *DigestsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		switch msgp.UnsafeString(field) {
 		case "Route":
 			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Route")
 				return
 			}
 			for zb0002 > 0 {
-				z.Route.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Route", "Fingerprint")
+					err = msgp.WrapError(err, "Route")
 					return
 				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Route", "ServerIndex")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
+				switch msgp.UnsafeString(field) {
+				case "Set":
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "Set")
+						return
+					}
+					if zb0003 != uint32(ReplicaCount) {
+						err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
+						return
+					}
+					for za0001 := range z.Route.Set {
+						z.Route.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Route", "Set", za0001)
+							return
+						}
+					}
+				case "BootID":
+					z.Route.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "BootID")
+						return
+					}
+				default:
 					bts, err = msgp.Skip(bts)
 					if err != nil {
-						err = msgp.WrapError(err)
+						err = msgp.WrapError(err, "Route")
 						return
 					}
 				}
 			}
 		case "Groups":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Groups")
 				return
 			}
-			if zb0003 > z2c18a699limitArrays {
+			if zb0004 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Groups) >= int(zb0003) {
-				z.Groups = (z.Groups)[:zb0003]
+			if cap(z.Groups) >= int(zb0004) {
+				z.Groups = (z.Groups)[:zb0004]
 			} else {
-				z.Groups = make([]uint16, zb0003)
+				z.Groups = make([]uint16, zb0004)
 			}
-			for za0001 := range z.Groups {
-				z.Groups[za0001], bts, err = msgp.ReadUint16Bytes(bts)
+			for za0002 := range z.Groups {
+				z.Groups[za0002], bts, err = msgp.ReadUint16Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Groups", za0001)
+					err = msgp.WrapError(err, "Groups", za0002)
 					return
 				}
 			}
@@ -705,7 +657,68 @@ func (z *DigestsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DigestsRequest) Msgsize() (s int) {
-	s = 1 + 6 + 1 + msgp.Uint64Size + msgp.IntSize + 7 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
+	s = 1 + 6 + 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DrainRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Name"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "IsDrained"
+	o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsDrained)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DrainRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "IsDrained":
+			z.IsDrained, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDrained")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DrainRequest) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 10 + msgp.BoolSize
 	return
 }
 
@@ -797,6 +810,58 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ExcludeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Name"
+	o = append(o, 0x81, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ExcludeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ExcludeRequest) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name)
 	return
 }
 
@@ -940,15 +1005,21 @@ func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 2
 	// string "Route"
 	o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
+	// map header, size 2
+	// string "Set"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Route.Set {
+		o = msgp.AppendInt(o, z.Route.Set[za0001])
+	}
+	// string "BootID"
+	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.Route.BootID)
 	// string "Keys"
 	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o = msgp.AppendString(o, z.Keys[za0001])
+	for za0002 := range z.Keys {
+		o = msgp.AppendString(o, z.Keys[za0002])
 	}
 	return
 }
@@ -973,56 +1044,71 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		switch msgp.UnsafeString(field) {
 		case "Route":
 			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Route")
 				return
 			}
 			for zb0002 > 0 {
-				z.Route.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Route", "Fingerprint")
+					err = msgp.WrapError(err, "Route")
 					return
 				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Route", "ServerIndex")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
+				switch msgp.UnsafeString(field) {
+				case "Set":
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "Set")
+						return
+					}
+					if zb0003 != uint32(ReplicaCount) {
+						err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
+						return
+					}
+					for za0001 := range z.Route.Set {
+						z.Route.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Route", "Set", za0001)
+							return
+						}
+					}
+				case "BootID":
+					z.Route.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "BootID")
+						return
+					}
+				default:
 					bts, err = msgp.Skip(bts)
 					if err != nil {
-						err = msgp.WrapError(err)
+						err = msgp.WrapError(err, "Route")
 						return
 					}
 				}
 			}
 		case "Keys":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Keys")
 				return
 			}
-			if zb0003 > z2c18a699limitArrays {
+			if zb0004 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Keys) >= int(zb0003) {
-				z.Keys = (z.Keys)[:zb0003]
+			if cap(z.Keys) >= int(zb0004) {
+				z.Keys = (z.Keys)[:zb0004]
 			} else {
-				z.Keys = make([]string, zb0003)
+				z.Keys = make([]string, zb0004)
 			}
-			for za0001 := range z.Keys {
-				z.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+			for za0002 := range z.Keys {
+				z.Keys[za0002], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Keys", za0001)
+					err = msgp.WrapError(err, "Keys", za0002)
 					return
 				}
 			}
@@ -1040,9 +1126,9 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchRequest) Msgsize() (s int) {
-	s = 1 + 6 + 1 + msgp.Uint64Size + msgp.IntSize + 5 + msgp.ArrayHeaderSize
-	for za0001 := range z.Keys {
-		s += msgp.StringPrefixSize + len(z.Keys[za0001])
+	s = 1 + 6 + 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += msgp.StringPrefixSize + len(z.Keys[za0002])
 	}
 	return
 }
@@ -1161,7 +1247,7 @@ func (z *GetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
+	o = msgp.AppendUint64(o, z.Route.Epoch)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint32(o, z.Offset)
 	o = msgp.AppendUint32(o, z.Length)
@@ -1192,9 +1278,9 @@ func (z *GetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
+			z.Route.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Route", "ServerIndex")
+				err = msgp.WrapError(err, "Route", "Epoch")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1249,7 +1335,537 @@ func (z *GetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Key) + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key) + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 10
+	// string "Fingerprint"
+	o = append(o, 0x8a, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.Fingerprint)
+	// string "Set"
+	o = append(o, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Set {
+		o = msgp.AppendInt(o, z.Set[za0001])
+	}
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendInt(o, z.Position)
+	// string "BootID"
+	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.BootID)
+	// string "Membership"
+	o = append(o, 0xaa, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73, 0x68, 0x69, 0x70)
+	o, err = z.Membership.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
+	// string "LayoutVersion"
+	o = append(o, 0xad, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.LayoutVersion)
+	// string "IsCaughtUp"
+	o = append(o, 0xaa, 0x49, 0x73, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
+	o = msgp.AppendBool(o, z.IsCaughtUp)
+	// string "IsSpaceLow"
+	o = append(o, 0xaa, 0x49, 0x73, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x6f, 0x77)
+	o = msgp.AppendBool(o, z.IsSpaceLow)
+	// string "IsDiskStalled"
+	o = append(o, 0xad, 0x49, 0x73, 0x44, 0x69, 0x73, 0x6b, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsDiskStalled)
+	// string "IsSilent"
+	o = append(o, 0xa8, 0x49, 0x73, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0002 := range z.IsSilent {
+		o = msgp.AppendBool(o, z.IsSilent[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Fingerprint":
+			z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprint")
+				return
+			}
+		case "Set":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Set")
+				return
+			}
+			if zb0002 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0002}
+				return
+			}
+			for za0001 := range z.Set {
+				z.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Set", za0001)
+					return
+				}
+			}
+		case "Position":
+			z.Position, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+		case "BootID":
+			z.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BootID")
+				return
+			}
+		case "Membership":
+			bts, err = z.Membership.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Membership")
+				return
+			}
+		case "LayoutVersion":
+			z.LayoutVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LayoutVersion")
+				return
+			}
+		case "IsCaughtUp":
+			z.IsCaughtUp, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsCaughtUp")
+				return
+			}
+		case "IsSpaceLow":
+			z.IsSpaceLow, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSpaceLow")
+				return
+			}
+		case "IsDiskStalled":
+			z.IsDiskStalled, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDiskStalled")
+				return
+			}
+		case "IsSilent":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSilent")
+				return
+			}
+			if zb0003 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
+				return
+			}
+			for za0002 := range z.IsSilent {
+				z.IsSilent[za0002], bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IsSilent", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Heartbeat) Msgsize() (s int) {
+	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Layout) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Fingerprint"
+	o = append(o, 0x85, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.Fingerprint)
+	// string "Version"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	// string "Model"
+	o = append(o, 0xa5, 0x4d, 0x6f, 0x64, 0x65, 0x6c)
+	o = msgp.AppendString(o, z.Model)
+	// string "Servers"
+	o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
+	for za0001 := range z.Servers {
+		o, err = z.Servers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Servers", za0001)
+			return
+		}
+	}
+	// string "Slots"
+	o = append(o, 0xa5, 0x53, 0x6c, 0x6f, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(SlotCount))
+	for za0002 := range z.Slots {
+		o, err = z.Slots[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slots", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Layout) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Fingerprint":
+			z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprint")
+				return
+			}
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "Model":
+			z.Model, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Model")
+				return
+			}
+		case "Servers":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Servers")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Servers) >= int(zb0002) {
+				z.Servers = (z.Servers)[:zb0002]
+			} else {
+				z.Servers = make([]LayoutServer, zb0002)
+			}
+			for za0001 := range z.Servers {
+				bts, err = z.Servers[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Servers", za0001)
+					return
+				}
+			}
+		case "Slots":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slots")
+				return
+			}
+			if zb0003 != uint32(SlotCount) {
+				err = msgp.ArrayError{Wanted: uint32(SlotCount), Got: zb0003}
+				return
+			}
+			for za0002 := range z.Slots {
+				bts, err = z.Slots[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Slots", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Layout) Msgsize() (s int) {
+	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Model) + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Servers {
+		s += z.Servers[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Slots {
+		s += z.Slots[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LayoutReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Layout"
+	o = append(o, 0x81, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
+	if z.Layout == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Layout.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LayoutReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Layout":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Layout = nil
+			} else {
+				if z.Layout == nil {
+					z.Layout = new(Layout)
+				}
+				bts, err = z.Layout.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LayoutReply) Msgsize() (s int) {
+	s = 1 + 7
+	if z.Layout == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Layout.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LayoutRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Fingerprint"
+	o = append(o, 0x82, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.Fingerprint)
+	// string "Version"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LayoutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Fingerprint":
+			z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprint")
+				return
+			}
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LayoutRequest) Msgsize() (s int) {
+	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LayoutServer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Name"
+	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Address"
+	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+	o = msgp.AppendString(o, z.Address)
+	// string "Host"
+	o = append(o, 0xa4, 0x48, 0x6f, 0x73, 0x74)
+	o = msgp.AppendString(o, z.Host)
+	// string "Zone"
+	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendString(o, z.Zone)
+	// string "IsDrained"
+	o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsDrained)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LayoutServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Address":
+			z.Address, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address")
+				return
+			}
+		case "Host":
+			z.Host, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Host")
+				return
+			}
+		case "Zone":
+			z.Zone, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Zone")
+				return
+			}
+		case "IsDrained":
+			z.IsDrained, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDrained")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LayoutServer) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Address) + 5 + msgp.StringPrefixSize + len(z.Host) + 5 + msgp.StringPrefixSize + len(z.Zone) + 10 + msgp.BoolSize
 	return
 }
 
@@ -1366,7 +1982,7 @@ func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
+	o = msgp.AppendUint64(o, z.Route.Epoch)
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendString(o, z.End)
 	o = msgp.AppendInt(o, z.Limit)
@@ -1397,9 +2013,9 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
+			z.Route.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Route", "ServerIndex")
+				err = msgp.WrapError(err, "Route", "Epoch")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1454,25 +2070,43 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.IntSize
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *PeerRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Route"
-	o = append(o, 0x81, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
+	// map header, size 4
+	// string "Boots"
+	o = append(o, 0x84, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Boots {
+		// map header, size 2
+		// string "ID"
+		o = append(o, 0x82, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.Boots[za0001].ID)
+		// string "Address"
+		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendString(o, z.Boots[za0001].Address)
+	}
+	// string "IsCovered"
+	o = append(o, 0xa9, 0x49, 0x73, 0x43, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0002 := range z.IsCovered {
+		o = msgp.AppendBool(o, z.IsCovered[za0002])
+	}
+	// string "OwnBootID"
+	o = append(o, 0xa9, 0x4f, 0x77, 0x6e, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.OwnBootID)
+	// string "HasCaughtUp"
+	o = append(o, 0xab, 0x48, 0x61, 0x73, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
+	o = msgp.AppendBool(o, z.HasCaughtUp)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *PeerRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -1489,37 +2123,82 @@ func (z *PeerRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Route":
+		case "Boots":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Route")
+				err = msgp.WrapError(err, "Boots")
 				return
 			}
-			for zb0002 > 0 {
-				z.Route.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+			if zb0002 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0002}
+				return
+			}
+			for za0001 := range z.Boots {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Route", "Fingerprint")
+					err = msgp.WrapError(err, "Boots", za0001)
 					return
 				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Route", "ServerIndex")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err)
+						err = msgp.WrapError(err, "Boots", za0001)
 						return
 					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						z.Boots[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Boots", za0001, "ID")
+							return
+						}
+					case "Address":
+						z.Boots[za0001].Address, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Boots", za0001, "Address")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Boots", za0001)
+							return
+						}
+					}
 				}
+			}
+		case "IsCovered":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsCovered")
+				return
+			}
+			if zb0004 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0004}
+				return
+			}
+			for za0002 := range z.IsCovered {
+				z.IsCovered[za0002], bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IsCovered", za0002)
+					return
+				}
+			}
+		case "OwnBootID":
+			z.OwnBootID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnBootID")
+				return
+			}
+		case "HasCaughtUp":
+			z.HasCaughtUp, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasCaughtUp")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1534,8 +2213,277 @@ func (z *PeerRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PeerRequest) Msgsize() (s int) {
-	s = 1 + 6 + 1 + msgp.Uint64Size + msgp.IntSize
+func (z *Membership) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Boots {
+		s += 1 + 3 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Boots[za0001].Address)
+	}
+	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PeerRoute) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Set"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Set {
+		o = msgp.AppendInt(o, z.Set[za0001])
+	}
+	// string "BootID"
+	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.BootID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PeerRoute) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Set":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Set")
+				return
+			}
+			if zb0002 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0002}
+				return
+			}
+			for za0001 := range z.Set {
+				z.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Set", za0001)
+					return
+				}
+			}
+		case "BootID":
+			z.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BootID")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PeerRoute) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Phase) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Phase) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Phase(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Phase) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "BootIDs"
+	o = append(o, 0x82, 0xa7, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.BootIDs {
+		o = msgp.AppendUint64(o, z.BootIDs[za0001])
+	}
+	// string "IsCopied"
+	o = append(o, 0xa8, 0x49, 0x73, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsCopied)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "BootIDs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BootIDs")
+				return
+			}
+			if zb0002 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0002}
+				return
+			}
+			for za0001 := range z.BootIDs {
+				z.BootIDs[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BootIDs", za0001)
+					return
+				}
+			}
+		case "IsCopied":
+			z.IsCopied, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsCopied")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ProbeReply) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 9 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Set"
+	o = append(o, 0x83, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Set {
+		o = msgp.AppendInt(o, z.Set[za0001])
+	}
+	// string "Group"
+	o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint16(o, z.Group)
+	// string "PhaseVersion"
+	o = append(o, 0xac, 0x50, 0x68, 0x61, 0x73, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.PhaseVersion)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Set":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Set")
+				return
+			}
+			if zb0002 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0002}
+				return
+			}
+			for za0001 := range z.Set {
+				z.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Set", za0001)
+					return
+				}
+			}
+		case "Group":
+			z.Group, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "PhaseVersion":
+			z.PhaseVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PhaseVersion")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ProbeRequest) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 6 + msgp.Uint16Size + 13 + msgp.Uint64Size
 	return
 }
 
@@ -1547,7 +2495,7 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
+	o = msgp.AppendUint64(o, z.Route.Epoch)
 	o, err = z.Entry.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
@@ -1580,9 +2528,9 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
+			z.Route.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Route", "ServerIndex")
+				err = msgp.WrapError(err, "Route", "Epoch")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1621,7 +2569,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.IntSize + z.Entry.Msgsize()
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Entry.Msgsize()
 	return
 }
 
@@ -1704,17 +2652,23 @@ func (z *RepairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 2
 	// string "Route"
 	o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Route.Fingerprint)
-	o = msgp.AppendInt(o, z.Route.ServerIndex)
+	// map header, size 2
+	// string "Set"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Route.Set {
+		o = msgp.AppendInt(o, z.Route.Set[za0001])
+	}
+	// string "BootID"
+	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.Route.BootID)
 	// string "Tombstones"
 	o = append(o, 0xaa, 0x54, 0x6f, 0x6d, 0x62, 0x73, 0x74, 0x6f, 0x6e, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones)))
-	for za0001 := range z.Tombstones {
-		o, err = z.Tombstones[za0001].MarshalMsg(o)
+	for za0002 := range z.Tombstones {
+		o, err = z.Tombstones[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tombstones", za0001)
+			err = msgp.WrapError(err, "Tombstones", za0002)
 			return
 		}
 	}
@@ -1741,56 +2695,71 @@ func (z *RepairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		switch msgp.UnsafeString(field) {
 		case "Route":
 			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Route")
 				return
 			}
 			for zb0002 > 0 {
-				z.Route.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Route", "Fingerprint")
+					err = msgp.WrapError(err, "Route")
 					return
 				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Route.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Route", "ServerIndex")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
+				switch msgp.UnsafeString(field) {
+				case "Set":
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "Set")
+						return
+					}
+					if zb0003 != uint32(ReplicaCount) {
+						err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
+						return
+					}
+					for za0001 := range z.Route.Set {
+						z.Route.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Route", "Set", za0001)
+							return
+						}
+					}
+				case "BootID":
+					z.Route.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "BootID")
+						return
+					}
+				default:
 					bts, err = msgp.Skip(bts)
 					if err != nil {
-						err = msgp.WrapError(err)
+						err = msgp.WrapError(err, "Route")
 						return
 					}
 				}
 			}
 		case "Tombstones":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Tombstones")
 				return
 			}
-			if zb0003 > z2c18a699limitArrays {
+			if zb0004 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Tombstones) >= int(zb0003) {
-				z.Tombstones = (z.Tombstones)[:zb0003]
+			if cap(z.Tombstones) >= int(zb0004) {
+				z.Tombstones = (z.Tombstones)[:zb0004]
 			} else {
-				z.Tombstones = make([]Entry, zb0003)
+				z.Tombstones = make([]Entry, zb0004)
 			}
-			for za0001 := range z.Tombstones {
-				bts, err = z.Tombstones[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Tombstones {
+				bts, err = z.Tombstones[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Tombstones", za0001)
+					err = msgp.WrapError(err, "Tombstones", za0002)
 					return
 				}
 			}
@@ -1808,10 +2777,49 @@ func (z *RepairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RepairRequest) Msgsize() (s int) {
-	s = 1 + 6 + 1 + msgp.Uint64Size + msgp.IntSize + 11 + msgp.ArrayHeaderSize
-	for za0001 := range z.Tombstones {
-		s += z.Tombstones[za0001].Msgsize()
+	s = 1 + 6 + 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.Tombstones {
+		s += z.Tombstones[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReplicaSet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z {
+		o = msgp.AppendInt(o, z[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReplicaSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != uint32(ReplicaCount) {
+		err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0001}
+		return
+	}
+	for za0001 := range z {
+		z[za0001], bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReplicaSet) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize))
 	return
 }
 
@@ -1821,7 +2829,7 @@ func (z Route) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Fingerprint)
-	o = msgp.AppendInt(o, z.ServerIndex)
+	o = msgp.AppendUint64(o, z.Epoch)
 	return
 }
 
@@ -1842,9 +2850,9 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ServerIndex, bts, err = msgp.ReadIntBytes(bts)
+		z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ServerIndex")
+			err = msgp.WrapError(err, "Epoch")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1864,7 +2872,173 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Route) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Slot) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Replicas {
+		o = msgp.AppendInt(o, z.Replicas[za0001])
+	}
+	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendUint8(o, uint8(z.Phase))
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0002 := range z.Others {
+		o = msgp.AppendInt(o, z.Others[za0002])
+	}
+	o = msgp.AppendUint64(o, z.PhaseVersion)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Slot) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas")
+			return
+		}
+		if zb0002 != uint32(ReplicaCount) {
+			err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Replicas {
+			z.Replicas[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replicas", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Phase")
+				return
+			}
+			z.Phase = Phase(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Others")
+			return
+		}
+		if zb0004 != uint32(ReplicaCount) {
+			err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0004}
+			return
+		}
+		for za0002 := range z.Others {
+			z.Others[za0002], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Others", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PhaseVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PhaseVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Slot) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SpaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Group"
+	o = append(o, 0x81, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint16(o, z.Group)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SpaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			z.Group, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SpaceRequest) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint16Size
 	return
 }
 
@@ -1933,13 +3107,30 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 20
 	// string "Name"
-	o = append(o, 0x8c, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0xde, 0x0, 0x14, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
-	// string "BootID"
-	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.BootID)
+	// string "Layout"
+	o = append(o, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
+	if z.Layout == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Layout.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout")
+			return
+		}
+	}
+	// string "LayoutVersion"
+	o = append(o, 0xad, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.LayoutVersion)
+	// string "IsLayoutUnconfirmed"
+	o = append(o, 0xb3, 0x49, 0x73, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsLayoutUnconfirmed)
+	// string "SlotCount"
+	o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.SlotCount)
 	// string "GroupCount"
 	o = append(o, 0xaa, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.GroupCount)
@@ -1967,11 +3158,32 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "DiskAvailableBytes"
 	o = append(o, 0xb2, 0x44, 0x69, 0x73, 0x6b, 0x41, 0x76, 0x61, 0x69, 0x6c, 0x61, 0x62, 0x6c, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.DiskAvailableBytes)
+	// string "IsSpaceLow"
+	o = append(o, 0xaa, 0x49, 0x73, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x6f, 0x77)
+	o = msgp.AppendBool(o, z.IsSpaceLow)
+	// string "RefusesGrowth"
+	o = append(o, 0xad, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x73, 0x47, 0x72, 0x6f, 0x77, 0x74, 0x68)
+	o = msgp.AppendBool(o, z.RefusesGrowth)
+	// string "DiskError"
+	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
+	o = msgp.AppendString(o, z.DiskError)
 	// string "FailingPeers"
 	o = append(o, 0xac, 0x46, 0x61, 0x69, 0x6c, 0x69, 0x6e, 0x67, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.FailingPeers)))
 	for za0001 := range z.FailingPeers {
 		o = msgp.AppendString(o, z.FailingPeers[za0001])
+	}
+	// string "AwaitedPeers"
+	o = append(o, 0xac, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x50, 0x65, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
+	for za0002 := range z.AwaitedPeers {
+		o = msgp.AppendString(o, z.AwaitedPeers[za0002])
+	}
+	// string "ExcludedPeers"
+	o = append(o, 0xad, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64, 0x50, 0x65, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ExcludedPeers)))
+	for za0003 := range z.ExcludedPeers {
+		o = msgp.AppendString(o, z.ExcludedPeers[za0003])
 	}
 	return
 }
@@ -2000,10 +3212,39 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Name")
 				return
 			}
-		case "BootID":
-			z.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+		case "Layout":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Layout = nil
+			} else {
+				if z.Layout == nil {
+					z.Layout = new(Layout)
+				}
+				bts, err = z.Layout.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout")
+					return
+				}
+			}
+		case "LayoutVersion":
+			z.LayoutVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "BootID")
+				err = msgp.WrapError(err, "LayoutVersion")
+				return
+			}
+		case "IsLayoutUnconfirmed":
+			z.IsLayoutUnconfirmed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsLayoutUnconfirmed")
+				return
+			}
+		case "SlotCount":
+			z.SlotCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SlotCount")
 				return
 			}
 		case "GroupCount":
@@ -2060,6 +3301,24 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskAvailableBytes")
 				return
 			}
+		case "IsSpaceLow":
+			z.IsSpaceLow, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSpaceLow")
+				return
+			}
+		case "RefusesGrowth":
+			z.RefusesGrowth, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusesGrowth")
+				return
+			}
+		case "DiskError":
+			z.DiskError, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskError")
+				return
+			}
 		case "FailingPeers":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2083,6 +3342,52 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "AwaitedPeers":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitedPeers")
+				return
+			}
+			if zb0003 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.AwaitedPeers) >= int(zb0003) {
+				z.AwaitedPeers = (z.AwaitedPeers)[:zb0003]
+			} else {
+				z.AwaitedPeers = make([]string, zb0003)
+			}
+			for za0002 := range z.AwaitedPeers {
+				z.AwaitedPeers[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AwaitedPeers", za0002)
+					return
+				}
+			}
+		case "ExcludedPeers":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExcludedPeers")
+				return
+			}
+			if zb0004 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ExcludedPeers) >= int(zb0004) {
+				z.ExcludedPeers = (z.ExcludedPeers)[:zb0004]
+			} else {
+				z.ExcludedPeers = make([]string, zb0004)
+			}
+			for za0003 := range z.ExcludedPeers {
+				z.ExcludedPeers[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExcludedPeers", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2097,9 +3402,23 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint64Size + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize
+	s = 3 + 5 + msgp.StringPrefixSize + len(z.Name) + 7
+	if z.Layout == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Layout.Msgsize()
+	}
+	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
 	for za0001 := range z.FailingPeers {
 		s += msgp.StringPrefixSize + len(z.FailingPeers[za0001])
+	}
+	s += 13 + msgp.ArrayHeaderSize
+	for za0002 := range z.AwaitedPeers {
+		s += msgp.StringPrefixSize + len(z.AwaitedPeers[za0002])
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0003 := range z.ExcludedPeers {
+		s += msgp.StringPrefixSize + len(z.ExcludedPeers[za0003])
 	}
 	return
 }
@@ -2107,13 +3426,14 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.BootIDs {
 		o = msgp.AppendUint64(o, z.BootIDs[za0001])
 	}
 	o = msgp.AppendUint64(o, z.ConflictVersion)
+	o = msgp.AppendBool(o, z.IsSpaceLow)
 	return
 }
 
@@ -2154,6 +3474,14 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSpaceLow, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSpaceLow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2168,6 +3496,6 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize
 	return
 }

@@ -13,20 +13,31 @@ const (
 
 // Calls from clients. Put, Delete, Get and List succeed only on a replica that has caught up.
 var (
-	Put       = rpc.NewMethod[PutRequest, WriteReply]("backend.put", rpc.LaneInteractive)
-	Delete    = rpc.NewMethod[DeleteRequest, WriteReply]("backend.delete", rpc.LaneBackground)
-	Get       = rpc.NewMethod[GetRequest, GetReply]("backend.get", rpc.LaneInteractive)
-	List      = rpc.NewMethod[ListRequest, ListReply]("backend.list", rpc.LaneInteractive)
-	GetStatus = rpc.NewMethod[rpc.Empty, Status]("backend.get_status", rpc.LaneInteractive)
+	Put        = rpc.NewMethod[PutRequest, WriteReply]("backend.put", rpc.LaneInteractive)
+	Delete     = rpc.NewMethod[DeleteRequest, WriteReply]("backend.delete", rpc.LaneBackground)
+	Get        = rpc.NewMethod[GetRequest, GetReply]("backend.get", rpc.LaneInteractive)
+	List       = rpc.NewMethod[ListRequest, ListReply]("backend.list", rpc.LaneInteractive)
+	CheckSpace = rpc.NewMethod[SpaceRequest, WriteReply]("backend.check_space", rpc.LaneInteractive)
+	GetLayout  = rpc.NewMethod[LayoutRequest, LayoutReply]("backend.get_layout", rpc.LaneInteractive)
+	GetStatus  = rpc.NewMethod[rpc.Empty, Status]("backend.get_status", rpc.LaneInteractive)
+)
+
+// Calls from an operator.
+var (
+	Exclude = rpc.NewMethod[ExcludeRequest, rpc.Empty]("backend.exclude", rpc.LaneInteractive)
+	Drain   = rpc.NewMethod[DrainRequest, rpc.Empty]("backend.drain", rpc.LaneInteractive)
 )
 
 // Calls between replicas. A replica answers them while it catches up.
 var (
-	GetBootID  = rpc.NewMethod[PeerRequest, BootIDReply]("backend.get_boot_id", rpc.LaneInteractive)
-	Announce   = rpc.NewMethod[AnnounceRequest, rpc.Empty]("backend.announce", rpc.LaneInteractive)
-	GetDigests = rpc.NewMethod[DigestsRequest, DigestsReply]("backend.get_digests", rpc.LaneBackground)
-	Diff       = rpc.NewMethod[DiffRequest, DiffReply]("backend.diff", rpc.LaneBackground)
-	Fetch      = rpc.NewMethod[FetchRequest, FetchReply]("backend.fetch", rpc.LaneBackground)
+	ExchangeHeartbeats = rpc.NewMethod[Heartbeat, Heartbeat]("backend.exchange_heartbeats", rpc.LaneInteractive)
+	// CheckBoot succeeds only on the boot that its request names.
+	CheckBoot   = rpc.NewMethod[PeerRoute, rpc.Empty]("backend.check_boot", rpc.LaneInteractive)
+	OfferLayout = rpc.NewMethod[Layout, rpc.Empty]("backend.offer_layout", rpc.LaneInteractive)
+	ProbeGroup  = rpc.NewMethod[ProbeRequest, ProbeReply]("backend.probe_group", rpc.LaneInteractive)
+	GetDigests  = rpc.NewMethod[DigestsRequest, DigestsReply]("backend.get_digests", rpc.LaneBackground)
+	Diff        = rpc.NewMethod[DiffRequest, DiffReply]("backend.diff", rpc.LaneBackground)
+	Fetch       = rpc.NewMethod[FetchRequest, FetchReply]("backend.fetch", rpc.LaneBackground)
 	// Repair stores tombstones for keys that the peer still holds.
 	Repair = rpc.NewMethod[RepairRequest, rpc.Empty]("backend.repair", rpc.LaneBackground)
 )
@@ -34,8 +45,11 @@ var (
 // Errors that a replica reports.
 var (
 	ErrInvalidRequest   = rpc.NewError("backend.invalid_request", "invalid backend request")
-	ErrTopologyMismatch = rpc.NewError("backend.topology_mismatch", "backend topologies differ")
-	ErrCatchingUp       = rpc.NewError("backend.catching_up", "replica has not caught up with both peers")
+	ErrTopologyMismatch = rpc.NewError("backend.topology_mismatch", "backend layouts differ")
+	ErrNoLayout         = rpc.NewError("backend.no_layout", "server has no backend layout yet")
+	ErrBootMismatch     = rpc.NewError("backend.boot_mismatch", "replica has another boot ID")
+	ErrRefused          = rpc.NewError("backend.refused", "backend server refuses the change")
+	ErrCatchingUp       = rpc.NewError("backend.catching_up", "replica has not caught up with its peers")
 	ErrStopped          = rpc.NewError("backend.stopped", "replica is stopped")
 	ErrDiskFull         = rpc.NewError("backend.disk_full", "backend disk is full")
 	ErrCorrupt          = rpc.NewError("backend.corrupt", "backend value is corrupt")

@@ -32,6 +32,10 @@ type Options struct {
 	ProbeInterval time.Duration
 	// MaxInteractiveBytes is the size above which a put leaves the lane of the fence gets.
 	MaxInteractiveBytes int
+	// SelfName is set in a backend server.
+	SelfName string
+	// OnLayoutChange, if set, runs after the Directory has adopted a layout. It must not block.
+	OnLayoutChange func()
 }
 
 // GetDefaultOptions returns the production Options.
@@ -64,24 +68,33 @@ type Statistics struct {
 // Client implements backend.Backend. It starts no goroutine.
 type Client struct {
 	endpoint  rpc.Endpoint
+	directory *Directory
+	// placement only locates groups, which are the same in every layout.
 	placement *placement.Placement
 	options   Options
-	// estimates is indexed by server and lane.
-	estimates [][rpc.LaneCount]latencyEstimate
+	space     spaceReport
 
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }
 
 // New validates topology and returns a Client. It sends nothing.
 func New(endpoint rpc.Endpoint, topology backend.Topology, options Options) (*Client, error) {
-	layout, err := placement.New(topology)
+	directory, err := newDirectory(endpoint, topology, options)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{
-		endpoint: endpoint, placement: layout, options: options,
-		estimates: make([][rpc.LaneCount]latencyEstimate, len(layout.Servers)),
-	}, nil
+	return &Client{endpoint: endpoint, directory: directory, placement: directory.routing.Load().Placement, options: options}, nil
+}
+
+// GetDirectory returns the Client's knowledge of the layout.
+func (c *Client) GetDirectory() *Directory { return c.directory }
+
+// GetHints returns the hints for a process. Processes that choose partitions should have the ordinals 0, 1, 2 and so on.
+func (c *Client) GetHints(ordinal int) backend.Hints {
+	return backend.Hints{
+		IsSpaceLow:  c.IsSpaceLow,
+		IsPreferred: func(partition backend.Partition) bool { return c.placement.IsInSlot(partition, ordinal) },
+	}
 }
 
 // GetStatistics returns a snapshot of the counters.
@@ -90,15 +103,6 @@ func (c *Client) GetStatistics() Statistics {
 		PutCount: c.putCount.Load(), PutBytes: c.putBytes.Load(), GetCount: c.getCount.Load(), ListCount: c.listCount.Load(),
 		DeletedKeyCount: c.deletedKeyCount.Load(), HedgeCount: c.hedgeCount.Load(), FailedCallCount: c.failedCallCount.Load(),
 	}
-}
-
-// GetServerStatus asks the server with name for its status.
-func (c *Client) GetServerStatus(name string) (*backendrpc.Status, error) {
-	index, err := c.placement.FindServer(name)
-	if err != nil {
-		return nil, err
-	}
-	return backendrpc.GetStatus.Call(c.endpoint, c.placement.Servers[index].GetPeer(), c.options.Timeout, &rpc.Empty{})
 }
 
 // Put implements backend.Backend.
@@ -154,6 +158,7 @@ func getWriteBootIDs(reply *backendrpc.WriteReply) backendrpc.BootIDs { return r
 
 type quorumWrite interface {
 	waitForQuorum(client *Client) (first, second *backendrpc.WriteReply, err error)
+	getGroup() placement.GroupID
 }
 
 // writeVersion sets the request's version and runs call. One repetition above a
@@ -164,6 +169,7 @@ func (c *Client) writeVersion(version *uint64, deleted bool, call quorumWrite) e
 	if err != nil {
 		return err
 	}
+	c.recordSpace(call.getGroup(), first.IsSpaceLow || second.IsSpaceLow)
 	if conflict := max(first.ConflictVersion, second.ConflictVersion); conflict != 0 && c.placement.Model.MustSupersede(deleted) {
 		*version = conflict + 1
 		_, _, err = call.waitForQuorum(c)

@@ -20,7 +20,10 @@ const quorumSize = 2
 // ErrNoQuorum reports that a call timed out. It is joined with each replica's last error.
 var ErrNoQuorum = errors.New("no quorum of backend replicas answered")
 
-var errBootIDsDiffer = errors.New("replies disagree on a boot ID")
+var (
+	errBootIDsDiffer = errors.New("replies disagree on a boot ID")
+	errSlotMoved     = errors.New("the slot has moved")
+)
 
 // quorumCall describes one request to a group.
 type quorumCall[Request, Reply any] struct {
@@ -28,7 +31,7 @@ type quorumCall[Request, Reply any] struct {
 	lane    rpc.Lane
 	group   placement.GroupID
 	request *Request
-	// route points into request, and is set before each send.
+	// route points into request.
 	route      *backendrpc.Route
 	getBootIDs func(*Reply) backendrpc.BootIDs
 	// initialCount replicas are asked at once. It is backendrpc.ReplicaCount for a write.
@@ -51,7 +54,8 @@ type attempt[Reply any] struct {
 type quorumState[Request, Reply any] struct {
 	quorumCall[Request, Reply]
 	client   *Client
-	replicas placement.Replicas
+	routing  *routing
+	replicas backendrpc.ReplicaSet
 	wake     sched.Signal
 
 	mutex         sync.Mutex
@@ -64,13 +68,25 @@ type quorumState[Request, Reply any] struct {
 // waitForQuorum returns two replies that agree on both repliers' boot IDs (R3),
 // or one sufficient reply and nil.
 func (q *quorumCall[Request, Reply]) waitForQuorum(client *Client) (first, second *Reply, err error) {
-	runtime, timeout := client.endpoint.Runtime, client.options.Timeout
+	timeout := client.options.Timeout
 	if q.group.GetClass() == backend.ClassIndex {
 		timeout = client.options.IndexTimeout
 	}
-	s := &quorumState[Request, Reply]{quorumCall: *q, client: client, replicas: client.placement.GetReplicas(q.group), wake: runtime.NewSignal()}
-	now := runtime.Now()
-	deadline, attemptTimeout := now+timeout, timeout/2
+	now := client.endpoint.Runtime.Now()
+	for deadline := now + timeout; ; now = client.endpoint.Runtime.Now() {
+		if first, second, err = q.callReplicaSet(client, now, deadline, timeout); !errors.Is(err, errSlotMoved) {
+			return first, second, err
+		}
+	}
+}
+
+func (q *quorumCall[Request, Reply]) getGroup() placement.GroupID { return q.group }
+
+// callReplicaSet uses one epoch of the slot, so that replies from two epochs never pair (R26).
+func (q *quorumCall[Request, Reply]) callReplicaSet(client *Client, now, deadline, timeout time.Duration) (first, second *Reply, err error) {
+	runtime, current, attemptTimeout := client.endpoint.Runtime, client.directory.routing.Load(), timeout/2
+	s := &quorumState[Request, Reply]{quorumCall: *q, client: client, routing: current, replicas: current.GetReplicas(q.group), wake: runtime.NewSignal()}
+	*q.route = current.GetRoute(q.group)
 	s.sendInitialRequests(now, attemptTimeout)
 	wakeTime := deadline
 	if s.isRead() {
@@ -85,6 +101,9 @@ func (q *quorumCall[Request, Reply]) waitForQuorum(client *Client) (first, secon
 			client.failedCallCount.Add(1)
 			return nil, nil, s.describeFailure(timeout)
 		}
+		if client.directory.routing.Load().GetRoute(q.group) != *q.route {
+			return nil, nil, errSlotMoved
+		}
 		var positions []int
 		positions, wakeTime = s.planRetries(now)
 		for _, position := range positions {
@@ -96,7 +115,7 @@ func (q *quorumCall[Request, Reply]) waitForQuorum(client *Client) (first, secon
 func (s *quorumState[Request, Reply]) isRead() bool { return s.initialCount < backendrpc.ReplicaCount }
 
 func (s *quorumState[Request, Reply]) getEstimate(position int) *latencyEstimate {
-	return &s.client.estimates[s.replicas[position]][s.lane]
+	return &s.routing.servers[s.replicas[position]].estimates[s.lane]
 }
 
 // sendInitialRequests asks the fastest replicas, and any other whose estimate is stale.
@@ -122,12 +141,10 @@ func (s *quorumState[Request, Reply]) sendInitialRequests(now, timeout time.Dura
 }
 
 func (s *quorumState[Request, Reply]) sendRequest(position int, now, timeout time.Duration) {
-	layout, serverIndex := s.client.placement, s.replicas[position]
 	if s.isRead() {
 		s.getEstimate(position).requestTime.Store(int64(now))
 	}
-	*s.route = layout.GetRoute(serverIndex)
-	s.method.WithLane(s.lane).Send(s.client.endpoint, layout.Servers[serverIndex].GetPeer(), timeout, s.request, func(reply *Reply, err error) {
+	s.method.WithLane(s.lane).Send(s.client.endpoint, *s.routing.servers[s.replicas[position]].peer.Load(), timeout, s.request, func(reply *Reply, err error) {
 		s.receiveReply(position, now, reply, err)
 	})
 }
@@ -137,6 +154,9 @@ func (s *quorumState[Request, Reply]) receiveReply(position int, sendTime time.D
 	now := s.client.endpoint.Runtime.Now()
 	if s.isRead() {
 		s.getEstimate(position).recordReply(now-sendTime, err)
+	}
+	if err != nil {
+		s.client.directory.handleFailure(s.routing.servers[s.replicas[position]], err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -168,8 +188,7 @@ func (s *quorumState[Request, Reply]) evaluateReply(position int) {
 		if otherPosition == position || other.reply == nil {
 			continue
 		}
-		otherBootIDs := s.getBootIDs(other.reply)
-		if bootIDs[position] == otherBootIDs[position] && bootIDs[otherPosition] == otherBootIDs[otherPosition] {
+		if backendrpc.CanFormQuorum(bootIDs, position, s.getBootIDs(other.reply), otherPosition) {
 			s.first, s.second = other.reply, reply
 			return
 		}
@@ -221,7 +240,7 @@ func (s *quorumState[Request, Reply]) describeFailure(timeout time.Duration) err
 	err := fmt.Errorf("%w for group %d within %s", ErrNoQuorum, s.group, timeout)
 	for position, current := range s.attempts {
 		if current.err != nil {
-			err = fmt.Errorf("%w; %s: %w", err, s.client.placement.Servers[s.replicas[position]].Name, current.err)
+			err = fmt.Errorf("%w; %s: %w", err, s.routing.Servers[s.replicas[position]].Name, current.err)
 		}
 	}
 	return err

@@ -2,6 +2,7 @@ package localstore
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -16,13 +17,43 @@ import (
 // memoryAvailableBytes is what a MemoryDisk reports unless it is full.
 const memoryAvailableBytes = 1 << 40
 
+const stallPollInterval = 50 * time.Millisecond
+
 // MemoryDisk is a deterministic disk for tests and simulation. It outlives the
 // Stores that are opened on it.
 type MemoryDisk struct {
 	mutex      sync.Mutex
 	classes    [backendrpc.ClassCount]map[string][]byte
+	usedBytes  int64
 	generation int
 	isFull     bool
+	isSpaceLow bool
+	faults     DiskFaults
+}
+
+// DiskFaults makes a MemoryDisk misbehave under its open Store.
+type DiskFaults struct {
+	FailsReads bool
+	// FailsWrites makes a commit fail, after it was applied if AppliesFailedWrites.
+	FailsWrites, AppliesFailedWrites bool
+	// StallsWrites makes a commit wait until it is cleared.
+	StallsWrites bool
+}
+
+// ErrInjected is the error of a call that DiskFaults makes fail.
+var ErrInjected = errors.New("injected input/output error")
+
+// SetFaults replaces the faults of the disk.
+func (d *MemoryDisk) SetFaults(faults DiskFaults) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.faults = faults
+}
+
+func (d *MemoryDisk) getFaults() DiskFaults {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.faults
 }
 
 // NewMemoryDisk returns an empty disk.
@@ -54,7 +85,7 @@ func (d *MemoryDisk) Crash() {
 func (d *MemoryDisk) Clone() *MemoryDisk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	clone := &MemoryDisk{}
+	clone := &MemoryDisk{usedBytes: d.usedBytes}
 	for class, values := range d.classes {
 		clone.classes[class] = maps.Clone(values)
 	}
@@ -66,6 +97,13 @@ func (d *MemoryDisk) SetFull(isFull bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.isFull = isFull
+}
+
+// SetSpaceLow sets Usage.IsLow.
+func (d *MemoryDisk) SetSpaceLow(isLow bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isSpaceLow = isLow
 }
 
 // CorruptValues inverts one bit in every non-empty value of class.
@@ -115,6 +153,9 @@ func (s *memoryStore) Read(class backend.Class, key []byte) (*buffer.Buffer, err
 	if err := s.accessClass(class, func(values map[string][]byte) { value, found = values[string(key)] }); err != nil {
 		return nil, err
 	}
+	if s.disk.getFaults().FailsReads {
+		return nil, ErrInjected
+	}
 	if !found {
 		return nil, ErrNotFound
 	}
@@ -123,16 +164,30 @@ func (s *memoryStore) Read(class backend.Class, key []byte) (*buffer.Buffer, err
 
 func (s *memoryStore) Commit(class backend.Class, mutations []Mutation) error {
 	s.runtime.Sleep(s.syncDuration / 2)
+	faults := s.disk.getFaults()
+	for ; faults.StallsWrites; faults = s.disk.getFaults() {
+		s.runtime.Sleep(stallPollInterval)
+	}
+	if faults.FailsWrites && !faults.AppliesFailedWrites {
+		return ErrInjected
+	}
 	err := s.accessClass(class, func(values map[string][]byte) {
 		for _, mutation := range mutations {
+			if previous, exists := values[string(mutation.Key)]; exists {
+				s.disk.usedBytes -= int64(len(mutation.Key) + len(previous))
+			}
 			if mutation.Remove {
 				delete(values, string(mutation.Key))
 			} else {
 				values[string(mutation.Key)] = bytes.Clone(mutation.Value)
+				s.disk.usedBytes += int64(len(mutation.Key) + len(mutation.Value))
 			}
 		}
 	})
 	s.runtime.Sleep(s.syncDuration / 2)
+	if err == nil && faults.FailsWrites {
+		return ErrInjected
+	}
 	return err
 }
 
@@ -148,12 +203,7 @@ func (s *memoryStore) CheckSpace(backend.Class) error {
 func (s *memoryStore) GetUsage() Usage {
 	s.disk.mutex.Lock()
 	defer s.disk.mutex.Unlock()
-	var usage Usage
-	for _, values := range s.disk.classes {
-		for key, value := range values {
-			usage.UsedBytes += int64(len(key) + len(value))
-		}
-	}
+	usage := Usage{UsedBytes: s.disk.usedBytes, IsLow: s.disk.isFull || s.disk.isSpaceLow}
 	if !s.disk.isFull {
 		usage.AvailableBytes = memoryAvailableBytes
 	}

@@ -25,6 +25,10 @@ type Mutation struct {
 type Usage struct {
 	UsedBytes      int64
 	AvailableBytes int64
+	// IsLow means that only the reserve is left. Every class can still store values until CheckSpace fails.
+	IsLow bool
+	// BackgroundError describes a recent failure of the Store's own maintenance.
+	BackgroundError string
 }
 
 // Store holds one key space per class. A call on one class never waits for

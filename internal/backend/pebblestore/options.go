@@ -17,9 +17,11 @@ const targetFileBytes = 256 << 20
 type Options struct {
 	// FileSystem holds the databases.
 	FileSystem vfs.FS
-	// ReservedBytes is the free space below which ClassIndex refuses values.
-	// ClassLog refuses below half of it, and ClassControl below a quarter.
+	// ReservedBytes, or a quarter of a smaller capacity, is the free space that is kept for deletes, flushes and
+	// takeovers. A tenth of the used space is added for merges. Below their sum, Usage.IsLow is set.
 	ReservedBytes int64
+	// MaxUsedBytes, if positive, limits the capacity.
+	MaxUsedBytes int64
 	// UsageInterval is the period between measurements of disk space.
 	UsageInterval time.Duration
 	// FlushInterval is the longest time that a removal stays in a memtable, where it frees no space.
@@ -33,17 +35,18 @@ func GetDefaultOptions() Options {
 
 // classSettings is what differs between the databases.
 type classSettings struct {
-	directoryName  string
-	memTableBytes  uint64
-	cacheBytes     int64
+	directoryName string
+	memTableBytes uint64
+	cacheBytes    int64
+	// reserveDivisor selects the fraction of the reserve below which the class refuses values.
 	reserveDivisor int64
 }
 
 func getClassSettings(class backend.Class) classSettings {
 	return [...]classSettings{
-		backend.ClassControl: {directoryName: "control", memTableBytes: 4 << 20, cacheBytes: 32 << 20, reserveDivisor: 4},
-		backend.ClassLog:     {directoryName: "log", memTableBytes: 16 << 20, cacheBytes: 8 << 20, reserveDivisor: 2},
-		backend.ClassIndex:   {directoryName: "index", memTableBytes: 32 << 20, cacheBytes: 256 << 20, reserveDivisor: 1},
+		backend.ClassControl: {directoryName: "control", memTableBytes: 4 << 20, cacheBytes: 32 << 20, reserveDivisor: 64},
+		backend.ClassLog:     {directoryName: "log", memTableBytes: 16 << 20, cacheBytes: 8 << 20, reserveDivisor: 32},
+		backend.ClassIndex:   {directoryName: "index", memTableBytes: 32 << 20, cacheBytes: 256 << 20, reserveDivisor: 16},
 	}[class]
 }
 

@@ -11,40 +11,37 @@ import (
 	"tenure/internal/backend/localstore"
 )
 
+// backgroundErrorLifetime is how long Usage shows a failed flush or compaction. Pebble retries both.
+const backgroundErrorLifetime = 30 * time.Second
+
+type backgroundError struct {
+	message string
+	time    time.Time
+}
+
+func (s *Store) recordBackgroundError(err error) {
+	if previous := s.backgroundError.Load(); previous == nil || time.Since(previous.time) > time.Second {
+		s.logger.Error("backend flush or compaction failed", "error", err)
+		s.backgroundError.Store(&backgroundError{message: fmt.Sprintf("a flush or compaction failed: %v", err), time: time.Now()})
+	}
+}
+
 // CheckSpace implements localstore.Store.
 func (s *Store) CheckSpace(class backend.Class) error {
-	availableBytes, reservedBytes := s.availableBytes.Load(), s.options.ReservedBytes/getClassSettings(class).reserveDivisor
-	if availableBytes < reservedBytes {
-		return fmt.Errorf("%w: %d bytes are available, and %d are reserved", backendrpc.ErrDiskFull, availableBytes, reservedBytes)
+	availableBytes, requiredBytes := s.space.availableBytes.Load(), s.space.reservedBytes.Load()/getClassSettings(class).reserveDivisor
+	if availableBytes < requiredBytes {
+		return fmt.Errorf("%w: %d bytes are available, and %d are required", backendrpc.ErrDiskFull, availableBytes, requiredBytes)
 	}
 	return nil
 }
 
 // GetUsage implements localstore.Store.
 func (s *Store) GetUsage() localstore.Usage {
-	return localstore.Usage{UsedBytes: s.usedBytes.Load(), AvailableBytes: s.availableBytes.Load()}
-}
-
-func (s *Store) measureAvailableBytes() error {
-	usage, err := s.options.FileSystem.GetDiskUsage(s.directory)
-	if err != nil {
-		return fmt.Errorf("measure free space of %s: %w", s.directory, err)
+	usage := localstore.Usage{UsedBytes: s.space.usedBytes.Load(), AvailableBytes: s.space.availableBytes.Load(), IsLow: s.space.isLow()}
+	if last := s.backgroundError.Load(); last != nil && time.Since(last.time) < backgroundErrorLifetime {
+		usage.BackgroundError = last.message
 	}
-	s.availableBytes.Store(int64(usage.AvailBytes))
-	return nil
-}
-
-func (s *Store) measureUsage() error {
-	var usedBytes int64
-	for class := range backendrpc.ClassCount {
-		// A closed database uses no space.
-		_ = s.useDatabase(backend.Class(class), func(database *pebble.DB) error {
-			usedBytes += int64(database.Metrics().DiskSpaceUsage())
-			return nil
-		})
-	}
-	s.usedBytes.Store(usedBytes)
-	return s.measureAvailableBytes()
+	return usage
 }
 
 // waitForInterval returns false if the Store is closing.
@@ -59,7 +56,7 @@ func (s *Store) waitForInterval(interval time.Duration) bool {
 
 func (s *Store) monitorUsage() {
 	for s.waitForInterval(s.options.UsageInterval) {
-		if err := s.measureUsage(); err != nil {
+		if err := s.space.measureUsage(); err != nil {
 			s.logger.Warn("disk usage is unknown", "error", err)
 		}
 	}
@@ -83,10 +80,10 @@ func (s *Store) flushRemovals() {
 // waitForSpace runs when a write fails with ENOSPC despite the reserve. Pebble
 // would exit on that error, so all writes block here and are then retried.
 func (s *Store) waitForSpace() {
-	s.availableBytes.Store(0)
+	s.space.availableBytes.Store(0)
 	s.logger.Error("backend disk is full; writes resume when space is available", "directory", s.directory)
 	for s.waitForInterval(s.options.UsageInterval) {
-		if s.measureAvailableBytes() == nil && s.CheckSpace(backend.ClassControl) == nil {
+		if s.space.measureAvailableBytes() == nil && s.CheckSpace(backend.ClassControl) == nil {
 			return
 		}
 	}

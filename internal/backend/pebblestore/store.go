@@ -25,8 +25,8 @@ type Store struct {
 	logger    *slog.Logger
 	closing   chan struct{}
 
-	usedBytes      atomic.Int64
-	availableBytes atomic.Int64
+	space           *spaceMonitor
+	backgroundError atomic.Pointer[backgroundError]
 	// hasRemovals is set, per class, by a removal since the last periodic flush.
 	hasRemovals [backendrpc.ClassCount]atomic.Bool
 	pacers      [backendrpc.ClassCount]writePacer
@@ -39,6 +39,7 @@ type Store struct {
 // Open opens or creates the databases below directory. On a full disk it waits for space.
 func Open(directory string, options Options, logger *slog.Logger) (*Store, error) {
 	s := &Store{directory: directory, options: options, logger: logger, closing: make(chan struct{})}
+	s.space = &spaceMonitor{directory: directory, options: options, logger: logger}
 	fileSystem := vfs.OnDiskFull(options.FileSystem, s.waitForSpace)
 	var errs [backendrpc.ClassCount]error
 	var opens sync.WaitGroup
@@ -48,6 +49,7 @@ func Open(directory string, options Options, logger *slog.Logger) (*Store, error
 			path := fileSystem.PathJoin(directory, getClassSettings(class).directoryName)
 			pebbleOptions := buildPebbleOptions(class, pacingFileSystem{fileSystem, &s.pacers[class]}, logger)
 			s.pacers[class].trackWriteStalls(pebbleOptions.EventListener)
+			pebbleOptions.EventListener.BackgroundError = s.recordBackgroundError
 			if s.databases[class], errs[class] = pebble.Open(path, pebbleOptions); errs[class] != nil {
 				errs[class] = fmt.Errorf("open backend database %s: %w", path, markCorruption(errs[class]))
 			}
@@ -55,7 +57,7 @@ func Open(directory string, options Options, logger *slog.Logger) (*Store, error
 		})
 	}
 	opens.Wait()
-	if err := errors.Join(errors.Join(errs[:]...), s.measureUsage()); err != nil {
+	if err := errors.Join(errors.Join(errs[:]...), s.space.measureUsage()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	go s.monitorUsage()

@@ -36,7 +36,7 @@ func newSizedFileSystem(inner vfs.FS) *sizedFileSystem {
 }
 
 func (f *sizedFileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load()}, nil
+	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load(), TotalBytes: 1 << 41}, nil
 }
 
 func openStore(directory string, fileSystem vfs.FS) (*Store, error) {
@@ -93,17 +93,6 @@ func TestCorruptFileIsAnError(t *testing.T) {
 		}
 		require.ErrorIs(t, err, backendrpc.ErrCorrupt, pattern)
 	}
-}
-
-func TestIndexIsRefusedBeforeLogAndControl(t *testing.T) {
-	fileSystem := newSizedFileSystem(vfs.NewMem())
-	fileSystem.availableBytes.Store(uint64(GetDefaultOptions().ReservedBytes) - 1)
-	store, err := openStore("data", fileSystem)
-	require.NoError(t, err)
-	require.ErrorIs(t, store.CheckSpace(backend.ClassIndex), backendrpc.ErrDiskFull)
-	require.NoError(t, store.CheckSpace(backend.ClassLog))
-	require.NoError(t, store.CheckSpace(backend.ClassControl))
-	require.NoError(t, store.Close())
 }
 
 func TestCommitResumesAfterENOSPC(t *testing.T) {

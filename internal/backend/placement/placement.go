@@ -1,15 +1,15 @@
 // Package placement maps keys to groups, and groups to servers.
 //
 // A group is the unit of replication and catch-up: the keys of one class in one
-// slot. A partition never spans groups. The result depends only on the model,
+// slot. A partition never spans groups. The first layout depends only on the model,
 // the order of the server names, and which servers share a host or a zone.
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -20,7 +20,7 @@ import (
 	"tenure/internal/backend/widecolumn"
 )
 
-const slotCount = 256
+const slotCount = backendrpc.SlotCount
 
 // GroupCount is the number of groups. Their IDs ascend by class.
 const GroupCount = backendrpc.ClassCount * slotCount
@@ -46,106 +46,108 @@ type GroupID uint16
 // GetClass returns the class of the group's keys.
 func (g GroupID) GetClass() backend.Class { return backend.Class(g / slotCount) }
 
-// Replicas holds indexes into Placement.Servers.
-type Replicas [backendrpc.ReplicaCount]int
+// GetSlot returns the index of the group's slot.
+func (g GroupID) GetSlot() int { return int(g % slotCount) }
 
-// Placement is immutable.
+// GetGroupID returns the group of class in slot.
+func GetGroupID(class backend.Class, slot int) GroupID { return GroupID(int(class)*slotCount + slot) }
+
+// Placement is a valid Layout with its Model. It is immutable.
 type Placement struct {
+	*backendrpc.Layout
 	Model Model
-	// Servers is sorted by name.
-	Servers []backend.Server
-	// Fingerprint is equal for two Placements if they store every key on the same servers.
-	Fingerprint uint64
-	slots       [slotCount]Replicas
 }
 
-// New validates topology and returns its Placement.
+// New validates topology, and returns the Placement of a backend that is created with it.
 func New(topology backend.Topology) (*Placement, error) {
-	p := &Placement{Servers: slices.Clone(topology.Servers)}
-	switch topology.Model {
-	case backend.ModelOrdered:
-		p.Model = ordered.NewModel()
-	case backend.ModelWideColumn:
-		p.Model = widecolumn.Model{}
-	default:
-		return nil, fmt.Errorf("backend model is %q, expected %q or %q", topology.Model, backend.ModelOrdered, backend.ModelWideColumn)
+	layout := &backendrpc.Layout{Version: 1, Model: string(topology.Model)}
+	for _, server := range topology.Servers {
+		layout.Servers = append(layout.Servers, NewLayoutServer(server))
 	}
-	if len(p.Servers) > MaxServerCount {
-		return nil, fmt.Errorf("backend has %d servers, limit is %d", len(p.Servers), MaxServerCount)
-	}
-	slices.SortFunc(p.Servers, func(left, right backend.Server) int { return strings.Compare(left.Name, right.Name) })
-	description := fmt.Appendf(nil, "%q", topology.Model)
-	for index, server := range p.Servers {
-		if server.Name == "" || server.Address == "" {
-			return nil, fmt.Errorf("backend server name=%q address=%q: both are required", server.Name, server.Address)
-		}
-		if index > 0 && server.Name == p.Servers[index-1].Name {
-			return nil, fmt.Errorf("two backend servers are named %q", server.Name)
-		}
-		description = fmt.Appendf(description, "%q", server.Name)
-	}
-	if err := p.assignSlots(); err != nil {
+	slices.SortFunc(layout.Servers, func(left, right backendrpc.LayoutServer) int { return strings.Compare(left.Name, right.Name) })
+	if err := validateServers(layout.Servers); err != nil {
 		return nil, err
 	}
-	p.Fingerprint = xxh3.Hash(fmt.Append(description, p.slots))
-	return p, nil
+	sets, err := assignSlots(layout.Servers)
+	if err != nil {
+		return nil, err
+	}
+	description := fmt.Appendf(nil, "%q", topology.Model)
+	for _, server := range layout.Servers {
+		description = fmt.Appendf(description, "%q", server.Name)
+	}
+	layout.Fingerprint = xxh3.Hash(fmt.Append(description, sets))
+	for slot, set := range sets {
+		layout.Slots[slot] = backendrpc.Slot{Replicas: sortSet(set), Epoch: layout.Version, PhaseVersion: layout.Version}
+	}
+	return Load(layout)
 }
 
-// assignSlots breaks ties by server index, which yields few distinct replica
-// sets: two simultaneous failures then rarely share a group.
-func (p *Placement) assignSlots() error {
-	replicaCounts := make([]int, len(p.Servers))
-	for slot := range p.slots {
-		chosen := p.slots[slot][:0]
-		for range backendrpc.ReplicaCount {
-			best := p.chooseServer(chosen, replicaCounts)
-			if best < 0 {
-				return fmt.Errorf("backend servers are on %d distinct hosts, at least %d are required", len(chosen), backendrpc.ReplicaCount)
-			}
-			chosen = append(chosen, best)
-			replicaCounts[best]++
+// NewLayoutServer returns the entry of server in a Layout.
+func NewLayoutServer(server backend.Server) backendrpc.LayoutServer {
+	return backendrpc.LayoutServer{Name: server.Name, Address: server.Address, Host: server.Host, Zone: server.Zone}
+}
+
+// Load validates layout and returns its Placement, which retains it.
+func Load(layout *backendrpc.Layout) (*Placement, error) {
+	if err := validateServers(layout.Servers); err != nil {
+		return nil, err
+	}
+	for index, slot := range layout.Slots {
+		isInvalid := func(set backendrpc.ReplicaSet) bool {
+			return set[0] < 0 || set[0] >= set[1] || set[1] >= set[2] || set[2] >= len(layout.Servers)
 		}
+		if slot.Phase > backendrpc.PhaseSwitching || slices.ContainsFunc(slot.ListSets(), isInvalid) {
+			return nil, fmt.Errorf("slot %d of backend layout %d is invalid: %+v", index, layout.Version, slot)
+		}
+	}
+	switch backend.Model(layout.Model) {
+	case backend.ModelOrdered:
+		return &Placement{Layout: layout, Model: getOrderedModel()}, nil
+	case backend.ModelWideColumn:
+		return &Placement{Layout: layout, Model: widecolumn.Model{}}, nil
+	default:
+		return nil, fmt.Errorf("backend model is %q, expected %q or %q", layout.Model, backend.ModelOrdered, backend.ModelWideColumn)
+	}
+}
+
+var getOrderedModel = sync.OnceValue(ordered.NewModel)
+
+func validateServers(servers []backendrpc.LayoutServer) error {
+	if len(servers) > MaxServerCount {
+		return fmt.Errorf("backend has %d servers, drained ones included; limit is %d", len(servers), MaxServerCount)
+	}
+	names := map[string]bool{}
+	for _, server := range servers {
+		if server.Name == "" || server.Address == "" {
+			return fmt.Errorf("backend server name=%q address=%q: both are required", server.Name, server.Address)
+		}
+		if names[server.Name] {
+			return fmt.Errorf("two backend servers are named %q", server.Name)
+		}
+		names[server.Name] = true
 	}
 	return nil
 }
 
-// chooseServer returns the least loaded server in the least used zone that
-// shares no host with chosen, or -1.
-func (p *Placement) chooseServer(chosen, replicaCounts []int) int {
-	best, bestZoneCount := -1, 0
-	for index, server := range p.Servers {
-		zoneCount, sharesHost := 0, false
-		for _, other := range chosen {
-			sharesHost = sharesHost || other == index || (server.Host != "" && server.Host == p.Servers[other].Host)
-			if server.Zone == p.Servers[other].Zone {
-				zoneCount++
-			}
-		}
-		if !sharesHost && (best < 0 || cmp.Or(zoneCount-bestZoneCount, replicaCounts[index]-replicaCounts[best]) < 0) {
-			best, bestZoneCount = index, zoneCount
-		}
-	}
-	return best
-}
-
 // LocateGroup returns the group of key, which must pass backendrpc.ValidateKey.
 func (p *Placement) LocateGroup(key string) GroupID {
-	return GroupID(key[0])*slotCount + GroupID(p.Model.LocateSlot(key))
+	return GetGroupID(backend.Class(key[0]), int(p.Model.LocateSlot(key)))
 }
 
-// GetReplicas returns the servers of group.
-func (p *Placement) GetReplicas(group GroupID) Replicas { return p.slots[group%slotCount] }
-
-// FindServer returns the index of the server with name.
-func (p *Placement) FindServer(name string) (int, error) {
-	index := slices.IndexFunc(p.Servers, func(server backend.Server) bool { return server.Name == name })
-	if index < 0 {
-		return 0, fmt.Errorf("the backend topology has no server named %q", name)
-	}
-	return index, nil
+// GetReplicas returns the servers that serve group.
+func (p *Placement) GetReplicas(group GroupID) backendrpc.ReplicaSet {
+	return p.Slots[group.GetSlot()].Replicas
 }
 
-// GetRoute returns the Route of a request to the server at serverIndex.
-func (p *Placement) GetRoute(serverIndex int) backendrpc.Route {
-	return backendrpc.Route{Fingerprint: p.Fingerprint, ServerIndex: serverIndex}
+// GetRoute returns the Route of a request to a replica of group.
+func (p *Placement) GetRoute(group GroupID) backendrpc.Route {
+	return backendrpc.Route{Fingerprint: p.Fingerprint, Epoch: p.Slots[group.GetSlot()].Epoch}
+}
+
+// IsInSlot reports whether partition is in the slot with the given ordinal, modulo the number of slots. Every
+// layout spreads consecutive slots evenly, so partitions that are chosen for the ordinals 0 to n are spread evenly too.
+func (p *Placement) IsInSlot(partition backend.Partition, ordinal int) bool {
+	key, err := backendrpc.EncodeKey(partition, "")
+	return err == nil && p.LocateGroup(key).GetSlot() == ordinal%slotCount
 }

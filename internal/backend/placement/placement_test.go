@@ -101,3 +101,69 @@ func TestInvalidTopologyIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+// applyTargets moves every slot at once, and returns the number of replicas that changed servers.
+func applyTargets(t *testing.T, layout *backendrpc.Layout) (movedCount int) {
+	targets, err := placement.PlanTargets(layout)
+	require.NoError(t, err)
+	for slot, target := range targets {
+		for _, serverIndex := range target {
+			if layout.Slots[slot].Replicas.FindPosition(serverIndex) < 0 {
+				movedCount++
+			}
+		}
+		layout.Slots[slot].Replicas = target
+	}
+	return movedCount
+}
+
+// countReplicas returns, per server, the replicas of the first slotCount slots.
+func countReplicas(layout *backendrpc.Layout, slotCount int) []int {
+	counts := make([]int, len(layout.Servers))
+	for _, slot := range layout.Slots[:slotCount] {
+		for _, serverIndex := range slot.Replicas {
+			counts[serverIndex]++
+		}
+	}
+	return counts
+}
+
+func TestGrowthKeepsConsecutiveSlotsEvenAndThenMovesNothing(t *testing.T) {
+	for _, step := range [][2]int{{3, 4}, {3, 6}, {6, 12}, {12, 13}, {12, 15}, {13, 14}, {24, 48}} {
+		layout := newPlacement(t, buildTopology(backend.ModelOrdered, step[0], step[0], 1)).Layout
+		require.Zero(t, applyTargets(t, layout))
+		for _, server := range buildTopology(backend.ModelOrdered, step[1], step[1], 1).Servers[step[0]:] {
+			layout.Servers = append(layout.Servers, placement.NewLayoutServer(server))
+		}
+		movedCount := applyTargets(t, layout)
+		t.Logf("%d to %d servers: %d replicas move, and at least %d must", step[0], step[1], movedCount, 768*(step[1]-step[0])/step[1])
+		require.Zero(t, applyTargets(t, layout))
+		for _, slotCount := range []int{24, 32, 256} {
+			counts := countReplicas(layout, slotCount)
+			require.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), 3, "step=%v slots=%d counts=%v", step, slotCount, counts)
+		}
+		layout.Servers[1].IsDrained = true
+		applyTargets(t, layout)
+		require.Zero(t, layout.CountSlots(1))
+		require.Zero(t, applyTargets(t, layout))
+	}
+}
+
+func TestPreferredLogsAreSpreadEvenly(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, model := range []backend.Model{backend.ModelOrdered, backend.ModelWideColumn} {
+		layout, counts := newPlacement(t, buildTopology(model, 12, 12, 1)), make([]int, 12)
+		for ordinal := 0; ordinal < 24; {
+			partition := backend.Partition{Class: backend.ClassLog, Name: fmt.Sprintf("%016x", random.Uint64())}
+			if layout.IsInSlot(partition, ordinal) {
+				key, err := backendrpc.EncodeKey(partition, "fence")
+				require.NoError(t, err)
+				for _, serverIndex := range layout.GetReplicas(layout.LocateGroup(key)) {
+					counts[serverIndex]++
+				}
+				ordinal++
+			}
+		}
+		require.Equal(t, slices.Repeat([]int{6}, 12), counts, model)
+	}
+}

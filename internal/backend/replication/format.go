@@ -1,21 +1,28 @@
 package replication
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/placement"
 	"tenure/internal/platform/envelope"
 )
 
 const (
-	// formatVersion covers the identity and every stored key.
-	formatVersion = 1
-	// identityKey is in ClassControl. No encoded key starts with its byte.
-	identityKey = "\xff"
+	// formatVersion covers the server's own records and every stored key.
+	formatVersion = 2
+	// The server's own records are in ClassControl. No encoded key starts with their first byte.
+	recordPrefix = "\xff"
+	identityKey  = recordPrefix
+	layoutKey    = recordPrefix + "layout"
+	probeKey     = recordPrefix + "probe"
 	// stampBytes is the size of the version, the checksum and the tombstone flag.
 	stampBytes = 17
 )
@@ -45,23 +52,79 @@ func decodeStoredKey(stored []byte) (backendrpc.Entry, error) {
 	}}, nil
 }
 
-// checkIdentity claims an empty store, and refuses one of another server, topology or format.
+func getMembershipKey(set backendrpc.ReplicaSet) string {
+	return fmt.Sprintf("%sset/%d/%d/%d", recordPrefix, set[0], set[1], set[2])
+}
+
+func encodeRecord(key string, record msgp.Marshaler) localstore.Mutation {
+	encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.
+	return localstore.Mutation{Key: []byte(key), Value: envelope.Wrap(formatVersion, encoded)}
+}
+
+func (s *Server) storeRecord(key string, record msgp.Marshaler) error {
+	return s.store.Commit(backend.ClassControl, []localstore.Mutation{encodeRecord(key, record)})
+}
+
+// loadRecord leaves record unchanged if key is absent.
+func (s *Server) loadRecord(key string, record msgp.Unmarshaler) error {
+	stored, err := s.store.Read(backend.ClassControl, []byte(key))
+	if errors.Is(err, localstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read record %q: %w", key, err)
+	}
+	defer stored.Release()
+	encoded, err := envelope.Unwrap(formatVersion, stored.Bytes)
+	if err == nil {
+		_, err = record.UnmarshalMsg(encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("decode record %q: %w", key, err)
+	}
+	return nil
+}
+
+// checkIdentity claims an empty store, upgrades one of format 1, and refuses one of another server or model.
 func (s *Server) checkIdentity() error {
-	expected := fmt.Sprintf("server=%s topology=%016x", s.getName(), s.placement.Fingerprint)
+	expected := fmt.Sprintf("server=%s model=%s", s.self.Name, s.topology.Model)
+	mutations := []localstore.Mutation{{Key: []byte(identityKey), Value: envelope.Wrap(formatVersion, []byte(expected))}}
 	stored, err := s.store.Read(backend.ClassControl, []byte(identityKey))
 	if errors.Is(err, localstore.ErrNotFound) {
-		identity := envelope.Wrap(formatVersion, []byte(expected))
-		return s.store.Commit(backend.ClassControl, []localstore.Mutation{{Key: []byte(identityKey), Value: identity}})
+		return s.store.Commit(backend.ClassControl, mutations)
 	} else if err != nil {
 		return err
 	}
 	defer stored.Release()
+	if actual, err := envelope.Unwrap(1, stored.Bytes); err == nil {
+		records, err := s.buildUpgradeRecords(string(actual))
+		if err != nil {
+			return err
+		}
+		return s.store.Commit(backend.ClassControl, append(mutations, records...))
+	}
 	actual, err := envelope.Unwrap(formatVersion, stored.Bytes)
 	if err == nil && string(actual) != expected {
-		err = fmt.Errorf("%w: the disk has %s and the configuration has %s; the model, the server names and their failure domains cannot change",
-			backendrpc.ErrTopologyMismatch, actual, expected)
+		err = fmt.Errorf("%w: the disk has %s, and the configuration has %s; correct data_dir, or restore cluster.backend", backendrpc.ErrTopologyMismatch, actual, expected)
 	}
 	return err
+}
+
+// buildUpgradeRecords returns the records that a disk of format 1 lacks. Such a disk has only the fingerprint of
+// its layout. The configuration must still list that layout's servers first, and may list new ones after them.
+func (s *Server) buildUpgradeRecords(identity string) ([]localstore.Mutation, error) {
+	for serverCount := len(s.topology.Servers); serverCount >= backendrpc.ReplicaCount; serverCount-- {
+		first, err := placement.New(backend.Topology{Model: s.topology.Model, Servers: s.topology.Servers[:serverCount]})
+		if err != nil || identity != fmt.Sprintf("server=%s topology=%016x", s.self.Name, first.Fingerprint) {
+			continue
+		}
+		records := []localstore.Mutation{encodeRecord(layoutKey, first.Layout)}
+		for _, set := range listSets(first.Layout, first.FindServer(s.self.Name)) {
+			records = append(records, encodeRecord(getMembershipKey(set), &backendrpc.Membership{HasCaughtUp: true}))
+		}
+		return records, nil
+	}
+	return nil, fmt.Errorf("%w: the disk has format 1 and %s; start %s once with the backend model, servers, hosts and zones that the cluster was created with",
+		backendrpc.ErrTopologyMismatch, identity, s.self.Name)
 }
 
 // loadKeys fills the groups from the local store.
@@ -69,7 +132,7 @@ func (s *Server) loadKeys() error {
 	now := s.endpoint.Runtime.Now()
 	for class := range backendrpc.ClassCount {
 		err := s.store.ScanKeys(backend.Class(class), func(stored []byte) error {
-			if string(stored) == identityKey {
+			if bytes.HasPrefix(stored, []byte(recordPrefix)) {
 				return nil
 			}
 			entry, err := decodeStoredKey(stored)

@@ -12,7 +12,6 @@ import (
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
-	"tenure/internal/platform/sched"
 )
 
 const treeDegree = 16
@@ -34,12 +33,9 @@ type keyState struct {
 // key in memory, so absence, lists and digests never touch the disk, and a
 // damaged file cannot make a key look absent. Only the class's writer changes a stamp.
 type group struct {
-	id       placement.GroupID
-	replicas placement.Replicas
-	// unmergedPeerCount is 0 once the replica counts toward quorums (R3).
-	unmergedPeerCount atomic.Int32
-	// mergeLock prevents fetching the same values from both peers.
-	mergeLock *sched.Semaphore
+	id placement.GroupID
+	// copiedPhaseVersion is the Slot.PhaseVersion of the last copy or import that this process completed (R26).
+	copiedPhaseVersion atomic.Uint64
 
 	mutex  sync.Mutex
 	states *btreemap.BTreeMap[string, keyState]
@@ -50,16 +46,9 @@ type group struct {
 
 type keyCounts struct{ values, tombstones, corruptValues int64 }
 
-func newGroup(runtime sched.Runtime, id placement.GroupID, replicas placement.Replicas) *group {
-	g := &group{
-		id: id, replicas: replicas, mergeLock: sched.NewSemaphore(runtime, 1),
-		states: btreemap.New[string, keyState](treeDegree, strings.Compare),
-	}
-	g.unmergedPeerCount.Store(backendrpc.ReplicaCount - 1)
-	return g
+func newGroup(id placement.GroupID) *group {
+	return &group{id: id, states: btreemap.New[string, keyState](treeDegree, strings.Compare)}
 }
-
-func (g *group) isCaughtUp() bool { return g.unmergedPeerCount.Load() == 0 }
 
 func (g *group) getState(key string) keyState {
 	g.mutex.Lock()

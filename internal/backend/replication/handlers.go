@@ -5,6 +5,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/rpc"
 )
@@ -15,6 +16,9 @@ func (s *Server) registerClientHandlers() {
 	backendrpc.Get.HandleInline(s.endpoint, s.handleGet)
 	backendrpc.List.HandleInline(s.endpoint, func(request *backendrpc.ListRequest, respond func(*backendrpc.ListReply, error)) {
 		respond(s.handleList(request))
+	})
+	backendrpc.CheckSpace.HandleInline(s.endpoint, func(request *backendrpc.SpaceRequest, respond func(*backendrpc.WriteReply, error)) {
+		respond(s.handleCheckSpace(request))
 	})
 	backendrpc.GetStatus.HandleInline(s.endpoint, func(_ *rpc.Empty, respond func(*backendrpc.Status, error)) {
 		respond(new(s.GetStatus()), nil)
@@ -48,22 +52,22 @@ func (s *Server) validateRecords(records []backendrpc.Record) (*group, error) {
 // submitClientWrite stores records even while the group catches up, which
 // shortens the next merge, but it acknowledges them only if it had caught up.
 func (s *Server) submitClientWrite(route backendrpc.Route, records []backendrpc.Record, value *buffer.Buffer, respond func(*backendrpc.WriteReply, error)) {
-	if err := s.checkRoute(route); err != nil {
-		respond(nil, err)
-		return
-	}
 	replica, err := s.validateRecords(records)
+	var admitted admission
+	if err == nil {
+		admitted, err = s.admitRequest(route, replica)
+	}
 	if err != nil {
 		respond(nil, err)
 		return
 	}
-	wasCaughtUp := replica.isCaughtUp()
 	s.submitWrite(write{group: replica, records: records, done: func(conflictVersion uint64, err error) {
 		value.Release()
-		if err == nil && !wasCaughtUp {
-			err = backendrpc.ErrCatchingUp
+		reply := &backendrpc.WriteReply{ConflictVersion: conflictVersion, IsSpaceLow: admitted.set.isSpaceLow.Load()}
+		if err == nil {
+			reply.BootIDs, err = s.confirmRequest(admitted)
 		}
-		respond(&backendrpc.WriteReply{BootIDs: s.getBootIDs(replica), ConflictVersion: conflictVersion}, err)
+		respond(reply, err)
 	}})
 }
 
@@ -82,27 +86,29 @@ func (s *Server) handleDelete(request *backendrpc.DeleteRequest, respond func(*b
 	s.submitClientWrite(request.Route, records, nil, respond)
 }
 
-func (s *Server) locateCaughtUpGroup(route backendrpc.Route, key string) (*group, error) {
-	if err := s.checkRoute(route); err != nil {
-		return nil, err
-	}
+func (s *Server) admitRead(route backendrpc.Route, key string) (admitted admission, err error) {
 	replica, err := s.locateGroup(key)
-	if err == nil && !replica.isCaughtUp() {
+	if err == nil {
+		admitted, err = s.admitRequest(route, replica)
+	}
+	if err == nil && admitted.bootID == 0 {
 		err = backendrpc.ErrCatchingUp
 	}
-	return replica, err
+	return admitted, err
 }
 
 // handleGet answers for a key with no value, such as a fence, without leaving the transport's goroutine.
 func (s *Server) handleGet(request *backendrpc.GetRequest, respond func(*backendrpc.GetReply, error)) {
 	s.counters.getCount.Add(1)
-	replica, err := s.locateCaughtUpGroup(request.Route, request.Key)
+	admitted, err := s.admitRead(request.Route, request.Key)
 	if err != nil {
 		respond(nil, err)
 		return
 	}
+	replica := admitted.group
 	if stamp := replica.getState(request.Key).stamp; !stamp.HasValue() {
-		respond(&backendrpc.GetReply{BootIDs: s.getBootIDs(replica), Stamp: stamp}, nil)
+		bootIDs, err := s.confirmRequest(admitted)
+		respond(&backendrpc.GetReply{BootIDs: bootIDs, Stamp: stamp}, err)
 		return
 	}
 	slots := s.readSlots[replica.id.GetClass()]
@@ -117,20 +123,34 @@ func (s *Server) handleGet(request *backendrpc.GetRequest, respond func(*backend
 			value.Bytes = backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)}.ClipValue(value.Bytes)
 			stamp.Checksum = backendrpc.ComputeChecksum(value.Bytes)
 		}
-		respond(&backendrpc.GetReply{BootIDs: s.getBootIDs(replica), Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
+		reply := &backendrpc.GetReply{Stamp: stamp, Attachment: rpc.Attachment{Data: value}}
+		if err == nil {
+			reply.BootIDs, err = s.confirmRequest(admitted)
+		}
+		respond(reply, err)
 		value.Release()
 	})
 }
 
 func (s *Server) handleList(request *backendrpc.ListRequest) (*backendrpc.ListReply, error) {
 	s.counters.listCount.Add(1)
-	replica, err := s.locateCaughtUpGroup(request.Route, request.Start)
+	admitted, err := s.admitRead(request.Route, request.Start)
 	if err != nil {
 		return nil, err
 	}
 	if request.Limit < 1 {
 		return nil, fmt.Errorf("%w: list limit is %d, expected at least 1", backendrpc.ErrInvalidRequest, request.Limit)
 	}
-	entries, isTruncated := replica.listEntries(request.Start, request.End, request.Limit)
-	return &backendrpc.ListReply{BootIDs: s.getBootIDs(replica), Entries: entries, Truncated: isTruncated}, nil
+	reply := &backendrpc.ListReply{}
+	reply.Entries, reply.Truncated = admitted.group.listEntries(request.Start, request.End, request.Limit)
+	reply.BootIDs, err = s.confirmRequest(admitted)
+	return reply, err
+}
+
+func (s *Server) handleCheckSpace(request *backendrpc.SpaceRequest) (*backendrpc.WriteReply, error) {
+	set := s.view.Load().servingSets[placement.GroupID(request.Group).GetSlot()]
+	if set == nil {
+		return nil, fmt.Errorf("%w: %s does not serve group %d", backendrpc.ErrTopologyMismatch, s.self.Name, request.Group)
+	}
+	return &backendrpc.WriteReply{IsSpaceLow: set.isSpaceLow.Load()}, nil
 }

@@ -4,31 +4,88 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/platform/rpc"
 )
 
+// errMergeOutdated ends a merge whose purpose no longer exists.
+var errMergeOutdated = errors.New("the membership or the layout changed during the merge")
+
+// mergeSource is one boot of another server, from which groups are merged.
+type mergeSource struct {
+	server *Server
+	peer   rpc.Peer
+	route  backendrpc.PeerRoute
+	// isUrgent lifts Options.FetchBytesPerSecond.
+	isUrgent   bool
+	isOutdated func() bool
+}
+
+func callSource[Request, Reply any](p *mergeSource, method rpc.Method[Request, Reply], timeout time.Duration, request *Request) (*Reply, error) {
+	if p.server.ctx.Err() != nil {
+		return nil, backendrpc.ErrStopped
+	}
+	if p.isOutdated() {
+		return nil, errMergeOutdated
+	}
+	return method.Call(p.server.endpoint, p.peer, timeout, request)
+}
+
+// mergeGroups calls onMerged for each group that now holds every value that the
+// source held when the call started, or a greater state. It continues after a
+// failure that concerns only one group.
+func (p *mergeSource) mergeGroups(groups []*group, onMerged func(*group)) error {
+	request := &backendrpc.DigestsRequest{Route: p.route, Groups: make([]uint16, len(groups))}
+	for index, replica := range groups {
+		request.Groups[index] = uint16(replica.id)
+	}
+	reply, err := callSource(p, backendrpc.GetDigests, p.server.options.PeerTimeout, request)
+	if err != nil {
+		return err
+	}
+	if len(reply.Digests) != len(groups) {
+		return fmt.Errorf("%s returned %d digests, expected %d", p.peer.Name, len(reply.Digests), len(groups))
+	}
+	var differentGroups []*group
+	for index, replica := range groups {
+		if replica.computeDigest() == reply.Digests[index] && replica.getCounts().corruptValues == 0 {
+			onMerged(replica)
+		} else {
+			differentGroups = append(differentGroups, replica)
+		}
+	}
+	var groupErr error
+	for _, replica := range differentGroups {
+		switch err := p.mergeGroup(replica); {
+		case err == nil:
+			onMerged(replica)
+		case errors.Is(err, backendrpc.ErrCorrupt) || errors.Is(err, backendrpc.ErrDiskFull):
+			groupErr = fmt.Errorf("merge group %d from %s: %w", replica.id, p.peer.Name, err)
+		default:
+			return fmt.Errorf("merge group %d from %s: %w", replica.id, p.peer.Name, err)
+		}
+	}
+	return groupErr
+}
+
 // mergeGroup copies the peer's newer values, and sends it tombstones for the
 // keys that were deleted here. Only the keys of differing buckets are listed.
 // A corrupt value or a full disk fails the merge, but only after the last page.
-func (p *peer) mergeGroup(replica *group) error {
+func (p *mergeSource) mergeGroup(replica *group) error {
 	s := p.server
-	if !replica.mergeLock.Acquire(1, s.options.FetchTimeout) {
-		return fmt.Errorf("wait for the merge from the other peer: %w", rpc.ErrTimeout)
-	}
-	defer replica.mergeLock.Release(1)
 	var deferredErr error
 	request := &backendrpc.DiffRequest{Route: p.route, Group: uint16(replica.id), Buckets: replica.getBuckets()}
 	for {
-		page, err := callPeer(p, backendrpc.Diff, s.options.FetchTimeout, request)
+		page, err := callSource(p, backendrpc.Diff, s.options.FetchTimeout, request)
 		if err != nil {
 			return err
 		}
 		missingKeys, tombstones := classifyEntries(replica, page.Entries)
 		for chunk := range slices.Chunk(tombstones, backendrpc.MaxDeleteKeys) {
-			if _, err := callPeer(p, backendrpc.Repair, s.options.FetchTimeout, &backendrpc.RepairRequest{Route: p.route, Tombstones: chunk}); err != nil {
+			if _, err := callSource(p, backendrpc.Repair, s.options.FetchTimeout, &backendrpc.RepairRequest{Route: p.route, Tombstones: chunk}); err != nil {
 				return err
 			}
 		}
@@ -66,17 +123,17 @@ func classifyEntries(replica *group, peerEntries []backendrpc.Entry) (missingKey
 }
 
 // fetchValues stores the peer's records for a non-empty prefix of keys, and returns its length.
-func (p *peer) fetchValues(replica *group, keys []string) (int, error) {
+func (p *mergeSource) fetchValues(replica *group, keys []string) (int, error) {
 	s := p.server
 	if err := s.store.CheckSpace(replica.id.GetClass()); err != nil {
 		return 0, err
 	}
-	reply, err := callPeer(p, backendrpc.Fetch, s.options.FetchTimeout, &backendrpc.FetchRequest{Route: p.route, Keys: keys})
+	reply, err := callSource(p, backendrpc.Fetch, s.options.FetchTimeout, &backendrpc.FetchRequest{Route: p.route, Keys: keys})
 	if err != nil {
 		return 0, err
 	}
 	if reply.KeyCount < 1 || reply.KeyCount > len(keys) {
-		return 0, fmt.Errorf("%s answered for %d keys, expected 1 to %d", p.name, reply.KeyCount, len(keys))
+		return 0, fmt.Errorf("%s answered for %d keys, expected 1 to %d", p.peer.Name, reply.KeyCount, len(keys))
 	}
 	if len(reply.Records) == 0 {
 		return reply.KeyCount, nil
@@ -94,7 +151,7 @@ func (p *peer) fetchValues(replica *group, keys []string) (int, error) {
 	}
 	s.counters.fetchedKeyCount.Add(int64(len(reply.Records)))
 	s.counters.fetchedBytes.Add(byteCount)
-	if target.id.GetClass() == backend.ClassIndex {
+	if target.id.GetClass() == backend.ClassIndex && !p.isUrgent {
 		s.fetchThrottle.WaitForBytes(byteCount)
 	}
 	return reply.KeyCount, nil

@@ -10,38 +10,46 @@ import (
 )
 
 func (s *Server) registerPeerHandlers() {
-	backendrpc.GetBootID.HandleInline(s.endpoint, func(request *backendrpc.PeerRequest, respond func(*backendrpc.BootIDReply, error)) {
-		respond(&backendrpc.BootIDReply{BootID: s.bootIDs[s.selfIndex].Load()}, s.checkRoute(request.Route))
+	backendrpc.ExchangeHeartbeats.Handle(s.endpoint, s.handleHeartbeat)
+	backendrpc.CheckBoot.HandleInline(s.endpoint, func(route *backendrpc.PeerRoute, respond func(*rpc.Empty, error)) {
+		respond(&rpc.Empty{}, s.checkBoot(*route))
 	})
-	backendrpc.Announce.Handle(s.endpoint, s.handleAnnounce)
 	backendrpc.GetDigests.Handle(s.endpoint, s.handleGetDigests)
 	backendrpc.Diff.Handle(s.endpoint, s.handleDiff)
 	backendrpc.Fetch.Handle(s.endpoint, s.handleFetch)
 	backendrpc.Repair.Handle(s.endpoint, s.handleRepair)
 }
 
-// handleAnnounce never records the announced ID, because the announcement may
-// be a delayed one from an earlier boot (R3).
-func (s *Server) handleAnnounce(request *backendrpc.AnnounceRequest) (*rpc.Empty, error) {
-	if err := s.checkRoute(request.Route); err != nil {
+func (s *Server) handleHeartbeat(request *backendrpc.Heartbeat) (*backendrpc.Heartbeat, error) {
+	current := s.view.Load()
+	set := current.sets[request.Set]
+	switch {
+	case s.ctx.Err() != nil:
+		return nil, backendrpc.ErrStopped
+	case set == nil || request.Fingerprint != current.Fingerprint:
+		s.directory.RequestLayoutFromNextServer()
+		return nil, fmt.Errorf("%w: %s is not in replica set %v of backend %016x", backendrpc.ErrTopologyMismatch, s.self.Name, request.Set, request.Fingerprint)
+	case request.Position < 0 || request.Position >= backendrpc.ReplicaCount || request.Position == set.position:
+		return nil, fmt.Errorf("%w: position %d is not a peer of %s", backendrpc.ErrInvalidRequest, request.Position, s.self.Name)
+	}
+	if err := set.receiveHeartbeat(request); err != nil {
 		return nil, err
 	}
-	if request.SenderIndex < 0 || request.SenderIndex >= len(s.peers) || s.peers[request.SenderIndex] == nil {
-		return nil, fmt.Errorf("%w: server %d is not a peer of %s", backendrpc.ErrInvalidRequest, request.SenderIndex, s.getName())
+	return set.buildHeartbeat(), nil
+}
+
+func (s *Server) checkBoot(route backendrpc.PeerRoute) error {
+	if s.ctx.Err() != nil {
+		return backendrpc.ErrStopped
 	}
-	sender := s.peers[request.SenderIndex]
-	if err := sender.fetchBootID(); err != nil {
-		return nil, err
+	if set := s.view.Load().sets[route.Set]; set == nil || route.BootID == 0 || set.bootID.Load() != route.BootID {
+		return fmt.Errorf("%w: %s is not boot %016x of replica set %v", backendrpc.ErrBootMismatch, s.self.Name, route.BootID, route.Set)
 	}
-	if recorded := s.bootIDs[sender.index].Load(); recorded != request.BootID {
-		return nil, fmt.Errorf("boot ID %016x was announced, but the process at %s has %016x", request.BootID, sender.address, recorded)
-	}
-	sender.retry.Notify()
-	return &rpc.Empty{}, nil
+	return nil
 }
 
 func (s *Server) handleGetDigests(request *backendrpc.DigestsRequest) (*backendrpc.DigestsReply, error) {
-	if err := s.checkRoute(request.Route); err != nil {
+	if err := s.checkBoot(request.Route); err != nil {
 		return nil, err
 	}
 	reply := &backendrpc.DigestsReply{Digests: make([]uint64, len(request.Groups))}
@@ -56,7 +64,7 @@ func (s *Server) handleGetDigests(request *backendrpc.DigestsRequest) (*backendr
 }
 
 func (s *Server) handleDiff(request *backendrpc.DiffRequest) (*backendrpc.DiffReply, error) {
-	if err := s.checkRoute(request.Route); err != nil {
+	if err := s.checkBoot(request.Route); err != nil {
 		return nil, err
 	}
 	replica, err := s.getGroup(placement.GroupID(request.Group))
@@ -67,7 +75,7 @@ func (s *Server) handleDiff(request *backendrpc.DiffRequest) (*backendrpc.DiffRe
 }
 
 func (s *Server) handleFetch(request *backendrpc.FetchRequest) (*backendrpc.FetchReply, error) {
-	if err := s.checkRoute(request.Route); err != nil {
+	if err := s.checkBoot(request.Route); err != nil {
 		return nil, err
 	}
 	reply, size := &backendrpc.FetchReply{}, 0
@@ -96,7 +104,7 @@ func (s *Server) handleFetch(request *backendrpc.FetchRequest) (*backendrpc.Fetc
 }
 
 func (s *Server) handleRepair(request *backendrpc.RepairRequest) (*rpc.Empty, error) {
-	if err := s.checkRoute(request.Route); err != nil {
+	if err := s.checkBoot(request.Route); err != nil {
 		return nil, err
 	}
 	records := make([]backendrpc.Record, len(request.Tombstones))

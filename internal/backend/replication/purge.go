@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/sched"
 )
 
 // peerProgress is what a replica knows about one peer of a group.
@@ -19,33 +20,14 @@ type peerProgress struct {
 // hold: a merge has shown that it does not, or it has been unreachable since
 // before the value was stored. So a dead peer retains at most one tombstone per
 // key that existed at its death. A wrong guess only lets a deleted key return.
-func (s *Server) purgeTombstones() {
-	for _, replica := range s.localGroups {
-		if replica.getCounts().tombstones == 0 {
-			continue
-		}
-		if err := s.purgeGroup(replica); err != nil {
-			s.logger.Debug("tombstone purge failed", "group", replica.id, "error", err)
-			return
-		}
-	}
-}
-
-func (s *Server) getPeerProgress(replica *group) []peerProgress {
+func (s *Server) purgeTombstones(set *replicaSet, replica *group) error {
 	var progress []peerProgress
-	for _, serverIndex := range replica.replicas {
-		if remote := s.peers[serverIndex]; remote != nil {
-			progress = append(progress, peerProgress{
-				mergedUntil: time.Duration(remote.mergeTimes[replica.id].Load()) - s.options.TombstoneRetention,
-				silentSince: time.Duration(remote.contactTime.Load()) + 2*s.options.AntiEntropyInterval,
-			})
-		}
+	for _, remote := range set.peers {
+		progress = append(progress, peerProgress{
+			mergedUntil: time.Duration(remote.mergeTimes[replica.id].Load()) - s.options.TombstoneRetention,
+			silentSince: time.Duration(remote.contactTime.Load()) + 2*s.options.AntiEntropyInterval,
+		})
 	}
-	return progress
-}
-
-func (s *Server) purgeGroup(replica *group) error {
-	progress := s.getPeerProgress(replica)
 	latestDeleteTime := s.endpoint.Runtime.Now() - s.options.TombstoneRetention
 	isPurgeable := func(state keyState) bool {
 		return state.stamp.Deleted && state.deleteTime < latestDeleteTime && !slices.ContainsFunc(progress, func(remote peerProgress) bool {
@@ -53,21 +35,58 @@ func (s *Server) purgeGroup(replica *group) error {
 		})
 	}
 	for start := ""; ; {
-		var records []backendrpc.Record
-		start = replica.scanPage(start, func(key string, state keyState) bool {
-			if isPurgeable(state) {
-				records = append(records, backendrpc.Record{Entry: backendrpc.Entry{Key: key, Stamp: state.stamp}})
-			}
-			return true
-		})
-		for chunk := range slices.Chunk(records, backendrpc.MaxDeleteKeys) {
-			if err := s.applyWrite(write{group: replica, records: chunk, isPurge: true}); err != nil {
-				return err
-			}
-			s.counters.purgedTombstoneCount.Add(int64(len(chunk)))
+		nextStart, purgedCount, err := s.purgePage(replica, start, isPurgeable)
+		s.counters.purgedTombstoneCount.Add(int64(purgedCount))
+		if start = nextStart; start == "" || err != nil {
+			return err
 		}
-		if start == "" {
-			return nil
+	}
+}
+
+// purgeMovedGroup removes the keys of a group whose slot has left this server (R26).
+func (s *Server) purgeMovedGroup(replica *group) (err error) {
+	for hasKeys := true; hasKeys && err == nil; {
+		// The lock keeps the slot from returning between the check and the removal.
+		s.layoutLock.Acquire(1, sched.Forever)
+		purgedCount := 0
+		if !s.view.Load().holdsSlot(replica.id.GetSlot()) {
+			_, purgedCount, err = s.purgePage(replica, "", func(keyState) bool { return true })
+		}
+		s.layoutLock.Release(1)
+		hasKeys = purgedCount > 0
+	}
+	return err
+}
+
+func (s *Server) purgePage(replica *group, start string, isPurgeable func(keyState) bool) (nextStart string, purgedCount int, err error) {
+	var records []backendrpc.Record
+	nextStart = replica.scanPage(start, func(key string, state keyState) bool {
+		if isPurgeable(state) {
+			records = append(records, backendrpc.Record{Entry: backendrpc.Entry{Key: key, Stamp: state.stamp}})
+		}
+		return true
+	})
+	for chunk := range slices.Chunk(records, backendrpc.MaxDeleteKeys) {
+		if err := s.applyWrite(write{group: replica, records: chunk, isPurge: true}); err != nil {
+			return "", purgedCount, err
+		}
+		purgedCount += len(chunk)
+	}
+	return nextStart, purgedCount, nil
+}
+
+func (s *Server) purgeGroups() {
+	for _, replica := range s.groups {
+		current, counts := s.view.Load(), replica.getCounts()
+		var err error
+		if set := current.servingSets[replica.id.GetSlot()]; set != nil && counts.tombstones > 0 {
+			err = s.purgeTombstones(set, replica)
+		} else if counts.values+counts.tombstones > 0 && !current.holdsSlot(replica.id.GetSlot()) {
+			err = s.purgeMovedGroup(replica)
+		}
+		if err != nil {
+			s.logger.Debug("purge failed", "group", replica.id, "error", err)
+			return
 		}
 	}
 }

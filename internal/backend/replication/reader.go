@@ -45,7 +45,7 @@ func (s *Server) readRecord(replica *group, key string) (backendrpc.Stamp, *buff
 		}
 		if replica.markCorrupt(key, stamp) {
 			s.logger.Warn("backend value is unreadable; a peer will repair it", "key", key, "error", err)
-			return backendrpc.Stamp{}, nil, fmt.Errorf("%w: server=%s key=%q: %w", backendrpc.ErrCorrupt, s.getName(), key, err)
+			return backendrpc.Stamp{}, nil, fmt.Errorf("%w: server=%s key=%q: %w", backendrpc.ErrCorrupt, s.self.Name, key, err)
 		}
 	}
 	return backendrpc.Stamp{}, nil, fmt.Errorf("%w: key %q changed during %d reads", rpc.ErrOverloaded, key, maxReadAttempts)

@@ -1,9 +1,13 @@
 // Package replication implements a backend server, for either model.
 //
-// Every group has three replicas, and a client waits for two. A replica cannot
-// tell that its disk is old, so at every start it takes a new boot ID, announces
-// it to both peers, merges their contents, and only then counts toward the
-// group's quorums (R3). The same merge then repeats as anti-entropy.
+// The layout assigns every slot to a replica set of three servers, and a client waits for two. A replica cannot tell
+// that its disk is old, so at every start it takes a new boot ID, has both peers record it, merges their contents, and
+// only then counts toward quorums (R3). Two members exclude a silent third and merge each other, after which a restart
+// needs only the other survivor (R25). A slot moves between replica sets in three layouts (R26).
+//
+// Goroutines: one writer per class; per replica set, one heartbeat loop per peer and one that merges; and one
+// each for the layout, imports, the coordinator, purges, the disk probe and the scrub.
+// Server.layoutLock and replicaSet.updateLock are held across commits and never together. Every mutex is a leaf.
 package replication
 
 import (
@@ -12,154 +16,146 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/client"
+	"tenure/internal/backend/coordinator"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/backend/placement"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
-// Options tunes a Server.
-type Options struct {
-	// MaxQueuedBytes limits the writes that wait for a commit, per class.
-	MaxQueuedBytes int
-	// MaxPendingReads limits the value reads in progress, per class.
-	MaxPendingReads int
-	// MaxFetchBytes is the size at which a reply to a peer's fetch is cut.
-	MaxFetchBytes int
-	// FetchBytesPerSecond limits the index values that the server copies from all peers together.
-	// Control and log values are not limited: they are small, and every write needs their quorums.
-	FetchBytesPerSecond int64
-	// PeerTimeout limits a call to a peer that transfers no values, and FetchTimeout one that does.
-	PeerTimeout  time.Duration
-	FetchTimeout time.Duration
-	// RetryInterval is the period between attempts to catch up.
-	RetryInterval time.Duration
-	// AntiEntropyInterval is the period between merges from a peer, once caught up.
-	AntiEntropyInterval time.Duration
-	// TombstoneRetention is the minimum time for which a tombstone suppresses late puts.
-	TombstoneRetention time.Duration
-}
-
-// GetDefaultOptions returns the production Options.
-func GetDefaultOptions() Options {
-	return Options{
-		MaxQueuedBytes:      64 << 20,
-		MaxPendingReads:     1024,
-		MaxFetchBytes:       4 << 20,
-		FetchBytesPerSecond: 64 << 20,
-		PeerTimeout:         time.Second,
-		FetchTimeout:        5 * time.Second,
-		RetryInterval:       50 * time.Millisecond,
-		AntiEntropyInterval: 5 * time.Second,
-		TombstoneRetention:  10 * time.Second,
-	}
+// Dependencies is what a Server runs on.
+type Dependencies struct {
+	Endpoint rpc.Endpoint
+	Topology backend.Topology
+	// Name selects the Server in Topology.
+	Name   string
+	Store  localstore.Store
+	Logger *slog.Logger
+	// Exit is called once if the Server has stopped because it was superseded or its disk failed. It must not block.
+	Exit func(error)
 }
 
 // Server holds one server's replicas.
 type Server struct {
-	ctx       context.Context
-	endpoint  rpc.Endpoint
-	placement *placement.Placement
-	selfIndex int
-	store     localstore.Store
-	options   Options
-	logger    *slog.Logger
+	ctx      context.Context
+	endpoint rpc.Endpoint
+	topology backend.Topology
+	self     backend.Server
+	store    *monitoredStore
+	options  Options
+	logger   *slog.Logger
+	// stop ends the Server for a reason that a restart of the process must handle.
+	stop func(error)
 
-	// bootIDs is indexed by server. It holds this server's own ID and its records of the peers' IDs.
-	bootIDs []atomic.Uint64
-	// groups is indexed by GroupID, and peers by server. Unrelated elements are nil.
+	directory *client.Directory
+	// locator only locates groups, which are the same in every layout.
+	locator *placement.Placement
+	// layoutLock serializes the changes of view.
+	layoutLock *sched.Semaphore
+	view       atomic.Pointer[view]
+	// layoutWake and importWake end the waits of their goroutines.
+	layoutWake, importWake sched.Signal
+
 	groups        [placement.GroupCount]*group
-	peers         []*peer
-	localGroups   []*group
 	writers       [backendrpc.ClassCount]*writer
 	readSlots     [backendrpc.ClassCount]*sched.Semaphore
 	fetchThrottle *sched.Throttle
 	counters      counters
 }
 
-// Start loads the keys of store, registers the handlers, and catches up in the
-// background. The Server stops when ctx is canceled. At most one Server may run per selfName.
-func Start(ctx context.Context, endpoint rpc.Endpoint, topology backend.Topology, selfName string,
-	store localstore.Store, options Options, logger *slog.Logger,
-) (*Server, error) {
-	layout, err := placement.New(topology)
-	if err != nil {
-		return nil, err
-	}
-	selfIndex, err := layout.FindServer(selfName)
-	if err != nil {
-		return nil, err
+// Start loads the keys of the store, registers the handlers, and catches up in the
+// background. The Server stops when ctx is canceled.
+func Start(ctx context.Context, dependencies Dependencies, options Options) (*Server, error) {
+	runtime, topology := dependencies.Endpoint.Runtime, dependencies.Topology
+	selfIndex := slices.IndexFunc(topology.Servers, func(server backend.Server) bool { return server.Name == dependencies.Name })
+	if selfIndex < 0 {
+		return nil, fmt.Errorf("the backend topology has no server named %q", dependencies.Name)
 	}
 	s := &Server{
-		ctx: ctx, endpoint: endpoint, placement: layout, selfIndex: selfIndex, store: store, options: options, logger: logger,
-		bootIDs: make([]atomic.Uint64, len(layout.Servers)), peers: make([]*peer, len(layout.Servers)),
-		fetchThrottle: sched.NewThrottle(endpoint.Runtime, options.FetchBytesPerSecond),
+		endpoint: dependencies.Endpoint, topology: topology, self: topology.Servers[selfIndex], options: options, logger: dependencies.Logger,
+		layoutLock: sched.NewSemaphore(runtime, 1), layoutWake: runtime.NewSignal(), importWake: runtime.NewSignal(),
+		fetchThrottle: sched.NewThrottle(runtime, options.FetchBytesPerSecond),
 	}
-	s.bootIDs[selfIndex].Store(max(1, endpoint.Runtime.Random()))
-	s.createGroups()
-	if err := s.checkIdentity(); err != nil {
-		return nil, fmt.Errorf("check the identity of the backend disk: %w", err)
+	s.ctx, s.stop = newStopFunction(ctx, dependencies.Exit)
+	s.store = &monitoredStore{Store: dependencies.Store, runtime: runtime, stallTimeout: options.StallTimeout, onWriteError: s.stop}
+	clientOptions := client.GetDefaultOptions()
+	clientOptions.SelfName, clientOptions.OnLayoutChange = s.self.Name, s.layoutWake.Notify
+	backendClient, err := client.New(s.endpoint, topology, clientOptions)
+	if err != nil {
+		return nil, err
 	}
-	if err := s.loadKeys(); err != nil {
-		return nil, fmt.Errorf("load backend keys (a damaged disk can be emptied, and is then refilled from the peers): %w", err)
-	}
-	for class := range backendrpc.ClassCount {
-		s.writers[class] = startWriter(s, backend.Class(class))
-		s.readSlots[class] = sched.NewSemaphore(endpoint.Runtime, int64(options.MaxPendingReads))
+	s.directory = backendClient.GetDirectory()
+	s.locator, _ = s.directory.GetPlacement()
+	if err := s.loadStore(); err != nil {
+		return nil, err
 	}
 	s.registerClientHandlers()
 	s.registerPeerHandlers()
-	for _, remote := range s.peers {
-		if remote != nil {
-			endpoint.Runtime.Go(remote.runSynchronization)
-		}
-	}
-	sched.RunPeriodically(ctx, endpoint.Runtime, options.AntiEntropyInterval, s.purgeTombstones)
+	s.registerLayoutHandlers()
+	backendrpc.Exclude.Handle(s.endpoint, s.handleExclude)
+	runtime.Go(s.waitForFirstLayout)
+	runtime.Go(s.runLayoutUpdates)
+	runtime.Go(s.runImports)
+	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, s.purgeGroups)
+	sched.RunPeriodically(s.ctx, runtime, options.DiskProbeInterval, s.store.probeDisk)
+	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, (&scrubber{server: s}).verifyNextValues)
+	coordinator.Start(s.ctx, coordinator.Dependencies{
+		Endpoint: s.endpoint, Client: backendClient, Self: s.self, Logger: s.logger, IsSettled: s.isSettled,
+	}, options.MaxMovingSlots)
 	return s, nil
 }
 
-func (s *Server) createGroups() {
-	for index := range placement.GroupCount {
-		id := placement.GroupID(index)
-		replicas := s.placement.GetReplicas(id)
-		if !slices.Contains(replicas[:], s.selfIndex) {
-			continue
-		}
-		replica := newGroup(s.endpoint.Runtime, id, replicas)
-		s.groups[id] = replica
-		s.localGroups = append(s.localGroups, replica)
-		for _, serverIndex := range replicas {
-			if serverIndex == s.selfIndex {
-				continue
-			}
-			if s.peers[serverIndex] == nil {
-				s.peers[serverIndex] = newPeer(s, serverIndex)
-			}
-			s.peers[serverIndex].addGroup(replica)
+func newStopFunction(parent context.Context, exit func(error)) (context.Context, func(error)) {
+	ctx, cancel := context.WithCancel(parent)
+	var isStopped atomic.Bool
+	return ctx, func(reason error) {
+		if ctx.Err() == nil && !isStopped.Swap(true) {
+			cancel()
+			exit(reason)
 		}
 	}
 }
 
-func (s *Server) getName() string { return s.placement.Servers[s.selfIndex].Name }
-
-func (s *Server) checkRoute(route backendrpc.Route) error {
-	if s.ctx.Err() != nil {
-		return backendrpc.ErrStopped
+func (s *Server) loadStore() error {
+	for index := range s.groups {
+		s.groups[index] = newGroup(placement.GroupID(index))
 	}
-	if route != s.placement.GetRoute(s.selfIndex) {
-		return fmt.Errorf("%w: the request is for server %d of topology %016x, but %s is server %d of topology %016x",
-			backendrpc.ErrTopologyMismatch, route.ServerIndex, route.Fingerprint, s.getName(), s.selfIndex, s.placement.Fingerprint)
+	if err := s.checkIdentity(); err != nil {
+		return fmt.Errorf("check the identity of the backend disk: %w", err)
+	}
+	var stored backendrpc.Layout
+	err := s.loadKeys()
+	if err == nil {
+		err = s.loadRecord(layoutKey, &stored)
+	}
+	if err == nil {
+		for class := range backendrpc.ClassCount {
+			s.writers[class] = startWriter(s, backend.Class(class))
+			s.readSlots[class] = sched.NewSemaphore(s.endpoint.Runtime, int64(s.options.MaxPendingReads))
+		}
+		err = s.installStoredLayout(&stored)
+	}
+	if err != nil {
+		return fmt.Errorf("load the backend disk (a damaged disk can be emptied, and is then refilled from the peers): %w", err)
 	}
 	return nil
 }
 
+// isSettled reports whether every replica set that the server is in has accepted this process.
+func (s *Server) isSettled() bool {
+	current := s.view.Load()
+	return current.Version != 0 && !slices.ContainsFunc(current.activeSets, func(set *replicaSet) bool {
+		return len(current.setGroups[set.members]) > 0 && !set.isCaughtUp(set.membership.Load())
+	})
+}
+
 func (s *Server) getGroup(id placement.GroupID) (*group, error) {
-	if int(id) >= len(s.groups) || s.groups[id] == nil {
-		return nil, fmt.Errorf("%w: %s holds no replica of group %d", backendrpc.ErrInvalidRequest, s.getName(), id)
+	if int(id) >= len(s.groups) {
+		return nil, fmt.Errorf("%w: group is %d, expected less than %d", backendrpc.ErrInvalidRequest, id, len(s.groups))
 	}
 	return s.groups[id], nil
 }
@@ -168,13 +164,5 @@ func (s *Server) locateGroup(key string) (*group, error) {
 	if err := backendrpc.ValidateKey(key); err != nil {
 		return nil, err
 	}
-	return s.getGroup(s.placement.LocateGroup(key))
-}
-
-// getBootIDs must be called after the reply's write is visible to merges (R3).
-func (s *Server) getBootIDs(replica *group) (bootIDs backendrpc.BootIDs) {
-	for position, serverIndex := range replica.replicas {
-		bootIDs[position] = s.bootIDs[serverIndex].Load()
-	}
-	return bootIDs
+	return s.groups[s.locator.LocateGroup(key)], nil
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"tenure/internal/backend/backendrpc"
@@ -40,25 +41,55 @@ func (s *Server) GetStatistics() Statistics {
 
 // GetStatus returns the reply of backendrpc.GetStatus. It never blocks.
 func (s *Server) GetStatus() backendrpc.Status {
-	usage := s.store.GetUsage()
+	usage, current := s.store.GetUsage(), s.view.Load()
 	status := backendrpc.Status{
-		Name: s.getName(), BootID: s.bootIDs[s.selfIndex].Load(), GroupCount: len(s.localGroups),
-		FetchedKeyCount: s.counters.fetchedKeyCount.Load(), FetchedBytes: s.counters.fetchedBytes.Load(),
-		DiskUsedBytes: usage.UsedBytes, DiskAvailableBytes: usage.AvailableBytes,
+		Name: s.self.Name, FetchedKeyCount: s.counters.fetchedKeyCount.Load(), FetchedBytes: s.counters.fetchedBytes.Load(),
+		DiskUsedBytes: usage.UsedBytes, DiskAvailableBytes: usage.AvailableBytes, IsSpaceLow: usage.IsLow, DiskError: s.store.describeError(),
 	}
-	for _, replica := range s.localGroups {
-		if replica.isCaughtUp() {
-			status.CaughtUpGroupCount++
-		}
+	for _, replica := range s.groups {
 		counts := replica.getCounts()
 		status.KeyCount += counts.values
 		status.TombstoneCount += counts.tombstones
 		status.CorruptKeyCount += counts.corruptValues
 	}
-	for _, remote := range s.peers {
-		if remote != nil && remote.isFailing.Load() {
-			status.FailingPeers = append(status.FailingPeers, remote.name)
-		}
+	if current.selfIndex < 0 {
+		return status
+	}
+	status.Layout, status.LayoutVersion = current.Layout, current.Version
+	status.SlotCount = current.CountSlots(current.selfIndex)
+	for _, set := range current.activeSets {
+		set.addStatus(&status, current)
+	}
+	// Without a group, no peer has confirmed the layout, which may be from an old disk.
+	if latest, _ := s.directory.GetPlacement(); status.GroupCount == 0 && (!s.directory.HasComparedLayout() || latest.Version > current.Version) {
+		status.IsLayoutUnconfirmed = true
+	}
+	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers} {
+		slices.Sort(*names)
+		*names = slices.Compact(*names)
 	}
 	return status
+}
+
+func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
+	membership, groups := r.membership.Load(), current.setGroups[r.members]
+	status.GroupCount += len(groups)
+	for _, replica := range groups {
+		if r.getServingBootID(replica.id) != 0 {
+			status.CaughtUpGroupCount++
+		}
+	}
+	status.RefusesGrowth = status.RefusesGrowth || r.isSpaceLow.Load()
+	for _, remote := range r.peers {
+		isFailing := remote.getState().isFailing
+		if isFailing {
+			status.FailingPeers = append(status.FailingPeers, remote.name)
+		}
+		if isFailing && !r.isCaughtUp(membership) && !r.canSkipPeer(membership, remote) {
+			status.AwaitedPeers = append(status.AwaitedPeers, remote.name)
+		}
+		if membership.IsCovered[remote.position] {
+			status.ExcludedPeers = append(status.ExcludedPeers, remote.name)
+		}
+	}
 }

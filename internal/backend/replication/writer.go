@@ -23,7 +23,7 @@ const (
 type write struct {
 	group   *group
 	records []backendrpc.Record
-	// isPurge removes the records, which are tombstones, instead.
+	// isPurge removes the records instead.
 	isPurge bool
 	// done runs once, on the writer's goroutine or inside submitWrite, and must not block.
 	done func(conflictVersion uint64, err error)

@@ -77,12 +77,11 @@ func checkCompatibility(existing *config.Config, backend string, counts map[conf
 	if backend != "" && backend != existing.Cluster.Backend {
 		return fmt.Errorf("the cluster was created with --backend %s, which cannot change; omit the flag or pass another --dir", existing.Cluster.Backend)
 	}
-	if count := len(existing.GetNodes(config.RoleBackend)); count != 0 && count != counts[config.RoleBackend] {
-		return fmt.Errorf("the cluster was created with --backend-servers %d, which cannot change; omit the flag or pass another --dir", count)
-	}
-	for index, node := range existing.GetNodes(config.RoleStorage) {
-		if _, err := os.Stat(node.DataDirectory); err == nil && index >= counts[config.RoleStorage] {
-			return fmt.Errorf("--storage-servers %d omits %s, which may hold data; run 'tenure drain %s' and delete %s first", counts[config.RoleStorage], node.Name, node.Name, node.DataDirectory)
+	for _, role := range []config.Role{config.RoleStorage, config.RoleBackend} {
+		for index, node := range existing.GetNodes(role) {
+			if _, err := os.Stat(node.DataDirectory); err == nil && index >= counts[role] {
+				return fmt.Errorf("--%s-servers %d omits %s, which may hold data; run 'tenure drain %s' and delete %s first", role, counts[role], node.Name, node.Name, node.DataDirectory)
+			}
 		}
 	}
 	return nil

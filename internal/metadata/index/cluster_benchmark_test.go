@@ -47,7 +47,9 @@ func startBackendCluster(b *testing.B) backend.Backend {
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, store.Close()) })
 		transport, endpoint := newTransport(topology.Servers[index].Name)
-		_, err = replication.Start(b.Context(), endpoint, topology, topology.Servers[index].Name, store, replication.GetDefaultOptions(), logger)
+		_, err = replication.Start(b.Context(), replication.Dependencies{
+			Endpoint: endpoint, Topology: topology, Name: topology.Servers[index].Name, Store: store, Logger: logger, Exit: func(reason error) { b.Error(reason) },
+		}, replication.GetDefaultOptions())
 		require.NoError(b, err)
 		go transport.Serve(listener)
 	}

@@ -62,7 +62,8 @@ const (
 	StatusUndecided
 	// StatusPatchQueueFull means that too many patches wait. Unlike StatusOverloaded, it reaches the client at once.
 	StatusPatchQueueFull
-	// StatusStorageFull means that the storage servers have no space for a patched body.
+	// StatusStorageFull means that the storage servers have no space for a patched body, or that
+	// the backend has only the space that deletes, flushes and takeovers need.
 	StatusStorageFull
 )
 

@@ -30,6 +30,7 @@ func (s *snapshot) buildStatus() *Status {
 		status.addStorage(s.controller)
 		status.markDrains(s.controller.DrainedNames)
 	}
+	status.markBackendStates(s.placement)
 	status.addRolesAndHosts()
 	status.addProblems(s)
 	status.addStopAdvice(s)

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode"
 
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/config"
@@ -32,6 +33,7 @@ func (s *Status) addProblems(source *snapshot) {
 	s.addIdentityProblems(source)
 	s.addLinkProblems()
 	s.addDiskProblems()
+	s.addBackendProblems(source.placement)
 	if source.controller == nil {
 		// Without a backend quorum the error only repeats that.
 		detail := ": " + source.controllerErr.Error()
@@ -47,7 +49,7 @@ func (s *Status) addProblems(source *snapshot) {
 
 // listReplicaSets returns the distinct sets of backend servers that store a group of keys, with the number of their groups.
 func (s *Status) listReplicaSets(layout *placement.Placement) (sets [][]*NodeStatus, groupCounts []int) {
-	indexes := map[placement.Replicas]int{}
+	indexes := map[backendrpc.ReplicaSet]int{}
 	for group := range placement.GroupID(placement.GroupCount) {
 		replicas := layout.GetReplicas(group)
 		if _, found := indexes[replicas]; !found {

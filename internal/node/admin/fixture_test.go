@@ -86,7 +86,7 @@ func (f *fixture) addNode(node config.Node) {
 			Server: server, Reachable: true, CapacityBytes: 4 << 40, UsedBytes: 1 << 40, FreeBytes: 3 << 40, VolumeCount: volumesPerServer,
 		})
 	case config.RoleBackend:
-		probed.backend = &backendrpc.Status{GroupCount: 9, CaughtUpGroupCount: 9, KeyCount: 1_200_000, DiskUsedBytes: 80 << 30, DiskAvailableBytes: 900 << 30}
+		probed.backend = &backendrpc.Status{LayoutVersion: 1, GroupCount: 9, CaughtUpGroupCount: 9, KeyCount: 1_200_000, DiskUsedBytes: 80 << 30, DiskAvailableBytes: 900 << 30}
 	}
 	f.nodes = append(f.nodes, probed)
 }

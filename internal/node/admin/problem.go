@@ -60,6 +60,7 @@ var (
 	KindCopiesPending     = newProblemKind(CategoryRecovery, "copies_pending")
 	KindNodeDraining      = newProblemKind(CategoryRecovery, "node_draining")
 	KindShardsMoving      = newProblemKind(CategoryRecovery, "shards_moving")
+	KindBackendMoving     = newProblemKind(CategoryRecovery, "backend_moving")
 	KindScrubOverdue      = newProblemKind(CategoryRecovery, "scrub_overdue")
 )
 

@@ -63,6 +63,7 @@ func (c *Client) ReadStatus() *Status {
 		s.nodes[index].err = c.probeNode(&s.nodes[index], samplePeers(s.nodes, index))
 		return nil
 	})
+	c.probeLayout(s)
 	return s.buildStatus()
 }
 

@@ -65,7 +65,7 @@ type Cluster struct {
 	RetryWindow     Duration `toml:"retry_window" comment:"A retry within this time returns the original outcome."`
 	RequestAgeLimit Duration `toml:"request_age_limit" comment:"A write that is still undecided this long after it reached a gateway is refused."`
 	RepairDelay     Duration `toml:"repair_delay" comment:"A storage server that is unreachable, or whose disk fails, for this long has its volumes copied elsewhere."`
-	ScrubPeriod     Duration `toml:"scrub_period" comment:"Time in which each storage server reads and verifies all that it stores."`
+	ScrubPeriod     Duration `toml:"scrub_period" comment:"Time in which each storage and backend server reads and verifies all that it stores."`
 	RepairRate      ByteSize `toml:"repair_rate" comment:"Bytes per second that one storage or backend server receives for repair, drain and catch-up."`
 	VolumeSize      ByteSize `toml:"volume_size" comment:"The unit of repair and of space reclamation."`
 	IndexCacheSize  ByteSize `toml:"index_cache_size" comment:"Memory of each metadata server's cache of index entries."`
@@ -123,7 +123,7 @@ type Node struct {
 	MonitoringAddress string `toml:"monitoring_address,omitempty"`
 	S3Address         string `toml:"s3_address,omitempty"`
 	DataDirectory     string `toml:"data_dir,omitempty"`
-	// DiskQuota, if set, limits a storage server's data.
+	// DiskQuota, if set, limits the data of a storage or backend server.
 	DiskQuota ByteSize `toml:"disk_quota,omitempty"`
 	// MaxProcs sets GOMAXPROCS, unless it is 0.
 	MaxProcs int `toml:"max_procs,omitempty"`

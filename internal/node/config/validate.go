@@ -144,8 +144,9 @@ func (v *validator) checkNodes(nodes []Node) {
 		v.require((node.Role == RoleGateway) == (node.S3Address != ""), prefix+"s3_address", "set it for every gateway and for no other role; node %q has role %q", node.Name, node.Role)
 		v.require(node.DataDirectory != "" || !node.Role.IsStateful(), prefix+"data_dir", "is missing; set it to a directory that only node %q uses", node.Name)
 		v.require(strings.TrimSpace(node.DataDirectory) == node.DataDirectory, prefix+"data_dir", "%q starts or ends with white space; remove it", node.DataDirectory)
-		if node.DiskQuota != "" && v.require(node.Role == RoleStorage, prefix+"disk_quota", "applies only to storage nodes; remove it from node %q", node.Name) {
-			v.requireSize(prefix+"disk_quota", node.DiskQuota, "16MiB", "4096TiB")
+		if node.DiskQuota != "" && v.require(node.Role.IsStateful(), prefix+"disk_quota", "applies only to storage and backend nodes; remove it from node %q", node.Name) {
+			// A backend server preallocates up to 310 MiB of write-ahead logs.
+			v.requireSize(prefix+"disk_quota", node.DiskQuota, map[Role]ByteSize{RoleStorage: "16MiB", RoleBackend: "1GiB"}[node.Role], "4096TiB")
 		}
 		if node.DataDirectory != "" {
 			requireUnique("data_dir", "directory "+node.Host, filepath.Clean(node.DataDirectory))

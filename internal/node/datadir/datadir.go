@@ -39,7 +39,7 @@ type Identity struct {
 	ClusterID     string `json:"cluster_id"`
 	Node          string `json:"node"`
 	Role          string `json:"role"`
-	// Layout summarizes the settings that decide which keys a backend server holds. It is empty for other roles.
+	// Layout is the model of a backend server, and is empty for other roles. Format 1 appends a hyphen and a summary of the placement.
 	Layout string `json:"layout,omitempty"`
 	// Disk is not compared with the expected value: the cluster verifies it.
 	Disk identity.Disk `json:"disk,omitzero"`
@@ -94,8 +94,9 @@ func (d *Directory) verifyIdentity(path string, expected Identity) error {
 	case found.ClusterID != expected.ClusterID || found.Node != expected.Node || found.Role != expected.Role:
 		return fmt.Errorf("%w: it belongs to %s node %q of cluster %q, not to %s node %q of cluster %q; correct data_dir or --name",
 			ErrForeign, found.Role, found.Node, found.ClusterID, expected.Role, expected.Node, expected.ClusterID)
-	case found.Layout != expected.Layout:
-		return fmt.Errorf("%w: it was created for backend layout %q, and the configuration has %q; restore cluster.backend and the list of backend nodes", ErrForeign, found.Layout, expected.Layout)
+	}
+	if model, _, _ := strings.Cut(found.Layout, "-"); model != expected.Layout {
+		return fmt.Errorf("%w: it was created for the backend model %q, and the configuration has %q; restore cluster.backend", ErrForeign, model, expected.Layout)
 	}
 	if expected.Disk, err = d.migrateDisk(found); err != nil {
 		return err

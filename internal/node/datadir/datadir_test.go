@@ -10,7 +10,7 @@ import (
 
 // The lock excludes only other processes, so test/operations tests it.
 
-var testIdentity = Identity{ClusterID: "alpha", Node: "backend-1", Role: "backend", Layout: "ordered-3"}
+var testIdentity = Identity{ClusterID: "alpha", Node: "backend-1", Role: "backend", Layout: "ordered"}
 
 func TestOpenAcceptsOnlyTheRecordedIdentity(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "new", "directory")
@@ -23,8 +23,8 @@ func TestOpenAcceptsOnlyTheRecordedIdentity(t *testing.T) {
 	for _, change := range []func(*Identity){
 		func(identity *Identity) { identity.ClusterID = "beta" },
 		func(identity *Identity) { identity.Node = "backend-2" },
+		func(identity *Identity) { identity.Layout = "widecolumn" },
 		func(identity *Identity) { identity.Role = "storage" },
-		func(identity *Identity) { identity.Layout = "widecolumn-3" },
 	} {
 		other := testIdentity
 		change(&other)

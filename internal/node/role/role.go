@@ -37,6 +37,8 @@ type Environment struct {
 	Logger   *slog.Logger
 	// Exit ends a process that has lost its name, or was refused it (R23). It does not block.
 	Exit func(reason error)
+	// BackendHints is used by a metadata server.
+	BackendHints backend.Hints
 }
 
 // Options holds the tunables of every component.
@@ -109,7 +111,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
-		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher, Logger: environment.Logger,
+		Endpoint: environment.Endpoint, Backend: environment.Backend, BackendHints: environment.BackendHints, Watcher: started.Watcher, Logger: environment.Logger,
 		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger),
 	}, options.Metadata)
 	started.Controller = controller.Start(ctx, controller.Dependencies{

@@ -1,0 +1,57 @@
+package backendrpc
+
+import (
+	"slices"
+
+	"tenure/internal/platform/rpc"
+)
+
+// GetPeer returns the destination of calls to the server.
+func (s LayoutServer) GetPeer() rpc.Peer { return rpc.Peer{Name: s.Name, Address: s.Address} }
+
+// FindPosition returns the position of serverIndex in the set, or -1.
+func (r ReplicaSet) FindPosition(serverIndex int) int { return slices.Index(r[:], serverIndex) }
+
+// IsExcluded reports whether the run that b names may no longer count toward a quorum.
+func (b Boot) IsExcluded() bool { return b.ID&1 == 1 }
+
+// GetRunID returns the ID of the run that b names or excludes.
+func (b Boot) GetRunID() uint64 { return b.ID &^ 1 }
+
+// ListSets returns the replica sets that hold the slot's keys.
+func (s *Slot) ListSets() []ReplicaSet {
+	if s.Phase == PhaseStable {
+		return []ReplicaSet{s.Replicas}
+	}
+	return []ReplicaSet{s.Replicas, s.Others}
+}
+
+// GetMove returns the two sets of a slot that is not in PhaseStable.
+func (s *Slot) GetMove() (source, target ReplicaSet) {
+	if s.Phase == PhaseCopying {
+		return s.Replicas, s.Others
+	}
+	return s.Others, s.Replicas
+}
+
+// FindServer returns the index of the server with name, or -1.
+func (l *Layout) FindServer(name string) int {
+	return slices.IndexFunc(l.Servers, func(server LayoutServer) bool { return server.Name == name })
+}
+
+// CountSlots returns the number of slots whose keys the server at serverIndex holds.
+func (l *Layout) CountSlots(serverIndex int) (slotCount int) {
+	for _, slot := range l.Slots {
+		if slices.ContainsFunc(slot.ListSets(), func(set ReplicaSet) bool { return set.FindPosition(serverIndex) >= 0 }) {
+			slotCount++
+		}
+	}
+	return slotCount
+}
+
+// NewSuccessor returns a copy with the next Version.
+func (l *Layout) NewSuccessor() *Layout {
+	next := *l
+	next.Version, next.Servers = l.Version+1, slices.Clone(l.Servers)
+	return &next
+}

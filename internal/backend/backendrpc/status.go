@@ -1,0 +1,24 @@
+package backendrpc
+
+import (
+	"fmt"
+	"strings"
+)
+
+// IsCaughtUp reports whether the server has joined the layout, and every replica on it counts toward quorums.
+func (s *Status) IsCaughtUp() bool {
+	return s.LayoutVersion != 0 && !s.IsLayoutUnconfirmed && s.CaughtUpGroupCount == s.GroupCount
+}
+
+// DescribeCatchUp says why IsCaughtUp is false.
+func (s *Status) DescribeCatchUp() string {
+	switch {
+	case s.LayoutVersion == 0 || s.IsLayoutUnconfirmed:
+		return "waiting to join the backend layout: a new backend needs all of its servers, and an existing one a quorum"
+	case len(s.AwaitedPeers) > 0:
+		return fmt.Sprintf("cannot catch up without %s; start it, or if it stays down, run 'tenure exclude %s'",
+			strings.Join(s.AwaitedPeers, " and "), s.AwaitedPeers[0])
+	default:
+		return fmt.Sprintf("catching up with its peers: %d of %d groups, %d MiB copied", s.CaughtUpGroupCount, s.GroupCount, s.FetchedBytes>>20)
+	}
+}

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
+	"tenure/internal/platform/rpc"
+)
+
+// Directory follows the backend's layout, and the address at which each server answers. It starts with the layout
+// that the configuration implies, and asks the servers after a failed call. A stale layout is safe (R26).
+type Directory struct {
+	endpoint rpc.Endpoint
+	topology backend.Topology
+	options  Options
+	routing  atomic.Pointer[routing]
+	// rotation selects the additional server of a refresh.
+	rotation atomic.Uint64
+	hasReply atomic.Bool
+
+	mutex   sync.Mutex
+	servers map[string]*serverState
+}
+
+// routing is immutable.
+type routing struct {
+	*placement.Placement
+	// isConfigured means that the layout comes from the configuration, and may never have existed.
+	isConfigured bool
+	// servers parallels Placement.Servers.
+	servers []*serverState
+}
+
+// serverState outlives the layouts that name its server.
+type serverState struct {
+	// configuredAddress is empty for a server that the configuration lacks.
+	configuredAddress string
+	peer              atomic.Pointer[rpc.Peer]
+	// refreshTime is the Runtime.Now of the last refresh that a failure of this server caused.
+	refreshTime atomic.Int64
+	estimates   [rpc.LaneCount]latencyEstimate
+}
+
+func newDirectory(endpoint rpc.Endpoint, topology backend.Topology, options Options) (*Directory, error) {
+	configured, err := placement.New(topology)
+	if err != nil {
+		return nil, err
+	}
+	d := &Directory{endpoint: endpoint, topology: topology, options: options, servers: map[string]*serverState{}}
+	d.installPlacement(configured, true)
+	return d, nil
+}
+
+func (d *Directory) installPlacement(next *placement.Placement, isConfigured bool) {
+	installed := &routing{Placement: next, isConfigured: isConfigured}
+	for _, server := range next.Servers {
+		state := d.servers[server.Name]
+		if state == nil {
+			state = &serverState{}
+			if isConfigured {
+				state.configuredAddress = server.Address
+			}
+			state.peer.Store(new(server.GetPeer()))
+			state.refreshTime.Store(int64(d.endpoint.Runtime.Now() - d.options.ProbeInterval))
+			d.servers[server.Name] = state
+		}
+		installed.servers = append(installed.servers, state)
+	}
+	d.routing.Store(installed)
+}
+
+// GetPlacement returns the latest known layout, and whether it is known to have been committed.
+func (d *Directory) GetPlacement() (latest *placement.Placement, isCommitted bool) {
+	current := d.routing.Load()
+	return current.Placement, !current.isConfigured
+}
+
+// HasComparedLayout reports whether another server has answered a request for the layout.
+func (d *Directory) HasComparedLayout() bool { return d.hasReply.Load() }
+
+// GetPeer returns the destination of calls to a server of a committed layout that AdoptLayout has seen.
+func (d *Directory) GetPeer(serverIndex int) rpc.Peer {
+	return *d.routing.Load().servers[serverIndex].peer.Load()
+}
+
+// AdoptLayout replaces the known layout by a committed one, unless that is older, invalid or of another backend.
+func (d *Directory) AdoptLayout(layout *backendrpc.Layout) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	current := d.routing.Load()
+	isNewer := current.isConfigured || layout.Fingerprint == current.Fingerprint && layout.Version > current.Version && len(layout.Servers) >= len(current.Servers)
+	if !isNewer || layout.Model != string(d.topology.Model) {
+		return
+	}
+	if next, err := placement.Load(layout); err == nil {
+		d.installPlacement(next, false)
+		if d.options.OnLayoutChange != nil {
+			d.options.OnLayoutChange()
+		}
+	}
+}
+
+// RequestLayout asks the server with name for a newer layout, without blocking. It asks at the configured address and at
+// the layout's, since either may be outdated, and later calls go to the one that answers.
+func (d *Directory) RequestLayout(name string) {
+	current := d.routing.Load()
+	d.mutex.Lock()
+	state := d.servers[name]
+	d.mutex.Unlock()
+	if state == nil {
+		return
+	}
+	addresses := []string{state.configuredAddress}
+	if index := current.FindServer(name); index >= 0 {
+		addresses = append(addresses, current.Servers[index].Address)
+	}
+	request := &backendrpc.LayoutRequest{Fingerprint: current.Fingerprint, Version: current.Version}
+	for _, address := range slices.Compact(addresses) {
+		if address == "" {
+			continue
+		}
+		peer := rpc.Peer{Name: name, Address: address}
+		backendrpc.GetLayout.Send(d.endpoint, peer, d.options.Timeout, request, func(reply *backendrpc.LayoutReply, err error) {
+			if err != nil {
+				return
+			}
+			state.peer.Store(&peer)
+			if reply.Layout != nil {
+				d.AdoptLayout(reply.Layout)
+			}
+			if name != d.options.SelfName {
+				d.hasReply.Store(true)
+			}
+		})
+	}
+}
+
+// RequestLayoutFromNextServer calls RequestLayout for each server of the layout and of the configuration in turn.
+func (d *Directory) RequestLayoutFromNextServer() {
+	known := d.routing.Load().Servers
+	if index := int(d.rotation.Add(1) % uint64(len(known)+len(d.topology.Servers))); index < len(known) {
+		d.RequestLayout(known[index].Name)
+	} else {
+		d.RequestLayout(d.topology.Servers[index-len(known)].Name)
+	}
+}
+
+// ReportFailure looks for a newer layout or address after a call to a server of a committed layout has failed.
+func (d *Directory) ReportFailure(serverIndex int, err error) {
+	d.handleFailure(d.routing.Load().servers[serverIndex], err)
+}
+
+func (d *Directory) handleFailure(server *serverState, err error) {
+	interval := d.options.ProbeInterval
+	if errors.Is(err, backendrpc.ErrTopologyMismatch) {
+		interval = d.options.RetryInterval / 2
+	}
+	now, previous := d.endpoint.Runtime.Now(), server.refreshTime.Load()
+	if now-time.Duration(previous) >= interval && server.refreshTime.CompareAndSwap(previous, int64(now)) {
+		d.RequestLayout(server.peer.Load().Name)
+		d.RequestLayoutFromNextServer()
+	}
+}

@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"fmt"
+
+	"tenure/internal/backend/backendrpc"
+)
+
+// admission is the state of a replica before it executes a client's request.
+type admission struct {
+	group *group
+	set   *replicaSet
+	epoch uint64
+	// bootID is 0 if the replica did not count toward quorums.
+	bootID uint64
+}
+
+// admitRequest fails unless this server serves the group's slot at the epoch of route.
+func (s *Server) admitRequest(route backendrpc.Route, replica *group) (admission, error) {
+	if s.ctx.Err() != nil {
+		return admission{}, backendrpc.ErrStopped
+	}
+	current, slotIndex := s.view.Load(), replica.id.GetSlot()
+	slot, set := &current.Slots[slotIndex], current.servingSets[slotIndex]
+	if current.Version == 0 {
+		return admission{}, backendrpc.ErrCatchingUp
+	}
+	if set == nil || route != current.GetRoute(replica.id) {
+		return admission{}, fmt.Errorf("%w: the request is for epoch %d of backend %016x, and %s has epoch %d of backend %016x",
+			backendrpc.ErrTopologyMismatch, route.Epoch, route.Fingerprint, s.self.Name, slot.Epoch, current.Fingerprint)
+	}
+	admitted := admission{group: replica, set: set, epoch: slot.Epoch}
+	if slot.Phase != backendrpc.PhaseSwitching || replica.copiedPhaseVersion.Load() == slot.PhaseVersion {
+		admitted.bootID = set.getServingBootID(replica.id)
+	}
+	return admitted, nil
+}
+
+// confirmRequest returns the boot IDs of a reply. It must be called after the request's read, or after its
+// write is visible to merges: whoever announced a boot or moved the slot earlier is then noticed here (R3, R26).
+func (s *Server) confirmRequest(admitted admission) (backendrpc.BootIDs, error) {
+	if admitted.bootID == 0 {
+		return backendrpc.BootIDs{}, backendrpc.ErrCatchingUp
+	}
+	if epoch := s.view.Load().Slots[admitted.group.id.GetSlot()].Epoch; epoch != admitted.epoch {
+		return backendrpc.BootIDs{}, fmt.Errorf("%w: the slot moved from epoch %d to %d during the request", backendrpc.ErrTopologyMismatch, admitted.epoch, epoch)
+	}
+	return admitted.set.getBootIDs(admitted.bootID), nil
+}

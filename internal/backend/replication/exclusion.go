@@ -1,0 +1,104 @@
+package replication
+
+import (
+	"fmt"
+
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/rpc"
+)
+
+func (r *replicaSet) excludeBoot(position int, boot backendrpc.Boot) error {
+	boot.ID |= 1
+	return r.updateMembership(func(next *backendrpc.Membership) { raiseBoot(next, position, boot) })
+}
+
+// excludeSilentPeers excludes a peer that both other members fail to hear, if those two can go on alone.
+// A wrong exclusion costs the peer one catch-up and no wrong answer (R25).
+func (r *replicaSet) excludeSilentPeers() {
+	membership := r.membership.Load()
+	for _, remote := range r.peers {
+		other, boot := r.getOtherPeer(remote), membership.Boots[remote.position]
+		if boot.IsExcluded() || !r.isCaughtUp(membership) || !remote.isSilent(membership) || other.getState().isAbsent {
+			continue
+		}
+		if confirmation := other.getConfirmation(membership); confirmation != nil && confirmation.IsCaughtUp && confirmation.IsSilent[remote.position] {
+			if r.excludeBoot(remote.position, boot) == nil {
+				r.server.logger.Info("excluded a silent backend peer from quorums", "peer", remote.name)
+			}
+		}
+	}
+}
+
+func (r *replicaSet) findUncoveredPeer(membership *backendrpc.Membership) *peer {
+	for _, remote := range r.peers {
+		if membership.Boots[remote.position].IsExcluded() && !membership.IsCovered[remote.position] {
+			return remote
+		}
+	}
+	return nil
+}
+
+// coverExclusion merges the other survivor once that has recorded the exclusion too. Every write that the
+// excluded member acknowledged is on a survivor, and no more can follow, so this disk then holds them all (R25).
+func (r *replicaSet) coverExclusion(membership *backendrpc.Membership) error {
+	excluded := r.findUncoveredPeer(membership)
+	if excluded == nil {
+		return nil
+	}
+	survivor := r.getOtherPeer(excluded)
+	if confirmation := survivor.getConfirmation(membership); confirmation == nil || !confirmation.IsCaughtUp {
+		return errAwaitingPeers
+	}
+	if err := survivor.mergeGroups(membership, r.server.view.Load().setGroups[r.members], func(*group) {}); err != nil {
+		return err
+	}
+	return r.updateMembership(func(next *backendrpc.Membership) {
+		if next.Boots == membership.Boots {
+			next.IsCovered[excluded.position] = true
+		}
+	})
+}
+
+// handleExclude lets each replica set that waits for the named server catch up without it.
+func (s *Server) handleExclude(request *backendrpc.ExcludeRequest) (*rpc.Empty, error) {
+	current := s.view.Load()
+	if current.Version == 0 {
+		return nil, fmt.Errorf("%w: %s has an empty disk and no layout", backendrpc.ErrRefused, s.self.Name)
+	}
+	for _, set := range current.activeSets {
+		for _, remote := range set.peers {
+			if remote.name != request.Name || len(current.setGroups[set.members]) == 0 {
+				continue
+			}
+			if err := set.waivePeer(remote); err != nil {
+				return nil, fmt.Errorf("%w: %w", backendrpc.ErrRefused, err)
+			}
+		}
+	}
+	return &rpc.Empty{}, nil
+}
+
+// waivePeer takes the operator's word that neither survivor's disk is old. It refuses where that is known to be false.
+func (r *replicaSet) waivePeer(remote *peer) error {
+	membership, survivor, selfName := r.membership.Load(), r.getOtherPeer(remote), r.server.self.Name
+	survivorState := survivor.getState()
+	const lostDiskFormat = "%s has not caught up since its disk was emptied, so writes that only it and %s held would be lost; bring %[2]s back with its disk"
+	switch {
+	case r.canSkipPeer(membership, remote):
+		return nil
+	case !remote.getState().isFailing:
+		return fmt.Errorf("%s answers %s, so it needs no exclusion", remote.name, selfName)
+	case survivorState.isFailing || survivorState.heartbeat == nil:
+		return fmt.Errorf("%s does not reach %s either; two of the three must run", selfName, survivor.name)
+	case r.isCoveredBySurvivor(membership, remote):
+	case !membership.HasCaughtUp:
+		return fmt.Errorf(lostDiskFormat, selfName, remote.name)
+	case !survivorState.heartbeat.Membership.HasCaughtUp:
+		return fmt.Errorf(lostDiskFormat, survivor.name, remote.name)
+	}
+	boot := membership.Boots[remote.position]
+	remote.waivedBootID.Store(boot.ID | 1)
+	r.server.logger.Warn("an operator has excluded a backend peer", "peer", remote.name)
+	defer r.wake.Notify()
+	return r.excludeBoot(remote.position, boot)
+}

@@ -1,0 +1,212 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+// peer is another member of a replica set.
+type peer struct {
+	set      *replicaSet
+	position int
+	name     string
+	// wake ends the wait before the next heartbeat.
+	wake sched.Signal
+	// contactTime is the Runtime.Now at which the peer was last heard.
+	contactTime atomic.Int64
+	// mergeTimes holds, by GroupID, the Runtime.Now at which the last complete merge started.
+	mergeTimes [placement.GroupCount]atomic.Int64
+	// waivedBootID is the exclusion that an operator has declared safe to catch up without (R25).
+	waivedBootID atomic.Uint64
+
+	mutex sync.Mutex
+	state peerState
+}
+
+// peerState is what the heartbeats have shown.
+type peerState struct {
+	// heartbeat is the last one from the peer, or nil.
+	heartbeat *backendrpc.Heartbeat
+	// isFailing means that the last call to the peer failed.
+	isFailing bool
+	// isAbsent means that the peer's recorded boot has not been heard since a call failed at absentSince.
+	isAbsent    bool
+	absentSince time.Duration
+	// refusedBootID is a boot at whose address no process listened.
+	refusedBootID uint64
+}
+
+func (p *peer) getState() peerState {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.state
+}
+
+func (p *peer) updateState(change func(state *peerState)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change(&p.state)
+}
+
+func (p *peer) isSilent(membership *backendrpc.Membership) bool {
+	server, state := p.set.server, p.getState()
+	isRefused := state.refusedBootID != 0 && state.refusedBootID == membership.Boots[p.position].GetRunID()
+	return state.isAbsent && (isRefused || server.endpoint.Runtime.Now()-state.absentSince >= server.options.ExclusionDelay)
+}
+
+// getConfirmation returns the peer's last heartbeat if it shows that the peer's recorded boot has durably
+// recorded the same boots as membership, and that this server has that boot's layout. Otherwise it returns nil.
+func (p *peer) getConfirmation(membership *backendrpc.Membership) *backendrpc.Heartbeat {
+	heartbeat := p.getState().heartbeat
+	if heartbeat == nil || !isFromRecordedBoot(heartbeat, membership) || heartbeat.Membership.Boots != membership.Boots {
+		return nil
+	}
+	if heartbeat.LayoutVersion > p.set.server.view.Load().Version {
+		return nil
+	}
+	return heartbeat
+}
+
+func isFromRecordedBoot(heartbeat *backendrpc.Heartbeat, membership *backendrpc.Membership) bool {
+	return heartbeat.BootID != 0 && heartbeat.BootID == membership.Boots[heartbeat.Position].ID
+}
+
+func (r *replicaSet) buildHeartbeat() *backendrpc.Heartbeat {
+	s, bootID, membership := r.server, r.bootID.Load(), r.membership.Load()
+	current := s.view.Load()
+	heartbeat := &backendrpc.Heartbeat{
+		Fingerprint: current.Fingerprint, Set: r.members, Position: r.position, BootID: bootID, Membership: *membership, LayoutVersion: current.Version,
+		IsCaughtUp: r.isCaughtUp(membership), IsSpaceLow: s.store.GetUsage().IsLow, IsDiskStalled: s.store.isStalled(),
+	}
+	for _, remote := range r.peers {
+		heartbeat.IsSilent[remote.position] = remote.isSilent(membership)
+	}
+	return heartbeat
+}
+
+// receiveHeartbeat takes a request or a reply from either peer. It returns after the sender's boots are on the disk.
+func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat) error {
+	s, sender := r.server, r.peers[(heartbeat.Position+backendrpc.ReplicaCount-r.position-1)%backendrpc.ReplicaCount]
+	if heartbeat.LayoutVersion > s.view.Load().Version {
+		s.directory.RequestLayout(sender.name)
+	}
+	err := r.updateMembership(func(next *backendrpc.Membership) {
+		for position, boot := range heartbeat.Membership.Boots {
+			raiseBoot(next, position, boot)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	membership := r.membership.Load()
+	isRecorded := isFromRecordedBoot(heartbeat, membership)
+	sender.contactTime.Store(int64(s.endpoint.Runtime.Now()))
+	sender.updateState(func(state *peerState) {
+		state.heartbeat = heartbeat
+		state.isAbsent = state.isAbsent && (!isRecorded || heartbeat.IsDiskStalled)
+	})
+	if r.hasPendingMerge(membership) {
+		r.wake.Notify()
+	}
+	return nil
+}
+
+func (p *peer) runHeartbeats() {
+	r, s := p.set, p.set.server
+	// A peer that has moved while this server was down is not at its recorded address, so failed calls alternate.
+	usesRecordedAddress := false
+	for s.ctx.Err() == nil {
+		if !r.isActive() {
+			p.updateState(func(state *peerState) { *state = peerState{} })
+			p.wake.Wait(s.options.HeartbeatInterval)
+			continue
+		}
+		boot, destination := r.membership.Load().Boots[p.position], s.directory.GetPeer(r.members[p.position])
+		if usesRecordedAddress && boot.Address != "" {
+			destination.Address = boot.Address
+		}
+		err := p.exchangeHeartbeats(destination)
+		p.recordResult(boot, destination, err)
+		if err != nil {
+			usesRecordedAddress = !usesRecordedAddress
+			s.directory.ReportFailure(r.members[p.position], err)
+		}
+		r.excludeSilentPeers()
+		r.updateSpaceState()
+		if r.isCaughtUp(r.membership.Load()) {
+			p.wake.Wait(s.options.HeartbeatInterval)
+		} else {
+			p.wake.Wait(s.options.RetryInterval)
+		}
+	}
+}
+
+var errPeerNotCurrent = errors.New("the peer is starting, or is not its recorded boot")
+
+func (p *peer) exchangeHeartbeats(destination rpc.Peer) error {
+	r := p.set
+	reply, err := backendrpc.ExchangeHeartbeats.Call(r.server.endpoint, destination, r.server.options.PeerTimeout, r.buildHeartbeat())
+	if err != nil {
+		return err
+	}
+	if reply.Position != p.position {
+		return fmt.Errorf("%w: %s answered for position %d, expected %d", backendrpc.ErrTopologyMismatch, destination, reply.Position, p.position)
+	}
+	switch err := r.receiveHeartbeat(reply); {
+	case err != nil:
+		return err
+	case reply.IsDiskStalled:
+		return errDiskStalled
+	case !isFromRecordedBoot(reply, r.membership.Load()):
+		return errPeerNotCurrent
+	default:
+		return nil
+	}
+}
+
+// recordResult takes the result of a heartbeat that was sent while boot was the peer's record.
+func (p *peer) recordResult(boot backendrpc.Boot, destination rpc.Peer, err error) {
+	s := p.set.server
+	isFailing, wasFailing := err != nil && !errors.Is(err, errPeerNotCurrent), false
+	p.updateState(func(state *peerState) {
+		wasFailing, state.isFailing = state.isFailing, isFailing
+		if err != nil && !state.isAbsent {
+			state.isAbsent, state.absentSince = true, s.endpoint.Runtime.Now()
+		}
+		if errors.Is(err, rpc.ErrRefused) && destination.Address == boot.Address {
+			state.refusedBootID = boot.GetRunID()
+		} else if err == nil {
+			state.refusedBootID = 0
+		}
+	})
+	if isFailing && !wasFailing && s.ctx.Err() == nil {
+		s.logger.Info("backend peer does not answer; retrying", "peer", p.name, "error", err)
+	} else if !isFailing && wasFailing {
+		s.logger.Info("backend peer answers", "peer", p.name)
+	}
+}
+
+// updateSpaceState lets one member run out of space as long as the other two can form a quorum without it.
+func (r *replicaSet) updateSpaceState() {
+	membership := r.membership.Load()
+	lowCount, excludedCount := 0, 0
+	if r.server.store.GetUsage().IsLow {
+		lowCount++
+	}
+	for _, remote := range r.peers {
+		if heartbeat := remote.getState().heartbeat; membership.Boots[remote.position].IsExcluded() {
+			excludedCount++
+		} else if heartbeat != nil && heartbeat.IsSpaceLow {
+			lowCount++
+		}
+	}
+	r.isSpaceLow.Store(lowCount > 0 && lowCount+excludedCount > 1)
+}

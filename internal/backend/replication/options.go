@@ -1,0 +1,58 @@
+package replication
+
+import "time"
+
+// Options tunes a Server.
+type Options struct {
+	// MaxQueuedBytes limits the writes that wait for a commit, per class.
+	MaxQueuedBytes int
+	// MaxPendingReads limits the value reads in progress, per class.
+	MaxPendingReads int
+	// MaxFetchBytes is the size at which a reply to a peer's fetch is cut.
+	MaxFetchBytes int
+	// FetchBytesPerSecond limits the index values that the server copies from all peers together.
+	// Control and log values are not limited: they are small, and every write needs their quorums.
+	FetchBytesPerSecond int64
+	// PeerTimeout limits a call to a peer that transfers no values, and FetchTimeout one that does.
+	PeerTimeout  time.Duration
+	FetchTimeout time.Duration
+	// RetryInterval is the period between attempts to catch up.
+	RetryInterval time.Duration
+	// AntiEntropyInterval is the period between merges from a peer, once caught up.
+	AntiEntropyInterval time.Duration
+	// TombstoneRetention is the minimum time for which a tombstone suppresses late puts.
+	TombstoneRetention time.Duration
+	// HeartbeatInterval is the period between heartbeats to a peer.
+	HeartbeatInterval time.Duration
+	// ExclusionDelay is how long a peer must fail to answer before it is excluded. A refused connection
+	// needs no delay. An excluded server needs both peers to count again, so a short pause should not exclude it.
+	ExclusionDelay time.Duration
+	// DiskProbeInterval is the period between test writes, and StallTimeout the duration at which one is reported.
+	DiskProbeInterval time.Duration
+	StallTimeout      time.Duration
+	// ScrubPeriod is the time in which the server reads and verifies all of its values.
+	ScrubPeriod time.Duration
+	// MaxMovingSlots limits the slots that move at a time.
+	MaxMovingSlots int
+}
+
+// GetDefaultOptions returns the production Options.
+func GetDefaultOptions() Options {
+	return Options{
+		MaxQueuedBytes:      64 << 20,
+		MaxPendingReads:     1024,
+		MaxFetchBytes:       4 << 20,
+		FetchBytesPerSecond: 64 << 20,
+		PeerTimeout:         time.Second,
+		FetchTimeout:        5 * time.Second,
+		RetryInterval:       50 * time.Millisecond,
+		AntiEntropyInterval: 5 * time.Second,
+		TombstoneRetention:  10 * time.Second,
+		HeartbeatInterval:   250 * time.Millisecond,
+		ExclusionDelay:      4 * time.Second,
+		DiskProbeInterval:   time.Second,
+		StallTimeout:        3 * time.Second,
+		ScrubPeriod:         24 * time.Hour,
+		MaxMovingSlots:      16,
+	}
+}

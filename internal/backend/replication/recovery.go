@@ -1,0 +1,193 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
+	"tenure/internal/platform/rpc"
+)
+
+// ErrSuperseded is the reason of an exit when another process holds the server's name (R25).
+var ErrSuperseded = errors.New("another process has replaced this backend server")
+
+// errAwaitingPeers means that only a heartbeat can bring progress.
+var errAwaitingPeers = errors.New("the peers have not confirmed the membership")
+
+// generationShift separates a boot ID's counter from the random bits that make it unique.
+const generationShift = 32
+
+// runMerges takes the set through its boot, its catch-up, the cover of an exclusion, and anti-entropy.
+func (r *replicaSet) runMerges() {
+	s := r.server
+	runtime := s.endpoint.Runtime
+	var antiEntropyTime time.Duration
+	for s.ctx.Err() == nil {
+		var err error
+		switch membership := r.membership.Load(); {
+		case !r.isActive():
+		case !r.isCurrent(membership):
+			err = r.chooseBoot(membership)
+		case !r.isCaughtUp(membership):
+			err, antiEntropyTime = r.catchUp(membership), runtime.Now()
+		default:
+			if err = r.coverExclusion(membership); runtime.Now()-antiEntropyTime >= s.options.AntiEntropyInterval {
+				r.runAntiEntropy(membership)
+				antiEntropyTime = runtime.Now()
+			}
+		}
+		if err != nil && !errors.Is(err, errAwaitingPeers) && !errors.Is(err, errMergeOutdated) {
+			s.logger.Debug("backend merge failed; retrying", "set", r.members, "error", err)
+			runtime.Sleep(s.options.RetryInterval)
+			continue
+		}
+		r.wake.Wait(s.options.HeartbeatInterval)
+	}
+}
+
+func (r *replicaSet) hasPendingMerge(membership *backendrpc.Membership) bool {
+	return !r.isCaughtUp(membership) || r.findUncoveredPeer(membership) != nil
+}
+
+// chooseBoot records a new boot ID above all that the peers know, unless this process has been replaced.
+func (r *replicaSet) chooseBoot(membership *backendrpc.Membership) error {
+	s, recorded := r.server, membership.Boots[r.position]
+	for _, remote := range r.peers {
+		if remote.getState().heartbeat == nil && !r.canSkipPeer(membership, remote) {
+			return errAwaitingPeers
+		}
+	}
+	// A heartbeat is published after its boots, so an unchanged membership includes the boots of both.
+	if r.membership.Load() != membership {
+		return errMergeOutdated
+	}
+	if err := r.checkSuccession(membership); err != nil {
+		s.stop(err)
+		return err
+	}
+	boot := backendrpc.Boot{Address: s.self.Address}
+	boot.ID = (recorded.ID>>generationShift+1)<<generationShift | uint64(uint32(s.endpoint.Runtime.Random()))&^1
+	r.bootID.Store(boot.ID)
+	return r.updateMembership(func(next *backendrpc.Membership) {
+		if next.Boots[r.position].GetRunID() == recorded.GetRunID() {
+			raiseBoot(next, r.position, boot)
+			next.OwnBootID = boot.ID
+		}
+	})
+}
+
+// checkSuccession fails if the name has run elsewhere since this disk was last used, or is running elsewhere now.
+// Safety needs neither check, since only the highest boot counts. They keep an old process from displacing its successor.
+func (r *replicaSet) checkSuccession(membership *backendrpc.Membership) error {
+	s, recorded := r.server, membership.Boots[r.position]
+	runID := recorded.GetRunID()
+	if runID == 0 || runID == r.bootID.Load() {
+		return nil
+	}
+	if membership.OwnBootID != 0 && runID != membership.OwnBootID && recorded.Address != s.self.Address {
+		return fmt.Errorf("%w: %s has run at %s since this data directory was last used; to move it back here, stop it there and empty this directory",
+			ErrSuperseded, s.self.Name, recorded.Address)
+	}
+	holder := rpc.Peer{Name: s.self.Name, Address: recorded.Address}
+	if _, err := backendrpc.CheckBoot.Call(s.endpoint, holder, s.options.PeerTimeout, &backendrpc.PeerRoute{Set: r.members, BootID: runID}); err == nil {
+		return fmt.Errorf("%w: %s is running at %s; stop one of the two", ErrSuperseded, s.self.Name, recorded.Address)
+	}
+	return nil
+}
+
+// isCoveredBySurvivor reports whether the third member's disk covers the current exclusion of remote.
+func (r *replicaSet) isCoveredBySurvivor(membership *backendrpc.Membership, remote *peer) bool {
+	survivor := r.getOtherPeer(remote).getState().heartbeat
+	return survivor != nil && survivor.Membership.Boots[remote.position] == membership.Boots[remote.position] && survivor.Membership.IsCovered[remote.position]
+}
+
+// canSkipPeer reports whether catch-up may proceed without remote: its current exclusion is covered by one of the other two
+// disks, or waived by an operator. An emptied disk needs the operator, since it cannot tell the survivor from a replaced process (R25).
+func (r *replicaSet) canSkipPeer(membership *backendrpc.Membership, remote *peer) bool {
+	boot := membership.Boots[remote.position]
+	if !boot.IsExcluded() || r.getOtherPeer(remote).getState().heartbeat == nil {
+		return false
+	}
+	isCovered := membership.IsCovered[remote.position] || r.isCoveredBySurvivor(membership, remote)
+	return isCovered && membership.HasCaughtUp || remote.waivedBootID.Load() == boot.ID
+}
+
+// listRequiredPeers returns the peers that catch-up must merge, once all of them have confirmed membership.
+func (r *replicaSet) listRequiredPeers(membership *backendrpc.Membership) []*peer {
+	var required []*peer
+	for _, remote := range r.peers {
+		if remote.getConfirmation(membership) != nil {
+			required = append(required, remote)
+		} else if !r.canSkipPeer(membership, remote) {
+			return nil
+		}
+	}
+	return required
+}
+
+// catchUp merges the required peers class by class, and lets each group count as soon as it has merged all of them (R3).
+func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
+	required, bootID := r.listRequiredPeers(membership), membership.Boots[r.position].ID
+	if len(required) == 0 {
+		return errAwaitingPeers
+	}
+	// This layout is at least the peers', so no earlier boot has acknowledged anything for a group that it does not assign to the set.
+	groups := r.server.view.Load().setGroups[r.members]
+	var pending [backendrpc.ClassCount][]*group
+	for _, replica := range r.server.groups {
+		if len(groups) == 0 || groups[0] != replica {
+			r.mergedBootIDs[replica.id].Store(bootID)
+			continue
+		}
+		if groups = groups[1:]; r.mergedBootIDs[replica.id].Load() != bootID {
+			pending[replica.id.GetClass()] = append(pending[replica.id.GetClass()], replica)
+		}
+	}
+	var errs []error
+	for class := range backend.Class(backendrpc.ClassCount) {
+		var mergeCounts [placement.GroupCount]int
+		for _, remote := range required {
+			errs = append(errs, remote.mergeGroups(membership, pending[class], func(merged *group) {
+				if mergeCounts[merged.id]++; mergeCounts[merged.id] == len(required) {
+					r.mergedBootIDs[merged.id].Store(bootID)
+				}
+			}))
+		}
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	r.caughtUpBootID.Store(bootID)
+	r.notifyLoops()
+	return r.updateMembership(func(next *backendrpc.Membership) { next.HasCaughtUp = true })
+}
+
+// mergeGroups merges the boot of the peer that membership names, until any boot changes.
+func (p *peer) mergeGroups(membership *backendrpc.Membership, groups []*group, onMerged func(*group)) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	r, boot := p.set, membership.Boots[p.position]
+	source := &mergeSource{
+		server: r.server, peer: rpc.Peer{Name: p.name, Address: boot.Address}, route: backendrpc.PeerRoute{Set: r.members, BootID: boot.ID},
+		isOutdated: func() bool { return r.membership.Load().Boots != membership.Boots },
+	}
+	startTime := r.server.endpoint.Runtime.Now()
+	return source.mergeGroups(groups, func(merged *group) {
+		p.mergeTimes[merged.id].Store(int64(startTime))
+		onMerged(merged)
+	})
+}
+
+func (r *replicaSet) runAntiEntropy(membership *backendrpc.Membership) {
+	groups := r.server.view.Load().setGroups[r.members]
+	for _, remote := range slices.DeleteFunc(slices.Clone(r.peers[:]), func(remote *peer) bool { return remote.getState().isAbsent }) {
+		if err := remote.mergeGroups(membership, groups, func(*group) {}); err != nil {
+			r.server.logger.Debug("anti-entropy failed", "peer", remote.name, "error", err)
+		}
+	}
+}

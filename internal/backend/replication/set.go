@@ -1,0 +1,127 @@
+package replication
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
+	"tenure/internal/platform/sched"
+)
+
+// replicaSet is this server's membership in one set of three servers. It is one instance of spec/quorum.pml.
+type replicaSet struct {
+	server   *Server
+	members  backendrpc.ReplicaSet
+	position int
+	peers    [backendrpc.ReplicaCount - 1]*peer
+	// wake ends the wait of runMerges.
+	wake sched.Signal
+
+	// updateLock serializes the changes of membership, which is published only after it is on the disk.
+	updateLock *sched.Semaphore
+	membership atomic.Pointer[backendrpc.Membership]
+	// bootID is the ID that this process chose last, or 0.
+	bootID atomic.Uint64
+	// mergedBootIDs holds, by GroupID, the boot under which the group caught up, and caughtUpBootID the one under which all did.
+	mergedBootIDs  [placement.GroupCount]atomic.Uint64
+	caughtUpBootID atomic.Uint64
+	// isSpaceLow means that some member is low on space, and that fewer than two others can take its writes.
+	isSpaceLow atomic.Bool
+}
+
+func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrpc.ReplicaSet) (*replicaSet, error) {
+	runtime := server.endpoint.Runtime
+	r := &replicaSet{
+		server: server, members: members, position: members.FindPosition(layout.FindServer(server.self.Name)),
+		wake: runtime.NewSignal(), updateLock: sched.NewSemaphore(runtime, 1),
+	}
+	for index := range r.peers {
+		position := (r.position + 1 + index) % backendrpc.ReplicaCount
+		r.peers[index] = &peer{set: r, position: position, name: layout.Servers[members[position]].Name, wake: runtime.NewSignal()}
+		r.peers[index].contactTime.Store(int64(runtime.Now()))
+	}
+	membership := &backendrpc.Membership{}
+	r.membership.Store(membership)
+	return r, server.loadRecord(getMembershipKey(members), membership)
+}
+
+func (r *replicaSet) start() {
+	for _, remote := range r.peers {
+		r.server.endpoint.Runtime.Go(remote.runHeartbeats)
+	}
+	r.server.endpoint.Runtime.Go(r.runMerges)
+}
+
+func (r *replicaSet) isActive() bool { return slices.Contains(r.server.view.Load().activeSets, r) }
+
+func (r *replicaSet) getOtherPeer(remote *peer) *peer {
+	if r.peers[0] == remote {
+		return r.peers[1]
+	}
+	return r.peers[0]
+}
+
+// isCurrent reports whether membership names this process, and does not exclude it.
+func (r *replicaSet) isCurrent(membership *backendrpc.Membership) bool {
+	bootID := r.bootID.Load()
+	return bootID != 0 && membership.Boots[r.position].ID == bootID
+}
+
+func (r *replicaSet) isCaughtUp(membership *backendrpc.Membership) bool {
+	bootID := r.caughtUpBootID.Load()
+	return bootID != 0 && membership.Boots[r.position].ID == bootID
+}
+
+// getServingBootID returns the boot under which group counts toward quorums, or 0 (R3).
+func (r *replicaSet) getServingBootID(group placement.GroupID) uint64 {
+	bootID := r.membership.Load().Boots[r.position].ID
+	if r.mergedBootIDs[group].Load() != bootID {
+		return 0
+	}
+	return bootID
+}
+
+// getBootIDs returns the recorded IDs of the peers, and ownBootID. The ID of an excluded peer matches no process (R25).
+func (r *replicaSet) getBootIDs(ownBootID uint64) (bootIDs backendrpc.BootIDs) {
+	for position, boot := range &r.membership.Load().Boots {
+		bootIDs[position] = boot.ID
+	}
+	bootIDs[r.position] = ownBootID
+	return bootIDs
+}
+
+// updateMembership stores and publishes what change makes of a copy of the membership.
+func (r *replicaSet) updateMembership(change func(next *backendrpc.Membership)) error {
+	previous := r.membership.Load()
+	next := *previous
+	if change(&next); next == *previous {
+		return nil
+	}
+	if !r.updateLock.Acquire(1, r.server.options.PeerTimeout) {
+		return errDiskStalled
+	}
+	defer r.updateLock.Release(1)
+	next = *r.membership.Load()
+	change(&next)
+	if err := r.server.storeRecord(getMembershipKey(r.members), &next); err != nil {
+		return err
+	}
+	r.membership.Store(&next)
+	r.notifyLoops()
+	return nil
+}
+
+func (r *replicaSet) notifyLoops() {
+	r.wake.Notify()
+	for _, remote := range r.peers {
+		remote.wake.Notify()
+	}
+}
+
+// raiseBoot records boot unless a later one is known. So a replaced process never regains its position (R25).
+func raiseBoot(membership *backendrpc.Membership, position int, boot backendrpc.Boot) {
+	if boot.ID > membership.Boots[position].ID {
+		membership.Boots[position], membership.IsCovered[position] = boot, false
+	}
+}

@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
+	"tenure/internal/node/config"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+// layoutChangeTimeout limits a request that makes a backend server commit a layout.
+const layoutChangeTimeout = 15 * time.Second
+
+// probeLayout takes the newest layout that a backend server has reported. It then probes
+// the servers of that layout that the configuration lacks, except for drained ones.
+func (c *Client) probeLayout(s *snapshot) {
+	var newest *backendrpc.Layout
+	for _, node := range s.nodes {
+		if status := node.backend; status != nil && status.Layout != nil && (newest == nil || status.LayoutVersion > newest.Version) {
+			newest = status.Layout
+		}
+	}
+	if newest == nil {
+		return
+	}
+	loaded, err := placement.Load(newest)
+	if err != nil {
+		return
+	}
+	s.placement = loaded
+	probedCount := len(s.nodes)
+	for index, server := range newest.Servers {
+		isProbed := slices.ContainsFunc(s.nodes[:probedCount], func(node nodeSnapshot) bool { return node.Name == server.Name })
+		if !isProbed && (!server.IsDrained || newest.CountSlots(index) > 0) {
+			s.nodes = append(s.nodes, nodeSnapshot{Node: config.Node{Name: server.Name, Role: config.RoleBackend, Host: server.Host, Zone: server.Zone, Address: server.Address}})
+		}
+	}
+	added := s.nodes[probedCount:]
+	_ = sched.RunParallel(c.Endpoint.Runtime, len(added), probeConcurrency, func(index int) error {
+		added[index].err = c.probeNode(&added[index], nil)
+		return nil
+	})
+}
+
+// markBackendStates must follow markDrains.
+func (s *Status) markBackendStates(layout *placement.Placement) {
+	for index, server := range layout.Servers {
+		switch node, slotCount := s.FindNode(server.Name), layout.CountSlots(index); {
+		case node == nil:
+		case server.IsDrained && slotCount == 0:
+			node.State, node.Detail = StateDrained, ""
+		case server.IsDrained:
+			node.State, node.Detail = StateDraining, formatCount(slotCount, "slot remains", "slots remain")
+		case node.Backend != nil && node.Backend.DiskError != "":
+			node.State, node.Detail = StateDiskFailed, node.Backend.DiskError
+		}
+	}
+}
+
+func (s *Status) addBackendProblems(layout *placement.Placement) {
+	if names := s.listNodeNames(func(node *NodeStatus) bool { return node.Backend != nil && node.Backend.RefusesGrowth }); len(names) > 0 {
+		s.addProblem(KindWritesUnavailable, names, "writes other than deletes fail: %s lack space for more metadata; delete objects, enlarge their disks or add backend servers", formatNames(names))
+	}
+	s.addNodeProblem(KindDiskFull, "has only its reserve of disk space left", "have only their reserve of disk space left", func(node *NodeStatus) bool {
+		return node.Backend != nil && node.Backend.IsSpaceLow && node.State != StateDrained
+	})
+	if targets, err := placement.PlanTargets(layout.Layout); err != nil {
+		s.addProblem(KindBackendMoving, nil, "the backend's slots cannot be placed: %v; add a backend server on another host", err)
+	} else if count := targets.CountPendingSlots(layout.Layout); count > 0 {
+		s.addProblem(KindBackendMoving, nil, "%d of %d backend slots have yet to move; a move needs its three new servers running, with free space", count, backendrpc.SlotCount)
+	}
+}
+
+// SetBackendDrain starts or cancels the drain of a backend server. Any backend server that has caught up commits the change.
+func (c *Client) SetBackendDrain(status *Status, name string, isDrained bool) error {
+	err := errors.New("no backend server has caught up; see 'tenure status'")
+	for _, node := range status.Nodes {
+		if !node.isQuorumMember() {
+			continue
+		}
+		request := &backendrpc.DrainRequest{Name: name, IsDrained: isDrained}
+		if _, err = backendrpc.Drain.Call(c.Endpoint, rpc.Peer{Name: node.Name, Address: node.Address}, layoutChangeTimeout, request); err == nil {
+			return nil
+		} else if refusal, ok := errors.AsType[*rpc.Error](err); ok && errors.Is(refusal, backendrpc.ErrRefused) {
+			return refusal
+		}
+	}
+	return err
+}
+
+// ExcludeBackendServer lets the running backend servers catch up without the one with name (R25), and returns their names.
+func (c *Client) ExcludeBackendServer(name string) (peers []string, err error) {
+	status := c.ReadStatus()
+	switch node := status.FindNode(name); {
+	case node == nil || node.Role != config.RoleBackend:
+		return nil, fmt.Errorf("the cluster has no backend server named %q; see 'tenure status'", name)
+	case node.Backend != nil:
+		return nil, fmt.Errorf("%s is running, so it needs no exclusion; see 'tenure status'", name)
+	}
+	for _, node := range status.Nodes {
+		if node.Backend == nil || !slices.Contains(node.Backend.FailingPeers, name) {
+			continue
+		}
+		if _, err := backendrpc.Exclude.Call(c.Endpoint, rpc.Peer{Name: node.Name, Address: node.Address}, probeTimeout, &backendrpc.ExcludeRequest{Name: name}); err != nil {
+			return nil, fmt.Errorf("exclude %s: %w", name, err)
+		}
+		peers = append(peers, node.Name)
+	}
+	if len(peers) == 0 {
+		return nil, fmt.Errorf("no running backend server shares keys with %s; start the other backend servers with their disks first", name)
+	}
+	return peers, nil
+}

@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/replication"
+	"tenure/internal/node/role"
+	"tenure/internal/simulation/simulator"
+)
+
+// maxBackendCount bounds the backend servers that faults add.
+const maxBackendCount = 7
+
+func init() {
+	servers := []roleName{roleBackend}
+	registerFaultKinds(
+		faultKind{"backend disk faults", servers, true, (*cluster).failBackendDisk},
+		faultKind{"low space on all backend servers", servers, false, (*cluster).lowerBackendSpace},
+		faultKind{"backend restart while a peer is dead", servers, false, (*cluster).restartBesideDeadPeer},
+		faultKind{"backend join", servers, true, (*cluster).addBackendServer},
+		faultKind{"backend drain", servers, true, (*cluster).drainBackendServer},
+	)
+}
+
+// startReplica lets a backend server exit only because of a failed write. Whoever made the disk fail starts it again.
+func (c *cluster) startReplica(ctx context.Context, n *node, environment role.Environment) (err error) {
+	process := n.process
+	exit := func(reason error) {
+		if !errors.Is(reason, localstore.ErrInjected) {
+			c.Fail(fmt.Errorf("%s exited: %w", n.name, reason))
+		}
+		c.Schedule(0, process.Crash)
+	}
+	n.replica, err = replication.Start(ctx, replication.Dependencies{
+		Endpoint: environment.Endpoint, Topology: c.topology, Name: n.name, Store: n.replicaDisk.Open(process, diskLatency), Logger: environment.Logger, Exit: exit,
+	}, replication.GetDefaultOptions())
+	if errors.Is(err, localstore.ErrInjected) {
+		exit(err)
+		return nil
+	}
+	return err
+}
+
+func (c *cluster) failBackendDisk(n *node) func() {
+	disk := n.replicaDisk
+	disk.SetFaults(chooseOne(c.GetRandom(),
+		localstore.DiskFaults{FailsReads: true}, localstore.DiskFaults{StallsWrites: true},
+		localstore.DiskFaults{FailsWrites: true}, localstore.DiskFaults{FailsWrites: true, AppliesFailedWrites: true}))
+	return func() {
+		disk.SetFaults(localstore.DiskFaults{})
+		// A commit that has already failed ends the process within one sync.
+		c.Schedule(10*diskLatency, func() { c.startNode(n) })
+	}
+}
+
+func (c *cluster) lowerBackendSpace(*node) func() {
+	var disks []*localstore.MemoryDisk
+	for _, n := range c.listNodes(roleBackend) {
+		disks = append(disks, n.replicaDisk)
+		n.replicaDisk.SetSpaceLow(true)
+	}
+	return func() {
+		for _, disk := range disks {
+			disk.SetSpaceLow(false)
+		}
+	}
+}
+
+// restartBesideDeadPeer restarts a backend server, with any disk, at some time before or after the exclusion of target (R25).
+func (c *cluster) restartBesideDeadPeer(target *node) func() {
+	heal, other := c.crashNode(target), c.chooseNode(roleBackend)
+	restart := chooseOne(c.GetRandom(), (*cluster).crashNode, (*cluster).wipeDisk, (*cluster).rollBackDisk)
+	isHealed := false
+	c.Schedule(c.DrawSkewedDuration(2*time.Second), func() {
+		if isHealed || other == target || !other.isRunning() {
+			return
+		}
+		if start := restart(c, other); start != nil {
+			start()
+		}
+	})
+	return func() {
+		isHealed = true
+		heal()
+	}
+}
+
+// addBackendServer changes the configuration only of the processes that start later (R26).
+func (c *cluster) addBackendServer(*node) func() {
+	if len(c.topology.Servers) >= maxBackendCount || c.lostHost != "" {
+		return nil
+	}
+	added := &node{name: fmt.Sprintf("%s-%d", roleBackend, len(c.topology.Servers)), role: roleBackend, replicaDisk: localstore.NewMemoryDisk()}
+	c.topology.Servers = append(slices.Clone(c.topology.Servers), backend.Server{Name: added.name, Address: added.name, Host: added.getHost()})
+	c.nodes = append(c.nodes, added)
+	c.startNode(added)
+	return func() {}
+}
+
+// drainBackendServer leaves the server drained if the cancellation fails, which the other servers can bear.
+func (c *cluster) drainBackendServer(target *node) func() {
+	requestDrain := func(isDrained bool) {
+		if n := c.chooseNode(roleBackend); n.isRunning() {
+			request := &backendrpc.DrainRequest{Name: target.name, IsDrained: isDrained}
+			n.process.Go(func() {
+				_, _ = backendrpc.Drain.Call(n.process.GetEndpoint(), simulator.GetDefaultPeer(n.name), time.Second, request)
+			})
+		}
+	}
+	if len(c.topology.Servers) <= backendrpc.ReplicaCount {
+		return nil
+	}
+	requestDrain(true)
+	return func() { requestDrain(false) }
+}
