@@ -32,7 +32,7 @@ type reservation struct {
 // grow charges byteCount to the budget until release.
 func (r *reservation) grow(byteCount int64) error {
 	limit := r.budget.limitBytes
-	if byteCount > smallRequestBytes {
+	if r.byteCount+byteCount > smallRequestBytes {
 		limit -= limit / 4
 	}
 	if r.budget.usedBytes.Add(byteCount) > limit {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"encoding/xml"
 	"net/http"
 	"strings"
 	"testing"
@@ -129,4 +130,30 @@ func TestListBucketsByRegion(t *testing.T) {
 	f := startFixture(t)
 	require.Contains(t, f.sendSigned("GET", "/?bucket-region=us-east-1", "").body, "<BucketRegion>us-east-1</BucketRegion>")
 	require.Contains(t, f.sendSigned("GET", "/?bucket-region=eu-west-1", "").body, "<Buckets></Buckets>")
+}
+
+func TestExpectedSizeOfZeroIsVerified(t *testing.T) {
+	f := startFixture(t)
+	completeWithPart := func(tag string) reply {
+		document := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + tag + "</ETag></Part></CompleteMultipartUpload>"
+		return f.sendSigned("POST", "/bucket/key?uploadId=u", document, "x-amz-mp-object-size: 0")
+	}
+	completeWithPart(sampleTag).requireStatus(t, 400, "BadDigest")
+	completeWithPart(`"d41d8cd98f00b204e9800998ecf8427e"`).requireStatus(t, 200, "")
+}
+
+func TestEchoedParametersAreValidXML(t *testing.T) {
+	f := startFixture(t)
+	var listed struct{ Prefix string }
+	require.NoError(t, xml.Unmarshal([]byte(f.sendSigned("GET", "/bucket?prefix=%3C%FF", "").body), &listed))
+	require.Equal(t, "<\uFFFD", listed.Prefix)
+}
+
+func TestDefaultDeleteMarkerSetting(t *testing.T) {
+	f := startFixture(t)
+	for value, status := range map[string]int{"false": 200, "true": 501} {
+		document := "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Days>1</Days><ExpiredObjectDeleteMarker>" +
+			value + "</ExpiredObjectDeleteMarker></Expiration></Rule></LifecycleConfiguration>"
+		require.Equal(t, status, f.sendSigned("PUT", "/bucket?lifecycle", document).status)
+	}
 }

@@ -34,7 +34,7 @@ func TestUnintelligibleConditionsAreRefused(t *testing.T) {
 	for _, value := range []string{`'*'`, `**`, `%2A`, `true`, `""`, `,`, `"other"`, sampleTag[:33], strings.ToUpper(sampleTag), sampleTag + `, x`} {
 		f.sendSigned("PUT", "/bucket/key", "", "If-None-Match: "+value).requireStatus(t, 400, "InvalidArgument")
 	}
-	for _, header := range []string{"If-Not-Match: *", "If: ([a])", "x-goog-if-generation-match: 0", "cf-copy-destination-if-none-match: *", "x-oss-forbid-overwrite: true"} {
+	for _, header := range []string{"If-Not-Match: *", "If-Range: " + sampleTag, "If: ([a])", "x-goog-if-generation-match: 0", "cf-copy-destination-if-none-match: *", "x-oss-forbid-overwrite: true"} {
 		f.sendSigned("PUT", "/bucket/key", "", header).requireStatus(t, 501, "NotImplemented")
 	}
 	for _, query := range []string{"If-None-Match=*", "x-goog-if-generation-match=0"} {

@@ -3,10 +3,13 @@ package s3
 import (
 	"bytes"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"tenure/internal/object"
 )
@@ -16,8 +19,11 @@ const (
 	ownerElements    = "<ID>tenure</ID><DisplayName>tenure</DisplayName>"
 	maxDocumentDepth = 8
 	// maxElementCount admits a CompleteMultipartUpload with 10,000 parts and all of their checksums.
-	maxElementCount = 100_000
+	maxElementCount   = 100_000
+	documentStepBytes = 16 << 10
 )
+
+var errDocumentTooLarge = newError(400, "MaxMessageLengthExceeded", "The XML body exceeds %d bytes.", maxDocumentBytes)
 
 // document builds an XML response. Unlike encoding/xml it uses no reflection,
 // and it writes a key's control characters as references, as S3 does, instead of replacing them.
@@ -34,6 +40,9 @@ func (d *document) closeElement(name string) {
 }
 
 func (d *document) addText(name, value string) {
+	if !utf8.ValidString(value) { // A key is always valid, but an echoed parameter may not be.
+		value = strings.ToValidUTF8(value, string(utf8.RuneError))
+	}
 	d.openElement(name)
 	start := 0
 	for index := range len(value) {
@@ -152,21 +161,26 @@ func readDocument(r *request, hasChecksum bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := body.size
-	if size < 0 {
-		size = maxDocumentBytes
+	if body.size > maxDocumentBytes {
+		return nil, errDocumentTooLarge
 	}
-	var text []byte
-	if size <= maxDocumentBytes {
-		if err := r.memory.grow(size * documentExpansionFactor); err != nil {
+	// Memory is charged as the bytes arrive, so that a slow client holds none for what it has yet to send.
+	var text bytes.Buffer
+	for {
+		count, err := io.CopyN(&text, body, documentStepBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
-		text, err = io.ReadAll(io.LimitReader(body, maxDocumentBytes+1))
+		if text.Len() > maxDocumentBytes {
+			return nil, errDocumentTooLarge
+		}
+		if err := r.memory.grow(count * documentExpansionFactor); err != nil {
+			return nil, err
+		}
+		if count < documentStepBytes {
+			return text.Bytes(), nil
+		}
 	}
-	if size > maxDocumentBytes || len(text) > maxDocumentBytes {
-		return nil, newError(400, "MaxMessageLengthExceeded", "The XML body exceeds %d bytes.", maxDocumentBytes)
-	}
-	return text, err
 }
 
 // decodeBody unmarshals the verified XML body into target.

@@ -36,7 +36,6 @@ const (
 	fieldIdempotencyKey
 	fieldInvocationID
 	fieldRange
-	fieldIfRange
 	fieldChecksumMode
 	fieldChecksumAlgorithm
 	fieldChecksumType
@@ -62,6 +61,7 @@ const (
 	fieldMaxParts
 	fieldPartNumberMarker
 	fieldContentRange
+	fieldIfRange
 	fieldCount
 )
 
@@ -73,7 +73,7 @@ func (s fieldSet) contains(id field) bool { return s&(1<<id) != 0 }
 const (
 	guardedFields        fieldSet = 1<<fieldCount - 1<<fieldIfMatch
 	writeConditionFields fieldSet = 1<<fieldIfMatch | 1<<fieldIfNoneMatch
-	readConditionFields  fieldSet = writeConditionFields | 1<<fieldIfModifiedSince | 1<<fieldIfUnmodifiedSince
+	readConditionFields  fieldSet = writeConditionFields | 1<<fieldIfModifiedSince | 1<<fieldIfUnmodifiedSince | 1<<fieldIfRange
 	copySourceFields     fieldSet = 1<<fieldCopyRange - 1<<fieldCopySource
 	attributeFields      fieldSet = 1<<fieldObjectAttributes | 1<<fieldMaxParts | 1<<fieldPartNumberMarker
 )

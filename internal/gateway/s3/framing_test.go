@@ -35,3 +35,19 @@ func TestBodyWithAmbiguousFramingStoresNothing(t *testing.T) {
 	require.Zero(t, f.store.getLastWrite())
 	f.openConnection().sendText(f.encodeUnframed("PUT", "/bucket/key", "x-amz-copy-source: bucket/other")+"\r\n").readReply().requireStatus(t, 200, "")
 }
+
+func TestSlowDocumentsHoldOnlyTheMemoryOfTheirBytes(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = 16 << 20 })
+	document := "<Delete><Object><Key>a</Key></Object>" + strings.Repeat(" ", 1<<20) + "</Delete>"
+	text := f.encodeSigned("POST", "/bucket?delete", document)
+	var slow []*rawConnection
+	for range 8 {
+		slow = append(slow, f.openConnection().sendText(text[:40_000]))
+	}
+	waitUntil(t, func() bool { return f.server.requestCount.Load() == 8 })
+	f.sendSigned("GET", "/bucket?max-keys=1000", "").requireStatus(t, 200, "")
+	slow[0].sendText(text[40_000:]).readReply().requireStatus(t, 200, "")
+	// The digest of a body whose length is a multiple of the step is still verified.
+	f.sendSigned("POST", "/bucket?delete", document[:documentStepBytes-9]+"</Delete>", "x-amz-content-sha256: "+hashPayload("other")).
+		requireStatus(t, 400, "XAmzContentSHA256Mismatch")
+}

@@ -31,8 +31,10 @@ type lifecycleRule struct {
 		Unknown []unknownElement `xml:",any"`
 	}
 	Expiration struct {
-		Days    *int32
-		Unknown []unknownElement `xml:",any"`
+		Days *int32
+		// ExpiredObjectDeleteMarker is accepted if it is false, which some clients send as a default.
+		ExpiredObjectDeleteMarker bool
+		Unknown                   []unknownElement `xml:",any"`
 	}
 	AbortIncompleteMultipartUpload struct {
 		DaysAfterInitiation *int32
@@ -55,6 +57,8 @@ func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, e
 		rule.AbortUploadDays = *abort.DaysAfterInitiation
 	}
 	switch {
+	case l.Expiration.ExpiredObjectDeleteMarker:
+		return rule, newUnimplementedError("ExpiredObjectDeleteMarker needs versioning, which is not implemented.")
 	case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > maxKeyBytes:
 		return rule, newArgumentError("Rule %d exceeds %d bytes of ID or %d bytes of Prefix.", index+1, maxRuleIDBytes, maxKeyBytes)
 	case !rule.Enabled && l.Status != "Disabled":

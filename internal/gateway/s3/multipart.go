@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"cmp"
+	"crypto/md5"
 	"encoding/base64"
 	"encoding/xml"
 	"errors"
@@ -184,6 +185,10 @@ func (h uploadHandler) completeUpload(r *request) (err error) {
 	}
 	if input.Parts, err = convertParts(&r.message, listed.Parts); err != nil {
 		return err
+	}
+	// The Store takes an ExpectedSize of 0 for none. It verifies the parts' ETags, and only the last part can be empty.
+	if r.hasField(fieldObjectSize) && input.ExpectedSize == 0 && !(object.ETag{Digest: md5.Sum(nil)}).Matches(input.Parts[0].ETag) {
+		return object.ErrChecksumMismatch
 	}
 	result, err := h.store.CompleteUpload(&input)
 	if err != nil {
