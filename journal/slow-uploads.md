@@ -28,5 +28,8 @@ The budgets of the write path now hold only bytes that have arrived.
 
 The cost is one more copy of bodies between 32 and 256 KiB, and of the first quarter of each chunk.
 
+On a real cluster with the default budgets, on a busy machine, all 1,100 and all 600 slow uploads of the two cases above succeeded,
+and so did the 396 fast PUTs of 8 KiB, 256 KiB and 2 MiB that ran beside them. XML bodies had the same defect, and are now charged as they arrive.
+
 What remains: a client that sends most of a chunk at full speed and then stalls keeps those bytes in the first budget
 until the 30 s stall timeout. It takes 256 such clients to fill it. Fast transfers then use the second budget, and are refused only if that is full too.
