@@ -1,0 +1,130 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/config"
+	"tenure/internal/tools/s3client"
+)
+
+// backupSite is a cluster of three hosts, each with its own data root and backup directory.
+type backupSite struct {
+	*clustertest.Cluster
+	t         *testing.T
+	directory string
+}
+
+func listBackupHosts() []string { return []string{"host-1", "host-2", "host-3"} }
+
+func startBackupSite(t *testing.T, backend string) *backupSite {
+	site := &backupSite{t: t, directory: t.TempDir()}
+	site.Cluster = clustertest.Start(t, localcluster.Options{Backend: backend, Gateways: 3, Configure: func(settings *config.Config) {
+		settings.Cluster.ShardCount = 6
+		for index := range settings.Nodes {
+			node := &settings.Nodes[index]
+			if node.Host = "host-" + node.Name[len(node.Name)-1:]; node.Role.IsStateful() {
+				node.DataDirectory = filepath.Join(site.directory, "data", node.Host, node.Name)
+			}
+		}
+	}})
+	return site
+}
+
+// runProcedure runs the numbered steps under heading in docs/backup.md. It calls afterStep with the number of each.
+func (s *backupSite) runProcedure(heading string, afterStep func(number int)) {
+	_, section, _ := strings.Cut(readRepositoryFile(s.t, "docs/backup.md"), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	steps := regexp.MustCompile("(?s)\n\\d\\. On (one|every) host.*?```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
+	require.Len(s.t, steps, strings.Count(section, "```sh"))
+	require.NotEmpty(s.t, steps)
+	for index, step := range steps {
+		hosts, script := listBackupHosts(), strings.TrimSpace(step[2])
+		if step[1] == "one" {
+			hosts = hosts[:1]
+		}
+		for _, host := range hosts {
+			if strings.HasPrefix(script, "systemctl ") {
+				s.runSystemctl(host, strings.Fields(strings.ReplaceAll(script, "'", "")))
+				continue
+			}
+			command := exec.CommandContext(s.t.Context(), "bash", "-euo", "pipefail", "-c", `tenure() { "$EXECUTABLE" "$@"; }`+"\n"+script)
+			command.Env = append(os.Environ(), "EXECUTABLE="+s.Executable, "TENURE_CONFIG="+s.ConfigPath,
+				"DATA_ROOT="+filepath.Join(s.directory, "data", host), "BACKUP="+filepath.Join(s.directory, "backup", host))
+			output, err := command.CombinedOutput()
+			require.NoError(s.t, err, "%s\n%s", script, output)
+		}
+		afterStep(index + 1)
+	}
+}
+
+// runSystemctl starts or stops the processes of host whose unit names match one of arguments, all at once as systemd does.
+func (s *backupSite) runSystemctl(host string, arguments []string) {
+	var group errgroup.Group
+	for _, process := range s.Processes {
+		isSelected := process.Host == host && slices.ContainsFunc(arguments[2:], func(pattern string) bool {
+			matches, _ := path.Match(pattern, fmt.Sprintf("tenure-%s@%s", process.Role, process.Name))
+			return matches
+		})
+		if isSelected && arguments[1] == "start" {
+			group.Go(process.Start)
+		} else if isSelected && process.IsRunning() {
+			group.Go(func() error { return process.Terminate(waitTimeout) })
+		}
+	}
+	require.NoError(s.t, group.Wait())
+}
+
+func TestBackUpAndRestore(t *testing.T) {
+	for backend, isSiteLost := range map[string]bool{config.BackendOrdered: false, config.BackendWideColumn: true} {
+		t.Run(fmt.Sprintf("%s,site_lost=%t", backend, isSiteLost), func(t *testing.T) {
+			t.Parallel()
+			site := startBackupSite(t, backend)
+			administrator := site.NewClient("bucket")
+			keys := createObjects(t, administrator, 50)
+			etag := sendRequest(t, administrator, buildCreateRequest()).ETag
+			runCommand(t, site.Cluster, "rule", "set", "bucket/object-", "create-only")
+			secret := readJSON[map[string]string](t, site.Cluster, "key", "create", "--id", "runner", "--write", "bucket")["secret_key"]
+			site.runProcedure("Back up", func(int) {})
+
+			require.Equal(t, http.StatusOK, createObject(t, administrator, "later"))
+			require.Equal(t, http.StatusNoContent, sendRequest(t, administrator, s3client.Request{Method: http.MethodDelete, Key: keys[0]}).Status)
+			runCommand(t, site.Cluster, "key", "delete", "runner")
+			if isSiteLost {
+				site.KillAll()
+				require.NoError(t, os.RemoveAll(filepath.Join(site.directory, "data")))
+				require.NoError(t, os.Remove(site.ConfigPath))
+			}
+			site.runProcedure("Restore", func(number int) {
+				if number == 4 && isSiteLost {
+					oldSubnet := regexp.MustCompile(`^\d+\.\d+\.\d+\.`).FindString(site.Processes[0].Address)
+					editFile(t, site.ConfigPath, strings.NewReplacer(oldSubnet, clustertest.GenerateSubnet()+".").Replace)
+				}
+			})
+
+			restored, err := config.Load(site.ConfigPath)
+			require.NoError(t, err)
+			runner := newClient(t, []string{"http://" + restored.GetNodes(config.RoleGateway)[0].S3Address}, "bucket", "runner", secret)
+			requireObjects(t, runner, keys...)
+			require.Equal(t, etag, sendRequest(t, runner, s3client.Request{Method: http.MethodHead, Key: "manifest"}).ETag)
+			require.Equal(t, http.StatusOK, createObject(t, runner, "later"))
+			require.NotEqual(t, http.StatusOK, sendRequest(t, runner, s3client.Request{Method: http.MethodPut, Key: keys[1]}).Status, "the rule must be restored")
+			retrier := newClient(t, []string{"http://" + restored.GetNodes(config.RoleGateway)[1].S3Address}, "bucket", restored.S3.AccessKey, restored.S3.SecretKey)
+			require.Equal(t, http.StatusOK, sendRequest(t, retrier, buildCreateRequest()).Status, "the request's outcome must be restored")
+			requireTwoCopies(t, site.Cluster, len(keys)+2)
+		})
+	}
+}
