@@ -78,6 +78,27 @@ func TestMetricsOfACacheHit(t *testing.T) {
 	f.requireValues("metadata", bounds{"tenure_collector_refreshed_bytes_total": expectExactly(bodyBytes), "tenure_collector_dropped_hits_total": expectExactly(0)})
 }
 
+func TestMetricsOfPatches(t *testing.T) {
+	const count = 30
+	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2}).start()
+	f.send(http.StatusOK, s3client.Request{Method: http.MethodPut, Key: "list", Body: []byte("[]")})
+	patch := s3client.Request{
+		Method: http.MethodPatch, Key: "list", Body: []byte(`[{"op":"add","path":"/-","value":1}]`), Headers: map[string]string{"content-type": "application/json-patch+json"},
+	}
+	for range 3 {
+		f.send(http.StatusOK, patch)
+	}
+	f.requireValues("metadata", bounds{"tenure_metadata_patches_total": expectExactly(3), "tenure_metadata_patch_groups_total": expectExactly(3)})
+
+	// The patches wait together while the first one's body cannot be stored.
+	f.FindProcess("storage-1").Pause()
+	countStatuses := f.startRequests(count, patch)
+	f.requireValues("gateway", bounds{"tenure_s3_requests_in_flight": expectExactly(count)})
+	f.FindProcess("storage-1").Resume()
+	require.Equal(t, map[int]int{http.StatusOK: count}, countStatuses())
+	f.requireValues("metadata", bounds{"tenure_metadata_patches_total": expectExactly(3 + count), "tenure_metadata_patch_groups_total": expectBetween(4, 3+count/2)})
+}
+
 func TestMetricsOfAnAccessLogThatCannotBeWritten(t *testing.T) {
 	directory := t.TempDir()
 	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2, Configure: func(settings *config.Config) { settings.S3.AccessLogDirectory = directory }}).start()

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"math/bits"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -11,10 +10,9 @@ const (
 	// Latency bound i is firstLatencyBound << i.
 	firstLatencyBound = 250 * time.Microsecond
 	latencyBoundCount = 18
+	// statusLimit is above every HTTP status.
+	statusLimit = 600
 )
-
-// statusCodes lists every status that the server sends.
-var statusCodes = [...]int{200, 404, 412, 204, 206, 304, 400, 401, 403, 409, 411, 415, 416, 422, 501, 503, 507}
 
 // Statistics is a snapshot of a Server's counters.
 type Statistics struct {
@@ -46,14 +44,12 @@ type counters struct {
 
 type operationCounters struct {
 	latencySum    atomic.Int64
-	statusCounts  [len(statusCodes)]atomic.Uint64
+	statusCounts  [statusLimit]atomic.Uint64
 	latencyCounts [latencyBoundCount + 1]atomic.Uint64
 }
 
 func (c *operationCounters) recordRequest(status int, latency time.Duration) {
-	if index := slices.Index(statusCodes[:], status); index >= 0 {
-		c.statusCounts[index].Add(1)
-	}
+	c.statusCounts[status].Add(1)
 	c.latencyCounts[min(bits.Len64(uint64(latency/firstLatencyBound)), latencyBoundCount)].Add(1)
 	c.latencySum.Add(int64(latency))
 }
@@ -73,8 +69,8 @@ func (s *Server) GetStatistics() Statistics {
 	for index := range s.operations {
 		name, source := s.operations[index].name, s.operations[index].counters
 		entry := OperationStatistics{Name: name, StatusCounts: map[int]uint64{}, LatencySum: time.Duration(source.latencySum.Load())}
-		for index, status := range statusCodes {
-			if count := source.statusCounts[index].Load(); count > 0 {
+		for status := range statusLimit {
+			if count := source.statusCounts[status].Load(); count > 0 {
 				entry.StatusCounts[status] = count
 			}
 		}
