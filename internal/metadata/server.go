@@ -14,13 +14,13 @@ import (
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/platform/logging"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
 const (
-	reconcileInterval  = 200 * time.Millisecond
-	failureLogInterval = time.Second
+	reconcileInterval = 200 * time.Millisecond
 )
 
 // Options tunes a Server.
@@ -74,7 +74,7 @@ type serverState struct {
 	hotKeys        hotKeySampler
 	retention      retentionState
 	reportListener atomic.Pointer[func()]
-	lastFailureLog atomic.Int64
+	failureLog     logging.Limiter
 }
 
 // Server runs one incarnation after another, until its context ends.
@@ -177,10 +177,7 @@ func (s *Server) retireOwner(fenced *owner) {
 	s.notifyReportListener()
 }
 
-// logFailure logs at most one retryable failure per failureLogInterval.
+// logFailure logs at most one retryable failure per second.
 func (o *owner) logFailure(message string, err error) {
-	now, previous := int64(o.Endpoint.Runtime.Now()+failureLogInterval), o.lastFailureLog.Load()
-	if now-previous >= int64(failureLogInterval) && o.lastFailureLog.CompareAndSwap(previous, now) {
-		o.Logger.Warn(message, "error", err)
-	}
+	o.failureLog.Log(o.Logger, slog.LevelWarn, o.Endpoint.Runtime.Now(), message, "error", err)
 }

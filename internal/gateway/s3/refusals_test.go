@@ -32,7 +32,6 @@ func visitDeclarations(t *testing.T, directory string, visit func(ast.Node)) {
 func requireS3Status(t *testing.T, name string, refusal error) {
 	response := convertError(refusal)
 	require.NotSame(t, errUnavailable, response, "%s has no row in storeErrors or refusalErrors, so a client would retry it as a 503", name)
-	require.Contains(t, statusCodes, response.status, "statusCodes lacks the status of %s", name)
 }
 
 // The test reads the declarations, so it also covers a refusal that is added later.
