@@ -27,7 +27,7 @@ const (
 func init() {
 	addScenarios("disk with read and write errors", false, newDiskScenario(runDiskFailure), storageTarget, backendTarget)
 	addScenarios("disk with write errors", false, newDiskScenario(runWriteErrors), storageTarget, backendTarget)
-	addScenarios("disk with no space", false, newDiskScenario(runFullDisk), storageTarget)
+	addScenarios("disk with no space", false, newDiskScenario(runFullDisk), storageTarget, backendTarget)
 }
 
 // checkMountPermission returns an error unless the test may mount a file.

@@ -164,7 +164,7 @@ func (f *fixture) holdFault() {
 // suspendProber is for faults that P5 does not cover, which outlast an SDK's retries. Call the result to resume.
 func (f *fixture) suspendProber() func() {
 	f.probers[0].suspension.Lock()
-	return f.probers[0].suspension.Unlock
+	return sync.OnceFunc(f.probers[0].suspension.Unlock)
 }
 
 // waitForStatus fails unless sendRequest returns the HTTP status expected within P5's bound.

@@ -21,6 +21,8 @@ func init() {
 	addScenarios("pause", false, newHostScenario(runHostPause), controllerHost, otherHost)
 	addScenarios("isolate", false, newHostScenario(runHostIsolation), controllerHost, otherHost)
 	addScenarios("lose until repaired, and replace", false, newHostScenario(runHostLoss), controllerHost, otherHost)
+	addScenarios("kill, and restart a surviving host", false, newHostScenario(runRestartOfSurvivor), otherHost)
+	addScenarios("stays down after a power loss", false, newHostScenario(runPowerLossWithoutReturn), otherHost)
 	for _, cut := range []hostLinkCut{
 		{"cut the link with the controller's host", 0, 1, false},
 		{"cut the link from the controller's host", 0, 1, true},
@@ -117,6 +119,52 @@ func runHostLoss(f *fixture, processes []*process) {
 	f.requireSampleObjects()
 	f.restartProcesses(processes)
 	f.requireTwoCopies()
+}
+
+// runRestartOfSurvivor requires that the servers of a second host start again while the first stays down.
+func runRestartOfSurvivor(f *fixture, processes []*process) {
+	for _, p := range processes {
+		f.killProcess(p)
+	}
+	f.holdFault()
+	f.waitForRepair(processes...)
+	survivor := f.drawProcess(config.RoleMetadata, slices.Concat(processes, f.listProbedHostProcesses())...)
+	resumeProber := f.suspendProber()
+	defer resumeProber()
+	f.restartProcesses(f.listHostProcesses(survivor.Host))
+	resumeProber()
+	f.holdLoad()
+	f.requireSampleObjects()
+	f.restartProcesses(processes)
+}
+
+// runPowerLossWithoutReturn kills every node at once, and follows the procedure for a host that does not start again.
+func runPowerLossWithoutReturn(f *fixture, processes []*process) {
+	resumeProber := f.suspendProber()
+	defer resumeProber()
+	f.KillAll()
+	survivors := slices.DeleteFunc(slices.Clone(f.Processes), func(p *process) bool { return slices.Contains(processes, p) })
+	for _, p := range processes {
+		f.killProcess(p)
+	}
+	for _, p := range survivors {
+		require.NoError(f.t, p.Start())
+	}
+	f.waitUntilNamed(f.affectedName)
+	lost := processes[slices.IndexFunc(processes, func(p *process) bool { return p.Role == config.RoleBackend })]
+	// The command is refused until the other backend servers answer.
+	f.waitUntil("tenure exclude succeeds", func() bool {
+		_, err := f.RunCommand("exclude", lost.Name)
+		return err == nil
+	})
+	for _, p := range survivors {
+		require.NoError(f.t, f.waitUntilReady(p))
+	}
+	resumeProber()
+	f.requireService()
+	f.requireSampleObjects()
+	f.waitForRepair(processes...)
+	f.restartProcesses(processes)
 }
 
 // hostLinkCut blocks the link between two hosts. Index 0 is the controller's host, and the others are in random order.

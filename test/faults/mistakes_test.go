@@ -24,8 +24,8 @@ const secondPortOffset = 1000
 
 // An operator's mistake must end in a clear refusal or a right result, and never in deleted data.
 func init() {
-	addScenarios("a replaced process returns", false, runReturnOfReplacedProcess, storageTarget, ownerTarget)
-	addScenarios("a copy of the directory runs too", false, runClone, storageTarget)
+	addScenarios("a replaced process returns", false, runReturnOfReplacedProcess, storageTarget, backendTarget, ownerTarget)
+	addScenarios("a copy of the directory runs too", false, runClone, storageTarget, backendTarget)
 	addScenarios("a new storage server gets the address", false, runAddressReuse, storageTarget, backendTarget, ownerTarget)
 	addScenarios("swapped directories", false, runDirectorySwap, storageTarget, backendTarget)
 	addScenarios("all backend directories are missing", false, runMissingBackendDirectories, clusterTarget)
@@ -86,15 +86,15 @@ func runReturnOfReplacedProcess(f *fixture, victim *process) {
 	require.NoError(f.t, f.waitUntilReady(replacement))
 	victim.Resume()
 	f.holdLoad()
-	f.requireRefusal(victim, "superseded|belongs to the process")
+	f.requireRefusal(victim, "superseded|has replaced|belongs to the process")
 	f.writeSampleObjects()
 	require.Zero(f.t, f.countDegradedPieces())
 
 	replacement.Kill()
 	f.holdFault()
-	if victim.Role == config.RoleStorage {
+	if victim.Role.IsStateful() {
 		require.NoError(f.t, victim.Start())
-		f.requireRefusal(victim, "its disk was replaced")
+		f.requireRefusal(victim, "replaced|superseded")
 		f.wipeProcess(victim)
 	}
 	f.restartProcess(victim)
