@@ -80,7 +80,9 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 func isStorageFull(current *clustermap.Map, policy repairPolicy) bool {
 	var counted, withSpace []*serverState
 	for _, server := range policy.view.servers {
-		if !server.isReady() && !server.isDown() || server.status == nil && policy.getRemainingDelay(server) > 0 && !current.StorageFull {
+		isStarting := !server.isReady() && !server.isDown()
+		if isStarting || server.status == nil && policy.getRemainingDelay(server) > 0 {
+			// The server's space is unknown, so the flag is not set. It is cleared if the others suffice.
 			return current.StorageFull && !spansTwoHosts(policy.view.usable)
 		}
 		if server.status != nil && !server.Lost && (server.isHealthy() || policy.getRemainingDelay(server) > 0) {

@@ -18,7 +18,7 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 	if err := controllerrpc.ValidateNode(claim.Node); err != nil {
 		return nil, err
 	}
-	current := s.getMap()
+	current := s.maps.getMap()
 	if claim.CreationID != current.CreationID {
 		return nil, fmt.Errorf("%w: %s: it has creation ID %016x, and the backend servers hold the map of %016x; mount the right disks, or empty this server's data_dir",
 			controllerrpc.ErrRejected, identity.ErrOtherCreation.Error(), claim.CreationID, current.CreationID)
@@ -39,7 +39,7 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 			return nil, refusal
 		}
 	}
-	published, err := s.submitTransition(func(draft *clustermap.Draft) {
+	published, err := s.maps.submitTransition(func(draft *clustermap.Draft) {
 		if holder := draft.FindStorageServer(claim.Node.Name); holder != nil && holder.BootID != claim.PreviousBootID {
 			refusal = nil // It concerns a former holder. An earlier attempt of the sender may have succeeded meanwhile.
 		} else if refusal = cmp.Or(refusal, s.checkDiskChange(&draft.Map, claim)); refusal == nil {
@@ -54,14 +54,14 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 
 // checkPredecessorStopped keeps a second process from displacing one that works. Safety does not depend on it.
 func (s *storageManager) checkPredecessorStopped(listed *clustermap.StorageServer, claim *controllerrpc.StorageRegistration) error {
-	if listed.Address == claim.Node.Address && s.getView(s.getMap()).isServerDown(listed.Name) {
+	if listed.Address == claim.Node.Address && s.getView(s.maps.getMap()).isServerDown(listed.Name) {
 		return nil
 	}
-	status, err := storagerpc.GetStatus.Call(s.dependencies.Endpoint, listed.GetPeer(), s.options.StorageTimeout, &storagerpc.StatusRequest{})
+	status, err := storagerpc.GetStatus.Call(s.endpoint, listed.GetPeer(), s.options.StorageTimeout, &storagerpc.StatusRequest{})
 	switch {
 	case err == nil && status.BootID == listed.BootID:
 		return newNameConflict(listed.Node)
-	case err == nil || errors.Is(err, rpc.ErrRefused) || s.getView(s.getMap()).isServerDown(listed.Name):
+	case err == nil || errors.Is(err, rpc.ErrRefused) || s.getView(s.maps.getMap()).isServerDown(listed.Name):
 		return nil
 	}
 	return fmt.Errorf("%w: %s may still be running", object.ErrUnavailable, listed.GetPeer())

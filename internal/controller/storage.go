@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -25,9 +26,23 @@ const (
 	downPollCount = 2
 )
 
-// storageManager polls storage servers, keeps volumes open, and repairs and drains replicas.
+// mapPublisher is the part of a term that reads and changes the map.
+type mapPublisher interface {
+	getMap() *clustermap.Map
+	submitTransition(transition) (*clustermap.Map, error)
+	submitUntilEnd(transition)
+}
+
+// storageManager registers and polls storage servers. One goroutine runs its rounds, each of which
+// plans volumes and repairs from one view. stateMutex and repairer.mutex are never held together.
 type storageManager struct {
-	*term
+	maps     mapPublisher
+	endpoint rpc.Endpoint
+	runtime  sched.Runtime
+	options  *Options
+	logger   *slog.Logger
+	// host is that of the controller.
+	host      string
 	wakeRound sched.Signal
 	repairs   *repairer
 
@@ -36,9 +51,12 @@ type storageManager struct {
 }
 
 func newStorageManager(t *term) *storageManager {
-	s := &storageManager{term: t, wakeRound: t.runtime.NewSignal(), servers: map[string]*serverState{}}
+	s := &storageManager{
+		maps: t, endpoint: t.dependencies.Endpoint, runtime: t.runtime, options: &t.options, logger: t.dependencies.Logger, host: t.dependencies.Node.Host,
+		wakeRound: t.runtime.NewSignal(), servers: map[string]*serverState{},
+	}
 	s.repairs = &repairer{
-		endpoint: t.dependencies.Endpoint, options: &t.options, logger: t.dependencies.Logger, jobEnded: s.wakeRound,
+		endpoint: s.endpoint, options: s.options, logger: s.logger, jobEnded: s.wakeRound,
 		moveCount: &t.counters.replicaMoveCount, jobs: map[clustermap.VolumeID]*copyJob{},
 	}
 	return s
@@ -61,13 +79,13 @@ func (s *storageManager) isCutOff() bool {
 
 func (s *storageManager) runRounds(ctx context.Context) {
 	for ctx.Err() == nil {
-		current := s.getMap()
+		current := s.maps.getMap()
 		s.startPolls(current)
 		view := s.getView(current)
 		transitions := slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, current, view))
 		pause := minRoundInterval
 		if len(transitions) > 0 {
-			s.submitUntilEnd(func(draft *clustermap.Draft) {
+			s.maps.submitUntilEnd(func(draft *clustermap.Draft) {
 				for _, transition := range transitions {
 					transition(draft)
 				}
@@ -104,7 +122,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 // sendPoll requires s.stateMutex. After a direct call has failed, it also asks through a relay, and uses the first
 // reply. So a cut link does not close the server's volumes, which may be the only ones that some gateway reaches.
 func (s *storageManager) sendPoll(current *clustermap.Map, state *serverState) {
-	endpoint, timeout := s.dependencies.Endpoint, s.options.StorageTimeout
+	endpoint, timeout := s.endpoint, s.options.StorageTimeout
 	pendingCount, isRecorded := 1, false
 	receiveReply := func(status *storagerpc.Status, err error, isDirect bool) {
 		s.stateMutex.Lock()
@@ -140,7 +158,7 @@ func (s *storageManager) selectRelay(current *clustermap.Map, state *serverState
 	if len(relays) == 0 {
 		return nil
 	}
-	relays = preferServers(relays, func(relay *serverState) bool { return relay.Host != s.dependencies.Node.Host })
+	relays = preferServers(relays, func(relay *serverState) bool { return relay.Host != s.host })
 	return relays[s.runtime.Random()%uint64(len(relays))]
 }
 
@@ -162,10 +180,10 @@ func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Statu
 		}
 	}
 	if state.isDown() != wasDown {
-		s.dependencies.Logger.Warn("a storage server's state changed", "name", state.Name, "down", state.isDown(), "error", err)
+		s.logger.Warn("a storage server's state changed", "name", state.Name, "down", state.isDown(), "error", err)
 	}
 	if state.isHealthy() != wasHealthy || err == nil && slices.ContainsFunc(status.Volumes, func(replica storagerpc.VolumeStatus) bool {
-		return refusesAppends(replica) && isOpenVolume(s.getMap(), replica.ID)
+		return refusesAppends(replica) && isOpenVolume(s.maps.getMap(), replica.ID)
 	}) {
 		s.wakeRound.Notify()
 	}

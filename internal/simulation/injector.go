@@ -69,6 +69,7 @@ func newInjector(c *cluster) *injector {
 	for len(i.kinds) == 0 {
 		i.kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool {
 			return !c.DrawChance(c.scenario.FaultSelectionProbability) || c.scenario.Mode == ModeSingle && !kind.isSingle ||
+				c.scenario.FaultNames != nil && !slices.Contains(c.scenario.FaultNames, kind.name) ||
 				c.scenario.FocusRole != "" && !slices.Contains(kind.roles, c.scenario.FocusRole)
 		})
 	}

@@ -76,6 +76,10 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 			s.CountFault("reached: volume deleted")
 		case after.State < before.State:
 			return fmt.Errorf("R18: volume went from %+v to %+v", before, *after)
+		case after.FormerServer != "" && before.FormerServer == "":
+			s.CountFault("reached: partial copy")
+		case after.FormerServer == "" && before.FormerServer != "":
+			s.CountFault("reached: former server released")
 		case after.Servers != before.Servers:
 			s.CountFault("reached: volume copied")
 		}

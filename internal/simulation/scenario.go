@@ -55,6 +55,8 @@ type Scenario struct {
 	// FaultSelectionProbability is the share of the fault kinds that the run uses.
 	// Omitting most kinds lets the others occur often enough to interact.
 	FaultSelectionProbability float64
+	// FaultNames, if set, limits the run to the fault kinds with these names.
+	FaultNames []string
 	// FocusRole, if set, is the target of frequent, brief faults, which hit it while it recovers from the last one.
 	FocusRole roleName
 	// MaxBackgroundDelay bounds the rare delays of messages, tasks and backend calls in ModeOverlapping.
