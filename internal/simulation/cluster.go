@@ -33,8 +33,9 @@ const (
 	roleBackend  roleName = "backend"
 )
 
-// node is one server. Its name is also its address.
+// node is one server. Its name is also its address, unless a fault moves it.
 type node struct {
+	nodeIdentity
 	name string
 	role roleName
 	// host is the node's machine. If it is empty, the node has a machine of its own.
@@ -128,7 +129,7 @@ func (c *cluster) startNode(n *node) {
 	if n.process != nil && n.isRunning() || n.getHost() == c.lostHost {
 		return
 	}
-	process := c.StartProcess(n.name)
+	process := c.StartPeer(n.getPeer())
 	n.process, n.gateway, n.metadata, n.storage, n.replica = process, nil, nil, nil, nil
 	process.Go(func() {
 		if err := c.startRole(n); err != nil {
@@ -140,7 +141,7 @@ func (c *cluster) startNode(n *node) {
 func (c *cluster) startRole(n *node) (err error) {
 	ctx, process, options := context.Background(), n.process, c.scenario.Options
 	environment := role.Environment{
-		Endpoint: process.GetEndpoint(), Node: clustermap.Node{Name: n.name, Address: n.name, Host: n.getHost()}, Logger: c.logger.With("node", n.name),
+		Endpoint: process.GetEndpoint(), Node: clustermap.Node{Name: n.name, Address: n.getPeer().Address, Host: n.getHost()}, Logger: c.logger.With("node", n.name),
 	}
 	environment.Exit = func(reason error) { c.exitProcess(n, process, reason) }
 	if n.role == roleBackend {

@@ -1,0 +1,31 @@
+package mutants
+
+func init() {
+	const admissionTest = "TestBackendServerStartsOnlyWithinItsCreation"
+	registerMutants(
+		newMutant(23, "a process executes the calls for another node", "platform/rpc/tcp/handshake.go", "case found.nodeName == expected.nodeName:", "case true:").
+			setTest("internal/platform/rpc/tcp", "TestProcessAtReusedAddressExecutesNoCall"),
+		newMutant(23, "a storage process acts on a map that lists another", "storage/server.go", "self.BootID == s.dependencies.BootID", "(s.clusterMap != nil || self.BootID == s.dependencies.BootID)").
+			setTest("internal/storage", "TestSupersededProcessAcceptsNoLaterVolume"),
+		newMutant(23, "two replacement disks catch up from each other", "storage/catchup.go", "len(failures) == 0 && !hasAssignedDisk", "false && !hasAssignedDisk").
+			setTest("internal/storage", "TestTwoReplacementDisksNeverCatchUpFromEachOther"),
+		newMutant(23, "a moved replica is deleted without a handover", "storage/volume.go", " && v.handedOverAt == v.entry.ChangedAt", "").
+			setTest("internal/storage", "TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords"),
+		newMutant(23, "an empty disk replaces the last copy", "controller/registration.go", "		if !claim.WasRegistered {", "		if false {").
+			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
+		newMutant(23, "a replaced disk regains its name", "controller/registration.go", "	if claim.WasRegistered {", "	if false {").
+			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
+		newMutant(23, "the answer of a superseded process rejects its successor", "controller/registration.go", "refusal = nil //", "_ = refusal //").
+			setTest("internal/controller", "TestAnswerOfSupersededProcessRejectsNoSuccessor"),
+		newMutant(24, "a storage disk joins another creation", "controller/registration.go", "if claim.CreationID != current.CreationID {", "if false {").
+			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
+		newMutant(24, "a creation begins over existing data", "cluster/identity/admission.go", "slices.Concat(storage.joined, stateless.joined)", "stateless.joined").
+			setTest("internal/cluster/identity", admissionTest),
+		newMutant(24, "an empty backend disk joins a single survivor", "cluster/identity/admission.go", "memberCount > 0 && a.AcceptLoss", "memberCount > 0").
+			setTest("internal/cluster/identity", admissionTest),
+		newMutant(24, "a backend disk serves another creation", "cluster/identity/admission.go", "1 + backends.countMembers(own)", "1 + len(backends.joined)").
+			setTest("internal/cluster/identity", admissionTest),
+		newMutant(24, "every backend server draws a creation ID", "cluster/identity/admission.go", "return peer.Name < a.Name", "return false").
+			setTest("internal/cluster/identity", "TestNewClusterAgreesOnOneCreationDespiteRestarts"),
+	)
+}
