@@ -5,9 +5,9 @@ func init() {
 	registerMutants(
 		newMutant(23, "a process executes the calls for another node", "platform/rpc/tcp/handshake.go", "case found.nodeName == expected.nodeName:", "case true:").
 			setTest("internal/platform/rpc/tcp", "TestProcessAtReusedAddressExecutesNoCall"),
-		newMutant(23, "a storage process acts on a map that lists another", "storage/server.go", "self.BootID == s.dependencies.BootID", "(s.clusterMap != nil || self.BootID == s.dependencies.BootID)").
+		newMutant(23, "a storage process acts on a map that lists another", "storage/table.go", "self.BootID == t.bootID", "(t.clusterMap != nil || self.BootID == t.bootID)").
 			setTest("internal/storage", "TestSupersededProcessAcceptsNoLaterVolume"),
-		newMutant(23, "two replacement disks catch up from each other", "storage/catchup.go", "len(failures) == 0 && !hasAssignedDisk", "false && !hasAssignedDisk").
+		newMutant(23, "two replacement disks catch up from each other", "storage/catchup.go", " == nil && !hasAssignedDisk", " == nil && false && !hasAssignedDisk").
 			setTest("internal/storage", "TestTwoReplacementDisksNeverCatchUpFromEachOther"),
 		newMutant(23, "a moved replica is deleted without a handover", "storage/volume.go", " && v.handedOverAt == v.entry.ChangedAt", "").
 			setTest("internal/storage", "TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords"),

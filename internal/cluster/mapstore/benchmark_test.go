@@ -25,7 +25,7 @@ func newLargeMap(storageCount, volumeCount int) *clustermap.Map {
 	}
 	draft.AssignShards(members)
 	for index := range storageCount {
-		draft.RegisterStorageServer(clustermap.StorageServer{Node: newNode("storage", index)}, 0)
+		draft.RegisterStorageServer(clustermap.StorageServer{Node: newNode("storage", index), DiskID: clustermap.DiskID(1<<30 + index)}, 0)
 	}
 	for index := range volumeCount {
 		servers := [2]string{draft.StorageServers[index%storageCount].Name, draft.StorageServers[(index+1)%storageCount].Name}
