@@ -16,6 +16,8 @@ type Options struct {
 	ClusterTimeStep time.Duration
 	// OutcomeRetention is the retry window of P4.
 	OutcomeRetention time.Duration
+	// RequestAgeLimit is published for the owners as clustermap.Map.RequestAgeLimit.
+	RequestAgeLimit time.Duration
 	// StampMargin is the age above which a request is refused. Outcomes are kept that much longer (R16).
 	StampMargin time.Duration
 	// BarrierTimeout limits one check of a bucket by all owners.

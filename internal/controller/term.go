@@ -78,6 +78,7 @@ func startTerm(c *Controller, writer *mapstore.Writer, self clustermap.Incarnati
 		draft.CreationID = clustermap.CreationID(max(1, c.runtime.Random()))
 	}
 	draft.Initialize(c.options.ShardCount)
+	draft.SetRequestAgeLimit(c.options.RequestAgeLimit)
 	if draft.FindMember(self) == nil {
 		if err := t.checkAdmission(c.dependencies.Node, self); err != nil {
 			return nil, err

@@ -102,7 +102,7 @@ func (s *shard) startMerge() {
 	current := o.Watcher.GetMap()
 	s.index.SetCutoffs(o.retention.getCutoffs(current))
 	// Cluster time advances in steps, so a stamp can exceed the true time since a decision. The last term covers that.
-	expireBefore := current.ClusterTime.Add(-o.options.RetryWindow - o.options.RequestAgeLimit - o.options.RequestAgeLimit/16)
+	expireBefore := current.ClusterTime.Add(-o.options.RetryWindow - o.getAgeLimit(current) - o.getAgeLimit(current)/16)
 	if !s.index.NeedsMerge(expireBefore) || s.merging.Swap(true) {
 		return
 	}

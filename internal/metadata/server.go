@@ -28,7 +28,7 @@ type Options struct {
 	// RetryWindow is how long after a decision its retries get the same outcome (P4).
 	RetryWindow time.Duration
 	// RequestAgeLimit is the longest time from a request's arrival at a gateway to
-	// its decision. Outcomes are kept for RetryWindow plus this margin (R16).
+	// its decision. Outcomes are kept for RetryWindow plus this margin (R16). The map's value takes precedence.
 	RequestAgeLimit time.Duration
 	// All shards are flushed after FlushBytes of log, FlushBatches batches or
 	// FlushInterval. The first two bound the replay time of a takeover.

@@ -1,10 +1,12 @@
 package metadata
 
 import (
+	"cmp"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"time"
 )
 
 // clientWrite is one attempt to decide a client's Write.
@@ -108,7 +110,12 @@ func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metad
 
 // isStampExpired reports whether a request that arrived at stamp is too old, at now, for its outcome to be known (R16).
 func (o *owner) isStampExpired(stamp, now clustermap.ClusterTime) bool {
-	return stamp.Add(o.options.RequestAgeLimit) < now
+	current := o.Watcher.GetMap()
+	return stamp.Add(o.getAgeLimit(current)) < now || stamp < current.MinStamp
+}
+
+func (o *owner) getAgeLimit(current *clustermap.Map) time.Duration {
+	return cmp.Or(current.RequestAgeLimit, o.options.RequestAgeLimit)
 }
 
 func findServableBucket(current *clustermap.Map, id clustermap.BucketID) *clustermap.Bucket {

@@ -3,13 +3,15 @@ package mutants
 func init() {
 	const admissionTest = "TestBackendServerStartsOnlyWithinItsCreation"
 	registerMutants(
+		newMutant(16, "a raised age limit admits requests that were too old", "metadata/write.go", " || stamp < current.MinStamp", "").
+			setTest("internal/gateway", "TestRaisedAgeLimitAdmitsNoRetryWhoseOutcomeHasExpired"),
 		newMutant(23, "a process executes the calls for another node", "platform/rpc/tcp/handshake.go", "case found.nodeName == expected.nodeName:", "case true:").
 			setTest("internal/platform/rpc/tcp", "TestProcessAtReusedAddressExecutesNoCall"),
 		newMutant(23, "a storage process acts on a map that lists another", "storage/table.go", "self.BootID == t.bootID", "(t.clusterMap != nil || self.BootID == t.bootID)").
 			setTest("internal/storage", "TestSupersededProcessAcceptsNoLaterVolume"),
 		newMutant(23, "two replacement disks catch up from each other", "storage/catchup.go", " == nil && !hasAssignedDisk", " == nil && false && !hasAssignedDisk").
 			setTest("internal/storage", "TestTwoReplacementDisksNeverCatchUpFromEachOther"),
-		newMutant(23, "a moved replica is deleted without a handover", "storage/volume.go", " && v.handedOverAt == v.entry.ChangedAt", "").
+		newMutant(23, "a moved replica is deleted without a handover", "storage/table.go", " && v.handedOverAt == v.entry.ChangedAt", "").
 			setTest("internal/storage", "TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords"),
 		newMutant(23, "an empty disk replaces the last copy", "controller/registration.go", "		if !claim.WasRegistered {", "		if false {").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),

@@ -108,7 +108,7 @@ func listOutcomeMutants() []mutant {
 		newMutant(15, "a copy is refused before its outcome is consulted", "gateway/copy.go", "if !refused {", "if !refused || true {"),
 		newMutant(16, "an overwrite drops the displaced outcome", "metadata/version.go", "w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))", ""),
 		newMutant(16, "outcomes expire at the next merge", "metadata/checkpoint.go", "shardIndex.Flush(latest.ClusterTime, throttle)", "shardIndex.Flush(latest.ClusterTime-1<<40, throttle)"),
-		newMutant(16, "an object's outcome has no slack for steps of cluster time", "metadata/checkpoint.go", " - o.options.RequestAgeLimit/16", "").
+		newMutant(16, "an object's outcome has no slack for steps of cluster time", "metadata/checkpoint.go", " - o.getAgeLimit(current)/16", "").
 			setTest("internal/gateway", "TestLatestRetryFindsItsOutcome"),
 		newMutant(16, "a bucket's outcome has no slack for steps of cluster time", "controller/changes.go", " - t.options.getMaxTimeAdvance()", "").
 			setTest("internal/controller", "TestLatestRetryOfABucketOperationNeverAppliesTwice"),

@@ -1,6 +1,8 @@
 // Package clustermap defines the cluster map and its transitions. It performs no I/O.
 package clustermap
 
+import "time"
+
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Request Volume Outcome Shard Source
 //msgp:limit arrays:1048576 maps:65536
@@ -48,6 +50,10 @@ type Map struct {
 	StorageServers []StorageServer // Sorted by Name.
 	Volumes        []Volume        // Sorted by ID.
 	NextVolumeID   VolumeID
+	// RequestAgeLimit is the controller's setting, which all owners apply, so that none accepts a retry whose
+	// outcome another has expired (R16). It is 0 in a map of format 1. Owners also refuse stamps below MinStamp.
+	RequestAgeLimit time.Duration
+	MinStamp        ClusterTime
 	// StorageFull is set while fewer than two hosts have space for the writes of clients.
 	StorageFull  bool
 	Buckets      []Bucket // Sorted by ID.
@@ -283,6 +289,8 @@ type Delta struct {
 	NextVolumeID          VolumeID
 	NextBucketID          BucketID
 	ShardCount            uint16
+	RequestAgeLimit       time.Duration   `msg:",omitempty"`
+	MinStamp              ClusterTime     `msg:",omitempty"`
 	StorageFull           bool            `msg:",omitempty"`
 	Shards                []ShardChange   `msg:",omitempty"`
 	Members               []Member        `msg:",omitempty"`

@@ -943,84 +943,92 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1
 	}
-	if z.StorageFull == false {
+	if z.RequestAgeLimit == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Shards == nil {
+	if z.MinStamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Members == nil {
+	if z.StorageFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.RemovedMembers == nil {
+	if z.Shards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.StorageServers == nil {
+	if z.Members == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.RemovedStorageServers == nil {
+	if z.RemovedMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Volumes == nil {
+	if z.StorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.RemovedVolumes == nil {
+	if z.RemovedStorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Buckets == nil {
+	if z.Volumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.RemovedBuckets == nil {
+	if z.RemovedVolumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.AccessKeys == nil {
+	if z.Buckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.RemovedAccessKeys == nil {
+	if z.RemovedBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.SealedLogs == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.RemovedSealedLogs == nil {
+	if z.RemovedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.DrainedNames == nil {
+	if z.SealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.RemovedDrainedNames == nil {
+	if z.RemovedSealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Outcomes == nil {
+	if z.DrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.RemovedOutcomes == nil {
+	if z.RemovedDrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Outcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.RemovedOutcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1051,11 +1059,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 		o = msgp.AppendUint16(o, z.ShardCount)
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "RequestAgeLimit"
+			o = append(o, 0xaf, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x41, 0x67, 0x65, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+			o = msgp.AppendDuration(o, z.RequestAgeLimit)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "MinStamp"
+			o = append(o, 0xa8, 0x4d, 0x69, 0x6e, 0x53, 0x74, 0x61, 0x6d, 0x70)
+			o = msgp.AppendInt64(o, int64(z.MinStamp))
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "StorageFull"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 			o = msgp.AppendBool(o, z.StorageFull)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Shards"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
@@ -1073,7 +1091,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Members"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -1085,7 +1103,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "RemovedMembers"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedMembers)))
@@ -1093,7 +1111,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedMembers[za0003]))
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "StorageServers"
 			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
@@ -1105,7 +1123,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "RemovedStorageServers"
 			o = append(o, 0xb5, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedStorageServers)))
@@ -1113,7 +1131,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedStorageServers[za0005])
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Volumes"
 			o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
@@ -1125,7 +1143,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "RemovedVolumes"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
@@ -1133,7 +1151,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0007]))
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Buckets"
 			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
@@ -1145,7 +1163,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "RemovedBuckets"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedBuckets)))
@@ -1153,7 +1171,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedBuckets[za0009]))
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "AccessKeys"
 			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
@@ -1165,7 +1183,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "RemovedAccessKeys"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedAccessKeys)))
@@ -1173,7 +1191,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedAccessKeys[za0011])
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "SealedLogs"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
@@ -1181,7 +1199,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0012]))
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "RemovedSealedLogs"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
@@ -1189,7 +1207,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "DrainedNames"
 			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
@@ -1197,7 +1215,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DrainedNames[za0014])
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "RemovedDrainedNames"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
@@ -1205,7 +1223,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedDrainedNames[za0015])
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Outcomes"
 			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
@@ -1217,7 +1235,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "RemovedOutcomes"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
@@ -1317,6 +1335,22 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ShardCount")
 				return
 			}
+		case "RequestAgeLimit":
+			z.RequestAgeLimit, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequestAgeLimit")
+				return
+			}
+		case "MinStamp":
+			{
+				var zb0008 int64
+				zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MinStamp")
+					return
+				}
+				z.MinStamp = ClusterTime(zb0008)
+			}
 		case "StorageFull":
 			z.StorageFull, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1324,34 +1358,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Shards":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if zb0008 > zaffed733limitArrays {
+			if zb0009 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shards) >= int(zb0008) {
-				z.Shards = (z.Shards)[:zb0008]
+			if cap(z.Shards) >= int(zb0009) {
+				z.Shards = (z.Shards)[:zb0009]
 			} else {
-				z.Shards = make([]ShardChange, zb0008)
+				z.Shards = make([]ShardChange, zb0009)
 			}
 			for za0001 := range z.Shards {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Shards", za0001)
 					return
 				}
-				if zb0009 > zaffed733limitMaps {
+				if zb0010 > zaffed733limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Shards", za0001)
@@ -1360,13 +1394,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0010 uint16
-							zb0010, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0011 uint16
+							zb0011, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Shards", za0001, "ID")
 								return
 							}
-							z.Shards[za0001].ID = ShardID(zb0010)
+							z.Shards[za0001].ID = ShardID(zb0011)
 						}
 					case "Shard":
 						bts, err = z.Shards[za0001].Shard.UnmarshalMsg(bts)
@@ -1384,20 +1418,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Members":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Members")
 				return
 			}
-			if zb0011 > zaffed733limitArrays {
+			if zb0012 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Members) >= int(zb0011) {
-				z.Members = (z.Members)[:zb0011]
+			if cap(z.Members) >= int(zb0012) {
+				z.Members = (z.Members)[:zb0012]
 			} else {
-				z.Members = make([]Member, zb0011)
+				z.Members = make([]Member, zb0012)
 			}
 			for za0002 := range z.Members {
 				bts, err = z.Members[za0002].UnmarshalMsg(bts)
@@ -1407,47 +1441,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedMembers":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedMembers")
 				return
 			}
-			if zb0012 > zaffed733limitArrays {
+			if zb0013 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedMembers) >= int(zb0012) {
-				z.RemovedMembers = (z.RemovedMembers)[:zb0012]
+			if cap(z.RemovedMembers) >= int(zb0013) {
+				z.RemovedMembers = (z.RemovedMembers)[:zb0013]
 			} else {
-				z.RemovedMembers = make([]IncarnationID, zb0012)
+				z.RemovedMembers = make([]IncarnationID, zb0013)
 			}
 			for za0003 := range z.RemovedMembers {
 				{
-					var zb0013 uint64
-					zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0014 uint64
+					zb0014, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedMembers", za0003)
 						return
 					}
-					z.RemovedMembers[za0003] = IncarnationID(zb0013)
+					z.RemovedMembers[za0003] = IncarnationID(zb0014)
 				}
 			}
 		case "StorageServers":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StorageServers")
 				return
 			}
-			if zb0014 > zaffed733limitArrays {
+			if zb0015 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.StorageServers) >= int(zb0014) {
-				z.StorageServers = (z.StorageServers)[:zb0014]
+			if cap(z.StorageServers) >= int(zb0015) {
+				z.StorageServers = (z.StorageServers)[:zb0015]
 			} else {
-				z.StorageServers = make([]StorageServer, zb0014)
+				z.StorageServers = make([]StorageServer, zb0015)
 			}
 			for za0004 := range z.StorageServers {
 				bts, err = z.StorageServers[za0004].UnmarshalMsg(bts)
@@ -1457,20 +1491,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedStorageServers":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedStorageServers")
 				return
 			}
-			if zb0015 > zaffed733limitArrays {
+			if zb0016 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedStorageServers) >= int(zb0015) {
-				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0015]
+			if cap(z.RemovedStorageServers) >= int(zb0016) {
+				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0016]
 			} else {
-				z.RemovedStorageServers = make([]string, zb0015)
+				z.RemovedStorageServers = make([]string, zb0016)
 			}
 			for za0005 := range z.RemovedStorageServers {
 				z.RemovedStorageServers[za0005], bts, err = msgp.ReadStringBytes(bts)
@@ -1480,20 +1514,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Volumes":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Volumes")
 				return
 			}
-			if zb0016 > zaffed733limitArrays {
+			if zb0017 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Volumes) >= int(zb0016) {
-				z.Volumes = (z.Volumes)[:zb0016]
+			if cap(z.Volumes) >= int(zb0017) {
+				z.Volumes = (z.Volumes)[:zb0017]
 			} else {
-				z.Volumes = make([]Volume, zb0016)
+				z.Volumes = make([]Volume, zb0017)
 			}
 			for za0006 := range z.Volumes {
 				bts, err = z.Volumes[za0006].UnmarshalMsg(bts)
@@ -1503,47 +1537,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedVolumes":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedVolumes")
 				return
 			}
-			if zb0017 > zaffed733limitArrays {
+			if zb0018 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedVolumes) >= int(zb0017) {
-				z.RemovedVolumes = (z.RemovedVolumes)[:zb0017]
+			if cap(z.RemovedVolumes) >= int(zb0018) {
+				z.RemovedVolumes = (z.RemovedVolumes)[:zb0018]
 			} else {
-				z.RemovedVolumes = make([]VolumeID, zb0017)
+				z.RemovedVolumes = make([]VolumeID, zb0018)
 			}
 			for za0007 := range z.RemovedVolumes {
 				{
-					var zb0018 uint32
-					zb0018, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0019 uint32
+					zb0019, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedVolumes", za0007)
 						return
 					}
-					z.RemovedVolumes[za0007] = VolumeID(zb0018)
+					z.RemovedVolumes[za0007] = VolumeID(zb0019)
 				}
 			}
 		case "Buckets":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0019 > zaffed733limitArrays {
+			if zb0020 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0019) {
-				z.Buckets = (z.Buckets)[:zb0019]
+			if cap(z.Buckets) >= int(zb0020) {
+				z.Buckets = (z.Buckets)[:zb0020]
 			} else {
-				z.Buckets = make([]Bucket, zb0019)
+				z.Buckets = make([]Bucket, zb0020)
 			}
 			for za0008 := range z.Buckets {
 				bts, err = z.Buckets[za0008].UnmarshalMsg(bts)
@@ -1553,47 +1587,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedBuckets":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedBuckets")
 				return
 			}
-			if zb0020 > zaffed733limitArrays {
+			if zb0021 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedBuckets) >= int(zb0020) {
-				z.RemovedBuckets = (z.RemovedBuckets)[:zb0020]
+			if cap(z.RemovedBuckets) >= int(zb0021) {
+				z.RemovedBuckets = (z.RemovedBuckets)[:zb0021]
 			} else {
-				z.RemovedBuckets = make([]BucketID, zb0020)
+				z.RemovedBuckets = make([]BucketID, zb0021)
 			}
 			for za0009 := range z.RemovedBuckets {
 				{
-					var zb0021 uint32
-					zb0021, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0022 uint32
+					zb0022, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedBuckets", za0009)
 						return
 					}
-					z.RemovedBuckets[za0009] = BucketID(zb0021)
+					z.RemovedBuckets[za0009] = BucketID(zb0022)
 				}
 			}
 		case "AccessKeys":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
-			if zb0022 > zaffed733limitArrays {
+			if zb0023 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0022) {
-				z.AccessKeys = (z.AccessKeys)[:zb0022]
+			if cap(z.AccessKeys) >= int(zb0023) {
+				z.AccessKeys = (z.AccessKeys)[:zb0023]
 			} else {
-				z.AccessKeys = make([]AccessKey, zb0022)
+				z.AccessKeys = make([]AccessKey, zb0023)
 			}
 			for za0010 := range z.AccessKeys {
 				bts, err = z.AccessKeys[za0010].UnmarshalMsg(bts)
@@ -1603,20 +1637,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedAccessKeys":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedAccessKeys")
 				return
 			}
-			if zb0023 > zaffed733limitArrays {
+			if zb0024 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedAccessKeys) >= int(zb0023) {
-				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0023]
+			if cap(z.RemovedAccessKeys) >= int(zb0024) {
+				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0024]
 			} else {
-				z.RemovedAccessKeys = make([]string, zb0023)
+				z.RemovedAccessKeys = make([]string, zb0024)
 			}
 			for za0011 := range z.RemovedAccessKeys {
 				z.RemovedAccessKeys[za0011], bts, err = msgp.ReadStringBytes(bts)
@@ -1626,74 +1660,74 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SealedLogs":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0024 > zaffed733limitArrays {
+			if zb0025 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0024) {
-				z.SealedLogs = (z.SealedLogs)[:zb0024]
+			if cap(z.SealedLogs) >= int(zb0025) {
+				z.SealedLogs = (z.SealedLogs)[:zb0025]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0024)
+				z.SealedLogs = make([]IncarnationID, zb0025)
 			}
 			for za0012 := range z.SealedLogs {
 				{
-					var zb0025 uint64
-					zb0025, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0026 uint64
+					zb0026, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SealedLogs", za0012)
 						return
 					}
-					z.SealedLogs[za0012] = IncarnationID(zb0025)
+					z.SealedLogs[za0012] = IncarnationID(zb0026)
 				}
 			}
 		case "RemovedSealedLogs":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedSealedLogs")
 				return
 			}
-			if zb0026 > zaffed733limitArrays {
+			if zb0027 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedSealedLogs) >= int(zb0026) {
-				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0026]
+			if cap(z.RemovedSealedLogs) >= int(zb0027) {
+				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0027]
 			} else {
-				z.RemovedSealedLogs = make([]IncarnationID, zb0026)
+				z.RemovedSealedLogs = make([]IncarnationID, zb0027)
 			}
 			for za0013 := range z.RemovedSealedLogs {
 				{
-					var zb0027 uint64
-					zb0027, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0028 uint64
+					zb0028, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedSealedLogs", za0013)
 						return
 					}
-					z.RemovedSealedLogs[za0013] = IncarnationID(zb0027)
+					z.RemovedSealedLogs[za0013] = IncarnationID(zb0028)
 				}
 			}
 		case "DrainedNames":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
-			if zb0028 > zaffed733limitArrays {
+			if zb0029 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0028) {
-				z.DrainedNames = (z.DrainedNames)[:zb0028]
+			if cap(z.DrainedNames) >= int(zb0029) {
+				z.DrainedNames = (z.DrainedNames)[:zb0029]
 			} else {
-				z.DrainedNames = make([]string, zb0028)
+				z.DrainedNames = make([]string, zb0029)
 			}
 			for za0014 := range z.DrainedNames {
 				z.DrainedNames[za0014], bts, err = msgp.ReadStringBytes(bts)
@@ -1703,20 +1737,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedDrainedNames":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedDrainedNames")
 				return
 			}
-			if zb0029 > zaffed733limitArrays {
+			if zb0030 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedDrainedNames) >= int(zb0029) {
-				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0029]
+			if cap(z.RemovedDrainedNames) >= int(zb0030) {
+				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0030]
 			} else {
-				z.RemovedDrainedNames = make([]string, zb0029)
+				z.RemovedDrainedNames = make([]string, zb0030)
 			}
 			for za0015 := range z.RemovedDrainedNames {
 				z.RemovedDrainedNames[za0015], bts, err = msgp.ReadStringBytes(bts)
@@ -1726,20 +1760,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Outcomes":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
-			if zb0030 > zaffed733limitArrays {
+			if zb0031 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0030) {
-				z.Outcomes = (z.Outcomes)[:zb0030]
+			if cap(z.Outcomes) >= int(zb0031) {
+				z.Outcomes = (z.Outcomes)[:zb0031]
 			} else {
-				z.Outcomes = make([]Outcome, zb0030)
+				z.Outcomes = make([]Outcome, zb0031)
 			}
 			for za0016 := range z.Outcomes {
 				bts, err = z.Outcomes[za0016].UnmarshalMsg(bts)
@@ -1749,20 +1783,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedOutcomes":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedOutcomes")
 				return
 			}
-			if zb0031 > zaffed733limitArrays {
+			if zb0032 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedOutcomes) >= int(zb0031) {
-				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0031]
+			if cap(z.RemovedOutcomes) >= int(zb0032) {
+				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0032]
 			} else {
-				z.RemovedOutcomes = make([]string, zb0031)
+				z.RemovedOutcomes = make([]string, zb0032)
 			}
 			for za0017 := range z.RemovedOutcomes {
 				z.RemovedOutcomes[za0017], bts, err = msgp.ReadStringBytes(bts)
@@ -1785,7 +1819,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].Shard.Msgsize()
 	}
@@ -2136,9 +2170,9 @@ func (z *LifecycleRule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 18
 	// string "CreationID"
-	o = append(o, 0xde, 0x0, 0x10, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x12, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.CreationID))
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -2192,6 +2226,12 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "NextVolumeID"
 	o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
 	o = msgp.AppendUint32(o, uint32(z.NextVolumeID))
+	// string "RequestAgeLimit"
+	o = append(o, 0xaf, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x41, 0x67, 0x65, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendDuration(o, z.RequestAgeLimit)
+	// string "MinStamp"
+	o = append(o, 0xa8, 0x4d, 0x69, 0x6e, 0x53, 0x74, 0x61, 0x6d, 0x70)
+	o = msgp.AppendInt64(o, int64(z.MinStamp))
 	// string "StorageFull"
 	o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendBool(o, z.StorageFull)
@@ -2407,6 +2447,22 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.NextVolumeID = VolumeID(zb0010)
 			}
+		case "RequestAgeLimit":
+			z.RequestAgeLimit, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequestAgeLimit")
+				return
+			}
+		case "MinStamp":
+			{
+				var zb0011 int64
+				zb0011, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MinStamp")
+					return
+				}
+				z.MinStamp = ClusterTime(zb0011)
+			}
 		case "StorageFull":
 			z.StorageFull, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2414,20 +2470,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Buckets":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0011 > zaffed733limitArrays {
+			if zb0012 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0011) {
-				z.Buckets = (z.Buckets)[:zb0011]
+			if cap(z.Buckets) >= int(zb0012) {
+				z.Buckets = (z.Buckets)[:zb0012]
 			} else {
-				z.Buckets = make([]Bucket, zb0011)
+				z.Buckets = make([]Bucket, zb0012)
 			}
 			for za0005 := range z.Buckets {
 				bts, err = z.Buckets[za0005].UnmarshalMsg(bts)
@@ -2438,29 +2494,29 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "NextBucketID":
 			{
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "NextBucketID")
 					return
 				}
-				z.NextBucketID = BucketID(zb0012)
+				z.NextBucketID = BucketID(zb0013)
 			}
 		case "AccessKeys":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
-			if zb0013 > zaffed733limitArrays {
+			if zb0014 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0013) {
-				z.AccessKeys = (z.AccessKeys)[:zb0013]
+			if cap(z.AccessKeys) >= int(zb0014) {
+				z.AccessKeys = (z.AccessKeys)[:zb0014]
 			} else {
-				z.AccessKeys = make([]AccessKey, zb0013)
+				z.AccessKeys = make([]AccessKey, zb0014)
 			}
 			for za0006 := range z.AccessKeys {
 				bts, err = z.AccessKeys[za0006].UnmarshalMsg(bts)
@@ -2470,47 +2526,47 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SealedLogs":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0014 > zaffed733limitArrays {
+			if zb0015 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0014) {
-				z.SealedLogs = (z.SealedLogs)[:zb0014]
+			if cap(z.SealedLogs) >= int(zb0015) {
+				z.SealedLogs = (z.SealedLogs)[:zb0015]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0014)
+				z.SealedLogs = make([]IncarnationID, zb0015)
 			}
 			for za0007 := range z.SealedLogs {
 				{
-					var zb0015 uint64
-					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0016 uint64
+					zb0016, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SealedLogs", za0007)
 						return
 					}
-					z.SealedLogs[za0007] = IncarnationID(zb0015)
+					z.SealedLogs[za0007] = IncarnationID(zb0016)
 				}
 			}
 		case "DrainedNames":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
-			if zb0016 > zaffed733limitArrays {
+			if zb0017 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0016) {
-				z.DrainedNames = (z.DrainedNames)[:zb0016]
+			if cap(z.DrainedNames) >= int(zb0017) {
+				z.DrainedNames = (z.DrainedNames)[:zb0017]
 			} else {
-				z.DrainedNames = make([]string, zb0016)
+				z.DrainedNames = make([]string, zb0017)
 			}
 			for za0008 := range z.DrainedNames {
 				z.DrainedNames[za0008], bts, err = msgp.ReadStringBytes(bts)
@@ -2520,20 +2576,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Outcomes":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
-			if zb0017 > zaffed733limitArrays {
+			if zb0018 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0017) {
-				z.Outcomes = (z.Outcomes)[:zb0017]
+			if cap(z.Outcomes) >= int(zb0018) {
+				z.Outcomes = (z.Outcomes)[:zb0018]
 			} else {
-				z.Outcomes = make([]Outcome, zb0017)
+				z.Outcomes = make([]Outcome, zb0018)
 			}
 			for za0009 := range z.Outcomes {
 				bts, err = z.Outcomes[za0009].UnmarshalMsg(bts)
@@ -2572,7 +2628,7 @@ func (z *Map) Msgsize() (s int) {
 	for za0004 := range z.Volumes {
 		s += z.Volumes[za0004].Msgsize()
 	}
-	s += 13 + msgp.Uint32Size + 12 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	s += 13 + msgp.Uint32Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 12 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
 	for za0005 := range z.Buckets {
 		s += z.Buckets[za0005].Msgsize()
 	}
