@@ -55,7 +55,7 @@ func BenchmarkPatches(b *testing.B) {
 	}
 }
 
-// BenchmarkProxyRoundTrip measures the round trip that the proxy really adds, since sleeps end late.
+// BenchmarkProxyRoundTrip measures the round trip that the proxy really adds.
 func BenchmarkProxyRoundTrip(b *testing.B) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()

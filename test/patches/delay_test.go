@@ -1,14 +1,17 @@
 package patches_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
@@ -95,10 +98,35 @@ func forwardDelayed(destination io.WriteCloser, source io.Reader, delay time.Dur
 		}
 	}()
 	defer destination.Close()
+	timer := newPreciseTimer()
+	defer timer.file.Close()
 	for next := range packets {
-		time.Sleep(time.Until(next.dueTime))
+		timer.sleepUntil(next.dueTime)
 		if _, err := destination.Write(next.data); err != nil {
 			_ = destination.Close() // This ends the other direction, which closes source.
+		}
+	}
+}
+
+// preciseTimer is a timerfd. time.Sleep rounds up to milliseconds in an idle process, which turns a round trip of 3 ms into 4.7 ms.
+type preciseTimer struct {
+	descriptor int
+	file       *os.File
+}
+
+func newPreciseTimer() preciseTimer {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		panic(fmt.Sprintf("create a timerfd: %v", err))
+	}
+	return preciseTimer{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}
+}
+
+func (t preciseTimer) sleepUntil(dueTime time.Time) {
+	var expirationCount [8]byte
+	for delay := time.Until(dueTime); delay > 0; delay = time.Until(dueTime) {
+		if unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil) == nil {
+			_, _ = t.file.Read(expirationCount[:])
 		}
 	}
 }
