@@ -28,8 +28,8 @@ type pendingWrite struct {
 	request metadatarpc.Request
 	// deletedBuckets lists the earlier IDs of name.Bucket in which an attempt of this request may have been decided.
 	deletedBuckets []clustermap.BucketID
-	// spaceErr is set if the body was discarded for lack of space.
-	spaceErr error
+	// discardCause is set if the body was not stored. See omitBody.
+	discardCause error
 }
 
 // beginWrite stamps a request with its ID and the cluster time of its arrival (R16).
@@ -72,8 +72,8 @@ func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) 
 		if reply.Status == metadatarpc.StatusStampExpired {
 			g.watcher.RequestRefresh()
 		}
-		if reply.Status == metadatarpc.StatusVolumeRejected && write.spaceErr != nil {
-			return metadatarpc.Outcome{}, write.spaceErr
+		if reply.Status == metadatarpc.StatusVolumeRejected && write.discardCause != nil {
+			return metadatarpc.Outcome{}, write.discardCause
 		}
 		if reply.Status != metadatarpc.StatusVolumeRejected || attempt == maxUploadAttempts {
 			return reply.Outcome, reply.Status.GetError()

@@ -33,6 +33,8 @@ const (
 type memoryData struct {
 	watcher clustermap.Watcher
 	bodies  [][]byte
+	// cached holds "<stored bytes>=<offered bytes>" for each call of CacheBody.
+	cached []string
 	// afterWrite, if set, runs before Write returns.
 	afterWrite func()
 	// writeErr, if set, fails each Write.
@@ -67,6 +69,10 @@ func (d *memoryData) Open(pieces []object.Piece, offset, length int64) (io.ReadC
 		content = append(content, d.bodies[piece.Extent]...)
 	}
 	return io.NopCloser(bytes.NewReader(content[offset : offset+length])), nil
+}
+
+func (d *memoryData) CacheBody(piece object.Piece, body []byte) {
+	d.cached = append(d.cached, fmt.Sprintf("%s=%s", d.bodies[piece.Extent], body))
 }
 
 type stringBody struct {

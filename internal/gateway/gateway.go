@@ -14,6 +14,7 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const bucketRetryDelay = 20 * time.Millisecond
@@ -23,10 +24,17 @@ type Options struct {
 	// HoldTimeout is how long a request is held and re-routed while its key is
 	// unavailable. It exceeds the 10 s of P5, and is below clients' 30 s timeouts.
 	HoldTimeout time.Duration
+	// RefusalInterval spaces the replaces of one key whose If-Match is known to be stale, and
+	// MaxRefusalDelay limits their wait. See journal/contended-replaces.md.
+	RefusalInterval, MaxRefusalDelay time.Duration
+	// MaxReplaceBytes limits the memory of the bodies that are read before they are stored. Further replaces store theirs at once.
+	MaxReplaceBytes int64
 }
 
 // GetDefaultOptions returns the production options.
-func GetDefaultOptions() Options { return Options{HoldTimeout: 12 * time.Second} }
+func GetDefaultOptions() Options {
+	return Options{HoldTimeout: 12 * time.Second, RefusalInterval: 500 * time.Microsecond, MaxRefusalDelay: 100 * time.Millisecond, MaxReplaceBytes: 64 << 20}
+}
 
 // DataStore stores bodies on storage servers.
 type DataStore interface {
@@ -34,6 +42,8 @@ type DataStore interface {
 	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
 	// Open reads the first bytes of the range before it returns.
 	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
+	// CacheBody offers the bytes of piece for later calls of Open.
+	CacheBody(piece object.Piece, body []byte)
 }
 
 // BucketAdministrator changes buckets through the controller.
@@ -58,7 +68,7 @@ type Statistics struct {
 	RetryCount   uint64
 }
 
-// Gateway implements s3.Store. It keeps no state that outlives a request.
+// Gateway implements s3.Store. No answer depends on state that outlives a request.
 type Gateway struct {
 	buckets  BucketAdministrator
 	endpoint rpc.Endpoint
@@ -66,13 +76,20 @@ type Gateway struct {
 	data     DataStore
 	router   *metadataclient.Router
 	options  Options
+
+	contention    contentionTable
+	replaceMemory *sched.Semaphore
+	readerID      metadatarpc.ReaderID
 }
 
 // New returns a Gateway.
 func New(dependencies Dependencies, options Options) *Gateway {
+	runtime := dependencies.Endpoint.Runtime
 	return &Gateway{
 		buckets: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
 		data: dependencies.Data, router: metadataclient.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
+		contention: contentionTable{runtime: runtime, options: &options}, replaceMemory: sched.NewSemaphore(runtime, options.MaxReplaceBytes),
+		readerID: metadatarpc.ReaderID(1 + runtime.Random()%metadatarpc.MaxReaderID),
 	}
 }
 

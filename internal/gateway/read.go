@@ -6,13 +6,14 @@ import (
 	"io"
 	"slices"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
 
 // HeadObject returns the current version of name, as confirmed by its owner (P3).
 func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
-	return g.lookUpVersion(name, &metadatarpc.Lookup{})
+	return g.lookUpVersion(name, &metadatarpc.Lookup{Reader: g.readerID})
 }
 
 // DescribeObject is HeadObject, and also sets the Writer of the version.
@@ -21,17 +22,22 @@ func (g *Gateway) DescribeObject(name object.Name) (*object.Object, error) {
 }
 
 func (g *Gateway) lookUpVersion(name object.Name, lookup *metadatarpc.Lookup) (*object.Object, error) {
-	reply, err := g.callOwner(name, &metadatarpc.Request{Lookup: lookup})
+	request := &metadatarpc.Request{Lookup: lookup}
+	reply, err := g.callOwner(name, request)
 	if err == nil {
 		err = reply.Status.GetError()
 	}
 	if err != nil {
 		return nil, err
 	}
+	if reply.HotBody != nil {
+		g.data.CacheBody(reply.HotBody.Piece, reply.HotBody.Bytes)
+	}
 	version := &object.Object{Writer: reply.Writer}
 	if _, err := version.UnmarshalMsg(reply.Object); err != nil {
 		return nil, fmt.Errorf("decode the entry of bucket=%q key=%q: %w", name.Bucket, name.Key, err)
 	}
+	g.contention.observeRead(clustermap.HashKey(request.Bucket, name.Key), version.ETag)
 	return version, nil
 }
 

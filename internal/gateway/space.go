@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"io"
 
 	"tenure/internal/metadata/metadatarpc"
@@ -13,17 +12,13 @@ import (
 const maxDiscardedBytes = 1 << 20
 
 // discardBody prepares write for its owner after the store has refused the body with cause. A request that is a retry, or whose
-// condition fails, has an answer that needs no space (R15). The body is read for its fingerprint, and the pointer names
-// volume 0, which no map lists. So the owner gives that answer if there is one, and otherwise rejects the pointer (R19).
+// condition fails, has an answer that needs no space (R15). The body is read for its fingerprint.
 func (g *Gateway) discardBody(write *pendingWrite, body io.Reader, size int64, cause error) error {
 	if size > maxDiscardedBytes && g.needsSpace(write) {
 		return cause
 	}
-	if _, err := io.Copy(io.Discard, body); err != nil {
-		return fmt.Errorf("read the body: %w", err)
-	}
-	write.Object.Pieces, write.spaceErr = []object.Piece{{Length: size}}, cause
-	return nil
+	write.omitBody(size, cause)
+	return drainBody(body)
 }
 
 // needsSpace reports whether write is known to have no outcome, and no condition that fails.

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
+	"io"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
@@ -18,31 +20,60 @@ func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass 
 // PutObject stores an object from a request body.
 func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) {
 	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: namePut})
-	if err == nil {
-		err = g.storeBody(write, input.Body, input.Size)
-	}
 	if err != nil {
 		return object.WriteResult{}, err
 	}
 	write.Object.Attributes.Headers = input.Headers
+	if g.reserveReplaceBuffer(input) {
+		outcome, err := g.putReplace(write, input)
+		return outcome.Result, err
+	}
+	if err := g.storeBody(write, input.Body, input.Size); err != nil {
+		return object.WriteResult{}, err
+	}
 	write.Object.Creator.Fingerprint = computeBodyFingerprint(&input.Write, input.Headers, write.Object.ETag, object.PartName{})
 	outcome, err := g.commitWrite(write)
 	return outcome.Result, err
 }
 
-// storeBody returns once body is verified and has two synced copies (P1), or was discarded for lack of space.
+// storeBody returns once body is verified and has two synced copies (P1), or was discarded because write will not be accepted.
 func (g *Gateway) storeBody(write *pendingWrite, body object.Body, size int64) (err error) {
-	version := &write.Object
-	write.spaceErr = nil
-	if version.Pieces, err = g.data.Write(body, size, g.selectVolumeClass(write)); errors.Is(err, object.ErrInsufficientStorage) {
-		err = g.discardBody(write, body, size, err)
+	if size > maxBufferedBytes && write.Conditions != (object.Conditions{}) {
+		err = g.storeLargeConditionalBody(write, body, size)
+	} else {
+		err = g.storePieces(write, body, size)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		describeBody(write, body, size)
 	}
-	version.Size = size
-	version.ETag.Digest, version.Attributes.Checksum = body.GetDigests()
+	return err
+}
+
+func (g *Gateway) storePieces(write *pendingWrite, body io.Reader, size int64) (err error) {
+	write.discardCause = nil
+	if write.Object.Pieces, err = g.data.Write(body, size, g.selectVolumeClass(write)); errors.Is(err, object.ErrInsufficientStorage) {
+		return g.discardBody(write, body, size, err)
+	}
+	return err
+}
+
+// describeBody requires that body has been read to its end.
+func describeBody(write *pendingWrite, body object.Body, size int64) {
+	write.Object.Size = size
+	write.Object.ETag.Digest, write.Object.Attributes.Checksum = body.GetDigests()
+}
+
+func drainBody(body io.Reader) error {
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		return fmt.Errorf("read the body: %w", err)
+	}
 	return nil
+}
+
+// omitBody gives write a pointer into volume 0, which no map lists. So the owner replays its outcome or refuses
+// its condition if it can, and otherwise rejects the pointer (R19), after which commitWrite returns cause.
+func (write *pendingWrite) omitBody(size int64, cause error) {
+	write.Object.Pieces, write.discardCause = []object.Piece{{Length: size}}, cause
 }
 
 // DeleteObject deletes a key, if its conditions hold.

@@ -11,7 +11,7 @@ import (
 // checkConditions evaluates the conditions of the request and of its upload, and then the bucket's write rules.
 func (w *clientWrite) checkConditions() metadatarpc.Status {
 	for _, conditions := range [...]object.Conditions{w.Conditions, w.uploadConditions} {
-		if status := evaluateConditions(conditions, w.current); status != metadatarpc.StatusOK {
+		if status := metadatarpc.EvaluateConditions(conditions, w.current); status != metadatarpc.StatusOK {
 			return status
 		}
 	}
@@ -24,18 +24,6 @@ func (w *clientWrite) checkConditions() metadatarpc.Status {
 		case rule.Kind == clustermap.RuleConditionalOnly && !isGuarded(w.Conditions) && !isGuarded(w.uploadConditions):
 			return metadatarpc.StatusConditionRequired
 		}
-	}
-	return metadatarpc.StatusOK
-}
-
-// evaluateConditions takes a nil current for an absent key.
-func evaluateConditions(conditions object.Conditions, current *object.Object) metadatarpc.Status {
-	switch {
-	case conditions.IfMatch != "" && current == nil:
-		return metadatarpc.StatusNoSuchKey
-	case conditions.IfMatch != "" && !current.ETag.Matches(conditions.IfMatch),
-		conditions.IfNoneMatch != "" && current != nil && current.ETag.Matches(conditions.IfNoneMatch):
-		return metadatarpc.StatusPreconditionFailed
 	}
 	return metadatarpc.StatusOK
 }

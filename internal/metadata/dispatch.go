@@ -141,6 +141,7 @@ func (c *inboundCall) confirmLookup(target *shard, keyHash uint64, current *clus
 		c.reply.Status = metadatarpc.StatusBucketUnavailable
 	case found && c.owner.retention.checkHit(current, c.request.Bucket, c.request.Key, value):
 		c.reply.Status, c.reply.Object = metadatarpc.StatusOK, value
+		c.reply.HotBody = c.owner.hotBodies.takeBody(keyHash, c.request.Lookup.Reader)
 	default:
 		c.reply.Status = metadatarpc.StatusNoSuchKey
 	}

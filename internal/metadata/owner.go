@@ -20,8 +20,9 @@ type owner struct {
 	// ctx ends when the incarnation is fenced.
 	ctx context.Context
 	// shards is indexed by ShardID. Only applyMap stores to it.
-	shards  []atomic.Pointer[shard]
-	patches *patchQueues
+	shards    []atomic.Pointer[shard]
+	patches   *patchQueues
+	hotBodies hotBodies
 	// blockedCount counts the requests that wait for backend reads or for a map.
 	blockedCount atomic.Int64
 	// unflushedBytes is the size of the log that a takeover would replay.

@@ -219,6 +219,7 @@ func (g *patchGroup) storeBody() (err error) {
 	if g.version.Pieces, err = g.shard.owner.writeBody(text); err != nil {
 		return err
 	}
+	g.last.HotBody = text
 	g.version.Size, g.version.Attributes.Headers = g.storedBytes, g.base.Attributes.Headers
 	algorithm := g.base.Attributes.Checksum.Algorithm
 	if hash, isSupported := checksum.New(algorithm); isSupported {

@@ -3,6 +3,7 @@ package metadata
 import (
 	"github.com/tinylib/msgp/msgp"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
@@ -27,6 +28,9 @@ func (w *clientWrite) stageVersion(version object.Object) (metadatarpc.Outcome, 
 		w.stageDisplacedETag()
 	}
 	w.stageValue(index.KindSet, w.getObjectKey(w.bucket.ID, w.key), &version)
+	if len(w.HotBody) > 0 {
+		w.shard.owner.hotBodies.addBody(clustermap.HashKey(w.bucket.ID, w.key), version.Pieces, w.HotBody, w.Reader)
+	}
 	return getCreatorOutcome(&version).Outcome, nil
 }
 
@@ -50,8 +54,7 @@ func (w *clientWrite) selectETag(contentTag object.ETag) (object.ETag, error) {
 
 // isReplace reports whether the write derives from the version that it displaces: it is a patch, or names that ETag.
 func (w *clientWrite) isReplace() bool {
-	namesETag := func(ifMatch string) bool { return ifMatch != "" && ifMatch != "*" }
-	return w.Operation == metadatarpc.OperationPatch || namesETag(w.Conditions.IfMatch) || namesETag(w.uploadConditions.IfMatch)
+	return w.Operation == metadatarpc.OperationPatch || w.Conditions.NamesETag() || w.uploadConditions.NamesETag()
 }
 
 // isRecentETag reports whether tag is the key's ETag, or may have been within the outcomes' retention.

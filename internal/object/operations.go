@@ -41,6 +41,9 @@ type CopySource struct {
 	Offset, Length int64
 }
 
+// NamesETag reports whether If-Match names the version that a write replaces.
+func (c Conditions) NamesETag() bool { return c.IfMatch != "" && c.IfMatch != "*" }
+
 // IsMatched evaluates If-Match, or else If-Unmodified-Since.
 func (c ReadConditions) IsMatched(version *Object) bool {
 	if c.IfMatch != "" {

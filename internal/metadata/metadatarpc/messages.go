@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page RelayRequest Body
+//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page RelayRequest Body HotBody
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.ShardID with:uint16
@@ -41,7 +41,24 @@ type Reply struct {
 	Page   *Page
 	// Writer is the access key ID that wrote Object, if Lookup.IncludeWriter is set.
 	Writer string
+	// HotBody may be set if Lookup.Reader is. It usually belongs to Object.
+	HotBody *HotBody
 }
+
+// MaxHotBodyBytes is the size of the largest body that an owner passes on.
+const MaxHotBodyBytes = 128 << 10
+
+// HotBody is the bytes of a piece that was recently written for a key that changes often.
+type HotBody struct {
+	Piece object.Piece
+	Bytes []byte `msg:",limit=131072"`
+}
+
+// ReaderID is a random number from 1 to MaxReaderID, with which a gateway gets each HotBody once.
+type ReaderID uint16
+
+// MaxReaderID is the highest ReaderID.
+const MaxReaderID = 1023
 
 // Status is the result of a Request. The values of final statuses are part of the stored format.
 type Status uint8
@@ -79,6 +96,9 @@ type Write struct {
 	Object object.Object
 	// Details is set for the operations that read it.
 	Details *WriteDetails
+	// HotBody holds the bytes of Object if the key changes often, and Reader is then the sender.
+	HotBody []byte `msg:",limit=131072"`
+	Reader  ReaderID
 }
 
 // WriteDetails holds the parameters of copies, multipart uploads and patches.
@@ -119,6 +139,8 @@ type Outcome struct {
 // Lookup reads the current version of a key.
 type Lookup struct {
 	IncludeWriter bool
+	// Reader is 0 if the sender wants no HotBody.
+	Reader ReaderID
 }
 
 // List reads the first Limit entries of Request.Shards, with the meaning of object.ListInput.

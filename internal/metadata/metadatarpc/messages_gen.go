@@ -213,6 +213,79 @@ func (z *Entry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *HotBody) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Piece.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Piece")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HotBody) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Piece.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Piece")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0002 > 131072 {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Bytes == nil || uint32(cap(z.Bytes)) < zb0002 {
+			z.Bytes = make([]byte, zb0002)
+		} else {
+			z.Bytes = z.Bytes[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Bytes, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HotBody) Msgsize() (s int) {
+	s = 1 + z.Piece.Msgsize() + msgp.BytesPrefixSize + len(z.Bytes)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z HotKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -387,9 +460,10 @@ func (z *List) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Lookup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.IncludeWriter)
+	o = msgp.AppendUint16(o, uint16(z.Reader))
 	return
 }
 
@@ -410,6 +484,18 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reader")
+				return
+			}
+			z.Reader = ReaderID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -424,7 +510,7 @@ func (z *Lookup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Lookup) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.Uint16Size
 	return
 }
 
@@ -791,6 +877,34 @@ func (z PartList) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ReaderID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint16(o, uint16(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReaderID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint16
+		zb0001, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ReaderID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReaderID) Msgsize() (s int) {
+	s = msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RelayRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -854,8 +968,8 @@ func (z *RelayRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Outcome")
@@ -873,6 +987,18 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.Writer)
+	if z.HotBody == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.HotBody.Piece.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "HotBody", "Piece")
+			return
+		}
+		o = msgp.AppendBytes(o, z.HotBody.Bytes)
+	}
 	return
 }
 
@@ -956,6 +1082,67 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.HotBody = nil
+		} else {
+			if z.HotBody == nil {
+				z.HotBody = new(HotBody)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HotBody")
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.HotBody.Piece.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HotBody", "Piece")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HotBody", "Bytes")
+					return
+				}
+				if zb0005 > 131072 {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.HotBody.Bytes == nil || uint32(cap(z.HotBody.Bytes)) < zb0005 {
+					z.HotBody.Bytes = make([]byte, zb0005)
+				} else {
+					z.HotBody.Bytes = z.HotBody.Bytes[:zb0005]
+				}
+				if uint32(len(bts)) < zb0005 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.HotBody.Bytes, bts[:zb0005])
+				bts = bts[zb0005:]
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -977,6 +1164,11 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.Page.Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Writer)
+	if z.HotBody == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.HotBody.Piece.Msgsize() + msgp.BytesPrefixSize + len(z.HotBody.Bytes)
+	}
 	return
 }
 
@@ -1004,9 +1196,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Lookup == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
+		// array header, size 2
+		o = append(o, 0x92)
 		o = msgp.AppendBool(o, z.Lookup.IncludeWriter)
+		o = msgp.AppendUint16(o, uint16(z.Lookup.Reader))
 	}
 	if z.List == nil {
 		o = msgp.AppendNil(o)
@@ -1151,6 +1344,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0006--; zb0006 == 0 {
 					break
 				}
+				{
+					var zb0007 uint16
+					zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lookup", "Reader")
+						return
+					}
+					z.Lookup.Reader = ReaderID(zb0007)
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
 				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1192,19 +1397,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.PartList == nil {
 				z.PartList = new(PartList)
 			}
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PartList")
 				return
 			}
-			for zb0007 > 0 {
+			for zb0008 > 0 {
 				z.PartList.UploadID, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PartList", "UploadID")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.PartList.AfterNumber, bts, err = msgp.ReadInt32Bytes(bts)
@@ -1212,7 +1417,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "PartList", "AfterNumber")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.PartList.Limit, bts, err = msgp.ReadIntBytes(bts)
@@ -1220,10 +1425,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "PartList", "Limit")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1245,35 +1450,35 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Scan == nil {
 				z.Scan = new(Scan)
 			}
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Scan")
 				return
 			}
-			for zb0008 > 0 {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadBytesHeader(bts)
+			for zb0009 > 0 {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadBytesHeader(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Scan", "Cursor")
 					return
 				}
-				if zb0009 > z2c18a699limitArrays {
+				if zb0010 > z2c18a699limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if z.Scan.Cursor == nil || uint32(cap(z.Scan.Cursor)) < zb0009 {
-					z.Scan.Cursor = make([]byte, zb0009)
+				if z.Scan.Cursor == nil || uint32(cap(z.Scan.Cursor)) < zb0010 {
+					z.Scan.Cursor = make([]byte, zb0010)
 				} else {
-					z.Scan.Cursor = z.Scan.Cursor[:zb0009]
+					z.Scan.Cursor = z.Scan.Cursor[:zb0010]
 				}
-				if uint32(len(bts)) < zb0009 {
+				if uint32(len(bts)) < zb0010 {
 					err = msgp.ErrShortBytes
 					return
 				}
-				copy(z.Scan.Cursor, bts[:zb0009])
-				bts = bts[zb0009:]
-				if zb0008--; zb0008 == 0 {
+				copy(z.Scan.Cursor, bts[:zb0010])
+				bts = bts[zb0010:]
+				if zb0009--; zb0009 == 0 {
 					break
 				}
 				z.Scan.Limit, bts, err = msgp.ReadIntBytes(bts)
@@ -1281,10 +1486,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Scan", "Limit")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
-				for ; zb0008 > 0; zb0008-- {
+				for ; zb0009 > 0; zb0009-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1319,7 +1524,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Lookup == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.BoolSize
+		s += 1 + msgp.BoolSize + msgp.Uint16Size
 	}
 	if z.List == nil {
 		s += msgp.NilSize
@@ -1811,8 +2016,8 @@ func (z *VersionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendInt64(o, int64(z.Stamp))
 	o = msgp.AppendString(o, z.AccessKeyID)
@@ -1836,6 +2041,8 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.HotBody)
+	o = msgp.AppendUint16(o, uint16(z.Reader))
 	return
 }
 
@@ -1923,6 +2130,42 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HotBody")
+			return
+		}
+		if zb0004 > 131072 {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.HotBody == nil || uint32(cap(z.HotBody)) < zb0004 {
+			z.HotBody = make([]byte, zb0004)
+		} else {
+			z.HotBody = z.HotBody[:zb0004]
+		}
+		if uint32(len(bts)) < zb0004 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.HotBody, bts[:zb0004])
+		bts = bts[zb0004:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint16
+			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reader")
+				return
+			}
+			z.Reader = ReaderID(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1943,6 +2186,7 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Details.Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.HotBody) + msgp.Uint16Size
 	return
 }
 

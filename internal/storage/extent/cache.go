@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"tenure/internal/object"
+	"tenure/internal/platform/envelope"
 )
 
 const (
@@ -108,5 +109,12 @@ func (c *bodyCache) addStatistics(statistics *Statistics) {
 		statistics.CacheMissCount += shard.missCount
 		statistics.CacheBytes += shard.usedBytes
 		shard.mutex.Unlock()
+	}
+}
+
+// CacheBody keeps body, which must not change afterwards, for reads of piece. It ignores a body that does not match piece.
+func (c *Client) CacheBody(piece object.Piece, body []byte) {
+	if c.cache.isCacheable(piece) && int64(len(body)) == piece.Length && envelope.ComputeChecksum(body) == piece.Checksum {
+		c.cache.addBody(piece, body)
 	}
 }
