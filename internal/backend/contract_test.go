@@ -17,6 +17,7 @@ import (
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/pebblestore"
 	"tenure/internal/backend/replication"
+	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/rpc/tcp"
 	"tenure/internal/platform/sched"
@@ -25,7 +26,7 @@ import (
 func newTransport(t testing.TB, nodeName string) *tcp.Transport {
 	options := tcp.GetDefaultOptions()
 	options.NodeName, options.Secret = nodeName, bytes.Repeat([]byte("test"), 8)
-	transport := tcp.New(options, slog.New(slog.DiscardHandler))
+	transport := tcp.New(eventlooptest.Start(t), options, slog.New(slog.DiscardHandler))
 	t.Cleanup(transport.Close)
 	return transport
 }

@@ -65,15 +65,18 @@ func (c *inboundCall) dispatch() {
 	case request.Lookup != nil:
 		c.dispatchLookup()
 	case request.List != nil || request.PartList != nil || request.Scan != nil:
-		c.runBlocking(c.executePageRead)
+		c.runCounted(c.owner.Endpoint.Runtime.Go, c.executePageRead)
 	default:
 		c.respond(nil, errMalformedRequest)
 	}
 }
 
-func (c *inboundCall) runBlocking(task func()) {
+// runBlocking continues the call in a task that may wait for the backend or for a map.
+func (c *inboundCall) runBlocking(task func()) { c.runCounted(c.owner.Endpoint.Runtime.GoOnLoop, task) }
+
+func (c *inboundCall) runCounted(start func(func()), task func()) {
 	c.owner.blockedCount.Add(1)
-	c.owner.Endpoint.Runtime.Go(func() {
+	start(func() {
 		defer c.owner.blockedCount.Add(-1)
 		task()
 	})

@@ -120,7 +120,7 @@ func (s *shard) submit(keyHash uint64, request submission) {
 	if errors.Is(err, errNeedsRead) {
 		s.keyQueues[keyHash] = []submission{request}
 		s.owner.blockedCount.Add(1)
-		continuation = func() { s.owner.Endpoint.Runtime.Go(func() { s.drainKeyQueue(keyHash) }) }
+		continuation = func() { s.owner.Endpoint.Runtime.GoOnLoop(func() { s.drainKeyQueue(keyHash) }) }
 	}
 	s.mutex.Unlock()
 	if continuation != nil {

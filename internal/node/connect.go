@@ -17,9 +17,9 @@ import (
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/node/role"
+	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/rpc/tcp"
-	"tenure/internal/platform/sched"
 	"tenure/internal/storage/extent"
 )
 
@@ -32,17 +32,14 @@ type Connection struct {
 	Options       role.Options
 	Transport     *tcp.Transport
 	BackendClient *backendclient.Client
+	loops         *eventloop.Pool
 	settings      *config.Config
 	placement     *placement.Placement
 }
 
 // Connect returns a Connection without contacting any node. self is the zero
-// Node for an administration command. The caller closes Transport.
-func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (*Connection, error) {
-	return connectWithRuntime(settings, self, sched.NewSystem(), logger)
-}
-
-func connectWithRuntime(settings *config.Config, self config.Node, runtime sched.Runtime, logger *slog.Logger) (connection *Connection, err error) {
+// Node for an administration command. The caller calls Close.
+func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (connection *Connection, err error) {
 	transportOptions := tcp.GetDefaultOptions()
 	transportOptions.ClusterID, transportOptions.NodeName = settings.Cluster.ID, self.Name
 	transportOptions.Secret = []byte(settings.Cluster.Secret)
@@ -54,11 +51,15 @@ func connectWithRuntime(settings *config.Config, self config.Node, runtime sched
 	if ip := net.ParseIP(host).To4(); ip.IsLoopback() && host != "127.0.0.1" {
 		transportOptions.SourceIP = ip
 	}
-	connection = &Connection{Options: buildOptions(settings, self), Transport: tcp.New(transportOptions, logger), settings: settings}
+	loops, err := eventloop.Start(getMaxLoopCount(self.Role))
+	if err != nil {
+		return nil, err
+	}
+	connection = &Connection{Options: buildOptions(settings, self), Transport: tcp.New(loops, transportOptions, logger), loops: loops, settings: settings}
 	if connection.placement, err = placement.New(buildTopology(settings)); err != nil {
 		return nil, err
 	}
-	endpoint := rpc.Endpoint{Runtime: runtime, Transport: connection.Transport}
+	endpoint := rpc.Endpoint{Runtime: loops, Transport: connection.Transport}
 	if connection.BackendClient, err = backendclient.New(endpoint, buildTopology(settings), backendclient.GetDefaultOptions()); err != nil {
 		return nil, err
 	}
@@ -71,6 +72,12 @@ func connectWithRuntime(settings *config.Config, self config.Node, runtime sched
 		connection.BackendHints = connection.BackendClient.GetHints(max(0, ordinal))
 	}
 	return connection, nil
+}
+
+// Close fails every pending call, and ends the event loops.
+func (c *Connection) Close() {
+	c.Transport.Close()
+	c.loops.Close()
 }
 
 func buildOptions(settings *config.Config, self config.Node) role.Options {
@@ -117,7 +124,7 @@ func ConnectAdmin(ctx context.Context, settings *config.Config) (client *admin.C
 	client.Data = extent.NewClient(ctx, client.Endpoint, client.Watcher, connection.Options.Extent, client.Logger)
 	return client, func() {
 		cancel()
-		connection.Transport.Close()
+		connection.Close()
 	}, nil
 }
 

@@ -20,8 +20,6 @@ import (
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
 	"tenure/internal/node/telemetry"
-	"tenure/internal/platform/eventloop"
-	"tenure/internal/platform/sched"
 )
 
 // stopTimeout limits the handover after SIGTERM. The systemd units allow more.
@@ -50,8 +48,6 @@ type process struct {
 	*Connection
 	self      config.Node
 	arguments Arguments
-	// loops is set for a gateway, and is then also its runtime.
-	loops *eventloop.Pool
 	// directory is nil for a node without data_dir. Only the exit of the process
 	// releases its lock, which must outlast every goroutine that writes.
 	directory *datadir.Directory
@@ -70,14 +66,11 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	p := &process{self: self, arguments: arguments, failures: make(chan error, 1)}
-	scheduler, err := p.startRuntime()
-	if err != nil {
+	var err error
+	if p.Connection, err = Connect(settings, self, logger); err != nil {
 		return err
 	}
-	if p.Connection, err = connectWithRuntime(settings, self, scheduler, logger); err != nil {
-		return err
-	}
-	defer p.Transport.Close()
+	defer p.Close()
 	p.Exit = p.reportFailure
 	if err := p.openDataDirectory(); err != nil {
 		return err
@@ -106,17 +99,6 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 		p.stopService(running, received, signals)
 		return nil
 	}
-}
-
-// startRuntime gives a gateway's event loops three quarters of the processors. The rest run its calls to other nodes.
-func (p *process) startRuntime() (scheduler sched.Runtime, err error) {
-	if p.self.Role != config.RoleGateway {
-		return sched.NewSystem(), nil
-	}
-	loopCount := max(1, runtime.GOMAXPROCS(0)*3/4)
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), loopCount+2))
-	p.loops, err = eventloop.Start(loopCount)
-	return p.loops, err
 }
 
 func (p *process) stopService(running service, received os.Signal, signals <-chan os.Signal) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime"
@@ -24,8 +25,9 @@ const (
 // collector would run many times a second. Its pages are never touched, so it
 // takes no physical memory. GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
 func tuneRuntime(self config.Node) (ballast []byte) {
-	if self.MaxProcs > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(self.MaxProcs)
+	if os.Getenv("GOMAXPROCS") == "" {
+		// On one core, the kernel shares the time between the event loop and background work better than Go does.
+		runtime.GOMAXPROCS(cmp.Or(self.MaxProcs, max(runtime.GOMAXPROCS(0), 2)))
 	}
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
@@ -70,4 +72,12 @@ func ApplyTimerSlack(role config.Role) error {
 func getTimerSlack() int {
 	nanoseconds, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	return nanoseconds
+}
+
+// getMaxLoopCount leaves one processor for background work. Only a gateway has enough work for several loops.
+func getMaxLoopCount(role config.Role) int {
+	if role == config.RoleGateway {
+		return runtime.GOMAXPROCS(0) - 1
+	}
+	return 1
 }

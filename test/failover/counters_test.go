@@ -152,7 +152,7 @@ func (f *fixture) connectToOwner(key string) func(*metadatarpc.Request) (waitFor
 	owner := current.FindMember(current.Shards[current.GetShardID(bucketID, key)].Owner).GetPeer()
 	connection, err := node.Connect(f.Config, config.Node{}, slog.New(slog.DiscardHandler))
 	require.NoError(f.t, err)
-	f.t.Cleanup(connection.Transport.Close)
+	f.t.Cleanup(connection.Close)
 	return func(request *metadatarpc.Request) func() metadatarpc.Status {
 		request.Bucket, request.Key = bucketID, key
 		var answered sync.WaitGroup

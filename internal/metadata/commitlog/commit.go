@@ -9,9 +9,7 @@ import (
 const (
 	// maxUncommittedBatches bounds the walk of Seal, and stops lease renewal while fence gets fail.
 	maxUncommittedBatches = 16
-	// saturationRate is the rate of decisions per second at which batches are MaxBatchInterval apart.
-	saturationRate = 14000
-	retryDelay     = 20 * time.Millisecond
+	retryDelay            = 20 * time.Millisecond
 )
 
 func (l *Log) requireOpenBatch() {
@@ -27,13 +25,7 @@ func (l *Log) startWriter() {
 	}
 	l.writerStarting = true
 	l.putCount++
-	delay := l.pacer.GetDelay(l.runtime.Now(), l.statistics.RecordCount)
-	l.runtime.Go(func() {
-		if delay > 0 {
-			l.runtime.Sleep(delay)
-		}
-		l.writeBatch()
-	})
+	l.runtime.GoOnLoop(l.writeBatch)
 }
 
 func (l *Log) writeBatch() {

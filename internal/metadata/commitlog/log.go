@@ -29,8 +29,6 @@ type Options struct {
 	RenewalInterval time.Duration
 	// MaxConcurrentPuts limits the batches that are being put.
 	MaxConcurrentPuts int
-	// MaxBatchInterval limits how long a batch is held open under load.
-	MaxBatchInterval time.Duration
 	// MaxPendingBytes and MaxWaiters are the limits of IsOverloaded.
 	MaxPendingBytes int
 	MaxWaiters      int
@@ -41,7 +39,6 @@ func GetDefaultOptions() Options {
 	return Options{
 		RenewalInterval:   250 * time.Millisecond,
 		MaxConcurrentPuts: 2,
-		MaxBatchInterval:  3 * time.Millisecond,
 		MaxPendingBytes:   8 << 20,
 		MaxWaiters:        1 << 16,
 	}
@@ -94,7 +91,6 @@ type Log struct {
 	tableSequence                            uint64
 	pendingBytes, putCount                   int
 	writerStarting, checkerRunning           bool
-	pacer                                    sched.Pacer
 	statistics                               Statistics
 }
 
@@ -103,7 +99,6 @@ func Start(ctx context.Context, runtime sched.Runtime, store backend.Backend, in
 	log := &Log{
 		runtime: runtime, store: store, partition: getPartition(incarnation), options: options, logger: logger,
 		pending: []*pendingBatch{{}},
-		pacer:   sched.Pacer{MaxInterval: options.MaxBatchInterval, SaturationRate: saturationRate},
 	}
 	log.ctx, log.cancel = context.WithCancel(ctx)
 	log.startRenewal()
@@ -156,11 +151,9 @@ func (l *Log) Confirm(sequence uint64, waiter Waiter) {
 		return
 	}
 	l.unchecked = append(l.unchecked, waiter)
-	// While batches are paced, the fence get of the next one serves reads too.
-	pacedPutFollows := l.putCount > 0 && l.pacer.GetInterval(l.runtime.Now(), l.statistics.RecordCount) > 0
-	if !l.checkerRunning && !pacedPutFollows {
+	if !l.checkerRunning {
 		l.checkerRunning = true
-		l.runtime.Go(l.runFenceChecks)
+		l.runtime.GoOnLoop(l.runFenceChecks)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"tenure/internal/backend/pebblestore"
 	"tenure/internal/backend/replication"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/rpc/tcp"
 	"tenure/internal/platform/sched"
@@ -30,7 +31,7 @@ func startBackendCluster(b *testing.B) backend.Backend {
 	newTransport := func(nodeName string) (*tcp.Transport, rpc.Endpoint) {
 		options := tcp.GetDefaultOptions()
 		options.NodeName, options.Secret = nodeName, []byte("benchmark secret")
-		transport := tcp.New(options, logger)
+		transport := tcp.New(eventlooptest.Start(b), options, logger)
 		b.Cleanup(transport.Close)
 		return transport, rpc.Endpoint{Runtime: sched.NewSystem(), Transport: transport}
 	}

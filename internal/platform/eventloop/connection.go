@@ -1,6 +1,8 @@
 package eventloop
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -14,126 +16,167 @@ import (
 )
 
 const (
-	// maxBytesPerTurn is how much one connection transfers before the others of its loop get a turn.
-	maxBytesPerTurn = 256 << 10
+	// maxBytesPerTurn is how much one connection transfers in one direction before the others of its loop get a turn.
+	maxBytesPerTurn = 512 << 10
 	// minTransferCost is what a small transfer counts toward that, so that pipelined requests take turns too.
-	minTransferCost = 8 << 10
+	minTransferCost = 16 << 10
+	// maxSegmentsPerWrite is Linux's IOV_MAX.
+	maxSegmentsPerWrite = 1024
 )
 
 // direction is the state of reading or of writing.
 type direction struct {
-	// ready is cleared once the kernel's buffer is known to be empty, or full.
-	ready    bool
+	// deadline is a value of Pool.Now, or 0 for none.
 	deadline atomic.Int64
+	waiter   atomic.Pointer[task]
+	// isReady is cleared once the kernel's buffer is known to be empty, or full.
+	isReady   bool
+	turnBytes int
 }
 
-// processStart is the origin of deadlines, so that they use the monotonic clock.
-var processStart = time.Now()
-
-func (d *direction) setDeadline(deadline time.Time) {
-	if deadline.IsZero() {
-		d.deadline.Store(0)
-	} else {
-		d.deadline.Store(max(1, int64(deadline.Sub(processStart))))
+func (d *direction) wakeWaiter() {
+	if waiter := d.waiter.Load(); waiter != nil {
+		waiter.wake()
 	}
 }
 
-func (d *direction) isExpired(now time.Time) bool {
-	deadline := d.deadline.Load()
-	return deadline != 0 && int64(now.Sub(processStart)) >= deadline
-}
-
-// connection is a net.Conn, and the coroutine that serves it. As a sched.Signal, it may wake spuriously.
-type connection struct {
-	loop          *loop
+// Connection is a TCP socket of a loop. Only the tasks that Start runs may read
+// and write it. Any goroutine may call Close and the deadline methods.
+type Connection struct {
+	pool          *Pool
 	descriptor    int
-	handler       func(net.Conn)
 	local, remote net.Addr
-	queued        atomic.Bool
-	// waker is the connection itself, in a form that an atomic pointer can hold.
-	waker sched.Signal
+	isClosed      atomic.Bool
+	// isClient is set for a connection of Pool.Serve, which has one task and may move between loops.
+	isClient     bool
+	clientNumber uint32
 
-	// The remaining fields, apart from the deadlines, belong to the loop's thread.
-	resume           func() (struct{}, bool)
-	yield            func(struct{}) bool
+	// The remaining fields, apart from those that are atomic, belong to the loop.
+	loop             *Loop
 	reading, writing direction
-	// awaited is the direction that the coroutine waits for, if any.
-	awaited *direction
-	// hungUp is set once no further event will report the end of the stream.
-	hungUp, closed, finished bool
-	turnBytes                int
+	vectors          []unix.Iovec
+	// isHungUp is set once no further event will report the end of the stream.
+	isHungUp  bool
+	isWatched bool
+	taskCount int
 }
 
-func (c *connection) runHandler(yield func(struct{}) bool) {
-	c.yield, c.reading.ready, c.writing.ready = yield, true, true
-	// A handler that cannot get events still runs, and finds the connection closed.
-	c.closed = c.loop.watchDescriptor(c.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP) != nil
-	c.handler(c)
+// Adopt closes socket, and returns a Connection to the same peer. The caller must call Start.
+func (l *Loop) Adopt(socket *net.TCPConn) (*Connection, error) {
+	defer socket.Close()
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	adopted := &Connection{pool: l.pool, loop: l, local: socket.LocalAddr(), remote: socket.RemoteAddr()}
+	adopted.reading.isReady, adopted.writing.isReady = true, true
+	// The duplicate is unknown to Go's poller, which would wake a thread for each of its events.
+	controlErr := raw.Control(func(descriptor uintptr) { adopted.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = cmp.Or(controlErr, err); err != nil {
+		return nil, fmt.Errorf("duplicate the socket of %s: %w", adopted.remote, err)
+	}
+	return adopted, nil
 }
 
-// recordEvents reports whether the coroutine can continue.
-func (c *connection) recordEvents(events uint32) bool {
-	c.hungUp = c.hungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
-	c.reading.ready = c.reading.ready || c.hungUp || events&unix.EPOLLIN != 0
-	c.writing.ready = c.writing.ready || c.hungUp || events&unix.EPOLLOUT != 0
-	return c.awaited != nil && c.awaited.ready
+// Start runs reader, and writer unless it is nil, as tasks. After a wait, writer continues only
+// when the loop's other tasks have had their turn. The socket closes when both have returned.
+func (c *Connection) Start(reader, writer func()) {
+	owner := c.loop
+	c.taskCount = 1
+	if writer != nil {
+		c.taskCount++
+		owner.startTask(func() { c.runTask(writer) }, priorityWriter, priorityWriter)
+	}
+	owner.startTask(func() { c.runTask(reader) }, priorityRunning, priorityRunning)
 }
 
-func (c *connection) suspend() {
-	c.turnBytes = 0
-	c.yield(struct{}{})
-}
-
-// Notify makes the loop resume the coroutine. Any goroutine may call it.
-func (c *connection) Notify() {
-	if !c.queued.Swap(true) {
-		c.loop.addNotified(c)
+func (c *Connection) runTask(function func()) {
+	c.loop.current.Load().isClient = c.isClient
+	c.watchEvents()
+	function()
+	if c.taskCount--; c.taskCount == 0 {
+		c.isClosed.Store(true)
+		c.loop.removeWatcher(c.descriptor)
+		_ = unix.Close(c.descriptor)
 	}
 }
 
-// Wait suspends the coroutine until Notify or timeout.
-func (c *connection) Wait(timeout time.Duration) bool {
-	if timeout != sched.Forever {
-		defer time.AfterFunc(timeout, c.Notify).Stop()
+func (c *Connection) watchEvents() {
+	// A task that cannot get events still runs, and finds the connection closed.
+	if !c.isWatched && c.loop.addWatcher(c.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP, c) != nil {
+		c.isClosed.Store(true)
 	}
-	c.suspend()
-	return true
+	c.isWatched = true
+}
+
+func (c *Connection) handleEvents(events uint32) {
+	c.isHungUp = c.isHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+	if c.isHungUp || events&unix.EPOLLOUT != 0 {
+		c.writing.isReady = true
+		c.writing.wakeWaiter()
+	}
+	if c.isHungUp || events&unix.EPOLLIN != 0 {
+		c.reading.isReady = true
+		if waiter := c.reading.waiter.Load(); waiter != nil && c.isClient {
+			waiter.wakeWithPriority(priorityClientInput)
+		} else {
+			c.reading.wakeWaiter()
+		}
+	}
+}
+
+// IsHungUp reports whether the peer has closed its side. Only the connection's tasks may call it.
+func (c *Connection) IsHungUp() bool { return c.isHungUp }
+
+// followScaler moves a client to the loop that the current number of loops assigns to it.
+func (c *Connection) followScaler() {
+	if assigned := c.pool.selectClientLoop(c.clientNumber); assigned != c.loop {
+		current := c.loop.current.Load()
+		c.loop.removeWatcher(c.descriptor)
+		c.loop, c.isWatched = assigned, false
+		current.moveTo(assigned)
+		c.watchEvents()
+	}
 }
 
 // waitUntilReady also ends a long turn. It checks the deadline only if the transfer would block.
-func (c *connection) waitUntilReady(transfer *direction) error {
-	if c.turnBytes >= maxBytesPerTurn {
-		c.loop.hasBacklog = true
-		c.Notify()
-		c.suspend()
+func (c *Connection) waitUntilReady(transfer *direction) error {
+	current := c.loop.current.Load()
+	if transfer.turnBytes >= maxBytesPerTurn && transfer.isReady {
+		transfer.turnBytes = 0
+		current.endTurn()
 	}
-	for !transfer.ready && !c.closed {
-		if transfer.isExpired(time.Now()) {
+	if !transfer.isReady {
+		c.reading.turnBytes, c.writing.turnBytes = 0, 0
+		transfer.waiter.Store(current)
+		defer transfer.waiter.Store(nil)
+	}
+	for !transfer.isReady && !c.isClosed.Load() {
+		deadline := cmp.Or(time.Duration(transfer.deadline.Load()), sched.Forever)
+		if deadline != sched.Forever && deadline <= c.pool.Now() {
 			return os.ErrDeadlineExceeded
 		}
-		c.awaited = transfer
-		c.suspend()
-		c.awaited = nil
+		current.suspend(deadline)
 	}
-	if c.closed {
+	if c.isClosed.Load() {
 		return net.ErrClosed
 	}
 	return nil
 }
 
-// transferBytes makes one successful read or write. The socket is non-blocking,
-// so the system call need not be announced to Go's scheduler.
-func (c *connection) transferBytes(operation string, trap uintptr, transfer *direction, data []byte) (int, error) {
+// transferBytes makes one successful system call. The socket is non-blocking,
+// so the call need not be announced to Go's scheduler.
+func (c *Connection) transferBytes(operation string, trap uintptr, transfer *direction, data unsafe.Pointer, length int) (int, error) {
 	for {
 		err := c.waitUntilReady(transfer)
 		if err == nil {
-			count, _, errno := unix.RawSyscall(trap, uintptr(c.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+			count, _, errno := unix.RawSyscall(trap, uintptr(c.descriptor), uintptr(data), uintptr(length))
 			switch errno {
 			case 0:
-				c.turnBytes += max(int(count), minTransferCost)
+				transfer.turnBytes += max(int(count), minTransferCost)
 				return int(count), nil
 			case unix.EAGAIN:
-				transfer.ready = false
+				transfer.isReady = false
 				continue
 			case unix.EINTR:
 				continue
@@ -144,51 +187,98 @@ func (c *connection) transferBytes(operation string, trap uintptr, transfer *dir
 	}
 }
 
-func (c *connection) Read(data []byte) (int, error) {
+// Read implements net.Conn.
+func (c *Connection) Read(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
-	count, err := c.transferBytes("read", unix.SYS_READ, &c.reading, data)
+	if c.isClient {
+		c.followScaler()
+	}
+	data = data[:min(len(data), maxBytesPerTurn)]
+	count, err := c.transferBytes("read", unix.SYS_READ, &c.reading, unsafe.Pointer(&data[0]), len(data))
 	if err == nil && count == 0 {
 		return 0, io.EOF
 	}
 	// A short read has emptied the buffer, and more data brings a new event. That saves a failing read for each request.
-	if err == nil && count < len(data) && !c.hungUp {
-		c.reading.ready = false
+	if err == nil && count < len(data) && !c.isHungUp {
+		c.reading.isReady = false
 	}
 	return count, err
 }
 
-func (c *connection) Write(data []byte) (written int, err error) {
+// Write implements net.Conn.
+func (c *Connection) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
 		var count int
-		count, err = c.transferBytes("write", unix.SYS_WRITE, &c.writing, data[written:min(len(data), written+maxBytesPerTurn)])
+		count, err = c.transferBytes("write", unix.SYS_WRITE, &c.writing, unsafe.Pointer(&data[written]), min(len(data)-written, maxBytesPerTurn))
 		written += count
 	}
 	return written, err
 }
 
-func (c *connection) Close() error {
-	c.closed = true
+// WriteSegments writes the concatenation of segments with as few system calls as possible. It modifies their elements.
+func (c *Connection) WriteSegments(segments [][]byte) error {
+	for len(segments) > 0 {
+		c.vectors = c.vectors[:0]
+		for size := 0; size < maxBytesPerTurn && len(c.vectors) < min(len(segments), maxSegmentsPerWrite); {
+			segment := segments[len(c.vectors)]
+			vector := unix.Iovec{Base: unsafe.SliceData(segment)}
+			vector.SetLen(len(segment))
+			c.vectors, size = append(c.vectors, vector), size+len(segment)
+		}
+		count, err := c.transferBytes("writev", unix.SYS_WRITEV, &c.writing, unsafe.Pointer(&c.vectors[0]), len(c.vectors))
+		if clear(c.vectors); err != nil {
+			return err
+		}
+		for len(segments) > 0 && len(segments[0]) <= count {
+			count -= len(segments[0])
+			segments[0], segments = nil, segments[1:]
+		}
+		if len(segments) > 0 {
+			segments[0] = segments[0][count:]
+		}
+	}
 	return nil
 }
 
-func (c *connection) LocalAddr() net.Addr { return c.local }
-
-func (c *connection) RemoteAddr() net.Addr { return c.remote }
-
-func (c *connection) SetDeadline(deadline time.Time) error {
-	c.reading.setDeadline(deadline)
-	c.writing.setDeadline(deadline)
+// Close makes every read and write fail, so that the connection's tasks return.
+func (c *Connection) Close() error {
+	c.isClosed.Store(true)
+	c.reading.wakeWaiter()
+	c.writing.wakeWaiter()
 	return nil
 }
 
-func (c *connection) SetReadDeadline(deadline time.Time) error {
-	c.reading.setDeadline(deadline)
+// LocalAddr implements net.Conn.
+func (c *Connection) LocalAddr() net.Addr { return c.local }
+
+// RemoteAddr implements net.Conn.
+func (c *Connection) RemoteAddr() net.Addr { return c.remote }
+
+// SetDeadline implements net.Conn.
+func (c *Connection) SetDeadline(deadline time.Time) error {
+	c.setDeadline(&c.reading, deadline)
+	return c.SetWriteDeadline(deadline)
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Connection) SetReadDeadline(deadline time.Time) error {
+	c.setDeadline(&c.reading, deadline)
 	return nil
 }
 
-func (c *connection) SetWriteDeadline(deadline time.Time) error {
-	c.writing.setDeadline(deadline)
+// SetWriteDeadline implements net.Conn.
+func (c *Connection) SetWriteDeadline(deadline time.Time) error {
+	c.setDeadline(&c.writing, deadline)
 	return nil
+}
+
+func (c *Connection) setDeadline(transfer *direction, deadline time.Time) {
+	if deadline.IsZero() {
+		transfer.deadline.Store(0)
+	} else {
+		transfer.deadline.Store(max(1, int64(c.pool.ConvertTime(deadline))))
+	}
+	transfer.wakeWaiter()
 }

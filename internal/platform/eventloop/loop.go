@@ -1,199 +1,224 @@
 package eventloop
 
 import (
-	"errors"
-	"fmt"
-	"iter"
-	"runtime"
+	"container/heap"
 	"sync"
 	"sync/atomic"
-	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"tenure/internal/platform/sched"
 )
 
-const (
-	// deadlineScanInterval is the precision of connections' deadlines.
-	deadlineScanInterval = 100 * time.Millisecond
-	// At saturationRate socket events per second, a loop stops waking for each
-	// event, and collects them every maxPollInterval instead.
-	saturationRate   = 3000
-	maxPollInterval  = time.Millisecond
-	maxEventsPerPoll = 256
-)
+// watcher receives the events of one descriptor, on its loop. It must not block.
+type watcher interface{ handleEvents(events uint32) }
 
-// loop runs the coroutines of its connections on one thread.
-type loop struct {
-	clock           *sched.System
-	pollDescriptor  int
-	wakeDescriptor  int
-	threadID        atomic.Int32
-	connectionCount atomic.Int64
-	stopping        atomic.Bool
+// Loop runs tasks one at a time.
+type Loop struct {
+	pool   *Pool
+	index  int
+	poller *poller
+	// current is the task that is running, if any.
+	current atomic.Pointer[task]
+	// clientTime is the total time for which the tasks of clients have run.
+	clientTime atomic.Int64
 
-	mutex sync.Mutex
-	// notified holds the connections to resume, for a reason other than a socket event.
-	notified []*connection
-	// blocked is set while the thread needs a write to wakeDescriptor to notice them.
-	blocked bool
+	mutex  sync.Mutex
+	queues [priorityCount][]*task
+	// isWaiting is set while the loop needs an interrupt to notice a queued task.
+	isWaiting  bool
+	isStopping bool
+	idleTasks  []*task
 
-	// The remaining fields belong to the loop's thread.
-	connections map[int32]*connection
-	current     *connection
-	resuming    []*connection
-	eventCount  uint64
-	pacer       sched.Pacer
-	nextTick    time.Duration
-	// hasBacklog is set if work is known to remain, which must not wait for nextTick.
-	hasBacklog bool
+	// The remaining fields belong to the loop and its tasks.
+	watchers map[int32]watcher
+	timers   timerHeap
+	running  []*task
+	// postponed holds the tasks that continue after the next poll.
+	postponed []*task
 }
 
-func startLoop(clock *sched.System) (started *loop, err error) {
-	started = &loop{
-		clock: clock, connections: map[int32]*connection{},
-		pacer: sched.Pacer{MaxInterval: maxPollInterval, SaturationRate: saturationRate},
-	}
-	if started.pollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-		return nil, err
-	}
-	if started.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
-		return nil, errors.Join(err, unix.Close(started.pollDescriptor))
-	}
-	if err := started.watchDescriptor(started.wakeDescriptor, unix.EPOLLIN); err != nil {
-		return nil, errors.Join(err, started.closeDescriptors())
-	}
-	go started.run()
-	return started, nil
+// GetIndex returns the position of the loop in its Pool.
+func (l *Loop) GetIndex() int { return l.index }
+
+// WatchDescriptor calls handler on the loop whenever descriptor, such as an eventfd
+// that reports finished disk writes, becomes readable. handler must not block.
+// The watch is edge-triggered, and lasts as long as the process.
+func (l *Loop) WatchDescriptor(descriptor int, handler func()) error {
+	result, done := error(nil), l.pool.NewSignal()
+	l.startTask(func() {
+		result = l.addWatcher(descriptor, unix.EPOLLIN, watcherFunc(handler))
+		done.Notify()
+	}, priorityRunning, priorityRunning)
+	done.Wait(sched.Forever)
+	return result
 }
 
-func (l *loop) watchDescriptor(descriptor int, events uint32) error {
-	return unix.EpollCtl(l.pollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor)})
+type watcherFunc func()
+
+func (f watcherFunc) handleEvents(uint32) { f() }
+
+func (l *Loop) addWatcher(descriptor int, events uint32, added watcher) error {
+	l.watchers[int32(descriptor)] = added
+	return l.poller.addDescriptor(descriptor, events)
 }
 
-func (l *loop) closeDescriptors() error {
-	return errors.Join(unix.Close(l.pollDescriptor), unix.Close(l.wakeDescriptor))
+func (l *Loop) removeWatcher(descriptor int) {
+	delete(l.watchers, int32(descriptor))
+	l.poller.removeDescriptor(descriptor)
 }
 
-func (l *loop) run() {
-	runtime.LockOSThread()
-	l.threadID.Store(int32(unix.Gettid()))
-	events := make([]unix.EpollEvent, maxEventsPerPoll)
-	var scannedAt time.Duration
-	for !l.stopping.Load() || l.connectionCount.Load() > 0 {
-		ready := l.pollEvents(events)
-		l.resumeNotified() // Requests that have begun come first.
-		for _, event := range ready {
-			if target := l.connections[event.Fd]; target != nil {
-				l.eventCount++
-				if target.recordEvents(event.Events) {
-					l.resumeConnection(target)
-				}
-			}
-		}
-		if now := l.clock.Now(); now-scannedAt >= deadlineScanInterval {
-			scannedAt = now
-			l.resumeExpired()
-		}
-	}
-	l.threadID.Store(0)
-	_ = l.closeDescriptors()
-}
-
-// pollEvents waits for work. Under load it sleeps until the next tick that all
-// loops share, so that their calls to other nodes leave together.
-func (l *loop) pollEvents(events []unix.EpollEvent) []unix.EpollEvent {
-	now := l.clock.Now()
-	paced := l.pacer.GetInterval(now, l.eventCount) > 0
+// startTask runs function as a task. Any goroutine may call it.
+func (l *Loop) startTask(function func(), initial, afterWaits priority) {
+	l.pool.taskCount.Add(1)
+	var started *task
 	l.mutex.Lock()
-	blocking := !paced && len(l.notified) == 0
-	l.blocked = blocking
-	l.mutex.Unlock()
-	if paced && now < l.nextTick && !l.hasBacklog {
-		// A raw call keeps the processor. Handing it over for a millisecond would wake
-		// two threads, and a garbage collection interrupts the sleep by a signal.
-		delay := unix.NsecToTimespec(int64(l.nextTick - now))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
-	}
-	count := l.readEvents(events, blocking)
-	if blocking {
-		l.mutex.Lock()
-		l.blocked = false
-		l.mutex.Unlock()
-	}
-	l.nextTick, l.hasBacklog = l.clock.Now().Truncate(maxPollInterval)+maxPollInterval, count == len(events)
-	return events[:count]
-}
-
-func (l *loop) readEvents(events []unix.EpollEvent, blocking bool) int {
-	var count uintptr
-	var errno unix.Errno
-	if blocking {
-		count, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.pollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(deadlineScanInterval.Milliseconds()), 0, 0)
+	if last := len(l.idleTasks) - 1; last >= 0 {
+		started, l.idleTasks = l.idleTasks[last], l.idleTasks[:last]
 	} else {
-		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.pollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		started = newTask(l)
 	}
-	if errno == unix.EINTR {
-		return 0
-	}
-	if errno != 0 {
-		panic(fmt.Sprintf("epoll_pwait on descriptor %d: %v", l.pollDescriptor, errno))
-	}
-	return int(count)
+	started.assignment = function
+	started.wakePriority.Store(uint32(afterWaits))
+	l.mutex.Unlock()
+	started.wakeWithPriority(initial)
 }
 
-func (l *loop) addNotified(target *connection) {
+func (l *Loop) takeAssignment(idle *task) (function func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.notified = append(l.notified, target)
-	if l.blocked {
-		l.blocked = false
-		// The descriptor is edge-triggered, so its counter is never read. It cannot overflow in practice.
-		_, _ = unix.Write(l.wakeDescriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0})
-	}
+	function, idle.assignment = idle.assignment, nil
+	return function
 }
 
-func (l *loop) resumeNotified() {
+// finishTask reports whether the loop keeps finished for another function.
+func (l *Loop) finishTask(finished *task) (isKept bool) {
 	l.mutex.Lock()
-	l.resuming, l.notified = l.notified, l.resuming[:0]
-	l.mutex.Unlock()
-	for _, target := range l.resuming {
-		target.queued.Store(false)
-		l.resumeConnection(target)
+	if isKept = len(l.idleTasks) < maxIdleTaskCount; isKept {
+		l.idleTasks = append(l.idleTasks, finished)
 	}
-	clear(l.resuming)
+	l.mutex.Unlock()
+	if l.pool.taskCount.Add(-1) == 0 && l.pool.isClosed.Load() {
+		l.pool.Close()
+	}
+	return isKept
 }
 
-func (l *loop) resumeExpired() {
-	now := time.Now()
-	for _, target := range l.connections {
-		if target.awaited != nil && target.awaited.isExpired(now) {
-			l.resumeConnection(target)
+func (l *Loop) enqueueTask(runnable *task, level priority) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queues[level] = append(l.queues[level], runnable)
+	l.interruptLocked()
+}
+
+func (l *Loop) interruptLocked() {
+	if l.isWaiting {
+		l.isWaiting = false
+		l.poller.interrupt()
+	}
+}
+
+func (l *Loop) stop() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isStopping = true
+	l.interruptLocked()
+}
+
+func (l *Loop) run() {
+	for l.pollEvents() {
+		for l.takeRunnableTasks() {
+			for _, runnable := range l.running {
+				l.runTask(runnable)
+			}
+			clear(l.running)
 		}
 	}
+	l.mutex.Lock()
+	idleTasks := l.idleTasks
+	l.idleTasks = nil
+	l.mutex.Unlock()
+	for _, idle := range idleTasks {
+		idle.stop()
+	}
+	l.poller.close()
 }
 
-// resumeConnection runs target's handler until it waits or returns.
-func (l *loop) resumeConnection(target *connection) {
-	if target.finished {
+// pollEvents waits until a task is runnable. It returns false if the loop must end.
+func (l *Loop) pollEvents() bool {
+	now, timeout := l.pool.Now(), sched.Forever
+	if len(l.timers) > 0 {
+		timeout = max(0, l.timers[0].wakeTime-now)
+	}
+	l.mutex.Lock()
+	if l.isStopping {
+		l.mutex.Unlock()
+		return false
+	}
+	if len(l.postponed) > 0 || l.findRunnablePriority() < priorityCount {
+		timeout = 0
+	}
+	l.isWaiting = timeout > 0
+	l.mutex.Unlock()
+	events := l.poller.waitForEvents(now, timeout)
+	l.mutex.Lock()
+	l.isWaiting = false
+	l.mutex.Unlock()
+	for _, event := range events {
+		if target := l.watchers[event.Fd]; target != nil {
+			target.handleEvents(event.Events)
+		}
+	}
+	now = l.pool.Now()
+	for len(l.timers) > 0 && l.timers[0].wakeTime <= now {
+		heap.Pop(&l.timers).(*task).wake()
+	}
+	for _, resumed := range l.postponed {
+		resumed.wakeWithPriority(priorityClientInput)
+	}
+	clear(l.postponed)
+	l.postponed = l.postponed[:0]
+	l.pool.scaler.adjustLoopCount(l.pool.loops, now)
+	return true
+}
+
+func (l *Loop) findRunnablePriority() (level priority) {
+	for level < priorityCount && len(l.queues[level]) == 0 {
+		level++
+	}
+	return level
+}
+
+// takeRunnableTasks moves all tasks of the most urgent priority to l.running, and reports whether there are any.
+func (l *Loop) takeRunnableTasks() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	level := l.findRunnablePriority()
+	if level == priorityCount {
+		return false
+	}
+	l.running, l.queues[level] = l.queues[level], l.running[:0]
+	return true
+}
+
+func (l *Loop) runTask(runnable *task) {
+	if owner := runnable.loop.Load(); owner != l { // It moved after it was queued here.
+		owner.enqueueTask(runnable, priorityRunning)
 		return
 	}
-	if target.resume == nil {
-		target.waker = target
-		target.resume, _ = iter.Pull(target.runHandler)
-		l.connections[int32(target.descriptor)] = target
+	runnable.isQueued.Store(false)
+	l.current.Store(runnable)
+	if runnable.isClient && len(l.pool.loops) > 1 {
+		startTime := l.pool.Now()
+		runnable.continueRunning()
+		l.clientTime.Add(int64(l.pool.Now() - startTime))
+	} else {
+		runnable.continueRunning()
 	}
-	l.current = target
-	_, running := target.resume()
-	l.current = nil
-	if !running {
-		target.finished = true
-		delete(l.connections, int32(target.descriptor))
-		// The accepted descriptor may still be open for a moment, which would keep the registration alive.
-		_ = unix.EpollCtl(l.pollDescriptor, unix.EPOLL_CTL_DEL, target.descriptor, nil)
-		_ = unix.Close(target.descriptor)
-		l.connectionCount.Add(-1)
+	l.current.Store(nil)
+	if destination := runnable.destination; destination != nil {
+		runnable.destination = nil
+		runnable.loop.Store(destination)
+		runnable.wakeWithPriority(priorityClientInput)
 	}
 }

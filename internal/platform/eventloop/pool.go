@@ -1,10 +1,19 @@
-// Package eventloop serves client connections from a few threads, each with its
-// own epoll set. A connection's handler is ordinary blocking code that runs as a
-// coroutine of one loop. So a request stays in one core's cache, and its waits
-// cost no thread wake-up. journal/event-loops.md has the measurements.
+// Package eventloop runs the request path of every role to completion on one thread.
 //
-// A handler may block only on its connection, through the Pool's sched.Runtime,
-// or briefly on a mutex. Any other wait stalls all connections of its loop.
+// A loop owns sockets and tasks. A task is ordinary blocking code that runs as a
+// coroutine, so a wait costs no thread wake-up. In each turn, a loop
+//
+//  1. waits for sockets, notifications and timeouts;
+//  2. runs the tasks that they unblock;
+//  3. starts the tasks that GoOnLoop has queued, which thus find everything that arrived;
+//  4. runs the writers of its connections to other nodes, so that each peer gets one write;
+//  5. runs the tasks of clients that have sent more, and repeats steps 2 to 4 for the work that they make.
+//
+// No timer forms a batch: a batch is whatever arrived during the previous one.
+//
+// A task may block only on a Connection, through the Pool's sched.Runtime, or
+// briefly on a mutex. Any other wait, or a long computation, stalls its whole
+// loop, and belongs in a goroutine. journal/event-loops.md has the measurements.
 package eventloop
 
 import (
@@ -13,83 +22,107 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/petermattis/goid"
 
 	"tenure/internal/platform/sched"
 )
 
-// Pool is a set of loops. It is also a sched.Runtime whose waits suspend only
-// the calling coroutine if it runs on a loop, and otherwise block as usual.
+// Pool is a process's loops, and its sched.Runtime. A wait suspends only the
+// calling task if it runs on a loop, and otherwise blocks the goroutine.
 type Pool struct {
 	*sched.System
-	loops []*loop
+	loops []*Loop
+	// clientCount numbers the connections of Serve.
+	clientCount atomic.Uint32
+	scaler      scaler
+	// taskCount counts the tasks that have not returned.
+	taskCount atomic.Int64
+	isClosed  atomic.Bool
 }
 
-// Start starts loopCount loops. Each occupies one of GOMAXPROCS, which must be greater.
-func Start(loopCount int) (*Pool, error) {
+// Start returns a Pool of maxLoopCount loops. Everything runs on the first,
+// until the connections of Serve need more. An idle loop has no thread.
+func Start(maxLoopCount int) (*Pool, error) {
 	pool := &Pool{System: sched.NewSystem()}
-	for range loopCount {
-		started, err := startLoop(pool.System)
+	pool.scaler.activeCount.Store(1)
+	for index := range min(max(maxLoopCount, 1), sched.MaxLoopCount) {
+		poller, err := newPoller()
 		if err != nil {
-			pool.Close()
+			for _, created := range pool.loops {
+				created.poller.close()
+			}
 			return nil, fmt.Errorf("start an event loop: %w", err)
 		}
-		pool.loops = append(pool.loops, started)
+		pool.loops = append(pool.loops, &Loop{pool: pool, index: index, poller: poller, watchers: map[int32]watcher{}})
+	}
+	for _, created := range pool.loops {
+		go created.run()
 	}
 	return pool, nil
 }
 
-// Close makes each loop end once its connections have. Serve must not be called afterwards.
+// Close makes the loops end once every task has returned. A task that is started after that never runs.
 func (p *Pool) Close() {
+	if p.isClosed.Store(true); p.taskCount.Load() > 0 {
+		return
+	}
 	for _, running := range p.loops {
-		running.stopping.Store(true)
+		running.stop()
 	}
 }
 
-// Serve takes over accepted, a *net.TCPConn, and runs handler with it on the
-// loop that has the fewest connections. The connection closes when handler
-// returns. Other goroutines may call only its deadline methods.
+// GetLoop returns the loop of the calling task. For any other caller it returns the first loop.
+func (p *Pool) GetLoop() *Loop {
+	if len(p.loops) > 1 {
+		if current := p.findCurrentTask(); current != nil {
+			return current.loop.Load()
+		}
+	}
+	return p.loops[0]
+}
+
+// GetActiveLoopCount returns the number of loops that serve clients.
+func (p *Pool) GetActiveLoopCount() int { return int(p.scaler.activeCount.Load()) }
+
+// Serve takes over accepted, a *net.TCPConn, and runs handler with it as a task.
+// The task moves to another loop when the load changes. The connection closes when handler returns.
 func (p *Pool) Serve(accepted net.Conn, handler func(net.Conn)) error {
-	defer accepted.Close()
-	raw, err := accepted.(*net.TCPConn).SyscallConn()
+	number := p.clientCount.Add(1)
+	served, err := p.selectClientLoop(number).Adopt(accepted.(*net.TCPConn))
 	if err != nil {
 		return err
 	}
-	selected := p.loops[0]
-	for _, candidate := range p.loops {
-		if candidate.connectionCount.Load() < selected.connectionCount.Load() {
-			selected = candidate
-		}
-	}
-	served := &connection{loop: selected, handler: handler, local: accepted.LocalAddr(), remote: accepted.RemoteAddr()}
-	// The duplicate is unknown to Go's poller, which would wake a thread for each of its events.
-	controlErr := raw.Control(func(descriptor uintptr) { served.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	if controlErr != nil {
-		return controlErr
-	}
-	if err != nil {
-		return fmt.Errorf("duplicate the socket of %s: %w", served.remote, err)
-	}
-	selected.connectionCount.Add(1)
-	served.Notify()
+	served.clientNumber, served.isClient = number, true
+	served.Start(func() { handler(served) }, nil)
 	return nil
 }
 
-// findCurrentConnection returns the connection whose handler is the caller, or
-// nil. A loop's thread is locked, so it runs nothing but that loop's coroutines.
-func (p *Pool) findCurrentConnection() *connection {
-	threadID := int32(unix.Gettid())
+func (p *Pool) selectClientLoop(clientNumber uint32) *Loop {
+	return p.loops[clientNumber%p.scaler.activeCount.Load()]
+}
+
+// findCurrentTask returns the task that is the caller, or nil.
+func (p *Pool) findCurrentTask() *task {
+	goroutineID := goid.Get()
 	for _, candidate := range p.loops {
-		if candidate.threadID.Load() == threadID {
-			return candidate.current
+		if current := candidate.current.Load(); current != nil && current.goroutineID.Load() == goroutineID {
+			return current
 		}
 	}
 	return nil
 }
+
+// GoOnLoop implements sched.Runtime.
+func (p *Pool) GoOnLoop(function func()) {
+	p.GetLoop().startTask(function, priorityStarting, priorityRunning)
+}
+
+// GetLoopIndex implements sched.Runtime.
+func (p *Pool) GetLoopIndex() int { return p.GetLoop().index }
 
 // Sleep implements sched.Runtime.
 func (p *Pool) Sleep(duration time.Duration) {
-	if p.findCurrentConnection() == nil {
+	if p.findCurrentTask() == nil {
 		time.Sleep(duration)
 		return
 	}
@@ -98,47 +131,3 @@ func (p *Pool) Sleep(duration time.Duration) {
 
 // NewSignal implements sched.Runtime.
 func (p *Pool) NewSignal() sched.Signal { return &signal{pool: p} }
-
-// signal keeps its notification in pending, so that a waiter tolerates spurious wake-ups.
-type signal struct {
-	pool    *Pool
-	pending atomic.Bool
-	// waiter points to the waiting connection's waker, or to goroutineWaker.
-	waiter         atomic.Pointer[sched.Signal]
-	goroutineWaker sched.Signal
-}
-
-func (s *signal) Notify() {
-	s.pending.Store(true)
-	if waiter := s.waiter.Load(); waiter != nil {
-		(*waiter).Notify()
-	}
-}
-
-func (s *signal) Wait(timeout time.Duration) bool {
-	if s.pending.Swap(false) {
-		return true
-	}
-	waiter := &s.goroutineWaker
-	if current := s.pool.findCurrentConnection(); current != nil {
-		waiter = &current.waker
-	} else if s.goroutineWaker == nil {
-		s.goroutineWaker = s.pool.System.NewSignal()
-	}
-	s.waiter.Store(waiter)
-	defer s.waiter.Store(nil)
-	var start time.Duration
-	if timeout != sched.Forever {
-		start = s.pool.Now()
-	}
-	for remaining := timeout; !s.pending.Swap(false); {
-		if remaining <= 0 {
-			return false
-		}
-		(*waiter).Wait(remaining)
-		if timeout != sched.Forever {
-			remaining = timeout - (s.pool.Now() - start)
-		}
-	}
-	return true
-}

@@ -2,7 +2,7 @@
 // for protocol code. The simulator replaces it with a seeded cooperative
 // scheduler, which is deterministic if protocol code follows these rules:
 //
-//   - Start goroutines with Runtime.Go, and block only through this package, an
+//   - Start goroutines with Runtime.Go or GoOnLoop, and block only through this package, an
 //     RPC or an injected disk. Do not use channels, select, sync.Cond,
 //     sync.WaitGroup, timers or math/rand.
 //   - Do not hold a sync.Mutex across a blocking call. Use Semaphore for that.
@@ -20,14 +20,23 @@ import (
 // Forever is the timeout of a wait that ends only by notification.
 const Forever = time.Duration(math.MaxInt64)
 
+// MaxLoopCount limits the event loops of one process.
+const MaxLoopCount = 32
+
 // Runtime provides one process's clock, randomness and goroutines.
 type Runtime interface {
 	// Now returns monotonic time since an arbitrary origin.
 	Now() time.Duration
 	// GetWallTime returns the calendar time, which may jump. No promise depends on it.
 	GetWallTime() time.Time
-	// Go runs task in a new goroutine.
+	// Go runs task in a new goroutine. It is for background work, which may compute at length or wait for a disk.
 	Go(task func())
+	// GoOnLoop runs task on the caller's event loop, once the loop has handled the input that is ready. It wakes
+	// no thread, so it is for the request path. task must not compute at length or block in a system call.
+	GoOnLoop(task func())
+	// GetLoopIndex returns a number below MaxLoopCount that identifies the caller's event loop. State that
+	// is kept for each loop is rarely shared between threads, but it still needs its mutex.
+	GetLoopIndex() int
 	// Sleep blocks the calling goroutine for duration.
 	Sleep(duration time.Duration)
 	// NewSignal returns a Signal with no pending notification.
@@ -54,11 +63,20 @@ func NewSystem() *System { return &System{origin: time.Now()} }
 // Now implements Runtime.
 func (s *System) Now() time.Duration { return time.Since(s.origin) }
 
+// ConvertTime returns the value that Now has at the time moment.
+func (s *System) ConvertTime(moment time.Time) time.Duration { return moment.Sub(s.origin) }
+
 // GetWallTime implements Runtime.
 func (*System) GetWallTime() time.Time { return time.Now() }
 
 // Go implements Runtime.
 func (*System) Go(task func()) { go task() }
+
+// GoOnLoop implements Runtime. A System has no event loop.
+func (*System) GoOnLoop(task func()) { go task() }
+
+// GetLoopIndex implements Runtime.
+func (*System) GetLoopIndex() int { return 0 }
 
 // Sleep implements Runtime.
 func (*System) Sleep(duration time.Duration) { time.Sleep(duration) }

@@ -50,11 +50,3 @@ func TestSystemSignalKeepsOneNotification(t *testing.T) {
 	require.True(t, signal.Wait(time.Minute))
 	require.False(t, signal.Wait(time.Millisecond))
 }
-
-func TestPacerDelaysOnlyUnderLoad(t *testing.T) {
-	pacer := sched.Pacer{MaxInterval: 2 * time.Millisecond, SaturationRate: 10000}
-	require.Zero(t, pacer.GetDelay(time.Second, 1000))
-	require.Zero(t, pacer.GetDelay(time.Second, 1001))
-	require.Zero(t, pacer.GetDelay(2*time.Second, 50000))
-	require.Equal(t, 2*time.Millisecond, pacer.GetDelay(2*time.Second, 50001))
-}

@@ -90,6 +90,12 @@ func (p *Process) Go(function func()) {
 	}
 }
 
+// GoOnLoop implements sched.Runtime. Every simulated task runs to its next wait, as on an event loop.
+func (p *Process) GoOnLoop(function func()) { p.Go(function) }
+
+// GetLoopIndex implements sched.Runtime.
+func (*Process) GetLoopIndex() int { return 0 }
+
 // Sleep implements sched.Runtime.
 func (p *Process) Sleep(duration time.Duration) {
 	p.simulator.suspend(p.simulator.getBlockingTask(), p.convertToVirtual(duration))

@@ -9,12 +9,8 @@ import (
 	"tenure/internal/storage/record"
 )
 
-const (
-	// maxBatchBytes leaves room for one more small body in the largest append.
-	maxBatchBytes = chunkPayloadBytes - smallBodyBytes
-	// saturationRate is the rate of stable bodies per second at which batches are MaxBatchInterval apart.
-	saturationRate = 20000
-)
+// maxBatchBytes leaves room for one more small body in the largest append.
+const maxBatchBytes = chunkPayloadBytes - smallBodyBytes
 
 // batchedWrite is a small body that waits for its batch.
 type batchedWrite struct {
@@ -27,94 +23,71 @@ type batchedWrite struct {
 	err     error
 }
 
-// pendingBatch holds the bodies of one class that are not yet sent.
-type pendingBatch struct {
+// batcher packs the small bodies of one event loop and one class into appends. A batch is
+// sent when the loop has read all that is ready, unless PipelineDepth batches are in flight.
+type batcher struct {
+	client *Client
+	class  clustermap.VolumeClass
+
+	mutex         sync.Mutex
 	writes        []*batchedWrite
 	size          int
 	inFlightCount int
-	// held is set while the batch waits for the end of the pacer's interval.
-	held bool
+	isScheduled   bool
 }
 
-// batcher packs small bodies into appends. At a low rate, a batch is sent by the
-// write that finds the pipeline free, or by the reply that frees it. At a high
-// rate, the batches of all classes are held until a common tick, and everything
-// downstream receives their requests in bursts. See journal/pacing.md.
-type batcher struct {
-	client *Client
-
-	mutex   sync.Mutex
-	batches [classCount]pendingBatch
-	pacer   sched.Pacer
-	// stableCount excludes replaces, whose writers each wait for the previous one.
-	stableCount uint64
-	tickPending bool
-}
-
-func (b *batcher) addWrite(class clustermap.VolumeClass, write *batchedWrite) {
+func (b *batcher) addWrite(write *batchedWrite) {
 	b.mutex.Lock()
-	batch := &b.batches[class]
-	if class != clustermap.ClassVolatile {
-		b.stableCount++
-	}
-	if len(batch.writes) == 0 {
-		batch.held = b.tickPending || b.startTick()
-	}
-	write.offset = batch.size
-	batch.writes = append(batch.writes, write)
-	batch.size += len(write.data)
-	b.sendAndUnlock(class)
-}
-
-// startTick requires b.mutex, and reports whether the pacer asks for a delay.
-func (b *batcher) startTick() bool {
-	runtime := b.client.runtime
-	delay := b.pacer.GetDelay(runtime.Now(), b.stableCount)
-	if b.tickPending = delay > 0; b.tickPending {
-		runtime.Go(func() {
-			runtime.Sleep(delay)
-			b.releaseBatches()
-		})
-	}
-	return b.tickPending
-}
-
-func (b *batcher) releaseBatches() {
-	for class := range clustermap.VolumeClass(classCount) {
-		b.mutex.Lock()
-		if class == 0 {
-			b.tickPending = false
-		}
-		b.batches[class].held = false
-		b.sendAndUnlock(class)
-	}
-}
-
-// sendAndUnlock sends the pending batch of class if the policy permits it. It releases b.mutex.
-func (b *batcher) sendAndUnlock(class clustermap.VolumeClass) {
-	batch, options := &b.batches[class], &b.client.options
-	writes, size := batch.writes, batch.size
-	pipelineFull := batch.inFlightCount >= options.PipelineDepth && size < options.TargetBatchBytes
-	if size == 0 || size < maxBatchBytes && (batch.held || pipelineFull) {
-		b.mutex.Unlock()
+	write.offset = b.size
+	b.writes, b.size = append(b.writes, write), b.size+len(write.data)
+	if b.size >= maxBatchBytes {
+		b.sendAndUnlock()
 		return
 	}
-	batch.writes, batch.size = make([]*batchedWrite, 0, len(writes)), 0
-	batch.inFlightCount++
+	b.scheduleBatch()
+	b.mutex.Unlock()
+}
+
+// isSendable and scheduleBatch require b.mutex.
+func (b *batcher) isSendable() bool {
+	options := &b.client.options
+	return b.size > 0 && (b.inFlightCount < options.PipelineDepth || b.size >= options.TargetBatchBytes)
+}
+
+func (b *batcher) scheduleBatch() {
+	if b.isScheduled || !b.isSendable() {
+		return
+	}
+	b.isScheduled = true
+	b.client.runtime.GoOnLoop(func() {
+		b.mutex.Lock()
+		if b.isScheduled = false; b.isSendable() {
+			b.sendAndUnlock()
+		} else {
+			b.mutex.Unlock()
+		}
+	})
+}
+
+func (b *batcher) sendAndUnlock() {
+	writes, size := b.writes, b.size
+	b.writes, b.size = make([]*batchedWrite, 0, len(writes)), 0
+	b.inFlightCount++
 	b.mutex.Unlock()
 
 	records := allocateRecords(size)
 	for _, write := range writes {
 		record.PutPayload(records.Bytes, write.offset, write.data)
 	}
-	b.client.startUpload(&upload{class: class, records: records, done: func(address record.Address, err error) {
+	b.client.startUpload(&upload{class: b.class, records: records, done: func(address record.Address, err error) {
 		for _, write := range writes {
 			write.address, write.err = address, err
 			write.done.Notify()
 		}
 		b.mutex.Lock()
-		batch.inFlightCount--
-		b.sendAndUnlock(class)
+		defer b.mutex.Unlock()
+		b.inFlightCount--
+		b.scheduleBatch()
 	}}, len(writes), size)
 }
 

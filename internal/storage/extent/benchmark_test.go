@@ -19,6 +19,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/object"
+	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/rpc/tcp"
 	"tenure/internal/platform/sched"
@@ -43,7 +44,7 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 	createTransport := func(nodeName string) *tcp.Transport {
 		options := tcp.GetDefaultOptions()
 		options.NodeName, options.Secret = nodeName, c.data[:32]
-		transport := tcp.New(options, logger)
+		transport := tcp.New(eventlooptest.Start(b), options, logger)
 		b.Cleanup(transport.Close)
 		return transport
 	}

@@ -51,7 +51,7 @@ type Client struct {
 	streamWindow    *sched.Semaphore
 	readAheadMemory *sched.Semaphore
 	cache           *bodyCache
-	batcher         batcher
+	batchers        [sched.MaxLoopCount][classCount]batcher
 	holds           holdTable
 	writePool       sync.Pool // Of *batchedWrite.
 	monitorWake     sched.Signal
@@ -88,7 +88,11 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 		peers:           map[rpc.Peer]*peer{},
 	}
 	c.writePool.New = func() any { return &batchedWrite{done: runtime.NewSignal()} }
-	c.batcher.client, c.batcher.pacer = c, sched.Pacer{MaxInterval: options.MaxBatchInterval, SaturationRate: saturationRate}
+	for loopIndex := range c.batchers {
+		for class := range c.batchers[loopIndex] {
+			c.batchers[loopIndex][class] = batcher{client: c, class: clustermap.VolumeClass(class)}
+		}
+	}
 	runtime.Go(func() { c.runMonitor(ctx) })
 	return c
 }

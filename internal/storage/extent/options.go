@@ -9,8 +9,6 @@ type Options struct {
 	// finishes or they reach TargetBatchBytes. See journal/extent-batching.md.
 	PipelineDepth    int
 	TargetBatchBytes int
-	// MaxBatchInterval limits how long a batch is held open under load.
-	MaxBatchInterval time.Duration
 	// MaxArrivingBytes limits the memory of bodies that are arriving quickly. See stagingArea.
 	MaxArrivingBytes int64
 	// MaxSlowBytes limits the memory of bodies that are arriving slowly. Each holds at most 1 MiB of it.
@@ -50,7 +48,6 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		PipelineDepth:       2,
-		MaxBatchInterval:    3 * time.Millisecond,
 		TargetBatchBytes:    256 << 10,
 		MaxArrivingBytes:    256 << 20,
 		MaxSlowBytes:        1 << 30,

@@ -39,7 +39,7 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 	defer data.Release()
 	write.data = data.Bytes
 	piece := object.Piece{Length: size, Checksum: envelope.ComputeChecksum(data.Bytes)}
-	c.batcher.addWrite(class, write)
+	c.batchers[c.runtime.GetLoopIndex()][class].addWrite(write)
 	write.done.Wait(sched.Forever)
 	if write.data = nil; write.err != nil {
 		return nil, write.err

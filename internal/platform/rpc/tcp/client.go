@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/rpc"
-	"tenure/internal/platform/sched"
 )
 
 const (
@@ -20,14 +20,14 @@ const (
 	// plus scanIntervalPerCall for each pending call, which bounds its CPU share.
 	minScanInterval     = time.Millisecond
 	scanIntervalPerCall = time.Microsecond
-	// saturationRate is the rate of requests per second at which a connection's writes are maxWriteInterval apart.
-	saturationRate   = 6000
-	maxWriteInterval = time.Millisecond
+	// smallQueueBytes is the size below which a connection accepts calls beyond Options.MaxTotalQueuedBytes.
+	smallQueueBytes = 64 << 10
 )
 
-// peer is the sequence of connections to one node on one lane.
+// peer is the sequence of connections from one loop to one node on one lane.
 type peer struct {
 	transport *Transport
+	loop      *eventloop.Loop
 	target    rpc.Peer
 	current   atomic.Pointer[clientConnection]
 }
@@ -48,7 +48,7 @@ func (p *peer) send(call *rpc.Call) error {
 		next := newClientConnection(p.transport, p.target)
 		if p.current.CompareAndSwap(connection, next) {
 			open, err := next.startCall(call)
-			go next.run(redialTime)
+			go next.connect(p.loop, redialTime)
 			if open {
 				return err
 			}
@@ -73,7 +73,6 @@ type clientConnection struct {
 	lastCallTime time.Duration
 	timer        *time.Timer
 	timerTime    time.Duration
-	socket       net.Conn
 	// redialTime is constant once the queue is closed.
 	redialTime time.Duration
 }
@@ -81,7 +80,6 @@ type clientConnection struct {
 func newClientConnection(transport *Transport, target rpc.Peer) *clientConnection {
 	connection := &clientConnection{target: target, pending: map[uint64]pendingCall{}}
 	connection.initialize(transport)
-	connection.pacer = sched.Pacer{MaxInterval: maxWriteInterval, SaturationRate: saturationRate}
 	return connection
 }
 
@@ -102,7 +100,7 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		c.timer.Reset(wakeTime - now)
 	}
 	if c.queuedBytes >= options.MaxQueuedBytes || len(c.pending) >= options.MaxPendingCalls ||
-		c.queuedBytes >= maxInlineBytes && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
+		c.queuedBytes >= smallQueueBytes && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
 		return true, rpc.ErrOverloaded
 	}
 	c.lastCallID++
@@ -110,7 +108,6 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		return true, err
 	}
 	c.pending[c.lastCallID] = pendingCall{deadline: deadline, done: call.Done}
-	c.flushLocked(now)
 	return true, nil
 }
 
@@ -144,42 +141,39 @@ func (c *clientConnection) expireCalls() {
 	}
 }
 
-// run dials at dialTime, and reads replies until the connection fails.
-func (c *clientConnection) run(dialTime time.Duration) {
+// connect dials at dialTime, and then starts the connection's tasks on loop.
+func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration) {
 	transport := c.transport
-	defer context.AfterFunc(transport.ctx, func() { c.fail(net.ErrClosed) })()
+	stopWatching := context.AfterFunc(transport.ctx, func() { c.fail(net.ErrClosed) })
 	time.Sleep(dialTime - transport.getTime())
 	transport.counters.dials.Add(1)
 	dialer := net.Dialer{Timeout: transport.options.DialTimeout, KeepAlive: -1}
 	if transport.options.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
 	}
-	socket, err := dialer.DialContext(transport.ctx, "tcp", c.target.Address)
+	dialed, err := dialer.DialContext(transport.ctx, "tcp", c.target.Address)
+	var socket *eventloop.Connection
+	if err == nil {
+		socket, err = transport.adoptSocket(loop, dialed.(*net.TCPConn))
+	}
 	if err != nil {
+		stopWatching()
 		c.fail(err)
 		return
 	}
-	defer socket.Close()
-	c.mutex.Lock()
-	c.socket = socket
-	closed := c.closed
-	c.mutex.Unlock()
-	if closed {
-		return
-	}
-	connection, err := transport.openStream(socket.(*net.TCPConn), sideClient, c.target.Name)
-	if err != nil {
+	c.attachSocket(socket)
+	socket.Start(func() {
+		defer stopWatching()
+		connection, err := transport.openStream(socket, sideClient, c.target.Name)
+		if err == nil {
+			err = c.exchangeFrames(connection, c.completeCall)
+		}
 		c.fail(err)
-		return
-	}
-	transport.counters.openConnections.Add(1)
-	defer transport.counters.openConnections.Add(-1)
-	go func() {
-		if err := c.runWriter(connection); err != nil {
+	}, func() {
+		if err := c.writeFrames(); err != nil {
 			c.fail(err)
 		}
-	}()
-	c.fail(readFrames(connection, c.completeCall))
+	})
 }
 
 func (c *clientConnection) completeCall(reply frame) error {
@@ -231,7 +225,4 @@ func (c *clientConnection) shutDownLocked(redialTime time.Duration) {
 	c.redialTime = redialTime
 	c.closeLocked()
 	c.timer.Stop()
-	if c.socket != nil {
-		_ = c.socket.Close()
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/sched"
 )
 
 type rawMessage []byte
@@ -21,7 +22,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add(append(request, failure...))
 	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		queue := sendQueue{transport: &Transport{}}
+		queue := sendQueue{transport: &Transport{}, writerSignal: sched.NewSystem().NewSignal()}
 		require.Error(t, readFrames(iotest.HalfReader(bytes.NewReader(input)), func(received frame) error {
 			require.Error(t, decodeError(received.message))
 			require.NoError(t, queue.enqueueLocked(received.callID, received.tag, rawMessage(received.message), received.attachment))

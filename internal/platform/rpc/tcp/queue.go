@@ -1,29 +1,17 @@
 package tcp
 
 import (
-	"runtime"
 	"sync"
-	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/sched"
 )
 
-const (
-	// maxRetainedBytes limits the encoding buffer that a connection keeps between writes.
-	maxRetainedBytes = 2 << 20
-	// yieldBelowBytes is the batch size below which the writer lets runnable goroutines add frames first.
-	yieldBelowBytes = 16 << 10
-	// maxInlineBytes limits the batch that a sender writes itself.
-	maxInlineBytes = 64 << 10
-	// A frame that follows the previous flush within burstGap is part of a burst.
-	burstGap = 20 * time.Microsecond
-	// burstScore rises by burstWeight for a frame in a burst, and falls by 1 for any other.
-	burstWeight   = 3
-	maxBurstScore = 16
-)
+// maxRetainedBytes limits the encoding buffer that a connection keeps between writes.
+const maxRetainedBytes = 2 << 20
 
 // frameBatch holds the frames of one write.
 type frameBatch struct {
@@ -61,32 +49,25 @@ func (b *frameBatch) reset() {
 	*b = frameBatch{encoded: b.encoded[:0], attachments: b.attachments[:0]}
 }
 
-// sendQueue coalesces the frames of many goroutines into few writes.
+// sendQueue collects the frames of one turn of a loop, and of any goroutine, for one write.
 type sendQueue struct {
+	transport *Transport
+	// writerSignal is notified when batch gets its first frame, when the handshake ends and when the queue closes.
+	writerSignal sched.Signal
+
 	// mutex guards the fields below, and the state of the struct that embeds the queue.
 	mutex sync.Mutex
 	batch frameBatch
 	// queuedBytes is the memory of batch and of the batch being written.
-	queuedBytes   int
-	closed        bool
-	writerIdle    bool
-	wakeWriter    chan struct{}
-	lastFlushTime time.Duration
-	burstScore    int
-	// pacer spaces the writes of a connection that carries many small requests.
-	pacer      sched.Pacer
-	frameCount uint64
-
-	transport *Transport
-	// The remaining fields belong to the goroutine that last cleared writerIdle.
-	destination         *stream
-	writing             frameBatch
-	segments, unwritten [][]byte
-	writeErr            error
+	queuedBytes int
+	closed      bool
+	// socket is nil until the connection is established, and destination until it is authenticated.
+	socket      *eventloop.Connection
+	destination *stream
 }
 
 func (q *sendQueue) initialize(transport *Transport) {
-	q.transport, q.wakeWriter = transport, make(chan struct{}, 1)
+	q.transport, q.writerSignal = transport, transport.loops.NewSignal()
 }
 
 // enqueueLocked encodes one frame. The queue must not be closed.
@@ -103,74 +84,23 @@ func (q *sendQueue) enqueueLocked(callID uint64, tag uint32, message msgp.Marsha
 		size += max(len(attachment.Bytes), buffer.Alignment)
 	}
 	q.batch.encoded = encoded
-	q.batch.frameCount++
-	q.frameCount++
+	if q.batch.frameCount++; q.batch.frameCount == 1 {
+		q.writerSignal.Notify()
+	}
 	q.batch.memoryBytes += size
 	q.addQueuedBytes(size)
 	return nil
 }
 
-func (q *sendQueue) wakeWriterLocked() {
-	if q.writerIdle {
-		q.writerIdle = false
-		q.wakeWriter <- struct{}{}
-	}
-}
-
-// closeLocked discards the unsent frames and stops the writer.
+// closeLocked discards the unsent frames, and ends the reader and the writer.
 func (q *sendQueue) closeLocked() {
 	q.addQueuedBytes(-q.queuedBytes)
 	q.closed = true
 	q.batch.reset()
-	q.wakeWriterLocked()
-}
-
-// flushLocked makes sure that the queued frames get written. It never waits for
-// the network, and it may release the mutex temporarily.
-func (q *sendQueue) flushLocked(now time.Duration) {
-	if now-q.lastFlushTime < burstGap {
-		q.burstScore = min(q.burstScore+burstWeight, maxBurstScore)
-	} else {
-		q.burstScore = max(q.burstScore-1, 0)
+	q.writerSignal.Notify()
+	if q.socket != nil {
+		_ = q.socket.Close()
 	}
-	q.lastFlushTime = now
-	if !q.writerIdle {
-		return
-	}
-	q.writerIdle = false
-	if q.burstScore == 0 && q.pacer.GetInterval(now, q.frameCount) == 0 && q.batch.memoryBytes <= maxInlineBytes {
-		q.writeBatchLocked(false)
-		q.lastFlushTime = q.transport.getTime()
-		if q.writing.frameCount == 0 && q.batch.frameCount == 0 && !q.closed {
-			q.writerIdle = true
-			return
-		}
-	}
-	q.wakeWriter <- struct{}{}
-}
-
-// writeBatchLocked continues q.writing, or else starts on q.batch. It releases
-// the mutex meanwhile. It leaves q.writing empty if everything was written.
-func (q *sendQueue) writeBatchLocked(mayWait bool) {
-	resuming := q.writing.frameCount > 0
-	if !resuming {
-		q.batch, q.writing = q.writing, q.batch
-	}
-	q.mutex.Unlock()
-	if resuming {
-		q.unwritten, q.writeErr = q.destination.socket.writeSegments(q.unwritten, mayWait)
-	} else {
-		q.segments = q.writing.appendSegments(q.segments[:0])
-		q.countBatch()
-		q.unwritten, q.writeErr = q.destination.writeSegments(q.segments, mayWait)
-	}
-	writtenBytes := 0
-	if len(q.unwritten) == 0 && q.writeErr == nil {
-		writtenBytes = q.writing.memoryBytes
-		q.writing.reset()
-	}
-	q.mutex.Lock()
-	q.addQueuedBytes(-writtenBytes)
 }
 
 func (q *sendQueue) addQueuedBytes(count int) {
@@ -180,41 +110,52 @@ func (q *sendQueue) addQueuedBytes(count int) {
 	}
 }
 
-func (q *sendQueue) countBatch() {
-	byteCount := 0
-	for _, segment := range q.segments {
-		byteCount += len(segment)
-	}
-	counters := &q.transport.counters
-	counters.writes.Add(1)
-	counters.framesSent.Add(uint64(q.writing.frameCount))
-	counters.bytesSent.Add(uint64(byteCount))
-}
-
-// runWriter sends the frames that their senders did not, until the queue is closed or a write fails.
-func (q *sendQueue) runWriter(destination *stream) error {
+// attachSocket makes closing the queue close socket too.
+func (q *sendQueue) attachSocket(socket *eventloop.Connection) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.destination = destination
-	for !q.closed && q.writeErr == nil {
-		if q.writing.frameCount == 0 && q.batch.frameCount == 0 {
-			q.writerIdle = true
-			q.mutex.Unlock()
-			<-q.wakeWriter
-			q.mutex.Lock()
+	if q.socket = socket; q.closed {
+		_ = socket.Close()
+	}
+}
+
+// exchangeFrames lets the writer start, and passes each received frame to deliver until the connection fails.
+func (q *sendQueue) exchangeFrames(connection *stream, deliver func(frame) error) error {
+	q.transport.counters.openConnections.Add(1)
+	defer q.transport.counters.openConnections.Add(-1)
+	q.mutex.Lock()
+	q.destination = connection
+	q.mutex.Unlock()
+	q.writerSignal.Notify()
+	return readFrames(connection, deliver)
+}
+
+// writeFrames sends each batch until the queue is closed or a write fails.
+func (q *sendQueue) writeFrames() error {
+	var writing frameBatch
+	var segments [][]byte
+	for {
+		q.writerSignal.Wait(sched.Forever)
+		q.mutex.Lock()
+		destination, isClosed := q.destination, q.closed
+		if destination != nil {
+			q.batch, writing = writing, q.batch
+		}
+		q.mutex.Unlock()
+		if isClosed {
+			return nil
+		}
+		if writing.frameCount == 0 {
 			continue
 		}
-		if q.batch.memoryBytes < yieldBelowBytes {
-			delay := q.pacer.GetDelay(q.transport.getTime(), q.frameCount)
-			q.mutex.Unlock()
-			if delay > 0 {
-				time.Sleep(delay)
-			} else {
-				runtime.Gosched()
-			}
-			q.mutex.Lock()
+		segments = writing.appendSegments(segments[:0])
+		q.transport.counters.countWrite(writing.frameCount, segments)
+		if err := destination.writeSegments(segments); err != nil {
+			return err
 		}
-		q.writeBatchLocked(true)
+		q.mutex.Lock()
+		q.addQueuedBytes(-writing.memoryBytes)
+		q.mutex.Unlock()
+		writing.reset()
 	}
-	return q.writeErr
 }

@@ -25,40 +25,48 @@ var errReplyDropped = fmt.Errorf("%w: the reply was dropped because the peer's s
 // serverConnection receives requests and sends their replies.
 type serverConnection struct {
 	sendQueue
-	socket net.Conn
 	// refusalBytes counts the bytes queued since the queue was last below its limit.
 	refusalBytes int
-	// freeResponders belongs to the reader goroutine.
+	// freeResponders belongs to the reader.
 	freeResponders []responder
 }
 
-func (t *Transport) serveConnection(socket *net.TCPConn) {
-	c := &serverConnection{socket: socket}
+// serveConnection does not wait. All accepted connections belong to the first loop.
+func (t *Transport) serveConnection(accepted *net.TCPConn) {
+	socket, err := t.adoptSocket(t.loops.GetLoop(), accepted)
+	if err != nil {
+		t.logWarning("accept failed", accepted.RemoteAddr().String(), err)
+		return
+	}
+	c := &serverConnection{}
 	c.initialize(t)
+	c.attachSocket(socket)
+	t.handshakeCount.Add(1)
+	socket.Start(c.readRequests, func() {
+		if c.writeFrames() != nil {
+			c.shutDown()
+		}
+	})
+}
+
+func (c *serverConnection) readRequests() {
+	t := c.transport
 	defer c.shutDown()
 	defer context.AfterFunc(t.ctx, c.shutDown)()
-	connection, err := t.openStream(socket, sideServer, t.options.NodeName)
+	connection, err := t.openStream(c.socket, sideServer, t.options.NodeName)
 	t.handshakeCount.Add(-1)
 	if err != nil {
 		return
 	}
-	t.counters.openConnections.Add(1)
-	defer t.counters.openConnections.Add(-1)
-	go func() {
-		if c.runWriter(connection) != nil {
-			c.shutDown()
-		}
-	}()
-	if err := readFrames(connection, c.dispatchRequest); errors.Is(err, errInvalidFrame) {
-		t.logWarning("peer sent an invalid frame", socket.RemoteAddr().String(), err)
+	if err := c.exchangeFrames(connection, c.dispatchRequest); errors.Is(err, errInvalidFrame) {
+		t.logWarning("peer sent an invalid frame", c.socket.RemoteAddr().String(), err)
 	}
 }
 
 func (c *serverConnection) shutDown() {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.closeLocked()
-	c.mutex.Unlock()
-	_ = c.socket.Close()
 }
 
 func (c *serverConnection) dispatchRequest(request frame) error {
@@ -99,7 +107,6 @@ func (r *responder) Respond(message msgp.Marshaler, attachment *buffer.Buffer, e
 	if c.closed {
 		return
 	}
-	defer c.flushLocked(c.transport.getTime())
 	initialBytes := c.queuedBytes
 	if initialBytes < c.transport.options.MaxQueuedBytes {
 		c.refusalBytes = 0
@@ -115,6 +122,5 @@ func (r *responder) Respond(message msgp.Marshaler, attachment *buffer.Buffer, e
 	c.refusalBytes += c.queuedBytes - initialBytes
 	if err != nil || c.refusalBytes > maxRefusalBytes {
 		c.closeLocked()
-		go c.shutDown()
 	}
 }

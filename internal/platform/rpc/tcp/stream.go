@@ -7,34 +7,41 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync"
+	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tenure/internal/platform/eventloop"
 )
 
 // keepAliveIdleTime lets the kernel close a connection whose peer's machine has vanished.
 const keepAliveIdleTime = 2 * time.Minute
 
+// maxRecordBatchBytes limits the TLS records that are collected for one system call.
+const maxRecordBatchBytes = 256 << 10
+
 // stream is an authenticated connection.
 type stream struct {
 	net.Conn
-	socket *rawSocket
+	socket *eventloop.Connection
 	// buffered lies between the TLS layer and socket, and is nil without TLS.
 	buffered *bufferedSocket
 }
 
-// openStream configures socket and performs the handshakes. Both ends must pass the same serverName.
-func (t *Transport) openStream(socket *net.TCPConn, local side, serverName string) (*stream, error) {
-	raw, err := newRawSocket(socket)
-	connection := &stream{Conn: raw, socket: raw}
-	if err == nil {
-		err = configureSocket(socket, t.options.AcknowledgementTimeout)
+// adoptSocket configures socket and moves it to loop. It closes socket in any case.
+func (t *Transport) adoptSocket(loop *eventloop.Loop, socket *net.TCPConn) (*eventloop.Connection, error) {
+	if err := configureSocket(socket, t.options.AcknowledgementTimeout); err != nil {
+		return nil, errors.Join(err, socket.Close())
 	}
-	if err == nil {
-		err = socket.SetDeadline(time.Now().Add(t.options.HandshakeTimeout))
-	}
+	return loop.Adopt(socket)
+}
+
+// openStream performs the handshakes. Both ends must pass the same serverName.
+func (t *Transport) openStream(socket *eventloop.Connection, local side, serverName string) (*stream, error) {
+	connection := &stream{Conn: socket, socket: socket}
+	err := socket.SetDeadline(time.Now().Add(t.options.HandshakeTimeout))
 	if err == nil && t.options.TLS != nil {
 		err = connection.startTLS(t.options.TLS, local)
 	}
@@ -47,6 +54,9 @@ func (t *Transport) openStream(socket *net.TCPConn, local side, serverName strin
 			t.logWarning("handshake failed", socket.RemoteAddr().String(), err)
 		}
 		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	if connection.buffered != nil {
+		connection.buffered.isBatching = true
 	}
 	return connection, socket.SetDeadline(time.Time{})
 }
@@ -64,7 +74,7 @@ func configureSocket(socket *net.TCPConn, acknowledgementTimeout time.Duration) 
 }
 
 func (s *stream) startTLS(config *tls.Config, local side) error {
-	s.buffered = &bufferedSocket{rawSocket: s.socket, reader: bufio.NewReaderSize(s.Conn, readBufferBytes)}
+	s.buffered = &bufferedSocket{Conn: s.socket, reader: bufio.NewReaderSize(s.Conn, readBufferBytes)}
 	encrypted := tls.Server(s.buffered, config)
 	if local == sideClient {
 		encrypted = tls.Client(s.buffered, config)
@@ -79,65 +89,48 @@ func (s *stream) startTLS(config *tls.Config, local side) error {
 	return fmt.Errorf("%w: TLS failed; both nodes need the same TLS settings and certificate authority: %w", ErrRejected, err)
 }
 
-// writeSegments sends segments with as few system calls as possible. Unless
-// mayWait is set, it never blocks, and returns what the kernel did not accept.
-// The caller passes that to socket.writeSegments before it sends anything else.
-func (s *stream) writeSegments(segments [][]byte, mayWait bool) (unwritten [][]byte, err error) {
+// writeSegments sends segments with as few system calls as possible. It modifies their elements.
+func (s *stream) writeSegments(segments [][]byte) error {
 	if s.buffered == nil {
-		return s.socket.writeSegments(segments, mayWait)
+		return s.socket.WriteSegments(segments)
 	}
-	s.buffered.startBatch()
-	for index := 0; index < len(segments) && err == nil; index++ {
-		_, err = s.Conn.Write(segments[index])
+	defer clear(segments)
+	for _, segment := range segments {
+		for chunk := range slices.Chunk(segment, maxRecordBatchBytes) {
+			_, err := s.Write(chunk)
+			if err == nil && len(s.buffered.records) >= maxRecordBatchBytes {
+				err = s.buffered.flushRecords()
+			}
+			if err != nil {
+				return err
+			}
+		}
 	}
-	clear(segments)
-	unwritten, flushErr := s.buffered.finishBatch(mayWait)
-	return unwritten, errors.Join(err, flushErr)
+	return s.buffered.flushRecords()
 }
 
-// maxRecordBatchBytes limits the TLS records that are collected for one system call. It is well above maxInlineBytes.
-const maxRecordBatchBytes = 256 << 10
-
-// bufferedSocket lets one system call carry many TLS records.
+// bufferedSocket lets one system call carry many TLS records. It also keeps the writer from waiting
+// while it holds the TLS layer's mutex, which the reader on the same loop takes to send an alert.
 type bufferedSocket struct {
-	*rawSocket
+	net.Conn
 	reader *bufio.Reader
-	// mutex is needed because the reading goroutine may write a TLS alert.
-	mutex    sync.Mutex
-	batching bool
-	records  []byte
-	segment  [1][]byte
+	// isBatching is set after the handshakes. Only flushRecords then writes to the socket.
+	isBatching     bool
+	records, spare []byte
 }
 
 func (b *bufferedSocket) Read(data []byte) (int, error) { return b.reader.Read(data) }
 
 func (b *bufferedSocket) Write(data []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if !b.batching {
+	if !b.isBatching {
 		return b.Conn.Write(data)
 	}
-	if b.records = append(b.records, data...); len(b.records) < maxRecordBatchBytes {
-		return len(data), nil
-	}
-	_, err := b.flushLocked(true)
-	return len(data), err
+	b.records = append(b.records, data...)
+	return len(data), nil
 }
 
-func (b *bufferedSocket) startBatch() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.batching = true
-}
-
-func (b *bufferedSocket) finishBatch(mayWait bool) (unwritten [][]byte, err error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.batching = false
-	return b.flushLocked(mayWait)
-}
-
-func (b *bufferedSocket) flushLocked(mayWait bool) (unwritten [][]byte, err error) {
-	b.segment[0], b.records = b.records, b.records[:0]
-	return b.writeSegments(b.segment[:], mayWait)
+func (b *bufferedSocket) flushRecords() error {
+	b.records, b.spare = b.spare[:0], b.records
+	_, err := b.Conn.Write(b.spare)
+	return err
 }

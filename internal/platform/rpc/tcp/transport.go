@@ -1,8 +1,8 @@
 // Package tcp implements rpc.Transport with length-prefixed frames over TCP.
 //
-// A process dials one connection per (peer, lane) on first use. Each connection
-// has one reader goroutine, which runs handlers and completions inline, and one
-// writer goroutine, which sends all queued frames in one system call.
+// Each event loop dials one connection per (peer, lane) on first use. A connection
+// has a reader task, which runs handlers and completions inline, and a writer task,
+// which sends all frames of the loop's turn in one system call.
 // docs/formats/rpc.md specifies the handshake and the frames.
 package tcp
 
@@ -17,8 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // Options configures a Transport.
@@ -90,20 +92,36 @@ type counters struct {
 	openConnections                                          atomic.Int64
 }
 
+func (c *counters) countWrite(frameCount int, segments [][]byte) {
+	byteCount := 0
+	for _, segment := range segments {
+		byteCount += len(segment)
+	}
+	c.writes.Add(1)
+	c.framesSent.Add(uint64(frameCount))
+	c.bytesSent.Add(uint64(byteCount))
+}
+
+// peerTable holds the peers of one loop, by lane.
+type peerTable struct {
+	mutex sync.Mutex
+	lanes [rpc.LaneCount]map[rpc.Peer]*peer
+}
+
 // Transport implements rpc.Transport.
 type Transport struct {
 	// queuedBytes is the sum over the open connections.
 	queuedBytes atomic.Int64
 	options     Options
+	loops       *eventloop.Pool
 	logger      *slog.Logger
-	origin      time.Time
 	// ctx is canceled by Close, which closes every listener and connection.
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	handlers       sync.Map                // rpc.MethodID to rpc.Handler.
-	peers          [rpc.LaneCount]sync.Map // rpc.Peer to *peer.
-	failureTimes   sync.Map                // rpc.Peer to the time.Duration of its latest failed call.
+	handlers       sync.Map // rpc.MethodID to rpc.Handler.
+	peers          [sched.MaxLoopCount]peerTable
+	failureTimes   sync.Map // rpc.Peer to the time.Duration of its latest failed call.
 	handshakeCount atomic.Int64
 	warnings       logging.Limiter
 	counters       counters
@@ -112,12 +130,12 @@ type Transport struct {
 var errClosed = fmt.Errorf("%w: the transport is closed", rpc.ErrDisconnected)
 
 // New returns a Transport that can make calls. It receives calls after Serve.
-func New(options Options, logger *slog.Logger) *Transport {
+func New(loops *eventloop.Pool, options Options, logger *slog.Logger) *Transport {
 	if len(options.Secret) == 0 {
 		panic("tcp: Options.Secret is empty")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Transport{options: options, logger: logger, origin: time.Now(), ctx: ctx, cancel: cancel}
+	return &Transport{options: options, loops: loops, logger: logger, ctx: ctx, cancel: cancel}
 }
 
 // Close closes every listener and connection, and fails every pending call.
@@ -132,16 +150,29 @@ func (t *Transport) Handle(method rpc.MethodID, handler rpc.Handler) {
 
 // Send implements rpc.Transport.
 func (t *Transport) Send(call rpc.Call) {
-	entry, found := t.peers[call.Lane].Load(call.Peer)
-	if !found {
-		entry, _ = t.peers[call.Lane].LoadOrStore(call.Peer, &peer{transport: t, target: call.Peer})
-	}
-	if err := entry.(*peer).send(&call); err != nil {
+	if err := t.getPeer(call.Peer, call.Lane).send(&call); err != nil {
 		if errors.Is(err, rpc.ErrOverloaded) {
 			t.counters.overloadedCalls.Add(1)
 		}
 		go call.Done(nil, nil, err)
 	}
+}
+
+// getPeer returns the peer of the caller's loop, so that the reply arrives on the thread that waits for it.
+func (t *Transport) getPeer(target rpc.Peer, lane rpc.Lane) *peer {
+	loop := t.loops.GetLoop()
+	table := &t.peers[loop.GetIndex()]
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	known := table.lanes[lane][target]
+	if known == nil {
+		if table.lanes[lane] == nil {
+			table.lanes[lane] = map[rpc.Peer]*peer{}
+		}
+		known = &peer{transport: t, loop: loop, target: target}
+		table.lanes[lane][target] = known
+	}
+	return known
 }
 
 // GetStatistics returns a snapshot of the counters.
@@ -185,13 +216,12 @@ func (t *Transport) Serve(listener net.Listener) {
 		case t.handshakeCount.Load() >= int64(t.options.MaxHandshakes):
 			_ = socket.Close()
 		default:
-			t.handshakeCount.Add(1)
-			go t.serveConnection(socket.(*net.TCPConn))
+			t.serveConnection(socket.(*net.TCPConn))
 		}
 	}
 }
 
-func (t *Transport) getTime() time.Duration { return time.Since(t.origin) }
+func (t *Transport) getTime() time.Duration { return t.loops.Now() }
 
 // logWarning logs at most one message per second, since peers retry continually.
 func (t *Transport) logWarning(message, address string, err error) {

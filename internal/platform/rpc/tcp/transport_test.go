@@ -19,6 +19,7 @@ import (
 
 	"tenure/internal/node/certificate"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -60,9 +61,10 @@ func startNodeAt(t testing.TB, address string, adjust ...func(*Options)) testNod
 	}
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
-	transport := New(options, slog.New(slog.DiscardHandler))
+	loops := eventlooptest.Start(t)
+	transport := New(loops, options, slog.New(slog.DiscardHandler))
 	t.Cleanup(transport.Close)
-	node := testNode{Endpoint: rpc.Endpoint{Runtime: sched.NewSystem(), Transport: transport}, transport: transport, peer: rpc.Peer{Name: options.NodeName, Address: listener.Addr().String()}}
+	node := testNode{Endpoint: rpc.Endpoint{Runtime: loops, Transport: transport}, transport: transport, peer: rpc.Peer{Name: options.NodeName, Address: listener.Addr().String()}}
 	echoMethod.HandleInline(node.Endpoint, func(request *testMessage, respond func(*testMessage, error)) {
 		respond(request, nil)
 		request.Data.Release()
