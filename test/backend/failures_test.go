@@ -88,7 +88,7 @@ func TestReplacedProcessExitsAndDoesNotStartAgain(t *testing.T) {
 	// Only the replacement gets the new configuration.
 	settings := *f.Config
 	settings.Nodes = slices.Clone(settings.Nodes)
-	node, subnet, directory := &settings.Nodes[slices.Index(f.Processes, old)], clustertest.GenerateSubnet(), t.TempDir()
+	node, subnet, directory := &settings.Nodes[slices.Index(f.Processes, old)], clustertest.ReserveSubnet(t), t.TempDir()
 	node.Address, node.MonitoringAddress, node.DataDirectory = subnet+".1:26000", subnet+".1:26001", filepath.Join(directory, "data")
 	path := filepath.Join(directory, config.FileName)
 	require.NoError(t, settings.Save(path))

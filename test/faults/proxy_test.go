@@ -151,7 +151,7 @@ func (n *network) restoreLinks() {
 }
 
 func TestListenerReopensWhileItsDescriptorHasADuplicate(t *testing.T) {
-	node := config.Node{Name: "node", Address: clustertest.GenerateSubnet() + ".1:29000"}
+	node := config.Node{Name: "node", Address: clustertest.ReserveSubnet(t) + ".1:29000"}
 	n := newNetwork(t.Context(), nil)
 	require.NoError(t, n.openListener(node))
 	duplicate, err := n.listeners[node.Name].(*net.TCPListener).File()

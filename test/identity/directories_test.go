@@ -22,7 +22,7 @@ func TestCopiedStorageDirectoryNeverRunsBesideTheOriginal(t *testing.T) {
 	copyPath := f.copyDirectory(original.DataDirectory)
 	original.Resume()
 	f.createObjects()
-	clone := f.startVariant(original.Name, moveNode(copyPath))
+	clone := f.startVariant(original.Name, moveNode(t, copyPath))
 	f.waitForExit(clone, "belongs to the process that runs at "+original.Address)
 
 	// The copy lacks the later objects, and takes the name while the original is paused.

@@ -174,9 +174,9 @@ func (f *fixture) startVariant(name string, edit func(*config.Config, *config.No
 }
 
 // moveNode returns an edit that gives a node new addresses, and directory as its data_dir.
-func moveNode(directory string) func(*config.Config, *config.Node) {
+func moveNode(t *testing.T, directory string) func(*config.Config, *config.Node) {
 	return func(_ *config.Config, node *config.Node) {
-		host := clustertest.GenerateSubnet() + ".1"
+		host := clustertest.ReserveSubnet(t) + ".1"
 		for _, address := range []*string{&node.Address, &node.MonitoringAddress, &node.S3Address} {
 			if _, port, err := net.SplitHostPort(*address); err == nil {
 				*address = net.JoinHostPort(host, port)

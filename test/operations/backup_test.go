@@ -111,7 +111,7 @@ func TestBackUpAndRestore(t *testing.T) {
 			site.runProcedure("Restore", func(number int) {
 				if number == 4 && isSiteLost {
 					oldSubnet := regexp.MustCompile(`^\d+\.\d+\.\d+\.`).FindString(site.Processes[0].Address)
-					editFile(t, site.ConfigPath, strings.NewReplacer(oldSubnet, clustertest.GenerateSubnet()+".").Replace)
+					editFile(t, site.ConfigPath, strings.NewReplacer(oldSubnet, clustertest.ReserveSubnet(t)+".").Replace)
 				}
 			})
 

@@ -42,7 +42,7 @@ func editFile(t *testing.T, path string, edit func(string) string) {
 
 // TestDeployAndAddServers follows "Deploy" and "Add" in docs/operations.md, with loopback addresses as hosts.
 func TestDeployAndAddServers(t *testing.T) {
-	executable, directory, subnet := clustertest.BuildExecutable(t), t.TempDir(), clustertest.GenerateSubnet()
+	executable, directory, subnet := clustertest.BuildExecutable(t), t.TempDir(), clustertest.ReserveSubnet(t)
 	path := filepath.Join(directory, config.FileName)
 	t.Setenv("TENURE_CONFIG", path)
 	runTenure := func(arguments ...string) string {

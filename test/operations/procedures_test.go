@@ -154,7 +154,7 @@ func TestReplaceBackendServerAtNewAddress(t *testing.T) {
 	replaced := cluster.FindProcess("backend-1")
 	require.NoError(t, replaced.Wipe())
 	editFile(t, cluster.ConfigPath, strings.NewReplacer(
-		"'"+replaced.Address+"'", "'"+clustertest.GenerateSubnet()+".1:26000'", "host = 'backend-1'", "host = 'replacement'").Replace)
+		"'"+replaced.Address+"'", "'"+clustertest.ReserveSubnet(t)+".1:26000'", "host = 'backend-1'", "host = 'replacement'").Replace)
 	require.NoError(t, replaced.Start())
 	for _, process := range slices.Backward(cluster.Processes) {
 		if process != replaced {

@@ -59,7 +59,7 @@ func Create(t testing.TB, options localcluster.Options) *Cluster {
 	configure := options.Configure
 	options.Configure = func(settings *config.Config) {
 		settings.Monitoring.Pprof = true
-		assignAddresses(settings)
+		assignAddresses(settings, ReserveSubnet(t))
 		if configure != nil {
 			configure(settings)
 		}
@@ -83,11 +83,22 @@ func Create(t testing.TB, options localcluster.Options) *Cluster {
 	return &Cluster{Cluster: opened, t: t}
 }
 
-// GenerateSubnet returns the first three components of a random loopback subnet, such as "127.12.34".
-func GenerateSubnet() string { return fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(256)) }
+// ReserveSubnet returns the first three components of a loopback subnet, such as "127.12.34". Until
+// the test ends, a listener on the subnet's last address keeps every other test from choosing it.
+func ReserveSubnet(t testing.TB) string {
+	for {
+		subnet := fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(256))
+		listener, err := net.Listen("tcp", fmt.Sprintf("%s.255:%d", subnet, basePort))
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		}
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		return subnet
+	}
+}
 
-func assignAddresses(settings *config.Config) {
-	subnet := GenerateSubnet()
+func assignAddresses(settings *config.Config, subnet string) {
 	for index := range settings.Nodes {
 		node := &settings.Nodes[index]
 		for _, address := range []*string{&node.Address, &node.MonitoringAddress, &node.S3Address} {
