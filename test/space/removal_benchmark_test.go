@@ -76,7 +76,7 @@ func sendChecked(b *testing.B, client *s3client.Client, request s3client.Request
 func BenchmarkSteady(b *testing.B) {
 	cluster := startDelayedCluster(b, localcluster.Options{StorageServers: 4, Configure: func(settings *config.Config) {
 		settings.Cluster.VolumeSize, settings.Cluster.IndexCacheSize = config.ByteSize(*volumeSize), "32MiB"
-		settings.Cluster.RetryWindow, settings.Cluster.RequestAgeLimit = "1m", "1m"
+		settings.Cluster.RetryWindow, settings.Cluster.RequestAgeLimit = "1m", "2m"
 		for index := range settings.Nodes {
 			if settings.Nodes[index].Role == config.RoleStorage {
 				settings.Nodes[index].DiskQuota = config.ByteSize(*diskQuota)
@@ -172,7 +172,7 @@ func generateZipfTrace(length, keyCount int, exponent float64) []int {
 // BenchmarkHitRatio looks up keys of Zipf popularity in a cache, creates each one that is missing, and compares the
 // second half of the run with exact LRU: at the cache's size, and at the mean size of all volumes, garbage included.
 func BenchmarkHitRatio(b *testing.B) {
-	const objectBytes, workerCount = 2048, 512
+	const objectBytes, workerCount = 8000, 512
 	cacheObjectCount := *lookupRate * int(runDuration.Seconds()) / 12
 	cluster := startDelayedCluster(b, localcluster.Options{Configure: func(settings *config.Config) {
 		settings.Cluster.VolumeSize, settings.Collection.Interval, settings.Collection.GracePeriod = config.ByteSize(*volumeSize), "1s", "5s"

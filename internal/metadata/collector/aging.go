@@ -1,22 +1,30 @@
 package collector
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
 )
 
-// maxSealedDivisor is the ratio of all open volumes to the aging ones that one round seals.
-const maxSealedDivisor = 4
+const (
+	// An open volume is aging once it has taken appends for 1/agingDivisor of the lifetime of its data.
+	agingDivisor = 4
+	// maxSealedDivisor is the ratio of all open volumes to the aging ones that one round seals.
+	maxSealedDivisor = 4
+)
 
 // selectAgingVolumes returns open volumes to seal although they are not full. A volume is freed when its
 // newest object expires, so at a low rate of writes it would otherwise hold expired data for most of its life.
-func selectAgingVolumes(current *clustermap.Map, counts *census, activity map[clustermap.VolumeID]volumeActivity, options *Options) (aging []clustermap.VolumeID) {
+func selectAgingVolumes(current *clustermap.Map, counts *census, activity map[clustermap.VolumeID]volumeActivity) (aging []clustermap.VolumeID) {
 	openCount := 0
 	for index := range current.Volumes {
 		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeOpen {
-			if openCount++; counts.isAging[volume.ID] && activity[volume.ID].storedBytes >= options.MinOpenGarbageBytes {
+			observed, lifetime := activity[volume.ID], counts.volumes[volume.ID].Lifetime
+			// A smaller volume would be merged with others once it is sealed.
+			isLarge := observed.storedBytes >= volume.CapacityBytes/smallVolumeDivisor
+			if openCount++; isLarge && lifetime > 0 && current.ClusterTime-observed.firstActive > lifetime/agingDivisor {
 				aging = append(aging, volume.ID)
 			}
 		}
@@ -24,21 +32,27 @@ func selectAgingVolumes(current *clustermap.Map, counts *census, activity map[cl
 	return aging[:min(len(aging), max(openCount/maxSealedDivisor, 1))]
 }
 
-// deferScan removes the candidates that need a scan of the index, unless they free enough to pay for it.
+// deferScan removes the candidates whose scan of the index would free too little for the entries that it reads.
+// One scan serves all volumes of the same groups, so the cost of several is estimated as the highest.
 func deferScan(candidates []candidate, counts *census, options *Options) []candidate {
-	needsScan := func(listed candidate) bool {
-		return listed.liveBytes > 0 && listed.volume.State != clustermap.VolumeOpen
+	getCost := func(listed candidate) int64 {
+		if listed.volume.State == clustermap.VolumeOpen {
+			return 0
+		}
+		return counts.volumes[listed.volume.ID].ScanEntryCount * options.MinScanYieldBytes
 	}
+	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(getCost(left), getCost(right)) })
 	var garbageBytes int64
-	for _, listed := range candidates {
-		if needsScan(listed) {
+	selectedCount := 0
+	for index, listed := range candidates {
+		if getCost(listed) > 0 {
 			garbageBytes += listed.storedBytes - listed.liveBytes
 		}
+		if garbageBytes >= getCost(listed) {
+			selectedCount = index + 1
+		}
 	}
-	if garbageBytes >= counts.entryCount*options.MinScanYieldBytes {
-		return candidates
-	}
-	return slices.DeleteFunc(candidates, needsScan)
+	return candidates[:selectedCount]
 }
 
 // lagTracker measures how far reclamation is behind. Its zero value is ready to use.

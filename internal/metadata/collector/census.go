@@ -9,9 +9,7 @@ import (
 
 // census is the sum of usage reports that together cover every shard.
 type census struct {
-	liveBytes  map[clustermap.VolumeID]int64
-	isAging    map[clustermap.VolumeID]bool
-	entryCount int64
+	volumes map[clustermap.VolumeID]volumeUsage
 	// countedAt and mapVersion are the lowest of any shard.
 	countedAt  clustermap.ClusterTime
 	mapVersion clustermap.Version
@@ -20,7 +18,7 @@ type census struct {
 // buildCensus sums the reports whose shards all have their epochs in current. It
 // returns nil unless those cover every shard.
 func buildCensus(current *clustermap.Map, reports []*usageReport) *census {
-	sum := &census{liveBytes: map[clustermap.VolumeID]int64{}, isAging: map[clustermap.VolumeID]bool{}, countedAt: math.MaxInt64, mapVersion: math.MaxUint64}
+	sum := &census{volumes: map[clustermap.VolumeID]volumeUsage{}, countedAt: math.MaxInt64, mapVersion: math.MaxUint64}
 	isCovered := make([]bool, len(current.Shards))
 	for _, report := range reports {
 		if !hasCurrentEpochs(current, report.Shards) {
@@ -29,12 +27,9 @@ func buildCensus(current *clustermap.Map, reports []*usageReport) *census {
 		for _, scanned := range report.Shards {
 			isCovered[scanned.ID], sum.mapVersion = true, min(sum.mapVersion, scanned.MapVersion)
 		}
-		sum.countedAt, sum.entryCount = min(sum.countedAt, report.CountedAt), sum.entryCount+report.EntryCount
+		sum.countedAt = min(sum.countedAt, report.CountedAt)
 		for _, volume := range report.Volumes {
-			sum.liveBytes[volume.ID] += volume.LiveBytes
-			if volume.IsAging {
-				sum.isAging[volume.ID] = true
-			}
+			sum.volumes[volume.ID] = sum.volumes[volume.ID].addUsage(volume)
 		}
 	}
 	if slices.Contains(isCovered, false) {
@@ -53,5 +48,5 @@ func hasCurrentEpochs(current *clustermap.Map, shards []scannedShard) bool {
 // a state after which its owner knew of the condemnation. Later owners know of
 // it too, since their epochs are higher versions, so a true result stays true.
 func (c *census) isRemovable(volume clustermap.Volume) bool {
-	return volume.State == clustermap.VolumeCondemned && volume.ChangedAt <= c.mapVersion && c.liveBytes[volume.ID] == 0
+	return volume.State == clustermap.VolumeCondemned && volume.ChangedAt <= c.mapVersion && c.volumes[volume.ID].LiveBytes == 0
 }

@@ -57,7 +57,7 @@ type Options struct {
 	// RelocationBacklogBytes limits the live bytes in condemned volumes, for each
 	// metadata server. The limit is never below a twentieth of all stored bytes.
 	RelocationBacklogBytes int64
-	// MinScanYieldBytes is the garbage for each live entry below which no volume that needs a scan is condemned, unless space is short.
+	// MinScanYieldBytes is the garbage for each entry to scan below which no volume that needs a scan is condemned, unless space is short.
 	MinScanYieldBytes int64
 }
 

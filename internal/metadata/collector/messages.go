@@ -33,8 +33,6 @@ type usageReport struct {
 	CountedAt clustermap.ClusterTime
 	// Volumes has every volume that one of the shards may point into (R22).
 	Volumes []volumeUsage
-	// EntryCount is the number of live entries, which a scan would read.
-	EntryCount int64
 }
 
 // usageReply answers a usageReport.
@@ -55,8 +53,10 @@ type scannedShard struct {
 type volumeUsage struct {
 	ID        clustermap.VolumeID
 	LiveBytes int64
-	// IsAging is set if the volume should take no more appends, so that all of its data expires at about the same time.
-	IsAging bool
+	// ScanEntryCount is the number of entries in the groups that point into the volume, which a scan would read.
+	ScanEntryCount int64
+	// Lifetime is the longest age at which one of those groups is cut off now, or 0 if none is.
+	Lifetime clustermap.ClusterTime
 }
 
 // bucketReport is the sum of the slots of one metadata server's shards.

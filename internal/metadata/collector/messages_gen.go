@@ -947,9 +947,9 @@ func (z usageReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *usageReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 4
 	// string "Server"
-	o = append(o, 0x85, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = append(o, 0x84, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Server)
 	// string "Shards"
 	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
@@ -968,15 +968,12 @@ func (z *usageReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
 	for za0002 := range z.Volumes {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, uint32(z.Volumes[za0002].ID))
-		o = msgp.AppendInt64(o, z.Volumes[za0002].LiveBytes)
-		o = msgp.AppendBool(o, z.Volumes[za0002].IsAging)
+		o, err = z.Volumes[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Volumes", za0002)
+			return
+		}
 	}
-	// string "EntryCount"
-	o = append(o, 0xaa, 0x45, 0x6e, 0x74, 0x72, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.EntryCount)
 	return
 }
 
@@ -1100,55 +1097,11 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Volumes = make([]volumeUsage, zb0008)
 			}
 			for za0002 := range z.Volumes {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Volumes[za0002].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Volumes", za0002)
 					return
 				}
-				for zb0009 > 0 {
-					{
-						var zb0010 uint32
-						zb0010, bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Volumes", za0002, "ID")
-							return
-						}
-						z.Volumes[za0002].ID = clustermap.VolumeID(zb0010)
-					}
-					if zb0009--; zb0009 == 0 {
-						break
-					}
-					z.Volumes[za0002].LiveBytes, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Volumes", za0002, "LiveBytes")
-						return
-					}
-					if zb0009--; zb0009 == 0 {
-						break
-					}
-					z.Volumes[za0002].IsAging, bts, err = msgp.ReadBoolBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Volumes", za0002, "IsAging")
-						return
-					}
-					if zb0009--; zb0009 == 0 {
-						break
-					}
-					for ; zb0009 > 0; zb0009-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		case "EntryCount":
-			z.EntryCount, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EntryCount")
-				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1164,18 +1117,22 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usageReport) Msgsize() (s int) {
-	s = 1 + 7 + msgp.StringPrefixSize + len(z.Server) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize + (len(z.Volumes) * (22 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize)) + 11 + msgp.Int64Size
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Server) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Volumes {
+		s += z.Volumes[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z volumeUsage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *volumeUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.LiveBytes)
-	o = msgp.AppendBool(o, z.IsAging)
+	o = msgp.AppendInt64(o, z.ScanEntryCount)
+	o = msgp.AppendInt64(o, int64(z.Lifetime))
 	return
 }
 
@@ -1208,10 +1165,22 @@ func (z *volumeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsAging, bts, err = msgp.ReadBoolBytes(bts)
+		z.ScanEntryCount, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsAging")
+			err = msgp.WrapError(err, "ScanEntryCount")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lifetime")
+				return
+			}
+			z.Lifetime = clustermap.ClusterTime(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1229,7 +1198,7 @@ func (z *volumeUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z volumeUsage) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize
+func (z *volumeUsage) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

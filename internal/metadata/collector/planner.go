@@ -84,7 +84,7 @@ func (p *planner) runRound() {
 		return
 	}
 	for id, observed := range p.activity {
-		observed.peakLiveBytes = max(observed.peakLiveBytes, counts.liveBytes[id])
+		observed.peakLiveBytes = max(observed.peakLiveBytes, counts.volumes[id].LiveBytes)
 		p.activity[id] = observed
 	}
 	next := buildPlan(current, counts, p.activity, space, &p.options)
@@ -141,9 +141,13 @@ func (p *planner) updateActivity(current *clustermap.Map, sizes map[clustermap.V
 	updated := make(map[clustermap.VolumeID]volumeActivity, len(current.Volumes))
 	for _, volume := range current.Volumes {
 		observed := p.activity[volume.ID]
+		if observed.storedBytes == 0 {
+			observed.firstActive = current.ClusterTime
+		}
 		storedBytes, isListed := sizes[volume.ID]
 		if !observed.isMeasured || storedBytes > observed.storedBytes || uploadVolumes[volume.ID] {
 			observed = volumeActivity{
+				firstActive:   observed.firstActive,
 				storedBytes:   max(observed.storedBytes, storedBytes),
 				isMeasured:    observed.isMeasured || isListed,
 				lastActive:    current.ClusterTime,

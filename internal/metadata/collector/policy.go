@@ -40,6 +40,8 @@ type volumeActivity struct {
 	storedBytes int64
 	// isMeasured is set once a replica has reported its size.
 	isMeasured bool
+	// firstActive is when the volume was first seen, or last seen empty.
+	firstActive clustermap.ClusterTime
 	// lastActive is when the volume was first seen, last grew, or was last in an upload report.
 	lastActive clustermap.ClusterTime
 	// peakLiveBytes is the highest count of live bytes that this planner has seen.
@@ -83,7 +85,7 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
 		observed := activity[volume.ID]
-		usage := candidate{volume, observed.storedBytes, counts.liveBytes[volume.ID]}
+		usage := candidate{volume, observed.storedBytes, counts.volumes[volume.ID].LiveBytes}
 		result.storedBytes, result.liveBytes = result.storedBytes+usage.storedBytes, result.liveBytes+usage.liveBytes
 		switch {
 		case volume.State == clustermap.VolumeCondemned:
@@ -122,7 +124,7 @@ func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.
 			backlogBytes += selected.liveBytes
 		}
 	}
-	result.sealed = append(result.sealed, selectAgingVolumes(current, counts, activity, options)...)
+	result.sealed = append(result.sealed, selectAgingVolumes(current, counts, activity)...)
 	return result
 }
 

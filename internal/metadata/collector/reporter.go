@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// An open volume is aging once its oldest data has lived for 1/agingDivisor of its lifetime.
-	agingDivisor = 4
 	// After a report of bucket sizes, the next waits for minReportPause, and for reportPauseFactor times as long as the counting took.
 	minReportPause    = 5 * time.Millisecond
 	reportPauseFactor = 10
@@ -30,13 +28,12 @@ func (s *sweeper) reportVolumes() {
 		for index := range shard.Table.Groups {
 			group := &shard.Table.Groups[index]
 			entryCount, _ := group.Slots.GetTotals()
-			report.EntryCount += entryCount
-			cutoff := group.Key.GetCutoff(shard.Map)
+			var lifetime clustermap.ClusterTime
+			if cutoff := group.Key.GetCutoff(shard.Map); cutoff > 0 {
+				lifetime = now - cutoff
+			}
 			for _, row := range group.Volumes {
-				sum := volumes[row.ID]
-				sum.LiveBytes += row.LiveBytes
-				sum.IsAging = sum.IsAging || cutoff > 0 && now-row.Oldest > (now-cutoff)/agingDivisor
-				volumes[row.ID] = sum
+				volumes[row.ID] = volumes[row.ID].addUsage(volumeUsage{row.ID, row.LiveBytes, entryCount, lifetime})
 			}
 		}
 	})
@@ -45,7 +42,9 @@ func (s *sweeper) reportVolumes() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(volumes)) {
 		// A row proves nothing by its count, so its volume is reported even if that is 0 (R22).
-		report.Volumes = append(report.Volumes, volumeUsage{ID: id, LiveBytes: max(volumes[id].LiveBytes, 1), IsAging: volumes[id].IsAging})
+		sum := volumes[id]
+		sum.LiveBytes = max(volumes[id].LiveBytes, 1)
+		report.Volumes = append(report.Volumes, sum)
 	}
 	reply, err := callPlanner(reportUsage, s.Endpoint, s.Watcher, report, s.options.CallTimeout)
 	if err != nil {
@@ -53,6 +52,10 @@ func (s *sweeper) reportVolumes() {
 		return
 	}
 	s.isUrgent.Store(reply.IsUrgent)
+}
+
+func (u volumeUsage) addUsage(other volumeUsage) volumeUsage {
+	return volumeUsage{other.ID, u.LiveBytes + other.LiveBytes, u.ScanEntryCount + other.ScanEntryCount, max(u.Lifetime, other.Lifetime)}
 }
 
 // reportBuckets sends the server's share of each bucket, and gives the owner the totals for its quotas.

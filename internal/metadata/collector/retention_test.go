@@ -167,13 +167,11 @@ func TestChangedPartLeavesItsVolumeUnproven(t *testing.T) {
 }
 
 func TestOpenVolumeIsSealedLongBeforeItsDataExpires(t *testing.T) {
-	options := GetDefaultOptions()
-	options.MinOpenGarbageBytes = objectBytes
-	runFakeCluster(t, options, func(c *fakeCluster) {
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
 		c.changeMap(func(draft *clustermap.Map) { draft.Buckets[0].Limits.ExpireAfter = 4 * time.Minute })
 		c.Sleep(5 * time.Minute)
 		id, start := c.fillVolume(100), c.Now()
 		c.waitForState(id, clustermap.VolumeSealed)
-		require.InDelta(t, 70, (c.Now() - start).Seconds(), 10)
+		require.InDelta(t, 65, (c.Now() - start).Seconds(), 10)
 	})
 }

@@ -123,6 +123,6 @@ func (t *Table) AddFootprint(current *clustermap.Map, key []byte, footprint *Foo
 	group := t.GetGroup(groupKey)
 	group.Slots.AddSlot(Slot{last, count, count * footprint.Size})
 	for _, piece := range footprint.Pieces {
-		group.AddRow(VolumeRow{piece.Volume, count * max(piece.Length, minPieceBytes), footprint.WrittenAt, footprint.WrittenAt})
+		group.AddRow(VolumeRow{piece.Volume, count * max(piece.Length, minPieceBytes), footprint.WrittenAt})
 	}
 }

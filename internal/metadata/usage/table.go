@@ -45,8 +45,8 @@ type Group struct {
 type VolumeRow struct {
 	ID        clustermap.VolumeID
 	LiveBytes int64
-	// Oldest and Newest bound the write times of every pointer that was ever counted.
-	Oldest, Newest clustermap.ClusterTime
+	// Newest is the highest write time of any pointer that was ever counted.
+	Newest clustermap.ClusterTime
 }
 
 // BucketSize is the size of a bucket's objects and parts in all shards.
@@ -94,7 +94,7 @@ func (g *Group) AddRow(row VolumeRow) {
 func getVolumeID(row VolumeRow) clustermap.VolumeID { return row.ID }
 
 func sumRows(left, right VolumeRow) VolumeRow {
-	return VolumeRow{left.ID, left.LiveBytes + right.LiveBytes, min(left.Oldest, right.Oldest), max(left.Newest, right.Newest)}
+	return VolumeRow{left.ID, left.LiveBytes + right.LiveBytes, max(left.Newest, right.Newest)}
 }
 
 // AddTable adds other, with which t shares no memory afterwards.

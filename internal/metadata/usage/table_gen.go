@@ -87,11 +87,11 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
 	for za0001 := range z.Volumes {
-		o, err = z.Volumes[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Volumes", za0001)
-			return
-		}
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.Volumes[za0001].ID))
+		o = msgp.AppendInt64(o, z.Volumes[za0001].LiveBytes)
+		o = msgp.AppendInt64(o, int64(z.Volumes[za0001].Newest))
 	}
 	return
 }
@@ -175,10 +175,52 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Volumes = make([]VolumeRow, zb0004)
 		}
 		for za0001 := range z.Volumes {
-			bts, err = z.Volumes[za0001].UnmarshalMsg(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Volumes", za0001)
 				return
+			}
+			for zb0005 > 0 {
+				{
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Volumes", za0001, "ID")
+						return
+					}
+					z.Volumes[za0001].ID = clustermap.VolumeID(zb0006)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Volumes[za0001].LiveBytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Volumes", za0001, "LiveBytes")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				{
+					var zb0007 int64
+					zb0007, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Volumes", za0001, "Newest")
+						return
+					}
+					z.Volumes[za0001].Newest = clustermap.ClusterTime(zb0007)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -198,10 +240,7 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key.Prefix) + z.Slots.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Volumes {
-		s += z.Volumes[za0001].Msgsize()
-	}
+	s = 1 + 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key.Prefix) + z.Slots.Msgsize() + msgp.ArrayHeaderSize + (len(z.Volumes) * (21 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size))
 	return
 }
 
@@ -343,13 +382,12 @@ func (z *Table) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *VolumeRow) MarshalMsg(b []byte) (o []byte, err error) {
+func (z VolumeRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.LiveBytes)
-	o = msgp.AppendInt64(o, int64(z.Oldest))
 	o = msgp.AppendInt64(o, int64(z.Newest))
 	return
 }
@@ -387,22 +425,10 @@ func (z *VolumeRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0003 int64
 			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Oldest")
-				return
-			}
-			z.Oldest = clustermap.ClusterTime(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 int64
-			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
 				err = msgp.WrapError(err, "Newest")
 				return
 			}
-			z.Newest = clustermap.ClusterTime(zb0004)
+			z.Newest = clustermap.ClusterTime(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -420,7 +446,7 @@ func (z *VolumeRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *VolumeRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+func (z VolumeRow) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

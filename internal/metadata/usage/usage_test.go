@@ -101,7 +101,7 @@ func TestRowSurvivesAMiscount(t *testing.T) {
 	}
 	table.PruneSlots(current)
 	table.PruneRows(current)
-	require.Equal(t, []VolumeRow{{ID: 7, Oldest: 5, Newest: 5}}, table.GetGroup(Key{Bucket: 1, Prefix: "a"}).Volumes)
+	require.Equal(t, []VolumeRow{{ID: 7, Newest: 5}}, table.GetGroup(Key{Bucket: 1, Prefix: "a"}).Volumes)
 }
 
 func TestFootprintMatchesTheDecodedObjectWithoutAllocating(t *testing.T) {
