@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/tools/bench"
 )
 
@@ -59,7 +60,7 @@ func BenchmarkPatches(b *testing.B) {
 func BenchmarkProxyRoundTrip(b *testing.B) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
-	url := "http://" + startDelayProxy(b, "127.0.0.1:0", server.Listener.Addr().String(), roundTrip/2).Addr().String()
+	url := "http://" + clustertest.StartDelayProxy(b, "127.0.0.1:0", server.Listener.Addr().String(), roundTrip/2).Addr().String()
 	samples := make([]time.Duration, 200)
 	for index := range samples {
 		request, err := http.NewRequestWithContext(b.Context(), http.MethodHead, url, nil)
