@@ -68,6 +68,21 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot reclaim space or expire objects."}
+      - alert: TenureRemovalBehind
+        expr: max(tenure_collector_removal_lag_seconds) > 1800
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Space has waited {{ $value | humanizeDuration }} to be freed."}
+      - alert: TenureCacheOverSize
+        expr: tenure_bucket_bytes / (tenure_bucket_cache_size_bytes > 0) > 1.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Cache {{ $labels.bucket }} holds {{ $value | humanizePercentage }} of its size."}
+      - alert: TenureQuotaNearlyFull
+        expr: (tenure_bucket_bytes + tenure_bucket_upload_bytes) / (tenure_bucket_quota_bytes > 0) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Bucket {{ $labels.bucket }} uses {{ $value | humanizePercentage }} of its quota."}
       - alert: TenureServerErrors
         expr: sum(rate(tenure_s3_requests_total{status=~"500|503"}[5m])) / sum(rate(tenure_s3_requests_total[5m])) > 0.01
         for: 5m

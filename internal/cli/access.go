@@ -56,7 +56,7 @@ func newRuleCommand() *cobra.Command {
 		Use: "set BUCKET[/PREFIX] create-only|conditional-only", Short: "Restrict writes to the keys with a prefix", Args: requireArguments(2),
 		Long: `Restrict writes to the keys with a prefix. Every owner enforces the rule when the command returns.
 
-create-only       no overwrite; only an administrator or expiry deletes
+create-only       no overwrite; only an administrator, expiry or eviction deletes
 conditional-only  every write and delete needs If-Match or If-None-Match`,
 	}
 	return newCommandGroup("rule", "Manage write rules", bindAdminAction(set, setWriteRule),

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -127,9 +128,9 @@ func (r *removalBenchmark) expireOneByOne() {
 		return nil
 	})
 	require.NoError(r, err)
-	require.NoError(r, sched.RunParallel(sched.NewSystem(), len(expired), 512, func(index int) (err error) {
-		for err = errOverloaded; err == errOverloaded; time.Sleep(0) { //nolint:errorlint // Expire does not wrap it.
-			err = r.Expire(&expired[index])
+	require.NoError(r, sched.RunParallel(sched.NewSystem(), len(expired), requestWindow, func(index int) (err error) {
+		for err = r.Expire(&expired[index]); errors.Is(err, errOverloaded); err = r.Expire(&expired[index]) {
+			time.Sleep(10 * time.Millisecond)
 		}
 		return err
 	}))

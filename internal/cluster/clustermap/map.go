@@ -211,7 +211,7 @@ type WriteRuleKind uint8
 
 // The write rule kinds.
 const (
-	RuleCreateOnly      WriteRuleKind = iota + 1 // No overwrite; only an administrator or expiry deletes.
+	RuleCreateOnly      WriteRuleKind = iota + 1 // No overwrite; only an administrator, expiry or eviction deletes.
 	RuleConditionalOnly                          // Every write and delete carries a condition.
 )
 

@@ -47,6 +47,21 @@ func createFixture(t *testing.T) {
 	require.NoError(t, os.WriteFile(fixturePath, append(encoded, '\n'), 0o600))
 }
 
+func TestMergeDatesAndThenDropsTheCoveredEntriesOfFormat1(t *testing.T) {
+	stored, store := readFixture(t), newHookedBackend()
+	for key, value := range stored.Values {
+		require.NoError(t, store.Put(testPartition, key, value))
+	}
+	x := openDatedIndex(t, store, getTinyOptions(), stored.Manifest)
+	cutoffs := newCutoffs("key/", 50)
+	x.SetCutoffs(cutoffs)
+	mergeUntilIdle(t, x, cutoffs.Now)
+	require.Len(t, readContents(t, x), 30)
+	x.SetCutoffs(newCutoffs("key/", 50))
+	mergeUntilIdle(t, x, cutoffs.Now+1)
+	require.Zero(t, x.GetStatistics().EntryCount)
+}
+
 // TestStoredFormat also detects a change of the hash functions in the filter and hash libraries.
 func TestStoredFormat(t *testing.T) {
 	if *writeFixture {
