@@ -158,8 +158,9 @@ func TestAcknowledgedPutsSurviveRandomFaultsWhileSlotsMove(t *testing.T) {
 		}
 		for range 20 {
 			injectRandomFault(c, snapshots)
+			// The last server is never drained, so some slots must move.
 			if c.DrawChance(0.3) {
-				_ = c.callDrain(c.GetRandom().IntN(len(c.servers)), c.GetRandom().IntN(len(c.servers)), c.DrawChance(0.6))
+				_ = c.callDrain(c.GetRandom().IntN(len(c.servers)), c.GetRandom().IntN(len(c.servers)-1), c.DrawChance(0.6))
 			}
 			c.Sleep(c.DrawSkewedDuration(5 * time.Second))
 		}

@@ -120,3 +120,28 @@ func (c *cluster) drainBackendServer(target *node) func() {
 	requestDrain(true)
 	return func() { requestDrain(false) }
 }
+
+// runBackendMoves changes the plan before it is complete. Each plan starts at the lowest slots, which hold the logs and the indexes.
+func (c *cluster) runBackendMoves() {
+	c.addBackendServer(nil)
+	var previous *backendrpc.Layout
+	for end := c.Now() + c.scenario.FaultDuration; c.Now() < end; {
+		target := c.chooseNode(roleBackend)
+		cancelDrain := c.drainBackendServer(target)
+		c.Sleep(c.DrawDuration(0, time.Second))
+		if cancelDrain != nil {
+			cancelDrain()
+		}
+		c.Sleep(c.DrawDuration(0, time.Second))
+		if !target.isCaughtUp() {
+			continue
+		}
+		layout := target.replica.GetStatus().Layout
+		for slot := range len(c.nodes) {
+			if previous != nil && layout.Slots[slot].Epoch > previous.Slots[slot].Epoch {
+				c.CountFault("reached: backend slot moved")
+			}
+		}
+		previous = layout
+	}
+}

@@ -36,6 +36,8 @@ type Scenario struct {
 	// HostCount, if positive, distributes each role's nodes over that many hosts, as `tenure init --hosts` does.
 	// Otherwise each node has its own host.
 	HostCount int
+	// MovesBackendSlots adds a backend server, and keeps draining servers while the faults last.
+	MovesBackendSlots bool
 	// MaxThinkTime bounds the delay between a client's requests.
 	MaxThinkTime time.Duration
 	// LargeBodyProbability is the share of the bodies that are streamed in several chunks.

@@ -43,6 +43,9 @@ func Run(scenario Scenario, logOutput io.Writer) Result {
 		if err == nil {
 			clients = startWorkload(c)
 			c.Go(c.runRecoverabilityChecks)
+			if scenario.MovesBackendSlots {
+				c.Go(c.runBackendMoves)
+			}
 			newInjector(c).runFaults()
 			err = clients.checkRecovery()
 		}
