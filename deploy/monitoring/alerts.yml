@@ -51,6 +51,7 @@ groups:
           increase(tenure_storage_disk_errors_total[15m]) > 0
           or increase(tenure_storage_repaired_records_total[15m]) > 0
           or tenure_backend_corrupt_keys > 0
+          or tenure_backend_disk_failed > 0
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} fails operations or corrupts data."}
       - alert: TenureStorageSpaceLow

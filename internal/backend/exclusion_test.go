@@ -165,6 +165,22 @@ func TestOperatorExcludesServerThatDoesNotReturnFromPowerLoss(t *testing.T) {
 	})
 }
 
+func TestOperatorLetsExcludedServerReplacePeerThatDiedMeanwhile(t *testing.T) {
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		heal := c.isolateServer(2)
+		c.waitForExclusion(2)
+		c.putWithoutServer(2, "key")
+		c.crashServer(1)
+		heal()
+		c.requireNoQuorum()
+		require.Equal(t, []string{"backend-01"}, c.getStatus(2).AwaitedPeers)
+		require.NoError(t, c.callExclude(0, 1))
+		require.NoError(t, c.callExclude(2, 1))
+		c.waitForExclusion(1)
+		requireValue(t, c.client, logPartition, "key", "key")
+	})
+}
+
 func TestOperatorCannotExcludeBesideEmptyDisk(t *testing.T) {
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		c.putWithoutServer(1, "key")

@@ -180,6 +180,7 @@ func TestNewServersWaitForTheExistingBackend(t *testing.T) {
 		c.addServers(3)
 		c.Sleep(10 * time.Second)
 		require.False(t, c.getStatus(3).IsCaughtUp())
+		require.Contains(t, c.getStatus(3).DescribeCatchUp(), "start backend-00, backend-01, backend-02")
 		for index := range 3 {
 			c.startServer(index)
 		}

@@ -155,8 +155,12 @@ func (s *storageService) collectMetrics(sample *telemetry.Sample) {
 
 func (b *backendService) collectMetrics(sample *telemetry.Sample) {
 	status, server := b.server.GetStatus(), b.server.GetStatistics()
-	sample.AddGauge("backend_used_bytes", "Size of the server's database.", float64(status.DiskUsedBytes))
-	sample.AddGauge("backend_free_bytes", "Free space on the server's disk.", float64(status.DiskAvailableBytes))
+	sample.AddGauge("backend_used_bytes", "Disk space of the server's databases.", float64(status.DiskUsedBytes))
+	sample.AddGauge("backend_free_bytes", "Free space on the server's disk, within its quota.", float64(status.DiskAvailableBytes))
+	sample.AddFlag("backend_space_low", "Whether the server has only its reserve of disk space left.", status.IsSpaceLow)
+	sample.AddFlag("backend_disk_failed", "Whether a read failed recently, or a write does not complete.", status.DiskError != "")
+	sample.AddGauge("backend_slots", "Slots whose keys the server holds, moving ones included.", float64(status.SlotCount))
+	sample.AddGauge("backend_excluded_peers", "Peers that the server has excluded from quorums.", float64(len(status.ExcludedPeers)))
 	sample.AddGauge("backend_keys", "Stored keys.", float64(status.KeyCount))
 	sample.AddGauge("backend_tombstones", "Stored tombstones.", float64(status.TombstoneCount))
 	sample.AddGauge("backend_corrupt_keys", "Keys that failed a read and await repair.", float64(status.CorruptKeyCount))

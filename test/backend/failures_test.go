@@ -1,11 +1,9 @@
 package backend
 
 import (
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"testing"
@@ -35,6 +33,7 @@ func TestSurvivorsRestartWhileOneServerStaysDead(t *testing.T) {
 	dead := f.FindProcess("backend-3")
 	dead.Kill()
 	f.waitForExclusion(dead.Name, "backend-1", "backend-2")
+	require.EqualValues(t, 1, f.readMetric(f.FindProcess("backend-1"), "tenure_backend_excluded_peers"))
 	f.Restart(f.FindProcess("backend-1"))
 	require.Equal(t, http.StatusOK, f.createObject("after the restart"))
 
@@ -112,17 +111,6 @@ func TestReplacedProcessExitsAndDoesNotStartAgain(t *testing.T) {
 	require.True(t, replacement.IsRunning())
 }
 
-func (f *fixture) readUsedBytes(process *localcluster.Process) float64 {
-	response, err := http.Get("http://" + process.MonitoringAddress + "/metrics")
-	require.NoError(f.t, err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(f.t, err)
-	usedBytes, err := strconv.ParseFloat(string(regexp.MustCompile(`\ntenure_backend_used_bytes (\S+)`).FindSubmatch(metrics)[1]), 64)
-	require.NoError(f.t, err)
-	return usedBytes
-}
-
 func TestLowSpaceRefusesCreatesAndKeepsReadsDeletesAndTakeovers(t *testing.T) {
 	t.Parallel()
 	const fillerBytes = 800 << 20
@@ -156,7 +144,8 @@ func TestLowSpaceRefusesCreatesAndKeepsReadsDeletesAndTakeovers(t *testing.T) {
 	})
 
 	f.Restart(servers[0])
-	require.Greater(t, f.readUsedBytes(servers[0]), float64(fillerBytes))
+	require.Greater(t, f.readMetric(servers[0], "tenure_backend_used_bytes"), float64(fillerBytes))
+	require.EqualValues(t, 1, f.readMetric(servers[0], "tenure_backend_space_low"))
 	f.FindProcess("metadata-1").Kill()
 	for index := range objectCount / 2 {
 		require.Equal(t, http.StatusNoContent, f.sendRequest(s3client.Request{Method: http.MethodDelete, Key: formatKey(index)}).Status)

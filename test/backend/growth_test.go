@@ -79,6 +79,10 @@ func TestServersAreAddedAndDrainedUnderLoad(t *testing.T) {
 			cluster.StartAll()
 			f.runCommand("status", "--wait", "1m")
 			f.requireSlotCount(backendrpc.SlotCount/2, servers)
+			require.EqualValues(t, backendrpc.SlotCount/2, f.readMetric(servers[5], "tenure_backend_slots"))
+			for _, drained := range servers[:3] {
+				f.runCommand("drain", drained.Name, "--wait", "0")
+			}
 			for _, drained := range servers[:3] {
 				f.runCommand("drain", drained.Name)
 				drained.Kill()

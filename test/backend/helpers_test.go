@@ -3,13 +3,17 @@ package backend
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/admin"
 	"tenure/internal/tools/s3client"
@@ -76,4 +80,18 @@ func (f *fixture) waitForStatus(description string, predicate func(*admin.Status
 func (f *fixture) waitForProblem(text string) {
 	f.t.Helper()
 	f.waitForStatus("a problem contains "+text, func(status *admin.Status) bool { return strings.Contains(status.FormatProblems(), text) })
+}
+
+func (f *fixture) readMetric(process *localcluster.Process, name string) float64 {
+	f.t.Helper()
+	response, err := http.Get("http://" + process.MonitoringAddress + "/metrics")
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	match := regexp.MustCompile(`\n` + name + ` (\S+)`).FindSubmatch(metrics)
+	require.NotNil(f.t, match, "%s does not export %s", process.Name, name)
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	require.NoError(f.t, err)
+	return value
 }

@@ -13,8 +13,10 @@ func (s *Status) IsCaughtUp() bool {
 // DescribeCatchUp says why IsCaughtUp is false.
 func (s *Status) DescribeCatchUp() string {
 	switch {
+	case s.LayoutVersion == 0 && len(s.AwaitedPeers) > 0:
+		return fmt.Sprintf("no backend server that answers has a layout, and a new backend needs all of them: start %s", strings.Join(s.AwaitedPeers, ", "))
 	case s.LayoutVersion == 0 || s.IsLayoutUnconfirmed:
-		return "waiting to join the backend layout: a new backend needs all of its servers, and an existing one a quorum"
+		return "joining the backend's layout, which needs a backend quorum"
 	case len(s.AwaitedPeers) > 0:
 		return fmt.Sprintf("cannot catch up without %s; start it, or if it stays down, run 'tenure exclude %s'",
 			strings.Join(s.AwaitedPeers, " and "), s.AwaitedPeers[0])

@@ -57,6 +57,8 @@ type Server struct {
 	// layoutLock serializes the changes of view.
 	layoutLock *sched.Semaphore
 	view       atomic.Pointer[view]
+	// awaitedServers names the configured servers that keep this one from creating the first layout.
+	awaitedServers atomic.Pointer[[]string]
 	// layoutWake and importWake end the waits of their goroutines.
 	layoutWake, importWake sched.Signal
 

@@ -53,6 +53,9 @@ func (s *Server) GetStatus() backendrpc.Status {
 		status.CorruptKeyCount += counts.corruptValues
 	}
 	if current.selfIndex < 0 {
+		if names := s.awaitedServers.Load(); names != nil && current.Version == 0 {
+			status.AwaitedPeers = *names
+		}
 		return status
 	}
 	status.Layout, status.LayoutVersion = current.Layout, current.Version

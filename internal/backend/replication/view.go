@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
@@ -166,32 +167,37 @@ func (s *Server) waitForFirstLayout() {
 			return
 		}
 		s.findFirstLayout(configured)
-		s.endpoint.Runtime.Sleep(s.options.RetryInterval)
+		s.endpoint.Runtime.Sleep(s.options.RetryInterval * time.Duration(len(configured.Servers)) / backendrpc.ReplicaCount)
 	}
 }
 
 // findFirstLayout adopts the layout of any configured server. Only if all of them have none does it create the backend.
 func (s *Server) findFirstLayout(configured *placement.Placement) {
-	err := sched.RunParallel(s.endpoint.Runtime, len(configured.Servers), len(configured.Servers), func(index int) error {
-		if configured.Servers[index].Name == s.self.Name {
-			return nil
-		}
-		reply, err := backendrpc.GetLayout.Call(s.endpoint, configured.Servers[index].GetPeer(), s.options.PeerTimeout, &backendrpc.LayoutRequest{})
-		switch {
-		case errors.Is(err, backendrpc.ErrNoLayout):
-			return nil
-		case err != nil || reply.Layout == nil:
-		case reply.Layout.Model != configured.Layout.Model:
-			s.stop(fmt.Errorf("%w: %s has model %s, and the configuration has %s",
-				backendrpc.ErrTopologyMismatch, configured.Servers[index].Name, reply.Layout.Model, configured.Layout.Model))
-		default:
-			s.directory.AdoptLayout(reply.Layout)
-		}
-		return errors.Join(err, errLayoutMayExist)
+	lacksLayout := make([]bool, len(configured.Servers))
+	_ = sched.RunParallel(s.endpoint.Runtime, len(configured.Servers), len(configured.Servers), func(index int) error {
+		lacksLayout[index] = configured.Servers[index].Name == s.self.Name || s.requestFirstLayout(configured.Servers[index].GetPeer())
+		return nil
 	})
-	if err == nil {
+	var awaitedNames []string
+	for index, server := range configured.Servers {
+		if !lacksLayout[index] {
+			awaitedNames = append(awaitedNames, server.Name)
+		}
+	}
+	if s.awaitedServers.Store(&awaitedNames); len(awaitedNames) == 0 {
 		s.directory.AdoptLayout(configured.Layout)
 	}
 }
 
-var errLayoutMayExist = errors.New("a configured server may have a layout")
+// requestFirstLayout adopts the layout of other, or reports that it has answered and has none.
+func (s *Server) requestFirstLayout(other rpc.Peer) (lacksLayout bool) {
+	reply, err := backendrpc.GetLayout.Call(s.endpoint, other, s.options.PeerTimeout, &backendrpc.LayoutRequest{})
+	if err != nil || reply.Layout == nil {
+		return errors.Is(err, backendrpc.ErrNoLayout)
+	}
+	if reply.Layout.Model != string(s.topology.Model) {
+		s.stop(fmt.Errorf("%w: %s has the model %s, and the configuration has %s", backendrpc.ErrTopologyMismatch, other.Name, reply.Layout.Model, s.topology.Model))
+	}
+	s.directory.AdoptLayout(reply.Layout)
+	return false
+}
