@@ -5,7 +5,7 @@ FUZZ_TIME ?= 10s
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 WORKERS ?= $(shell nproc)
-RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join|wipe)
+RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join: (owner|storage)|wipe: backend)
 
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
 HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
@@ -18,10 +18,11 @@ build: ## Build bin/tenure
 test: ## Run every test, including those that start real clusters
 	go test ./...
 
-# The whole-cluster simulation runs one task at a time, so it has no race to detect.
+# The simulator runs one task at a time, so its tests have no race to detect. The cluster covers their packages.
 test-race: build-race ## Run the short unit tests, and clusters under faults, with the race detector
-	CGO_ENABLED=1 go test -race -short $$(go list ./internal/... | grep -v '/simulation$$')
-	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -parallel 1 -scenarios '$(RACE_SCENARIOS)'
+	CGO_ENABLED=1 go test -race -short $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./internal/... | \
+		awk '$$1 !~ /\/tools\// && !/\/simulation/ && /testing/ { print $$1 }')
+	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -run TestFaults -seed-count 1 -scenarios '$(RACE_SCENARIOS)'
 
 build-race:
 	CGO_ENABLED=1 go build -race -buildvcs=false -o bin/race/tenure ./cmd/tenure

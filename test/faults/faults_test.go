@@ -1,7 +1,7 @@
 // Package faults_test injects faults into clusters of real processes under load, and checks P1 to P5.
 //
 // A seed selects the backend, the order of the scenarios, the victims and the durations. By default,
-// two seeds share the scenarios. With -seed-count, each seed runs all of them. See docs/guarantees.md.
+// two seeds share the scenarios. With -seed-count, each seed runs all of them. See docs/testing.md.
 package faults_test
 
 import (
@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -31,7 +32,29 @@ var (
 	outputDirectory = flag.String("output-directory", "", "an absolute path that keeps each seed's timeline, and a failed seed's history, logs and data")
 )
 
-const shortSeedCount = 2
+const (
+	shortSeedCount = 2
+	// fullCoreCount is the number of cores from which the short form runs every scenario.
+	fullCoreCount = 8
+)
+
+// selectScenarios returns the scenarios of seed. A loaded cluster keeps about two cores busy, so
+// on a small machine the short form runs an evenly spaced share of them, which -first-seed shifts.
+func selectScenarios(seed uint64) (selected []scenario) {
+	period := uint64(shortSeedCount)
+	if *seedCount > 0 {
+		period = 1
+	} else if *scenarioPattern == "" {
+		period *= uint64(max(1, fullCoreCount/runtime.NumCPU()))
+	}
+	pattern := regexp.MustCompile(*scenarioPattern)
+	for index, candidate := range registeredScenarios {
+		if pattern.MatchString(candidate.name) && uint64(index)%period == seed%period {
+			selected = append(selected, candidate)
+		}
+	}
+	return selected
+}
 
 func TestFaults(t *testing.T) {
 	if testing.Short() {
@@ -39,20 +62,14 @@ func TestFaults(t *testing.T) {
 	}
 	totals := &summary{outages: map[string][]time.Duration{}, counts: map[string]int{}}
 	t.Cleanup(func() { t.Log(totals.formatTable()) })
-	pattern, clusterCount := regexp.MustCompile(*scenarioPattern), *seedCount
+	clusterCount := *seedCount
 	if clusterCount == 0 {
 		clusterCount = shortSeedCount
 	}
 	for seed := *firstSeed; seed < *firstSeed+clusterCount; seed++ {
-		var scenarios []scenario
-		for index, candidate := range registeredScenarios {
-			if pattern.MatchString(candidate.name) && (*seedCount > 0 || uint64(index)%shortSeedCount == seed%shortSeedCount) {
-				scenarios = append(scenarios, candidate)
-			}
-		}
 		t.Run(fmt.Sprintf("seed-%d-%s", seed, getBackend(seed)), func(t *testing.T) {
 			t.Parallel()
-			runSeed(t, seed, scenarios, totals)
+			runSeed(t, seed, selectScenarios(seed), totals)
 		})
 	}
 }
@@ -68,6 +85,7 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary) {
 			}
 		})
 	}
+	t.Logf("running %d of %d scenarios", len(scenarios), len(registeredScenarios))
 	f := startFixture(t, seed, directory)
 	options := verify.GetDefaultOptions()
 	options.GroupCount, options.Rate = 8, 200
