@@ -28,8 +28,9 @@ var (
 	firstSeed    = flag.Uint64("first-seed", 0, "the first seed of each search")
 	failureCount = flag.Int("failures", 1, "the number of failed seeds after which a search stops; a higher one measures the detection rate")
 
-	seedSummaryPattern = regexp.MustCompile(`\d+ seeds, \d+ failed`)
-	seedFailurePattern = regexp.MustCompile(`seed=(\d+) backend=.*`)
+	ruleDefinitionPattern = regexp.MustCompile(`\*\*(R\d+)`)
+	seedSummaryPattern    = regexp.MustCompile(`\d+ seeds, \d+ failed`)
+	seedFailurePattern    = regexp.MustCompile(`seed=(\d+) backend=.*`)
 )
 
 // edit replaces the only occurrence of search in file, a path under internal/.
@@ -81,13 +82,17 @@ func runTest(t *testing.T, build *overlayBuild, packagePath, title string, argum
 }
 
 func TestEveryRuleHasAMutantThatApplies(t *testing.T) {
-	mutantCounts := map[int]int{}
+	mutantCounts := map[string]int{}
 	for _, m := range registeredMutants {
 		m.applyEdits(t)
-		mutantCounts[m.rule]++
+		mutantCounts[fmt.Sprint("R", m.rule)]++
 	}
-	for rule := 3; rule <= 22; rule++ {
-		require.Positive(t, mutantCounts[rule], "R%d has no mutant", rule)
+	architecture, err := os.ReadFile(filepath.Join(moduleRoot, "docs", "architecture.md"))
+	require.NoError(t, err)
+	definitions := ruleDefinitionPattern.FindAllSubmatch(architecture, -1)
+	require.NotEmpty(t, definitions)
+	for _, definition := range definitions {
+		require.Positive(t, mutantCounts[string(definition[1])], "%s has no mutant", definition[1])
 	}
 }
 
