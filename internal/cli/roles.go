@@ -30,6 +30,9 @@ certificate and reopen its access log, and has no effect on other roles.`,
 	if role == config.RoleBackend {
 		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "refill an empty data_dir from the only backend disk that is left, which may lack the latest writes")
 	}
+	if role == config.RoleMetadata {
+		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "start although the backend disks were rolled back, and give up every later write")
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := node.ApplyTimerSlack(role); err != nil {
 			return err

@@ -43,7 +43,7 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 		if holder := draft.FindStorageServer(claim.Node.Name); holder != nil && holder.BootID != claim.PreviousBootID {
 			refusal = nil // It concerns a former holder. An earlier attempt of the sender may have succeeded meanwhile.
 		} else if refusal = cmp.Or(refusal, s.checkDiskChange(&draft.Map, claim)); refusal == nil {
-			draft.RegisterStorageServer(clustermap.StorageServer{Node: claim.Node, DiskID: claim.DiskID, BootID: claim.BootID}, claim.PreviousBootID)
+			draft.RegisterStorageServer(clustermap.StorageServer{Node: claim.Node, DiskID: claim.DiskID, DiskVersion: claim.DiskVersion, BootID: claim.BootID}, claim.PreviousBootID)
 		}
 	})
 	if err != nil {
@@ -90,7 +90,7 @@ func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *control
 			continue
 		}
 		if !claim.WasRegistered {
-			return fmt.Errorf("%w: data_dir is empty, and %s has no complete copy of volume %d either; mount the disk of either server, or run 'tenure drain %s --lost' if both are lost",
+			return fmt.Errorf("%w: data_dir is empty or was rolled back, and %s has no complete copy of volume %d either; mount the current disk of either server, or run 'tenure drain %s --lost' if both are lost",
 				controllerrpc.ErrDeferred, partner.Name, volume.ID, name)
 		}
 		if volume.IsAssignedTo(name, claim.DiskID) {

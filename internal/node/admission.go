@@ -3,11 +3,16 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
+	"tenure/internal/cluster/mapstore"
+	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
+	"tenure/internal/node/role"
 	"tenure/internal/node/telemetry"
 	"tenure/internal/platform/rpc"
 )
@@ -15,41 +20,63 @@ import (
 // delayWarningAge keeps an ordinary start, whose nodes come up one after another, out of the log.
 const delayWarningAge = 2 * time.Second
 
-// admissionService runs a backend server once identity.Admission permits it (R24), and until then reports why not.
+// admissionService runs a role once package identity permits it (R24), and until then reports why not.
 type admissionService struct {
 	running atomic.Pointer[service]
 	delay   atomic.Pointer[error]
 }
 
-func (p *process) startBackendAfterAdmission(ctx context.Context) service {
-	waiting := &admissionService{}
-	waiting.delay.Store(new(errors.New("checking that the disk belongs to this cluster")))
-	identity.ServeDisk(p.Endpoint, p.directory)
-	startTime, loggedReason := time.Now(), ""
-	admission := &identity.Admission{
-		Endpoint: p.Endpoint, Store: p.directory, Name: p.self.Name, AcceptLoss: p.arguments.AcceptLoss,
-		BackendServers: p.listOtherNodes(config.RoleBackend), StorageServers: p.listOtherNodes(config.RoleStorage),
-		StatelessNodes: p.listOtherNodes(config.RoleGateway, config.RoleMetadata),
-		ReportDelay: func(reason error) {
+// startAfterAdmission calls start once wait has succeeded, both in the background.
+func (p *process) startAfterAdmission(wait func(reportDelay func(error)) error, start func() (service, error)) service {
+	waiting, startTime, loggedReason := &admissionService{}, time.Now(), ""
+	waiting.delay.Store(new(errors.New("checking that the disks belong to this cluster")))
+	go func() {
+		err := wait(func(reason error) {
 			if waiting.delay.Store(&reason); reason.Error() != loggedReason && time.Since(startTime) > delayWarningAge {
 				loggedReason = reason.Error()
-				p.Logger.Warn("the backend server cannot start yet", "reason", reason)
+				p.Logger.Warn("the node cannot start yet", "reason", reason)
 			}
-		},
-	}
-	go func() {
-		if err := admission.Wait(ctx); err != nil {
+		})
+		var started service
+		if err == nil {
+			waiting.delay.Store(new(errors.New("loading its state")))
+			started, err = start()
+		}
+		if err != nil {
 			p.reportFailure(err)
 			return
 		}
-		waiting.delay.Store(new(errors.New("loading the keys on its disk")))
-		if started, err := p.startBackend(ctx); err != nil {
-			p.reportFailure(err)
-		} else {
-			waiting.running.Store(&started)
-		}
+		waiting.running.Store(&started)
 	}()
 	return waiting
+}
+
+func (p *process) startBackendAfterAdmission(ctx context.Context) service {
+	identity.ServeDisk(p.Endpoint, p.directory)
+	return p.startAfterAdmission(func(reportDelay func(error)) error {
+		admission := &identity.Admission{
+			Endpoint: p.Endpoint, Store: p.directory, Name: p.self.Name, AcceptLoss: p.arguments.AcceptLoss, ReportDelay: reportDelay,
+			BackendServers: p.listOtherNodes(config.RoleBackend), StorageServers: p.listOtherNodes(config.RoleStorage),
+			StatelessNodes: p.listOtherNodes(config.RoleGateway, config.RoleMetadata),
+		}
+		return admission.Wait(ctx)
+	}, func() (service, error) { return p.startBackend(ctx) })
+}
+
+// startMetadataAfterAdmission serves the status page from the start, since that shows why the server waits.
+func (p *process) startMetadataAfterAdmission(ctx context.Context) service {
+	getClient := sync.OnceValue(func() *admin.Client { return p.newAdminClient(role.StartFollower(ctx, p.Environment, p.Options)) })
+	p.statusPage = admin.NewStatusPage(func() *admin.Status { return getClient().ReadStatus() })
+	return p.startAfterAdmission(func(reportDelay func(error)) error {
+		if p.arguments.AcceptLoss {
+			return nil
+		}
+		check := &identity.RollbackCheck{
+			Endpoint: p.Endpoint, MetadataServers: p.listOtherNodes(config.RoleMetadata), StorageServers: p.listOtherNodes(config.RoleStorage),
+			ReadProposedVersion: func() (clustermap.Version, error) { return mapstore.ReadProposedVersion(p.Backend) }, ReportDelay: reportDelay,
+		}
+		return check.Wait(ctx)
+	}, func() (service, error) { return p.startMetadata(ctx), nil })
 }
 
 func (p *process) listOtherNodes(roles ...config.Role) (peers []rpc.Peer) {

@@ -39,7 +39,7 @@ type service interface {
 // Arguments holds the settings of a process that are not in the configuration file.
 type Arguments struct {
 	Version string
-	// AcceptLoss is identity.Admission.AcceptLoss.
+	// AcceptLoss starts a backend or metadata server although the backend may lack acknowledged writes.
 	AcceptLoss bool
 }
 
@@ -158,7 +158,7 @@ func (p *process) startService(ctx context.Context) (service, error) {
 	case config.RoleGateway:
 		return p.startGateway(ctx)
 	case config.RoleMetadata:
-		return p.startMetadata(ctx), nil
+		return p.startMetadataAfterAdmission(ctx), nil
 	case config.RoleStorage:
 		return p.startStorage(ctx)
 	default:

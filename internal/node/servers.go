@@ -9,7 +9,6 @@ import (
 
 	"tenure/internal/backend/pebblestore"
 	"tenure/internal/backend/replication"
-	"tenure/internal/node/admin"
 	"tenure/internal/node/role"
 	"tenure/internal/storage/filedisk"
 )
@@ -25,7 +24,6 @@ type metadataService struct {
 func (p *process) startMetadata(ctx context.Context) service {
 	started := role.StartMetadata(ctx, p.Environment, p.Options)
 	go p.checkFirstMap(ctx, started.Watcher)
-	p.statusPage = admin.NewStatusPage(p.newAdminClient(started.Follower).ReadStatus)
 	return &metadataService{p, started}
 }
 

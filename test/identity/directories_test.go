@@ -65,7 +65,7 @@ func TestMissingStorageDirectoriesNeverReplaceTheLastCopy(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
 	mount := f.unmountDisks(f.GetProcesses(config.RoleStorage)...)
 	f.startStopped()
-	f.waitForProblem(admin.KindProcessRefused, "mount the disk of either server")
+	f.waitForProblem(admin.KindNameRefused, "mount the current disk of either server")
 	f.waitForProblem(admin.KindVolumesUnavailable, "no complete, reachable copy")
 	f.requireNoWrongAnswer()
 	mount()

@@ -98,7 +98,7 @@ func (f *fixture) requireNoWrongAnswer() {
 	client, err := s3client.New(options)
 	require.NoError(f.t, err)
 	defer client.Close()
-	key := f.keys[0]
+	key := f.keys[len(f.keys)-1]
 	for _, request := range []s3client.Request{{Method: http.MethodGet, Key: key}, {Method: http.MethodPut, Key: key, IfAbsent: true, Body: []byte("other")}} {
 		var response s3client.Response
 		request.SingleAttempt = true

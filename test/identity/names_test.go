@@ -30,7 +30,7 @@ func TestReplacedStorageProcessExitsAndNeverRegainsItsName(t *testing.T) {
 	replacement.Kill()
 	require.NoError(t, original.Start())
 	f.waitForExit(original, "its disk was replaced")
-	f.waitForProblem(admin.KindProcessRefused, "its disk was replaced")
+	f.waitForProblem(admin.KindNameRefused, "its disk was replaced")
 
 	f.Restart(replacement)
 	f.requireTwoCopies()
@@ -67,7 +67,7 @@ func TestSecondProcessWithOneNameExits(t *testing.T) {
 	for _, name := range []string{"gateway-1", "metadata-1", "metadata-2", "metadata-3", "storage-1"} {
 		original, duplicate := f.FindProcess(name), f.startVariant(name, moveNode(t, t.TempDir()))
 		f.waitForExit(duplicate, "belongs to the process that runs at "+original.Address)
-		f.waitForProblem(admin.KindProcessRefused, name+" at "+duplicate.Address)
+		f.waitForProblem(admin.KindNameRefused, name+" at "+duplicate.Address)
 		require.True(t, original.IsRunning())
 	}
 	f.createObjects()

@@ -122,6 +122,8 @@ type StorageServer struct {
 	// DiskID and BootID identify the only process that may act under Name.
 	DiskID DiskID
 	BootID BootID
+	// DiskVersion is a map version that the disk had recorded when BootID registered. A disk with a lower one was rolled back.
+	DiskVersion Version
 	// FirstVolumeID is the lowest ID that was allocated after BootID registered.
 	FirstVolumeID VolumeID
 	Draining      bool

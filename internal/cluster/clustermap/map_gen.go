@@ -3552,9 +3552,9 @@ func (z SourceKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Node"
-	o = append(o, 0x86, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x87, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -3566,6 +3566,9 @@ func (z *StorageServer) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "BootID"
 	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.BootID))
+	// string "DiskVersion"
+	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.DiskVersion))
 	// string "FirstVolumeID"
 	o = append(o, 0xad, 0x46, 0x69, 0x72, 0x73, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
 	o = msgp.AppendUint32(o, uint32(z.FirstVolumeID))
@@ -3626,15 +3629,25 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.BootID = BootID(zb0003)
 			}
+		case "DiskVersion":
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DiskVersion")
+					return
+				}
+				z.DiskVersion = Version(zb0004)
+			}
 		case "FirstVolumeID":
 			{
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FirstVolumeID")
 					return
 				}
-				z.FirstVolumeID = VolumeID(zb0004)
+				z.FirstVolumeID = VolumeID(zb0005)
 			}
 		case "Draining":
 			z.Draining, bts, err = msgp.ReadBoolBytes(bts)
@@ -3662,7 +3675,7 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageServer) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 14 + msgp.Uint32Size + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 14 + msgp.Uint32Size + 9 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 

@@ -45,7 +45,7 @@ type Admission struct {
 func (a *Admission) Wait(ctx context.Context) error {
 	runtime := a.Endpoint.Runtime
 	for interval := minPollInterval; ctx.Err() == nil; interval = min(2*interval, maxPollInterval) {
-		disk, backends := a.Store.GetDisk(), a.pollNodes(a.BackendServers)
+		disk, backends := a.Store.GetDisk(), pollNodes(a.Endpoint, a.BackendServers)
 		var err error
 		if disk.Joined {
 			if err = checkCreation(disk.CreationID, backends); err == nil || errors.Is(err, ErrOtherCreation) {
@@ -66,14 +66,15 @@ func (a *Admission) Wait(ctx context.Context) error {
 // pollResult groups the names of the polled nodes by their answers.
 type pollResult struct {
 	joined, empty, silent []string
-	// creations is parallel to joined.
+	// creations and versions are parallel to joined.
 	creations []clustermap.CreationID
+	versions  []clustermap.Version
 }
 
-func (a *Admission) pollNodes(peers []rpc.Peer) (result pollResult) {
+func pollNodes(endpoint rpc.Endpoint, peers []rpc.Peer) (result pollResult) {
 	replies := make([]*membership, len(peers))
-	_ = sched.RunParallel(a.Endpoint.Runtime, len(peers), len(peers), func(index int) error {
-		replies[index], _ = getMembership.Call(a.Endpoint, peers[index], pollTimeout, &rpc.Empty{})
+	_ = sched.RunParallel(endpoint.Runtime, len(peers), len(peers), func(index int) error {
+		replies[index], _ = getMembership.Call(endpoint, peers[index], pollTimeout, &rpc.Empty{})
 		return nil
 	})
 	for index, reply := range replies {
@@ -82,6 +83,7 @@ func (a *Admission) pollNodes(peers []rpc.Peer) (result pollResult) {
 			result.silent = append(result.silent, name)
 		case reply.Joined:
 			result.joined, result.creations = append(result.joined, name), append(result.creations, reply.CreationID)
+			result.versions = append(result.versions, reply.MapVersion)
 		default:
 			result.empty = append(result.empty, name)
 		}
@@ -128,7 +130,7 @@ func (a *Admission) chooseCreation(backends pollResult) (clustermap.CreationID, 
 	if memberCount >= quorumSize || memberCount > 0 && a.AcceptLoss {
 		return creation, nil
 	}
-	storage, stateless := a.pollNodes(a.StorageServers), a.pollNodes(a.StatelessNodes)
+	storage, stateless := pollNodes(a.Endpoint, a.StorageServers), pollNodes(a.Endpoint, a.StatelessNodes)
 	used := slices.Concat(storage.joined, stateless.joined)
 	switch {
 	case len(used) > 0 && memberCount == 0 && len(backends.silent) == 0:

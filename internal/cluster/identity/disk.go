@@ -16,6 +16,8 @@ type Disk struct {
 	CreationID clustermap.CreationID `json:"creation_id,string"`
 	// Registered is set once a map has listed the disk of a storage server.
 	Registered bool `json:"registered"`
+	// MapVersion is that of a recent map which a storage server has read. It exposes a rollback of this disk, or of the backend.
+	MapVersion clustermap.Version `json:"map_version,omitempty"`
 }
 
 // Store keeps a Disk on the disk that it describes. It is safe for concurrent use.

@@ -7,21 +7,23 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:replace clustermap.CreationID with:uint64
+//msgp:replace clustermap.Version with:uint64
 
 var getMembership = rpc.NewMethod[rpc.Empty, membership]("identity.get_membership", rpc.LaneInteractive)
 
 // membership states whether a node holds state of some creation: on its disk, or as a map in its memory.
 type membership struct {
 	Joined bool
-	// CreationID is set only by a node with a disk.
+	// CreationID and MapVersion are set only by a node with a disk.
 	CreationID clustermap.CreationID
+	MapVersion clustermap.Version
 }
 
 // ServeDisk reports the creation of store's disk to starting backend servers.
 func ServeDisk(endpoint rpc.Endpoint, store Store) {
 	getMembership.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*membership, error)) {
 		disk := store.GetDisk()
-		respond(&membership{Joined: disk.Joined, CreationID: disk.CreationID}, nil)
+		respond(&membership{Joined: disk.Joined, CreationID: disk.CreationID, MapVersion: disk.MapVersion}, nil)
 	})
 }
 

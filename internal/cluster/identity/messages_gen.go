@@ -11,13 +11,16 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Joined"
-	o = append(o, 0x82, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
+	o = append(o, 0x83, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Joined)
 	// string "CreationID"
 	o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.CreationID))
+	// string "MapVersion"
+	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	return
 }
 
@@ -55,6 +58,16 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.CreationID = clustermap.CreationID(zb0002)
 			}
+		case "MapVersion":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MapVersion")
+					return
+				}
+				z.MapVersion = clustermap.Version(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -69,6 +82,6 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z membership) Msgsize() (s int) {
-	s = 1 + 7 + msgp.BoolSize + 11 + msgp.Uint64Size
+	s = 1 + 7 + msgp.BoolSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size
 	return
 }

@@ -3,6 +3,7 @@ package mapstore
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 
 	"tenure/internal/backend"
@@ -145,4 +146,14 @@ func putWithRetries(store backend.Backend, key string, value []byte) (err error)
 		}
 	}
 	return fmt.Errorf("put key=%q: %w", key, err)
+}
+
+// ReadProposedVersion returns the version of the highest proposal, or 0. A map's proposal is durable
+// before its publication starts, so the result covers every map that any process has read (R12).
+func ReadProposedVersion(store backend.Backend) (clustermap.Version, error) {
+	proposal, err := listFirstKey(store, proposalPrefix)
+	if proposal == "" {
+		return 0, err
+	}
+	return parseVersion(path.Base(proposal))
 }

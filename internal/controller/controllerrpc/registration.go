@@ -7,6 +7,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace clustermap.DiskID with:uint32
+//msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.BootID with:uint64
 //msgp:replace clustermap.CreationID with:uint64
 
@@ -20,10 +21,11 @@ var (
 
 // StorageRegistration claims Node.Name for a storage process. It is a heartbeat once the map lists BootID.
 type StorageRegistration struct {
-	Node       clustermap.Node
-	CreationID clustermap.CreationID
-	DiskID     clustermap.DiskID
-	BootID     clustermap.BootID
+	Node        clustermap.Node
+	CreationID  clustermap.CreationID
+	DiskID      clustermap.DiskID
+	BootID      clustermap.BootID
+	DiskVersion clustermap.Version
 	// PreviousBootID is the only process that the claim may supersede, so a delayed claim has no effect.
 	PreviousBootID clustermap.BootID
 	// WasRegistered is set if a map has listed DiskID before.

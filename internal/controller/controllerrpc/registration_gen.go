@@ -76,9 +76,9 @@ func (z *Refusal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageRegistration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Node"
-	o = append(o, 0x86, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x87, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -93,6 +93,9 @@ func (z *StorageRegistration) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "BootID"
 	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.BootID))
+	// string "DiskVersion"
+	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.DiskVersion))
 	// string "PreviousBootID"
 	o = append(o, 0xae, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.PreviousBootID))
@@ -156,15 +159,25 @@ func (z *StorageRegistration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.BootID = clustermap.BootID(zb0004)
 			}
-		case "PreviousBootID":
+		case "DiskVersion":
 			{
 				var zb0005 uint64
 				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "DiskVersion")
+					return
+				}
+				z.DiskVersion = clustermap.Version(zb0005)
+			}
+		case "PreviousBootID":
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "PreviousBootID")
 					return
 				}
-				z.PreviousBootID = clustermap.BootID(zb0005)
+				z.PreviousBootID = clustermap.BootID(zb0006)
 			}
 		case "WasRegistered":
 			z.WasRegistered, bts, err = msgp.ReadBoolBytes(bts)
@@ -186,6 +199,6 @@ func (z *StorageRegistration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageRegistration) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 15 + msgp.Uint64Size + 14 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 15 + msgp.Uint64Size + 14 + msgp.BoolSize
 	return
 }

@@ -11,7 +11,7 @@ import (
 func (s *Status) addIdentityProblems(source *snapshot) {
 	if source.controller != nil {
 		for _, refusal := range source.controller.Refusals {
-			s.addProblem(KindProcessRefused, []string{refusal.Node.Name}, "the controller refused %s: %s", refusal.Node.GetPeer(), refusal.Reason)
+			s.addProblem(KindNameRefused, []string{refusal.Node.Name}, "the controller refused %s: %s", refusal.Node.GetPeer(), refusal.Reason)
 		}
 	}
 	if source.current != nil {

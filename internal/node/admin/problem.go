@@ -49,7 +49,7 @@ var (
 	KindDiskFull              = newProblemKind(CategoryCause, "disk_full")
 	KindCorruptKeys           = newProblemKind(CategoryCause, "corrupt_keys")
 	KindNodeNotReady          = newProblemKind(CategoryCause, "node_not_ready")
-	KindProcessRefused        = newProblemKind(CategoryCause, "process_refused")
+	KindNameRefused           = newProblemKind(CategoryCause, "name_refused")
 	KindConfigurationMismatch = newProblemKind(CategoryCause, "configuration_mismatch")
 	KindNoController          = newProblemKind(CategoryCause, "no_controller")
 
