@@ -56,3 +56,13 @@ controller now decides a rejection in the map transition, and the process reads 
 
 Admission needs two backend disks of one creation, or most storage servers to confirm that they are empty. Waiting for all of them
 would let one dead machine block a first start. Format 1 has no IDs, so its disks and maps are creation 0, and need no migration step.
+
+## Rollbacks
+
+Restoring every backend directory from an older copy keeps the creation ID, so the cluster answered 404 for later objects. Storage disks
+now record the map's version every fifth map. Letting a storage server refuse a lower map is not enough: a controller adds a version every
+2 s, and soon overtakes the record. So the first metadata server compares before it starts. It reads the highest proposal, because a storage
+server may have seen a map whose publication never finished.
+
+A rolled-back storage disk shows by a version below the one that it registered with. The map is not updated between registrations, since that
+would cost a map per server every few seconds. So a snapshot taken during the current boot is caught only by the partner, as before.

@@ -27,6 +27,8 @@ func init() {
 			setTest("internal/cluster/identity", admissionTest),
 		newMutant(24, "a backend disk serves another creation", "cluster/identity/admission.go", "1 + backends.countMembers(own)", "1 + len(backends.joined)").
 			setTest("internal/cluster/identity", admissionTest),
+		newMutant(24, "a metadata server starts on a rolled-back backend", "cluster/identity/rollback.go", "return version > proposed", "return false").
+			setTest("internal/cluster/identity", "TestMetadataServerWaitsForBackendThatCoversStorage"),
 		newMutant(24, "every backend server draws a creation ID", "cluster/identity/admission.go", "return peer.Name < a.Name", "return false").
 			setTest("internal/cluster/identity", "TestNewClusterAgreesOnOneCreationDespiteRestarts"),
 	)
