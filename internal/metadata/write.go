@@ -2,11 +2,12 @@ package metadata
 
 import (
 	"cmp"
+	"time"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
-	"time"
 )
 
 // clientWrite is one attempt to decide a client's Write.
