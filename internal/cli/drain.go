@@ -94,9 +94,9 @@ func describeDrain(status *admin.Status, name string) (string, error) {
 			return remaining + "; copying " + progress.FormatProgress(), nil
 		}
 	}
-	if node.Role == config.RoleStorage && !node.IsRunning() && status.Volumes.UnavailableCount > 0 {
+	if count := max(status.Volumes.UnavailableCount, status.Volumes.UnmergedCount); node.Role == config.RoleStorage && !node.IsRunning() && count > 0 {
 		remaining += fmt.Sprintf("; %d volumes have no complete, reachable copy: start the missing servers, or pass --lost if the disk of %s is permanently lost",
-			status.Volumes.UnavailableCount, name)
+			count, name)
 	}
 	return remaining, nil
 }
