@@ -95,7 +95,7 @@ func (b *abortableBody) Read(data []byte) (int, error) {
 // reads the rest of the body only for its fingerprint. The read is confirmed (R5), and the owner records the refusal (R15).
 func (g *Gateway) storeLargeConditionalBody(write *pendingWrite, body io.Reader, size int64) error {
 	source, name, conditions := &abortableBody{Reader: body}, write.name, write.Conditions
-	g.endpoint.Runtime.Go(func() {
+	g.endpoint.Runtime.GoOnLoop(func() {
 		if current, err := g.HeadObject(name); err == nil || errors.Is(err, object.ErrNoSuchKey) {
 			if status := metadatarpc.EvaluateConditions(conditions, current); status != metadatarpc.StatusOK {
 				source.refusal.Store(uint32(status))

@@ -217,7 +217,8 @@ func (s *shard) advanceKeyQueue(keyHash uint64) bool {
 
 func (s *shard) prefetch(values *prefetched, indexKey []byte, uploadID string, task func() error) error {
 	if task != nil {
-		return task()
+		// The caller runs on the event loop, which task's computation would stall for every other key.
+		return sched.RunInGoroutine(s.owner.Endpoint.Runtime, task)
 	}
 	if indexKey != nil {
 		value, found, err := s.index.Get(indexKey)

@@ -37,6 +37,17 @@ func RunParallel(runtime Runtime, count, concurrency int, task func(index int) e
 	return nil
 }
 
+// RunInGoroutine waits for task, which runs outside any event loop and so may compute at length.
+func RunInGoroutine(runtime Runtime, task func() error) (err error) {
+	done := runtime.NewSignal()
+	runtime.Go(func() {
+		err = task()
+		done.Notify()
+	})
+	done.Wait(Forever)
+	return err
+}
+
 // RunPeriodically calls task in a new goroutine until ctx is canceled. Between
 // calls it waits for interval, or until the returned Signal is notified.
 func RunPeriodically(ctx context.Context, runtime Runtime, interval time.Duration, task func()) Signal {
