@@ -9,7 +9,7 @@ set -euo pipefail
 model_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
-memory_limit_mb=${MEMORY_LIMIT_MB:-11000}
+memory_limit_mb=${MEMORY_LIMIT_MB:-18000}
 exit_code=0
 scope=quick
 if [[ ${1:-} == quick || ${1:-} == full ]]; then
@@ -90,7 +90,7 @@ check_quorum() {
 	check_case quorum pass ROLLBACK
 	check_case quorum pass REPLACEMENT
 	check_case quorum pass OPERATOR
-	check_large_case quorum pass BOOT_LIMIT=2
+	check_large_case quorum pass BOOT_LIMIT=3 RESTART_LIMIT=2
 	check_large_case quorum pass BOOT_LIMIT=2 RESTART_LIMIT=1 ROLLBACK
 	check_large_case quorum pass BOOT_LIMIT=2 REPLACEMENT
 	check_large_case quorum pass BOOT_LIMIT=2 OPERATOR
