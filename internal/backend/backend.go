@@ -60,10 +60,20 @@ func (o GetOptions) ClipValue(value []byte) []byte {
 	return value
 }
 
+// SpaceLevel tells the backend's users what they should stop putting.
+type SpaceLevel uint8
+
+// The levels, in the order in which a disk reaches them.
+const (
+	SpaceSufficient SpaceLevel = iota
+	SpaceLow                   // Only the reserve for deletes, flushes and takeovers is left.
+	SpaceExhausted             // The outcomes of deletes have used their part of the reserve.
+)
+
 // Hints is advice that a backend gives besides its four calls. No guarantee depends on it, and the zero value gives none.
 type Hints struct {
-	// IsSpaceLow reports whether only the reserve for deletes, flushes and takeovers is left. It never blocks.
-	IsSpaceLow func() bool
+	// GetSpaceLevel never blocks.
+	GetSpaceLevel func() SpaceLevel
 	// IsPreferred reports whether this process should use partition, where it has the choice, to spread load evenly.
 	// About one random name in 256 is preferred.
 	IsPreferred func(partition Partition) bool

@@ -332,20 +332,25 @@ func TestClientLearnsOfLowSpaceOnceNoQuorumHasRoom(t *testing.T) {
 		isLowAfterPut := func() bool {
 			c.Sleep(time.Second)
 			putKeys(t, c.client, indexPartition, "key")
-			return c.client.IsSpaceLow()
+			return c.client.GetSpaceLevel() == backend.SpaceLow
 		}
-		c.servers[0].disk.SetSpaceLow(true)
+		c.servers[0].disk.SetSpaceLevel(backend.SpaceLow)
 		require.False(t, isLowAfterPut())
 		c.crashServer(1)
 		require.True(t, isLowAfterPut())
 		c.startServer(1)
 		require.False(t, isLowAfterPut())
-		c.servers[1].disk.SetSpaceLow(true)
+		c.servers[1].disk.SetSpaceLevel(backend.SpaceLow)
 		require.True(t, isLowAfterPut())
 		// The report holds, and then ends, with no further put.
-		require.False(t, c.WaitUntil(time.Minute, func() bool { return !c.client.IsSpaceLow() }))
-		c.servers[1].disk.SetSpaceLow(false)
-		require.True(t, c.WaitUntil(time.Second, func() bool { return !c.client.IsSpaceLow() }))
+		require.False(t, c.WaitUntil(time.Minute, func() bool { return c.client.GetSpaceLevel() != backend.SpaceLow }))
+		c.servers[1].disk.SetSpaceLevel(backend.SpaceSufficient)
+		require.True(t, c.WaitUntil(time.Second, func() bool { return c.client.GetSpaceLevel() == backend.SpaceSufficient }))
+		c.servers[2].disk.SetSpaceLevel(backend.SpaceExhausted)
+		require.True(t, isLowAfterPut())
+		c.servers[0].disk.SetSpaceLevel(backend.SpaceExhausted)
+		require.False(t, isLowAfterPut())
+		require.Equal(t, backend.SpaceExhausted, c.client.GetSpaceLevel())
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/commitlog"
 )
@@ -165,6 +166,9 @@ func (o *owner) getReport() clustermap.OwnerReport {
 	return report
 }
 
-func (o *owner) isBackendSpaceLow() bool {
-	return o.BackendHints.IsSpaceLow != nil && o.BackendHints.IsSpaceLow()
+func (o *owner) getBackendSpaceLevel() backend.SpaceLevel {
+	if o.BackendHints.GetSpaceLevel == nil {
+		return backend.SpaceSufficient
+	}
+	return o.BackendHints.GetSpaceLevel()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
@@ -100,7 +101,7 @@ func (g *patchGroup) prepare() error {
 		return err
 	}
 	var err error = object.ErrInsufficientStorage
-	if !g.shard.owner.isBackendSpaceLow() {
+	if g.shard.owner.getBackendSpaceLevel() == backend.SpaceSufficient {
 		err = g.applyPatches()
 	}
 	if err == nil && g.last != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
@@ -27,21 +28,21 @@ type operationHandler struct {
 	// decide runs if the request has no outcome yet.
 	decide       func(*clientWrite) (metadatarpc.Outcome, error)
 	needsDetails bool
-	// mayUseReserve admits the operation while the backend is low on space.
-	mayUseReserve bool
+	// maxSpaceLevel is the highest level of the backend at which the operation is admitted.
+	maxSpaceLevel backend.SpaceLevel
 }
 
 var operationHandlers = [...]operationHandler{
 	metadatarpc.OperationPut:            {decide: (*clientWrite).decidePut},
-	metadatarpc.OperationDelete:         {decide: (*clientWrite).decideDelete, mayUseReserve: true},
+	metadatarpc.OperationDelete:         {decide: (*clientWrite).decideDelete, maxSpaceLevel: backend.SpaceLow},
 	metadatarpc.OperationCopyInPlace:    {decide: (*clientWrite).decideCopyInPlace, needsDetails: true},
 	metadatarpc.OperationRewrite:        {decide: (*clientWrite).decideRewrite, needsDetails: true},
-	metadatarpc.OperationRecordStatus:   {decide: (*clientWrite).decideRecordStatus, needsDetails: true, mayUseReserve: true},
-	metadatarpc.OperationFindOutcome:    {decide: (*clientWrite).decideFindOutcome, mayUseReserve: true},
+	metadatarpc.OperationRecordStatus:   {decide: (*clientWrite).decideRecordStatus, needsDetails: true, maxSpaceLevel: backend.SpaceLow},
+	metadatarpc.OperationFindOutcome:    {decide: (*clientWrite).decideFindOutcome, maxSpaceLevel: backend.SpaceExhausted},
 	metadatarpc.OperationCreateUpload:   {decide: (*clientWrite).decideCreateUpload, needsDetails: true},
 	metadatarpc.OperationPutPart:        {decide: (*clientWrite).decidePutPart, needsDetails: true},
 	metadatarpc.OperationCompleteUpload: {decide: (*clientWrite).decideCompleteUpload, needsDetails: true},
-	metadatarpc.OperationAbortUpload:    {decide: (*clientWrite).decideAbortUpload, needsDetails: true, mayUseReserve: true},
+	metadatarpc.OperationAbortUpload:    {decide: (*clientWrite).decideAbortUpload, needsDetails: true, maxSpaceLevel: backend.SpaceLow},
 }
 
 func isValidWrite(write *metadatarpc.Write) bool {
@@ -69,7 +70,7 @@ func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outc
 		return outcome, err
 	}
 	handler := &operationHandlers[write.Operation]
-	if !handler.mayUseReserve && t.shard.owner.isBackendSpaceLow() {
+	if t.shard.owner.getBackendSpaceLevel() > handler.maxSpaceLevel {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusStorageFull}, nil
 	}
 	write.current = t.hideCovered(request.Bucket, request.Key, write.current)

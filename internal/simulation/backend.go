@@ -62,13 +62,14 @@ func (c *cluster) failBackendDisk(n *node) func() {
 
 func (c *cluster) lowerBackendSpace(*node) func() {
 	var disks []*localstore.MemoryDisk
+	level := chooseOne(c.GetRandom(), backend.SpaceLow, backend.SpaceExhausted)
 	for _, n := range c.listNodes(roleBackend) {
 		disks = append(disks, n.replicaDisk)
-		n.replicaDisk.SetSpaceLow(true)
+		n.replicaDisk.SetSpaceLevel(level)
 	}
 	return func() {
 		for _, disk := range disks {
-			disk.SetSpaceLow(false)
+			disk.SetSpaceLevel(backend.SpaceSufficient)
 		}
 	}
 }

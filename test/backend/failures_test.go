@@ -132,13 +132,14 @@ func TestLowSpaceRefusesCreatesAndKeepsReadsDeletesAndTakeovers(t *testing.T) {
 	}
 	f.waitForProblem("writes other than deletes fail")
 	sequence := 0
-	createNext := func() int {
+	sendOnce := func(method string) int {
 		sequence++
 		var response s3client.Response
 		// The client reports a 507 as an error, since a retry may succeed.
-		_ = f.client.Do(t.Context(), &s3client.Request{Method: http.MethodPut, Key: strconv.Itoa(sequence), IfAbsent: true, SingleAttempt: true}, &response)
+		_ = f.client.Do(t.Context(), &s3client.Request{Method: method, Key: strconv.Itoa(sequence), SingleAttempt: true}, &response)
 		return response.Status
 	}
+	createNext := func() int { return sendOnce(http.MethodPut) }
 	f.waitUntil("ten creates in a row are refused", func() bool {
 		return !slices.ContainsFunc(make([]int, 10), func(int) bool { return createNext() != http.StatusInsufficientStorage })
 	})
@@ -152,6 +153,15 @@ func TestLowSpaceRefusesCreatesAndKeepsReadsDeletesAndTakeovers(t *testing.T) {
 	}
 	f.requireObjects(objectCount / 2)
 	require.Equal(t, http.StatusInsufficientStorage, createNext())
+
+	// With 36 MiB left, deletes are refused too.
+	for _, process := range servers {
+		availableBytes := int64(f.readMetric(process, "tenure_backend_free_bytes"))
+		require.NoError(t, os.Truncate(getFillerPath(process), fillerBytes+availableBytes-36<<20))
+	}
+	f.waitForProblem("writes fail, deletes too")
+	f.waitUntil("a delete is refused", func() bool { return sendOnce(http.MethodDelete) == http.StatusInsufficientStorage })
+	f.requireObjects(objectCount / 2)
 
 	for _, process := range servers {
 		require.NoError(t, os.Remove(getFillerPath(process)))

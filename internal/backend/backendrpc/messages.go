@@ -73,8 +73,8 @@ type WriteReply struct {
 	// ConflictVersion is the highest version of a different state that the
 	// replica held with at least the written version, or 0.
 	ConflictVersion uint64
-	// IsSpaceLow asks the client's caller to stop adding data.
-	IsSpaceLow bool
+	// SpaceLevel is the backend.SpaceLevel of the replica set.
+	SpaceLevel uint8
 }
 
 // GetRequest asks for one key. Offset and Length are those of backend.GetOptions.
@@ -107,7 +107,7 @@ type ListReply struct {
 	Truncated bool
 }
 
-// SpaceRequest asks whether the replica set of Group is low on space.
+// SpaceRequest asks for the WriteReply.SpaceLevel of Group.
 type SpaceRequest struct{ Group uint16 }
 
 // PeerRoute names one boot of one member of a replica set. Any other boot refuses the request.
@@ -191,7 +191,7 @@ type Heartbeat struct {
 	// LayoutVersion is read after Membership (R26).
 	LayoutVersion uint64
 	IsCaughtUp    bool
-	IsSpaceLow    bool
+	SpaceLevel    uint8
 	IsDiskStalled bool
 	// IsSilent marks the positions that the sender is ready to exclude.
 	IsSilent [ReplicaCount]bool
@@ -292,9 +292,11 @@ type Status struct {
 	CorruptKeyCount    int64 `json:"corrupt_key_count"`
 	DiskUsedBytes      int64 `json:"disk_used_bytes"`
 	DiskAvailableBytes int64 `json:"disk_available_bytes"`
-	// IsSpaceLow concerns this server. RefusesGrowth means that one of its replica sets lacks two members with space.
-	IsSpaceLow    bool `json:"space_low"`
-	RefusesGrowth bool `json:"refuses_growth"`
+	// IsSpaceLow concerns this server. RefusesGrowth means that one of its replica sets lacks two members with space,
+	// and RefusesDeletes that it has reached backend.SpaceExhausted.
+	IsSpaceLow     bool `json:"space_low"`
+	RefusesGrowth  bool `json:"refuses_growth"`
+	RefusesDeletes bool `json:"refuses_deletes"`
 	// DiskError describes a recent read error, or a write that does not complete.
 	DiskError string `json:"disk_error,omitempty"`
 	// FailingPeers names the peers that the last heartbeat did not reach.

@@ -1371,9 +1371,9 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsCaughtUp"
 	o = append(o, 0xaa, 0x49, 0x73, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 	o = msgp.AppendBool(o, z.IsCaughtUp)
-	// string "IsSpaceLow"
-	o = append(o, 0xaa, 0x49, 0x73, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x6f, 0x77)
-	o = msgp.AppendBool(o, z.IsSpaceLow)
+	// string "SpaceLevel"
+	o = append(o, 0xaa, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x65, 0x76, 0x65, 0x6c)
+	o = msgp.AppendUint8(o, z.SpaceLevel)
 	// string "IsDiskStalled"
 	o = append(o, 0xad, 0x49, 0x73, 0x44, 0x69, 0x73, 0x6b, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsDiskStalled)
@@ -1458,10 +1458,10 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsCaughtUp")
 				return
 			}
-		case "IsSpaceLow":
-			z.IsSpaceLow, bts, err = msgp.ReadBoolBytes(bts)
+		case "SpaceLevel":
+			z.SpaceLevel, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "IsSpaceLow")
+				err = msgp.WrapError(err, "SpaceLevel")
 				return
 			}
 		case "IsDiskStalled":
@@ -1502,7 +1502,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize))
+	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Uint8Size + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize))
 	return
 }
 
@@ -3107,9 +3107,9 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 20
+	// map header, size 21
 	// string "Name"
-	o = append(o, 0xde, 0x0, 0x14, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0xde, 0x0, 0x15, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Layout"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
@@ -3164,6 +3164,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RefusesGrowth"
 	o = append(o, 0xad, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x73, 0x47, 0x72, 0x6f, 0x77, 0x74, 0x68)
 	o = msgp.AppendBool(o, z.RefusesGrowth)
+	// string "RefusesDeletes"
+	o = append(o, 0xae, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x73, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x73)
+	o = msgp.AppendBool(o, z.RefusesDeletes)
 	// string "DiskError"
 	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
 	o = msgp.AppendString(o, z.DiskError)
@@ -3313,6 +3316,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RefusesGrowth")
 				return
 			}
+		case "RefusesDeletes":
+			z.RefusesDeletes, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusesDeletes")
+				return
+			}
 		case "DiskError":
 			z.DiskError, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -3408,7 +3417,7 @@ func (z *Status) Msgsize() (s int) {
 	} else {
 		s += z.Layout.Msgsize()
 	}
-	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
+	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
 	for za0001 := range z.FailingPeers {
 		s += msgp.StringPrefixSize + len(z.FailingPeers[za0001])
 	}
@@ -3433,7 +3442,7 @@ func (z *WriteReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.BootIDs[za0001])
 	}
 	o = msgp.AppendUint64(o, z.ConflictVersion)
-	o = msgp.AppendBool(o, z.IsSpaceLow)
+	o = msgp.AppendUint8(o, z.SpaceLevel)
 	return
 }
 
@@ -3474,9 +3483,9 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsSpaceLow, bts, err = msgp.ReadBoolBytes(bts)
+		z.SpaceLevel, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsSpaceLow")
+			err = msgp.WrapError(err, "SpaceLevel")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3496,6 +3505,6 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint8Size
 	return
 }

@@ -72,7 +72,8 @@ type Client struct {
 	// placement only locates groups, which are the same in every layout.
 	placement *placement.Placement
 	options   Options
-	space     spaceReport
+	// spaceReports is indexed by SpaceLevel - 1.
+	spaceReports [backend.SpaceExhausted]spaceReport
 
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }
@@ -92,8 +93,8 @@ func (c *Client) GetDirectory() *Directory { return c.directory }
 // GetHints returns the hints for a process. Processes that choose partitions should have the ordinals 0, 1, 2 and so on.
 func (c *Client) GetHints(ordinal int) backend.Hints {
 	return backend.Hints{
-		IsSpaceLow:  c.IsSpaceLow,
-		IsPreferred: func(partition backend.Partition) bool { return c.placement.IsInSlot(partition, ordinal) },
+		GetSpaceLevel: c.GetSpaceLevel,
+		IsPreferred:   func(partition backend.Partition) bool { return c.placement.IsInSlot(partition, ordinal) },
 	}
 }
 
@@ -169,7 +170,7 @@ func (c *Client) writeVersion(version *uint64, deleted bool, call quorumWrite) e
 	if err != nil {
 		return err
 	}
-	c.recordSpace(call.getGroup(), first.IsSpaceLow || second.IsSpaceLow)
+	c.recordSpace(call.getGroup(), max(first.SpaceLevel, second.SpaceLevel))
 	if conflict := max(first.ConflictVersion, second.ConflictVersion); conflict != 0 && c.placement.Model.MustSupersede(deleted) {
 		*version = conflict + 1
 		_, _, err = call.waitForQuorum(c)

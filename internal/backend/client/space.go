@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
 )
@@ -11,8 +12,8 @@ import (
 // spaceReportLifetime is how long a report of low space holds without a confirmation.
 const spaceReportLifetime = 3 * time.Second
 
-// spaceReport is the latest report that a group is low on space. Concurrent updates may overwrite each other,
-// and the next put to a group that is still low repeats its report.
+// spaceReport is the latest report that a group has reached one SpaceLevel. Concurrent updates may overwrite each other,
+// and the next put to a group that is still there repeats its report.
 type spaceReport struct {
 	// group is 1 + the GroupID, or 0.
 	group                 atomic.Int32
@@ -20,38 +21,45 @@ type spaceReport struct {
 	checkCount            atomic.Uint32
 }
 
-func (c *Client) recordSpace(group placement.GroupID, isLow bool) {
-	if isLow {
-		c.space.reportTime.Store(int64(c.endpoint.Runtime.Now()))
-		c.space.group.Store(1 + int32(group))
-	} else if c.space.group.Load() == 1+int32(group) {
-		c.space.group.Store(0)
+func (c *Client) recordSpace(group placement.GroupID, level uint8) {
+	for index := range c.spaceReports {
+		if report := &c.spaceReports[index]; int(level) > index {
+			report.reportTime.Store(int64(c.endpoint.Runtime.Now()))
+			report.group.Store(1 + int32(group))
+		} else if report.group.Load() == 1+int32(group) {
+			report.group.Store(0)
+		}
 	}
 }
 
-// IsSpaceLow reports whether the replicas of a recent put have only their reserve left. The caller
-// should then put only what reads, deletes and recovery need. It never blocks.
-func (c *Client) IsSpaceLow() bool {
-	reported := c.space.group.Load()
-	if reported == 0 {
-		return false
+// GetSpaceLevel returns the highest level that still holds for the replicas of a recent write. It never blocks.
+func (c *Client) GetSpaceLevel() (level backend.SpaceLevel) {
+	for index := range c.spaceReports {
+		report := &c.spaceReports[index]
+		reported := report.group.Load()
+		if reported == 0 {
+			continue
+		}
+		now, previous := c.endpoint.Runtime.Now(), report.checkTime.Load()
+		if now-time.Duration(previous) >= c.options.ProbeInterval && report.checkTime.CompareAndSwap(previous, int64(now)) {
+			c.checkSpace(placement.GroupID(reported-1), report.checkCount.Add(1)%backendrpc.ReplicaCount)
+		}
+		if now-time.Duration(report.reportTime.Load()) < spaceReportLifetime {
+			level = backend.SpaceLevel(index + 1)
+		}
 	}
-	now, previous := c.endpoint.Runtime.Now(), c.space.checkTime.Load()
-	if now-time.Duration(previous) >= c.options.ProbeInterval && c.space.checkTime.CompareAndSwap(previous, int64(now)) {
-		c.checkSpace(placement.GroupID(reported - 1))
-	}
-	return now-time.Duration(c.space.reportTime.Load()) < spaceReportLifetime
+	return level
 }
 
-func (c *Client) checkSpace(group placement.GroupID) {
+func (c *Client) checkSpace(group placement.GroupID, position uint32) {
 	current := c.directory.routing.Load()
-	server := current.servers[current.GetReplicas(group)[c.space.checkCount.Add(1)%backendrpc.ReplicaCount]]
+	server := current.servers[current.GetReplicas(group)[position]]
 	request := &backendrpc.SpaceRequest{Group: uint16(group)}
 	backendrpc.CheckSpace.Send(c.endpoint, *server.peer.Load(), c.options.Timeout, request, func(reply *backendrpc.WriteReply, err error) {
 		if err != nil {
 			c.directory.handleFailure(server, err)
 		} else {
-			c.recordSpace(group, reply.IsSpaceLow)
+			c.recordSpace(group, reply.SpaceLevel)
 		}
 	})
 }

@@ -27,7 +27,7 @@ type MemoryDisk struct {
 	usedBytes  int64
 	generation int
 	isFull     bool
-	isSpaceLow bool
+	spaceLevel backend.SpaceLevel
 	faults     DiskFaults
 }
 
@@ -99,11 +99,11 @@ func (d *MemoryDisk) SetFull(isFull bool) {
 	d.isFull = isFull
 }
 
-// SetSpaceLow sets Usage.IsLow.
-func (d *MemoryDisk) SetSpaceLow(isLow bool) {
+// SetSpaceLevel sets Usage.Level.
+func (d *MemoryDisk) SetSpaceLevel(level backend.SpaceLevel) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.isSpaceLow = isLow
+	d.spaceLevel = level
 }
 
 // CorruptValues inverts one bit in every non-empty value of class.
@@ -203,8 +203,10 @@ func (s *memoryStore) CheckSpace(backend.Class) error {
 func (s *memoryStore) GetUsage() Usage {
 	s.disk.mutex.Lock()
 	defer s.disk.mutex.Unlock()
-	usage := Usage{UsedBytes: s.disk.usedBytes, IsLow: s.disk.isFull || s.disk.isSpaceLow}
-	if !s.disk.isFull {
+	usage := Usage{UsedBytes: s.disk.usedBytes, Level: s.disk.spaceLevel}
+	if s.disk.isFull {
+		usage.Level = backend.SpaceExhausted
+	} else {
 		usage.AvailableBytes = memoryAvailableBytes
 	}
 	return usage

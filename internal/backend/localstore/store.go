@@ -25,8 +25,8 @@ type Mutation struct {
 type Usage struct {
 	UsedBytes      int64
 	AvailableBytes int64
-	// IsLow means that only the reserve is left. Every class can still store values until CheckSpace fails.
-	IsLow bool
+	// Level is only advice. Every class can store values until CheckSpace fails.
+	Level backend.SpaceLevel
 	// BackgroundError describes a recent failure of the Store's own maintenance.
 	BackgroundError string
 }

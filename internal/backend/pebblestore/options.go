@@ -18,7 +18,7 @@ type Options struct {
 	// FileSystem holds the databases.
 	FileSystem vfs.FS
 	// ReservedBytes, or a quarter of a smaller capacity, is the free space that is kept for deletes, flushes and
-	// takeovers. A tenth of the used space is added for merges. Below their sum, Usage.IsLow is set.
+	// takeovers. A tenth of the used space is added for merges. Below their sum, the level is backend.SpaceLow.
 	ReservedBytes int64
 	// MaxUsedBytes, if positive, limits the capacity.
 	MaxUsedBytes int64

@@ -37,7 +37,7 @@ func (s *Store) CheckSpace(class backend.Class) error {
 
 // GetUsage implements localstore.Store.
 func (s *Store) GetUsage() localstore.Usage {
-	usage := localstore.Usage{UsedBytes: s.space.usedBytes.Load(), AvailableBytes: s.space.availableBytes.Load(), IsLow: s.space.isLow()}
+	usage := localstore.Usage{UsedBytes: s.space.usedBytes.Load(), AvailableBytes: s.space.availableBytes.Load(), Level: s.space.getLevel()}
 	if last := s.backgroundError.Load(); last != nil && time.Since(last.time) < backgroundErrorLifetime {
 		usage.BackgroundError = last.message
 	}

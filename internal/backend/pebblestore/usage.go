@@ -19,6 +19,9 @@ const (
 	// The reserve is at most 1/capacityDivisor of the capacity, and grows by 1/mergeDivisor of the used space.
 	capacityDivisor = 4
 	mergeDivisor    = 10
+	// These fractions of the two parts are kept from deletes. The first lies between the ballast and the limit of ClassIndex.
+	exhaustedDivisor      = 10
+	exhaustedMergeDivisor = 4
 	// The ballast file holds 1/ballastDivisor of the reserve against other programs that fill the disk.
 	ballastName    = "ballast"
 	ballastDivisor = 8
@@ -42,9 +45,16 @@ type spaceMonitor struct {
 	hasBallast bool
 }
 
-func (m *spaceMonitor) isLow() bool {
-	reservedBytes := m.reservedBytes.Load()
-	return reservedBytes > 0 && m.availableBytes.Load() < reservedBytes+m.usedBytes.Load()/mergeDivisor
+func (m *spaceMonitor) getLevel() backend.SpaceLevel {
+	availableBytes, reservedBytes, mergeBytes := m.availableBytes.Load(), m.reservedBytes.Load(), m.usedBytes.Load()/mergeDivisor
+	switch {
+	case reservedBytes == 0 || availableBytes >= reservedBytes+mergeBytes:
+		return backend.SpaceSufficient
+	case availableBytes >= reservedBytes/exhaustedDivisor+mergeBytes/exhaustedMergeDivisor:
+		return backend.SpaceLow
+	default:
+		return backend.SpaceExhausted
+	}
 }
 
 // measureUsage adds up the files itself. Pebble's own total omits the blob files that it found at its start.

@@ -51,14 +51,18 @@ func TestSpaceIsLowLongBeforeAnyClassIsRefused(t *testing.T) {
 	reservedBytes := uint64(GetDefaultOptions().ReservedBytes)
 	for _, expected := range []struct {
 		availableBytes    uint64
-		isLow             bool
+		level             backend.SpaceLevel
 		refusedClassCount int
-	}{{2 * reservedBytes, false, 0}, {reservedBytes - 1, true, 0}, {reservedBytes / 16, true, 0}, {reservedBytes/16 - 1, true, 1}, {reservedBytes/32 - 1, true, 2}, {0, true, 3}} {
+	}{
+		{2 * reservedBytes, backend.SpaceSufficient, 0}, {reservedBytes - 1, backend.SpaceLow, 0}, {reservedBytes / ballastDivisor, backend.SpaceLow, 0},
+		{reservedBytes / 16, backend.SpaceExhausted, 0}, {reservedBytes/16 - 1, backend.SpaceExhausted, 1},
+		{reservedBytes/32 - 1, backend.SpaceExhausted, 2}, {0, backend.SpaceExhausted, 3},
+	} {
 		fileSystem := newSizedFileSystem(vfs.NewMem())
 		fileSystem.availableBytes.Store(expected.availableBytes)
 		store, err := openStore("data", fileSystem)
 		require.NoError(t, err)
-		require.Equal(t, expected.isLow, store.GetUsage().IsLow, "%+v", expected)
+		require.Equal(t, expected.level, store.GetUsage().Level, "%+v", expected)
 		for rank, class := range []backend.Class{backend.ClassIndex, backend.ClassLog, backend.ClassControl} {
 			if err := store.CheckSpace(class); rank < expected.refusedClassCount {
 				require.ErrorIs(t, err, backendrpc.ErrDiskFull, "%+v", expected)
@@ -71,7 +75,7 @@ func TestSpaceIsLowLongBeforeAnyClassIsRefused(t *testing.T) {
 }
 
 func TestQuotaScalesTheReserve(t *testing.T) {
-	for quotaBytes, expectedLow := range map[int64]bool{400 << 20: false, 300 << 20: true} {
+	for quotaBytes, expectedLevel := range map[int64]backend.SpaceLevel{400 << 20: backend.SpaceSufficient, 300 << 20: backend.SpaceLow} {
 		directory, options := t.TempDir(), GetDefaultOptions()
 		options.MaxUsedBytes = quotaBytes
 		path := filepath.Join(directory, "other")
@@ -81,7 +85,7 @@ func TestQuotaScalesTheReserve(t *testing.T) {
 		require.NoError(t, err)
 		usage := store.GetUsage()
 		require.Equal(t, quotaBytes, usage.UsedBytes+usage.AvailableBytes)
-		require.Equal(t, expectedLow, usage.IsLow, "%+v", usage)
+		require.Equal(t, expectedLevel, usage.Level, "%+v", usage)
 		require.NoError(t, store.CheckSpace(backend.ClassIndex))
 		require.NoError(t, store.Close())
 	}

@@ -63,7 +63,7 @@ func (s *Server) submitClientWrite(route backendrpc.Route, records []backendrpc.
 	}
 	s.submitWrite(write{group: replica, records: records, done: func(conflictVersion uint64, err error) {
 		value.Release()
-		reply := &backendrpc.WriteReply{ConflictVersion: conflictVersion, IsSpaceLow: admitted.set.isSpaceLow.Load()}
+		reply := &backendrpc.WriteReply{ConflictVersion: conflictVersion, SpaceLevel: uint8(admitted.set.getSpaceLevel())}
 		if err == nil {
 			reply.BootIDs, err = s.confirmRequest(admitted)
 		}
@@ -152,5 +152,5 @@ func (s *Server) handleCheckSpace(request *backendrpc.SpaceRequest) (*backendrpc
 	if set == nil {
 		return nil, fmt.Errorf("%w: %s does not serve group %d", backendrpc.ErrTopologyMismatch, s.self.Name, request.Group)
 	}
-	return &backendrpc.WriteReply{IsSpaceLow: set.isSpaceLow.Load()}, nil
+	return &backendrpc.WriteReply{SpaceLevel: uint8(set.getSpaceLevel())}, nil
 }

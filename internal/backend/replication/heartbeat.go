@@ -3,10 +3,12 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
 	"tenure/internal/platform/rpc"
@@ -84,7 +86,7 @@ func (r *replicaSet) buildHeartbeat() *backendrpc.Heartbeat {
 	current := s.view.Load()
 	heartbeat := &backendrpc.Heartbeat{
 		Fingerprint: current.Fingerprint, Set: r.members, Position: r.position, BootID: bootID, Membership: *membership, LayoutVersion: current.Version,
-		IsCaughtUp: r.isCaughtUp(membership), IsSpaceLow: s.store.GetUsage().IsLow, IsDiskStalled: s.store.isStalled(),
+		IsCaughtUp: r.isCaughtUp(membership), SpaceLevel: uint8(s.store.GetUsage().Level), IsDiskStalled: s.store.isStalled(),
 	}
 	for _, remote := range r.peers {
 		heartbeat.IsSilent[remote.position] = remote.isSilent(membership)
@@ -140,7 +142,7 @@ func (p *peer) runHeartbeats() {
 			s.directory.ReportFailure(r.members[p.position], err)
 		}
 		r.excludeSilentPeers()
-		r.updateSpaceState()
+		r.updateSpaceLevel()
 		if r.isCaughtUp(r.membership.Load()) {
 			p.wake.Wait(s.options.HeartbeatInterval)
 		} else {
@@ -194,19 +196,18 @@ func (p *peer) recordResult(boot backendrpc.Boot, destination rpc.Peer, err erro
 	}
 }
 
-// updateSpaceState lets one member run out of space as long as the other two can form a quorum without it.
-func (r *replicaSet) updateSpaceState() {
-	membership := r.membership.Load()
-	lowCount, excludedCount := 0, 0
-	if r.server.store.GetUsage().IsLow {
-		lowCount++
-	}
+// updateSpaceLevel lets one member run out of space as long as the other two can form a quorum without it.
+func (r *replicaSet) updateSpaceLevel() {
+	membership, levels := r.membership.Load(), []uint8{uint8(r.server.store.GetUsage().Level)}
 	for _, remote := range r.peers {
-		if heartbeat := remote.getState().heartbeat; membership.Boots[remote.position].IsExcluded() {
-			excludedCount++
-		} else if heartbeat != nil && heartbeat.IsSpaceLow {
-			lowCount++
+		if heartbeat := remote.getState().heartbeat; heartbeat != nil && !membership.Boots[remote.position].IsExcluded() {
+			levels = append(levels, heartbeat.SpaceLevel)
 		}
 	}
-	r.isSpaceLow.Store(lowCount > 0 && lowCount+excludedCount > 1)
+	slices.Sort(levels)
+	r.spaceLevel.Store(uint32(levels[min(1, len(levels)-1)]))
+}
+
+func (r *replicaSet) getSpaceLevel() backend.SpaceLevel {
+	return backend.SpaceLevel(r.spaceLevel.Load())
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 
+	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
 	"tenure/internal/platform/sched"
@@ -26,7 +27,7 @@ func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.Prob
 		return nil, backendrpc.ErrCatchingUp
 	}
 	if slot.Phase == backendrpc.PhaseCopying {
-		isCopied = isCopied && set.isCaughtUp(set.membership.Load()) && !s.store.GetUsage().IsLow
+		isCopied = isCopied && set.isCaughtUp(set.membership.Load()) && s.store.GetUsage().Level == backend.SpaceSufficient
 	}
 	return &backendrpc.ProbeReply{BootIDs: set.getBootIDs(bootID), IsCopied: isCopied}, nil
 }

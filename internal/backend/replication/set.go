@@ -26,8 +26,8 @@ type replicaSet struct {
 	// mergedBootIDs holds, by GroupID, the boot under which the group caught up, and caughtUpBootID the one under which all did.
 	mergedBootIDs  [placement.GroupCount]atomic.Uint64
 	caughtUpBootID atomic.Uint64
-	// isSpaceLow means that some member is low on space, and that fewer than two others can take its writes.
-	isSpaceLow atomic.Bool
+	// spaceLevel is the backend.SpaceLevel of the quorum that has the most space.
+	spaceLevel atomic.Uint32
 }
 
 func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrpc.ReplicaSet) (*replicaSet, error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 )
 
@@ -44,7 +45,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 	usage, current := s.store.GetUsage(), s.view.Load()
 	status := backendrpc.Status{
 		Name: s.self.Name, FetchedKeyCount: s.counters.fetchedKeyCount.Load(), FetchedBytes: s.counters.fetchedBytes.Load(),
-		DiskUsedBytes: usage.UsedBytes, DiskAvailableBytes: usage.AvailableBytes, IsSpaceLow: usage.IsLow, DiskError: s.store.describeError(),
+		DiskUsedBytes: usage.UsedBytes, DiskAvailableBytes: usage.AvailableBytes, IsSpaceLow: usage.Level >= backend.SpaceLow, DiskError: s.store.describeError(),
 	}
 	for _, replica := range s.groups {
 		counts := replica.getCounts()
@@ -82,7 +83,8 @@ func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
 			status.CaughtUpGroupCount++
 		}
 	}
-	status.RefusesGrowth = status.RefusesGrowth || r.isSpaceLow.Load()
+	status.RefusesGrowth = status.RefusesGrowth || r.getSpaceLevel() >= backend.SpaceLow
+	status.RefusesDeletes = status.RefusesDeletes || r.getSpaceLevel() >= backend.SpaceExhausted
 	for _, remote := range r.peers {
 		isFailing := remote.getState().isFailing
 		if isFailing {

@@ -63,7 +63,9 @@ func (s *Status) markBackendStates(layout *placement.Placement) {
 }
 
 func (s *Status) addBackendProblems(layout *placement.Placement) {
-	if names := s.listNodeNames(func(node *NodeStatus) bool { return node.Backend != nil && node.Backend.RefusesGrowth }); len(names) > 0 {
+	if names := s.listNodeNames(func(node *NodeStatus) bool { return node.Backend != nil && node.Backend.RefusesDeletes }); len(names) > 0 {
+		s.addProblem(KindWritesUnavailable, names, "writes fail, deletes too: %s have used up their reserve of disk space; enlarge their disks or add backend servers", formatNames(names))
+	} else if names := s.listNodeNames(func(node *NodeStatus) bool { return node.Backend != nil && node.Backend.RefusesGrowth }); len(names) > 0 {
 		s.addProblem(KindWritesUnavailable, names, "writes other than deletes fail: %s lack space for more metadata; delete objects, enlarge their disks or add backend servers", formatNames(names))
 	}
 	s.addNodeProblem(KindDiskFull, "has only its reserve of disk space left", "have only their reserve of disk space left", func(node *NodeStatus) bool {
