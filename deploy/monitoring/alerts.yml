@@ -50,10 +50,15 @@ groups:
         expr: >-
           increase(tenure_storage_disk_errors_total[15m]) > 0
           or increase(tenure_storage_repaired_records_total[15m]) > 0
+          or tenure_storage_disk_failed == 1
           or tenure_backend_corrupt_keys > 0
           or tenure_backend_disk_failed > 0
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} fails operations or corrupts data."}
+      - alert: TenureScrubOverdue
+        expr: tenure_storage_scrub_age_seconds > 2 * 86400 # Twice the default scrub_period.
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not verified some of its data for {{ $value | humanizeDuration }}."}
       - alert: TenureStorageSpaceLow
         expr: tenure_storage_free_bytes / (tenure_storage_free_bytes + tenure_storage_used_bytes) < 0.15
         for: 5m
@@ -85,7 +90,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Bucket {{ $labels.bucket }} uses {{ $value | humanizePercentage }} of its quota."}
       - alert: TenureServerErrors
-        expr: sum(rate(tenure_s3_requests_total{status=~"500|503"}[5m])) / sum(rate(tenure_s3_requests_total[5m])) > 0.01
+        expr: sum(rate(tenure_s3_requests_total{status=~"500|503|507"}[5m])) / sum(rate(tenure_s3_requests_total[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanizePercentage }} of S3 requests fail."}

@@ -177,7 +177,9 @@ func (s *Server) retireOwner(fenced *owner) {
 	s.notifyReportListener()
 }
 
-// logFailure logs at most one retryable failure per second.
+// logFailure keeps a retryable failure for the status, and logs at most one per second.
 func (o *owner) logFailure(message string, err error) {
-	o.failureLog.Log(o.Logger, slog.LevelWarn, o.Endpoint.Runtime.Now(), message, "error", err)
+	now := o.Endpoint.Runtime.Now()
+	o.counters.latestFailure.Store(&failure{message: message, err: err, time: now})
+	o.failureLog.Log(o.Logger, slog.LevelWarn, now, message, "error", err)
 }

@@ -19,10 +19,19 @@ const (
 	hotKeyCount      = 10
 	// minHotKeySamples excludes the keys that were sampled by chance.
 	minHotKeySamples = 3
+	// failureRetention exceeds the time between two attempts of a task that keeps failing.
+	failureRetention = 5 * time.Second
 )
 
 type counters struct {
 	fences, writes, reads, refused, overloaded, replayed, relayed, patches, patchGroups atomic.Uint64
+	latestFailure                                                                       atomic.Pointer[failure]
+}
+
+type failure struct {
+	message string
+	err     error
+	time    time.Duration
 }
 
 type sampledKey struct {
@@ -86,6 +95,9 @@ func (s *Server) GetStatistics() metadatarpc.Statistics {
 		RefusedCount: s.counters.refused.Load(), ReplayedCount: s.counters.replayed.Load(), RelayedCount: s.counters.relayed.Load(),
 		PatchCount: s.counters.patches.Load(), PatchGroupCount: s.counters.patchGroups.Load(),
 		OverloadCount: s.counters.overloaded.Load(), HotKeys: s.hotKeys.listHotKeys(s.Endpoint.Runtime.Now()),
+	}
+	if latest := s.counters.latestFailure.Load(); latest != nil && s.Endpoint.Runtime.Now()-latest.time < failureRetention {
+		statistics.RecentFailure = latest.message + ": " + latest.err.Error()
 	}
 	current := s.owner.Load()
 	if current == nil {

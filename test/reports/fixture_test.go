@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -185,33 +186,37 @@ func (f *fixture) waitForProblem(kind admin.ProblemKind, names ...string) (statu
 	return status
 }
 
-// listFiles returns the paths of the regular files under directory, and their total size.
-func listFiles(t *testing.T, directory string) (paths []string, totalBytes int) {
-	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, _ error) error {
-		if info, err := os.Stat(path); err == nil && !entry.IsDir() {
-			paths, totalBytes = append(paths, path), totalBytes+int(info.Size())
+// listFiles returns the paths of the files under directory, which a running server may be changing.
+func listFiles(t *testing.T, directory string) (paths []string) {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			paths = append(paths, path)
 		}
 		return nil
 	}))
-	return paths, totalBytes
+	return paths
+}
+
+// invertByte damages the first occurrence of pattern in the file at path, and reports whether there is one.
+func invertByte(t *testing.T, path string, pattern []byte) bool {
+	content, _ := os.ReadFile(path)
+	offset := bytes.Index(content, pattern)
+	if offset < 0 {
+		return false
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+	return true
 }
 
 // corruptBody inverts one byte of the body of key in the extents of server.
 func (f *fixture) corruptBody(server, key string) {
-	paths, _ := listFiles(f.t, f.FindProcess(server).DataDirectory)
-	for _, path := range paths {
-		content, _ := os.ReadFile(path)
-		if offset := bytes.Index(content, buildBody(key)[:100]); offset >= 0 {
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			require.NoError(f.t, err)
-			defer file.Close()
-			_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
-			require.NoError(f.t, err)
-			require.NoError(f.t, file.Sync())
-			return
-		}
-	}
-	f.t.Fatalf("%s has no copy of key %q", server, key)
+	isFound := slices.ContainsFunc(listFiles(f.t, f.FindProcess(server).DataDirectory), func(path string) bool { return invertByte(f.t, path, buildBody(key)[:100]) })
+	require.True(f.t, isFound, "%s has no copy of key %q", server, key)
 }
 
 // proxy forwards the address of one node to its listen address, and can refuse one caller.

@@ -227,6 +227,8 @@ type Statistics struct {
 	IndexEntries    int64
 	IndexRuns       int64
 	IndexBytes      int64
+	// RecentFailure describes the latest failed request or background task of the last few seconds, or is empty.
+	RecentFailure string
 	// HotKeys is in descending order of rate.
 	HotKeys []HotKey
 }

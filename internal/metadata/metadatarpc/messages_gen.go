@@ -1616,9 +1616,9 @@ func (z *Scan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 21
+	// map header, size 22
 	// string "Incarnation"
-	o = append(o, 0xde, 0x0, 0x15, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0xde, 0x0, 0x16, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1677,6 +1677,9 @@ func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IndexBytes"
 	o = append(o, 0xaa, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.IndexBytes)
+	// string "RecentFailure"
+	o = append(o, 0xad, 0x52, 0x65, 0x63, 0x65, 0x6e, 0x74, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
+	o = msgp.AppendString(o, z.RecentFailure)
 	// string "HotKeys"
 	o = append(o, 0xa7, 0x48, 0x6f, 0x74, 0x4b, 0x65, 0x79, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.HotKeys)))
@@ -1841,6 +1844,12 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IndexBytes")
 				return
 			}
+		case "RecentFailure":
+			z.RecentFailure, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecentFailure")
+				return
+			}
 		case "HotKeys":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1917,7 +1926,7 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Statistics) Msgsize() (s int) {
-	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Uint64Size + 16 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Uint64Size + 16 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 14 + msgp.StringPrefixSize + len(z.RecentFailure) + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.HotKeys {
 		s += 1 + 7 + msgp.Uint32Size + 4 + msgp.StringPrefixSize + len(z.HotKeys[za0001].Key) + 18 + msgp.Float64Size
 	}

@@ -33,6 +33,7 @@ func (s *Status) addProblems(source *snapshot) {
 	s.addIdentityProblems(source)
 	s.addLinkProblems()
 	s.addDiskProblems()
+	s.addOwnerProblems(source.nodes)
 	s.addBackendProblems(source.placement)
 	if source.controller == nil {
 		// Without a backend quorum the error only repeats that.
@@ -263,6 +264,20 @@ func (s *Status) addDiskProblems() {
 	})
 }
 
+// addOwnerProblems gives the cause for a shard that does not open, and for keys that fail while every node is ready.
+func (s *Status) addOwnerProblems(nodes []nodeSnapshot) {
+	var names []string
+	var firstFailure string
+	for _, node := range nodes {
+		if node.owner != nil && node.owner.RecentFailure != "" {
+			names, firstFailure = append(names, node.Name), cmp.Or(firstFailure, node.owner.RecentFailure)
+		}
+	}
+	if len(names) > 0 && s.FindProblem(KindBackendUnavailable) == nil {
+		s.addProblem(KindOwnerErrors, names, "%s had errors in the last 5 s: %s", formatNames(names), firstFailure)
+	}
+}
+
 func (s *Status) addRedundancyProblems(source *snapshot) {
 	volumes := s.Volumes
 	if count := volumes.DegradedCount - volumes.SharedHostCount; count > 0 {
@@ -278,8 +293,13 @@ func (s *Status) addRedundancyProblems(source *snapshot) {
 		s.addProblem(KindVolumesSharedHost, names, "%s both copies on one host: %s", formatCount(volumes.SharedHostCount, "volume has", "volumes have"), formatNames(names))
 	}
 	if volumes.UnmergedCount > 0 {
-		s.addProblem(KindVolumesUnmerged, nil, "%s records that only a replaced server holds; start that server, or declare its disk lost with 'tenure drain NODE --lost'",
-			formatCount(volumes.UnmergedCount, "volume may lack", "volumes may lack"))
+		isFormer := map[string]bool{}
+		for _, volume := range source.current.Volumes {
+			isFormer[volume.FormerServer] = true
+		}
+		names := s.listNodeNames(func(node *NodeStatus) bool { return isFormer[node.Name] })
+		s.addProblem(KindVolumesUnmerged, names, "%s records that only %s may hold; start it with its disk, or give them up with 'tenure drain NODE --lost'",
+			formatCount(volumes.UnmergedCount, "volume may lack", "volumes may lack"), cmp.Or(formatNames(names), "a replaced server"))
 	}
 	s.addRepairProblems()
 	isOverdue := map[string]bool{}

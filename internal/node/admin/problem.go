@@ -51,6 +51,7 @@ var (
 	KindNodeNotReady          = newProblemKind(CategoryCause, "node_not_ready")
 	KindNameRefused           = newProblemKind(CategoryCause, "name_refused")
 	KindConfigurationMismatch = newProblemKind(CategoryCause, "configuration_mismatch")
+	KindOwnerErrors           = newProblemKind(CategoryCause, "owner_errors")
 	KindNoController          = newProblemKind(CategoryCause, "no_controller")
 
 	KindVolumesDegraded   = newProblemKind(CategoryRecovery, "volumes_degraded")

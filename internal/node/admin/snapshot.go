@@ -28,7 +28,7 @@ const (
 type snapshot struct {
 	settings  *config.Config
 	placement *placement.Placement
-	// current is nil if the map is unknown.
+	// current is nil if the map is unknown. The controller is found through it, so it is set if controller is.
 	current *clustermap.Map
 	// controller is nil if controllerErr is set.
 	controller    *controllerrpc.Status

@@ -100,6 +100,10 @@ func TestStatusNamesEachFaultAndRefusesTheStopsThatItMakesUnsafe(t *testing.T) {
 			func(f *fixture) { f.cutLink("gateway-1", "storage-2") },
 			[]ProblemKind{KindLinkDown}, "storage-2", []string{"storage-1", "storage-3", "host-3"},
 		},
+		"index that does not decode": {
+			func(f *fixture) { f.getNode("metadata-2").owner.RecentFailure = "request failed: decode run" },
+			[]ProblemKind{KindOwnerErrors}, "metadata-2 had errors in the last 5 s: request failed: decode run", nil,
+		},
 		"server errors": {
 			func(f *fixture) { f.getNode("gateway-1").report.Traffic.Operations[1].ServerErrorCount = 10_500 },
 			[]ProblemKind{KindServerErrors}, "5% of the requests of the last 10 s failed with a server error, most of them GetObject", nil,
@@ -126,6 +130,14 @@ func TestOnlyPeersOfAFailedBackendServerAreUnsafeToStop(t *testing.T) {
 	f := newFixture(t, shape{3, 3, 6, 6, 6})
 	f.stopNodes("backend-1")
 	require.Equal(t, []string{"backend-2", "backend-3", "host-2", "host-3"}, listUnsafeNames(f.buildStatus()))
+}
+
+func TestBackendServerThatHasNotLearnedOfItsExclusionIsNoQuorumMember(t *testing.T) {
+	f := newFixture(t, getThreeHostShape())
+	for _, name := range []string{"backend-1", "backend-2"} {
+		f.getNode(name).backend.ExcludedPeers = []string{"backend-3"}
+	}
+	require.Equal(t, []string{"backend-1", "backend-2", "host-1", "host-2"}, listUnsafeNames(f.buildStatus()))
 }
 
 func TestHostIsUnsafeToStopAlthoughEachOfItsNodesIsSafe(t *testing.T) {

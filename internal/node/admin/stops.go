@@ -81,6 +81,8 @@ func (a *stopAdvisor) findBackendRisk(stopped stopSet) string {
 				return fmt.Sprintf("%s and %s hold two replicas of the same keys", set[index].Name, peer.Name)
 			case !peer.isQuorumMember() || peer.State != StateReady || peer.Backend.CorruptKeyCount > 0:
 				return fmt.Sprintf("its peer %s is unreachable, damaged or not caught up", peer.Name)
+			case set[index].Backend != nil && slices.Contains(set[index].Backend.ExcludedPeers, peer.Name):
+				return fmt.Sprintf("its peer %s was excluded, and has not joined again", peer.Name)
 			case peer.Backend.IsSpaceLow:
 				return fmt.Sprintf("its peer %s is low on disk space", peer.Name)
 			}
