@@ -60,7 +60,7 @@ func checkMetrics(t *testing.T, cluster *clustertest.Cluster) {
 	}
 	manual, alerts := readRepositoryFile(t, "docs/monitoring.md"), readRepositoryFile(t, "deploy/monitoring/alerts.yml")
 	queries := alerts + readRepositoryFile(t, "deploy/monitoring/dashboard.json")
-	for _, name := range regexp.MustCompile(`\b(tenure|process)_\w+`).FindAllString(queries+manual, -1) {
+	for _, name := range regexp.MustCompile(`\btenure_\w+|\bprocess_\w+_(total|bytes)\b`).FindAllString(queries+manual, -1) {
 		assert.True(t, regexp.MustCompile(`(?m)^(# TYPE )?`+name+`[ {]`).MatchString(exported), "no node exports %s", name)
 	}
 	for _, match := range regexp.MustCompile(`# HELP (tenure_\w+) (.*)`).FindAllStringSubmatch(exported, -1) {

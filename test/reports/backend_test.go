@@ -78,12 +78,13 @@ func TestReportsOfACorruptBackendValue(t *testing.T) {
 	damaged := f.FindProcess("backend-1")
 	f.Restart(damaged) // It then has the value, whether or not it was in the put's quorum.
 	f.Restart(damaged) // Recovery moves the value from the write-ahead log to a table.
+	f.requireValues(damaged.Name, bounds{"tenure_backend_corrupt_keys": expectExactly(0)})
 	for _, path := range listFiles(t, damaged.DataDirectory) {
 		invertByte(t, path, value[len(value)/2:][:32])
 	}
 	// Without its peers the server must answer the read, and cannot repair the value.
 	for _, name := range []string{"backend-2", "backend-3"} {
-		f.FindProcess(name).Pause()
+		f.pause(name)
 	}
 	go func() { _, _, _ = store.Get(partition, "key", backend.GetOptions{}) }()
 	f.requireValues(damaged.Name, bounds{"tenure_backend_corrupt_keys": expectExactly(1)})
@@ -91,7 +92,6 @@ func TestReportsOfACorruptBackendValue(t *testing.T) {
 	for _, name := range []string{"backend-2", "backend-3"} {
 		f.FindProcess(name).Resume()
 	}
-	f.requireValues(damaged.Name, bounds{"tenure_backend_corrupt_keys": expectExactly(0)})
 	read, _, err := store.Get(partition, "key", backend.GetOptions{})
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(value, read))

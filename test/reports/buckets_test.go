@@ -91,7 +91,7 @@ func TestMetricsOfPatches(t *testing.T) {
 	f.requireValues("metadata", bounds{"tenure_metadata_patches_total": expectExactly(3), "tenure_metadata_patch_groups_total": expectExactly(3)})
 
 	// The patches wait together while the first one's body cannot be stored.
-	f.FindProcess("storage-1").Pause()
+	f.pause("storage-1")
 	countStatuses := f.startRequests(count, patch)
 	f.requireValues("gateway", bounds{"tenure_s3_requests_in_flight": expectExactly(count)})
 	f.FindProcess("storage-1").Resume()

@@ -116,6 +116,20 @@ func (f *fixture) waitUntil(description string, predicate func() bool) {
 	}
 }
 
+// pause returns once every thread of the named node has stopped. On a busy machine that is some time after the signal.
+func (f *fixture) pause(name string) {
+	process := f.FindProcess(name)
+	process.Pause()
+	f.waitUntil(name+" is stopped", func() bool {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", process.GetPID()))
+		require.NoError(f.t, err)
+		return !slices.ContainsFunc(paths, func(path string) bool {
+			status, _ := os.ReadFile(path)
+			return !bytes.Contains(status, []byte("(stopped)"))
+		})
+	})
+}
+
 // samples maps each series, such as `tenure_map_volumes{state="open"}`, to its sum over the scraped nodes.
 type samples map[string]float64
 

@@ -128,7 +128,7 @@ func TestMetricsDescribeTheClusterAndItsConnections(t *testing.T) {
 func TestReportsOfAGatewayThatWaitsForItsOwner(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
 	owner, gateway := f.FindProcess("metadata-1"), f.scrape("gateway")
-	owner.Pause()
+	f.pause(owner.Name)
 	countStatuses := f.startRequests(7, s3client.Request{Method: http.MethodHead, Key: "absent"})
 	f.requireValues("gateway", bounds{"tenure_s3_requests_in_flight": expectExactly(7), "tenure_gateway_held_requests": expectExactly(7)})
 	f.requireIncrease("gateway", gateway, bounds{`tenure_rpc_failed_calls_total{cause="timeout"}`: expectAtLeast(7), "tenure_gateway_owner_retries_total": expectAtLeast(7)})
@@ -150,7 +150,7 @@ func TestReportsOfAnOwnerThatWaitsForTheBackend(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
 	current, metadata := f.WaitForBalance(), f.scrape("metadata")
 	for _, name := range []string{"backend-1", "backend-2"} {
-		f.FindProcess(name).Pause()
+		f.pause(name)
 	}
 	// A gateway admits too few listings to fill the owner's queue.
 	request := &metadatarpc.Request{Bucket: current.Buckets[0].ID, Shards: []clustermap.ShardID{0}, List: &metadatarpc.List{Limit: 1}}
@@ -177,7 +177,7 @@ func TestReportsOfATakeover(t *testing.T) {
 		survivor = f.FindProcess("metadata-2")
 	}
 	before, pausedBefore := f.scrape(survivor.Name), f.scrape(paused.Name)
-	paused.Pause()
+	f.pause(paused.Name)
 	f.requireIncrease(survivor.Name, before, bounds{
 		"tenure_controller_elections_total": expectExactly(1), "tenure_controller_seals_total": expectExactly(1), "tenure_controller_leading": expectExactly(1),
 		"tenure_controller_members": expectExactly(1), "tenure_metadata_shards": expectExactly(shardCount / 2), "tenure_controller_unavailable_shards": expectExactly(0),

@@ -42,7 +42,8 @@ func TestStatusChecksAHostAsAWhole(t *testing.T) {
 }
 
 func TestStatusNamesCopiesThatShareAHost(t *testing.T) {
-	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2}).start()
+	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
+	f.FindProcess("storage-3").Kill() // Repair then has no target.
 	f.sendToKeys(http.StatusOK, http.MethodPut, 5)
 	for index := range f.Config.Nodes {
 		if f.Config.Nodes[index].Name == "storage-2" {
@@ -50,7 +51,8 @@ func TestStatusNamesCopiesThatShareAHost(t *testing.T) {
 		}
 	}
 	require.NoError(t, f.Config.Save(f.ConfigPath))
-	f.Restart(f.FindProcess("storage-2"))
+	f.FindProcess("storage-2").Kill()
+	require.NoError(t, f.FindProcess("storage-2").Start())
 	status := f.waitForProblem(admin.KindVolumesSharedHost, "storage-1", "storage-2")
 	require.False(t, status.FindHost("storage-1").SafeToStop)
 }
@@ -76,6 +78,7 @@ func TestStatusGivesTheErrorOfAnIndexThatCannotBeRead(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 2}).start()
 	f.sendToKeys(http.StatusOK, http.MethodPut, 60)
 	f.runCommand("drain", "metadata-1", "--wait", "1m") // Its shards are flushed to runs.
+	f.FindProcess("metadata-1").Kill()
 	f.FindProcess("metadata-2").Kill()
 	store := f.GetAdminClient().Backend
 	for shard := range shardCount {

@@ -105,7 +105,7 @@ func TestReportsOfDamagedRecords(t *testing.T) {
 	// The repair waits while the other copy is unreachable.
 	f.corruptBody("storage-1", "key-1")
 	f.corruptBody("storage-2", "key-1")
-	f.FindProcess("storage-2").Pause()
+	f.pause("storage-2")
 	countStatuses := f.startRequests(1, s3client.Request{Method: http.MethodGet, Key: "key-1"})
 	f.requireValues("storage-1", bounds{"tenure_storage_damaged_volumes": expectExactly(1)})
 	f.FindProcess("storage-2").Resume()
@@ -145,7 +145,7 @@ func TestMetricsOfAStorageServerWhoseReadQueueIsFull(t *testing.T) {
 	require.NoError(t, err)
 	// A gateway limits its reads, so the test sends twice the queue's size itself. The pause makes them arrive at once.
 	request := &storagerpc.ReadRequest{Address: record.Address{Volume: piece.Volume, Extent: extent}, RecordCount: storagerpc.MaxRecordCount, Unverified: true}
-	server.Pause()
+	f.pause(server.Name)
 	for range 2 * (256 << 20) / (storagerpc.MaxRecordCount * record.Size) {
 		storagerpc.Read.WithLane(rpc.LaneInteractive).Send(f.GetAdminClient().Endpoint, server.GetPeer(), time.Minute, request, func(*storagerpc.ReadReply, error) {})
 	}
@@ -208,6 +208,8 @@ func TestReportsOfCollection(t *testing.T) {
 	require.InDelta(t, collected["tenure_collector_relocated_bytes_total"]/bodyBytes, collected["tenure_collector_relocated_pieces_total"], 2)
 
 	// Relocation cannot read a piece that is invalid in both copies, so its volume stays condemned.
+	// No other object is left that could keep the volume too full to collect.
+	f.sendToKeys(http.StatusNoContent, http.MethodDelete, count)
 	f.send(http.StatusOK, s3client.Request{Method: http.MethodPut, Key: "damaged", Body: buildBody("damaged")})
 	for _, server := range []string{"storage-1", "storage-2"} {
 		f.corruptBody(server, "damaged")
