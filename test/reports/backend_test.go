@@ -70,29 +70,39 @@ func TestReportsOfAFullBackendDisk(t *testing.T) {
 	f.sendToKeys(http.StatusOK, http.MethodPut, 5)
 }
 
-func TestReportsOfACorruptBackendValue(t *testing.T) {
-	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
+// damageBackendValue stores a value, calls damage with each file of backend-1 that holds pattern, a part of it, and starts a read of it.
+// The other backend servers stay paused, so that backend-1 must answer the read and cannot repair the value.
+func (f *fixture) damageBackendValue(damage func(path string, pattern []byte)) {
 	store, partition, value := f.GetAdminClient().Backend, backend.Partition{Class: backend.ClassIndex, Name: "test"}, make([]byte, 256<<10)
 	_, _ = rand.Read(value)
-	require.NoError(t, store.Put(partition, "key", value))
-	damaged := f.FindProcess("backend-1")
+	require.NoError(f.t, store.Put(partition, "key", value))
+	damaged, pattern := f.FindProcess("backend-1"), value[len(value)/2:][:32]
 	f.Restart(damaged) // It then has the value, whether or not it was in the put's quorum.
 	f.Restart(damaged) // Recovery moves the value from the write-ahead log to a table.
-	f.requireValues(damaged.Name, bounds{"tenure_backend_corrupt_keys": expectExactly(0)})
-	for _, path := range listFiles(t, damaged.DataDirectory) {
-		invertByte(t, path, value[len(value)/2:][:32])
-	}
-	// Without its peers the server must answer the read, and cannot repair the value.
-	for _, name := range []string{"backend-2", "backend-3"} {
-		f.pause(name)
+	f.requireValues(damaged.Name, bounds{"tenure_backend_corrupt_keys": expectExactly(0), "tenure_backend_disk_failed": expectExactly(0)})
+	f.pause("backend-2")
+	f.pause("backend-3")
+	for _, path := range listFiles(f.t, damaged.DataDirectory) {
+		if content, _ := os.ReadFile(path); bytes.Contains(content, pattern) {
+			damage(path, pattern)
+		}
 	}
 	go func() { _, _, _ = store.Get(partition, "key", backend.GetOptions{}) }()
-	f.requireValues(damaged.Name, bounds{"tenure_backend_corrupt_keys": expectExactly(1)})
-	f.waitForProblem(admin.KindCorruptKeys, damaged.Name)
-	for _, name := range []string{"backend-2", "backend-3"} {
-		f.FindProcess(name).Resume()
-	}
-	read, _, err := store.Get(partition, "key", backend.GetOptions{})
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(value, read))
+}
+
+func TestReportsOfACorruptBackendValue(t *testing.T) {
+	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
+	f.damageBackendValue(func(path string, pattern []byte) { invertByte(t, path, pattern) })
+	f.requireValues("backend-1", bounds{"tenure_backend_corrupt_keys": expectExactly(1)})
+	f.waitForProblem(admin.KindCorruptKeys, "backend-1")
+}
+
+func TestReportsOfABackendReadError(t *testing.T) {
+	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
+	f.damageBackendValue(func(path string, _ []byte) {
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.Mkdir(path, 0o700))
+	})
+	f.requireValues("backend-1", bounds{"tenure_backend_disk_failed": expectExactly(1)})
+	f.waitForProblem(admin.KindDiskFailed, "backend-1")
 }

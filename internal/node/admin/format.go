@@ -99,6 +99,8 @@ func (r RoleCounts) IsComplete() bool {
 // FormatLoad describes what the nodes of one role hold together.
 func (s *Status) FormatLoad(counts RoleCounts) string {
 	switch {
+	case counts.StateCounts[StateUnreachable] == counts.NodeCount:
+		return "unknown"
 	case counts.Role == config.RoleGateway:
 		requestRate, _ := s.sumTraffic()
 		return FormatRate(requestRate) + " requests/s"
