@@ -277,7 +277,7 @@ func TestCoveredVolumeHasNoRowAndNeedsNoScan(t *testing.T) {
 		f.setCutoff(cutoff)
 		require.Equal(t, clusterUsage{shardCount, 1, 2, []clustermap.VolumeID{2}}, f.readUsage())
 		f.visitShards(func(server *testServer, id clustermap.ShardID) {
-			require.NoError(t, getError(server.ScanCondemned(id, func(entryCount int) error {
+			require.NoError(t, getError(server.ScanCondemned(id, []clustermap.VolumeID{1}, func(entryCount int) error {
 				require.Zero(t, entryCount)
 				return nil
 			}, nil)))

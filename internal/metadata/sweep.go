@@ -90,23 +90,20 @@ func (s *Server) planScan(id clustermap.ShardID, plan func(current *clustermap.M
 	return view, err
 }
 
-// ScanCondemned visits, in one snapshot, every entry that is not covered and points into a volume of the result.
-// It reads only the groups that have a row of a condemned volume, so it reads nothing for volumes that expired whole.
-func (s *Server) ScanCondemned(id clustermap.ShardID, pause PauseFunc, visit VisitFunc) (Evacuation, error) {
+// ScanCondemned visits, in one snapshot, every entry that is not covered and points into one of condemned, which the server's
+// map has condemned. It reads only the groups that have a row of one of them, so it reads nothing for volumes that expired whole.
+func (s *Server) ScanCondemned(id clustermap.ShardID, condemned []clustermap.VolumeID, pause PauseFunc, visit VisitFunc) (Evacuation, error) {
 	var ranges []keyRange
 	var volumes []clustermap.VolumeID
 	view, err := s.planScan(id, func(current *clustermap.Map, table *usage.Table) {
-		table.PruneRows(current)
 		for _, group := range table.Groups {
 			previousCount := len(volumes)
-			for _, row := range group.Volumes {
-				if volume := current.FindVolume(row.ID); volume != nil && volume.State == clustermap.VolumeCondemned {
-					volumes = append(volumes, row.ID)
-				}
+			if volumes = group.AppendUncovered(volumes, current, condemned); len(volumes) == previousCount {
+				continue
 			}
-			if len(volumes) > previousCount && group.Key.IsUpload {
+			if group.Key.IsUpload {
 				ranges = append(ranges, keyRange{[]byte{rangePart}, []byte{rangePart + 1}})
-			} else if len(volumes) > previousCount {
+			} else {
 				ranges = append(ranges, getObjectRange(group.Key.Bucket, group.Key.Prefix))
 			}
 		}

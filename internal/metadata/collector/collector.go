@@ -95,7 +95,7 @@ type Owner interface {
 	SetQuotaListener(listener func())
 	SetHitListener(listener metadata.HitListener)
 
-	ScanCondemned(id clustermap.ShardID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error)
+	ScanCondemned(id clustermap.ShardID, condemned []clustermap.VolumeID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error)
 	FinishEvacuation(done metadata.Evacuation)
 	ScanUploads(id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause metadata.PauseFunc, visit metadata.VisitFunc) error
 	ScanCovered(id clustermap.ShardID, bucket clustermap.BucketID, group clustermap.Group, pause metadata.PauseFunc, visit metadata.VisitFunc) (isClear bool, err error)

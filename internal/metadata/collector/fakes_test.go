@@ -260,13 +260,8 @@ func (o *fakeOwner) ReadVolumeUsage(read func(*metadata.ShardUsage)) error {
 	return nil
 }
 
-func (o *fakeOwner) ScanCondemned(_ clustermap.ShardID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error) {
-	snapshot, evacuation := maps.Clone(o.entries), metadata.Evacuation{ShardStatus: o.status}
-	for _, volume := range o.watcher.GetMap().Volumes {
-		if volume.State == clustermap.VolumeCondemned {
-			evacuation.Volumes = append(evacuation.Volumes, volume.ID)
-		}
-	}
+func (o *fakeOwner) ScanCondemned(_ clustermap.ShardID, condemned []clustermap.VolumeID, pause metadata.PauseFunc, visit metadata.VisitFunc) (metadata.Evacuation, error) {
+	snapshot, evacuation := maps.Clone(o.entries), metadata.Evacuation{ShardStatus: o.status, Volumes: slices.Clone(condemned)}
 	for _, key := range slices.Sorted(maps.Keys(snapshot)) {
 		if err := visit(new(snapshot[key])); err != nil {
 			return metadata.Evacuation{}, err

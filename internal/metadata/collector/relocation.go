@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const (
 	minBusyRelocationRate = 500
 	// throttleSteps is the most times per second that relocation sleeps, since a short sleep overshoots.
 	throttleSteps = 100
+	// retryPauseFactor is the ratio of the pause before a volume's next scan to the time of the scan that failed.
+	retryPauseFactor = 9
 )
 
 // relocationThrottle limits the rate of one server's relocations, and makes them yield to clients.
@@ -61,16 +64,52 @@ func (t *relocationThrottle) waitForPiece(length int64) {
 	}
 }
 
-// evacuateShard moves the shard's live pieces out of all condemned volumes in one scan. A volume
-// for which nothing failed then has no pointer in the shard, and needs no second scan (R19).
-func (s *sweeper) evacuateShard(id clustermap.ShardID) (isChanged bool, err error) {
+// evacuateVolumes scans every shard for the pointers into condemned volumes.
+func (s *sweeper) evacuateVolumes() {
+	current, runtime := s.Watcher.GetMap(), s.Endpoint.Runtime
+	if current == nil {
+		return
+	}
+	maps.DeleteFunc(s.retryTimes, func(_ clustermap.VolumeID, retryTime time.Duration) bool { return retryTime <= runtime.Now() })
+	var condemned []clustermap.VolumeID
+	for index := range current.Volumes {
+		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned && s.retryTimes[volume.ID] == 0 {
+			condemned = append(condemned, volume.ID)
+		}
+	}
+	if len(condemned) == 0 {
+		return
+	}
+	var mutex sync.Mutex
+	var finishedCount int
+	var failed []clustermap.VolumeID
+	initialEntryCount := s.counters.scannedEntryCount.Load()
+	s.runOnShards("scanning a shard for relocation", func(id clustermap.ShardID) error {
+		finished, unfinished, err := s.evacuateShard(id, condemned)
+		mutex.Lock()
+		defer mutex.Unlock()
+		finishedCount, failed = finishedCount+len(finished), append(failed, unfinished...)
+		return err
+	})
+	if finishedCount > 0 {
+		s.wakeVolumeReporter.Notify()
+	}
+	// An unreadable piece would otherwise keep the server scanning without a pause.
+	scanSeconds := float64(s.counters.scannedEntryCount.Load()-initialEntryCount) / float64(s.options.ScannedEntriesPerSecond)
+	for _, id := range failed {
+		s.retryTimes[id] = runtime.Now() + time.Duration(retryPauseFactor*scanSeconds*float64(time.Second))
+	}
+}
+
+// evacuateShard moves the shard's live pieces out of the sorted volumes condemned in one scan. A volume
+// for which nothing failed then has no pointer in the shard, and needs no second scan (R22).
+func (s *sweeper) evacuateShard(id clustermap.ShardID, condemned []clustermap.VolumeID) (finished, unfinished []clustermap.VolumeID, err error) {
 	tasks := s.pipeline.newGroup()
 	var mutex sync.Mutex
-	unfinished := map[clustermap.VolumeID]bool{}
-	evacuation, err := s.Owner.ScanCondemned(id, s.pauseScan, func(entry *metadatarpc.Entry) error {
-		current := s.Watcher.GetMap()
+	isUnfinished := map[clustermap.VolumeID]bool{}
+	evacuation, err := s.Owner.ScanCondemned(id, condemned, s.pauseScan, func(entry *metadatarpc.Entry) error {
 		for _, piece := range entry.Object.Pieces {
-			if volume := current.FindVolume(piece.Volume); volume == nil || volume.State != clustermap.VolumeCondemned {
+			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned {
 				continue
 			}
 			s.throttle.waitForPiece(piece.Length)
@@ -78,18 +117,18 @@ func (s *sweeper) evacuateShard(id clustermap.ShardID) (isChanged bool, err erro
 				if !s.relocatePiece(entry, piece) {
 					mutex.Lock()
 					defer mutex.Unlock()
-					unfinished[piece.Volume] = true
+					isUnfinished[piece.Volume] = true
 				}
 			})
 		}
 		return s.ctx.Err()
 	})
 	if tasks.waitForTasks(); err != nil {
-		return false, err
+		return nil, nil, err
 	}
-	evacuation.Volumes = slices.DeleteFunc(evacuation.Volumes, func(id clustermap.VolumeID) bool { return unfinished[id] })
+	evacuation.Volumes = slices.DeleteFunc(evacuation.Volumes, func(id clustermap.VolumeID) bool { return isUnfinished[id] })
 	s.Owner.FinishEvacuation(evacuation)
-	return len(evacuation.Volumes) > 0, nil
+	return evacuation.Volumes, slices.Sorted(maps.Keys(isUnfinished)), nil
 }
 
 // relocatePiece copies piece and replaces the pointer. It reports whether the shard no longer points to

@@ -73,7 +73,8 @@ func (s *sweeper) reportBuckets() {
 				if buckets[bucket.ID] == nil {
 					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated}
 				}
-				buckets[bucket.ID].addGroup(group, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
+				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix) != clustermap.ClassStable
+				buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
 			}
 		}
 	})
@@ -95,15 +96,15 @@ func (s *sweeper) reportBuckets() {
 	runtime.Sleep(pause)
 }
 
-// addGroup adds the counts of group. isEvictable is set if its slots are those of a cache.
-func (b *bucketShare) addGroup(group *usage.Group, isEvictable bool) {
+// addGroup adds the counts of group. isActive is set if a rule or limit removes its objects, and isEvictable if its slots are those of a cache.
+func (b *bucketShare) addGroup(group *usage.Group, isActive, isEvictable bool) {
 	entryCount, byteCount := group.Slots.GetTotals()
 	if group.Key.IsUpload {
 		b.UploadBytes += byteCount
 		return
 	}
 	b.ObjectCount, b.ObjectBytes = b.ObjectCount+entryCount, b.ObjectBytes+byteCount
-	if len(group.Slots) > 0 {
+	if isActive && len(group.Slots) > 0 {
 		b.OldestWrite = min(b.OldestWrite, group.Slots[0].Last)
 	}
 	if isEvictable {

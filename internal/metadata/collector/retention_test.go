@@ -12,6 +12,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
+	"tenure/internal/object"
 )
 
 const hour = clustermap.ClusterTime(3_600_000)
@@ -158,11 +159,22 @@ func TestChangedPartLeavesItsVolumeUnproven(t *testing.T) {
 			c.beforeOpen = nil
 		}
 		shards := newSweeper(owner.collector)
-		for _, expected := range []bool{false, true} {
-			isProven, err := shards.evacuateShard(0)
+		for _, expectedCount := range []int{0, 1} {
+			finished, _, err := shards.evacuateShard(0, []clustermap.VolumeID{1})
 			require.NoError(t, err)
-			require.Equal(t, expected, isProven)
+			require.Len(t, finished, expectedCount)
 		}
+	})
+}
+
+func TestUnreadablePieceDoesNotCauseContinuousScans(t *testing.T) {
+	options := GetDefaultOptions()
+	options.ScannedEntriesPerSecond = 1
+	runFakeCluster(t, options, func(c *fakeCluster) {
+		id := c.fillSealedVolume(20)
+		c.unreadable = object.Piece{Volume: id, Length: objectBytes}
+		c.Sleep(time.Hour)
+		require.InDelta(t, 360, c.owners[0].collector.GetStatistics().ScannedEntryCount, 60)
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
@@ -26,6 +26,8 @@ type sweeper struct {
 	scanThrottle, removeThrottle *sched.Throttle
 	// wakeVolumeReporter is notified once a shard has stopped pointing into a condemned volume.
 	wakeVolumeReporter sched.Signal
+	// retryTimes has the earliest next scan for each volume whose evacuation has failed. Only evacuateVolumes uses it.
+	retryTimes map[clustermap.VolumeID]time.Duration
 
 	mutex sync.Mutex
 	// clearedShards has, for each group that is due for removal, the shards that hold no entry that it covers.
@@ -39,6 +41,7 @@ func newSweeper(collector *Collector) *sweeper {
 		throttle:       &relocationThrottle{Collector: collector, throttle: sched.NewThrottle(runtime, options.RelocationBytesPerSecond)},
 		scanThrottle:   sched.NewThrottle(runtime, options.ScannedEntriesPerSecond),
 		removeThrottle: sched.NewThrottle(runtime, options.ExpirationsPerSecond),
+		retryTimes:     map[clustermap.VolumeID]time.Duration{},
 		clearedShards:  map[groupReference]map[clustermap.ShardID]bool{},
 	}
 }
@@ -64,24 +67,6 @@ func (s *sweeper) pauseScan(entryCount int) error {
 
 func (s *sweeper) countShards() {
 	s.runOnShards("counting a shard", func(id clustermap.ShardID) error { return s.Owner.CountShard(id, s.pauseScan) })
-}
-
-func (s *sweeper) evacuateVolumes() {
-	current := s.Watcher.GetMap()
-	if current == nil || !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.State == clustermap.VolumeCondemned }) {
-		return
-	}
-	var isChanged atomic.Bool
-	s.runOnShards("scanning a shard for relocation", func(id clustermap.ShardID) error {
-		isShardChanged, err := s.evacuateShard(id)
-		if isShardChanged {
-			isChanged.Store(true)
-		}
-		return err
-	})
-	if isChanged.Load() {
-		s.wakeVolumeReporter.Notify()
-	}
 }
 
 // removeEntries does the removals that take one decision for each entry.

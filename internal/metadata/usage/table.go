@@ -91,6 +91,17 @@ func (g *Group) AddRow(row VolumeRow) {
 	g.Volumes = addItem(g.Volumes, row, getVolumeID, sumRows)
 }
 
+// AppendUncovered appends those of volumes of which the group has a row that current does not cover.
+func (g *Group) AppendUncovered(uncovered []clustermap.VolumeID, current *clustermap.Map, volumes []clustermap.VolumeID) []clustermap.VolumeID {
+	cutoff := g.Key.GetCutoff(current)
+	for _, id := range volumes {
+		if index, found := findItem(g.Volumes, id, getVolumeID); found && g.Volumes[index].Newest >= cutoff {
+			uncovered = append(uncovered, id)
+		}
+	}
+	return uncovered
+}
+
 func getVolumeID(row VolumeRow) clustermap.VolumeID { return row.ID }
 
 func sumRows(left, right VolumeRow) VolumeRow {
