@@ -35,14 +35,16 @@ func listLogMutants() []mutant {
 			"_, _ = coveredPrefix, coveredReplayStart; l.committed, l.committedReplayStart = l.writtenPrefix, l.writtenReplayStart; waiters, l.unchecked = append(waiters, l.unchecked...), nil").
 			setTest("internal/metadata/commitlog", "TestReadNeedsFenceGetThatStartedAfterIt"),
 		newMutant(4, "a batch commits before the earlier ones are put", "metadata/commitlog/commit.go",
-			"written.written = true", "written.written = true; l.unchecked, written.waiters = append(l.unchecked, written.waiters...), nil"),
+			"written.written = true", "written.written = true; l.unchecked, written.waiters = append(l.unchecked, written.waiters...), nil").
+			setTest("internal/metadata/commitlog", "TestBatchWaitsForEarlierBatches"),
 		newMutant(5, "a read needs no fence get", "metadata/commitlog/log.go",
 			"	l.unchecked = append(l.unchecked, waiter)\n",
 			"	if sequence <= l.committed { l.statistics.WaiterCount--; l.runtime.Go(func() { waiter(nil) }); return }\n	l.unchecked = append(l.unchecked, waiter)\n").
 			setTest("internal/metadata/commitlog", "TestReadNeedsFenceGetThatStartedAfterIt"),
 		newMutant(5, "a read does not wait for the commit of what it saw", "metadata/commitlog/log.go",
 			"if sequence > l.writtenPrefix {", "if false {"),
-		newMutant(6, "an incarnation ignores its fence", "metadata/commitlog/commit.go", "return succeeded && !fenced", "_ = fenced; return succeeded"),
+		newMutant(6, "an incarnation ignores its fence", "metadata/commitlog/commit.go", "return succeeded && !fenced", "_ = fenced; return succeeded").
+			setTest("internal/metadata/commitlog", "TestPutThatLandsAfterSealIsNotAcknowledged"),
 		newMutant(6, "a fence is deleted with its log", "metadata/commitlog/garbage.go", `Name: name}, batchPrefix, "")`, `Name: name}, "", "")`),
 		newMutant(7, "truncation ignores the checkpoints", "metadata/commitlog/garbage.go", "limit := l.committedReplayStart", "limit := l.committed"),
 		newMutant(7, "a sweep deletes the first batch that a replay needs", "metadata/commitlog/garbage.go", "batchPrefix, getBatchKey(next))", "batchPrefix, getBatchKey(next+1))").
@@ -93,9 +95,11 @@ func listOwnershipMutants() []mutant {
 
 func listIndexMutants() []mutant {
 	return []mutant{
-		newMutant(14, "an owner deletes keys of a higher epoch", "metadata/index/garbage.go", "case epoch > x.epoch || referenced[name]:", "case epoch == 0 || referenced[name]:"),
+		newMutant(14, "an owner deletes keys of a higher epoch", "metadata/index/garbage.go", "case epoch > x.epoch || referenced[name]:", "case epoch == 0 || referenced[name]:").
+			setTest("internal/metadata/index", "TestStaleOwnerKeepsKeysOfHigherEpoch"),
 		newMutant(14, "the committed checkpoint protects nothing", "metadata/index/garbage.go",
-			"for _, manifest := range x.inventory.manifests {", "for _, manifest := range x.inventory.manifests[len(x.inventory.manifests)-1:] {"),
+			"for _, manifest := range x.inventory.manifests {", "for _, manifest := range x.inventory.manifests[len(x.inventory.manifests)-1:] {").
+			setTest("internal/metadata/index", "TestCommittedAndLaterManifestsAreKept"),
 		newMutant(14, "unfinished runs are collected", "metadata/index/garbage.go", "for _, name := range x.inventory.unfinished {", "for _, name := range x.inventory.unfinished[:0] {"),
 	}
 }
@@ -115,7 +119,8 @@ func listOutcomeMutants() []mutant {
 		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "return stamp.Add(", "return false && stamp.Add(").
 			setTest("internal/gateway", "TestRequestOlderThanMarginIsRefused"),
 		newMutant(16, "cluster time follows the wall clock", "controller/term.go",
-			"draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance()))", "max(draft.ClusterTime, clustermap.ClusterTime(t.runtime.GetWallTime().UnixMilli()-1_800_000_000_000))"),
+			"draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance()))", "max(draft.ClusterTime, clustermap.ClusterTime(t.runtime.GetWallTime().UnixMilli()-1_800_000_000_000))").
+			setTest("internal/controller", "TestClusterTimeNeverOutrunsRealTime"),
 	}
 }
 
@@ -151,7 +156,8 @@ func listDataMutants() []mutant {
 			setTest("internal/gateway", "TestBodyInCondemnedVolumeIsUploadedAgain"),
 		newMutant(19, "a count from before the condemnation deletes a volume", "metadata/collector/census.go", "volume.ChangedAt <= c.mapVersion && ", "").
 			setTest("internal/metadata/collector", "TestRemovalWaitsForOwnerWithStaleMap"),
-		newMutant(19, "a count need not cover every shard", "metadata/collector/census.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {"),
+		newMutant(19, "a count need not cover every shard", "metadata/collector/census.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {").
+			setTest("internal/metadata/collector", "TestRemovalWaitsForEveryShard"),
 		newMutant(19, "a relocation replaces any version's pointer", "metadata/maintenance.go",
 			"position := slices.Index(current.Object.Pieces, old)", "position := 0").
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),
