@@ -162,11 +162,26 @@ func TestReportsOfAnOwnerThatWaitsForTheBackend(t *testing.T) {
 	status := f.waitForProblem(admin.KindBackendUnavailable, "backend-1", "backend-2")
 	require.Equal(t, []string{"backend-1", "backend-2"}, status.ListProblems(admin.CategoryCause)[0].Nodes)
 	require.False(t, status.FindNode("backend-3").SafeToStop)
-	f.requireValues("gateway", bounds{"tenure_backend_client_failures_total": expectAtLeast(1), "tenure_backend_client_hedges_total": expectAtLeast(1), "tenure_ready": expectExactly(0)})
+	f.requireValues("gateway", bounds{"tenure_backend_client_failures_total": expectAtLeast(1), "tenure_ready": expectExactly(0)})
 	for _, name := range []string{"backend-1", "backend-2"} {
 		f.FindProcess(name).Resume()
 	}
 	f.requireValues("metadata", bounds{"tenure_metadata_waiting_requests": expectExactly(0)})
+}
+
+func TestMetricsOfASlowBackendServer(t *testing.T) {
+	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
+	const series = "tenure_backend_client_hedges_total"
+	baseline, servers, attemptCount := f.scrape("gateway")[series], f.GetProcesses(config.RoleBackend), 0
+	// A read starts at two of the three replicas, so only a pause of one of those causes a hedge.
+	f.waitUntil("a read is repeated on another replica", func() bool {
+		attemptCount++
+		paused := servers[attemptCount%len(servers)]
+		f.pause(paused.Name)
+		defer paused.Resume()
+		f.send(http.StatusOK, s3client.Request{Method: http.MethodHead})
+		return f.scrape("gateway")[series] > baseline
+	})
 }
 
 func TestReportsOfATakeover(t *testing.T) {
