@@ -164,8 +164,17 @@ func (t *term) reconcileOwnership(draft *clustermap.Draft) {
 	draft.AssignShards(sets.eligible)
 	draft.AssignShards(sets.live)
 	if len(t.sealing) == 0 {
-		draft.RequestReleases(sets.preferred, t.options.MaxConcurrentMoves)
+		draft.RequestReleases(t.omitUnprobedMembers(&draft.Map, sets.preferred), t.options.MaxConcurrentMoves)
 	}
+}
+
+// omitUnprobedMembers removes the members that have no shard and have not answered a probe. One that
+// joined through a relay, from behind a cut link, would otherwise receive shards and be sealed, repeatedly.
+func (t *term) omitUnprobedMembers(current *clustermap.Map, members []clustermap.IncarnationID) []clustermap.IncarnationID {
+	shardCounts := current.CountShards()
+	return slices.DeleteFunc(slices.Clone(members), func(member clustermap.IncarnationID) bool {
+		return member != t.self && shardCounts[member] == 0 && !t.hasAnswered(member)
+	})
 }
 
 func owesRelease(current *clustermap.Map, member clustermap.Member) bool {

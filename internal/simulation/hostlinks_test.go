@@ -21,3 +21,21 @@ func TestEveryGatewayServesDuringEachHostLinkCut(t *testing.T) {
 	}
 	runHostFaultCases(t, cases)
 }
+
+// TestShardsStopMovingDuringAHostLinkCut covers a metadata server that joins again through a relay. If it
+// received shards, the controller would seal it again, and each round would interrupt those shards.
+func TestShardsStopMovingDuringAHostLinkCut(t *testing.T) {
+	runHostFaultCases(t, []hostFaultCase{{"from the controller's host", func(c *cluster, hosts []*node) func() {
+		c.Schedule(singleFaultDuration/2, func() {
+			settled := c.maps.latest
+			c.Schedule(singleFaultDuration, func() {
+				for id, shard := range c.maps.latest.Shards {
+					if shard.Epoch != settled.Shards[id].Epoch {
+						c.Fail(fmt.Errorf("shard %d moved again, at epoch %d", id, shard.Epoch))
+					}
+				}
+			})
+		})
+		return c.cutHostLink(hosts[0].getHost(), hosts[1].getHost(), false)
+	}, -1}})
+}
