@@ -54,16 +54,18 @@ Each mutant had its own build, and a search of up to 5,000 seeds. Now one overla
 a branch on an environment variable, which runs the mutated body in a function literal. An `if` block would not do, because `err :=`
 inside it shadows a named result. One build serves all mutants of a test package.
 
-Seeds until four failures, for the 46 mutants that relied on the simulation: most needed under 90. Three were not caught in 300 seeds,
+Seeds until four failures, for the mutants that relied on the simulation: most needed under 90. Three were not caught in 300 seeds,
 and eleven more by 0.3% to 3.5% of the seeds. Running each package's own tests against those 14 showed that 12 already had a test that
-fails in milliseconds; two got new tests. The whole target then took 4.3 minutes of CPU time on a busy machine.
+fails in milliseconds; two got new tests. Six more, the slowest, were given existing tests later. The whole target then took 4.8 minutes of CPU
+time for 139 mutants on a busy machine. Running it also showed that one mutant had become harmless, because a second guard covered it.
 
 ## What the new scenarios found
 
 | Finding | Found by |
 |---|---|
 | When a replaced storage process resumed just after its replacement became ready, both exited. A registration that was still waiting for the paused process rejected the replacement on an old map | the first run of "a replaced process returns" |
-| An owner that is cut off from the storage servers blocked a patched key for the whole cut | 2 of about 1,400 seeds |
+| An owner that is cut off from the storage servers blocked a patched key for the whole cut | 2 seeds in a sweep of under 5,000 |
+| A metadata server behind a cut link joined through a relay, received shards and was sealed, every 6 s. Each round was short, so P5 held until the machine was overloaded. Rebalancing now waits for a probe's answer | a host link cut on two busy cores; then a directed simulation test |
 | A backend server on a full file system had no problem in the status | "disk with no space" |
 
 A wrong guess: simultaneous drains of every server all pass the command's check, which looked like a defect. The controller keeps drained
