@@ -81,12 +81,12 @@ func (s *Server) handleExclude(request *backendrpc.ExcludeRequest) (*rpc.Empty, 
 // waivePeer takes the operator's word that neither survivor's disk is old. It refuses where that is known to be false.
 func (r *replicaSet) waivePeer(remote *peer) error {
 	membership, survivor, selfName := r.membership.Load(), r.getOtherPeer(remote), r.server.self.Name
-	survivorState := survivor.getState()
+	remoteState, survivorState := remote.getState(), survivor.getState()
 	const lostDiskFormat = "%s has not caught up since its disk was emptied, so writes that only it and %s held would be lost; bring %[2]s back with its disk"
 	switch {
 	case r.canSkipPeer(membership, remote):
 		return nil
-	case !remote.getState().isFailing:
+	case remoteState.heartbeat != nil && !remoteState.isFailing:
 		return fmt.Errorf("%s answers %s, so it needs no exclusion", remote.name, selfName)
 	case survivorState.isFailing || survivorState.heartbeat == nil:
 		return fmt.Errorf("%s does not reach %s either; two of the three must run", selfName, survivor.name)

@@ -93,8 +93,21 @@ func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
 		if isFailing && !r.isCaughtUp(membership) && !r.canSkipPeer(membership, remote) {
 			status.AwaitedPeers = append(status.AwaitedPeers, remote.name)
 		}
-		if membership.IsCovered[remote.position] {
+		if current.isCovered(remote.name) {
 			status.ExcludedPeers = append(status.ExcludedPeers, remote.name)
 		}
 	}
+}
+
+// isCovered reports whether every replica set that holds keys and includes the server with name covers its exclusion.
+func (v *view) isCovered(name string) bool {
+	isCovered := false
+	for _, set := range v.activeSets {
+		if position := set.members.FindPosition(v.FindServer(name)); position >= 0 && len(v.setGroups[set.members]) > 0 {
+			if isCovered = set.membership.Load().IsCovered[position]; !isCovered {
+				return false
+			}
+		}
+	}
+	return isCovered
 }

@@ -105,7 +105,7 @@ func (c *Client) ExcludeBackendServer(name string) (peers []string, err error) {
 		return nil, fmt.Errorf("%s is running, so it needs no exclusion; see 'tenure status'", name)
 	}
 	for _, node := range status.Nodes {
-		if node.Backend == nil || !slices.Contains(node.Backend.FailingPeers, name) {
+		if node.Backend == nil || node.Backend.SlotCount == 0 {
 			continue
 		}
 		if _, err := backendrpc.Exclude.Call(c.Endpoint, rpc.Peer{Name: node.Name, Address: node.Address}, probeTimeout, &backendrpc.ExcludeRequest{Name: name}); err != nil {
@@ -114,7 +114,7 @@ func (c *Client) ExcludeBackendServer(name string) (peers []string, err error) {
 		peers = append(peers, node.Name)
 	}
 	if len(peers) == 0 {
-		return nil, fmt.Errorf("no running backend server shares keys with %s; start the other backend servers with their disks first", name)
+		return nil, fmt.Errorf("no running backend server holds keys; start all but %s with their disks first", name)
 	}
 	return peers, nil
 }
