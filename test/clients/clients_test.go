@@ -41,6 +41,13 @@ func TestBoto3(t *testing.T) {
 	require.EqualValues(t, 41, dropCount.Load(), "one artifact and 40 manifest updates")
 }
 
+func TestNoWriterOfTheUpdateLoopStarves(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("snippet.py", []byte(f.readSnippet("boto3")))
+	f.copyTestData("boto3_fairness.py")
+	t.Log(f.runScript("python boto3_fairness.py"))
+}
+
 func TestDeltaCommits(t *testing.T) {
 	f := startFixture(t)
 	f.writeFile("snippet.py", []byte(f.readSnippet("delta-rs")))

@@ -1,22 +1,24 @@
 """Runs the functions of docs/clients.md from racing threads, and reads through a presigned URL."""
 
 import json
+import random
 from concurrent.futures import ThreadPoolExecutor
 from urllib.request import urlopen
 
 import boto3
 from botocore.config import Config
-from snippet import create_object, update_manifest
+from snippet import Manifest, create_object
 
 BUCKET = "cache"
 ARTIFACT_KEY = "a//b c+d"
 VERSIONS = [f"1.{number}" for number in range(40)]
 
 client = boto3.client("s3", config=Config(signature_version="s3v4"))
+manifests = [Manifest(client, BUCKET, "manifest") for _ in range(8)]
 
 
 def add_version(version: str) -> None:
-    update_manifest(client, BUCKET, "manifest", lambda versions: [*(versions or []), version])
+    random.choice(manifests).update(lambda versions: [*(versions or []), version])
 
 
 with ThreadPoolExecutor(8) as pool:
