@@ -19,6 +19,8 @@ const (
 	pingTimeout  = time.Second
 	// fullDiskDelay spaces the appends to a full server. Each leaves garbage on its partner, which could fill that too.
 	fullDiskDelay = time.Second
+	// refusalDelay spaces the appends to a volume that a replica refuses while the map lists it as open.
+	refusalDelay = time.Second
 )
 
 // health ranks storage servers. Lower is better. It affects only speed.

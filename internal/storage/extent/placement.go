@@ -12,8 +12,10 @@ import (
 type target struct {
 	volume  clustermap.VolumeID
 	servers [2]*peer
-	// closed is set once a replica has refused the volume, or a map has sealed it.
+	// closed is set once a map has sealed the volume.
 	closed bool
+	// refusedUntil follows a replica's refusal. That is not final, since a replica with an older map refuses an open volume.
+	refusedUntil time.Duration
 	// bestHealth is healthy or lastResort.
 	bestHealth health
 	// Batches and large bodies use separate extents, so that a small append never queues behind a large one.
@@ -32,7 +34,7 @@ type reservation struct {
 }
 
 func (t *target) acceptsAppends(now time.Duration) bool {
-	return !t.closed && now >= max(t.servers[0].fullUntil, t.servers[1].fullUntil)
+	return !t.closed && now >= max(t.refusedUntil, t.servers[0].fullUntil, t.servers[1].fullUntil)
 }
 
 func (t *target) getHealth(now time.Duration) health {

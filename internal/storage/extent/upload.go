@@ -169,11 +169,11 @@ func (c *Client) recordLatencies(u *upload, succeeded *attempt, now time.Duratio
 	}
 }
 
-// recordAppendError requires c.mutex. Afterwards refused is closed, full or not healthy, so an immediate retry goes elsewhere.
+// recordAppendError requires c.mutex. Afterwards refused accepts no appends or is not healthy, so an immediate retry goes elsewhere.
 func (c *Client) recordAppendError(refused *target, server *peer, err error) {
 	switch {
 	case errors.Is(err, storagerpc.ErrSealed), errors.Is(err, storagerpc.ErrUnknownVolume):
-		refused.closed = true
+		refused.refusedUntil = c.runtime.Now() + refusalDelay
 	case errors.Is(err, storagerpc.ErrDiskFull):
 		server.fullUntil = c.runtime.Now() + fullDiskDelay
 	case errors.Is(err, rpc.ErrOverloaded):

@@ -1,0 +1,20 @@
+package extent
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/sched"
+	"tenure/internal/storage/storagerpc"
+)
+
+func TestRefusedVolumeIsTriedAgainWhileTheMapListsItAsOpen(t *testing.T) {
+	for _, refusal := range []error{storagerpc.ErrSealed, storagerpc.ErrUnknownVolume} {
+		client, refused := &Client{runtime: sched.NewSystem()}, &target{servers: [2]*peer{{}, {}}}
+		start := client.runtime.Now()
+		client.recordAppendError(refused, refused.servers[0], refusal)
+		require.False(t, refused.acceptsAppends(start))
+		require.True(t, refused.acceptsAppends(client.runtime.Now()+refusalDelay))
+	}
+}
