@@ -47,11 +47,14 @@ func parseCount(name string, text []byte, defaultValue, maximum int) (int, error
 
 // parseDecimal parses unsigned decimal digits, and saturates at math.MaxInt64.
 func parseDecimal(text []byte) (int64, bool) {
+	if len(text) == 0 {
+		return 0, false
+	}
 	for _, character := range text {
 		if character-'0' > 9 {
 			return 0, false
 		}
 	}
 	value, _ := strconv.ParseUint(string(text), 10, 64)
-	return int64(min(value, math.MaxInt64)), len(text) > 0
+	return int64(min(value, math.MaxInt64)), true
 }

@@ -55,31 +55,36 @@ func (m Method[Request, Reply]) WithLane(lane Lane) Method[Request, Reply] {
 
 // Send starts a call without blocking. done follows the rules of Call.Done.
 func (m Method[Request, Reply]) Send(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request, done func(*Reply, error)) {
+	m.startCall(endpoint, peer, timeout, request, func(message []byte, attachment *buffer.Buffer, err error) {
+		done(m.decodeReply(peer, message, attachment, err))
+	})
+}
+
+func (m Method[Request, Reply]) startCall(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request, done func([]byte, *buffer.Buffer, error)) {
 	endpoint.Transport.Send(Call{
 		Peer: peer, Method: m.id, Lane: m.lane, Timeout: timeout,
-		Message: any(request).(codec), Attachment: getAttachedData(request),
-		Done: func(message []byte, attachment *buffer.Buffer, err error) {
-			if err != nil {
-				done(nil, fmt.Errorf("call %s on %s: %w", m.name, peer, err))
-				return
-			}
-			done(decodeMessage[Reply](message, attachment))
-		},
+		Message: any(request).(codec), Attachment: getAttachedData(request), Done: done,
 	})
+}
+
+func (m Method[Request, Reply]) decodeReply(peer Peer, message []byte, attachment *buffer.Buffer, err error) (*Reply, error) {
+	if err != nil {
+		return nil, fmt.Errorf("call %s on %s: %w", m.name, peer, err)
+	}
+	return decodeMessage[Reply](message, attachment)
 }
 
 // Call sends request and waits for the reply.
-func (m Method[Request, Reply]) Call(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request) (reply *Reply, err error) {
-	done := endpoint.Runtime.NewSignal()
-	m.Send(endpoint, peer, timeout, request, func(received *Reply, callErr error) {
-		reply, err = received, callErr
-		done.Notify()
-	})
-	done.Wait(sched.Forever)
+func (m Method[Request, Reply]) Call(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request) (*Reply, error) {
+	waiter := acquireWaiter(endpoint.Runtime)
+	m.startCall(endpoint, peer, timeout, request, waiter.receive)
+	waiter.done.Wait(sched.Forever)
+	reply, err := m.decodeReply(peer, waiter.message, waiter.attachment, waiter.err)
+	waiter.release()
 	return reply, err
 }
 
-// HandleInline registers a handler that runs on a transport goroutine and must
+// HandleInline registers a handler that runs on the event loop and must
 // not block. It calls respond once, at any time and from any goroutine.
 func (m Method[Request, Reply]) HandleInline(endpoint Endpoint, handler func(request *Request, respond func(*Reply, error))) {
 	endpoint.Transport.Handle(m.id, func(message []byte, attachment *buffer.Buffer, responder Responder) {
