@@ -14,7 +14,6 @@ const maxBatchBytes = chunkPayloadBytes - smallBodyBytes
 
 // batchedWrite is a small body that waits for its batch.
 type batchedWrite struct {
-	data    []byte
 	scratch [1]byte
 	done    sched.Signal
 	// offset counts payload bytes from address, the first record of the batch.
@@ -29,17 +28,24 @@ type batcher struct {
 	client *Client
 	class  clustermap.VolumeClass
 
-	mutex         sync.Mutex
-	writes        []*batchedWrite
+	mutex  sync.Mutex
+	writes []*batchedWrite
+	// records holds the payloads of writes. It is nil while there are none.
+	records       *buffer.Buffer
 	size          int
 	inFlightCount int
 	isScheduled   bool
 }
 
-func (b *batcher) addWrite(write *batchedWrite) {
+// addWrite copies data at once, while it is in the processor's cache.
+func (b *batcher) addWrite(write *batchedWrite, data []byte) {
 	b.mutex.Lock()
+	if b.records == nil {
+		b.records = allocateRecords(chunkPayloadBytes)
+	}
+	record.PutPayload(b.records.Bytes, b.size, data)
 	write.offset = b.size
-	b.writes, b.size = append(b.writes, write), b.size+len(write.data)
+	b.writes, b.size = append(b.writes, write), b.size+len(data)
 	if b.size >= maxBatchBytes {
 		b.sendAndUnlock()
 		return
@@ -70,15 +76,12 @@ func (b *batcher) scheduleBatch() {
 }
 
 func (b *batcher) sendAndUnlock() {
-	writes, size := b.writes, b.size
-	b.writes, b.size = make([]*batchedWrite, 0, len(writes)), 0
+	writes, records, size := b.writes, b.records, b.size
+	b.writes, b.records, b.size = make([]*batchedWrite, 0, len(writes)), nil, 0
 	b.inFlightCount++
 	b.mutex.Unlock()
 
-	records := allocateRecords(size)
-	for _, write := range writes {
-		record.PutPayload(records.Bytes, write.offset, write.data)
-	}
+	records.Bytes = records.Bytes[:record.GetCount(int64(size))*record.Size]
 	b.client.startUpload(&upload{class: b.class, records: records, done: func(address record.Address, err error) {
 		for _, write := range writes {
 			write.address, write.err = address, err

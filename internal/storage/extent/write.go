@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -36,17 +37,19 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 		return nil, err
 	}
 	defer c.batchMemory.Release(weight)
-	defer data.Release()
-	write.data = data.Bytes
 	piece := object.Piece{Length: size, Checksum: envelope.ComputeChecksum(data.Bytes)}
-	c.batchers[c.runtime.GetLoopIndex()][class].addWrite(write)
-	write.done.Wait(sched.Forever)
-	if write.data = nil; write.err != nil {
+	var cached []byte
+	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) { // The next writer of a manifest reads it first.
+		cached = bytes.Clone(data.Bytes)
+	}
+	c.batchers[c.runtime.GetLoopIndex()][class].addWrite(write, data.Bytes)
+	data.Release()
+	if write.done.Wait(sched.Forever); write.err != nil {
 		return nil, write.err
 	}
 	piece.Volume, piece.Extent, piece.Offset = write.address.Volume, write.address.Extent, write.address.Index*record.PayloadSize+int64(write.offset)
-	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) { // The next writer of a manifest reads it first.
-		c.cache.addBody(piece, append([]byte(nil), data.Bytes...))
+	if cached != nil {
+		c.cache.addBody(piece, cached)
 	}
 	return []object.Piece{piece}, nil
 }
