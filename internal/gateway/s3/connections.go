@@ -4,33 +4,22 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
+	"tenure/internal/platform/eventloop"
 )
 
 // pollInterval spaces the checks of Shutdown, and the attempts to accept after a failure or at the limit.
 const pollInterval = 20 * time.Millisecond
 
-// trackedConnection lets Shutdown find the connections that have no request.
-type trackedConnection struct {
-	net.Conn
-	peer   peer
-	active atomic.Bool
-}
-
 // connectionSet holds what Shutdown must close.
 type connectionSet struct {
 	mutex       sync.Mutex
 	listeners   []net.Listener
-	connections map[*trackedConnection]struct{}
-}
-
-func recordConnectionState(connection net.Conn, state fasthttp.ConnState) {
-	connection.(*trackedConnection).active.Store(state == fasthttp.StateActive)
+	connections map[*clientConnection]struct{}
 }
 
 // Serve accepts TCP connections until Shutdown, and then returns nil.
@@ -68,18 +57,17 @@ func (s *Server) acceptConnection(listener net.Listener) error {
 	return err
 }
 
-func (s *Server) serveConnection(connection net.Conn) {
+func (s *Server) serveConnection(socket *eventloop.Connection) {
 	defer s.connectionCount.Add(-1)
+	tracked := &clientConnection{Conn: socket, server: s, peer: describePeer(socket, s.options.TLS != nil), waitForInput: socket.WaitForInput}
 	if s.options.TLS != nil {
-		connection = tls.Server(connection, s.options.TLS)
+		tracked.Conn, tracked.waitForInput = tls.Server(socket, s.options.TLS), nil
 	}
-	tracked := &trackedConnection{Conn: connection, peer: describePeer(connection, s.options.TLS != nil)}
-	// This bounds the TLS handshake's writes. A failure here recurs in the first transfer.
-	_ = tracked.SetDeadline(time.Now().Add(s.options.HeaderTimeout))
+	defer tracked.Close()
 	s.open.mutex.Lock()
 	s.open.connections[tracked] = struct{}{}
 	s.open.mutex.Unlock()
-	if err := s.transport.ServeConn(tracked); err != nil {
+	if err := tracked.serveRequests(); err != nil && !errors.Is(err, io.EOF) {
 		s.logger.Debug("S3 connection failed", "error", err)
 	}
 	s.open.mutex.Lock()
@@ -106,7 +94,7 @@ func (s *Server) expireIdleConnections() {
 	s.open.mutex.Lock()
 	defer s.open.mutex.Unlock()
 	for connection := range s.open.connections {
-		if !connection.active.Load() {
+		if !connection.isActive.Load() {
 			_ = connection.SetReadDeadline(time.Now()) // A connection that fails this is closing already.
 		}
 	}

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"fmt"
 	"io"
 
 	"tenure/internal/platform/buffer"
@@ -9,31 +10,25 @@ import (
 // maxWriteBytes is the most content that is written under one deadline.
 const maxWriteBytes = 256 << 10
 
-// contentStream sends a response's content under the pacer's deadlines. Close releases the request.
-type contentStream request
-
-func (c *contentStream) Read(data []byte) (int, error) { return c.response.content.Read(data) }
-
-// WriteTo is the method that the HTTP server uses.
-func (c *contentStream) WriteTo(output io.Writer) (int64, error) {
-	c.output = output
+// sendContent sends and closes the response's content, under the pacer's deadlines.
+func (r *request) sendContent(output io.Writer) error {
+	content := r.response.content
+	defer content.Close()
+	r.output = output
 	var scratch *buffer.Buffer
-	if _, ok := c.response.content.(io.WriterTo); !ok {
-		scratch = buffer.Allocate(int(min(c.response.contentLength, maxWriteBytes)))
+	if _, ok := content.(io.WriterTo); !ok {
+		scratch = buffer.Allocate(int(min(r.response.contentLength, maxWriteBytes)))
 		defer scratch.Release()
 	}
-	count, err := io.CopyBuffer((*contentWriter)(c), c.response.content, scratch.GetBytes())
-	c.server.counters.sentBytes.Add(uint64(count))
-	return count, err
-}
-
-func (c *contentStream) Close() error {
-	err := c.response.content.Close()
-	c.response.content = nil
-	(*request)(c).release()
+	count, err := io.CopyBuffer((*contentWriter)(r), content, scratch.GetBytes())
+	r.server.counters.sentBytes.Add(uint64(count))
+	if err == nil && count != r.response.contentLength {
+		return fmt.Errorf("the content has %d bytes, expected %d", count, r.response.contentLength)
+	}
 	return err
 }
 
+// contentWriter sets a write deadline for each part of the content.
 type contentWriter request
 
 func (c *contentWriter) Write(data []byte) (total int, err error) {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -50,4 +51,38 @@ func TestSlowDocumentsHoldOnlyTheMemoryOfTheirBytes(t *testing.T) {
 	// The digest of a body whose length is a multiple of the step is still verified.
 	f.sendSigned("POST", "/bucket?delete", document[:documentStepBytes-9]+"</Delete>", "x-amz-content-sha256: "+hashPayload("other")).
 		requireStatus(t, 400, "XAmzContentSHA256Mismatch")
+}
+
+func TestInvalidHeadsAreRefusedAndClose(t *testing.T) {
+	f := startFixture(t)
+	head := f.encodeUnframed("PUT", "/bucket/key")
+	for text, status := range map[string]int{
+		head + "Content-Length : 4\r\n\r\nbody":                    400,
+		head + "Content-Length: +4\r\n\r\nbody":                    400,
+		head + "Content-Length: 4\r\nHost: other\r\n\r\nbody":      400,
+		head + "A: b\rContent-Length: 4\r\n\r\nbody":               400,
+		head + "A: b\r\n \r\nContent-Length: 4\r\n\r\nbody":        400,
+		head + "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n": 501,
+		"GET / HTTP/1.1\r\n\r\n":                                   400,
+		"GET /a b HTTP/1.1\r\nHost: a\r\n\r\n":                     400,
+		"GET / HTTP/2.0\r\nHost: a\r\n\r\n":                        400,
+	} {
+		connection := f.openConnection().sendText(text)
+		require.Equal(t, status, connection.readReply().status, text)
+		_, err := connection.reader.ReadByte()
+		require.ErrorIs(t, err, io.EOF, text)
+	}
+	require.Zero(t, f.store.getLastWrite())
+}
+
+func TestPipelinedRequestsAreAnsweredInOrder(t *testing.T) {
+	f := startFixture(t)
+	document := "<Delete><Object><Key>key</Key></Object></Delete>"
+	chunked := f.encodeUnframed("POST", "/bucket?delete") + fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\nA: b\r\n\r\n", len(document), document)
+	get := f.encodeSigned("GET", "/bucket/key", "")
+	connection := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/key", "body") + "\r\n" + get + chunked + get)
+	connection.readReply().requireStatus(t, 200, "")
+	require.Equal(t, "body", connection.readReply().body)
+	connection.readReply().requireStatus(t, 200, "")
+	connection.readReply().requireStatus(t, 404, "NoSuchKey")
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/sha256"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -119,5 +121,46 @@ func FuzzRange(f *testing.F) {
 		default:
 			require.Equal(t, byteRange{length: int64(size)}, selected)
 		}
+	})
+}
+
+// FuzzFraming checks that a request which is accepted ends where net/http ends it, so that a proxy cannot smuggle another.
+func FuzzFraming(f *testing.F) {
+	f.Add("PUT /bucket/key HTTP/1.1\r\nHost: h\r\nContent-Length: 4\r\n\r\nbodyGET / HTTP/1.1\r\n")
+	f.Add("PUT /bucket/key HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: Chunked\r\n\r\n4;a=b\r\nbody\r\n0\r\nTrailer: a\r\n\r\nnext")
+	f.Add("GET /bucket/key HTTP/1.0\nConnection: keep-alive\n\nnext")
+	f.Add("PUT /bucket/key HTTP/1.1\r\nHost: h\r\nContent-Length : 4\r\n\r\nbody")
+	f.Fuzz(func(t *testing.T, text string) {
+		input := connectionInput{source: iotest.HalfReader(strings.NewReader(text))}
+		head, err := peekHead(input.acquireReader(), func() {})
+		if err != nil {
+			return
+		}
+		var parsed message
+		if _, err := parsed.parseHead(head); err != nil {
+			return
+		}
+		_, _ = input.reader.Discard(len(head))
+		var content []byte
+		if parsed.contentLength != 0 {
+			var body framedBody
+			body.reset(&input, parsed.contentLength)
+			if content, err = io.ReadAll(&body); err != nil {
+				return
+			}
+		}
+		reference := bufio.NewReader(strings.NewReader(text))
+		expected, err := http.ReadRequest(reference)
+		if err != nil {
+			return
+		}
+		expectedContent, err := io.ReadAll(expected.Body)
+		if err != nil {
+			return
+		}
+		remainder, _ := io.ReadAll(&input)
+		expectedRemainder, _ := io.ReadAll(reference)
+		require.Equal(t, []string{expected.Method, expected.RequestURI, string(expectedContent), string(expectedRemainder)},
+			[]string{string(parsed.method), string(parsed.target), string(content), string(remainder)})
 	})
 }

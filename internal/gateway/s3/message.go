@@ -60,17 +60,17 @@ func (m *message) parseHeaderBlock(block []byte) error {
 	start := len(m.arena)
 	m.arena = append(m.arena, block...)
 	for line := range bytes.Lines(m.arena[start:]) {
-		if line = trimTrailingSpace(line); len(line) == 0 {
+		if line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")); len(line) == 0 {
 			continue
 		}
 		colon := bytes.IndexByte(line, ':')
-		if colon <= 0 || line[0] <= ' ' {
-			return newRequestError("A header line is folded or has no name.")
+		if colon <= 0 || !isToken(line[:colon]) || hasControlCharacter(line) {
+			return newRequestError("A header line is folded, has no valid name, or holds a control character.")
 		}
 		if len(m.headers) == maxHeaderCount {
 			return errTooManyHeaders
 		}
-		name, value := line[:colon], line[colon+1:]
+		name, value := line[:colon], trimTrailingSpace(line[colon+1:])
 		for len(value) > 0 && value[0] <= ' ' {
 			value = value[1:]
 		}

@@ -96,10 +96,8 @@ func (r *request) route() error {
 }
 
 // execute serves a request whose headers are parsed. The request counts as in flight until it is released.
+// execute serves a request that prepare has accepted.
 func (r *request) execute() error {
-	if err := r.prepare(); err != nil {
-		return err
-	}
 	r.isAdmitted = true
 	if r.server.requestCount.Add(1) > int64(r.server.options.MaxRequests) {
 		return errOverloaded

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
 )
@@ -33,7 +31,7 @@ type Server struct {
 	stopping      atomic.Bool
 	options       Options
 	logger        *slog.Logger
-	transport     *fasthttp.Server
+	dates         dateCache
 	requestPool   sync.Pool
 
 	connectionCount, requestCount atomic.Int64
@@ -46,11 +44,10 @@ type Server struct {
 // Requests run on loops, so store must block only through loops as its sched.Runtime.
 func NewServer(store Store, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
 	server := &Server{loops: loops, options: options, logger: logger, startedAt: time.Now()}
-	server.open.connections = map[*trackedConnection]struct{}{}
+	server.open.connections = map[*clientConnection]struct{}{}
 	server.memory.limitBytes = options.MaxBufferedBytes
 	server.authenticator = newAuthenticator(store, &options)
 	server.operations = newOperations(store, loops, &options)
-	server.transport = server.newTransport()
 	return server
 }
 

@@ -1,112 +1,124 @@
 package s3
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"io"
-	"log/slog"
 	"net"
+	"net/http"
+	"strconv"
+	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 const (
-	writeBufferBytes = 32 << 10
 	// An unread body within these limits is discarded before the response. Closing
 	// the connection instead would reset it, and the client could miss the response.
 	maxDrainBytes = 32 << 20
 	drainTimeout  = 2 * time.Second
 )
 
-func (s *Server) newTransport() *fasthttp.Server {
-	return &fasthttp.Server{
-		Handler:       s.handleRequest,
-		ExpectHandler: s.handleExpectation,
-		ErrorHandler:  s.handleProtocolError,
-		ConnState:     recordConnectionState,
-		Logger:        slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-		// Headers and a small body arrive in one read, and leave in one write.
-		ReadBufferSize:  maxHeaderBytes,
-		WriteBufferSize: writeBufferBytes,
-		// With streaming, this size only limits how much of a body is copied to an intermediate buffer.
-		MaxRequestBodySize:           1,
-		StreamRequestBody:            true,
-		DisablePreParseMultipartForm: true,
-		NoDefaultContentType:         true,
-		SecureErrorLogMessage:        true,
-		LazyRequestTime:              true,
-		Name:                         "Tenure",
-		ReadTimeout:                  s.options.HeaderTimeout,
-		WriteTimeout:                 s.options.StallTimeout,
-		IdleTimeout:                  s.options.IdleTimeout,
+// clientConnection serves the HTTP/1.1 requests of one connection, one at a time.
+// Errors from its deadline calls are ignored, since they recur in the next transfer.
+type clientConnection struct {
+	net.Conn
+	server *Server
+	peer   peer
+	// isActive is set while the connection has a request, so that Shutdown does not close it.
+	isActive atomic.Bool
+	// waitForInput, if set, returns once the connection has something to read. TLS buffers by itself, and has none.
+	waitForInput func() error
+	input        connectionInput
+	body         framedBody
+}
+
+// serveRequests returns when the connection must close.
+func (c *clientConnection) serveRequests() error {
+	c.input.source = c.Conn
+	// This also bounds the TLS handshake.
+	_ = c.SetDeadline(time.Now().Add(c.server.options.HeaderTimeout))
+	for isFirst := true; ; isFirst = false {
+		head, err := c.receiveHead(isFirst)
+		if _, isRefusal := errors.AsType[*apiError](err); err != nil && !isRefusal {
+			// No response follows a timeout. The connection may be idle in a client's pool, which could take it for that of its next request.
+			return err
+		}
+		c.isActive.Store(true)
+		if keepsAlive, err := c.serveRequest(head, err, isFirst); !keepsAlive || err != nil {
+			return err
+		}
+		c.input.releaseIfEmpty()
+		_ = c.SetReadDeadline(time.Now().Add(c.server.options.IdleTimeout))
+		c.isActive.Store(false)
 	}
 }
 
-func (s *Server) acquireRequestFor(connection net.Conn) *request {
-	return s.acquireRequest(connection, &connection.(*trackedConnection).peer)
+func (c *clientConnection) receiveHead(hasHeaderDeadline bool) ([]byte, error) {
+	if c.input.reader == nil && c.waitForInput != nil {
+		if err := c.waitForInput(); err != nil {
+			return nil, err
+		}
+	}
+	return peekHead(c.input.acquireReader(), func() {
+		if !hasHeaderDeadline {
+			hasHeaderDeadline = true
+			c.isActive.Store(true)
+			_ = c.SetReadDeadline(time.Now().Add(c.server.options.HeaderTimeout))
+		}
+	})
 }
 
-// readRequest returns a request that the caller must release, even with an error.
-func (s *Server) readRequest(call *fasthttp.RequestCtx) (*request, error) {
-	r, header := s.acquireRequestFor(call.Conn()), &call.Request.Header
-	r.method, r.target = header.Method(), header.RequestURI()
-	// A length of -2 means that the request has no framing header, and so no body.
-	if length := header.ContentLength(); length > 0 || length == -1 {
-		r.body, r.contentLength = call.RequestBodyStream(), int64(length)
+// serveRequest answers the request that head begins, or else answers with refusal.
+func (c *clientConnection) serveRequest(head []byte, refusal error, isFirst bool) (keepsAlive bool, err error) {
+	s := c.server
+	r := s.acquireRequest(c, &c.peer)
+	defer r.release()
+	var frame framing
+	if err = refusal; err == nil {
+		frame, err = r.parseHead(head)
+		_, _ = c.input.reader.Discard(len(head))
+		c.input.releaseIfEmpty()
 	}
-	if call.ConnRequestNum() == 1 && s.connectionCount.Load() > int64(s.options.MaxConnections) {
-		call.SetConnectionClose()
-		return r, errOverloaded
+	if err == nil && r.contentLength != 0 {
+		c.body.reset(&c.input, r.contentLength)
+		r.body = &c.body
 	}
-	return r, r.parseHeaderBlock(header.RawHeaders())
-}
-
-func (s *Server) handleRequest(call *fasthttp.RequestCtx) {
-	r, err := s.readRequest(call)
+	if err == nil && isFirst && s.connectionCount.Load() > int64(s.options.MaxConnections) {
+		frame.keepsAlive, err = false, errOverloaded
+	}
+	if err == nil {
+		err = r.prepare()
+	}
+	if frame.expectsContinue {
+		if err = c.inviteBody(r, err); err != nil { // The client may or may not send the body now.
+			frame.keepsAlive, r.body = false, nil
+		}
+	}
 	if err == nil {
 		err = r.execute()
 	}
 	r.finishResponse(err)
-	mayHaveUnframedBody := err != nil && !r.hasFraming() && (call.IsPut() || call.IsPost())
+	mayHaveUnframedBody := err != nil && !r.hasFraming() && (string(r.method) == http.MethodPut || string(r.method) == http.MethodPost)
 	if mayHaveUnframedBody || r.body != nil && !r.drainBody() || s.stopping.Load() {
-		call.SetConnectionClose()
+		frame.keepsAlive = false
 	}
-	r.sendResponse(call)
+	return frame.keepsAlive, c.sendResponse(r, frame)
 }
 
-// handleExpectation refuses an invalid request before the client sends its body.
-func (s *Server) handleExpectation(call *fasthttp.RequestCtx) int {
-	r, err := s.readRequest(call)
-	if err == nil {
-		err = r.prepare()
+// inviteBody sends "100 Continue", unless the request can be refused without its body.
+func (c *clientConnection) inviteBody(r *request, refusal error) error {
+	if refusal != nil {
+		return refusal
 	}
-	if err == nil && r.contentLength > maxFramedBytes {
-		err = errTooLarge
+	if r.contentLength > maxFramedBytes {
+		return errTooLarge
 	}
-	if err == nil {
-		r.release()
-		// The previous response's deadline may have passed. A failure here recurs in the write.
-		_ = call.Conn().SetDeadline(time.Now().Add(s.options.StallTimeout))
-		return fasthttp.StatusContinue
+	_ = c.SetWriteDeadline(r.startedAt.Add(c.server.options.StallTimeout))
+	if _, err := io.WriteString(c.Conn, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {
+		return errIncompleteBody
 	}
-	r.finishResponse(err)
-	r.sendResponse(call)
-	return call.Response.StatusCode()
-}
-
-func (s *Server) handleProtocolError(call *fasthttp.RequestCtx, err error) {
-	failure := newError(400, "BadRequest", "The request is not valid HTTP/1.1.")
-	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		failure = newError(400, "RequestHeaderSectionTooLarge", "The request line and headers exceed %d bytes.", maxHeaderBytes)
-	} else if cause, ok := errors.AsType[net.Error](err); ok && cause.Timeout() {
-		// The connection may be idle in a client's pool, which could take a response for that of its next request.
-		_ = call.Conn().Close()
-		return
-	}
-	_ = call.Conn().SetWriteDeadline(time.Now().Add(drainTimeout)) // A failure here recurs in the write.
-	r := s.acquireRequestFor(call.Conn())
-	r.finishResponse(failure)
-	r.sendResponse(call)
+	return nil
 }
 
 // drainBody reports whether it reached the end of the body, so that the connection can be reused.
@@ -120,23 +132,66 @@ func (r *request) drainBody() bool {
 	return errors.Is(err, io.EOF)
 }
 
-// sendResponse hands the response to the HTTP server, and releases r once it is no longer needed.
-func (r *request) sendResponse(call *fasthttp.RequestCtx) {
-	output := &call.Response
-	// botocore keeps the case of user metadata's names. A request's names stay normalized, or fasthttp would miss "expect".
-	output.Header.DisableNormalizing()
-	output.SetStatusCode(r.response.status)
-	for _, header := range r.response.headers {
-		output.Header.AddBytesV(header.name, header.value)
+// sendResponse returns an error if the response is incomplete. The client learns of that when the connection closes.
+func (c *clientConnection) sendResponse(r *request, frame framing) (err error) {
+	output := writerPool.Get().(*bufio.Writer)
+	output.Reset(c.Conn)
+	defer func() {
+		output.Reset(nil)
+		writerPool.Put(output)
+	}()
+	now, isHead, length := time.Now(), string(r.method) == http.MethodHead, r.response.contentLength
+	if r.response.content == nil && !isHead {
+		length = int64(len(r.response.document.text))
 	}
+	_ = c.SetWriteDeadline(now.Add(c.server.options.StallTimeout))
+	// An error of output is permanent, so Flush reports it.
+	_, _ = output.Write(r.response.appendHead(output.AvailableBuffer(), c.server.dates.formatDate(now), length, frame))
 	if r.response.content != nil {
-		output.SetBodyStream((*contentStream)(r), int(r.response.contentLength))
-		return
+		err = r.sendContent(output)
+	} else if !isHead {
+		_, _ = output.Write(r.response.document.text)
 	}
-	if call.IsHead() {
-		output.Header.SetContentLength(int(r.response.contentLength))
-	} else {
-		output.SetBody(r.response.document.text)
+	return errors.Join(err, output.Flush())
+}
+
+// appendHead keeps the case of header names, which botocore uses as the keys of user metadata.
+func (r *response) appendHead(head, date []byte, contentLength int64, frame framing) []byte {
+	head = strconv.AppendInt(append(head, "HTTP/1.1 "...), int64(r.status), 10)
+	head = append(append(append(head, ' '), http.StatusText(r.status)...), "\r\nServer: Tenure\r\nDate: "...)
+	head = append(head, date...)
+	for _, header := range r.headers {
+		head = append(append(append(head, "\r\n"...), header.name...), ": "...)
+		value := header.value
+		if hasControlCharacter(value) { // No handler adds such a value. A line break would let it forge a header.
+			value = bytes.Join(bytes.Fields(value), []byte(" "))
+		}
+		head = append(head, value...)
 	}
-	r.release()
+	if r.status != http.StatusNoContent && r.status != http.StatusNotModified {
+		head = strconv.AppendInt(append(head, "\r\nContent-Length: "...), contentLength, 10)
+	}
+	if !frame.keepsAlive {
+		head = append(head, "\r\nConnection: close"...)
+	} else if frame.isHTTP10 {
+		head = append(head, "\r\nConnection: keep-alive"...)
+	}
+	return append(head, "\r\n\r\n"...)
+}
+
+// dateCache formats the Date header once each second.
+type dateCache struct{ latest atomic.Pointer[formattedDate] }
+
+type formattedDate struct {
+	unixSeconds int64
+	text        []byte
+}
+
+func (d *dateCache) formatDate(now time.Time) []byte {
+	latest := d.latest.Load()
+	if latest == nil || latest.unixSeconds != now.Unix() {
+		latest = &formattedDate{unixSeconds: now.Unix(), text: now.UTC().AppendFormat(nil, http.TimeFormat)}
+		d.latest.Store(latest)
+	}
+	return latest.text
 }

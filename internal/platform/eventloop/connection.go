@@ -187,6 +187,14 @@ func (c *Connection) transferBytes(operation string, trap uintptr, transfer *dir
 	}
 }
 
+// WaitForInput returns once a Read is unlikely to wait, so that an idle connection needs no buffer.
+func (c *Connection) WaitForInput() error {
+	if c.isClient {
+		c.followScaler()
+	}
+	return c.waitUntilReady(&c.reading)
+}
+
 // Read implements net.Conn.
 func (c *Connection) Read(data []byte) (int, error) {
 	if len(data) == 0 {

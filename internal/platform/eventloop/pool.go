@@ -86,7 +86,7 @@ func (p *Pool) GetActiveLoopCount() int { return int(p.scaler.activeCount.Load()
 
 // Serve takes over accepted, a *net.TCPConn, and runs handler with it as a task.
 // The task moves to another loop when the load changes. The connection closes when handler returns.
-func (p *Pool) Serve(accepted net.Conn, handler func(net.Conn)) error {
+func (p *Pool) Serve(accepted net.Conn, handler func(*Connection)) error {
 	number := p.clientCount.Add(1)
 	served, err := p.selectClientLoop(number).Adopt(accepted.(*net.TCPConn))
 	if err != nil {

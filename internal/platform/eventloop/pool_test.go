@@ -36,7 +36,7 @@ func connectHandler(t *testing.T, pool *Pool, handler func(net.Conn)) *net.TCPCo
 	require.NoError(t, client.SetDeadline(time.Now().Add(time.Minute)))
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	require.NoError(t, pool.Serve(accepted, handler))
+	require.NoError(t, pool.Serve(accepted, func(served *Connection) { handler(served) }))
 	return client
 }
 

@@ -1,0 +1,54 @@
+package s3
+
+import (
+	"bufio"
+	"io"
+	"sync"
+)
+
+const (
+	// The head and a small body arrive in one read, and leave in one write.
+	readBufferBytes  = 2 * maxHeaderBytes
+	writeBufferBytes = 32 << 10
+	// minDirectReadBytes keeps the small reads of a chunk header from each costing a system call.
+	minDirectReadBytes = 1 << 10
+)
+
+// A connection holds a buffer only while it has bytes in it. So consecutive requests of
+// a loop use the same few buffers, which stay in the processor's cache. See journal/http-server.md.
+var (
+	readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferBytes) }}
+	writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+)
+
+// connectionInput reads from a client.
+type connectionInput struct {
+	source io.Reader
+	// reader is nil while no byte is buffered.
+	reader *bufio.Reader
+}
+
+func (c *connectionInput) acquireReader() *bufio.Reader {
+	if c.reader == nil {
+		c.reader = readerPool.Get().(*bufio.Reader)
+		c.reader.Reset(c.source)
+	}
+	return c.reader
+}
+
+func (c *connectionInput) releaseIfEmpty() {
+	if c.reader != nil && c.reader.Buffered() == 0 {
+		c.reader.Reset(nil)
+		readerPool.Put(c.reader)
+		c.reader = nil
+	}
+}
+
+// Read fills a large data directly once the buffered bytes are consumed.
+func (c *connectionInput) Read(data []byte) (int, error) {
+	if c.reader == nil && len(data) >= minDirectReadBytes {
+		return c.source.Read(data)
+	}
+	defer c.releaseIfEmpty()
+	return c.acquireReader().Read(data)
+}
