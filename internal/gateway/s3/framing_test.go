@@ -80,7 +80,7 @@ func TestPipelinedRequestsAreAnsweredInOrder(t *testing.T) {
 	document := "<Delete><Object><Key>key</Key></Object></Delete>"
 	chunked := f.encodeUnframed("POST", "/bucket?delete") + fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\nA: b\r\n\r\n", len(document), document)
 	get := f.encodeSigned("GET", "/bucket/key", "")
-	connection := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/key", "body") + "\r\n" + get + chunked + get)
+	connection := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/key", "body") + "\r\n" + get + chunked + f.encodeSigned("GET", "/bucket/absent", ""))
 	connection.readReply().requireStatus(t, 200, "")
 	require.Equal(t, "body", connection.readReply().body)
 	connection.readReply().requireStatus(t, 200, "")
