@@ -230,9 +230,9 @@ func (x *Index) unpinState(pinned *state) {
 func (x *Index) Freeze() bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if current := x.state; len(current.active.newest) > 0 {
+	if current := x.state; current.active.newest.keyCount > 0 {
 		x.state = &state{
-			active: newMemtable(len(current.active.newest)),
+			active: newMemtable(current.active.newest.keyCount),
 			frozen: slices.Concat([]*memtable{current.active}, current.frozen),
 			runs:   current.runs,
 		}
@@ -246,12 +246,12 @@ func (x *Index) GetStatistics() Statistics {
 	defer x.mutex.Unlock()
 	current := x.state
 	statistics := Statistics{
-		EntryCount:    int64(len(current.active.newest)),
+		EntryCount:    int64(current.active.newest.keyCount),
 		RunCount:      len(current.runs),
 		MemtableBytes: current.active.byteCount,
 	}
 	for _, table := range current.frozen {
-		statistics.EntryCount += int64(len(table.newest))
+		statistics.EntryCount += int64(table.newest.keyCount)
 		statistics.MemtableBytes += table.byteCount
 	}
 	for _, source := range current.runs {

@@ -51,8 +51,7 @@ func (a *arena) compareKey(location address, key []byte) int {
 // the active memtable, and a frozen one is immutable.
 type memtable struct {
 	arena arena
-	// newest maps a key's hash to its newest record. After a collision, a key takes the next free hash value.
-	newest    map[uint64]address
+	newest    addressTable
 	byteCount int64
 	// order is the result of the latest sort, which the next sort extends.
 	order atomic.Pointer[keyOrder]
@@ -65,27 +64,28 @@ type keyOrder struct {
 }
 
 func newMemtable(expectedKeyCount int) *memtable {
-	table := &memtable{newest: make(map[uint64]address, expectedKeyCount)}
+	table := &memtable{newest: newAddressTable(expectedKeyCount)}
 	table.order.Store(&keyOrder{})
 	return table
 }
 
-// findSlot returns the key of m.newest that belongs to key, and key's newest record or nil.
-func (m *memtable) findSlot(key []byte, hash uint64) (slot uint64, record []byte) {
-	for slot = hash; ; slot++ {
-		location, found := m.newest[slot]
-		if !found {
+// findSlot returns the slot of m.newest that belongs to key, and key's newest record or nil.
+func (m *memtable) findSlot(key []byte, hash uint64) (slot *addressSlot, record []byte) {
+	for position := m.newest.getStart(hash); ; position++ {
+		if slot = m.newest.getSlot(position); slot.tag == 0 {
 			return slot, nil
 		}
-		if record = m.arena.getRecord(location); bytes.Equal(getRecordKey(record), key) {
-			return slot, record
+		if slot.tag == getTag(hash) {
+			if record = m.arena.getRecord(slot.location); bytes.Equal(getRecordKey(record), key) {
+				return slot, record
+			}
 		}
 	}
 }
 
 func (m *memtable) insertEntry(key []byte, hash uint64, value []byte, kind Kind) {
 	slot, _ := m.findSlot(key, hash)
-	m.newest[slot] = m.arena.appendRecord(key, value, kind)
+	m.newest.fillSlot(slot, hash, m.arena.appendRecord(key, value, kind))
 	m.byteCount += int64(getRecordSize(key, value))
 }
 
