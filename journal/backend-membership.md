@@ -55,6 +55,10 @@ What the model added:
 The pause of a slot is one sync of the layout and one merge of what was written since the copy. Ending a move needs only two
 importers: the third is a replica that missed a put. So a target that dies after the switch does not block it.
 
+The first version copied each slot once. Every test passed, because their slots are small. With 3 billion objects a copy takes minutes, and the import
+would have had minutes of index merges to fetch while the slot was unavailable. The copy now repeats until a pass takes under 500 ms or stops
+shrinking (`TestSwitchWaitsUntilTheCopyHasConverged`).
+
 Layouts are decided by one round of R12 per version, inside the backend, by whichever server has work to do. Keeping them in
 the cluster map would have saved 80 lines, and made the backend depend on its user.
 

@@ -227,3 +227,31 @@ func TestFormat1DisksUpgradeAndGrowInOneStart(t *testing.T) {
 		}
 	})
 }
+
+// The slot is unavailable during the import, so that must not be left with all that was written during a long copy.
+func TestSwitchWaitsUntilTheCopyHasConverged(t *testing.T) {
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		const valueBytes, valuesPerSecond, slot = 64 << 10, 4, 1
+		partition, sequence := backend.Partition{Class: backend.ClassIndex, Name: strconv.Itoa(slot)}, 1000
+		putValue := func() {
+			// Runs that are written later may sort before those that the copy has passed.
+			sequence--
+			require.NoError(t, c.client.Put(partition, fmt.Sprintf("%04d", sequence), make([]byte, valueBytes)))
+		}
+		for range 100 * valuesPerSecond {
+			putValue()
+		}
+		c.options.FetchBytesPerSecond, c.options.MaxFetchBytes = 4*valuesPerSecond*valueBytes, valueBytes
+		for index := range 3 {
+			c.restartServer(index, c.servers[index].disk)
+			c.waitForCatchUp(time.Second)
+		}
+		c.addServers(3)
+		var missingCount int64
+		for ; c.getStatus(0).Layout.Slots[slot].Epoch == 1; c.Sleep(time.Second / valuesPerSecond) {
+			missingCount = int64(1000-sequence) - c.getStatus(3).FetchedBytes/valueBytes
+			putValue()
+		}
+		require.Less(t, missingCount, int64(2*valuesPerSecond))
+	})
+}

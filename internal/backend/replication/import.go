@@ -2,6 +2,8 @@ package replication
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
@@ -9,8 +11,12 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// importConcurrency limits the groups that a server copies at a time. Imports after a switch all run at once.
-const importConcurrency = 4
+const (
+	// copyConcurrency limits the groups that a server copies at a time. The imports after a switch all run at once.
+	copyConcurrency = 4
+	// shortCopyDuration is the duration of a pass after which little is left for the import.
+	shortCopyDuration = 500 * time.Millisecond
+)
 
 func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.ProbeReply, error) {
 	replica, err := s.getGroup(placement.GroupID(request.Group))
@@ -32,24 +38,59 @@ func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.Prob
 	return &backendrpc.ProbeReply{BootIDs: set.getBootIDs(bootID), IsCopied: isCopied}, nil
 }
 
-// runImports copies the groups of the slots that are moving to this server (R26).
+// listIncomingGroups returns the groups that are moving to this server, and whose slots are in phase.
+func (s *Server) listIncomingGroups(current *view, phase backendrpc.Phase) (incoming []*group) {
+	for _, replica := range s.groups {
+		slot := &current.Slots[replica.id.GetSlot()]
+		if _, target := slot.GetMove(); slot.Phase == phase && target.FindPosition(current.selfIndex) >= 0 {
+			incoming = append(incoming, replica)
+		}
+	}
+	return incoming
+}
+
+// runCopies repeats the copy until the switch. A slot is unavailable while its import fetches what the last pass
+// missed, so the copy is reported as complete only once a pass is short, or no shorter than the one before.
+func (s *Server) runCopies() {
+	runtime, previousDuration := s.endpoint.Runtime, sched.Forever
+	for s.ctx.Err() == nil {
+		current, startTime := s.view.Load(), runtime.Now()
+		groups := s.listIncomingGroups(current, backendrpc.PhaseCopying)
+		err := sched.RunParallel(runtime, len(groups), copyConcurrency, func(index int) error { return s.importGroup(current, groups[index]) })
+		switch duration := runtime.Now() - startTime; {
+		case len(groups) == 0:
+			previousDuration = sched.Forever
+			s.copyWake.Wait(shutdownPollInterval)
+		case err != nil:
+			s.logger.Debug("copy failed; retrying", "layout", current.Version, "error", err)
+			previousDuration = sched.Forever
+			s.copyWake.Wait(s.options.RetryInterval / 5)
+		case duration > shortCopyDuration && duration < previousDuration:
+			previousDuration = duration
+		default:
+			for _, replica := range groups {
+				replica.markCopied(current)
+			}
+			previousDuration = sched.Forever
+			s.copyWake.Wait(s.options.HeartbeatInterval)
+		}
+	}
+}
+
+// runImports completes the groups whose slots have switched to this server (R26). It never waits behind a copy.
 func (s *Server) runImports() {
 	for s.ctx.Err() == nil {
-		current, concurrency := s.view.Load(), importConcurrency
-		var pending []*group
-		for _, replica := range s.groups {
-			slot := &current.Slots[replica.id.GetSlot()]
-			if slot.Phase == backendrpc.PhaseStable || replica.copiedPhaseVersion.Load() == slot.PhaseVersion {
-				continue
+		current := s.view.Load()
+		groups := slices.DeleteFunc(s.listIncomingGroups(current, backendrpc.PhaseSwitching), func(replica *group) bool {
+			return replica.copiedPhaseVersion.Load() == current.Slots[replica.id.GetSlot()].PhaseVersion
+		})
+		err := sched.RunParallel(s.endpoint.Runtime, len(groups), placement.GroupCount, func(index int) error {
+			err := s.importGroup(current, groups[index])
+			if err == nil {
+				groups[index].markCopied(current)
 			}
-			if _, target := slot.GetMove(); target.FindPosition(current.selfIndex) >= 0 {
-				pending = append(pending, replica)
-			}
-			if slot.Phase == backendrpc.PhaseSwitching {
-				concurrency = placement.GroupCount
-			}
-		}
-		err := sched.RunParallel(s.endpoint.Runtime, len(pending), concurrency, func(index int) error { return s.importGroup(current, pending[index]) })
+			return err
+		})
 		if err != nil {
 			s.logger.Debug("import failed; retrying", "layout", current.Version, "error", err)
 			s.importWake.Wait(s.options.RetryInterval / 5)
@@ -57,6 +98,13 @@ func (s *Server) runImports() {
 			s.importWake.Wait(shutdownPollInterval)
 		}
 	}
+}
+
+// markCopied records the phase that current has for the group's slot, unless a later one is complete.
+func (g *group) markCopied(current *view) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.copiedPhaseVersion.Store(max(g.copiedPhaseVersion.Load(), current.Slots[g.id.GetSlot()].PhaseVersion))
 }
 
 // importGroup merges a quorum of the slot's source set. In PhaseSwitching both members have stopped
@@ -83,6 +131,5 @@ func (s *Server) importGroup(current *view, replica *group) error {
 			return err
 		}
 	}
-	replica.copiedPhaseVersion.Store(slot.PhaseVersion)
 	return nil
 }

@@ -6,7 +6,7 @@
 // needs only the other survivor (R25). A slot moves between replica sets in three layouts (R26).
 //
 // Goroutines: one writer per class; per replica set, one heartbeat loop per peer and one that merges; and one
-// each for the layout, imports, the coordinator, purges, the disk probe and the scrub.
+// each for the layout, copies, imports, the coordinator, purges, the disk probe and the scrub.
 // Server.layoutLock and replicaSet.updateLock are held across commits and never together. Every mutex is a leaf.
 package replication
 
@@ -59,8 +59,8 @@ type Server struct {
 	view       atomic.Pointer[view]
 	// awaitedServers names the configured servers that keep this one from creating the first layout.
 	awaitedServers atomic.Pointer[[]string]
-	// layoutWake and importWake end the waits of their goroutines.
-	layoutWake, importWake sched.Signal
+	// These end the waits of their goroutines.
+	layoutWake, copyWake, importWake sched.Signal
 
 	groups        [placement.GroupCount]*group
 	writers       [backendrpc.ClassCount]*writer
@@ -79,7 +79,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	}
 	s := &Server{
 		endpoint: dependencies.Endpoint, topology: topology, self: topology.Servers[selfIndex], options: options, logger: dependencies.Logger,
-		layoutLock: sched.NewSemaphore(runtime, 1), layoutWake: runtime.NewSignal(), importWake: runtime.NewSignal(),
+		layoutLock: sched.NewSemaphore(runtime, 1), layoutWake: runtime.NewSignal(), copyWake: runtime.NewSignal(), importWake: runtime.NewSignal(),
 		fetchThrottle: sched.NewThrottle(runtime, options.FetchBytesPerSecond),
 	}
 	s.ctx, s.stop = newStopFunction(ctx, dependencies.Exit)
@@ -101,6 +101,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	backendrpc.Exclude.Handle(s.endpoint, s.handleExclude)
 	runtime.Go(s.waitForFirstLayout)
 	runtime.Go(s.runLayoutUpdates)
+	runtime.Go(s.runCopies)
 	runtime.Go(s.runImports)
 	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, s.purgeGroups)
 	sched.RunPeriodically(s.ctx, runtime, options.DiskProbeInterval, s.store.probeDisk)

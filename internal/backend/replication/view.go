@@ -89,6 +89,7 @@ func (s *Server) installView(next *placement.Placement) (err error) {
 	for _, set := range installed.activeSets {
 		set.wake.Notify()
 	}
+	s.copyWake.Notify()
 	s.importWake.Notify()
 	return nil
 }
