@@ -1,0 +1,141 @@
+package eventloop
+
+import (
+	"io"
+	"net"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"tenure/internal/platform/sched"
+)
+
+func TestStartedTaskFollowsTheRunnableOnes(t *testing.T) {
+	pool := startPool(t)
+	var order []string
+	waiting, done := pool.NewSignal(), pool.NewSignal()
+	pool.GoOnLoop(func() {
+		pool.GoOnLoop(func() {
+			pool.GoOnLoop(func() {
+				order = append(order, "started")
+				done.Notify()
+			})
+			waiting.Notify()
+			order = append(order, "notifier")
+		})
+		waiting.Wait(sched.Forever)
+		order = append(order, "notified")
+	})
+	require.True(t, done.Wait(time.Minute))
+	require.Equal(t, []string{"notifier", "notified", "started"}, order)
+}
+
+// Tasks and goroutines pass notifications to each other, with timeouts that race with them.
+func TestNoNotificationIsLost(t *testing.T) {
+	for _, processorCount := range []int{1, 4} {
+		previousCount := runtime.GOMAXPROCS(processorCount)
+		pool := startPool(t)
+		var group errgroup.Group
+		for pairIndex := range 8 {
+			request, reply := pool.NewSignal(), pool.NewSignal()
+			const roundCount = 300
+			pool.GoOnLoop(func() {
+				for range roundCount {
+					for !request.Wait(time.Duration(pairIndex+1) * 20 * time.Microsecond) { //nolint:revive // A timeout only repeats the wait.
+					}
+					reply.Notify()
+				}
+			})
+			group.Go(func() error {
+				for round := range roundCount {
+					if round%100 == 99 {
+						time.Sleep(2 * parkAfter)
+					}
+					if request.Notify(); !reply.Wait(time.Minute) {
+						return io.ErrNoProgress
+					}
+				}
+				return nil
+			})
+		}
+		require.NoError(t, group.Wait(), "GOMAXPROCS=%d", processorCount)
+		runtime.GOMAXPROCS(previousCount)
+	}
+}
+
+func TestParkedLoopWakesForADescriptor(t *testing.T) {
+	pool := startPool(t)
+	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	require.NoError(t, err)
+	defer unix.Close(descriptor)
+	handled := pool.NewSignal()
+	require.NoError(t, pool.GetLoop().WatchDescriptor(descriptor, handled.Notify))
+	for range 3 {
+		time.Sleep(3 * parkAfter)
+		_, err = unix.Write(descriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0})
+		require.NoError(t, err)
+		require.True(t, handled.Wait(time.Minute))
+	}
+}
+
+func TestClientsFollowTheLoopCountWithoutLosingBytes(t *testing.T) {
+	pool, err := Start(3)
+	require.NoError(t, err)
+	t.Cleanup(pool.Close)
+	pool.scaler.nextTime.Store(int64(sched.Forever)) // The test sets the count.
+	var usedLoops atomic.Uint32
+	var clients []*net.TCPConn
+	for range 6 {
+		clients = append(clients, connectHandler(t, pool, func(connection net.Conn) {
+			for data := make([]byte, 1); ; {
+				if _, err := connection.Read(data); err != nil {
+					return
+				}
+				usedLoops.Or(1 << pool.GetLoopIndex())
+				pool.Sleep(time.Microsecond)
+				_, _ = connection.Write(data)
+			}
+		}))
+	}
+	for round, count := range []uint32{1, 3, 2, 1, 3} {
+		pool.scaler.activeCount.Store(count)
+		// A client that already waits for input moves only at its next read.
+		for _, isMeasured := range []bool{false, true} {
+			usedLoops.Store(0)
+			for _, client := range clients {
+				data := []byte{byte(round)}
+				_, err := client.Write(data)
+				require.NoError(t, err)
+				_, err = io.ReadFull(client, data)
+				require.NoError(t, err)
+				require.EqualValues(t, round, data[0])
+			}
+			if isMeasured {
+				require.EqualValues(t, 1<<count-1, usedLoops.Load())
+			}
+		}
+	}
+}
+
+func TestScalerAddsLoopsAtOnceAndRemovesThemSlowly(t *testing.T) {
+	var s scaler
+	s.activeCount.Store(1)
+	applyLoad := func(load float64, windowCount int) int {
+		for range windowCount {
+			s.applyLoad(load, 4)
+		}
+		return int(s.activeCount.Load())
+	}
+	require.Equal(t, 1, applyLoad(maxClientShare, 100))
+	require.Equal(t, 3, applyLoad(2.5*maxClientShare, 1))
+	require.Equal(t, 4, applyLoad(10, 1))
+	require.Equal(t, 4, applyLoad(0, underloadedLimit-1))
+	require.Equal(t, 4, applyLoad(3*minClientShare+0.01, 100))
+	require.Equal(t, 3, applyLoad(0, underloadedLimit))
+	require.Equal(t, 1, applyLoad(0, 100))
+}
