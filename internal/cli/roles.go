@@ -34,9 +34,6 @@ certificate and reopen its access log, and has no effect on other roles.`,
 		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "start although the backend disks were rolled back, and give up every later write")
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := node.ApplyTimerSlack(role); err != nil {
-			return err
-		}
 		signals := make(chan os.Signal, 2)
 		signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
 		settings, err := loadConfig()

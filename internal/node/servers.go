@@ -51,7 +51,7 @@ type storageService struct {
 }
 
 func (p *process) startStorage(ctx context.Context) (service, error) {
-	disk, err := filedisk.Open(p.directory.ContentPath)
+	disk, err := filedisk.Open(p.loops, p.startDiskQueue(), p.directory.ContentPath)
 	if err != nil {
 		return nil, err
 	}

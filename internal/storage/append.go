@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
@@ -14,35 +15,7 @@ import (
 // capacity. The excess absorbs writes until a map replaces a full volume.
 const capacityFactor = 4
 
-// write is a run of valid records that waits for the disk.
-type write struct {
-	address record.Address
-	records []byte
-	// isAppend is set for a gateway's write, which a seal must wait for.
-	isAppend       bool
-	mayUseHeadroom bool
-	// done is called without replicaTable.mutex, after the records are synced or have failed.
-	done func(error)
-}
-
-// writeQueue holds the writes that wait for one extent. One goroutine writes
-// and syncs them, so that one sync serves many, and a sync error is reported
-// to exactly the writes that it may have lost.
-type writeQueue struct{ writes []write }
-
-// takeGroup removes the writes of the next sync. It limits them, so that a backlog is acknowledged steadily.
-func (q *writeQueue) takeGroup() []write {
-	const groupBytes = 2 << 20
-	count := 0
-	for size := 0; count < len(q.writes) && size < groupBytes; count++ {
-		size += len(q.writes[count].records)
-	}
-	group := q.writes[:count:count]
-	q.writes = q.writes[count:]
-	return group
-}
-
-// recordWriter writes and syncs records, with one goroutine for each extent that has queued writes.
+// recordWriter writes records durably, with one task of the event loop for each extent that has queued writes.
 type recordWriter struct {
 	runtime sched.Runtime
 	logger  *slog.Logger
@@ -50,8 +23,10 @@ type recordWriter struct {
 	health  *diskHealth
 	files   *fileCache
 	table   *replicaTable
-	// table.mutex guards queuedAppendBytes.
+	// table.mutex guards the remaining fields.
 	queuedAppendBytes int64
+	// reply is shared by all appends under one map version, and is never modified.
+	reply *storagerpc.AppendReply
 }
 
 func (w *recordWriter) handleAppend(request *storagerpc.AppendRequest, respond func(*storagerpc.AppendReply, error)) {
@@ -62,15 +37,7 @@ func (w *recordWriter) handleAppend(request *storagerpc.AppendRequest, respond f
 		respond(nil, fmt.Errorf("%w: append of %d bytes at %v has a bad address, length or checksum", storagerpc.ErrBadRequest, size, request.Address))
 		return
 	}
-	finish := func(err error) {
-		request.Data.Release()
-		w.table.mutex.Lock()
-		w.queuedAppendBytes -= size
-		reply := &storagerpc.AppendReply{MapVersion: w.table.getMapVersion()}
-		w.table.mutex.Unlock()
-		respond(reply, err)
-	}
-	appended := write{address: request.Address, records: records, isAppend: true, mayUseHeadroom: request.MayUseHeadroom, done: finish}
+	appended := write{address: request.Address, records: records, attachment: request.Data, mayUseHeadroom: request.MayUseHeadroom, respond: respond}
 
 	w.table.mutex.Lock()
 	var err error
@@ -79,13 +46,13 @@ func (w *recordWriter) handleAppend(request *storagerpc.AppendRequest, respond f
 		w.table.statistics.OverloadCount++
 		err = fmt.Errorf("%w: MaxQueuedAppendBytes=%d", rpc.ErrOverloaded, w.options.MaxQueuedAppendBytes)
 	case w.table.findVolume(request.Address.Volume) == nil && w.table.getMapVersion() < request.MapVersion:
-		w.runtime.Go(func() { w.appendAfterMap(request, appended) })
+		w.startAppendAfterMap(request.MapVersion, appended)
 	default:
 		err = w.admitAppend(appended)
 	}
 	w.table.mutex.Unlock()
 	if err != nil {
-		finish(err)
+		w.rejectAppend(appended, err)
 	}
 }
 
@@ -93,19 +60,28 @@ func isValidRequest(address record.Address, count int64) bool {
 	return count <= storagerpc.MaxRecordCount && address.GetRange(count).IsValid()
 }
 
-func (w *recordWriter) appendAfterMap(request *storagerpc.AppendRequest, appended write) {
-	err := w.table.waitForMap(request.MapVersion)
-	if err == nil {
-		w.table.mutex.Lock()
-		err = w.admitAppend(appended)
-		w.table.mutex.Unlock()
-	}
-	if err != nil {
-		appended.done(err)
-	}
+func (w *recordWriter) startAppendAfterMap(version clustermap.Version, appended write) {
+	w.runtime.Go(func() {
+		err := w.table.waitForMap(version)
+		if err == nil {
+			w.table.mutex.Lock()
+			err = w.admitAppend(appended)
+			w.table.mutex.Unlock()
+		}
+		if err != nil {
+			w.rejectAppend(appended, err)
+		}
+	})
 }
 
-// admitAppend requires w.table.mutex. It calls appended.done later only if it returns nil.
+func (w *recordWriter) rejectAppend(appended write, err error) {
+	w.table.mutex.Lock()
+	w.queuedAppendBytes -= int64(len(appended.records))
+	w.table.mutex.Unlock()
+	appended.finish(nil, err)
+}
+
+// admitAppend requires w.table.mutex. It calls appended.respond later only if it returns nil.
 func (w *recordWriter) admitAppend(appended write) error {
 	v := w.table.findVolume(appended.address.Volume)
 	if v == nil {
@@ -117,16 +93,13 @@ func (w *recordWriter) admitAppend(appended write) error {
 	if err := w.enqueueWrite(v, appended); err != nil {
 		return err
 	}
-	if extent := appended.address.Extent; v.tails[extent] == nil {
-		v.tails[extent] = newExtentTail()
-	}
 	v.pendingAppendCount++
 	w.table.statistics.AppendCount++
 	w.table.statistics.AppendBytes += uint64(len(appended.records))
 	return nil
 }
 
-// enqueueWrite requires w.table.mutex. It calls added.done later only if it returns nil.
+// enqueueWrite requires w.table.mutex. It calls added.respond later only if it returns nil.
 func (w *recordWriter) enqueueWrite(v *volume, added write) error {
 	size := int64(len(added.records))
 	if v.removed {
@@ -141,12 +114,16 @@ func (w *recordWriter) enqueueWrite(v *volume, added write) error {
 		if v.writeQueues == nil {
 			v.writeQueues = map[uint64]*writeQueue{}
 		}
-		queue = &writeQueue{}
+		queue = newWriteQueue(added.isAppend())
+		queue.drainTask = func() { w.drainWriteQueue(v, extent, queue) }
 		v.writeQueues[extent] = queue
-		v.userCount++
-		w.runtime.Go(func() { w.drainWriteQueue(v, extent, queue) })
 	}
 	queue.writes = append(queue.writes, added)
+	if !queue.isDraining {
+		queue.isDraining = true
+		v.userCount++
+		w.runtime.GoOnLoop(queue.drainTask)
+	}
 	return nil
 }
 
@@ -154,33 +131,20 @@ func (w *recordWriter) drainWriteQueue(v *volume, extent uint64, queue *writeQue
 	var err error
 	for {
 		w.table.mutex.Lock()
-		writes, tail := queue.takeGroup(), v.tails[extent]
-		if len(writes) == 0 {
-			delete(v.writeQueues, extent)
+		if !queue.takeGroup() {
+			if queue.isDraining = false; queue.tail == nil || v.manifestSaved {
+				delete(v.writeQueues, extent)
+			}
 			w.table.releaseVolume(v)
 			w.table.mutex.Unlock()
 			return
 		}
 		w.table.mutex.Unlock()
 		if err == nil { // After an error, the writes that were queued behind it fail too.
-			err = w.files.useFile(fileKey{v.id, extent}, true, func(file File) error { return w.writeAndSync(file, writes, tail) })
+			err = w.files.useFile(fileKey{v.id, extent}, true, func(file File) error { return queue.writeGroup(file, w.options.PrewriteBytes) })
 		}
-		w.finishWrites(v, writes, err)
+		w.finishWrites(v, queue.group, err)
 	}
-}
-
-func (w *recordWriter) writeAndSync(file File, writes []write, tail *extentTail) error {
-	for _, next := range writes {
-		if err := file.Write(next.records, next.address.Index*record.Size); err != nil {
-			return err
-		}
-	}
-	if tail != nil {
-		if err := tail.prewriteZeros(file, writes, w.options.PrewriteBytes); err != nil {
-			return err
-		}
-	}
-	return file.Sync()
 }
 
 func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
@@ -196,8 +160,9 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 		}
 	}
 	for _, finished := range writes {
-		if finished.isAppend {
+		if finished.isAppend() {
 			v.pendingAppendCount--
+			w.queuedAppendBytes -= int64(len(finished.records))
 		}
 		if err == nil {
 			v.usedBytes += v.stored.Add(finished.address.GetRange(int64(len(finished.records)/record.Size))) * record.Size
@@ -206,8 +171,12 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 	if v.sealed && v.pendingAppendCount == 0 {
 		w.table.volumeChanged.Broadcast()
 	}
+	if version := w.table.getMapVersion(); w.reply == nil || w.reply.MapVersion != version {
+		w.reply = &storagerpc.AppendReply{MapVersion: version}
+	}
+	reply := w.reply
 	w.table.mutex.Unlock()
 	for _, finished := range writes {
-		finished.done(err)
+		finished.finish(reply, err)
 	}
 }

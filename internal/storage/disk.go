@@ -2,8 +2,8 @@ package storage
 
 import "tenure/internal/cluster/clustermap"
 
-// Disk holds one server's volumes. Its methods may block, and may be called
-// concurrently. An absent extent or manifest is reported as fs.ErrNotExist.
+// Disk holds one server's volumes. Its methods may block their thread, so the event loop never calls
+// them. They may be called concurrently. An absent extent or manifest is reported as fs.ErrNotExist.
 type Disk interface {
 	// ListVolumes returns the IDs of the stored volumes in ascending order.
 	ListVolumes() ([]clustermap.VolumeID, error)
@@ -30,13 +30,15 @@ type ExtentInfo struct {
 }
 
 // File is an open extent. Offsets, lengths and buffer addresses are multiples of record.Size.
+// Read and Write suspend only their caller, which may be a task of the event loop. Sync and Close may block their thread.
 type File interface {
 	// Read fills data, with zeros where the file has a hole or has ended.
-	Read(data []byte, offset int64) error
-	// Write stores data, which a crash may lose in whole or in part until Sync has succeeded.
-	Write(data []byte, offset int64) error
-	// Sync makes the file's name and all completed writes durable. After an
-	// error those writes may be lost, even if a later call succeeds.
+	Read(offset int64, data []byte) error
+	// Write stores the concatenation of buffers, and returns once that and the file's name
+	// are durable. After an error or a crash, any part of it may be stored.
+	Write(offset int64, buffers ...[]byte) error
+	// Sync makes the file's name and the interrupted writes of an earlier process durable.
+	// After an error those writes may be lost, even if a later call succeeds.
 	Sync() error
 	Close() error
 }

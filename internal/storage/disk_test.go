@@ -9,6 +9,8 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/diskio"
+	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/storage"
 	"tenure/internal/storage/filedisk"
 	"tenure/internal/storage/record"
@@ -16,7 +18,10 @@ import (
 )
 
 func TestDiskContract(t *testing.T) {
-	files, err := filedisk.Open(t.TempDir())
+	loops := eventlooptest.Start(t)
+	queue := diskio.NewQueue(loops)
+	defer queue.Close()
+	files, err := filedisk.Open(loops, queue, t.TempDir())
 	require.NoError(t, err)
 	for name, disk := range map[string]storage.Disk{"files": files, "memory": storagetest.NewDevice(1 << 20).Mount(nil)} {
 		t.Run(name, func(t *testing.T) {
@@ -35,9 +40,9 @@ func checkExtentContract(t *testing.T, disk storage.Disk) {
 	require.NoError(t, err)
 	data := buffer.Allocate(3 * record.Size).Bytes
 	copy(data, bytes.Repeat([]byte{1}, len(data)))
-	require.NoError(t, file.Write(data[:record.Size], record.Size))
+	require.NoError(t, file.Write(record.Size, data[:record.Size]))
 	require.NoError(t, file.Sync())
-	require.NoError(t, file.Read(data, 0))
+	require.NoError(t, file.Read(0, data))
 	expected := make([]byte, len(data))
 	copy(expected[record.Size:], bytes.Repeat([]byte{1}, record.Size))
 	require.Equal(t, expected, data, "a hole and the end of the file read as zeros")

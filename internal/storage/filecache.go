@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/sched"
 )
 
 type fileKey struct {
@@ -22,6 +23,7 @@ type cachedFile struct {
 // fileCache keeps the most recently used extents open. It exceeds capacity
 // only by the number of files that are in use.
 type fileCache struct {
+	runtime  sched.Runtime
 	disk     Disk
 	capacity int
 
@@ -30,10 +32,25 @@ type fileCache struct {
 	recency list.List // Of *cachedFile, least recently used first.
 }
 
-// useFile calls operation with the open extent.
+// useFile calls operation with the open extent. A task of the event loop may call it.
 func (c *fileCache) useFile(key fileKey, create bool, operation func(File) error) error {
 	file := c.acquireFile(key, nil)
 	if file == nil {
+		var err error
+		if file, err = c.openFile(key, create); err != nil {
+			return err
+		}
+	}
+	err := operation(file.File)
+	c.mutex.Lock()
+	file.userCount--
+	c.mutex.Unlock()
+	return err
+}
+
+// openFile acquires a file that is not cached. Opening and closing may wait for the disk, so they run in a goroutine.
+func (c *fileCache) openFile(key fileKey, create bool) (file *cachedFile, err error) {
+	err = sched.RunInGoroutine(c.runtime, func() error {
 		opened, err := c.disk.OpenExtent(key.volume, key.extent, create)
 		if err != nil {
 			return err
@@ -42,12 +59,9 @@ func (c *fileCache) useFile(key fileKey, create bool, operation func(File) error
 			_ = opened.Close() // A concurrent call opened the file first.
 		}
 		c.closeFiles(func(*cachedFile) bool { return len(c.files) > c.capacity }, true)
-	}
-	err := operation(file.File)
-	c.mutex.Lock()
-	file.userCount--
-	c.mutex.Unlock()
-	return err
+		return nil
+	})
+	return file, err
 }
 
 // acquireFile returns the cached file of key. If there is none, it caches opened unless that is nil.

@@ -8,7 +8,10 @@ import (
 // maxPrewrittenMeanBytes is the mean append size above which writing each block twice costs more than it saves.
 const maxPrewrittenMeanBytes = 32 << 10
 
-// extentTail tracks the end of an extent that accepts appends. Only the goroutine that drains the extent's queue uses it.
+// zeros is never modified. Its size limits Options.PrewriteBytes.
+var zeros = buffer.AllocateZeros(1 << 20)
+
+// extentTail tracks the end of an extent that accepts appends. Only the task that drains the extent's queue uses it.
 //
 // A sync is cheaper if the file's size and block map are unchanged, so an extent
 // that receives small appends is extended with zeros ahead of them. Zeros are no
@@ -24,21 +27,19 @@ func newExtentTail() *extentTail {
 	return &extentTail{meanBytes: 4 * maxPrewrittenMeanBytes} // It takes several small appends to start prewriting.
 }
 
-// prewriteZeros must be called after each group of writes, before its sync.
-func (t *extentTail) prewriteZeros(file File, writes []write, maxBytes int64) error {
-	previousEnd := t.end
-	for _, written := range writes {
-		size := int64(len(written.records))
-		t.end = max(t.end, written.address.Index*record.Size+size)
-		t.meanBytes += (size - t.meanBytes) / 8
+// appendZeros must be called for each group of writes. It appends to buffers the zeros that are to follow the group.
+func (t *extentTail) appendZeros(buffers [][]byte, group []write, maxBytes int64) [][]byte {
+	for _, written := range group {
+		t.meanBytes += (int64(len(written.records)) - t.meanBytes) / 8
 	}
-	size := min(maxBytes, t.end/2) / record.Size * record.Size
-	if t.end == previousEnd || t.meanBytes > maxPrewrittenMeanBytes || size == 0 {
-		return nil
+	groupEnd := group[len(group)-1].getEndOffset()
+	if groupEnd <= t.end {
+		return buffers
 	}
-	zeros := buffer.Allocate(int(size))
-	defer zeros.Release()
-	clear(zeros.Bytes)
+	if t.end = groupEnd; t.meanBytes > maxPrewrittenMeanBytes {
+		return buffers
+	}
+	size := min(maxBytes, int64(len(zeros)), t.end/2) / record.Size * record.Size
 	t.end += size
-	return file.Write(zeros.Bytes, t.end-size)
+	return append(buffers, zeros[:size])
 }

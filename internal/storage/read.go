@@ -13,7 +13,7 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-// recordReader reads and verifies records, with one goroutine for each request.
+// recordReader reads and verifies records, with one task of the event loop for each request.
 type recordReader struct {
 	runtime   sched.Runtime
 	options   *Options
@@ -30,7 +30,7 @@ func (r *recordReader) handleRead(request *storagerpc.ReadRequest, respond func(
 		respond(nil, err)
 		return
 	}
-	r.runtime.Go(func() {
+	r.runtime.GoOnLoop(func() {
 		records, err := r.serveRead(v, request)
 		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil}
 		if request.Unverified {
@@ -94,7 +94,7 @@ func (r *recordReader) serveRead(v *volume, request *storagerpc.ReadRequest) (*b
 func (r *recordReader) readRecords(v *volume, selected record.Range) (records *buffer.Buffer, invalid record.Set, err error) {
 	records = buffer.Allocate(int(selected.GetCount() * record.Size))
 	err = r.files.useFile(fileKey{v.id, selected.Extent}, false, func(file File) error {
-		return file.Read(records.Bytes, selected.Start*record.Size)
+		return file.Read(selected.Start*record.Size, records.Bytes)
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		clear(records.Bytes)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"time"
 
 	"tenure/internal/platform/sched"
@@ -78,7 +79,8 @@ func (l *replicaLoader) saveManifest(v *volume) error {
 	}
 	l.table.mutex.Lock()
 	defer l.table.mutex.Unlock()
-	v.manifestSaved, v.tails = true, nil
+	v.manifestSaved = true
+	maps.DeleteFunc(v.writeQueues, func(_ uint64, queue *writeQueue) bool { return !queue.isDraining })
 	return nil
 }
 

@@ -55,7 +55,7 @@ type Server struct {
 // Start registers the server's handlers and returns without blocking. The server runs until ctx is canceled.
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Server {
 	endpoint, runtime, disk, logger := dependencies.Endpoint, dependencies.Endpoint.Runtime, dependencies.Disk, dependencies.Logger
-	files, health := &fileCache{disk: disk, capacity: options.MaxOpenFiles, files: map[fileKey]*cachedFile{}}, &diskHealth{}
+	files, health := &fileCache{runtime: runtime, disk: disk, capacity: options.MaxOpenFiles, files: map[fileKey]*cachedFile{}}, &diskHealth{}
 	table := &replicaTable{
 		runtime: runtime, logger: logger, watcher: dependencies.Watcher, name: dependencies.Name, bootID: dependencies.BootID, maintenanceWake: runtime.NewSignal(),
 	}

@@ -131,7 +131,6 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 		v.entry, v.listed, v.assignedAt = entry, true, max(v.assignedAt, entry.ChangedAt)
 		if entry.ID >= firstNewVolumeID && v.loadState == loaded {
 			v.caughtUp, v.sealed, v.openAt = true, entry.State != clustermap.VolumeOpen, now
-			v.tails = map[uint64]*extentTail{}
 		}
 	}
 	t.clusterMap = next

@@ -103,7 +103,7 @@ func (c *transferClient) storeFetchedRecords(v *volume, run record.Range, record
 	var writeErr error
 	written := c.runtime.NewSignal()
 	c.table.mutex.Lock()
-	err := c.writer.enqueueWrite(v, write{address: run.GetAddress(v.id), records: records, done: func(err error) {
+	err := c.writer.enqueueWrite(v, write{address: run.GetAddress(v.id), records: records, respond: func(_ *storagerpc.AppendReply, err error) {
 		writeErr = err
 		written.Notify()
 	}})

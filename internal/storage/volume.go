@@ -49,8 +49,8 @@ type volume struct {
 	// expectedBytes is the size that the running copy or catch-up leads to.
 	expectedBytes int64
 
+	// writeQueues holds the extents that have queued writes, and until the manifest is saved those that have had appends.
 	writeQueues        map[uint64]*writeQueue
-	tails              map[uint64]*extentTail // Of the extents that this process has appended to.
 	pendingAppendCount int
 	// userCount counts the reads and write queues that may have a file open.
 	userCount int

@@ -36,6 +36,9 @@ func Allocate(size int) *Buffer {
 	return buffer
 }
 
+// AllocateZeros returns size unpooled, aligned bytes of zero. size must be a power of two, and at least Alignment.
+func AllocateZeros(size int) []byte { return allocateAligned(size) }
+
 // Wrap returns an unpooled Buffer with one reference to data.
 func Wrap(data []byte) *Buffer {
 	buffer := &Buffer{Bytes: data}

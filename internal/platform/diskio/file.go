@@ -55,6 +55,9 @@ func (f *File) Read(offset int64, data []byte) (int, error) {
 	return count, nil
 }
 
+// Sync makes the interrupted writes of an earlier process durable. It blocks its thread.
+func (f *File) Sync() error { return f.file.Sync() }
+
 // Close must not be called during a Read or Write. It may block its thread.
 func (f *File) Close() error { return f.file.Close() }
 

@@ -19,6 +19,8 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/object"
+	"tenure/internal/platform/diskio"
+	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/rpc/tcp"
@@ -41,10 +43,10 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 	c := &benchmarkCluster{runtime: sched.NewSystem(), data: make([]byte, 64<<20)}
 	_, _ = rand.Read(c.data)
 	logger, watcher := slog.New(slog.DiscardHandler), clustermaptest.NewWatcher(c.runtime, &clustermap.Map{Version: 1, NextVolumeID: 1})
-	createTransport := func(nodeName string) *tcp.Transport {
+	createTransport := func(loops *eventloop.Pool, nodeName string) *tcp.Transport {
 		options := tcp.GetDefaultOptions()
 		options.NodeName, options.Secret = nodeName, c.data[:32]
-		transport := tcp.New(eventlooptest.Start(b), options, logger)
+		transport := tcp.New(loops, options, logger)
 		b.Cleanup(transport.Close)
 		return transport
 	}
@@ -52,11 +54,14 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 	for index := range 3 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(b, err)
-		disk, err := filedisk.Open(b.TempDir())
+		loops := eventlooptest.Start(b)
+		queue := diskio.NewQueue(loops)
+		b.Cleanup(queue.Close)
+		disk, err := filedisk.Open(loops, queue, b.TempDir())
 		require.NoError(b, err)
-		transport, name := createTransport(fmt.Sprint(index)), fmt.Sprint(index)
+		transport, name := createTransport(loops, fmt.Sprint(index)), fmt.Sprint(index)
 		storage.Start(b.Context(), storage.Dependencies{
-			Endpoint: rpc.Endpoint{Runtime: c.runtime, Transport: transport}, Watcher: watcher, Disk: disk, Name: name, Logger: logger,
+			Endpoint: rpc.Endpoint{Runtime: loops, Transport: transport}, Watcher: watcher, Disk: disk, Name: name, Logger: logger,
 		}, storage.GetDefaultOptions())
 		go transport.Serve(listener)
 		servers = append(servers, clustermap.StorageServer{Node: clustermap.Node{Name: name, Address: listener.Addr().String()}})
@@ -70,7 +75,7 @@ func startBenchmarkCluster(b *testing.B, configure func(*extent.Options)) *bench
 	for index := range c.clients {
 		options := extent.GetDefaultOptions()
 		configure(&options)
-		c.clients[index] = extent.NewClient(b.Context(), rpc.Endpoint{Runtime: c.runtime, Transport: createTransport("")}, watcher, options, logger)
+		c.clients[index] = extent.NewClient(b.Context(), rpc.Endpoint{Runtime: c.runtime, Transport: createTransport(eventlooptest.Start(b), "")}, watcher, options, logger)
 	}
 	return c
 }

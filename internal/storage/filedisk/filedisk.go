@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,6 +17,8 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/diskio"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage"
 	"tenure/internal/storage/record"
 )
@@ -28,9 +29,10 @@ const (
 	extentSuffix = ".extent"
 )
 
-// Disk is a storage.Disk in a directory, with one subdirectory for each volume. It
-// uses direct I/O, so the file system must support O_DIRECT.
+// Disk is a storage.Disk in a directory, with one subdirectory for each volume.
 type Disk struct {
+	runtime   sched.Runtime
+	queue     *diskio.Queue
 	directory string
 	// opened identifies the directory, which an unmount or a deletion replaces.
 	opened     fs.FileInfo
@@ -38,14 +40,14 @@ type Disk struct {
 }
 
 // Open returns the Disk in the subdirectory "volumes" of dataDirectory, and creates it if necessary.
-func Open(dataDirectory string) (*Disk, error) {
-	disk := &Disk{directory: filepath.Join(dataDirectory, "volumes")}
+func Open(runtime sched.Runtime, queue *diskio.Queue, dataDirectory string) (*Disk, error) {
+	disk := &Disk{runtime: runtime, queue: queue, directory: filepath.Join(dataDirectory, "volumes")}
 	if err := os.MkdirAll(disk.directory, 0o700); err != nil {
 		return nil, err
 	}
 	var err error
 	disk.opened, err = os.Stat(disk.directory)
-	return disk, errors.Join(err, syncDirectory(dataDirectory))
+	return disk, errors.Join(err, diskio.SyncDirectory(dataDirectory))
 }
 
 func (d *Disk) getVolumePath(volume clustermap.VolumeID) string {
@@ -88,18 +90,18 @@ func (d *Disk) ListExtents(volume clustermap.VolumeID) ([]storage.ExtentInfo, er
 
 // OpenExtent implements storage.Disk.
 func (d *Disk) OpenExtent(volume clustermap.VolumeID, extent uint64, create bool) (storage.File, error) {
-	directory, flags := d.getVolumePath(volume), os.O_RDWR|unix.O_DIRECT
+	directory, flags := d.getVolumePath(volume), 0
 	if create {
-		flags |= os.O_CREATE
+		flags = os.O_CREATE
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return nil, err
 		}
 	}
-	file, err := os.OpenFile(filepath.Join(directory, fmt.Sprintf("%016x%s", extent, extentSuffix)), flags, 0o600)
+	file, err := d.queue.OpenFile(filepath.Join(directory, fmt.Sprintf("%016x%s", extent, extentSuffix)), flags)
 	if err != nil {
 		return nil, err
 	}
-	return &extentFile{file: file, directory: directory}, nil
+	return &extentFile{runtime: d.runtime, file: file, directory: directory}, nil
 }
 
 // ReadManifest implements storage.Disk.
@@ -125,7 +127,7 @@ func (d *Disk) WriteManifest(volume clustermap.VolumeID, manifest []byte) error 
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return syncDirectory(directory)
+	return diskio.SyncDirectory(directory)
 }
 
 // RemoveVolume implements storage.Disk.
@@ -149,7 +151,8 @@ func (d *Disk) Probe() error {
 	} else if !os.SameFile(current, d.opened) {
 		return fmt.Errorf("the directory %s was replaced or unmounted", d.directory)
 	}
-	file, err := os.OpenFile(filepath.Join(d.directory, probeName), os.O_RDWR|os.O_CREATE|unix.O_DIRECT|unix.O_DSYNC, 0o600)
+	path := filepath.Join(d.directory, probeName)
+	file, err := d.queue.OpenFile(path, os.O_CREATE)
 	if err != nil {
 		return err
 	}
@@ -159,60 +162,15 @@ func (d *Disk) Probe() error {
 	written, read := blocks.Bytes[:record.Size], blocks.Bytes[record.Size:]
 	clear(written)
 	binary.LittleEndian.PutUint64(written, d.probeCount.Add(1))
-	if _, err := file.WriteAt(written, 0); err != nil {
+	if err := file.Write(0, written); err != nil {
 		return err
 	}
-	if _, err := file.ReadAt(read, 0); err != nil {
+	clear(read)
+	if _, err := file.Read(0, read); err != nil {
 		return err
 	}
 	if !bytes.Equal(read, written) {
-		return fmt.Errorf("%s returned other bytes than were written", file.Name())
+		return fmt.Errorf("%s returned other bytes than were written", path)
 	}
 	return nil
-}
-
-type extentFile struct {
-	file       *os.File
-	directory  string
-	nameSynced atomic.Bool
-}
-
-func (f *extentFile) Read(data []byte, offset int64) error {
-	count, err := f.file.ReadAt(data, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	clear(data[count:])
-	return nil
-}
-
-func (f *extentFile) Write(data []byte, offset int64) error {
-	if page := stagingPages.acquirePage(len(data)); page != nil {
-		defer stagingPages.releasePage(page)
-		data = page[:copy(page, data)]
-	}
-	_, err := f.file.WriteAt(data, offset)
-	return err
-}
-
-func (f *extentFile) Sync() error {
-	if err := unix.Fdatasync(int(f.file.Fd())); err != nil {
-		return &fs.PathError{Op: "fdatasync", Path: f.file.Name(), Err: err}
-	}
-	if f.nameSynced.Load() {
-		return nil
-	}
-	err := errors.Join(syncDirectory(f.directory), syncDirectory(filepath.Dir(f.directory)))
-	f.nameSynced.Store(err == nil)
-	return err
-}
-
-func (f *extentFile) Close() error { return f.file.Close() }
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

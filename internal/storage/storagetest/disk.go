@@ -133,7 +133,7 @@ type file struct {
 	extent *extentState
 }
 
-func (f *file) Read(data []byte, offset int64) error {
+func (f *file) Read(offset int64, data []byte) error {
 	return f.disk.runOperation(OperationRead, func(*Device) error {
 		clear(data)
 		for index := offset / record.Size; len(data) > 0; index, data = index+1, data[record.Size:] {
@@ -147,8 +147,10 @@ func (f *file) Read(data []byte, offset int64) error {
 	})
 }
 
-func (f *file) Write(data []byte, offset int64) error {
-	return f.disk.runOperation(OperationWrite, func(device *Device) error {
+// Write is observed as a write and a sync, so that a crash can occur between them.
+func (f *file) Write(offset int64, buffers ...[]byte) error {
+	data := slices.Concat(buffers...)
+	err := f.disk.runOperation(OperationWrite, func(device *Device) error {
 		if device.getFreeBytes() < int64(len(data)) {
 			return syscall.ENOSPC
 		}
@@ -157,6 +159,10 @@ func (f *file) Write(data []byte, offset int64) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
 // Sync drops the unsynced writes when it fails, as Linux does, so a retry would succeed without them.
