@@ -1,5 +1,3 @@
-// Package gateway executes S3 operations: it writes bodies to storage servers,
-// and sends each request to the owner of its key.
 package gateway
 
 import (

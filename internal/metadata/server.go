@@ -1,6 +1,3 @@
-// Package metadata implements the metadata server. Each run is an incarnation
-// that owns shards, decides their requests in memory, and answers once the
-// commit log has confirmed the decision.
 package metadata
 
 import (

@@ -50,7 +50,7 @@ func (a *arena) compareKey(location address, key []byte) int {
 // keys are sorted only when a scan or a flush needs the order. Index.mutex guards
 // the active memtable, and a frozen one is immutable.
 type memtable struct {
-	arena arena
+	arena     arena
 	newest    addressTable
 	byteCount int64
 	// order is the result of the latest sort, which the next sort extends.

@@ -1,0 +1,53 @@
+// Package metadata implements the metadata server. Each run is an incarnation
+// that owns shards, decides their requests in memory, and answers once the
+// commit log has confirmed the decision.
+//
+// # The path of a write
+//
+// Everything below runs on the process's one event loop.
+//
+//  1. The task that reads a gateway's connection decodes each request, and decides
+//     it at once under the shard's mutex: recorded outcomes first (R15), then the
+//     conditions and rules. The filters of the runs are in memory, so a create of a
+//     new key reads nothing.
+//  2. The decision's record is appended to the log's open batch and applied to the
+//     memtable. Later requests see it, although it is not yet committed.
+//  3. Once the loop has read all that is ready, a task puts the batch, and then gets
+//     the fence key (R4). If the fence is absent, it answers the batch's requests.
+//     The replies leave in one write for each gateway.
+//
+// A decision that needs a value from the backend is abandoned, and its key gets a
+// queue. A task of its own reads the value and repeats the decision, so only that
+// key waits. A patch is applied by a goroutine of its key, which then submits all
+// the patches of a group as one decision.
+//
+// # The path of a read
+//
+// A lookup reads the index, and then waits until the last batch that changed its
+// key's slot is committed and a later fence get has returned absent (R5). Lookups
+// that arrive together share that get. A listing reads snapshots in a goroutine.
+//
+// # Threads
+//
+//   - The event loop owns the connections, and runs decisions, point reads and commits.
+//   - One goroutine follows the map. It alone starts and ends incarnations, and
+//     starts the goroutines that open and release shards.
+//   - Periodic goroutines renew the lease, truncate the log, flush the memtables,
+//     load filters, merge runs and delete index garbage.
+//   - Package collector has the goroutines that publish usage, relocate and refresh
+//     objects. They submit decisions like any request.
+//   - The controller, if this server holds that role, has its own: see package controller.
+//
+// # Lock order
+//
+// shard.checkpointLock, ledger.mutex, shard.mutex, and then one of the mutexes of
+// the index, of the log, of the quota tracker or of the hot bodies. checkpointLock
+// is a sched.Semaphore, and the only one of these that is held across a wait.
+//
+// # What must never block
+//
+// A decision holds shard.mutex on the loop, so it returns errNeedsRead instead of
+// reading. A commitlog.Waiter and the respond function of a request run on the loop
+// too. Work that computes for more than about a millisecond, such as a flush, a merge
+// or the parsing of a document, belongs in a goroutine: the lease is renewed through the loop.
+package metadata
