@@ -46,7 +46,8 @@ func TestNoNotificationIsLost(t *testing.T) {
 			const roundCount = 300
 			pool.GoOnLoop(func() {
 				for range roundCount {
-					for !request.Wait(time.Duration(pairIndex+1) * 20 * time.Microsecond) { //nolint:revive // A timeout only repeats the wait.
+					for !request.Wait(time.Duration(pairIndex+1) * 20 * time.Microsecond) {
+						continue
 					}
 					reply.Notify()
 				}
