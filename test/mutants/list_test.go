@@ -154,9 +154,9 @@ func listDataMutants() []mutant {
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",
 			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil").
 			setTest("internal/gateway", "TestBodyInCondemnedVolumeIsUploadedAgain"),
-		newMutant(19, "a count from before the condemnation deletes a volume", "metadata/collector/census.go", "volume.ChangedAt <= c.mapVersion && ", "").
+		newMutant(19, "a count from before the condemnation deletes a volume", "metadata/collector/counts.go", "volume.ChangedAt <= c.mapVersion && ", "").
 			setTest("internal/metadata/collector", "TestRemovalWaitsForOwnerWithStaleMap"),
-		newMutant(19, "a count need not cover every shard", "metadata/collector/census.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {").
+		newMutant(19, "a count need not cover every shard", "metadata/collector/counts.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {").
 			setTest("internal/metadata/collector", "TestRemovalWaitsForEveryShard"),
 		newMutant(19, "a relocation replaces any version's pointer", "metadata/maintenance.go",
 			"position := slices.Index(current.Object.Pieces, old)", "position := 0").

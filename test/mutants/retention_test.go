@@ -29,7 +29,7 @@ func listCutoffMutants() []mutant {
 		newMutant(20, "a partial merge drops a covered entry without a tombstone", "metadata/index/merge.go",
 			"		r.updateEntry(item)\n", "		wasSet := item.kind == KindSet\n		if r.updateEntry(item); wasSet && item.kind == KindDelete {\n			continue\n		}\n").
 			setTest("internal/metadata/index", "TestPartialMergeDoesNotRevealAnOlderVersion"),
-		newMutant(20, "a group is removed after a merge that is not committed", "metadata/sweep.go", "err = target.commitCheckpoint(target.index, false, nil)", "err = nil").
+		newMutant(20, "a group is removed after a merge that is not committed", "metadata/collectorscan.go", "err = target.commitCheckpoint(target.index, false, nil)", "err = nil").
 			setTest(ownerTests, "TestCoveredEntriesDoNotReturnAfterTheirGroupIsRemoved"),
 		newMutant(20, "a decision uses an entry that it read before a group was removed", "metadata/transaction.go", "t.discardStaleObject(indexKey)\n", "\n").
 			setTest(ownerTests, "TestDelayedReadDoesNotReviveAnEntryOfARemovedGroup"),
@@ -74,7 +74,7 @@ func listMaximumMutants() []mutant {
 			setTest(ownerTests, "TestShardProvesNothingUntilItIsCounted"),
 		newMutant(22, "a flush does not store its maxima", "metadata/ledger.go", "	l.storeChanges(shardIndex, s.owner.Watcher.GetMap())\n", "").
 			setTest(ownerTests, "TestMaximaOfAFlushSurviveATakeover"),
-		newMutant(22, "a part that was completed during a scan counts as relocated", "metadata/collector/relocation.go", `return entry.UploadID == ""`, "return true").
+		newMutant(22, "a part that was completed during a scan counts as relocated", "metadata/collector/relocator.go", `return entry.UploadID == ""`, "return true").
 			setTest(collectorTests, "TestChangedPartLeavesItsVolumeUnproven"),
 	}
 }

@@ -17,7 +17,7 @@ const (
 
 // selectAgingVolumes returns open volumes to seal although they are not full. A volume is freed when its
 // newest object expires, so at a low rate of writes it would otherwise hold expired data for most of its life.
-func selectAgingVolumes(current *clustermap.Map, counts *census, activity map[clustermap.VolumeID]volumeActivity) (aging []clustermap.VolumeID) {
+func selectAgingVolumes(current *clustermap.Map, counts *volumeCounts, activity map[clustermap.VolumeID]volumeActivity) (aging []clustermap.VolumeID) {
 	openCount := 0
 	for index := range current.Volumes {
 		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeOpen {
@@ -34,7 +34,7 @@ func selectAgingVolumes(current *clustermap.Map, counts *census, activity map[cl
 
 // deferScan removes the candidates whose scan of the index would free too little for the entries that it reads.
 // One scan serves all volumes of the same groups, so the cost of several is estimated as the highest.
-func deferScan(candidates []candidate, counts *census, options *Options) []candidate {
+func deferScan(candidates []candidate, counts *volumeCounts, options *Options) []candidate {
 	getCost := func(listed candidate) int64 {
 		if listed.volume.State == clustermap.VolumeOpen {
 			return 0

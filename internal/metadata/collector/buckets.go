@@ -13,7 +13,7 @@ import (
 
 // bucketPlanner sums the sizes of buckets and raises their cutoffs while its server runs the controller.
 type bucketPlanner struct {
-	*Collector
+	*environment
 	// histories is used only by runRound's goroutine.
 	histories map[clustermap.BucketID]*cacheHistory
 

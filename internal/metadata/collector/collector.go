@@ -5,9 +5,12 @@
 // objects (R20). The volume planner condemns mostly dead volumes, and removes a condemned
 // volume from the map once R19 allows it. Storage servers then delete it.
 //
-// On every server, the sweeper reports the counts of its shards to both planners, moves live
-// pieces out of condemned volumes, and aborts old uploads. The refresher copies forward the
-// objects of a cache that are still being read.
+// On every server, the reporter sends the counts of its shards to both planners, the relocator
+// moves live pieces out of condemned volumes, the entry remover aborts old uploads, and the
+// refresher copies forward the objects of a cache that are still being read.
+//
+// Start lists the goroutines. Each mutex guards one component's fields, and none is held across
+// a call into another component. An owner calls the refresher while it holds a shard's mutex.
 package collector
 
 import (
@@ -29,7 +32,7 @@ import (
 
 // Options holds the tunables of collection.
 type Options struct {
-	// Interval is the time between rounds of the sweeper, of the volume planner, and of a gateway's upload reports.
+	// Interval is the time between rounds of relocation, of the volume planner, and of a gateway's upload reports.
 	Interval time.Duration
 	// CallTimeout limits one report or request for volume sizes.
 	CallTimeout time.Duration
@@ -132,7 +135,7 @@ type Dependencies struct {
 
 // Statistics is a snapshot of a Collector's counters and gauges.
 type Statistics struct {
-	// Counters of the sweeper and the refresher.
+	// Counters of the work on the server's own shards.
 	ScannedEntryCount int64
 	RelocatedCount    int64
 	RelocatedBytes    int64
@@ -159,39 +162,46 @@ type counters struct {
 	storedBytes, liveBytes, removalLag                                atomic.Int64
 }
 
-// Collector is the collection service of one metadata server.
-type Collector struct {
+// environment is what the components of one Collector share.
+type environment struct {
 	Dependencies
 	ctx      context.Context
 	options  Options
 	counters counters
-	buckets  *bucketPlanner
 	// isUrgent is set while the volume planner asks relocation not to yield to clients.
 	isUrgent   atomic.Bool
 	failureLog logging.Limiter
 }
 
+// Collector is the collection service of one metadata server.
+type Collector struct {
+	shared  *environment
+	buckets *bucketPlanner
+}
+
 // Start registers the planners' methods, and collects in the background until ctx is canceled.
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Collector {
-	collector := &Collector{Dependencies: dependencies, ctx: ctx, options: options}
+	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options}
 	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
-	volumes, shards := newPlanner(collector), newSweeper(collector)
-	collector.buckets = &bucketPlanner{Collector: collector, reports: map[string]receivedReport{}}
+	volumes, buckets := newVolumePlanner(shared), &bucketPlanner{environment: shared, reports: map[string]receivedReport{}}
 	reportUsage.Handle(endpoint, volumes.handleUsageReport)
 	reportUploads.Handle(endpoint, volumes.handleUploadReport)
-	reportBuckets.Handle(endpoint, collector.buckets.handleReport)
-	getUsage.Handle(endpoint, func(*rpc.Empty) (*Usage, error) { return collector.GetUsage(), nil })
-
+	reportBuckets.Handle(endpoint, buckets.handleReport)
+	getUsage.Handle(endpoint, func(*rpc.Empty) (*Usage, error) { return buckets.getUsage(), nil })
 	sched.RunPeriodically(ctx, runtime, options.Interval, volumes.runRound)
-	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), collector.buckets.runRound)
-	// Each of these has its own loop, so that a long scan delays no report.
-	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), shards.countShards)
-	dependencies.Owner.SetQuotaListener(sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), shards.reportBuckets).Notify)
-	shards.wakeVolumeReporter = sched.RunPeriodically(ctx, runtime, options.Interval, shards.reportVolumes)
-	sched.RunPeriodically(ctx, runtime, options.Interval, shards.evacuateVolumes)
-	sched.RunPeriodically(ctx, runtime, options.Interval, shards.removeEntries)
-	startRefresher(collector)
-	return collector
+	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), buckets.runRound)
+
+	// Each of these has its own goroutine, so that a long scan delays no report.
+	scans := newScanner(shared)
+	remover := newEntryRemover(shared, scans)
+	reports := &reporter{shared, remover.isCleared}
+	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.countShards)
+	dependencies.Owner.SetQuotaListener(sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), reports.reportBuckets).Notify)
+	wakeReporter := sched.RunPeriodically(ctx, runtime, options.Interval, reports.reportVolumes)
+	sched.RunPeriodically(ctx, runtime, options.Interval, newRelocator(shared, scans, wakeReporter).evacuateVolumes)
+	sched.RunPeriodically(ctx, runtime, options.Interval, remover.removeEntries)
+	startRefresher(shared)
+	return &Collector{shared, buckets}
 }
 
 // GetUsage returns the usage of every bucket if the server runs the controller, and otherwise an empty result.
@@ -199,33 +209,33 @@ func (c *Collector) GetUsage() *Usage { return c.buckets.getUsage() }
 
 // GetStatistics returns the current counters and gauges.
 func (c *Collector) GetStatistics() Statistics {
+	counts := &c.shared.counters
 	return Statistics{
-		ScannedEntryCount:    c.counters.scannedEntryCount.Load(),
-		RelocatedCount:       c.counters.relocatedCount.Load(),
-		RelocatedBytes:       c.counters.relocatedBytes.Load(),
-		RefreshedBytes:       c.counters.refreshedBytes.Load(),
-		DroppedHitCount:      c.counters.droppedHitCount.Load(),
-		ExpiredCount:         c.counters.expiredCount.Load(),
-		FailureCount:         c.counters.failureCount.Load(),
-		CondemnedVolumeCount: c.counters.condemnedVolumeCount.Load(),
-		RemovedVolumeCount:   c.counters.removedVolumeCount.Load(),
-		StoredBytes:          c.counters.storedBytes.Load(),
-		LiveBytes:            c.counters.liveBytes.Load(),
-		RemovalLag:           time.Duration(c.counters.removalLag.Load()),
+		ScannedEntryCount:    counts.scannedEntryCount.Load(),
+		RelocatedCount:       counts.relocatedCount.Load(),
+		RelocatedBytes:       counts.relocatedBytes.Load(),
+		RefreshedBytes:       counts.refreshedBytes.Load(),
+		DroppedHitCount:      counts.droppedHitCount.Load(),
+		ExpiredCount:         counts.expiredCount.Load(),
+		FailureCount:         counts.failureCount.Load(),
+		CondemnedVolumeCount: counts.condemnedVolumeCount.Load(),
+		RemovedVolumeCount:   counts.removedVolumeCount.Load(),
+		StoredBytes:          counts.storedBytes.Load(),
+		LiveBytes:            counts.liveBytes.Load(),
+		RemovalLag:           time.Duration(counts.removalLag.Load()),
 	}
 }
 
 // isLeading reports whether current, which may be nil, names this server as the controller.
-func (c *Collector) isLeading(current *clustermap.Map) bool {
+func (e *environment) isLeading(current *clustermap.Map) bool {
 	leader := findController(current)
-	return leader != nil && leader.Name == c.Name
+	return leader != nil && leader.Name == e.Name
 }
 
-// recordFailure counts an error after which a later round tries again, and logs at most one each second.
-func (c *Collector) recordFailure(level slog.Level, message string, err error) {
-	if c.ctx.Err() != nil {
-		return
+// recordFailure counts and logs an error after which a later round tries again.
+func (e *environment) recordFailure(level slog.Level, message string, err error) {
+	if e.ctx.Err() == nil {
+		e.counters.failureCount.Add(1)
+		e.failureLog.Log(e.Logger, level, e.Endpoint.Runtime.Now(), message, "error", err)
 	}
-	c.counters.failureCount.Add(1)
-	c.failureLog.Log(c.Logger, level, c.Endpoint.Runtime.Now(), message, "error", err)
 }

@@ -144,7 +144,7 @@ func TestRelocationYieldsToClientsUnlessSpaceIsShort(t *testing.T) {
 		owner := c.owners[1]
 		measureRate := func() float64 {
 			c.Sleep(time.Second)
-			throttle, start := newSweeper(owner.collector).throttle, c.Now()
+			throttle, start := newRelocator(owner.collector.shared, nil, nil).throttle, c.Now()
 			for range pieceCount {
 				throttle.waitForPiece(objectBytes)
 			}
@@ -154,7 +154,7 @@ func TestRelocationYieldsToClientsUnlessSpaceIsShort(t *testing.T) {
 		require.InEpsilon(t, fullRate, measureRate(), 0.15)
 		owner.getRequestCount = func() uint64 { return uint64(c.Now().Seconds() * requestRate) }
 		require.InEpsilon(t, requestRate*options.RelocationPercent/100, measureRate(), 0.15)
-		owner.collector.isUrgent.Store(true)
+		owner.collector.shared.isUrgent.Store(true)
 		require.InEpsilon(t, fullRate, measureRate(), 0.15)
 	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple scannedShard volumeUsage bucketShare groupReference
+//msgp:vartuple reportedShard volumeUsage bucketShare groupReference
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.ShardID with:uint16
 //msgp:replace clustermap.Version with:uint64
@@ -28,7 +28,7 @@ var (
 // usageReport is the sum of the volume rows of one metadata server's shards.
 type usageReport struct {
 	Server string
-	Shards []scannedShard
+	Shards []reportedShard
 	// CountedAt is a cluster time at or after which each shard had the reported contents.
 	CountedAt clustermap.ClusterTime
 	// Volumes has every volume that one of the shards may point into (R22).
@@ -41,8 +41,8 @@ type usageReply struct {
 	IsUrgent bool
 }
 
-// scannedShard identifies one state of a shard.
-type scannedShard struct {
+// reportedShard identifies one state of a shard.
+type reportedShard struct {
 	ID    clustermap.ShardID
 	Epoch clustermap.Version
 	// MapVersion is no higher than that of any decision after that state.
@@ -62,7 +62,7 @@ type volumeUsage struct {
 // bucketReport is the sum of the slots of one metadata server's shards.
 type bucketReport struct {
 	Server  string
-	Shards  []scannedShard
+	Shards  []reportedShard
 	Buckets []*bucketShare // Sorted by ID.
 	// ClearedGroups cover no entry in any of Shards.
 	ClearedGroups []groupReference

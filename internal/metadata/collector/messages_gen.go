@@ -388,7 +388,7 @@ func (z *bucketReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Shards) >= int(zb0002) {
 				z.Shards = (z.Shards)[:zb0002]
 			} else {
-				z.Shards = make([]scannedShard, zb0002)
+				z.Shards = make([]reportedShard, zb0002)
 			}
 			for za0001 := range z.Shards {
 				var zb0003 uint32
@@ -743,7 +743,7 @@ func (z groupReference) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z scannedShard) MarshalMsg(b []byte) (o []byte, err error) {
+func (z reportedShard) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
@@ -754,7 +754,7 @@ func (z scannedShard) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *scannedShard) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *reportedShard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -811,7 +811,7 @@ func (z *scannedShard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z scannedShard) Msgsize() (s int) {
+func (z reportedShard) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
@@ -1015,7 +1015,7 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Shards) >= int(zb0002) {
 				z.Shards = (z.Shards)[:zb0002]
 			} else {
-				z.Shards = make([]scannedShard, zb0002)
+				z.Shards = make([]reportedShard, zb0002)
 			}
 			for za0001 := range z.Shards {
 				var zb0003 uint32

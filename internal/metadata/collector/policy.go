@@ -78,7 +78,7 @@ func (c candidate) hasEnoughGarbage(peakLiveBytes int64, isSpaceShort bool, opti
 
 // buildPlan selects the volumes to collect, lowest share of live bytes first. The
 // limited backlog lets the others lose more data while relocation is the bottleneck.
-func buildPlan(current *clustermap.Map, counts *census, activity map[clustermap.VolumeID]volumeActivity, space storageSpace, options *Options) plan {
+func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clustermap.VolumeID]volumeActivity, space storageSpace, options *Options) plan {
 	var result plan
 	var candidates, small []candidate
 	var backlogBytes int64

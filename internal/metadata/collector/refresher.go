@@ -30,7 +30,7 @@ type hit struct {
 
 // refresher copies the objects that are still in use out of the oldest part of a cache. A lost hit only costs a later miss.
 type refresher struct {
-	*Collector
+	*environment
 	pipeline *pipeline
 	wake     sched.Signal
 
@@ -41,11 +41,11 @@ type refresher struct {
 	pendingBytes int
 }
 
-func startRefresher(collector *Collector) {
-	runtime := collector.Endpoint.Runtime
-	r := &refresher{Collector: collector, pipeline: newPipeline(runtime), pending: map[objectName]bool{}}
-	r.wake = sched.RunPeriodically(collector.ctx, runtime, collector.options.Interval, r.startRefreshes)
-	collector.Owner.SetHitListener(r.enqueueHit)
+func startRefresher(shared *environment) {
+	runtime := shared.Endpoint.Runtime
+	r := &refresher{environment: shared, pipeline: newPipeline(runtime), pending: map[objectName]bool{}}
+	r.wake = sched.RunPeriodically(shared.ctx, runtime, shared.options.Interval, r.startRefreshes)
+	shared.Owner.SetHitListener(r.enqueueHit)
 }
 
 func (r *refresher) enqueueHit(bucket clustermap.BucketID, key string, version []byte) {

@@ -18,12 +18,19 @@ const (
 	reportPauseFactor = 10
 )
 
+// reporter sends the counts of one metadata server's shards to the planners.
+type reporter struct {
+	*environment
+	// isCleared reports whether a shard holds no entry that a group covers.
+	isCleared func(groupReference, clustermap.ShardID) bool
+}
+
 // reportVolumes sends the planner the volumes that the server's shards may point into.
-func (s *sweeper) reportVolumes() {
-	report, volumes := &usageReport{Server: s.Name, CountedAt: clustermap.EndOfTime}, map[clustermap.VolumeID]volumeUsage{}
-	err := s.Owner.ReadVolumeUsage(func(shard *metadata.ShardUsage) {
+func (r *reporter) reportVolumes() {
+	report, volumes := &usageReport{Server: r.Name, CountedAt: clustermap.EndOfTime}, map[clustermap.VolumeID]volumeUsage{}
+	err := r.Owner.ReadVolumeUsage(func(shard *metadata.ShardUsage) {
 		now := shard.Map.ClusterTime
-		report.Shards = append(report.Shards, scannedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.Map.Version})
+		report.Shards = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.Map.Version})
 		report.CountedAt = min(report.CountedAt, now)
 		for index := range shard.Table.Groups {
 			group := &shard.Table.Groups[index]
@@ -46,12 +53,12 @@ func (s *sweeper) reportVolumes() {
 		sum.LiveBytes = max(volumes[id].LiveBytes, 1)
 		report.Volumes = append(report.Volumes, sum)
 	}
-	reply, err := callPlanner(reportUsage, s.Endpoint, s.Watcher, report, s.options.CallTimeout)
+	reply, err := callPlanner(reportUsage, r.Endpoint, r.Watcher, report, r.options.CallTimeout)
 	if err != nil {
-		s.recordFailure(slog.LevelDebug, "reporting live bytes failed", err)
+		r.recordFailure(slog.LevelDebug, "reporting live bytes failed", err)
 		return
 	}
-	s.isUrgent.Store(reply.IsUrgent)
+	r.isUrgent.Store(reply.IsUrgent)
 }
 
 func (u volumeUsage) addUsage(other volumeUsage) volumeUsage {
@@ -59,14 +66,14 @@ func (u volumeUsage) addUsage(other volumeUsage) volumeUsage {
 }
 
 // reportBuckets sends the server's share of each bucket, and gives the owner the totals for its quotas.
-func (s *sweeper) reportBuckets() {
-	current, runtime := s.Watcher.GetMap(), s.Endpoint.Runtime
+func (r *reporter) reportBuckets() {
+	current, runtime := r.Watcher.GetMap(), r.Endpoint.Runtime
 	if current == nil {
 		return
 	}
-	start, report, buckets := runtime.Now(), &bucketReport{Server: s.Name}, map[clustermap.BucketID]*bucketShare{}
-	s.Owner.ReadBucketUsage(func(shard *metadata.ShardUsage) {
-		report.Shards = append(report.Shards, scannedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.CountedVersion})
+	start, report, buckets := runtime.Now(), &bucketReport{Server: r.Name}, map[clustermap.BucketID]*bucketShare{}
+	r.Owner.ReadBucketUsage(func(shard *metadata.ShardUsage) {
+		report.Shards = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.CountedVersion})
 		for index := range shard.Table.Groups {
 			group := &shard.Table.Groups[index]
 			if bucket := shard.Map.FindBucket(group.Key.Bucket); bucket != nil {
@@ -80,15 +87,15 @@ func (s *sweeper) reportBuckets() {
 	})
 	report.Buckets = slices.SortedFunc(maps.Values(buckets), func(left, right *bucketShare) int { return cmp.Compare(left.ID, right.ID) })
 	for _, group := range listDueGroups(current) {
-		if !slices.ContainsFunc(report.Shards, func(shard scannedShard) bool { return !s.isCleared(group, shard.ID) }) {
+		if !slices.ContainsFunc(report.Shards, func(shard reportedShard) bool { return !r.isCleared(group, shard.ID) }) {
 			report.ClearedGroups = append(report.ClearedGroups, group)
 		}
 	}
-	pause := max(minReportPause, min(reportPauseFactor*(runtime.Now()-start), s.options.Interval))
-	s.Owner.ExchangeBucketSizes(func() ([]usage.BucketSize, bool) {
-		reply, err := callPlanner(reportBuckets, s.Endpoint, s.Watcher, report, s.options.CallTimeout)
+	pause := max(minReportPause, min(reportPauseFactor*(runtime.Now()-start), r.options.Interval))
+	r.Owner.ExchangeBucketSizes(func() ([]usage.BucketSize, bool) {
+		reply, err := callPlanner(reportBuckets, r.Endpoint, r.Watcher, report, r.options.CallTimeout)
 		if err != nil {
-			s.Logger.Debug("reporting the sizes of buckets failed", "error", err)
+			r.Logger.Debug("reporting the sizes of buckets failed", "error", err)
 			return nil, false
 		}
 		return reply.Sizes, reply.IsComplete

@@ -158,7 +158,7 @@ func TestChangedPartLeavesItsVolumeUnproven(t *testing.T) {
 			delete(owner.entries, part.Key)
 			c.beforeOpen = nil
 		}
-		shards := newSweeper(owner.collector)
+		shards := newRelocator(owner.collector.shared, newScanner(owner.collector.shared), nil)
 		for _, expectedCount := range []int{0, 1} {
 			finished, _, err := shards.evacuateShard(0, []clustermap.VolumeID{1})
 			require.NoError(t, err)

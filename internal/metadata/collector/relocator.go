@@ -32,7 +32,7 @@ const (
 
 // relocationThrottle limits the rate of one server's relocations, and makes them yield to clients.
 type relocationThrottle struct {
-	*Collector
+	*environment
 	throttle *sched.Throttle
 
 	mutex            sync.Mutex
@@ -64,16 +64,36 @@ func (t *relocationThrottle) waitForPiece(length int64) {
 	}
 }
 
+// relocator moves one metadata server's live pieces out of condemned volumes.
+type relocator struct {
+	*environment
+	scanner  *scanner
+	pipeline *pipeline
+	throttle *relocationThrottle
+	// wakeReporter is notified once a shard has stopped pointing into a condemned volume.
+	wakeReporter sched.Signal
+	// retryTimes has the earliest next scan for each volume whose evacuation has failed. Only evacuateVolumes uses it.
+	retryTimes map[clustermap.VolumeID]time.Duration
+}
+
+func newRelocator(shared *environment, scans *scanner, wakeReporter sched.Signal) *relocator {
+	runtime := shared.Endpoint.Runtime
+	return &relocator{
+		environment: shared, scanner: scans, pipeline: newPipeline(runtime), wakeReporter: wakeReporter, retryTimes: map[clustermap.VolumeID]time.Duration{},
+		throttle: &relocationThrottle{environment: shared, throttle: sched.NewThrottle(runtime, shared.options.RelocationBytesPerSecond)},
+	}
+}
+
 // evacuateVolumes scans every shard for the pointers into condemned volumes.
-func (s *sweeper) evacuateVolumes() {
-	current, runtime := s.Watcher.GetMap(), s.Endpoint.Runtime
+func (r *relocator) evacuateVolumes() {
+	current, runtime := r.Watcher.GetMap(), r.Endpoint.Runtime
 	if current == nil {
 		return
 	}
-	maps.DeleteFunc(s.retryTimes, func(_ clustermap.VolumeID, retryTime time.Duration) bool { return retryTime <= runtime.Now() })
+	maps.DeleteFunc(r.retryTimes, func(_ clustermap.VolumeID, retryTime time.Duration) bool { return retryTime <= runtime.Now() })
 	var condemned []clustermap.VolumeID
 	for index := range current.Volumes {
-		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned && s.retryTimes[volume.ID] == 0 {
+		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned && r.retryTimes[volume.ID] == 0 {
 			condemned = append(condemned, volume.ID)
 		}
 	}
@@ -83,71 +103,71 @@ func (s *sweeper) evacuateVolumes() {
 	var mutex sync.Mutex
 	var finishedCount int
 	var failed []clustermap.VolumeID
-	initialEntryCount := s.counters.scannedEntryCount.Load()
-	s.runOnShards("scanning a shard for relocation", func(id clustermap.ShardID) error {
-		finished, unfinished, err := s.evacuateShard(id, condemned)
+	initialEntryCount := r.counters.scannedEntryCount.Load()
+	r.scanner.runOnShards("scanning a shard for relocation", func(id clustermap.ShardID) error {
+		finished, unfinished, err := r.evacuateShard(id, condemned)
 		mutex.Lock()
 		defer mutex.Unlock()
 		finishedCount, failed = finishedCount+len(finished), append(failed, unfinished...)
 		return err
 	})
 	if finishedCount > 0 {
-		s.wakeVolumeReporter.Notify()
+		r.wakeReporter.Notify()
 	}
 	// An unreadable piece would otherwise keep the server scanning without a pause.
-	scanSeconds := float64(s.counters.scannedEntryCount.Load()-initialEntryCount) / float64(s.options.ScannedEntriesPerSecond)
+	scanSeconds := float64(r.counters.scannedEntryCount.Load()-initialEntryCount) / float64(r.options.ScannedEntriesPerSecond)
 	for _, id := range failed {
-		s.retryTimes[id] = runtime.Now() + time.Duration(retryPauseFactor*scanSeconds*float64(time.Second))
+		r.retryTimes[id] = runtime.Now() + time.Duration(retryPauseFactor*scanSeconds*float64(time.Second))
 	}
 }
 
 // evacuateShard moves the shard's live pieces out of the sorted volumes condemned in one scan. A volume
 // for which nothing failed then has no pointer in the shard, and needs no second scan (R22).
-func (s *sweeper) evacuateShard(id clustermap.ShardID, condemned []clustermap.VolumeID) (finished, unfinished []clustermap.VolumeID, err error) {
-	tasks := s.pipeline.newGroup()
+func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.VolumeID) (finished, unfinished []clustermap.VolumeID, err error) {
+	tasks := r.pipeline.newGroup()
 	var mutex sync.Mutex
 	isUnfinished := map[clustermap.VolumeID]bool{}
-	evacuation, err := s.Owner.ScanCondemned(id, condemned, s.pauseScan, func(entry *metadatarpc.Entry) error {
+	evacuation, err := r.Owner.ScanCondemned(id, condemned, r.scanner.pauseScan, func(entry *metadatarpc.Entry) error {
 		for _, piece := range entry.Object.Pieces {
 			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned {
 				continue
 			}
-			s.throttle.waitForPiece(piece.Length)
+			r.throttle.waitForPiece(piece.Length)
 			tasks.startTask(piece.Length, func() {
-				if !s.relocatePiece(entry, piece) {
+				if !r.relocatePiece(entry, piece) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					isUnfinished[piece.Volume] = true
 				}
 			})
 		}
-		return s.ctx.Err()
+		return r.ctx.Err()
 	})
 	if tasks.waitForTasks(); err != nil {
 		return nil, nil, err
 	}
 	evacuation.Volumes = slices.DeleteFunc(evacuation.Volumes, func(id clustermap.VolumeID) bool { return isUnfinished[id] })
-	s.Owner.FinishEvacuation(evacuation)
+	r.Owner.FinishEvacuation(evacuation)
 	return evacuation.Volumes, slices.Sorted(maps.Keys(isUnfinished)), nil
 }
 
 // relocatePiece copies piece and replaces the pointer. It reports whether the shard no longer points to
 // piece. A copy whose pointer is not committed is garbage for a later round (R17).
-func (s *sweeper) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) bool {
-	replacement, err := copyPieces(s.Data, []object.Piece{piece}, piece.Length, s.Watcher.GetMap().GetVolumeClass(entry.Bucket, entry.Key))
+func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) bool {
+	replacement, err := copyPieces(r.Data, []object.Piece{piece}, piece.Length, r.Watcher.GetMap().GetVolumeClass(entry.Bucket, entry.Key))
 	if err == nil {
-		err = s.Owner.Relocate(entry, piece, replacement)
+		err = r.Owner.Relocate(entry, piece, replacement)
 	}
 	switch {
 	case err == nil:
-		s.counters.relocatedBytes.Add(piece.Length)
-		s.counters.relocatedCount.Add(1)
+		r.counters.relocatedBytes.Add(piece.Length)
+		r.counters.relocatedCount.Add(1)
 		return true
 	case errors.Is(err, metadata.ErrEntryChanged):
 		// A completion moves the pointers of a part to an object, which only a later scan sees.
 		return entry.UploadID == ""
 	}
-	s.recordFailure(slog.LevelWarn, "relocation failed; the next scan retries it",
+	r.recordFailure(slog.LevelWarn, "relocation failed; the next scan retries it",
 		fmt.Errorf("relocate bucket=%d key=%q from volume=%d: %w", entry.Bucket, entry.Key, piece.Volume, err))
 	return false
 }

@@ -14,9 +14,9 @@ import (
 // statusConcurrency limits the requests for volume sizes that are in flight.
 const statusConcurrency = 32
 
-// planner seals, condemns and removes volumes while its server runs the controller.
-type planner struct {
-	*Collector
+// volumePlanner seals, condemns and removes volumes while its server runs the controller.
+type volumePlanner struct {
+	*environment
 	// activity is used only by runRound's goroutine.
 	activity     map[clustermap.VolumeID]volumeActivity
 	lag          lagTracker
@@ -29,18 +29,18 @@ type planner struct {
 	uploadVolumes map[clustermap.VolumeID]bool
 }
 
-func newPlanner(collector *Collector) *planner {
-	return &planner{Collector: collector, reports: map[string]*usageReport{}, uploadVolumes: map[clustermap.VolumeID]bool{}}
+func newVolumePlanner(shared *environment) *volumePlanner {
+	return &volumePlanner{environment: shared, reports: map[string]*usageReport{}, uploadVolumes: map[clustermap.VolumeID]bool{}}
 }
 
-func (p *planner) handleUsageReport(report *usageReport) (*usageReply, error) {
+func (p *volumePlanner) handleUsageReport(report *usageReport) (*usageReply, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.reports[report.Server] = report
 	return &usageReply{IsUrgent: p.isSpaceShort.Load()}, nil
 }
 
-func (p *planner) handleUploadReport(report *uploadReport) (*rpc.Empty, error) {
+func (p *volumePlanner) handleUploadReport(report *uploadReport) (*rpc.Empty, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, volume := range report.Volumes {
@@ -50,7 +50,7 @@ func (p *planner) handleUploadReport(report *uploadReport) (*rpc.Empty, error) {
 }
 
 // takeReports returns the reports of members, and discards those of all other servers.
-func (p *planner) takeReports(members []clustermap.Member) (reports []*usageReport, uploadVolumes map[clustermap.VolumeID]bool) {
+func (p *volumePlanner) takeReports(members []clustermap.Member) (reports []*usageReport, uploadVolumes map[clustermap.VolumeID]bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	retained := make(map[string]*usageReport, len(members))
@@ -64,7 +64,7 @@ func (p *planner) takeReports(members []clustermap.Member) (reports []*usageRepo
 	return reports, uploadVolumes
 }
 
-func (p *planner) runRound() {
+func (p *volumePlanner) runRound() {
 	current := p.Watcher.GetMap()
 	if !p.isLeading(current) {
 		p.takeReports(nil)
@@ -78,7 +78,7 @@ func (p *planner) runRound() {
 	current = p.Watcher.GetMap()
 	reports, uploadVolumes := p.takeReports(current.Members)
 	p.updateActivity(current, sizes, uploadVolumes)
-	counts := buildCensus(current, reports)
+	counts := sumVolumeCounts(current, reports)
 	p.counters.removalLag.Store(int64(p.lag.measureLag(current, counts != nil)))
 	if counts == nil {
 		return
@@ -106,7 +106,7 @@ func (p *planner) runRound() {
 
 // fetchVolumeSizes returns the size of the larger replica of each volume that a reachable storage server lists,
 // and the space on those servers.
-func (p *planner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clustermap.VolumeID]int64, space storageSpace) {
+func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clustermap.VolumeID]int64, space storageSpace) {
 	statuses := make([]*storagerpc.Status, len(current.StorageServers))
 	request := &storagerpc.StatusRequest{MapVersion: current.Version, AllVolumes: true}
 	err := sched.RunParallel(p.Endpoint.Runtime, len(statuses), statusConcurrency, func(index int) (err error) {
@@ -137,7 +137,7 @@ func (p *planner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clusterma
 	return sizes, space
 }
 
-func (p *planner) updateActivity(current *clustermap.Map, sizes map[clustermap.VolumeID]int64, uploadVolumes map[clustermap.VolumeID]bool) {
+func (p *volumePlanner) updateActivity(current *clustermap.Map, sizes map[clustermap.VolumeID]int64, uploadVolumes map[clustermap.VolumeID]bool) {
 	updated := make(map[clustermap.VolumeID]volumeActivity, len(current.Volumes))
 	for _, volume := range current.Volumes {
 		observed := p.activity[volume.ID]

@@ -7,18 +7,18 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
-// census is the sum of usage reports that together cover every shard.
-type census struct {
+// volumeCounts is the sum of usage reports that together cover every shard.
+type volumeCounts struct {
 	volumes map[clustermap.VolumeID]volumeUsage
 	// countedAt and mapVersion are the lowest of any shard.
 	countedAt  clustermap.ClusterTime
 	mapVersion clustermap.Version
 }
 
-// buildCensus sums the reports whose shards all have their epochs in current. It
+// sumVolumeCounts sums the reports whose shards all have their epochs in current. It
 // returns nil unless those cover every shard.
-func buildCensus(current *clustermap.Map, reports []*usageReport) *census {
-	sum := &census{volumes: map[clustermap.VolumeID]volumeUsage{}, countedAt: math.MaxInt64, mapVersion: math.MaxUint64}
+func sumVolumeCounts(current *clustermap.Map, reports []*usageReport) *volumeCounts {
+	sum := &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}, countedAt: math.MaxInt64, mapVersion: math.MaxUint64}
 	isCovered := make([]bool, len(current.Shards))
 	for _, report := range reports {
 		if !hasCurrentEpochs(current, report.Shards) {
@@ -38,8 +38,8 @@ func buildCensus(current *clustermap.Map, reports []*usageReport) *census {
 	return sum
 }
 
-func hasCurrentEpochs(current *clustermap.Map, shards []scannedShard) bool {
-	return !slices.ContainsFunc(shards, func(scanned scannedShard) bool {
+func hasCurrentEpochs(current *clustermap.Map, shards []reportedShard) bool {
+	return !slices.ContainsFunc(shards, func(scanned reportedShard) bool {
 		return int(scanned.ID) >= len(current.Shards) || current.Shards[scanned.ID].Epoch != scanned.Epoch
 	})
 }
@@ -47,6 +47,6 @@ func hasCurrentEpochs(current *clustermap.Map, shards []scannedShard) bool {
 // isRemovable is the condition of R19: every shard had no row of volume in
 // a state after which its owner knew of the condemnation. Later owners know of
 // it too, since their epochs are higher versions, so a true result stays true.
-func (c *census) isRemovable(volume clustermap.Volume) bool {
+func (c *volumeCounts) isRemovable(volume clustermap.Volume) bool {
 	return volume.State == clustermap.VolumeCondemned && volume.ChangedAt <= c.mapVersion && c.volumes[volume.ID].LiveBytes == 0
 }
