@@ -27,6 +27,11 @@ groups:
         expr: sum(increase(tenure_metadata_fenced_total[10m])) > 3
         labels: {severity: warning}
         annotations: {summary: "Running metadata servers keep losing their leases."}
+      - alert: TenureSlowOwner
+        expr: max by (owner) (tenure_controller_slow_owner) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.owner }} answers more slowly than its peers, and gets no shards."}
       - alert: TenureVolumesUnavailable
         expr: max(tenure_controller_unavailable_volumes) > 0
         for: 1m

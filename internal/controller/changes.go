@@ -6,18 +6,37 @@ import (
 	"encoding/hex"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // reservedOutcomeCount is the part of controllerrpc.MaxOutcomeCount that S3 requests cannot use, so that they never lock operators out.
 const reservedOutcomeCount = 1000
 
+// changeExecutor decides changes of configuration exactly once, and completes the deletion of buckets.
+type changeExecutor struct {
+	maps     mapPublisher
+	endpoint rpc.Endpoint
+	runtime  sched.Runtime
+	watcher  clustermap.Watcher
+	options  *Options
+	logger   *slog.Logger
+	// committed is broadcast after each commit of a map.
+	committed *sched.Condition
+	// enforced is a map that every owner is known to have, or nil.
+	enforced atomic.Pointer[clustermap.Map]
+	// deleting holds the condemned buckets that are being checked. Only the commit goroutine uses it.
+	deleting map[clustermap.BucketID]bool
+}
+
 // handleChange decides change, or replays its outcome (R15).
-func (t *term) handleChange(change *controllerrpc.Change) (*controllerrpc.Reply, error) {
+func (e *changeExecutor) handleChange(change *controllerrpc.Change) (*controllerrpc.Reply, error) {
 	handler, isKnown := changeHandlers[change.Kind]
 	if !isKnown {
 		return nil, fmt.Errorf("%w: unknown change kind=%d", controllerrpc.ErrInvalidRequest, change.Kind)
@@ -25,12 +44,12 @@ func (t *term) handleChange(change *controllerrpc.Change) (*controllerrpc.Reply,
 	if err := change.Validate(); err != nil {
 		return nil, err
 	}
-	published := t.getMap()
+	published := e.maps.getMap()
 	if published.FindOutcome(change.Request.ID) == nil {
 		// A controller that fails after the commit logs no outcome, so the request is logged before it.
-		t.logChange("administrative change requested", change)
+		e.logChange("administrative change requested", change)
 		var err error
-		if published, err = t.commitChange(change); err != nil {
+		if published, err = e.commitChange(change); err != nil {
 			return nil, err
 		}
 	}
@@ -42,9 +61,9 @@ func (t *term) handleChange(change *controllerrpc.Change) (*controllerrpc.Reply,
 	if outcome.Request != change.Request {
 		refusal = object.ErrRequestMismatch.Code
 	}
-	t.logChange("administrative change decided", change, "outcome", cmp.Or(refusal, "applied"), "map_version", published.Version)
+	e.logChange("administrative change decided", change, "outcome", cmp.Or(refusal, "applied"), "map_version", published.Version)
 	if handler.waitsForOwners && refusal == "" {
-		if err := t.waitForOwners(published, change); err != nil {
+		if err := e.waitForOwners(published, change); err != nil {
 			return nil, err
 		}
 	}
@@ -52,31 +71,31 @@ func (t *term) handleChange(change *controllerrpc.Change) (*controllerrpc.Reply,
 }
 
 // logChange calls the log handler directly, so that no log level suppresses the record.
-func (t *term) logChange(message string, change *controllerrpc.Change, attributes ...any) {
-	record := slog.NewRecord(t.runtime.GetWallTime(), slog.LevelInfo, message, 0)
+func (e *changeExecutor) logChange(message string, change *controllerrpc.Change, attributes ...any) {
+	record := slog.NewRecord(e.runtime.GetWallTime(), slog.LevelInfo, message, 0)
 	record.Add("change", changeHandlers[change.Kind].name, "request_id", hex.EncodeToString([]byte(change.Request.ID)))
 	record.Add(change.ListLogAttributes()...)
 	record.Add(attributes...)
-	_ = t.dependencies.Logger.Handler().Handle(context.Background(), record)
+	_ = e.logger.Handler().Handle(context.Background(), record)
 }
 
 // waitForOwners returns once every owner uses a map that includes change, as published does.
 // It remembers a success, which a retry needs if the check outlasted the client's attempt.
-func (t *term) waitForOwners(published *clustermap.Map, change *controllerrpc.Change) error {
-	bucket, enforced := published.FindBucketByName(change.Name), t.enforced.Load()
+func (e *changeExecutor) waitForOwners(published *clustermap.Map, change *controllerrpc.Change) error {
+	bucket, enforced := published.FindBucketByName(change.Name), e.enforced.Load()
 	if bucket == nil || enforced != nil && enforced.FindOutcome(change.Request.ID) != nil {
 		return nil
 	}
-	_, err := t.checkBucket(bucket.ID, published.Version)
+	_, err := e.checkBucket(bucket.ID, published.Version)
 	if err == nil {
-		t.enforced.Store(published)
+		e.enforced.Store(published)
 	}
 	return err
 }
 
 // checkBucket succeeds once every owner uses a map of at least version.
-func (t *term) checkBucket(bucket clustermap.BucketID, version clustermap.Version) (empty bool, err error) {
-	empty, err = metadataclient.CheckBucket(t.dependencies.Endpoint, t.dependencies.Watcher, bucket, version, t.options.BarrierTimeout)
+func (e *changeExecutor) checkBucket(bucket clustermap.BucketID, version clustermap.Version) (empty bool, err error) {
+	empty, err = metadataclient.CheckBucket(e.endpoint, e.watcher, bucket, version, e.options.BarrierTimeout)
 	if err != nil {
 		return false, fmt.Errorf("%w: check bucket ID=%d: %s", object.ErrUnavailable, bucket, err.Error())
 	}
@@ -84,12 +103,12 @@ func (t *term) checkBucket(bucket clustermap.BucketID, version clustermap.Versio
 }
 
 // commitChange returns a published map that holds the outcome of change, unless a deletion is still undecided.
-func (t *term) commitChange(change *controllerrpc.Change) (*clustermap.Map, error) {
+func (e *changeExecutor) commitChange(change *controllerrpc.Change) (*clustermap.Map, error) {
 	// Condemning a bucket pauses its requests, so a bucket that holds objects is refused without that.
 	var occupied clustermap.BucketID
-	current := t.getMap()
+	current := e.maps.getMap()
 	if bucket := current.FindBucketByName(change.Name); change.Kind == controllerrpc.DeleteBucket && bucket != nil && !bucket.Condemned {
-		empty, err := t.checkBucket(bucket.ID, current.Version)
+		empty, err := e.checkBucket(bucket.ID, current.Version)
 		if err != nil {
 			return nil, err
 		}
@@ -98,22 +117,22 @@ func (t *term) commitChange(change *controllerrpc.Change) (*clustermap.Map, erro
 		}
 	}
 	var rejection error
-	published, err := t.submitTransition(func(draft *clustermap.Draft) { rejection = t.decideChange(draft, change, occupied) })
+	published, err := e.maps.submitTransition(func(draft *clustermap.Draft) { rejection = e.decideChange(draft, change, occupied) })
 	if err != nil {
 		return nil, err
 	}
 	if rejection != nil || published.FindOutcome(change.Request.ID) != nil {
 		return published, rejection
 	}
-	t.committed.WaitUntil(t.runtime, t.options.BarrierTimeout, func() bool {
-		bucket := t.getMap().FindBucketByName(change.Name)
+	e.committed.WaitUntil(e.runtime, e.options.BarrierTimeout, func() bool {
+		bucket := e.maps.getMap().FindBucketByName(change.Name)
 		return bucket == nil || !bucket.Condemned
 	})
-	return t.getMap(), nil
+	return e.maps.getMap(), nil
 }
 
 // decideChange records an outcome or condemns a bucket. It returns an error if it can do neither now.
-func (t *term) decideChange(draft *clustermap.Draft, change *controllerrpc.Change, occupied clustermap.BucketID) error {
+func (e *changeExecutor) decideChange(draft *clustermap.Draft, change *controllerrpc.Change, occupied clustermap.BucketID) error {
 	handler, outcomeLimit := changeHandlers[change.Kind], controllerrpc.MaxOutcomeCount
 	if handler.isS3Operation {
 		outcomeLimit -= reservedOutcomeCount
@@ -121,8 +140,8 @@ func (t *term) decideChange(draft *clustermap.Draft, change *controllerrpc.Chang
 	bucket := draft.FindBucketByName(change.Name)
 	switch {
 	case draft.FindOutcome(change.Request.ID) != nil:
-	case change.StampedAt.Add(t.options.StampMargin) < draft.ClusterTime:
-		return fmt.Errorf("%w: the request is older than margin=%s", object.ErrUnavailable, t.options.StampMargin)
+	case change.StampedAt.Add(e.options.StampMargin) < draft.ClusterTime:
+		return fmt.Errorf("%w: the request is older than margin=%s", object.ErrUnavailable, e.options.StampMargin)
 	case len(draft.Outcomes) >= outcomeLimit:
 		return fmt.Errorf("%w: %d bucket operations were made within the retry window", object.ErrUnavailable, len(draft.Outcomes))
 	case change.Kind == controllerrpc.DeleteBucket && bucket != nil && bucket.Condemned:
@@ -132,7 +151,7 @@ func (t *term) decideChange(draft *clustermap.Draft, change *controllerrpc.Chang
 		draft.UpdateBucket(condemned)
 	default:
 		errorCode := ""
-		if refusal := handler.apply(draft, change, t.runtime.GetWallTime()); refusal != nil {
+		if refusal := handler.apply(draft, change, e.runtime.GetWallTime()); refusal != nil {
 			errorCode = refusal.Code
 		}
 		draft.RecordOutcome(change.Request, errorCode)
@@ -142,23 +161,23 @@ func (t *term) decideChange(draft *clustermap.Draft, change *controllerrpc.Chang
 
 // getOutcomeCutoff returns the time before which decisions are outside the retry window and its margin.
 // The first advance after a decision may count time from before it, so a retry's stamp can exceed the window by that much.
-func (t *term) getOutcomeCutoff(draft *clustermap.Draft) clustermap.ClusterTime {
-	return draft.ClusterTime.Add(-t.options.OutcomeRetention - t.options.StampMargin - t.options.getMaxTimeAdvance())
+func (e *changeExecutor) getOutcomeCutoff(draft *clustermap.Draft) clustermap.ClusterTime {
+	return draft.ClusterTime.Add(-e.options.OutcomeRetention - e.options.StampMargin - e.options.getMaxTimeAdvance())
 }
 
 // startBucketDeletions resolves each condemned bucket, whichever controller condemned it (R19).
 // Only one goroutine resolves a bucket, so the bucket stays condemned from its check to its removal.
-func (t *term) startBucketDeletions() {
-	current := t.getMap()
+func (e *changeExecutor) startBucketDeletions() {
+	current := e.maps.getMap()
 	for _, bucket := range current.Buckets {
-		if !bucket.Condemned || t.deleting[bucket.ID] {
+		if !bucket.Condemned || e.deleting[bucket.ID] {
 			continue
 		}
-		t.deleting[bucket.ID] = true
-		t.runtime.Go(func() {
-			empty, err := t.checkBucket(bucket.ID, current.Version)
-			t.submitUntilEnd(func(draft *clustermap.Draft) {
-				delete(t.deleting, bucket.ID)
+		e.deleting[bucket.ID] = true
+		e.runtime.Go(func() {
+			empty, err := e.checkBucket(bucket.ID, current.Version)
+			e.maps.submitUntilEnd(func(draft *clustermap.Draft) {
+				delete(e.deleting, bucket.ID)
 				if empty {
 					draft.RemoveBucket(bucket.ID)
 					draft.RecordOutcome(bucket.Deletion, "")

@@ -1,10 +1,3 @@
-// Package controller runs on every metadata server. It reports the local owner
-// to the elected controller, watches that controller, and takes over if it
-// fails. While elected, it is the only writer of the cluster map: it detects
-// failures, moves shards (R8 to R11), allocates and repairs volumes (R18), and
-// applies changes of configuration.
-//
-// No safety rule depends on its timing. Clocks decide only when it acts.
 package controller
 
 import (
@@ -18,6 +11,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
@@ -29,6 +23,10 @@ type Owner interface {
 	GetReport() clustermap.OwnerReport
 	// SetReportListener registers a function that is called after the report changes.
 	SetReportListener(listener func())
+	// VisitShardLoads passes visit the number of requests of each shard at its epoch. It does not block.
+	VisitShardLoads(visit func(shard clustermap.ShardID, epoch clustermap.Version, requestCount uint64))
+	// PrefetchLog starts reading the log of another incarnation, whose shards may be assigned soon. It does not block.
+	PrefetchLog(incarnation clustermap.IncarnationID)
 }
 
 // Dependencies holds what a Controller uses.
@@ -67,7 +65,8 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 		dependencies: dependencies, runtime: runtime, options: options, router: controllerrpc.NewRouter(endpoint, dependencies.Watcher),
 		wakeElection: runtime.NewSignal(), wakeReporter: runtime.NewSignal(),
 	}
-	c.detector = newDetector(c)
+	c.detector = newDetector(dependencies, &c.options, c.findTermMap, c.notifyObservation)
+	serveOwner(endpoint, dependencies.Owner)
 	controllerrpc.HandleAnnouncements(endpoint, dependencies.Watcher)
 	controllerrpc.Execute.Handle(endpoint, c.handleRequest)
 	controllerrpc.Probe.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*controllerrpc.ProbeReply, error)) {
@@ -81,9 +80,64 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 		c.mapChanged.Broadcast()
 	})
 	runtime.Go(func() { c.detector.runObservations(ctx) })
-	runtime.Go(func() { c.runElections(ctx) })
+	candidate := &candidacy{
+		runtime: runtime, watcher: dependencies.Watcher, node: dependencies.Node, options: &c.options, detector: c.detector,
+		wake: c.wakeElection, runCampaign: c.runCampaign, versionSeenAt: runtime.Now(),
+	}
+	runtime.Go(func() { candidate.runElections(ctx) })
 	runtime.Go(func() { c.runReports(ctx) })
 	return c
+}
+
+// serveOwner registers the calls with which gateways and the elected controller observe or prepare owner.
+func serveOwner(endpoint rpc.Endpoint, owner Owner) {
+	controllerrpc.Ping.HandleInline(endpoint, func(request *rpc.Empty, respond func(*rpc.Empty, error)) { respond(request, nil) })
+	controllerrpc.GetShardLoads.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*controllerrpc.ShardLoads, error)) {
+		var loads controllerrpc.ShardLoads
+		owner.VisitShardLoads(func(shard clustermap.ShardID, epoch clustermap.Version, requestCount uint64) {
+			loads.Shards = append(loads.Shards, controllerrpc.ShardLoad{Shard: shard, Epoch: epoch, RequestCount: requestCount})
+		})
+		respond(&loads, nil)
+	})
+	controllerrpc.PrepareTakeover.HandleInline(endpoint, func(suspicion *controllerrpc.Suspicion, respond func(*rpc.Empty, error)) {
+		owner.PrefetchLog(suspicion.Member)
+		respond(&rpc.Empty{}, nil)
+	})
+}
+
+// runCampaign runs an election and, if it is won, the whole term. known is the newest map, or nil.
+func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map) campaignResult {
+	logger, self, startedAt := c.dependencies.Logger, c.detector.getSelf(), c.runtime.Now()
+	writer, err := mapstore.Elect(c.dependencies.Backend, self, known)
+	if err != nil {
+		logger.Warn("election failed", "error", err)
+		return campaignResult{}
+	}
+	elected := newTerm(c.dependencies, &c.options, c.detector, &c.counters, writer, self)
+	result := campaignResult{endReason: elected.commitFirstMap(known)}
+	result.electionDuration = c.runtime.Now() - startedAt
+	if result.endReason != nil {
+		logger.Info("election lost", "reason", result.endReason)
+		return result
+	}
+	c.counters.electionCount.Add(1)
+	logger.Info("elected as the controller", "map_version", elected.getMap().Version)
+	c.term.Store(elected)
+	c.detector.wake.Notify()
+	c.wakeReporter.Notify()
+	result.endReason = elected.runUntilEnd(ctx)
+	c.term.Store(nil)
+	logger.Info("no longer the controller", "reason", result.endReason)
+	result.members = elected.getMap().Members
+	return result
+}
+
+// findTermMap returns the last map that this process has committed, or nil unless it leads.
+func (c *Controller) findTermMap() *clustermap.Map {
+	if term := c.term.Load(); term != nil {
+		return term.getMap()
+	}
+	return nil
 }
 
 // notifyObservation wakes whichever loop acts on maps and failures.
@@ -121,7 +175,7 @@ func (c *Controller) Stop(timeout time.Duration) error {
 			return true
 		}
 		hasSuccessor := slices.ContainsFunc(current.Members, func(member clustermap.Member) bool {
-			return member.Incarnation != self && member.IsEligible()
+			return member.Incarnation != self && member.CanOwnShards()
 		})
 		return !hasSuccessor || current.FindMember(self).Stopping && current.Controller != self && current.CountShards()[self] == 0
 	})
@@ -142,7 +196,7 @@ func (c *Controller) runReports(ctx context.Context) {
 		}
 		var err error
 		if term := c.term.Load(); term != nil {
-			_, err = term.handleMemberReport(report)
+			_, err = term.ownership.handleMemberReport(report)
 		} else {
 			_, err = c.router.Call(controllerrpc.Request{Member: report}, c.options.getCallTimeout())
 		}
@@ -175,7 +229,11 @@ func (c *Controller) buildReport() *controllerrpc.MemberReport {
 
 func (c *Controller) handleRequest(request *controllerrpc.Request) (*controllerrpc.Reply, error) {
 	if term := c.term.Load(); term != nil {
-		return term.handleRequest(request)
+		reply, err := term.handleRequest(request)
+		if err == nil && reply.Status != nil {
+			reply.Status.Handoffs = c.handoffs.listHandoffs()
+		}
+		return reply, err
 	}
 	current := c.dependencies.Watcher.GetMap()
 	if !request.Relay || current == nil || current.FindMember(current.Controller) == nil {

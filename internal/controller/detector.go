@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/commitlog"
@@ -23,6 +25,9 @@ const standbyCount = 2
 // unreachableProbeCount is the number of failed probes in sequence that make a member unreachable.
 const unreachableProbeCount = 2
 
+// suspicionTickCount is the number of ticks after which a takeover is prepared. A member renews its lease once per tick.
+const suspicionTickCount = 3
+
 // health is what one process has observed of one member.
 type health struct {
 	// leaseAge is the observed time that the member's renewals do not cover.
@@ -33,6 +38,8 @@ type health struct {
 	answered bool
 	// exited is set once the incarnation is known, or very likely, to have ended.
 	exited bool
+	// suspected is set while the member has neither renewed its lease nor answered a probe for suspicionTickCount ticks.
+	suspected bool
 	// expired is set once leaseAge has reached the lease duration.
 	expired bool
 	// leadingAt is when the member last answered that it leads.
@@ -61,9 +68,18 @@ type observation struct {
 
 // detector observes leases in the backend, and probes members over the network.
 type detector struct {
-	controller *Controller
-	self       atomic.Uint64
-	wake       sched.Signal
+	endpoint rpc.Endpoint
+	runtime  sched.Runtime
+	backend  backend.Backend
+	watcher  clustermap.Watcher
+	options  *Options
+	name     string
+	// findTermMap returns nil unless this process leads.
+	findTermMap func() *clustermap.Map
+	// notifyChange is called, possibly under mutex, when a member fails or is suspected, or self changes. It must not block.
+	notifyChange func()
+	self         atomic.Uint64
+	wake         sched.Signal
 
 	mutex        sync.Mutex
 	observations map[clustermap.IncarnationID]*observation
@@ -71,9 +87,14 @@ type detector struct {
 	renewedAt time.Duration
 }
 
-func newDetector(controller *Controller) *detector {
-	d := &detector{controller: controller, wake: controller.runtime.NewSignal(), observations: map[clustermap.IncarnationID]*observation{}}
-	d.self.Store(uint64(controller.dependencies.Owner.GetReport().Incarnation))
+func newDetector(dependencies Dependencies, options *Options, findTermMap func() *clustermap.Map, notifyChange func()) *detector {
+	runtime := dependencies.Endpoint.Runtime
+	d := &detector{
+		endpoint: dependencies.Endpoint, runtime: runtime, backend: dependencies.Backend, watcher: dependencies.Watcher, options: options,
+		name: dependencies.Node.Name, findTermMap: findTermMap, notifyChange: notifyChange, wake: runtime.NewSignal(),
+		observations: map[clustermap.IncarnationID]*observation{},
+	}
+	d.self.Store(uint64(dependencies.Owner.GetReport().Incarnation))
 	return d
 }
 
@@ -81,7 +102,7 @@ func (d *detector) getSelf() clustermap.IncarnationID { return clustermap.Incarn
 
 func (d *detector) setSelf(incarnation clustermap.IncarnationID) {
 	if d.self.Swap(uint64(incarnation)) != uint64(incarnation) {
-		d.controller.notifyObservation()
+		d.notifyChange()
 	}
 }
 
@@ -96,7 +117,7 @@ func (d *detector) getHealth(incarnation clustermap.IncarnationID) health {
 }
 
 func (d *detector) isRecent(instant time.Duration) bool {
-	return d.controller.runtime.Now()-instant < 2*d.controller.options.getTickInterval()
+	return d.runtime.Now()-instant < 2*d.options.getTickInterval()
 }
 
 // reachesBackend reports whether this process has recently listed its own log.
@@ -108,29 +129,25 @@ func (d *detector) reachesBackend() bool {
 }
 
 func (d *detector) runObservations(ctx context.Context) {
-	c := d.controller
 	var nextTickAt time.Duration
 	for ctx.Err() == nil {
-		current := c.dependencies.Watcher.GetMap()
-		term := c.term.Load()
-		if term != nil {
-			current = term.getMap()
-		}
+		termMap := d.findTermMap()
+		current := cmp.Or(termMap, d.watcher.GetMap())
 		if current == nil {
-			d.wake.Wait(c.options.getTickInterval() / 8)
+			d.wake.Wait(d.options.getTickInterval() / 8)
 			continue
 		}
 		watched := current.Members
-		if term == nil && rankCandidate(current, c.dependencies.Node.Name) >= standbyCount {
+		if termMap == nil && rankCandidate(current, d.name) >= standbyCount {
 			watched = slices.DeleteFunc(slices.Clone(watched), func(member clustermap.Member) bool {
 				return member.Incarnation != current.Controller && member.Incarnation != d.getSelf()
 			})
 		}
 		d.startObservations(watched)
 		// An early wake keeps the phase of the ticks, so that it delays no expiry.
-		now := c.runtime.Now()
+		now := d.runtime.Now()
 		if now >= nextTickAt {
-			nextTickAt = now + c.options.getTickInterval()
+			nextTickAt = now + d.options.getTickInterval()
 		}
 		d.wake.Wait(nextTickAt - now)
 	}
@@ -138,7 +155,6 @@ func (d *detector) runObservations(ctx context.Context) {
 
 // startObservations does not wait, so that one stalled call delays no other member's observation.
 func (d *detector) startObservations(members []clustermap.Member) {
-	c := d.controller
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous := maps.Clone(d.observations)
@@ -150,17 +166,17 @@ func (d *detector) startObservations(members []clustermap.Member) {
 		}
 		d.observations[member.Incarnation] = observed
 		if !observed.listing {
-			observed.listing, observed.listStartedAt = true, c.runtime.Now()
-			c.runtime.Go(func() {
-				sequence, err := commitlog.GetHighestSequence(c.dependencies.Backend, member.Incarnation)
+			observed.listing, observed.listStartedAt = true, d.runtime.Now()
+			d.runtime.Go(func() {
+				sequence, err := commitlog.GetHighestSequence(d.backend, member.Incarnation)
 				d.updateObservation(observed, func() { d.recordSequence(observed, sequence, err) })
 			})
 		}
 		if member.Incarnation == d.getSelf() {
-			observed.activeAt = c.runtime.Now()
+			observed.activeAt = d.runtime.Now()
 		} else if !observed.probing {
 			observed.probing = true
-			controllerrpc.Probe.Send(c.dependencies.Endpoint, member.GetPeer(), c.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
+			controllerrpc.Probe.Send(d.endpoint, member.GetPeer(), d.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
 				d.updateObservation(observed, func() { d.recordProbe(observed, member.Incarnation, reply, err) })
 			})
 		}
@@ -170,26 +186,28 @@ func (d *detector) startObservations(members []clustermap.Member) {
 func (d *detector) updateObservation(observed *observation, update func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	wasFailed := observed.isFailed()
+	wasFailed, wasSuspected := observed.isFailed(), observed.suspected
 	update()
 	// A firewall also refuses connections. So a member that never answered must miss renewals as well.
-	if observed.refused && (observed.answered || observed.leaseAge >= 3*d.controller.options.getTickInterval()) {
+	if observed.refused && (observed.answered || observed.leaseAge >= 3*d.options.getTickInterval()) {
 		observed.exited = true
 	}
-	if observed.isFailed() && !wasFailed {
-		d.controller.notifyObservation()
+	if observed.isFailed() && !wasFailed || observed.suspected && !wasSuspected {
+		d.notifyChange()
 	}
 }
 
-// recordSequence adds to the lease's age only time that this process has observed:
-// not its own pauses, its failed or slow lists, or periods in which no log grew, its own included.
+// recordSequence updates leaseAge from one list of the member's log, whose highest batch is sequence.
 //
-// A new batch resets the age only if a recent probe shows that the member runs and
-// reaches the backend. Otherwise it may be a put that landed late, and it earns
-// just enough to sustain a member that renews on schedule, or nothing if the member
-// has answered that it is cut off from a backend that this process finds fast.
+// The age grows by the time between two successful lists, and by at most two ticks, so a pause of this process or a
+// failed list does not count. It stays 0 while no log grows, this process's included, since the backend is then at fault.
+//
+// A new batch does not prove that the member runs: the put of a dead process can land late. So it lowers the age
+//   - to 0, if a recent probe shows that the member reaches the backend, or if this list was slow;
+//   - not at all, if the member has answered that it cannot reach a backend that answers this process quickly;
+//   - otherwise by 1.5 ticks, which sustains a member that renews once per tick.
 func (d *detector) recordSequence(observed *observation, sequence uint64, err error) {
-	options, now := &d.controller.options, d.controller.runtime.Now()
+	options, now := d.options, d.runtime.Now()
 	observed.listDuration = now - observed.listStartedAt
 	// A backend that is slow for this process delays the member's renewals and probe answers too.
 	backendDelay := max(0, observed.listDuration-options.getTickInterval()/4)
@@ -214,7 +232,9 @@ func (d *detector) recordSequence(observed *observation, sequence uint64, err er
 	}
 	observed.listing, observed.listed, observed.listedAt = false, err == nil, now
 	// Lists are one tick apart, give or take their latency. The slack avoids waiting a whole tick for that.
-	observed.expired = observed.leaseAge >= options.LeaseDuration-options.getTickInterval()/4
+	slack := options.getTickInterval() / 4
+	observed.expired = observed.leaseAge >= options.LeaseDuration-slack
+	observed.suspected = min(observed.leaseAge, now-observed.activeAt) >= suspicionTickCount*options.getTickInterval()-slack
 }
 
 func (d *detector) recordProbe(observed *observation, incarnation clustermap.IncarnationID, reply *controllerrpc.ProbeReply, err error) {
@@ -225,11 +245,11 @@ func (d *detector) recordProbe(observed *observation, incarnation clustermap.Inc
 	}
 	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
 	if reply.ReachesBackend {
-		observed.activeAt = d.controller.runtime.Now()
-	} else if observed.listed && d.isRecent(observed.listedAt) && observed.listDuration < d.controller.options.getTickInterval()/4 {
-		observed.cutOffAt = d.controller.runtime.Now()
+		observed.activeAt = d.runtime.Now()
+	} else if observed.listed && d.isRecent(observed.listedAt) && observed.listDuration < d.options.getTickInterval()/4 {
+		observed.cutOffAt = d.runtime.Now()
 	}
 	if reply.Leading {
-		observed.leadingAt = d.controller.runtime.Now()
+		observed.leadingAt = d.runtime.Now()
 	}
 }

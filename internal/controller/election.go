@@ -9,6 +9,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -46,7 +47,16 @@ func rankCandidate(current *clustermap.Map, name string) int {
 
 // candidacy decides when this process campaigns. Only the election goroutine uses it.
 type candidacy struct {
-	*Controller
+	runtime  sched.Runtime
+	watcher  clustermap.Watcher
+	node     clustermap.Node
+	options  *Options
+	detector *detector
+	wake     sched.Signal
+	// runCampaign returns when the election is lost or its term has ended.
+	runCampaign func(ctx context.Context, known *clustermap.Map) campaignResult
+
+	// version is that of the newest map, which was first seen at versionSeenAt.
 	version       clustermap.Version
 	versionSeenAt time.Duration
 	// campaignAt is when to campaign if the map of version is still the newest, or 0 if its controller works.
@@ -59,33 +69,40 @@ type candidacy struct {
 	firstHandoverAt time.Duration
 }
 
-func (c *Controller) runElections(ctx context.Context) {
-	candidate := &candidacy{Controller: c, versionSeenAt: c.runtime.Now()}
+// campaignResult describes how an election or its term ended. It is the zero value if no ballot was placed.
+type campaignResult struct {
+	endReason        error
+	electionDuration time.Duration
+	// members is from the term's last map.
+	members []clustermap.Member
+}
+
+func (c *candidacy) runElections(ctx context.Context) {
 	for ctx.Err() == nil {
-		if remaining := candidate.getTimeUntilCampaign(); remaining > 0 {
-			c.wakeElection.Wait(remaining)
+		if remaining := c.getTimeUntilCampaign(); remaining > 0 {
+			c.wake.Wait(remaining)
 			continue
 		}
 		// The local map may be stale, and a newer one may name a working controller.
-		current, err := c.dependencies.Watcher.Refresh()
-		if err == nil && current.Version != candidate.version {
+		current, err := c.watcher.Refresh()
+		if err == nil && current.Version != c.version {
 			continue
 		}
 		if err == nil || errors.Is(err, mapstore.ErrNoMap) {
-			candidate.runCampaign(ctx, current)
+			c.recordCampaign(c.runCampaign(ctx, current))
 		}
-		candidate.notBefore = max(candidate.notBefore, c.runtime.Now()+c.drawDelay(c.options.getTickInterval()/2))
+		c.notBefore = max(c.notBefore, c.runtime.Now()+c.drawDelay(c.options.getTickInterval()/2))
 	}
 }
 
 // drawDelay returns a random duration from minimum to twice minimum.
-func (c *Controller) drawDelay(minimum time.Duration) time.Duration {
+func (c *candidacy) drawDelay(minimum time.Duration) time.Duration {
 	return minimum + time.Duration(c.runtime.Random()%uint64(minimum+1))
 }
 
 // getTimeUntilCampaign returns how long to wait before asking again, or at most 0 to campaign now.
 func (c *candidacy) getTimeUntilCampaign() time.Duration {
-	current, now, tick := c.dependencies.Watcher.GetMap(), c.runtime.Now(), c.options.getTickInterval()
+	current, now, tick := c.watcher.GetMap(), c.runtime.Now(), c.options.getTickInterval()
 	if current == nil {
 		return c.notBefore - now
 	}
@@ -99,18 +116,18 @@ func (c *candidacy) getTimeUntilCampaign() time.Duration {
 	if c.campaignAt == 0 {
 		c.campaignAt = now + c.getCampaignDelay(current)
 	}
-	c.dependencies.Watcher.RequestRefresh()
+	c.watcher.RequestRefresh()
 	return min(max(c.campaignAt, c.notBefore)-now, tick/4)
 }
 
 func (c *candidacy) isControllerFailed(current *clustermap.Map) bool {
 	controller := current.FindMember(current.Controller)
-	if controller == nil || controller.Incarnation == c.detector.getSelf() || controller.Node == c.dependencies.Node {
+	if controller == nil || controller.Incarnation == c.detector.getSelf() || controller.Node == c.node {
 		return true
 	}
 	observed := c.detector.getHealth(controller.Incarnation)
 	if observed.failedProbeCount > 0 {
-		c.dependencies.Watcher.RequestRefresh() // A controller that is cut off resigns through the map.
+		c.watcher.RequestRefresh() // A controller that is cut off resigns through the map.
 	}
 	// A controller can renew its lease and yet be unable to commit maps.
 	idleTime := c.runtime.Now() - max(c.versionSeenAt, observed.leadingAt)
@@ -119,7 +136,7 @@ func (c *candidacy) isControllerFailed(current *clustermap.Map) bool {
 
 // getCampaignDelay staggers candidates, so that they rarely depose each other.
 func (c *candidacy) getCampaignDelay(current *clustermap.Map) time.Duration {
-	rank, step := rankCandidate(current, c.dependencies.Node.Name), c.options.getTickInterval()/3
+	rank, step := rankCandidate(current, c.node.Name), c.options.getTickInterval()/3
 	delay := time.Duration(rank) * step
 	if rank == maxCandidateRank {
 		delay = c.drawDelay(delay)
@@ -132,42 +149,22 @@ func (c *candidacy) getCampaignDelay(current *clustermap.Map) time.Duration {
 	return max(delay, 1)
 }
 
-// runCampaign runs an election and, if it is won, the whole term.
-func (c *candidacy) runCampaign(ctx context.Context, known *clustermap.Map) {
-	logger, self := c.dependencies.Logger, c.detector.getSelf()
-	startedAt := c.runtime.Now()
-	writer, err := mapstore.Elect(c.dependencies.Backend, self, known)
-	if err != nil {
-		logger.Warn("election failed", "error", err)
-		return
-	}
-	term, err := startTerm(c.Controller, writer, self, known)
-	electionDuration := c.runtime.Now() - startedAt
-	defer func() {
+// recordCampaign delays the next campaign according to the way in which the last one ended.
+func (c *candidacy) recordCampaign(result campaignResult) {
+	switch now := c.runtime.Now(); {
+	case errors.Is(result.endReason, mapstore.ErrDeposed):
 		// The higher ballot's election takes about as long as this one, and an earlier retry would depose it.
-		if errors.Is(err, mapstore.ErrDeposed) {
-			c.notBefore = c.runtime.Now() + c.drawDelay(min(2*electionDuration, c.options.LeaseDuration))
-		}
-	}()
-	if err != nil {
-		logger.Info("election lost", "reason", err)
-		return
-	}
-	c.counters.electionCount.Add(1)
-	logger.Info("elected as the controller", "map_version", term.getMap().Version)
-	err = term.runUntilEnd(ctx)
-	logger.Info("no longer the controller", "reason", err)
-	if errors.Is(err, errHandedOver) {
-		c.recordHandover(term.getMap().Members)
-	}
-	if errors.Is(err, errCutOff) {
-		c.penaltyUntil = c.runtime.Now() + cutOffPenaltyLeaseCount*c.options.LeaseDuration
+		c.notBefore = now + c.drawDelay(min(2*result.electionDuration, c.options.LeaseDuration))
+	case errors.Is(result.endReason, errHandedOver):
+		c.recordHandover(result.members)
+	case errors.Is(result.endReason, errCutOff):
+		c.penaltyUntil = now + cutOffPenaltyLeaseCount*c.options.LeaseDuration
 	}
 }
 
-// recordHandover delays the next campaign if handovers to the same members have
-// repeated for longer than a probe takes to detect an exit. The successor then has
-// a penalty, whose delay every new map restarts.
+// recordHandover breaks a livelock. A successor that was recently cut off delays its campaign, and every new map
+// restarts that delay, so this process could win and resign forever. If its handovers to the same members have
+// repeated for two ticks, which is longer than a probe takes to detect an exit, it stops campaigning for two leases.
 func (c *candidacy) recordHandover(members []clustermap.Member) {
 	now := c.runtime.Now()
 	if !slices.Equal(members, c.handoverMembers) {

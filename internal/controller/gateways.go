@@ -8,13 +8,22 @@ import (
 	"sync"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
 )
 
 // gatewayTable holds each gateway's latest heartbeat. Gateways have no state, so the map does not list them.
+// It is safe for concurrent use.
 type gatewayTable struct {
+	endpoint  rpc.Endpoint
+	options   *Options
+	latencies latencyTable
+
 	mutex      sync.Mutex
 	heartbeats map[string]receivedHeartbeat
+	// names holds the keys of heartbeats in ascending order.
+	names []string
 }
 
 type receivedHeartbeat struct {
@@ -22,46 +31,58 @@ type receivedHeartbeat struct {
 	receivedAt time.Duration
 }
 
-// handleGatewayHeartbeat rejects a second gateway under the name of one that runs.
-func (t *term) handleGatewayHeartbeat(heartbeat *controllerrpc.GatewayHeartbeat) error {
-	t.gateways.mutex.Lock()
-	holder := t.gateways.heartbeats[heartbeat.Node.Name].heartbeat
-	t.gateways.mutex.Unlock()
-	if holder != nil && holder.Node.Address != heartbeat.Node.Address {
-		if err := t.probeNameHolder(holder.Node); errors.Is(err, controllerrpc.ErrRejected) {
-			return err
-		}
-	}
-	return t.gateways.recordHeartbeat(heartbeat, t.runtime.Now())
+func newGatewayTable(endpoint rpc.Endpoint, options *Options) *gatewayTable {
+	return &gatewayTable{endpoint: endpoint, options: options, heartbeats: map[string]receivedHeartbeat{}}
 }
 
-func (g *gatewayTable) recordHeartbeat(heartbeat *controllerrpc.GatewayHeartbeat, now time.Duration) error {
+// handleHeartbeat rejects a second gateway under the name of one that runs. It may block.
+func (g *gatewayTable) handleHeartbeat(current *clustermap.Map, heartbeat *controllerrpc.GatewayHeartbeat) (*controllerrpc.Reply, error) {
 	if err := controllerrpc.ValidateNode(heartbeat.Node); err != nil {
-		return err
+		return nil, err
 	}
 	g.mutex.Lock()
+	holder := g.heartbeats[heartbeat.Node.Name].heartbeat
+	g.mutex.Unlock()
+	if holder != nil && holder.Node.Address != heartbeat.Node.Address {
+		if err := probeNameHolder(g.endpoint, holder.Node, g.options.getTickInterval()); errors.Is(err, controllerrpc.ErrRejected) {
+			return nil, err
+		}
+	}
+	index, count, err := g.storeHeartbeat(heartbeat)
+	if err != nil {
+		return nil, err
+	}
+	g.latencies.recordPings(heartbeat.Node.Name, heartbeat.Pings, g.endpoint.Runtime.Now())
+	return &controllerrpc.Reply{MapVersion: current.Version, PingTargets: selectPingTargets(current.Members, index, count)}, nil
+}
+
+// storeHeartbeat returns the sender's index in the order of names, and the number of gateways.
+func (g *gatewayTable) storeHeartbeat(heartbeat *controllerrpc.GatewayHeartbeat) (index, count int, err error) {
+	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if _, found := g.heartbeats[heartbeat.Node.Name]; !found && len(g.heartbeats) >= controllerrpc.MaxServerCount {
-		return fmt.Errorf("%w: the cluster already has %d gateways", controllerrpc.ErrInvalidRequest, len(g.heartbeats))
+	index, found := slices.BinarySearch(g.names, heartbeat.Node.Name)
+	if !found {
+		if len(g.names) >= controllerrpc.MaxServerCount {
+			return 0, 0, fmt.Errorf("%w: the cluster already has %d gateways", controllerrpc.ErrInvalidRequest, len(g.names))
+		}
+		g.names = slices.Insert(g.names, index, heartbeat.Node.Name)
 	}
-	if g.heartbeats == nil {
-		g.heartbeats = map[string]receivedHeartbeat{}
-	}
-	g.heartbeats[heartbeat.Node.Name] = receivedHeartbeat{heartbeat: heartbeat, receivedAt: now}
-	return nil
+	g.heartbeats[heartbeat.Node.Name] = receivedHeartbeat{heartbeat: heartbeat, receivedAt: g.endpoint.Runtime.Now()}
+	return index, len(g.names), nil
 }
 
 // listGateways returns the gateways with a heartbeat in the last two lease durations, sorted by name.
-func (t *term) listGateways() []controllerrpc.GatewayStatus {
-	table, now := &t.gateways, t.runtime.Now()
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	maps.DeleteFunc(table.heartbeats, func(_ string, received receivedHeartbeat) bool {
-		return now-received.receivedAt > 2*t.options.LeaseDuration
+func (g *gatewayTable) listGateways() []controllerrpc.GatewayStatus {
+	now := g.endpoint.Runtime.Now()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	maps.DeleteFunc(g.heartbeats, func(_ string, received receivedHeartbeat) bool {
+		return now-received.receivedAt > 2*g.options.LeaseDuration
 	})
-	gateways := make([]controllerrpc.GatewayStatus, 0, len(table.heartbeats))
-	for _, name := range slices.Sorted(maps.Keys(table.heartbeats)) {
-		received := table.heartbeats[name]
+	g.names = slices.DeleteFunc(g.names, func(name string) bool { return g.heartbeats[name].heartbeat == nil })
+	gateways := make([]controllerrpc.GatewayStatus, 0, len(g.names))
+	for _, name := range g.names {
+		received := g.heartbeats[name]
 		gateways = append(gateways, controllerrpc.GatewayStatus{Heartbeat: *received.heartbeat, HeartbeatAge: max(0, now-received.receivedAt)})
 	}
 	return gateways

@@ -10,6 +10,10 @@ type Options struct {
 	LeaseDuration time.Duration
 	// MaxConcurrentMoves limits the shards that are paused at once by rebalance and drain.
 	MaxConcurrentMoves int
+	// LoadInterval separates two samples of the shards' request rates.
+	LoadInterval time.Duration
+	// MinHotShardRate is the positive rate of requests per second below which a shard has no extra weight.
+	MinHotShardRate float64
 	// StartupDelay is how long shards stay unassigned after a cold start, so that all servers can join first.
 	StartupDelay time.Duration
 	// ClusterTimeStep is the longest interval between two maps.
@@ -42,6 +46,8 @@ func GetDefaultOptions() Options {
 		ShardCount:          256,
 		LeaseDuration:       2 * time.Second,
 		MaxConcurrentMoves:  8,
+		LoadInterval:        2 * time.Second,
+		MinHotShardRate:     500,
 		StartupDelay:        250 * time.Millisecond,
 		ClusterTimeStep:     2 * time.Second,
 		OutcomeRetention:    time.Hour,

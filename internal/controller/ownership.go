@@ -2,21 +2,53 @@ package controller
 
 import (
 	"fmt"
+	"log/slog"
+	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
+
+// takeoverPreparationInterval limits how often successors read the log of one suspected member.
+const takeoverPreparationInterval = 5 * time.Second
+
+// ownershipManager admits and seals members, and decides which member owns each shard.
+type ownershipManager struct {
+	maps      mapPublisher
+	endpoint  rpc.Endpoint
+	runtime   sched.Runtime
+	backend   backend.Backend
+	options   *Options
+	logger    *slog.Logger
+	detector  *detector
+	gateways  *gatewayTable
+	sealCount *atomic.Uint64
+	self      clustermap.IncarnationID
+	startedAt time.Duration
+
+	// Only the commit goroutine uses these fields.
+	assignAt     time.Duration // No shard is assigned before this time.
+	sealing      map[clustermap.IncarnationID]bool
+	lastSealedAt clustermap.Version
+	// preparedAt has the time of each recent call of prepareTakeover.
+	preparedAt map[clustermap.IncarnationID]time.Duration
+}
 
 // checkAdmission refuses an incarnation whose fence exists: it may have been
 // sealed, and a second seal could choose another end for the same log.
-func (t *term) checkAdmission(node clustermap.Node, incarnation clustermap.IncarnationID) error {
+func (o *ownershipManager) checkAdmission(node clustermap.Node, incarnation clustermap.IncarnationID) error {
 	if err := controllerrpc.ValidateNode(node); err != nil {
 		return err
 	}
-	fenced, err := commitlog.IsFenced(t.dependencies.Backend, incarnation)
+	fenced, err := commitlog.IsFenced(o.backend, incarnation)
 	if err != nil {
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
@@ -26,24 +58,24 @@ func (t *term) checkAdmission(node clustermap.Node, incarnation clustermap.Incar
 	return nil
 }
 
-func (t *term) handleMemberReport(report *controllerrpc.MemberReport) (*controllerrpc.Reply, error) {
-	current, incarnation := t.getMap(), report.Report.Incarnation
+func (o *ownershipManager) handleMemberReport(report *controllerrpc.MemberReport) (*controllerrpc.Reply, error) {
+	current, incarnation := o.maps.getMap(), report.Report.Incarnation
 	member, news := current.FindMember(incarnation), current.SelectNews(report.Report)
 	if member != nil && (member.Stopping || !report.Stopping) && len(news.Opened)+len(news.Released) == 0 {
 		return &controllerrpc.Reply{MapVersion: current.Version}, nil
 	}
 	if member == nil {
-		if err := t.checkNameConflict(current, report.Node); err != nil {
+		if err := o.checkNameConflict(current, report.Node); err != nil {
 			return nil, err
 		}
-		if err := t.checkAdmission(report.Node, incarnation); err != nil {
+		if err := o.checkAdmission(report.Node, incarnation); err != nil {
 			return nil, err
 		}
 	}
-	published, err := t.submitTransition(func(draft *clustermap.Draft) {
-		// The fence was read after current, so the check covers only the seals up to current.
-		if member == nil && t.lastSealedAt <= current.Version {
-			t.admitMember(draft, report.Node, incarnation)
+	published, err := o.maps.submitTransition(func(draft *clustermap.Draft) {
+		// checkAdmission can miss a seal that was committed after current. The server then reports again.
+		if member == nil && o.lastSealedAt <= current.Version {
+			o.admitMember(draft, report.Node, incarnation)
 		}
 		if report.Stopping {
 			draft.SetStopping(incarnation)
@@ -57,9 +89,9 @@ func (t *term) handleMemberReport(report *controllerrpc.MemberReport) (*controll
 }
 
 // checkNameConflict keeps two running processes with one name from sealing each other in turn.
-func (t *term) checkNameConflict(current *clustermap.Map, node clustermap.Node) error {
-	if other := current.FindMemberByName(node.Name); other != nil && other.Address != node.Address && !t.detector.getHealth(other.Incarnation).isFailed() {
-		if err := t.probeNameHolder(other.Node); err != nil && t.getMap().FindMember(other.Incarnation) != nil {
+func (o *ownershipManager) checkNameConflict(current *clustermap.Map, node clustermap.Node) error {
+	if other := current.FindMemberByName(node.Name); other != nil && other.Address != node.Address && !o.detector.getHealth(other.Incarnation).isFailed() {
+		if err := probeNameHolder(o.endpoint, other.Node, o.options.getTickInterval()); err != nil && o.maps.getMap().FindMember(other.Incarnation) != nil {
 			return err // Otherwise the holder was sealed during the probe, and it is the one that must exit.
 		}
 	}
@@ -69,65 +101,70 @@ func (t *term) checkNameConflict(current *clustermap.Map, node clustermap.Node) 
 	return nil
 }
 
-func (t *term) admitMember(draft *clustermap.Draft, node clustermap.Node, incarnation clustermap.IncarnationID) {
+func (o *ownershipManager) admitMember(draft *clustermap.Draft, node clustermap.Node, incarnation clustermap.IncarnationID) {
 	if draft.FindMember(incarnation) != nil {
 		return
 	}
 	for _, member := range draft.Members {
 		if member.Name == node.Name {
-			t.startSeal(member, "a new incarnation has the same name")
+			o.startSeal(member, "a new incarnation has the same name")
 		}
 	}
 	draft.AddMember(node, incarnation)
-	t.dependencies.Logger.Info("admitting a metadata server", "name", node.Name, "incarnation", incarnation)
+	o.logger.Info("admitting a metadata server", "name", node.Name, "incarnation", incarnation)
 }
 
 // startSeal seals member in the background (R9). Once begun, it is retried until the term ends.
-func (t *term) startSeal(member clustermap.Member, reason string) {
-	incarnation, logger := member.Incarnation, t.dependencies.Logger
-	if t.sealing[incarnation] || incarnation == t.self {
+func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
+	incarnation, logger := member.Incarnation, o.logger
+	if o.sealing[incarnation] || incarnation == o.self {
 		return
 	}
-	t.sealing[incarnation] = true
+	o.sealing[incarnation] = true
 	logEvent := logger.Warn
 	if member.Stopping {
 		logEvent = logger.Info
 	}
 	logEvent("sealing a metadata server", "name", member.Name, "incarnation", incarnation, "reason", reason)
-	t.runtime.Go(func() {
-		for t.term.Load() == t {
-			result, err := commitlog.Seal(t.runtime, t.dependencies.Backend, incarnation)
+	o.runtime.Go(func() {
+		for !o.maps.hasEnded() {
+			result, err := commitlog.Seal(o.runtime, o.backend, incarnation)
 			if err != nil {
 				logger.Warn("seal failed and will be retried", "error", err)
-				t.runtime.Sleep(t.options.getTickInterval() / 4)
+				o.runtime.Sleep(o.options.getTickInterval() / 4)
 				continue
 			}
-			t.submitUntilEnd(func(draft *clustermap.Draft) {
+			o.maps.submitUntilEnd(func(draft *clustermap.Draft) {
 				draft.SealMember(incarnation, result.End, result.Checkpoints)
-				delete(t.sealing, incarnation)
-				t.lastSealedAt = draft.Version
-				t.counters.sealCount.Add(1)
+				delete(o.sealing, incarnation)
+				o.lastSealedAt = draft.Version
+				o.sealCount.Add(1)
 			})
 			return
 		}
 	})
 }
 
-// memberSets classifies the members that have not failed. Each set includes the next.
+// memberSets classifies the members that have not failed. Each of live, eligible and preferred includes the next.
 type memberSets struct {
 	live, eligible, preferred []clustermap.IncarnationID
-	reachableCount            int
+	// usable is preferred plus the reachable members that only Member.Slow excludes from it.
+	usable         []clustermap.IncarnationID
+	reachableCount int
 }
 
-func (t *term) classifyMembers(current *clustermap.Map) (sets memberSets) {
+func (o *ownershipManager) classifyMembers(current *clustermap.Map) (sets memberSets) {
 	for _, member := range current.Members {
-		observed := t.detector.getHealth(member.Incarnation)
-		if t.sealing[member.Incarnation] || observed.isFailed() {
+		observed := o.detector.getHealth(member.Incarnation)
+		if o.sealing[member.Incarnation] || observed.isFailed() {
 			continue
 		}
 		sets.live = append(sets.live, member.Incarnation)
 		if observed.isReachable() {
 			sets.reachableCount++
+			if member.CanOwnShards() {
+				sets.usable = append(sets.usable, member.Incarnation)
+			}
 		}
 		if member.IsEligible() {
 			sets.eligible = append(sets.eligible, member.Incarnation)
@@ -140,53 +177,80 @@ func (t *term) classifyMembers(current *clustermap.Map) (sets memberSets) {
 }
 
 // reconcileOwnership seals failed members, and assigns and rebalances shards.
-func (t *term) reconcileOwnership(draft *clustermap.Draft) {
-	t.updateIsolation(draft)
-	sets := t.classifyMembers(&draft.Map)
+func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
+	o.updateIsolation(draft)
+	now := o.runtime.Now()
+	slowMemberPolicy{
+		summaries: o.gateways.latencies.summarizeWindow(now), hasFullWindow: now-o.startedAt >= latencyWindowSeconds*time.Second, logger: o.logger,
+	}.updateMembers(draft, o.classifyMembers(&draft.Map).usable)
+	maps.DeleteFunc(o.preparedAt, func(_ clustermap.IncarnationID, preparedAt time.Duration) bool {
+		return now-preparedAt > takeoverPreparationInterval
+	})
+	sets := o.classifyMembers(&draft.Map)
 	// Failed probes are evidence against a member only if most others answer.
 	trustsProbes := 2*sets.reachableCount >= len(sets.live) && len(sets.preferred) > 0
 	for _, member := range draft.Members {
-		switch observed := t.detector.getHealth(member.Incarnation); {
+		switch observed := o.detector.getHealth(member.Incarnation); {
 		case observed.exited:
-			t.startSeal(member, "its process has exited")
+			o.startSeal(member, "its process has exited")
 		case observed.expired:
-			t.startSeal(member, "its lease has expired")
-		case trustsProbes && !observed.isReachable() && owesRelease(&draft.Map, member):
-			t.startSeal(member, "it must release shards, and is unreachable")
+			o.startSeal(member, "its lease has expired")
+		case trustsProbes && !observed.isReachable() && hasPendingRelease(&draft.Map, member):
+			o.startSeal(member, "it must release shards, and is unreachable")
+		case observed.suspected:
+			o.prepareTakeover(&draft.Map, member.Incarnation, sets.preferred)
 		}
 	}
-	if t.runtime.Now() < t.assignAt {
+	if now < o.assignAt {
 		return
 	}
-	sets = t.classifyMembers(&draft.Map)
+	sets = o.classifyMembers(&draft.Map)
 	// A shard goes to the best set that is not empty; AssignShards leaves none for the others.
 	draft.AssignShards(sets.preferred)
 	draft.AssignShards(sets.eligible)
 	draft.AssignShards(sets.live)
-	if len(t.sealing) == 0 {
-		draft.RequestReleases(t.omitUnprobedMembers(&draft.Map, sets.preferred), t.options.MaxConcurrentMoves)
+	if len(o.sealing) == 0 {
+		draft.RequestReleases(o.omitUnprobedMembers(&draft.Map, sets.preferred), o.options.MaxConcurrentMoves)
 	}
 }
 
 // omitUnprobedMembers removes the members that have no shard and have not answered a probe. One that
 // joined through a relay, from behind a cut link, would otherwise receive shards and be sealed, repeatedly.
-func (t *term) omitUnprobedMembers(current *clustermap.Map, members []clustermap.IncarnationID) []clustermap.IncarnationID {
+func (o *ownershipManager) omitUnprobedMembers(current *clustermap.Map, members []clustermap.IncarnationID) []clustermap.IncarnationID {
 	shardCounts := current.CountShards()
 	return slices.DeleteFunc(slices.Clone(members), func(member clustermap.IncarnationID) bool {
-		return member != t.self && shardCounts[member] == 0 && !t.hasAnswered(member)
+		return member != o.self && shardCounts[member] == 0 && !o.hasAnswered(member)
 	})
 }
 
-func owesRelease(current *clustermap.Map, member clustermap.Member) bool {
+// prepareTakeover asks the members that would receive the shards of suspect to read its log while its lease runs out.
+func (o *ownershipManager) prepareTakeover(current *clustermap.Map, suspect clustermap.IncarnationID, targets []clustermap.IncarnationID) {
+	if _, isPrepared := o.preparedAt[suspect]; isPrepared {
+		return
+	}
+	o.preparedAt[suspect] = o.runtime.Now()
+	predicted := clustermap.NewDraft(current)
+	predicted.SealMember(suspect, 0, nil)
+	predicted.AssignShards(slices.DeleteFunc(slices.Clone(targets), func(target clustermap.IncarnationID) bool { return o.detector.getHealth(target).suspected }))
+	isNotified := map[clustermap.IncarnationID]bool{}
+	for id, shard := range predicted.Shards {
+		if successor := predicted.FindMember(shard.Owner); successor != nil && current.Shards[id].Owner == suspect && !isNotified[shard.Owner] {
+			isNotified[shard.Owner] = true
+			controllerrpc.PrepareTakeover.Send(o.endpoint, successor.GetPeer(), o.options.getCallTimeout(), &controllerrpc.Suspicion{Member: suspect}, func(*rpc.Empty, error) {})
+		}
+	}
+}
+
+func hasPendingRelease(current *clustermap.Map, member clustermap.Member) bool {
 	return slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
 		return shard.Owner == member.Incarnation && (shard.Releasing || member.Isolated)
 	})
 }
 
 // updateIsolation marks the members that most gateways cannot reach, or that neither a gateway nor the controller reaches.
-func (t *term) updateIsolation(draft *clustermap.Draft) {
-	gateways := t.listGateways()
-	if len(gateways) == 0 || t.runtime.Now()-t.startedAt < t.options.LeaseDuration/2 {
+func (o *ownershipManager) updateIsolation(draft *clustermap.Draft) {
+	gateways := o.gateways.listGateways()
+	if len(gateways) == 0 || o.runtime.Now()-o.startedAt < o.options.LeaseDuration/2 {
 		return // Too few gateways have reported in this term to form a majority.
 	}
 	unreachableReportCounts := map[clustermap.IncarnationID]int{}
@@ -198,44 +262,6 @@ func (t *term) updateIsolation(draft *clustermap.Draft) {
 	for _, member := range draft.Members {
 		// Only a gateway with requests for the member reports it, so one report suffices if this process's probes fail too.
 		count := unreachableReportCounts[member.Incarnation]
-		draft.SetIsolated(member.Incarnation, 2*count > len(gateways) || count > 0 && !t.detector.getHealth(member.Incarnation).isReachable())
+		draft.SetIsolated(member.Incarnation, 2*count > len(gateways) || count > 0 && !o.detector.getHealth(member.Incarnation).isReachable())
 	}
-}
-
-// findReasonToResign returns nil unless another member would be a better controller.
-func (t *term) findReasonToResign(draft *clustermap.Draft) error {
-	sets := t.classifyMembers(&draft.Map)
-	unreachableCount := len(sets.live) - sets.reachableCount
-	switch {
-	case !draft.FindMember(t.self).IsEligible() && len(t.sealing) == 0 && slices.ContainsFunc(sets.preferred, t.hasAnswered):
-		// A member that was never probed may be dead. Then this process would be elected again, and never seal it.
-		return errHandedOver
-	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && t.isCutOffFromGateways():
-		// A member that is paused or cut off from the backend also stops answering. Its lease decides that case.
-		if !slices.ContainsFunc(sets.live, func(member clustermap.IncarnationID) bool {
-			return t.detector.getHealth(member).leaseAge > t.options.LeaseDuration/2
-		}) {
-			return errCutOff
-		}
-	case len(sets.preferred) > 1 && t.storage.isCutOff():
-		return errCutOff
-	}
-	return nil
-}
-
-func (t *term) hasAnswered(member clustermap.IncarnationID) bool {
-	return t.detector.getHealth(member).answered
-}
-
-// isCutOffFromGateways breaks a tie between the two halves of a partition. A
-// new term has no heartbeats yet, which is no evidence. A report that this
-// process is unreachable shows a partition that lets requests in and no replies out.
-func (t *term) isCutOffFromGateways() bool {
-	gateways := t.listGateways()
-	if len(gateways) == 0 {
-		return t.runtime.Now()-t.startedAt >= 2*t.options.LeaseDuration
-	}
-	return slices.ContainsFunc(gateways, func(gateway controllerrpc.GatewayStatus) bool {
-		return slices.Contains(gateway.Heartbeat.Unreachable, t.self)
-	})
 }

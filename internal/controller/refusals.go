@@ -24,8 +24,8 @@ func newNameConflict(holder clustermap.Node) error {
 }
 
 // probeNameHolder returns an error that rejects a second process, if the gateway or metadata server holder answers.
-func (t *term) probeNameHolder(holder clustermap.Node) error {
-	if _, err := controllerrpc.Announce.Call(t.dependencies.Endpoint, holder.GetPeer(), t.options.getTickInterval(), &controllerrpc.Announcement{}); err == nil {
+func probeNameHolder(endpoint rpc.Endpoint, holder clustermap.Node, timeout time.Duration) error {
+	if _, err := controllerrpc.Announce.Call(endpoint, holder.GetPeer(), timeout, &controllerrpc.Announcement{}); err == nil {
 		return newNameConflict(holder)
 	} else if !errors.Is(err, rpc.ErrRefused) {
 		return fmt.Errorf("%w: %s may still be running", object.ErrUnavailable, holder.GetPeer())

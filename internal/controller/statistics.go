@@ -1,6 +1,10 @@
 package controller
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"tenure/internal/controller/controllerrpc"
+)
 
 // Statistics is a snapshot of one process's counters. The fields from
 // MemberCount on are gauges of the cluster, and are 0 unless Leading is set.
@@ -13,6 +17,7 @@ type Statistics struct {
 
 	MemberCount            int
 	UnavailableShardCount  int
+	HotShardCount          int
 	GatewayCount           int
 	StorageServerCount     int
 	DownStorageServerCount int
@@ -21,6 +26,8 @@ type Statistics struct {
 	DegradedVolumeCount    int
 	UnavailableVolumeCount int
 	PendingCopyCount       int
+	// Members is sorted by name.
+	Members []controllerrpc.MemberStatus
 }
 
 type counters struct {
@@ -45,6 +52,10 @@ func (c *Controller) GetStatistics() Statistics {
 	statistics.DegradedVolumeCount, statistics.UnavailableVolumeCount = volumes.DegradedCount, volumes.UnavailableCount
 	statistics.PendingCopyCount = volumes.PendingCopyCount
 	statistics.UnavailableShardCount = len(status.Shards)
+	statistics.Members = status.Members
+	for _, shard := range status.Shards {
+		statistics.HotShardCount += countIf(shard.ExtraWeight > 0)
+	}
 	for _, member := range status.Members {
 		statistics.UnavailableShardCount -= member.ShardCount - member.MovingShardCount
 	}

@@ -21,7 +21,7 @@ func (t *term) buildStatus() *controllerrpc.Status {
 	status := &controllerrpc.Status{
 		MapVersion: current.Version, ClusterTime: current.ClusterTime, Controller: t.dependencies.Node.Name,
 		LeaseDuration: t.options.LeaseDuration, Members: t.describeMembers(current), Shards: current.Shards,
-		Gateways: t.listGateways(), Copies: t.storage.repairs.listCopies(), Handoffs: t.handoffs.listHandoffs(),
+		Gateways: t.gateways.listGateways(), Copies: t.storage.repairs.listCopies(),
 		Refusals: t.refusals.listRefusals(t.runtime.Now()), DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
 	}
 	status.StorageServers, status.Volumes = describeStorage(current, repairPolicy{view: t.storage.getView(current), repairDelay: t.options.RepairDelay})
@@ -39,11 +39,12 @@ func (t *term) describeMembers(current *clustermap.Map) []controllerrpc.MemberSt
 		}
 	}
 	var members []controllerrpc.MemberStatus
+	latencies := t.gateways.latencies.summarizeWindow(t.runtime.Now())
 	for _, member := range current.Members {
 		observed := t.detector.getHealth(member.Incarnation)
 		members = append(members, controllerrpc.MemberStatus{
 			Member: member, ShardCount: shardCounts[member.Incarnation], MovingShardCount: movingCounts[member.Incarnation],
-			LeaseAge: observed.leaseAge, Reachable: observed.isReachable(),
+			LeaseAge: observed.leaseAge, Reachable: observed.isReachable(), LatePingRatio: latencies[member.Incarnation].total.getLateRatio(),
 		})
 	}
 	slices.SortStableFunc(members, func(left, right controllerrpc.MemberStatus) int {
@@ -51,7 +52,7 @@ func (t *term) describeMembers(current *clustermap.Map) []controllerrpc.MemberSt
 	})
 	for index := range members {
 		hasSuccessor := slices.ContainsFunc(members, func(other controllerrpc.MemberStatus) bool {
-			return other.Member != members[index].Member && other.Reachable && other.Member.IsEligible()
+			return other.Member != members[index].Member && other.Reachable && other.Member.CanOwnShards()
 		})
 		if !hasSuccessor && members[index].ShardCount > 0 {
 			members[index].StopRisk = "no other metadata server can take its shards"

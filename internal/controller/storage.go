@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -26,13 +27,6 @@ const (
 	downPollCount = 2
 )
 
-// mapPublisher is the part of a term that reads and changes the map.
-type mapPublisher interface {
-	getMap() *clustermap.Map
-	submitTransition(transition) (*clustermap.Map, error)
-	submitUntilEnd(transition)
-}
-
 // storageManager registers and polls storage servers. One goroutine runs its rounds, each of which
 // plans volumes and repairs from one view. stateMutex and repairer.mutex are never held together.
 type storageManager struct {
@@ -50,14 +44,15 @@ type storageManager struct {
 	servers    map[string]*serverState
 }
 
-func newStorageManager(t *term) *storageManager {
+func newStorageManager(publisher mapPublisher, dependencies Dependencies, options *Options, moveCount *atomic.Uint64) *storageManager {
+	runtime := dependencies.Endpoint.Runtime
 	s := &storageManager{
-		maps: t, endpoint: t.dependencies.Endpoint, runtime: t.runtime, options: &t.options, logger: t.dependencies.Logger, host: t.dependencies.Node.Host,
-		wakeRound: t.runtime.NewSignal(), servers: map[string]*serverState{},
+		maps: publisher, endpoint: dependencies.Endpoint, runtime: runtime, options: options, logger: dependencies.Logger, host: dependencies.Node.Host,
+		wakeRound: runtime.NewSignal(), servers: map[string]*serverState{},
 	}
 	s.repairs = &repairer{
 		endpoint: s.endpoint, options: s.options, logger: s.logger, jobEnded: s.wakeRound,
-		moveCount: &t.counters.replicaMoveCount, jobs: map[clustermap.VolumeID]*copyJob{},
+		moveCount: moveCount, jobs: map[clustermap.VolumeID]*copyJob{},
 	}
 	return s
 }

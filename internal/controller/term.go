@@ -26,7 +26,7 @@ const (
 // Reasons for the end of a term.
 var (
 	errCutOff     = errors.New("it cannot reach most servers")
-	errHandedOver = errors.New("it is draining or isolated, and another member can lead")
+	errHandedOver = errors.New("it is draining, isolated or slow, and another member can lead")
 	errSelfFenced = errors.New("its incarnation was fenced")
 )
 
@@ -36,60 +36,81 @@ type submission struct {
 	published  *clustermap.Map // nil if the term ended first.
 }
 
+// mapPublisher is the part of a term that its managers use to read and change the map.
+type mapPublisher interface {
+	getMap() *clustermap.Map
+	submitTransition(transition) (*clustermap.Map, error)
+	submitUntilEnd(transition)
+	hasEnded() bool
+}
+
 // term is the state of the controller under one ballot. One goroutine commits
 // maps; all others submit transitions to it. Nothing in a term outlives it:
 // the next controller resumes unfinished work from the map alone.
 type term struct {
-	*Controller
-	writer    *mapstore.Writer
-	self      clustermap.IncarnationID
-	startedAt time.Duration
-	published atomic.Pointer[clustermap.Map]
-	// enforced is a map that every owner is known to have, or nil.
-	enforced  atomic.Pointer[clustermap.Map]
-	wake      sched.Signal
-	committed sched.Condition
-	gateways  gatewayTable
+	dependencies Dependencies
+	runtime      sched.Runtime
+	options      *Options
+	detector     *detector
+	counters     *counters
+	writer       *mapstore.Writer
+	self         clustermap.IncarnationID
+	published    atomic.Pointer[clustermap.Map]
+	wake         sched.Signal
+	committed    sched.Condition
+
+	gateways  *gatewayTable
 	refusals  refusalTable
+	ownership *ownershipManager
+	changes   *changeExecutor
 	storage   *storageManager
 
-	// Only the commit goroutine uses these fields.
-	clusterTimeAt time.Duration // The local time that the map's ClusterTime accounts for.
-	assignAt      time.Duration
-	sealing       map[clustermap.IncarnationID]bool
-	deleting      map[clustermap.BucketID]bool
-	lastSealedAt  clustermap.Version
+	// clusterTimeAt is the local time that the map's ClusterTime accounts for. Only the commit goroutine uses it.
+	clusterTimeAt time.Duration
 
 	mutex sync.Mutex
 	queue []*submission
 	ended bool
 }
 
-// startTerm commits the first map of a ballot, which names self as the controller.
-func startTerm(c *Controller, writer *mapstore.Writer, self clustermap.IncarnationID, known *clustermap.Map) (*term, error) {
-	now := c.runtime.Now()
+func newTerm(dependencies Dependencies, options *Options, detector *detector, counters *counters, writer *mapstore.Writer, self clustermap.IncarnationID) *term {
+	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
 	t := &term{
-		Controller: c, writer: writer, self: self, startedAt: now, clusterTimeAt: now, wake: c.runtime.NewSignal(),
-		sealing: map[clustermap.IncarnationID]bool{}, deleting: map[clustermap.BucketID]bool{},
+		dependencies: dependencies, runtime: runtime, options: options, detector: detector, counters: counters, writer: writer, self: self,
+		clusterTimeAt: runtime.Now(), wake: runtime.NewSignal(), gateways: newGatewayTable(endpoint, options),
 	}
-	t.storage = newStorageManager(t)
-	draft := clustermap.NewDraft(writer.GetBase())
-	if writer.GetBase().Version == 0 {
-		draft.CreationID = clustermap.CreationID(max(1, c.runtime.Random()))
+	t.ownership = &ownershipManager{
+		maps: t, endpoint: endpoint, runtime: runtime, backend: dependencies.Backend, options: options, logger: dependencies.Logger,
+		detector: detector, gateways: t.gateways, sealCount: &counters.sealCount, self: self, startedAt: runtime.Now(),
+		sealing: map[clustermap.IncarnationID]bool{}, preparedAt: map[clustermap.IncarnationID]time.Duration{},
 	}
-	draft.Initialize(c.options.ShardCount)
-	draft.SetRequestAgeLimit(c.options.RequestAgeLimit)
-	if draft.FindMember(self) == nil {
-		if err := t.checkAdmission(c.dependencies.Node, self); err != nil {
-			return nil, err
+	t.changes = &changeExecutor{
+		maps: t, endpoint: endpoint, runtime: runtime, watcher: dependencies.Watcher, options: options, logger: dependencies.Logger,
+		committed: &t.committed, deleting: map[clustermap.BucketID]bool{},
+	}
+	t.storage = newStorageManager(t, dependencies, options, &counters.replicaMoveCount)
+	return t
+}
+
+// commitFirstMap commits the map that names this process as the controller. known is the map from before the election, or nil.
+func (t *term) commitFirstMap(known *clustermap.Map) error {
+	draft := clustermap.NewDraft(t.writer.GetBase())
+	if t.writer.GetBase().Version == 0 {
+		draft.CreationID = clustermap.CreationID(max(1, t.runtime.Random()))
+	}
+	draft.Initialize(t.options.ShardCount)
+	draft.SetRequestAgeLimit(t.options.RequestAgeLimit)
+	if draft.FindMember(t.self) == nil {
+		if err := t.ownership.checkAdmission(t.dependencies.Node, t.self); err != nil {
+			return err
 		}
-		draft.AddMember(c.dependencies.Node, self)
+		draft.AddMember(t.dependencies.Node, t.self)
 	}
-	if known == nil || known.FindMember(self) == nil {
-		t.assignAt = now + c.options.StartupDelay
+	if known == nil || known.FindMember(t.self) == nil {
+		t.ownership.assignAt = t.ownership.startedAt + t.options.StartupDelay
 	}
-	draft.Controller = self
-	return t, t.commitDraft(draft)
+	draft.Controller = t.self
+	return t.commitDraft(draft)
 }
 
 // getMap returns the last map that this term has published.
@@ -99,15 +120,13 @@ func (t *term) getMap() *clustermap.Map { return t.published.Load() }
 func (t *term) runUntilEnd(parent context.Context) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	t.term.Store(t)
-	t.detector.wake.Notify()
-	t.wakeReporter.Notify()
 	t.runtime.Go(func() { t.storage.runRounds(ctx) })
 	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
 	t.startLogSweep(ctx)
+	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options}).startPolls(ctx)
 	for _, member := range t.getMap().Members {
 		if member.Name == t.dependencies.Node.Name && member.Incarnation != t.self {
-			t.startSeal(member, "a new incarnation has the same name")
+			t.ownership.startSeal(member, "a new incarnation has the same name")
 		}
 	}
 	var err error
@@ -116,11 +135,16 @@ func (t *term) runUntilEnd(parent context.Context) error {
 			err = t.commitRound()
 		}
 	}
-	t.term.Store(nil)
 	for _, queued := range t.takeQueue(true) {
 		queued.done.Notify()
 	}
 	return err
+}
+
+func (t *term) hasEnded() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.ended
 }
 
 func (t *term) takeQueue(end bool) []*submission {
@@ -145,8 +169,8 @@ func (t *term) commitRound() error {
 	for _, submitted := range submissions {
 		submitted.transition(draft)
 	}
-	t.reconcileOwnership(draft)
-	resignation := t.findReasonToResign(draft)
+	t.ownership.reconcileOwnership(draft)
+	resignation := t.ownership.findReasonToResign(draft, t.storage.isCutOff)
 	if resignation != nil {
 		draft.Controller = 0
 	}
@@ -165,12 +189,12 @@ func (t *term) commitRound() error {
 	if err != nil || resignation != nil {
 		return errors.Join(err, resignation)
 	}
-	t.startBucketDeletions()
+	t.changes.startBucketDeletions()
 	if needed {
 		t.runtime.Sleep(minCommitInterval)
 	}
 	timeout := t.options.getTickInterval()
-	if remaining := t.assignAt - t.runtime.Now(); remaining > -minCommitInterval*2 {
+	if remaining := t.ownership.assignAt - t.runtime.Now(); remaining > -minCommitInterval*2 {
 		timeout = min(timeout, max(remaining, minCommitInterval))
 	}
 	t.wake.Wait(timeout)
@@ -185,7 +209,7 @@ func (t *term) advanceClusterTime(draft *clustermap.Draft) bool {
 		return false
 	}
 	draft.ClusterTime, t.clusterTimeAt = draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance())), now
-	draft.ExpireOutcomes(t.getOutcomeCutoff(draft))
+	draft.ExpireOutcomes(t.changes.getOutcomeCutoff(draft))
 	draft.UpdateBucketHistories()
 	return true
 }
@@ -211,7 +235,7 @@ func (t *term) announceMap(published *clustermap.Map) {
 	for _, member := range published.Members {
 		peers = append(peers, member.GetPeer())
 	}
-	for _, gateway := range t.listGateways() {
+	for _, gateway := range t.gateways.listGateways() {
 		peers = append(peers, gateway.Heartbeat.Node.GetPeer())
 	}
 	announcement := &controllerrpc.Announcement{MapVersion: published.Version}
@@ -259,19 +283,19 @@ func (t *term) submitUntilEnd(transition func(*clustermap.Draft)) {
 func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerrpc.Reply, err error) {
 	switch {
 	case request.Member != nil:
-		reply, err = t.handleMemberReport(request.Member)
+		reply, err = t.ownership.handleMemberReport(request.Member)
 		t.refusals.recordResult(request.Member.Node, err, t.runtime.Now())
 		return reply, err
 	case request.Gateway != nil:
-		err = t.handleGatewayHeartbeat(request.Gateway)
+		reply, err = t.gateways.handleHeartbeat(t.getMap(), request.Gateway)
 		t.refusals.recordResult(request.Gateway.Node, err, t.runtime.Now())
-		return &controllerrpc.Reply{MapVersion: t.getMap().Version}, err
+		return reply, err
 	case request.Storage != nil:
 		reply, err = t.storage.handleRegistration(request.Storage)
 		t.refusals.recordResult(request.Storage.Node, err, t.runtime.Now())
 		return reply, err
 	case request.Change != nil:
-		return t.handleChange(request.Change)
+		return t.changes.handleChange(request.Change)
 	case request.Status:
 		return &controllerrpc.Reply{MapVersion: t.getMap().Version, Status: t.buildStatus()}, nil
 	}

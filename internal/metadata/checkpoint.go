@@ -21,7 +21,7 @@ const (
 
 // commitCheckpoint flushes shardIndex, and commits its manifest in the log. The
 // caller holds checkpointLock, or the shard is not yet serving. throttle may be nil.
-func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle *sched.Throttle) error {
+func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle func(byteCount int)) error {
 	log := s.owner.log
 	replayStart, hasChanges, err := s.freezeIndex(shardIndex)
 	if err != nil {
@@ -62,7 +62,12 @@ func (s *shard) checkpointIfServing(throttle *sched.Throttle) error {
 	if s.getState() != stateServing {
 		return nil
 	}
-	return s.commitCheckpoint(s.index, false, throttle)
+	return s.commitCheckpoint(s.index, false, func(byteCount int) {
+		if throttle != nil {
+			// A release waits for checkpointLock, so it lifts the throttle.
+			throttle.WaitForBytesUnless(int64(byteCount), s.releaseRequested.Load)
+		}
+	})
 }
 
 // startMaintenance runs flushes, merges and garbage collection in separate

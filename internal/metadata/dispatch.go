@@ -25,6 +25,7 @@ type inboundCall struct {
 	mapVersion clustermap.Version
 	// waitedForMap is set once the owner has tried to reach the sender's map version.
 	waitedForMap bool
+	wasParked    bool
 	reply        metadatarpc.Reply
 }
 
@@ -98,7 +99,7 @@ func (c *inboundCall) dispatchWrite() {
 		c.finish(errNotServing)
 		return
 	}
-	c.owner.countRequest(&c.owner.counters.writes, c.request)
+	target.countRequest(&c.owner.counters.writes, c.request)
 	if c.request.Write.Operation == metadatarpc.OperationPatch {
 		c.dispatchPatch(target)
 		return
@@ -121,7 +122,7 @@ func (c *inboundCall) dispatchLookup() {
 		c.finish(errNotServing)
 		return
 	}
-	c.owner.countRequest(&c.owner.counters.reads, c.request)
+	target.countRequest(&c.owner.counters.reads, c.request)
 	indexKey := appendObjectKey(make([]byte, 0, bucketPrefixBytes+len(c.request.Key)), c.request.Bucket, c.request.Key)
 	if value, found, ready := target.index.TryGet(indexKey); ready {
 		c.confirmLookup(target, keyHash, current, value, found)
@@ -236,6 +237,9 @@ func (c *inboundCall) finish(err error) {
 			c.owner.Watcher.WaitForVersion(c.request.MapVersion, mapWaitTimeout)
 			c.dispatch()
 		})
+		return
+	}
+	if errors.Is(err, errNotServing) && c.parkDuringHandoff() {
 		return
 	}
 	c.reply.MapVersion = c.mapVersion

@@ -12,6 +12,11 @@ import (
 
 const openConcurrency = 64
 
+// PrefetchLog starts reading the log of another incarnation, whose shards may be assigned soon. It does not block.
+func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID) {
+	s.prefetcher.StartPrefetch(s.Endpoint.Runtime, s.Backend, incarnation)
+}
+
 // openShards opens shards in the background (R10). Shards with the same sealed log share one read of it.
 func (o *owner) openShards(current *clustermap.Map, shards []*shard) {
 	for len(shards) > 0 {
@@ -38,7 +43,7 @@ func (o *owner) openFromSource(source clustermap.Source, group []*shard) {
 		for position, target := range group {
 			ids[position] = target.id
 		}
-		states, sourceErr = commitlog.ReadSealedLog(runtime, o.Backend, source.Incarnation, source.End, ids)
+		states, sourceErr = commitlog.ReadSealedLog(runtime, o.Backend, source.Incarnation, source.End, ids, o.prefetcher.TakeLog(source.Incarnation))
 	case clustermap.SourceEmpty, clustermap.SourceManifest:
 	default:
 		sourceErr = fmt.Errorf("shard %d is not open here, and the map gives it source kind %d", group[0].id, source.Kind)
@@ -80,6 +85,7 @@ func (s *shard) open(manifest string, records [][]byte, replayStart uint64) erro
 
 // release commits the shard's final checkpoint (R11).
 func (s *shard) release() error {
+	s.releaseRequested.Store(true)
 	s.checkpointLock.Acquire(1, sched.Forever)
 	defer s.checkpointLock.Release(1)
 	// A first flush while the shard still serves keeps the pause short.

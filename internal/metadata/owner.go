@@ -48,6 +48,7 @@ func (o *owner) stop() {
 	for id := range o.shards {
 		if held := o.shards[id].Load(); held != nil {
 			held.closeIndex()
+			held.resumeParkedCalls(0)
 		}
 	}
 }
@@ -64,6 +65,7 @@ func (o *owner) applyMap(current *clustermap.Map) bool {
 			}
 			o.log.RemoveCheckpoint(held.id)
 			o.shards[id].Store(nil)
+			held.resumeParkedCalls(0)
 			held = nil
 		}
 		if assignment.Owner != o.incarnation {
@@ -73,6 +75,7 @@ func (o *owner) applyMap(current *clustermap.Map) bool {
 			held = newShard(o, clustermap.ShardID(id), assignment.Epoch)
 			o.shards[id].Store(held)
 		}
+		held.resumeParkedCalls(maxParkingTime)
 		// busy is read first, since an open or a release changes the state before it clears busy.
 		if held.busy.Load() {
 			continue
@@ -94,6 +97,9 @@ func (o *owner) finishTransition(target *shard, err error) {
 	target.busy.Store(false)
 	if err == nil {
 		o.notifyReportListener()
+		if target.getState() == stateServing {
+			target.resumeParkedCalls(0)
+		}
 	} else if o.ctx.Err() == nil {
 		o.logFailure("opening or releasing a shard failed", err)
 	}

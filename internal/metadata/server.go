@@ -67,6 +67,7 @@ type serverState struct {
 	options        Options
 	indexStore     *index.Store
 	bodies         *patchBodies
+	prefetcher     commitlog.Prefetcher
 	counters       counters
 	hotKeys        hotKeySampler
 	retention      retentionState

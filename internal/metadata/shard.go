@@ -44,6 +44,12 @@ type shard struct {
 	checkpointLock *sched.Semaphore
 	// busy is set while an open or a release is running.
 	busy atomic.Bool
+	// releaseRequested is set once a release has started.
+	releaseRequested atomic.Bool
+	// requestCount counts reads and writes, for the controller's placement.
+	requestCount atomic.Uint64
+	// parked.mutex is acquired before mutex.
+	parked parkedCalls
 	// merging is set while a merge is running.
 	merging atomic.Bool
 	// preloaded belongs to the goroutine that loads filters.

@@ -47,9 +47,23 @@ type hotKeySampler struct {
 	next  int
 }
 
-func (o *owner) countRequest(counter *atomic.Uint64, request *metadatarpc.Request) {
+// VisitShardLoads passes visit the number of reads and writes of each held shard at its epoch. It does not block.
+func (s *Server) VisitShardLoads(visit func(shard clustermap.ShardID, epoch clustermap.Version, requestCount uint64)) {
+	current := s.owner.Load()
+	if current == nil {
+		return
+	}
+	for id := range current.shards {
+		if held := current.shards[id].Load(); held != nil {
+			visit(held.id, held.epoch, held.requestCount.Load())
+		}
+	}
+}
+
+func (s *shard) countRequest(counter *atomic.Uint64, request *metadatarpc.Request) {
+	s.requestCount.Add(1)
 	if counter.Add(1)%samplingInterval == 0 {
-		o.hotKeys.recordSample(sampledKey{request.Bucket, request.Key}, o.Endpoint.Runtime.Now())
+		s.owner.hotKeys.recordSample(sampledKey{request.Bucket, request.Key}, s.owner.Endpoint.Runtime.Now())
 	}
 }
 

@@ -183,6 +183,14 @@ func collectControllerMetrics(sample *telemetry.Sample, statistics controller.St
 	sample.AddCounter("controller_moved_copies_total", "Copies of volumes moved by repair or drain.", float64(statistics.ReplicaMoveCount))
 	sample.AddGauge("controller_members", "Metadata servers in the map.", float64(statistics.MemberCount))
 	sample.AddGauge("controller_unavailable_shards", "Shards that are moving or have no owner.", float64(statistics.UnavailableShardCount))
+	sample.AddGauge("controller_hot_shards", "Shards that count for several in placement, because of their request rate.", float64(statistics.HotShardCount))
+	for index, status := range statistics.Members {
+		if index > 0 && status.Member.Name == statistics.Members[index-1].Member.Name {
+			continue // A restarted server has two incarnations until the older one is sealed.
+		}
+		sample.AddFlag("controller_slow_owner", "Whether the metadata server gets no shards because it is slow.", status.Member.Slow, "owner", status.Member.Name)
+		sample.AddGauge("controller_late_ping_ratio", "Share of the gateways' recent pings that the metadata server answered late.", status.LatePingRatio, "owner", status.Member.Name)
+	}
 	sample.AddGauge("controller_down_storage_servers", "Storage servers that do not answer.", float64(statistics.DownStorageServerCount))
 	sample.AddGauge("controller_degraded_volumes", "Volumes with one complete, reachable copy.", float64(statistics.DegradedVolumeCount))
 	sample.AddGauge("controller_unavailable_volumes", "Volumes with no complete, reachable copy.", float64(statistics.UnavailableVolumeCount))

@@ -35,7 +35,7 @@ func (c *cluster) checkRecoverability(n *node) error {
 		return err
 	}
 	shard := chooseOne(c.GetRandom(), report.Opened...).Shard
-	states, err := commitlog.ReadSealedLog(runtime, view, report.Incarnation, committed, []clustermap.ShardID{shard})
+	states, err := commitlog.ReadSealedLog(runtime, view, report.Incarnation, committed, []clustermap.ShardID{shard}, commitlog.PrefetchedLog{})
 	if err != nil {
 		return err
 	}

@@ -179,5 +179,9 @@ func drawOptions(random *rand.Rand) role.Options {
 	options.Extent.CacheBytes = chooseOne[int64](random, 0, 0, 1<<20)
 	options.Extent.StreamDepth = chooseOne(random, 1, 6)
 	options.Extent.MaxPieceBytes = chooseOne[int64](random, 1<<20, 64<<20)
+
+	options.ControllerClient.PingInterval = chooseOne(random, 250*time.Millisecond, 500*time.Millisecond)
+	options.Controller.LoadInterval = chooseOne(random, 500*time.Millisecond, 2*time.Second)
+	options.Controller.MinHotShardRate = chooseOne(random, 1.0, 500)
 	return options
 }

@@ -68,7 +68,7 @@ func listLogMutants() []mutant {
 
 func listOwnershipMutants() []mutant {
 	return []mutant{
-		newMutant(8, "a shard moves when its release is requested", "cluster/clustermap/ownership.go",
+		newMutant(8, "a shard moves when its release is requested", "cluster/clustermap/balance.go",
 			"d.editShard(ShardID(index)).Releasing = true",
 			"*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest}}"),
 		newMutant(9, "a sealed log becomes the source without a checkpoint", "cluster/clustermap/ownership.go", "if inLog {", "if inLog || true {"),
@@ -114,7 +114,7 @@ func listOutcomeMutants() []mutant {
 		newMutant(16, "outcomes expire at the next merge", "metadata/checkpoint.go", "shardIndex.Flush(latest.ClusterTime, throttle)", "shardIndex.Flush(latest.ClusterTime-1<<40, throttle)"),
 		newMutant(16, "an object's outcome has no slack for steps of cluster time", "metadata/checkpoint.go", " - o.getAgeLimit(current)/16", "").
 			setTest("internal/gateway", "TestLatestRetryFindsItsOutcome"),
-		newMutant(16, "a bucket's outcome has no slack for steps of cluster time", "controller/changes.go", " - t.options.getMaxTimeAdvance()", "").
+		newMutant(16, "a bucket's outcome has no slack for steps of cluster time", "controller/changes.go", " - e.options.getMaxTimeAdvance()", "").
 			setTest("internal/controller", "TestLatestRetryOfABucketOperationNeverAppliesTwice"),
 		newMutant(16, "an owner accepts any stamp", "metadata/write.go", "return stamp.Add(", "return false && stamp.Add(").
 			setTest("internal/gateway", "TestRequestOlderThanMarginIsRefused"),

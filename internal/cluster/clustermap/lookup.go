@@ -98,7 +98,10 @@ func (m *Map) IsLogReferenced(incarnation IncarnationID) bool {
 }
 
 // IsEligible reports whether the member should own shards and may be the controller.
-func (m *Member) IsEligible() bool { return !m.Draining && !m.Isolated }
+func (m *Member) IsEligible() bool { return m.CanOwnShards() && !m.Slow }
+
+// CanOwnShards reports whether the member takes shards when no member is eligible.
+func (m *Member) CanOwnShards() bool { return !m.Draining && !m.Isolated }
 
 func getMemberKey(member Member) IncarnationID        { return member.Incarnation }
 func getVolumeKey(volume Volume) VolumeID             { return volume.ID }

@@ -84,6 +84,11 @@ type Member struct {
 	Stopping bool
 	// Isolated is set while most gateways, or a gateway and the controller, cannot reach the member.
 	Isolated bool
+	// Slow is set while the member answers gateways persistently later than its peers do.
+	Slow bool `msg:",omitempty"`
+	// SlowCount counts the recent times that Slow was set, and SlowChangedAt is the time of its last change.
+	SlowCount     uint8       `msg:",omitempty"`
+	SlowChangedAt ClusterTime `msg:",omitempty"`
 }
 
 // Shard is the assignment of one shard.
@@ -95,6 +100,8 @@ type Shard struct {
 	Source Source
 	// Releasing asks Owner to release the shard. It stays set until Epoch changes.
 	Releasing bool
+	// ExtraWeight is the load of a hot shard beyond that of a typical shard, in typical shards.
+	ExtraWeight uint16 `msg:",omitempty"`
 }
 
 // SourceKind selects where an owner finds a shard's state.

@@ -2650,26 +2650,62 @@ func (z *Map) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Node"
-	o = append(o, 0x85, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.Slow == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Incarnation"
-	o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Incarnation))
-	// string "Draining"
-	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Draining)
-	// string "Stopping"
-	o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Stopping)
-	// string "Isolated"
-	o = append(o, 0xa8, 0x49, 0x73, 0x6f, 0x6c, 0x61, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Isolated)
+	if z.SlowCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.SlowChangedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		// string "Incarnation"
+		o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Incarnation))
+		// string "Draining"
+		o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Draining)
+		// string "Stopping"
+		o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Stopping)
+		// string "Isolated"
+		o = append(o, 0xa8, 0x49, 0x73, 0x6f, 0x6c, 0x61, 0x74, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Isolated)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Slow"
+			o = append(o, 0xa4, 0x53, 0x6c, 0x6f, 0x77)
+			o = msgp.AppendBool(o, z.Slow)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "SlowCount"
+			o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x77, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendUint8(o, z.SlowCount)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "SlowChangedAt"
+			o = append(o, 0xad, 0x53, 0x6c, 0x6f, 0x77, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendInt64(o, int64(z.SlowChangedAt))
+		}
+	}
 	return
 }
 
@@ -2729,6 +2765,28 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Isolated")
 				return
 			}
+		case "Slow":
+			z.Slow, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slow")
+				return
+			}
+		case "SlowCount":
+			z.SlowCount, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SlowCount")
+				return
+			}
+		case "SlowChangedAt":
+			{
+				var zb0003 int64
+				zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SlowChangedAt")
+					return
+				}
+				z.SlowChangedAt = ClusterTime(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2743,7 +2801,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 10 + msgp.Uint8Size + 14 + msgp.Int64Size
 	return
 }
 
@@ -3261,8 +3319,8 @@ func (z *Secret) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Owner))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o, err = z.Source.MarshalMsg(o)
@@ -3271,6 +3329,7 @@ func (z *Shard) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Releasing)
+	o = msgp.AppendUint16(o, z.ExtraWeight)
 	return
 }
 
@@ -3323,6 +3382,14 @@ func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExtraWeight, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExtraWeight")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3337,7 +3404,7 @@ func (z *Shard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Shard) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Source.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Source.Msgsize() + msgp.BoolSize + msgp.Uint16Size
 	return
 }
 

@@ -27,6 +27,15 @@ func (d *Draft) SetIsolated(incarnation IncarnationID, isolated bool) {
 	}
 }
 
+// SetSlow records a change of Member.Slow at the draft's cluster time, with the new Member.SlowCount.
+func (d *Draft) SetSlow(incarnation IncarnationID, slow bool, slowCount uint8) {
+	if member := d.FindMember(incarnation); member != nil {
+		changed := *member
+		changed.Slow, changed.SlowCount, changed.SlowChangedAt = slow, slowCount, d.ClusterTime
+		d.putMember(changed)
+	}
+}
+
 func (d *Draft) putMember(member Member) {
 	member.Draining = member.Stopping || d.IsDrained(member.Name)
 	if existing := d.FindMember(member.Incarnation); existing == nil || *existing != member {
@@ -55,7 +64,7 @@ func (d *Draft) SealMember(incarnation IncarnationID, end uint64, checkpoints []
 		if inLog {
 			shard.Source = Source{Kind: SourceLog, Incarnation: incarnation, End: end}
 		}
-		*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: shard.Source}
+		*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: shard.Source, ExtraWeight: shard.ExtraWeight}
 	}
 }
 
@@ -91,90 +100,7 @@ func (d *Draft) ApplyReport(report OwnerReport) {
 		d.editShard(checkpoint.Shard).Source = Source{Kind: SourceOpened}
 	}
 	for _, checkpoint := range news.Released {
-		*d.editShard(checkpoint.Shard) = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest, Manifest: checkpoint.Manifest}}
-	}
-}
-
-// shardLoads holds the number of shards that each of a set of members has or will receive.
-type shardLoads struct {
-	members []IncarnationID
-	counts  []int
-}
-
-func (d *Draft) measureLoads(members []IncarnationID) shardLoads {
-	counts := make(map[IncarnationID]int, len(members))
-	for _, shard := range d.Shards {
-		if !shard.Releasing {
-			counts[shard.Owner]++
-		}
-	}
-	loads := shardLoads{members: members, counts: make([]int, len(members))}
-	for index, member := range members {
-		loads.counts[index] = counts[member]
-	}
-	return loads
-}
-
-func (l shardLoads) addToLeastLoaded() IncarnationID {
-	index := slices.Index(l.counts, slices.Min(l.counts))
-	l.counts[index]++
-	return l.members[index]
-}
-
-// AssignShards gives each shard without an owner to the least loaded of targets, which are members.
-func (d *Draft) AssignShards(targets []IncarnationID) {
-	if len(targets) == 0 {
-		return
-	}
-	loads := d.measureLoads(targets)
-	for index, shard := range d.Shards {
-		if shard.Owner == 0 {
-			*d.editShard(ShardID(index)) = Shard{Owner: loads.addToLeastLoaded(), Epoch: d.Version, Source: shard.Source}
-		}
-	}
-}
-
-// RequestReleases starts the fewest moves that empty the members that are not
-// eligible, and even out targets to within one shard. At most moveLimit shards
-// are between release and open, except that an isolated member releases all at once.
-func (d *Draft) RequestReleases(targets []IncarnationID, moveLimit int) {
-	if len(targets) == 0 {
-		return
-	}
-	loads := d.measureLoads(targets)
-	releasingCount, openingCount := 0, 0
-	for _, shard := range d.Shards {
-		if shard.Releasing || shard.Owner == 0 {
-			releasingCount++
-			loads.addToLeastLoaded()
-		} else if shard.Source.Kind != SourceOpened && slices.Contains(targets, shard.Owner) {
-			openingCount++
-		}
-	}
-	releaseShard := func(owner IncarnationID) bool {
-		index := slices.IndexFunc(d.Shards, func(shard Shard) bool {
-			return shard.Owner == owner && !shard.Releasing && shard.Source.Kind == SourceOpened
-		})
-		if index >= 0 {
-			d.editShard(ShardID(index)).Releasing = true
-			loads.addToLeastLoaded()
-			releasingCount++
-		}
-		return index >= 0
-	}
-	for _, member := range d.Members {
-		// One release is always allowed, so that a shard that cannot be opened does not block a drain.
-		for !member.IsEligible() && (member.Isolated || releasingCount == 0 || releasingCount+openingCount < moveLimit) {
-			if !releaseShard(member.Incarnation) {
-				break
-			}
-		}
-	}
-	for releasingCount+openingCount < moveLimit && slices.Max(loads.counts)-slices.Min(loads.counts) > 1 {
-		index := slices.Index(loads.counts, slices.Max(loads.counts))
-		if !releaseShard(targets[index]) {
-			break
-		}
-		loads.counts[index]--
+		shard := d.editShard(checkpoint.Shard)
+		*shard = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest, Manifest: checkpoint.Manifest}, ExtraWeight: shard.ExtraWeight}
 	}
 }

@@ -33,6 +33,8 @@ type Options struct {
 	// GatewayHeartbeatInterval must be well below the controller's lease duration.
 	GatewayHeartbeatInterval time.Duration
 	StorageHeartbeatInterval time.Duration
+	// PingInterval separates a gateway's pings of the members that the controller assigns to it.
+	PingInterval time.Duration
 	// Operator names the caller in the controller's log, for the changes that no access key signs.
 	Operator string
 }
@@ -41,7 +43,7 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		RequestTimeout: 10 * time.Second, AttemptTimeout: 750 * time.Millisecond,
-		GatewayHeartbeatInterval: 500 * time.Millisecond, StorageHeartbeatInterval: 2 * time.Second,
+		GatewayHeartbeatInterval: 500 * time.Millisecond, StorageHeartbeatInterval: 2 * time.Second, PingInterval: 50 * time.Millisecond,
 	}
 }
 

@@ -12,17 +12,21 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// StartGatewayRegistration reports node and the members that it cannot reach
-// until ctx is canceled, and follows the controller's announcements of maps.
+// StartGatewayRegistration reports node, the members that it cannot reach and those that
+// answer it late until ctx is canceled, and follows the controller's announcements of maps.
 // It calls exit if another running gateway has the name.
 func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.Node, getUnreachableOwners func() []clustermap.IncarnationID, exit func(reason error)) {
 	controllerrpc.HandleAnnouncements(c.endpoint, c.watcher)
+	pings := &pinger{endpoint: c.endpoint, watcher: c.watcher}
+	sched.RunPeriodically(ctx, c.runtime, c.options.PingInterval, pings.sendRound)
 	var unreachable []clustermap.IncarnationID
 	buildRequest := func(current *clustermap.Map) (controllerrpc.Request, error) {
 		unreachable = c.confirmUnreachable(current, slices.Concat(unreachable, getUnreachableOwners()))
-		return controllerrpc.Request{Gateway: &controllerrpc.GatewayHeartbeat{Node: node, MapVersion: current.Version, Unreachable: unreachable}}, nil
+		return controllerrpc.Request{Gateway: &controllerrpc.GatewayHeartbeat{
+			Node: node, MapVersion: current.Version, Unreachable: unreachable, Pings: pings.takeCounts(),
+		}}, nil
 	}
-	c.startHeartbeats(ctx, heartbeatSource{interval: c.options.GatewayHeartbeatInterval, buildRequest: buildRequest, exit: exit})
+	c.startHeartbeats(ctx, heartbeatSource{interval: c.options.GatewayHeartbeatInterval, buildRequest: buildRequest, receiveReply: pings.setTargets, exit: exit})
 }
 
 // confirmUnreachable probes suspects and isolated members, which receive no
@@ -48,6 +52,8 @@ func (c *Client) confirmUnreachable(current *clustermap.Map, suspects []clusterm
 type heartbeatSource struct {
 	interval     time.Duration
 	buildRequest func(*clustermap.Map) (controllerrpc.Request, error)
+	// receiveReply may be nil.
+	receiveReply func(*controllerrpc.Reply)
 	// recordResult may be nil. Until it reports that the registration has settled, requests are repeated sooner.
 	recordResult func(error) (settled bool)
 	// exit is called if the controller rejects the process.
@@ -67,7 +73,10 @@ func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 			}
 			request, err := source.buildRequest(current)
 			if err == nil {
-				_, err = router.Call(request, c.options.AttemptTimeout)
+				var reply *controllerrpc.Reply
+				if reply, err = router.Call(request, c.options.AttemptTimeout); err == nil && source.receiveReply != nil {
+					source.receiveReply(reply)
+				}
 			}
 			settled := source.recordResult == nil || source.recordResult(err)
 			switch {

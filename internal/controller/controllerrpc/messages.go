@@ -12,6 +12,7 @@ import (
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.IncarnationID with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
+//msgp:replace clustermap.ShardID with:uint16
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.WriteRuleKind with:uint8
 //msgp:limit arrays:65536
@@ -22,6 +23,12 @@ var (
 	Execute = rpc.NewMethod[Request, Reply]("controller.execute", rpc.LaneInteractive)
 	// Probe is answered by every metadata server.
 	Probe = rpc.NewMethod[rpc.Empty, ProbeReply]("controller.probe", rpc.LaneInteractive)
+	// Ping is answered by every metadata server, on its event loop and on the connection that carries requests.
+	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("controller.ping", rpc.LaneInteractive)
+	// GetShardLoads is answered by every metadata server.
+	GetShardLoads = rpc.NewMethod[rpc.Empty, ShardLoads]("controller.get_shard_loads", rpc.LaneInteractive)
+	// PrepareTakeover asks a metadata server to read the log of a suspected member. Losing it only costs time.
+	PrepareTakeover = rpc.NewMethod[Suspicion, rpc.Empty]("controller.prepare_takeover", rpc.LaneInteractive)
 	// Announce tells a metadata server or gateway that a map is published. Losing it only costs time.
 	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneInteractive)
 )
@@ -45,6 +52,8 @@ type Reply struct {
 	// Refusal is the error code of a Change's outcome, or empty for a success.
 	Refusal string  `msg:",omitempty"`
 	Status  *Status `msg:",omitempty"`
+	// PingTargets answers a GatewayHeartbeat with the members whose latency the gateway measures.
+	PingTargets []clustermap.IncarnationID `msg:",omitempty"`
 }
 
 // MemberReport joins an incarnation, and reports its opened and released shards.
@@ -59,6 +68,32 @@ type GatewayHeartbeat struct {
 	Node        clustermap.Node
 	MapVersion  clustermap.Version
 	Unreachable []clustermap.IncarnationID
+	// Pings covers the time since the previous heartbeat.
+	Pings []PingCounts `msg:",omitempty"`
+}
+
+// PingCounts counts the pings that one member answered for one gateway.
+type PingCounts struct {
+	Member clustermap.IncarnationID
+	// LateCount is the part of AnsweredCount that arrived well after another member's answer to a simultaneous ping.
+	AnsweredCount, LateCount uint32
+}
+
+// ShardLoads lists the shards that a metadata server holds.
+type ShardLoads struct {
+	Shards []ShardLoad
+}
+
+// ShardLoad counts the reads and writes of a shard since its epoch began.
+type ShardLoad struct {
+	Shard        clustermap.ShardID
+	Epoch        clustermap.Version
+	RequestCount uint64
+}
+
+// Suspicion names a member whose lease is about to expire.
+type Suspicion struct {
+	Member clustermap.IncarnationID
 }
 
 // ChangeKind selects what a Change does. Request IDs and fingerprints in stored outcomes depend on its values.
@@ -172,6 +207,8 @@ type MemberStatus struct {
 	// LeaseAge is how long the member's log has been observed not to grow.
 	LeaseAge  time.Duration
 	Reachable bool
+	// LatePingRatio is the share of the gateways' recent pings that the member answered late.
+	LatePingRatio float64
 	// StopRisk states why the server should not be stopped now, or is empty if that is safe.
 	StopRisk string
 }

@@ -691,22 +691,52 @@ func (z *CopyStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GatewayHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Node"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Pings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "MapVersion"
-	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.MapVersion))
-	// string "Unreachable"
-	o = append(o, 0xab, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
-	for za0001 := range z.Unreachable {
-		o = msgp.AppendUint64(o, uint64(z.Unreachable[za0001]))
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		// string "MapVersion"
+		o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.MapVersion))
+		// string "Unreachable"
+		o = append(o, 0xab, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
+		for za0001 := range z.Unreachable {
+			o = msgp.AppendUint64(o, uint64(z.Unreachable[za0001]))
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Pings"
+			o = append(o, 0xa5, 0x50, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pings)))
+			for za0002 := range z.Pings {
+				// map header, size 3
+				// string "Member"
+				o = append(o, 0x83, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+				o = msgp.AppendUint64(o, uint64(z.Pings[za0002].Member))
+				// string "AnsweredCount"
+				o = append(o, 0xad, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+				o = msgp.AppendUint32(o, z.Pings[za0002].AnsweredCount)
+				// string "LateCount"
+				o = append(o, 0xa9, 0x4c, 0x61, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+				o = msgp.AppendUint32(o, z.Pings[za0002].LateCount)
+			}
+		}
 	}
 	return
 }
@@ -772,6 +802,68 @@ func (z *GatewayHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Unreachable[za0001] = clustermap.IncarnationID(zb0004)
 				}
 			}
+		case "Pings":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pings")
+				return
+			}
+			if zb0005 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Pings) >= int(zb0005) {
+				z.Pings = (z.Pings)[:zb0005]
+			} else {
+				z.Pings = make([]PingCounts, zb0005)
+			}
+			for za0002 := range z.Pings {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pings", za0002)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Pings", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Member":
+						{
+							var zb0007 uint64
+							zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Pings", za0002, "Member")
+								return
+							}
+							z.Pings[za0002].Member = clustermap.IncarnationID(zb0007)
+						}
+					case "AnsweredCount":
+						z.Pings[za0002].AnsweredCount, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Pings", za0002, "AnsweredCount")
+							return
+						}
+					case "LateCount":
+						z.Pings[za0002].LateCount, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Pings", za0002, "LateCount")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Pings", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -786,7 +878,7 @@ func (z *GatewayHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatewayHeartbeat) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size))
+	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 12 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.Pings) * (32 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size))
 	return
 }
 
@@ -1199,9 +1291,9 @@ func (z *MemberReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Member"
-	o = append(o, 0x86, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+	o = append(o, 0x87, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 	o, err = z.Member.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Member")
@@ -1219,6 +1311,9 @@ func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Reachable"
 	o = append(o, 0xa9, 0x52, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
 	o = msgp.AppendBool(o, z.Reachable)
+	// string "LatePingRatio"
+	o = append(o, 0xad, 0x4c, 0x61, 0x74, 0x65, 0x50, 0x69, 0x6e, 0x67, 0x52, 0x61, 0x74, 0x69, 0x6f)
+	o = msgp.AppendFloat64(o, z.LatePingRatio)
 	// string "StopRisk"
 	o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x52, 0x69, 0x73, 0x6b)
 	o = msgp.AppendString(o, z.StopRisk)
@@ -1273,6 +1368,12 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Reachable")
 				return
 			}
+		case "LatePingRatio":
+			z.LatePingRatio, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LatePingRatio")
+				return
+			}
 		case "StopRisk":
 			z.StopRisk, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -1293,7 +1394,7 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MemberStatus) Msgsize() (s int) {
-	s = 1 + 7 + z.Member.Msgsize() + 11 + msgp.IntSize + 17 + msgp.IntSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.StopRisk)
+	s = 1 + 7 + z.Member.Msgsize() + 11 + msgp.IntSize + 17 + msgp.IntSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 14 + msgp.Float64Size + 9 + msgp.StringPrefixSize + len(z.StopRisk)
 	return
 }
 
@@ -1386,6 +1487,80 @@ func (z *Permissions) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PingCounts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Member"
+	o = append(o, 0x83, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, uint64(z.Member))
+	// string "AnsweredCount"
+	o = append(o, 0xad, 0x41, 0x6e, 0x73, 0x77, 0x65, 0x72, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint32(o, z.AnsweredCount)
+	// string "LateCount"
+	o = append(o, 0xa9, 0x4c, 0x61, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint32(o, z.LateCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PingCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Member":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Member")
+					return
+				}
+				z.Member = clustermap.IncarnationID(zb0002)
+			}
+		case "AnsweredCount":
+			z.AnsweredCount, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AnsweredCount")
+				return
+			}
+		case "LateCount":
+			z.LateCount, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LateCount")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PingCounts) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 14 + msgp.Uint32Size + 10 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -1463,8 +1638,8 @@ func (z ProbeReply) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Refusal == "" {
 		zb0001Len--
@@ -1473,6 +1648,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Status == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.PingTargets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1498,6 +1677,14 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Status")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "PingTargets"
+			o = append(o, 0xab, 0x50, 0x69, 0x6e, 0x67, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PingTargets)))
+			for za0001 := range z.PingTargets {
+				o = msgp.AppendUint64(o, uint64(z.PingTargets[za0001]))
 			}
 		}
 	}
@@ -1555,6 +1742,33 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "PingTargets":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PingTargets")
+				return
+			}
+			if zb0003 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PingTargets) >= int(zb0003) {
+				z.PingTargets = (z.PingTargets)[:zb0003]
+			} else {
+				z.PingTargets = make([]clustermap.IncarnationID, zb0003)
+			}
+			for za0001 := range z.PingTargets {
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "PingTargets", za0001)
+						return
+					}
+					z.PingTargets[za0001] = clustermap.IncarnationID(zb0004)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1575,6 +1789,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Status.Msgsize()
 	}
+	s += 12 + msgp.ArrayHeaderSize + (len(z.PingTargets) * (msgp.Uint64Size))
 	return
 }
 
@@ -1868,6 +2083,208 @@ func (z *Request) Msgsize() (s int) {
 		s += z.Change.Msgsize()
 	}
 	s += 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ShardLoad) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Shard"
+	o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o = msgp.AppendUint16(o, uint16(z.Shard))
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	// string "RequestCount"
+	o = append(o, 0xac, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.RequestCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shard":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shard")
+					return
+				}
+				z.Shard = clustermap.ShardID(zb0002)
+			}
+		case "Epoch":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Epoch")
+					return
+				}
+				z.Epoch = clustermap.Version(zb0003)
+			}
+		case "RequestCount":
+			z.RequestCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequestCount")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ShardLoad) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint16Size + 6 + msgp.Uint64Size + 13 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ShardLoads) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Shards"
+	o = append(o, 0x81, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0001 := range z.Shards {
+		// map header, size 3
+		// string "Shard"
+		o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+		o = msgp.AppendUint16(o, uint16(z.Shards[za0001].Shard))
+		// string "Epoch"
+		o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+		o = msgp.AppendUint64(o, uint64(z.Shards[za0001].Epoch))
+		// string "RequestCount"
+		o = append(o, 0xac, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, z.Shards[za0001].RequestCount)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardLoads) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shards":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Shards) >= int(zb0002) {
+				z.Shards = (z.Shards)[:zb0002]
+			} else {
+				z.Shards = make([]ShardLoad, zb0002)
+			}
+			for za0001 := range z.Shards {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shards", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Shard":
+						{
+							var zb0004 uint16
+							zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Shards", za0001, "Shard")
+								return
+							}
+							z.Shards[za0001].Shard = clustermap.ShardID(zb0004)
+						}
+					case "Epoch":
+						{
+							var zb0005 uint64
+							zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Shards", za0001, "Epoch")
+								return
+							}
+							z.Shards[za0001].Epoch = clustermap.Version(zb0005)
+						}
+					case "RequestCount":
+						z.Shards[za0001].RequestCount, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001, "RequestCount")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShardLoads) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (26 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -2495,6 +2912,62 @@ func (z *StorageStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageStatus) Msgsize() (s int) {
 	s = 3 + 7 + z.Server.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.DurationSize + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 12 + msgp.IntSize + 16 + msgp.IntSize + 22 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 8 + msgp.BoolSize + 15 + msgp.DurationSize + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 9 + msgp.StringPrefixSize + len(z.StopRisk) + 13 + msgp.StringPrefixSize + len(z.HostStopRisk)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Suspicion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Member"
+	o = append(o, 0x81, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, uint64(z.Member))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Suspicion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Member":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Member")
+					return
+				}
+				z.Member = clustermap.IncarnationID(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Suspicion) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size
 	return
 }
 

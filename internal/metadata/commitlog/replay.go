@@ -18,7 +18,7 @@ type ShardState struct {
 }
 
 // ReadSealedLog returns the state of each of shards in the log of incarnation through end (R10).
-func ReadSealedLog(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID) (map[clustermap.ShardID]*ShardState, error) {
+func ReadSealedLog(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID, prefetched PrefetchedLog) (map[clustermap.ShardID]*ShardState, error) {
 	partition := getPartition(incarnation)
 	table, err := readTable(store, partition, end)
 	if err != nil {
@@ -36,7 +36,9 @@ func ReadSealedLog(runtime sched.Runtime, store backend.Backend, incarnation clu
 	}
 	batches := make([]*batch, end+1-first)
 	err = sched.RunParallel(runtime, len(batches), replayConcurrency, func(index int) (err error) {
-		batches[index], err = readBatch(store, partition, first+uint64(index))
+		if batches[index] = prefetched.batches[first+uint64(index)]; batches[index] == nil {
+			batches[index], err = readBatch(store, partition, first+uint64(index))
+		}
 		return err
 	})
 	if err != nil {

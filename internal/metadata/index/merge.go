@@ -26,8 +26,9 @@ type rewrite struct {
 }
 
 // Flush writes the frozen memtables as one run, and dates their
-// entries now. throttle may be nil. After an error nothing has changed, and Flush may be called again.
-func (x *Index) Flush(now clustermap.ClusterTime, throttle *sched.Throttle) error {
+// entries now. throttle, if not nil, is called before each put and may block.
+// After an error nothing has changed, and Flush may be called again.
+func (x *Index) Flush(now clustermap.ClusterTime, throttle func(byteCount int)) error {
 	x.flushMutex.Acquire(1, sched.Forever)
 	defer x.flushMutex.Release(1)
 	start := x.getState()
@@ -40,7 +41,7 @@ func (x *Index) Flush(now clustermap.ClusterTime, throttle *sched.Throttle) erro
 		updateEntry: func(item *entry) { item.date = now },
 		beforePut: func(byteCount int) error {
 			if throttle != nil {
-				throttle.WaitForBytes(int64(byteCount))
+				throttle(byteCount)
 			}
 			return x.checkOpen()
 		},

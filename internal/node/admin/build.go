@@ -106,7 +106,7 @@ func (s *Status) addOwnership(controller *controllerrpc.Status) {
 		node.Metadata.Incarnation, node.Metadata.LeaseAgeMilliseconds = member.Member.Incarnation.String(), member.LeaseAge.Milliseconds()
 		node.Metadata.ShardCount += member.ShardCount
 		node.Metadata.MovingShardCount += member.MovingShardCount
-		node.Metadata.Isolated = member.Member.Isolated
+		node.Metadata.Isolated, node.Metadata.Slow, node.Metadata.LatePingRatio = member.Member.Isolated, member.Member.Slow, member.LatePingRatio
 		switch {
 		case node.State != StateReady:
 		case !member.Reachable:
@@ -125,7 +125,7 @@ func (s *Status) addOwnership(controller *controllerrpc.Status) {
 		case shard.Releasing:
 			state = ShardReleasing
 		}
-		s.Shards = append(s.Shards, ShardStatus{ID: clustermap.ShardID(id), Owner: names[shard.Owner], Epoch: shard.Epoch, State: state})
+		s.Shards = append(s.Shards, ShardStatus{ID: clustermap.ShardID(id), Owner: names[shard.Owner], Epoch: shard.Epoch, State: state, Weight: shard.GetWeight()})
 	}
 }
 

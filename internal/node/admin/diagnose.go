@@ -34,6 +34,7 @@ func (s *Status) addProblems(source *snapshot) {
 	s.addLinkProblems()
 	s.addDiskProblems()
 	s.addOwnerProblems(source.nodes)
+	s.addSlowOwnerProblems()
 	s.addBackendProblems(source.placement)
 	if source.controller == nil {
 		// Without a backend quorum the error only repeats that.
@@ -122,6 +123,15 @@ func (s *Status) addShardProblems() {
 	}
 	if releasingCount > 0 {
 		s.addProblem(KindShardsMoving, nil, "%d of %d shards are moving to another owner", releasingCount, len(s.Shards))
+	}
+}
+
+func (s *Status) addSlowOwnerProblems() {
+	for _, node := range s.Nodes {
+		if node.Metadata != nil && node.Metadata.Slow && node.IsRunning() {
+			s.addProblem(KindOwnerSlow, []string{node.Name}, "%s gets no shards, because it has answered gateways more slowly than its peers; %.0f%% of its recent answers to pings were late",
+				node.Name, 100*node.Metadata.LatePingRatio)
+		}
 	}
 }
 

@@ -52,6 +52,7 @@ var (
 	KindNameRefused           = newProblemKind(CategoryCause, "name_refused")
 	KindConfigurationMismatch = newProblemKind(CategoryCause, "configuration_mismatch")
 	KindOwnerErrors           = newProblemKind(CategoryCause, "owner_errors")
+	KindOwnerSlow             = newProblemKind(CategoryCause, "owner_slow")
 	KindNoController          = newProblemKind(CategoryCause, "no_controller")
 
 	KindVolumesDegraded   = newProblemKind(CategoryRecovery, "volumes_degraded")

@@ -114,6 +114,10 @@ type MetadataStatus struct {
 	LeaseAgeMilliseconds int64  `json:"lease_age_ms"`
 	// Isolated is set while the controller gives the member no shards, because gateways cannot reach it.
 	Isolated bool `json:"isolated"`
+	// Slow is set while the controller gives the member no shards, because it answers gateways later than its peers do.
+	Slow bool `json:"slow"`
+	// LatePingRatio is the share of the gateways' recent pings that the member answered late.
+	LatePingRatio float64 `json:"late_ping_ratio"`
 }
 
 // StorageStatus is the state of a storage server that the map lists.
@@ -137,6 +141,8 @@ type ShardStatus struct {
 	Owner string             `json:"owner"`
 	Epoch clustermap.Version `json:"epoch"`
 	State string             `json:"state"`
+	// Weight is the number of typical shards that the shard counts for in placement.
+	Weight int `json:"weight"`
 }
 
 // VolumeCounts counts volumes by state. Its fields are those of the controller's VolumeSummary.

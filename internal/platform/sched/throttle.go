@@ -22,12 +22,25 @@ func NewThrottle(runtime Runtime, bytesPerSecond int64) *Throttle {
 
 // WaitForBytes blocks until the bytes of all earlier calls are within the rate, and then accounts for byteCount.
 func (t *Throttle) WaitForBytes(byteCount int64) {
+	if delay := t.reserveBytes(byteCount); delay > 0 {
+		t.runtime.Sleep(delay)
+	}
+}
+
+// WaitForBytesUnless is WaitForBytes, but returns within cancelPollInterval after isCanceled becomes true.
+func (t *Throttle) WaitForBytesUnless(byteCount int64, isCanceled func() bool) {
+	const cancelPollInterval = 20 * time.Millisecond
+	for deadline := t.runtime.Now() + t.reserveBytes(byteCount); !isCanceled() && t.runtime.Now() < deadline; {
+		t.runtime.Sleep(min(cancelPollInterval, deadline-t.runtime.Now()))
+	}
+}
+
+// reserveBytes accounts for byteCount, and returns how long its caller must wait.
+func (t *Throttle) reserveBytes(byteCount int64) time.Duration {
 	now := t.runtime.Now()
 	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	start := max(t.nextStart, now)
 	t.nextStart = start + time.Duration(byteCount)*time.Second/time.Duration(t.bytesPerSecond)
-	t.mutex.Unlock()
-	if start > now {
-		t.runtime.Sleep(start - now)
-	}
+	return start - now
 }

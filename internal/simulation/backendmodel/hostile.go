@@ -122,7 +122,7 @@ func (c *hostileClient) waitForDelivery(source, destination string) error {
 		s.CountFault("backend call timed out in a partition")
 		return ErrInjected
 	}
-	latency := s.DrawDuration(minLatency, maxLatency) / 2
+	latency := s.DrawDuration(minLatency, maxLatency)/2 + s.DrawLinkDelay(source, destination)
 	if s.DrawChance(c.faults.DelayProbability / 2) {
 		s.CountFault("backend call delayed")
 		latency += s.DrawSkewedDuration(c.faults.MaxDelay)

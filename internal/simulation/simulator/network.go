@@ -18,6 +18,7 @@ type network struct {
 	listeners    map[string]*Process
 	blockedLinks map[link]*blockedLink
 	observer     func(Message)
+	degradations []*Degradation
 }
 
 type link struct{ source, destination string }
@@ -100,7 +101,7 @@ func (s *Simulator) transmit(e *exchange, route link, deliver func()) {
 		}
 		return
 	}
-	s.Schedule(s.drawLatency(), deliver)
+	s.Schedule(s.drawLatency()+s.DrawLinkDelay(route.source, route.destination), deliver)
 }
 
 // exchange is one call and its reply. It implements rpc.Responder.

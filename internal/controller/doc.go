@@ -1,0 +1,65 @@
+// Package controller runs on every metadata server. It reports the local owner to the elected controller, watches that
+// controller, and takes over if it fails. While elected, it is the only writer of the cluster map. No safety rule
+// depends on its timing: clocks decide only when it acts.
+//
+// # Jobs
+//
+// A Controller lives as long as its process. Its detector observes leases and probes members, and its candidacy
+// decides when to campaign (R12). Winning an election creates a term, which commits maps and has one part for each job:
+//
+//   - ownershipManager admits and seals members, and assigns and moves shards (R8 to R11). It applies slowMemberPolicy
+//     to the pings that gatewayTable collects from heartbeats.
+//   - weightManager gives hot shards a weight, which the placement in package clustermap balances.
+//   - storageManager registers and polls storage servers (R23, R24), and allocates volumes. Its repairer copies
+//     replicas (R18, R27).
+//   - changeExecutor applies changes of buckets, access keys and drains exactly once (R15, R19).
+//
+// The parts reach the term only through mapPublisher. A term keeps nothing that its successor needs: whatever must
+// survive an election, such as a requested release, a condemned bucket or a member's record of slowness, is in the map.
+//
+// # Commits
+//
+// A commit takes three backend calls in sequence, and every process in the cluster reads each map. So changes are
+// batched. A goroutine that needs one submits a transition, which is a function of a clustermap.Draft, and waits. The
+// commit goroutine takes all queued transitions, applies them to one draft, reconciles shard ownership in the same
+// draft, commits it, and wakes the submitters. Transitions therefore run one at a time against the newest state, and
+// need no lock. A mutex around the map would instead be held across backend calls, and allow one change per commit.
+//
+// Checks that need I/O run before the submission, on the submitter's goroutine. The transition then verifies that the
+// draft still matches what was checked. If a commit fails, the term ends and its submitters get ErrNotController; their
+// transitions may still take effect, because the next controller adopts the highest proposal.
+//
+// # Goroutines
+//
+// Each process runs three:
+//
+//   - detector.runObservations starts one list of the log and one probe for each watched member on every tick.
+//     Each list has a goroutine of its own, so a stalled one delays no other member's observation.
+//   - candidacy.runElections owns the candidacy. After it wins, it is the commit goroutine until the term ends, and
+//     owns the mapstore.Writer and every field that is marked as the commit goroutine's.
+//   - Controller.runReports sends the owner's report whenever the map does not reflect it.
+//
+// A term adds these, which stop after it ends:
+//
+//   - storageManager.runRounds plans volumes and repairs, and the repairer runs one goroutine for each copy.
+//   - weightManager.startPolls owns the request rates of the shards.
+//   - term.deleteGarbage and term.startLogSweep delete sealed logs and old maps.
+//   - One goroutine runs for each seal, and one for each condemned bucket. Each ends by submitting a transition.
+//
+// Every controllerrpc.Execute request has a goroutine of its own, which may block.
+//
+// # Lock order
+//
+// No mutex of this package is acquired while another is held. They are term.mutex, detector.mutex, gatewayTable.mutex,
+// latencyTable.mutex, storageManager.stateMutex, repairer.mutex, refusalTable.mutex and handoffHistory.mutex. Under one,
+// code may notify a sched.Signal, start a goroutine, or send a call without waiting for its reply.
+//
+// # What must never block
+//
+//   - A transition, and everything else that commitRound calls apart from the commit, since takeovers wait behind it.
+//     A transition that submits another one deadlocks.
+//   - The handlers of Probe, Ping, GetShardLoads and PrepareTakeover, and the completions of probes and polls.
+//     They run on the event loop, which also serves the owner's requests.
+//   - The listeners of the map watcher and of the owner's report.
+//   - Code that holds a mutex. An event loop that waits for that mutex cannot deliver the reply that its holder awaits.
+package controller

@@ -1,0 +1,150 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+)
+
+const (
+	// observersPerMember is the number of gateways that ping each member, so the total rate is linear in the members.
+	observersPerMember = 5
+	// minTargetsPerGateway gives each ping enough simultaneous ones to be compared with.
+	minTargetsPerGateway = 4
+	// latencyWindowSeconds is the period over which pings are counted.
+	latencyWindowSeconds = 8
+	// minLatePingsPerObserver keeps a single delayed ping from confirming another gateway's slow link.
+	minLatePingsPerObserver = 2
+)
+
+// selectPingTargets returns the members that the gateway at gatewayIndex of gatewayCount pings.
+func selectPingTargets(members []clustermap.Member, gatewayIndex, gatewayCount int) (targets []clustermap.IncarnationID) {
+	pairCount := observersPerMember * len(members)
+	targetCount := min(len(members), max(minTargetsPerGateway, (pairCount+gatewayCount-1)/gatewayCount))
+	if len(members) < 2 || gatewayIndex*targetCount >= pairCount {
+		return nil
+	}
+	for offset := range targetCount {
+		targets = append(targets, members[(gatewayIndex*targetCount+offset)%len(members)].Incarnation)
+	}
+	return targets
+}
+
+// pingBucket counts the pings that were reported in one second of the controller's clock.
+type pingBucket struct {
+	second                   int64
+	answeredCount, lateCount int
+}
+
+type pingLink struct {
+	member  clustermap.IncarnationID
+	gateway string
+}
+
+// latencyTable holds the gateways' ping counts of the last latencyWindowSeconds. It is safe for concurrent use.
+type latencyTable struct {
+	mutex sync.Mutex
+	links map[pingLink]*[latencyWindowSeconds]pingBucket
+}
+
+func (l *latencyTable) recordPings(gateway string, pings []controllerrpc.PingCounts, now time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.links == nil {
+		l.links = map[pingLink]*[latencyWindowSeconds]pingBucket{}
+	}
+	second := int64(now / time.Second)
+	for _, counts := range pings {
+		link := pingLink{member: counts.Member, gateway: gateway}
+		if l.links[link] == nil {
+			l.links[link] = new([latencyWindowSeconds]pingBucket)
+		}
+		bucket := &l.links[link][uint64(second)%latencyWindowSeconds]
+		if bucket.second != second {
+			*bucket = pingBucket{second: second}
+		}
+		bucket.answeredCount += int(counts.AnsweredCount)
+		bucket.lateCount += int(counts.LateCount)
+	}
+}
+
+// latencySummary describes one member's pings in the window.
+type latencySummary struct {
+	total pingBucket
+	// observers has one element for each gateway, in no defined order.
+	observers []pingBucket
+	// hasLatePing has one element for each second.
+	hasLatePing [latencyWindowSeconds]bool
+}
+
+func (b *pingBucket) addCounts(other pingBucket) {
+	b.answeredCount, b.lateCount = b.answeredCount+other.answeredCount, b.lateCount+other.lateCount
+}
+
+func (b pingBucket) getLateRatio() float64 {
+	return float64(b.lateCount) / float64(max(1, b.answeredCount))
+}
+
+func (s latencySummary) countLateSeconds() (count int) {
+	for _, hasLatePing := range s.hasLatePing {
+		count += countIf(hasLatePing)
+	}
+	return count
+}
+
+// isLateForMajority reports whether most gateways share the late pings, which one slow link does not cause.
+func (s latencySummary) isLateForMajority() bool {
+	agreeingCount := 0
+	for _, observer := range s.observers {
+		agreeingCount += countIf(observer.lateCount >= minLatePingsPerObserver && 4*observer.getLateRatio() >= s.total.getLateRatio())
+	}
+	return 2*agreeingCount > len(s.observers)
+}
+
+// isLateForOneLink reports whether one of several gateways has late pings for most of the time, and no other has any.
+func (s latencySummary) isLateForOneLink() bool {
+	return len(s.observers) > 1 && 2*s.countLateSeconds() > latencyWindowSeconds &&
+		slices.ContainsFunc(s.observers, func(observer pingBucket) bool { return observer.lateCount == s.total.lateCount })
+}
+
+// summarizeWindow also removes the links that have no ping in the window.
+func (l *latencyTable) summarizeWindow(now time.Duration) map[clustermap.IncarnationID]latencySummary {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	summaries := map[clustermap.IncarnationID]latencySummary{}
+	maps.DeleteFunc(l.links, func(link pingLink, buckets *[latencyWindowSeconds]pingBucket) bool {
+		summary, observer := summaries[link.member], pingBucket{}
+		for index, bucket := range buckets {
+			if int64(now/time.Second)-bucket.second < latencyWindowSeconds {
+				observer.addCounts(bucket)
+				summary.hasLatePing[index] = summary.hasLatePing[index] || bucket.lateCount > 0
+			}
+		}
+		if observer.answeredCount > 0 {
+			summary.total.addCounts(observer)
+			summary.observers = append(summary.observers, observer)
+			summaries[link.member] = summary
+		}
+		return observer.answeredCount == 0
+	})
+	return summaries
+}
+
+// getMedianLateRatio returns the lower median over the members that have pings, or 0 if none has.
+func getMedianLateRatio(members []clustermap.IncarnationID, summaries map[clustermap.IncarnationID]latencySummary) float64 {
+	var ratios []float64
+	for _, member := range members {
+		if summary, found := summaries[member]; found {
+			ratios = append(ratios, summary.total.getLateRatio())
+		}
+	}
+	if len(ratios) == 0 {
+		return 0
+	}
+	slices.Sort(ratios)
+	return ratios[(len(ratios)-1)/2]
+}

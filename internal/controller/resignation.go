@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"slices"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+)
+
+// findReasonToResign returns nil unless another member would be a better controller.
+func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffFromStorage func() bool) error {
+	sets := o.classifyMembers(&draft.Map)
+	unreachableCount := len(sets.live) - sets.reachableCount
+	switch {
+	case !draft.FindMember(o.self).IsEligible() && len(o.sealing) == 0 && slices.ContainsFunc(sets.preferred, o.hasAnswered):
+		// A member that was never probed may be dead. Then this process would be elected again, and never seal it.
+		return errHandedOver
+	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && o.isCutOffFromGateways():
+		// A member that is paused or cut off from the backend also stops answering. Its lease decides that case.
+		if !slices.ContainsFunc(sets.live, func(member clustermap.IncarnationID) bool {
+			return o.detector.getHealth(member).leaseAge > o.options.LeaseDuration/2
+		}) {
+			return errCutOff
+		}
+	case len(sets.preferred) > 1 && isCutOffFromStorage():
+		return errCutOff
+	}
+	return nil
+}
+
+func (o *ownershipManager) hasAnswered(member clustermap.IncarnationID) bool {
+	return o.detector.getHealth(member).answered
+}
+
+// isCutOffFromGateways breaks a tie between the two halves of a partition. A
+// new term has no heartbeats yet, which is no evidence. A report that this
+// process is unreachable shows a partition that lets requests in and no replies out.
+func (o *ownershipManager) isCutOffFromGateways() bool {
+	gateways := o.gateways.listGateways()
+	if len(gateways) == 0 {
+		return o.runtime.Now()-o.startedAt >= 2*o.options.LeaseDuration
+	}
+	return slices.ContainsFunc(gateways, func(gateway controllerrpc.GatewayStatus) bool {
+		return slices.Contains(gateway.Heartbeat.Unreachable, o.self)
+	})
+}

@@ -1,0 +1,135 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// A weight rises after raiseSampleCount samples in sequence that call for it, and falls after lowerSampleCount.
+	raiseSampleCount = 4
+	lowerSampleCount = 15
+	// lowerMarginFactor multiplies a shard's rate in the test for a lower weight, which gives that test hysteresis.
+	lowerMarginFactor = 1.5
+	// maxHotToMovableRatio excludes a shard whose owner's other shards carry too little load for their move to help.
+	maxHotToMovableRatio = 10
+	loadPollConcurrency  = 32
+)
+
+// shardHistory holds what a weightManager knows of one shard.
+type shardHistory struct {
+	latest   controllerrpc.ShardLoad
+	latestAt time.Duration
+	// rate is in requests per second. It keeps its value while the shard moves.
+	rate float64
+	// streakLength counts the samples in sequence that call for a higher weight, or, if negative, for a lower one.
+	streakLength int
+	// streakWeight is the extra weight nearest to the map's that one of those samples called for.
+	streakWeight int
+}
+
+// weightManager polls the owners for the request rate of each shard, and sets Shard.ExtraWeight for the hot ones.
+// Placement then balances weights. One goroutine owns all of its state.
+type weightManager struct {
+	maps     mapPublisher
+	endpoint rpc.Endpoint
+	options  *Options
+	shards   []shardHistory
+}
+
+func (w *weightManager) startPolls(ctx context.Context) {
+	w.shards = make([]shardHistory, len(w.maps.getMap().Shards))
+	sched.RunPeriodically(ctx, w.endpoint.Runtime, w.options.LoadInterval, func() {
+		w.pollOwners(w.maps.getMap())
+		if changes := w.planWeights(w.maps.getMap()); len(changes) > 0 {
+			w.maps.submitUntilEnd(func(draft *clustermap.Draft) {
+				for _, change := range changes {
+					change(draft)
+				}
+			})
+		}
+	})
+}
+
+func (w *weightManager) pollOwners(current *clustermap.Map) {
+	runtime := w.endpoint.Runtime
+	replies, receiveTimes := make([]controllerrpc.ShardLoads, len(current.Members)), make([]time.Duration, len(current.Members))
+	_ = sched.RunParallel(runtime, len(replies), loadPollConcurrency, func(index int) error {
+		if reply, err := controllerrpc.GetShardLoads.Call(w.endpoint, current.Members[index].GetPeer(), w.options.getCallTimeout(), &rpc.Empty{}); err == nil {
+			replies[index], receiveTimes[index] = *reply, runtime.Now()
+		}
+		return nil
+	})
+	for index, reply := range replies {
+		for _, load := range reply.Shards {
+			if int(load.Shard) < len(w.shards) && load.Epoch == current.Shards[load.Shard].Epoch {
+				w.shards[load.Shard].recordLoad(load, receiveTimes[index])
+			}
+		}
+	}
+}
+
+func (h *shardHistory) recordLoad(load controllerrpc.ShardLoad, now time.Duration) {
+	if load.Epoch == h.latest.Epoch && now > h.latestAt {
+		h.rate = float64(load.RequestCount-h.latest.RequestCount) / (now - h.latestAt).Seconds()
+	}
+	h.latest, h.latestAt = load, now
+}
+
+// planWeights counts the current rates as one sample, and returns the changes of weight that are due.
+func (w *weightManager) planWeights(current *clustermap.Map) (changes []transition) {
+	rates, ownerCount := make([]float64, len(w.shards)), 0
+	for id := range w.shards {
+		rates[id] = w.shards[id].rate
+	}
+	for _, member := range current.Members {
+		ownerCount += countIf(member.IsEligible())
+	}
+	slices.Sort(rates)
+	typicalRate, shardsPerOwner := rates[(len(rates)-1)/2], len(rates)/max(1, ownerCount)
+	// The limit of shardsPerOwner bounds the imbalance of shard counts, which determine the owners' memory.
+	computeExtraWeight := func(rate, marginFactor float64) int {
+		if ownerCount < 2 || rate*marginFactor < w.options.MinHotShardRate || rate > marginFactor*maxHotToMovableRatio*typicalRate*float64(shardsPerOwner) {
+			return 0
+		}
+		return min(shardsPerOwner, max(0, int(rate*marginFactor/typicalRate)-1))
+	}
+	for id := range w.shards {
+		history := &w.shards[id]
+		if history.recordSample(int(current.Shards[id].ExtraWeight), computeExtraWeight(history.rate, 1), computeExtraWeight(history.rate, lowerMarginFactor)) {
+			extraWeight := uint16(history.streakWeight)
+			changes = append(changes, func(draft *clustermap.Draft) { draft.SetExtraWeight(clustermap.ShardID(id), extraWeight) })
+		}
+	}
+	return changes
+}
+
+// recordSample reports whether the extra weight should change from published to streakWeight.
+// measured is the sample's extra weight, and upperBound is that with lowerMarginFactor.
+func (h *shardHistory) recordSample(published, measured, upperBound int) bool {
+	switch {
+	case measured > published+published/4:
+		if h.streakLength <= 0 {
+			h.streakLength, h.streakWeight = 0, measured
+		}
+		h.streakLength, h.streakWeight = h.streakLength+1, min(h.streakWeight, measured)
+	case upperBound < published:
+		if h.streakLength >= 0 {
+			h.streakLength, h.streakWeight = 0, measured
+		}
+		h.streakLength, h.streakWeight = h.streakLength-1, max(h.streakWeight, measured)
+	default:
+		h.streakLength = 0
+	}
+	isDue := h.streakLength == raiseSampleCount || h.streakLength == -lowerSampleCount
+	if isDue {
+		h.streakLength = 0
+	}
+	return isDue
+}

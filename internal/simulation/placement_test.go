@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/simulation/backendmodel"
+	"tenure/internal/simulation/simulator"
+)
+
+// startReads reads the key that chooseKey returns every interval, without recording it.
+func (f *placementFixture) startReads(interval time.Duration, chooseKey func() string) (stop func()) {
+	return f.startLoad(interval, func(sender *client) {
+		read := sender.newHead(chooseKey())
+		read.operation.Kind = ""
+		if err := sender.sendAttempt(read); !isDefinite(err) {
+			f.Fail(err)
+		}
+	})
+}
+
+// measureOwnerImbalance returns the busiest owner's request count over duration, divided by the mean.
+func (f *placementFixture) measureOwnerImbalance(duration time.Duration) float64 {
+	servers := f.listNodes(roleMetadata)
+	counts := make([]uint64, len(servers))
+	for index, n := range servers {
+		counts[index] = n.metadata.Server.GetRequestCount()
+	}
+	f.Sleep(duration)
+	var totalCount uint64
+	for index, n := range servers {
+		counts[index] = n.metadata.Server.GetRequestCount() - counts[index]
+		totalCount += counts[index]
+	}
+	return float64(slices.Max(counts)) * float64(len(counts)) / float64(totalCount)
+}
+
+func newHotShardScenario() Scenario {
+	scenario := newPlacementScenario(4, 2, 32)
+	scenario.Options.Controller.MinHotShardRate = 50
+	return scenario
+}
+
+func TestOwnerOfAHotShardGetsFewerOtherShards(t *testing.T) {
+	runPlacementTest(t, newHotShardScenario(), func(f *placementFixture) {
+		f.startCreates(50 * time.Millisecond)
+		f.startReads(2*time.Millisecond, func() string { return f.generateName("absent-") })
+		stopHotReads := f.startReads(8*time.Millisecond, func() string { return "manifest" })
+		hotShard := f.getShardID("manifest")
+		epoch, imbalanceBefore := f.maps.latest.Shards[hotShard].Epoch, f.measureOwnerImbalance(4*time.Second)
+		f.Sleep(10 * time.Second)
+		imbalanceAfter := f.measureOwnerImbalance(4 * time.Second)
+		t.Logf("busiest owner over mean: before=%.2f after=%.2f weight=%d", imbalanceBefore, imbalanceAfter, f.maps.latest.Shards[hotShard].GetWeight())
+		require.Greater(t, imbalanceBefore, 1.4)
+		require.Less(t, imbalanceAfter, 1.2)
+		require.Equal(t, epoch, f.maps.latest.Shards[hotShard].Epoch, "the hot shard itself must not be paused")
+		f.requireNoMove(10 * time.Second)
+		stopHotReads()
+		f.requireNoMove(25 * time.Second)
+		f.waitUntilEven(10 * time.Second)
+	})
+}
+
+func TestLoadThatMovesCannotEvenOutMovesNothing(t *testing.T) {
+	for name, startLoad := range map[string]func(*placementFixture){
+		"even load": func(f *placementFixture) {
+			f.startReads(time.Millisecond, func() string { return f.generateName("absent-") })
+		},
+		"only one key": func(f *placementFixture) { f.startReads(5*time.Millisecond, func() string { return "manifest" }) },
+		"brief burst": func(f *placementFixture) {
+			f.startReads(4*time.Millisecond, func() string { return f.generateName("absent-") })
+			f.Schedule(3*time.Second, f.startReads(4*time.Millisecond, func() string { return "manifest" }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runPlacementTest(t, newHotShardScenario(), func(f *placementFixture) {
+				startLoad(f)
+				f.requireNoMove(14 * time.Second)
+			})
+		})
+	}
+}
+
+// newNetworkedScenario has a real backend. Call useNetworkLatency for a round trip of 3 ms.
+func newNetworkedScenario(metadataCount, shardCount int) Scenario {
+	scenario := newPlacementScenario(metadataCount, 2, shardCount)
+	scenario.BackendModel, scenario.BackendCount = backend.ModelOrdered, 3
+	return scenario
+}
+
+func (f *placementFixture) useNetworkLatency() {
+	f.SetConditions(simulator.Conditions{MinLatency: time.Millisecond, MaxLatency: 2 * time.Millisecond})
+}
+
+func TestReleasePausesAShardBriefly(t *testing.T) {
+	runPlacementTest(t, newNetworkedScenario(3, 48), func(f *placementFixture) {
+		f.useNetworkLatency()
+		f.startCreates(2 * time.Millisecond)
+		f.Sleep(time.Second)
+		victim := f.findMetadataNode(false)
+		_, longest := f.measureLatencies(func() {
+			f.drainNode(victim)
+			f.waitUntilEmpty(victim, time.Second)
+			f.Sleep(200 * time.Millisecond)
+		})
+		t.Logf("longest request: %v", longest)
+		require.Less(t, longest, 105*time.Millisecond)
+	})
+}
+
+// TestTakeoverAfterAPauseDoesNotWaitForTheLog pauses an owner with a long log and 11 successors. Each backend
+// server sends at most 40,000 messages per second, so their reads of that log take over a second.
+func TestTakeoverAfterAPauseDoesNotWaitForTheLog(t *testing.T) {
+	runPlacementTest(t, newNetworkedScenario(12, 132), func(f *placementFixture) {
+		f.useNetworkLatency()
+		for _, n := range f.listNodes(roleBackend) {
+			f.DegradeLinks(simulator.Degradation{Source: n.name, MessageCost: 25 * time.Microsecond})
+		}
+		victim := f.findMetadataNode(false)
+		isOwnedByVictim := func(shard clustermap.ShardID) bool {
+			return f.maps.latest.Shards[shard].Owner == victim.metadata.Server.GetReport().Incarnation
+		}
+		stop := f.startLoad(2*time.Millisecond, func(sender *client) {
+			key := f.generateName(coldPrefix)
+			for !isOwnedByVictim(f.getShardID(key)) {
+				key = f.generateName(coldPrefix)
+			}
+			f.createObject(sender, key)
+			f.keys = append(f.keys, key)
+		})
+		f.waitForCondition("the log is short", time.Minute, func() bool { return victim.metadata.Server.GetStatistics().BatchCount > 3500 })
+		stop()
+		f.startLoad(10*time.Millisecond, func(sender *client) { f.sendTimed(sender, sender.newHead(chooseOne(f.GetRandom(), f.keys...))) })
+		pausedAt, fencedAt := f.Now(), time.Duration(0)
+		f.ledger.SetCallObserver(func(call backendmodel.Call) {
+			if call.Operation == backendmodel.OperationPut && call.Key == "fence" {
+				fencedAt = f.Now()
+			}
+		})
+		f.pauseNode(victim)
+		_, longest := f.measureLatencies(func() { f.Sleep(5 * time.Second) })
+		t.Logf("fence after %v, longest request: %v", fencedAt-pausedAt, longest)
+		require.Greater(t, longest, 1500*time.Millisecond)
+		require.Less(t, longest, 2600*time.Millisecond)
+	})
+}

@@ -1,0 +1,45 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+)
+
+// retransmissionTimeout is the minimum of Linux's TCP.
+const retransmissionTimeout = 200 * time.Millisecond
+
+// Degradation delays the messages from Source to Destination. An empty address matches every process.
+type Degradation struct {
+	Source, Destination string
+	// Delay is added to every message, and so is a random duration up to Jitter.
+	Delay, Jitter time.Duration
+	// PacketLossProbability is the share of the messages that arrive one retransmission timeout late.
+	PacketLossProbability float64
+	// MessageCost is the time for which each message occupies a queue that all matching messages share.
+	MessageCost time.Duration
+
+	queueEmptyAt time.Duration
+}
+
+// DegradeLinks applies degradation until restore is called. Degradations add up.
+func (s *Simulator) DegradeLinks(degradation Degradation) (restore func()) {
+	s.network.degradations = append(s.network.degradations, &degradation)
+	return func() {
+		s.network.degradations = slices.DeleteFunc(s.network.degradations, func(other *Degradation) bool { return other == &degradation })
+	}
+}
+
+// DrawLinkDelay returns the delay that degradations add to one message from source to destination.
+func (s *Simulator) DrawLinkDelay(source, destination string) (delay time.Duration) {
+	for _, d := range s.network.degradations {
+		if source == destination || d.Source != "" && d.Source != source || d.Destination != "" && d.Destination != destination {
+			continue
+		}
+		d.queueEmptyAt = max(d.queueEmptyAt, s.Now()) + d.MessageCost
+		delay += d.queueEmptyAt - s.Now() + d.Delay + s.DrawDuration(0, d.Jitter)
+		if s.DrawChance(d.PacketLossProbability) {
+			delay += retransmissionTimeout
+		}
+	}
+	return delay
+}
