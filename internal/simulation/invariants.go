@@ -70,6 +70,7 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 			s.CountFault("reached: shard moved by release")
 		}
 	}
+	m.countPlacementChanges(next)
 	for _, before := range previous.Volumes {
 		switch after := next.FindVolume(before.ID); {
 		case after == nil:

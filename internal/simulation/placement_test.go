@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/role"
+	"tenure/internal/object"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
 )
@@ -147,5 +150,30 @@ func TestTakeoverAfterAPauseDoesNotWaitForTheLog(t *testing.T) {
 		t.Logf("fence after %v, longest request: %v", fencedAt-pausedAt, longest)
 		require.Greater(t, longest, 1500*time.Millisecond)
 		require.Less(t, longest, 2600*time.Millisecond)
+	})
+}
+
+// TestReleaseDoesNotWaitForAThrottledFlush requests a release during a flush of 8 MB, which the throttle spreads over 2 s.
+func TestReleaseDoesNotWaitForAThrottledFlush(t *testing.T) {
+	scenario := newPlacementScenario(2, 1, 2)
+	scenario.Options.Metadata.Index.ChunkBytes, scenario.Options.Metadata.FlushInterval = 64<<10, 10*time.Second
+	runPlacementTest(t, scenario, func(f *placementFixture) {
+		victim, headers := f.findMetadataNode(false), []object.Header{{Name: "x-amz-meta-padding", Value: strings.Repeat("x", 8000)}}
+		for victim.metadata.Server.GetStatistics().LogBytes < 8<<20 {
+			input := f.newPayload().newInput(object.Write{Name: getName(f.generateName(coldPrefix))})
+			if input.Headers = headers; f.maps.latest.Shards[f.getShardID(input.Key)].Owner == victim.metadata.Server.GetReport().Incarnation {
+				require.NoError(t, f.callAnyGateway(func(gateway *role.Gateway) error {
+					_, err := gateway.Store.PutObject(input)
+					return err
+				}))
+			}
+		}
+		isFlushing := false
+		f.ledger.SetCallObserver(func(call backendmodel.Call) {
+			isFlushing = isFlushing || call.Process == victim.process && call.Operation == backendmodel.OperationPut && call.Partition.Class == backend.ClassIndex
+		})
+		f.waitForCondition("no flush has started", 10*time.Second, func() bool { return isFlushing })
+		f.drainNode(victim)
+		t.Logf("released after %v", f.waitUntilEmpty(victim, 300*time.Millisecond))
 	})
 }

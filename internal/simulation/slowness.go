@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -25,4 +26,17 @@ func (c *cluster) loseSentPackets(n *node) func() {
 
 func (c *cluster) delayLinkToGateway(n *node) func() {
 	return c.DegradeLinks(simulator.Degradation{Source: n.name, Destination: c.chooseNode(roleGateway).name, Delay: 40 * time.Millisecond})
+}
+
+func (m *mapChecker) countPlacementChanges(next *clustermap.Map) {
+	for _, before := range m.latest.Members {
+		if after := next.FindMember(before.Incarnation); after != nil && after.Slow && !before.Slow {
+			m.simulator.CountFault("reached: owner marked slow")
+		}
+	}
+	for id, before := range m.latest.Shards {
+		if next.Shards[id].ExtraWeight > before.ExtraWeight {
+			m.simulator.CountFault("reached: shard weight raised")
+		}
+	}
 }

@@ -106,8 +106,9 @@ func TestOwnerOfAHotKeyGetsFewerShards(t *testing.T) {
 			}
 		})
 	}
+	// The hot shard has the maximum weight of 5, so the three owners settle at the weights 6, 5 and 5.
 	current := cluster.WaitForMap(func(current *clustermap.Map) bool {
-		return current.CountShards()[current.FindMemberByName(owner.Name).Incarnation] == 1 &&
+		return current.CountShards()[current.FindMemberByName(owner.Name).Incarnation] == 2 &&
 			!slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool { return shard.Source.Kind != clustermap.SourceOpened })
 	})
 	require.Equal(t, owner, cluster.FindOwner(bucketName, hotKey))

@@ -101,7 +101,7 @@ type Shard struct {
 	// Releasing asks Owner to release the shard. It stays set until Epoch changes.
 	Releasing bool
 	// ExtraWeight is the load of a hot shard beyond that of a typical shard, in typical shards.
-	ExtraWeight uint16 `msg:",omitempty"`
+	ExtraWeight uint16
 }
 
 // SourceKind selects where an owner finds a shard's state.
