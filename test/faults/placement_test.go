@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -66,7 +67,10 @@ func TestSlowOwnerLosesItsShardsAndItsLeadershipUntilItRecovers(t *testing.T) {
 	require.NotNil(t, status.FindProblem(admin.KindOwnerSlow), status.FormatProblems())
 	require.Equal(t, []string{victim.Name}, status.FindProblem(admin.KindOwnerSlow).Nodes)
 	require.NotEqual(t, victim, f.FindController())
-	require.Contains(t, readMetrics(t, f.FindController()), fmt.Sprintf("tenure_controller_slow_owner{owner=%q} 1", victim.Name))
+	require.Contains(t, readMetrics(t, f.FindController()), fmt.Sprintf("tenure_controller_slow_owner{owner=%q} 1\n", victim.Name))
+	// A new controller starts without pings.
+	latePingRatio := regexp.MustCompile(fmt.Sprintf(`tenure_controller_late_ping_ratio\{owner=%q\} (1|0\.[5-9]\d*)\n`, victim.Name))
+	f.WaitForMap(func(*clustermap.Map) bool { return latePingRatio.MatchString(readMetrics(t, f.FindController())) })
 
 	f.network.restoreLinks()
 	start = time.Now()
@@ -114,6 +118,7 @@ func TestOwnerOfAHotKeyGetsFewerShards(t *testing.T) {
 	require.Equal(t, owner, cluster.FindOwner(bucketName, hotKey))
 	hotShard := current.GetShardID(current.FindBucketByName(bucketName).ID, hotKey)
 	require.Greater(t, cluster.WaitForHealth().Shards[hotShard].Weight, 1)
+	require.Contains(t, readMetrics(t, cluster.FindController()), "tenure_controller_hot_shards 1\n")
 	cancel()
 	finishVerifier()
 }
