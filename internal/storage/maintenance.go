@@ -50,7 +50,7 @@ func (m *maintainer) startTasks() {
 func (m *maintainer) selectTask(v *volume) task {
 	switch {
 	case v.removed && v.userCount == 0:
-		return task{"delete", manifestPool, m.deleteVolume}
+		return task{"delete", deletePool, m.deleteVolume}
 	case v.removed:
 		return task{}
 	case v.loadState == manifestUnread:

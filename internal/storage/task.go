@@ -25,6 +25,7 @@ const (
 	repairPool
 	copyPool
 	handoverPool
+	deletePool
 	taskPoolCount
 )
 

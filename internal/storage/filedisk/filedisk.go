@@ -130,11 +130,6 @@ func (d *Disk) WriteManifest(volume clustermap.VolumeID, manifest []byte) error 
 	return diskio.SyncDirectory(directory)
 }
 
-// RemoveVolume implements storage.Disk.
-func (d *Disk) RemoveVolume(volume clustermap.VolumeID) error {
-	return os.RemoveAll(d.getVolumePath(volume))
-}
-
 // GetSpace implements storage.Disk.
 func (d *Disk) GetSpace() (capacityBytes, freeBytes int64, err error) {
 	var info unix.Statfs_t
