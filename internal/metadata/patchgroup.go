@@ -53,6 +53,8 @@ type patchMember struct {
 	outcome metadatarpc.Outcome
 	// isNew is set if the group decides the request, and so records outcome.
 	isNew bool
+	// isAnswered is set if answerRetries has taken over call.
+	isAnswered bool
 	// original is the earlier member of the group that has the same request ID, if any.
 	original *patchMember
 }
@@ -100,6 +102,7 @@ func (g *patchGroup) prepare() error {
 	if err := g.findRetries(); err != nil {
 		return err
 	}
+	g.answerRetries()
 	var err error = object.ErrInsufficientStorage
 	if g.shard.owner.getBackendSpaceLevel() == backend.SpaceSufficient {
 		err = g.applyPatches()
@@ -114,7 +117,27 @@ func (g *patchGroup) prepare() error {
 	return nil
 }
 
-// abandonNewRequests leaves them undecided after a failure of storage. The retries of decided requests still get their outcomes.
+// answerRetries answers the members that findRetries has settled, under R5. They need not wait for the group's body or record.
+func (g *patchGroup) answerRetries() {
+	var retries []*patchMember
+	for index := range g.members {
+		if member := &g.members[index]; !member.isNew && member.original == nil {
+			member.isAnswered, retries = true, append(retries, member)
+		}
+	}
+	if len(retries) == 0 {
+		return
+	}
+	g.shard.confirmRead(clustermap.HashKey(g.bucket, g.key), func(err error) {
+		g.shard.owner.Endpoint.Runtime.Go(func() {
+			for _, member := range retries {
+				member.call.finishWithOutcome(member.outcome, err)
+			}
+		})
+	})
+}
+
+// abandonNewRequests leaves them undecided after a failure of storage.
 func (g *patchGroup) abandonNewRequests(cause error) {
 	status := metadatarpc.StatusStorageFull
 	if !errors.Is(cause, object.ErrInsufficientStorage) {
@@ -129,7 +152,7 @@ func (g *patchGroup) abandonNewRequests(cause error) {
 	}
 }
 
-// findRetries answers the members that are too old (R16), or whose request has an outcome (R15).
+// findRetries sets the outcome of the members that are too old (R16), or whose request has an outcome (R15).
 // Only decisions on this key write those outcomes, so they do not change while the group holds the key.
 func (g *patchGroup) findRetries() error {
 	owner, originals := g.shard.owner, make(map[object.RequestID]*patchMember, len(g.members))
@@ -300,14 +323,16 @@ func (g *patchGroup) finish(shared metadatarpc.Outcome, err error) {
 	g.shard.owner.Endpoint.Runtime.Go(func() {
 		for index := range g.members {
 			member := &g.members[index]
-			if err != nil || shared.Status != metadatarpc.StatusOK {
+			switch {
+			case member.isAnswered:
+			case err != nil || shared.Status != metadatarpc.StatusOK:
 				member.call.finishWithOutcome(shared, err)
-				continue
+			case member.original != nil:
+				g.replayDuplicate(member, member.original)
+				fallthrough
+			default:
+				member.call.finishWithOutcome(member.outcome, nil)
 			}
-			if original := member.original; original != nil {
-				g.replayDuplicate(member, original)
-			}
-			member.call.finishWithOutcome(member.outcome, nil)
 		}
 	})
 }

@@ -10,6 +10,8 @@ func init() {
 		newPatchMutant("a retry of the current version is applied again", "g.stored != nil && g.stored.Creator.ID == id", "false"),
 		newPatchMutant("a retry of an earlier version is applied again", "found || !ready {", "false && (found || !ready) {"),
 		newPatchMutant("only the last patch of a group has an outcome", "write.recordOutcome(member.outcome)", ""),
+		newPatchMutant("a retry is answered before its group is committed", "g.shard.confirmRead(clustermap.HashKey(g.bucket, g.key), func(err error) {",
+			"func(_ uint64, answer func(error)) { answer(nil) }(0, func(err error) {"),
 		newPatchMutant("a patch ignores conditions and rules", "member.outcome.Status = write.checkConditions()", "member.outcome.Status = metadatarpc.StatusOK"),
 		newPatchMutant("a group commits under changed rules", "slices.Equal(bucket.WriteRules, g.settings.WriteRules)", "bucket != nil"),
 		newPatchMutant("a group commits into a condemned volume", " && t.acceptsPieces(g.version.Pieces)", ""),

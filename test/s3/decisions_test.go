@@ -15,6 +15,7 @@ func TestDecisions(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *fixture){
 		"self-copy": testSelfCopyKeepsConcurrentReplace, "upload condition": testListedUploadKeepsItsCondition,
 		"replace ETag": testReplaceGetsItsMD5, "recreated bucket": testRetryOutlastsItsBucket, "parts with one ID": testPartsShareARequestID,
+		"deleted writer": testWriterOutlastsItsAccessKey,
 	})
 }
 
@@ -82,4 +83,12 @@ func testPartsShareARequestID(t *testing.T, f *fixture) {
 		require.Equal(t, "IdempotencyParameterMismatch", getCode(f.uploadPart(uploadID, 1, []byte("other"), setRequestID("shared"))))
 		require.Len(t, mustSucceed(f.reader.ListParts(t.Context(), &s3.ListPartsInput{Bucket: f.bucket, Key: new("key"), UploadId: uploadID}))(t).Parts, 2)
 	}
+}
+
+func testWriterOutlastsItsAccessKey(t *testing.T, f *fixture) {
+	runner, _ := f.createAccessKey("--write", *f.bucket)
+	runner.requirePut("key", []byte("poisoned"))
+	accessKeyID := *f.bucket
+	mustSucceed(f.RunCommand("key", "delete", accessKeyID))(t)
+	require.Regexp(t, `Writer +`+accessKeyID+"\n", mustSucceed(f.RunCommand("locate", *f.bucket, "key"))(t))
 }
