@@ -1,18 +1,3 @@
-// Package storage is the storage server. It holds replicas of volumes, whose
-// extents gateways write at explicit addresses, and has no per-object index.
-//
-// Invariants:
-//
-//   - An append is acknowledged only after its records are synced (P1).
-//   - Only a volume that was allocated after this process registered
-//     accepts appends. A seal therefore needs no durable state: a restart seals everything (R18).
-//   - A replica is caught up if it has received every record that both replicas
-//     acknowledged. A copy is caught up if its source was, or if it has merged every server that may hold records.
-//   - A manifest is written only for a replica that is sealed and caught up. No
-//     append can be acknowledged afterwards, so the manifest proves completeness even on an old disk.
-//   - A replica is deleted only when a published map drops the volume, or has
-//     changed the volume since giving it to this server and names it neither as a replica nor as the former server.
-//     In the second case, both listed replicas first receive every record that they lack (R23).
 package storage
 
 import (
@@ -40,8 +25,6 @@ type Dependencies struct {
 }
 
 // Server is a running storage server. It connects parts that each do one job, and reports their state.
-//
-// The only lock order is replicaTable.mutex before diskHealth.mutex.
 type Server struct {
 	dependencies Dependencies
 	options      *Options

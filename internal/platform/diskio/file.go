@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// precacheExtentsRequest is EXT4_IOC_PRECACHE_EXTENTS.
+const precacheExtentsRequest = 'f'<<8 | 18
+
 // File is an open file whose writes are durable. Its methods may be called concurrently.
 // Offsets, lengths and buffer addresses must be multiples of buffer.Alignment.
 type File struct {
@@ -34,6 +37,8 @@ func (q *Queue) OpenFile(path string, extraFlags int) (*File, error) {
 			return nil, errors.Join(&fs.PathError{Op: "fcntl", Path: path, Err: err}, file.Close())
 		}
 	}
+	// ext4 reads a missing block of a file's extent tree during submission, which would block the loop. Other file systems refuse the request.
+	_, _ = unix.IoctlRetInt(int(file.Fd()), precacheExtentsRequest)
 	return &File{queue: q, file: file, descriptor: int(file.Fd())}, nil
 }
 

@@ -82,6 +82,33 @@ func TestWriteConcatenatesBuffersAndReadStopsAtEndOfFile(t *testing.T) {
 	})
 }
 
+func TestReadOfTruncatedBlockReturnsItsBytes(t *testing.T) {
+	runWithEachEngine(t, func(t *testing.T, _ *eventloop.Pool, file *File) {
+		const size = blockSize + 100
+		require.NoError(t, file.Write(0, allocateBlocks(2, 1)))
+		require.NoError(t, file.file.Truncate(size))
+		count, err := file.Read(0, allocateBlocks(2, 0))
+		require.NoError(t, err)
+		require.Equal(t, size, count)
+	})
+}
+
+func TestWriteAndReadDoNotAllocate(t *testing.T) {
+	pool := startPool(t)
+	queue := NewQueue(pool)
+	if queue.GetRingError() != nil {
+		t.Skip(queue.GetRingError())
+	}
+	defer queue.Close()
+	file, data := createFile(t, queue), allocateBlocks(1, 1)
+	runTasks(pool, 1, func(int) {
+		assert.Zero(t, testing.AllocsPerRun(50, func() {
+			_ = file.Write(0, data, data)
+			_, _ = file.Read(0, data)
+		}))
+	})
+}
+
 func TestCallersBeyondTheOperationLimitGetTheirOwnResults(t *testing.T) {
 	runWithEachEngine(t, func(t *testing.T, pool *eventloop.Pool, file *File) {
 		const callerCount = maxOperationCount + 50
