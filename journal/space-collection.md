@@ -9,7 +9,7 @@ every shard that a volume has no pointer, and the policy needs an estimate of ea
 | Keys inside extents, to drive relocation from the volume | Not built. Extent contents prove nothing under R19, so the scan remains |
 | A throttled scan of each changed shard | Chosen. It stores nothing, and one pass gives counts, relocations, expiry and the proof |
 
-The price is delay: a volume needs three scans (count, relocate, prove). That is seconds on a small store. At 125 million
+Counters replaced the scan later: see retention.md. The price of the scan is delay: a volume needs three scans (count, relocate, prove). That is seconds on a small store. At 125 million
 entries per owner it is an estimated 40 minutes per scan, not measured, during which garbage stays on disk.
 
 ## Details that review showed to be necessary

@@ -1,0 +1,80 @@
+# Removing objects as fast as they arrive
+
+**Problem.** A cache is always full, so each create is followed by a removal, and Tenure had only been measured while it filled. On 62 servers
+at 50,000 writes/s with a 125 s lifetime, expiry ran at 20,000/s and freed no volume, because each still had pointers from shards that were
+not yet scanned. Writes stopped after 330 s. One owner relocated 360 objects/s over a 4 ms round trip.
+
+## One decision for each object, or a cutoff
+
+`BenchmarkRemoval` in `internal/metadata` drives one real shard over a backend in memory, with outcomes kept for half a lifetime. Its
+`per-object` case is the old design with pipelined decisions, and four scans in a lifetime. One run each, on a machine with a load average of 40 to 240;
+the `per-object` run had the most contended cores, so its counts of bytes and reads say more than its CPU time.
+
+| For each create | No removal | Cutoff | Per object | No removal, 12 million | Cutoff, 12 million |
+|---|---|---|---|---|---|
+| The owner's CPU time, µs | 10.4 | 10.9 | 58.7 | 16.3 | 15.3 |
+| Bytes written to the backend | 458 | 468 | 1,176 | 721 | 758 |
+| Backend reads | 0.003 | 0.007 | 1.03 | 0.008 | 0.011 |
+| Peak entries for each live one | grows | 1.8 | 3.0 | grows | 1.8 |
+
+Deleting an entry reads it, logs a record, and writes a tombstone and an outcome. A cutoff does none of that, and the merges that drop covered
+entries replace those that a growing index would have made. Per-object removal remains for uploads, and for clearing a group that no rule names.
+
+The counts are kept in every column. In the profile of the cutoff run, they and the write times of blocks take 0.7 µs of the 10.9.
+In a whole cluster on an idle 32-core machine (`scripts/removal-cost`), a create cost 191, 186 and 180 µs while filling and 183, 182 and 175 µs in a full cache.
+
+## Where a cutoff lives
+
+The plan was that each owner logs each cutoff, and checkpoints keep it. That is not needed. An owner answers only after a fence check that
+started after it read its map, and the fence is put before the successor's epoch is published, so a shard's maps never go back. Cutoffs
+therefore live only in the map. `spec/retention.pml` shows what fails if a successor could have an older map.
+
+Two things follow. A lookup must take the map under the shard's mutex: otherwise a replace that read the older map could succeed after a 404.
+And a cutoff must stay in the map while any entry that it covers exists. Removing one costs a scan, a deletion for each such entry and a checkpoint,
+so a bucket keeps 512 bytes of old groups for free. Review found one more race there, which is now a mutant: a decision that has read an entry from
+the backend must read it again if a group was removed meanwhile.
+
+## Where the counts live
+
+| Option | Verdict |
+|---|---|
+| In memory only, rebuilt by a scan at each open | Not built. Nothing to store or replay, but each takeover would read its shards whole, about 16 GB for an owner at 3 billion objects, just when the backend is busiest |
+| The whole table in each checkpoint | Not built. About 2 MB for each shard at 96,000 volumes, which would exceed the log's own bytes |
+| The changes since the last flush as an index entry, and a new base when those add up to the old one | Chosen. The sum is additive, so an open needs no read before it serves. The scan remains for format 1 and for changed rules |
+
+A replay can repeat decisions that its checkpoint has. That is harmless for the maxima, but usage would drift with each takeover, so a marker
+record shows where counting resumes. The simulation compares usage with a listing at the end of every run.
+
+Counts by age use slots that widen with age, nested in powers of two, and every cutoff is a slot's start. Interpolating within a volume's range of
+times would have been smaller, but a quiet bucket's volume spans months, so its usage would have been wrong for as long.
+
+## Wrong guesses
+
+- **The cluster time is fine enough.** It moves in steps of 2 s, so a burst into a small cache would be evicted whole. A cache's writes now add the owner's time since the last step.
+- **A volume's age is that of its oldest pointer.** A relocated piece keeps its write time, so one such piece would have sealed each new volume at once. The planner now uses the time since the volume's first append.
+- **The oldest quarter is always due for a refresh.** With reads alone, each refresh moves another object into that quarter, and the cache copies itself for ever. The boundary now advances by at most twice the bytes added.
+- **The flush date of a run can date its entries.** A merged run takes its newest input's date, so frequent merges would keep covered entries for ever. Each object entry has its own date, for about 4 bytes.
+- **Deleting a volume is free.** At equal CPU time, the p99 of the full cache was 24.8, 23.6 and 24.2 ms against 16.2, 14.8 and 14.4 ms while filling. On ext4 with `discard`, the longest synced append
+  in the 1.5 s after unlinking a 128 MiB file was 6, 56, 20, 23, 5 and 5 ms; with no deletion 3 to 10 ms; and with truncation by 4 MiB every 20 ms also 3 to 10 ms. Storage servers now delete in such steps.
+  The cluster's p99 was not measured again on an idle machine.
+
+## Refresh on a hit
+
+`BenchmarkHitRatio`: Zipf exponent 0.9 over 20 times the cache's 120,000 objects, with a 4 ms round trip.
+
+| Objects | Hits | Exact LRU at the cache's size | Exact LRU at the size of all volumes | Volumes ÷ size | Rewritten ÷ created |
+|---|---|---|---|---|---|
+| 2 KiB, 5,500 lookups/s | 55.1% | 56.4% | 60.5% | 1.43 | 0.11 |
+| 8 KB, 6,000 lookups/s | 55.2% | 56.4% | 58.1% | 1.16 | 0.11 |
+
+The first run's cache was only 15 volumes, and its small batches are padded to 4 KiB; which of the two dominates its 1.43 was not measured.
+An object with a lifetime is not refreshed. Doing both would need a second time in each entry, and counts in two dimensions.
+
+## Relocation
+
+The old collector ran 64 copies at a time in batches, paused for three times as long, and scanned a volume's pointers three times. Now 512 copies are
+in flight across 8 shards, the counts come from the tables, and a scan whose copies all commit is its own proof. A part that was completed
+meanwhile has moved its pointers to an object, so that volume is scanned again. `BenchmarkRelocation` on an idle machine gives 7,160, 7,053 and 7,139 objects/s
+against 425, 403 and 431; the limit is now `relocation_rate`. The steps were not measured apart.
+
+A pause in proportion to a copy's duration punishes a long round trip, so relocation now yields by the rate of client requests instead.
