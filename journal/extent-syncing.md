@@ -28,3 +28,5 @@ The prewritten row excludes the writing of the zeros, which doubles the bytes. O
 - A log for the whole server saves CPU only when many extents are active at once. It needs a second write to the extent, or an index of its own, and a volume
   could no longer be deleted or copied as files. Paced gateways make appends of about 500 KB, where the saving is about 4 µs per create.
 - `fallocate` gains a tenth, but would reserve space in thousands of extents that each gateway may abandon.
+
+Since [disk I/O moved to the event loop](disk-io.md), a group of appends is one write with `O_DSYNC`, and `BenchmarkWrite` in `internal/platform/diskio` replaces the benchmark above.

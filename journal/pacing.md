@@ -42,7 +42,8 @@ four lowered the cost from 583 to 550 µs at the same p99 (one run each).
 
 A fifth of a storage server's CPU time was `sysmon`. It polls every 20 µs while any goroutine is in a blocking system call, and
 backs off only after a millisecond, which a paced server never reaches. Raw disk calls would hide them from it, but a slow disk would
-then stop garbage collection, and with it the process. Instead, storage and backend servers run with a timer slack of 1 ms.
+then stop garbage collection, and with it the process. Instead, storage and backend servers ran with a timer slack of 1 ms,
+until [io_uring](disk-io.md) removed the blocking calls.
 
 | | Without | With |
 |---|---|---|

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tenure/internal/platform/eventloop/eventlooptest"
 )
 
 // BenchmarkWrite times consecutive writes of one task. Its CPU time and context switches are those of
@@ -17,7 +19,7 @@ import (
 func BenchmarkWrite(b *testing.B) {
 	for _, size := range []int{8 << 10, 128 << 10} {
 		for _, layout := range []string{"append", "sparse", "allocated", "prewritten", "read"} {
-			for _, engineName := range []string{"blocking", "ring", "aio", "dedicated", "thread"} {
+			for _, engineName := range []string{"ring", "thread"} {
 				b.Run(fmt.Sprintf("%d/%s/%s", size, layout, engineName), func(b *testing.B) { measureWrites(b, size, layout, engineName) })
 			}
 		}
@@ -25,10 +27,9 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func measureWrites(b *testing.B, size int, layout, engineName string) {
-	pool := startPool(b)
-	queue := startAlternativeEngine(b, engineName, pool)
-	defer queue.Close()
-	file, data := createFile(b, NewThreadQueue(pool)), allocateBlocks(size/blockSize, 1)
+	pool := eventlooptest.Start(b)
+	queue := createQueue(b, pool, engineName)
+	file, data := createFile(b, queue), allocateBlocks(size/blockSize, 1)
 	switch layout {
 	case "sparse":
 		require.NoError(b, unix.Ftruncate(file.descriptor, int64(b.N*size)))
@@ -37,7 +38,6 @@ func measureWrites(b *testing.B, size int, layout, engineName string) {
 	case "prewritten", "read":
 		require.NoError(b, file.Write(0, slices.Repeat([][]byte{data}, b.N)...))
 	}
-	file.queue = queue
 	latencies := make([]time.Duration, b.N)
 	cpuTimeBefore, switchCountBefore := readMachineUsage(b)
 	b.ResetTimer()
@@ -65,11 +65,11 @@ func measureWrites(b *testing.B, size int, layout, engineName string) {
 func readMachineUsage(b *testing.B) (cpuTime time.Duration, switchCount uint64) {
 	files, err := procfs.NewDefaultFS()
 	require.NoError(b, err)
-	threads, err := files.AllProcs()
+	processes, err := files.AllProcs()
 	require.NoError(b, err)
-	for _, process := range threads {
-		processThreads, _ := files.AllThreads(process.PID) // The process may have ended.
-		for _, thread := range processThreads {
+	for _, process := range processes {
+		threads, _ := files.AllThreads(process.PID) // The process may have ended.
+		for _, thread := range threads {
 			if statistics, err := thread.Schedstat(); err == nil {
 				cpuTime += time.Duration(statistics.RunningNanoseconds)
 			}

@@ -12,16 +12,22 @@ import (
 
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/sched"
 )
 
 const blockSize = buffer.Alignment
 
-func startPool(t testing.TB) *eventloop.Pool {
-	pool, err := eventloop.Start(1)
-	require.NoError(t, err)
-	t.Cleanup(pool.Close)
-	return pool
+func createQueue(t testing.TB, pool *eventloop.Pool, engineName string) *Queue {
+	if engineName == "thread" {
+		return NewThreadQueue(pool)
+	}
+	queue := NewQueue(pool)
+	if err := queue.GetRingError(); err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(queue.Close)
+	return queue
 }
 
 func createFile(t testing.TB, queue *Queue) *File {
@@ -34,15 +40,8 @@ func createFile(t testing.TB, queue *Queue) *File {
 func runWithEachEngine(t *testing.T, test func(t *testing.T, pool *eventloop.Pool, file *File)) {
 	for _, name := range []string{"ring", "thread"} {
 		t.Run(name, func(t *testing.T) {
-			pool := startPool(t)
-			queue := NewThreadQueue(pool)
-			if name == "ring" {
-				if queue = NewQueue(pool); queue.GetRingError() != nil {
-					t.Skip(queue.GetRingError())
-				}
-			}
-			t.Cleanup(queue.Close)
-			test(t, pool, createFile(t, queue))
+			pool := eventlooptest.Start(t)
+			test(t, pool, createFile(t, createQueue(t, pool, name)))
 		})
 	}
 }
@@ -94,13 +93,8 @@ func TestReadOfTruncatedBlockReturnsItsBytes(t *testing.T) {
 }
 
 func TestWriteAndReadDoNotAllocate(t *testing.T) {
-	pool := startPool(t)
-	queue := NewQueue(pool)
-	if queue.GetRingError() != nil {
-		t.Skip(queue.GetRingError())
-	}
-	defer queue.Close()
-	file, data := createFile(t, queue), allocateBlocks(1, 1)
+	pool := eventlooptest.Start(t)
+	file, data := createFile(t, createQueue(t, pool, "ring")), allocateBlocks(1, 1)
 	runTasks(pool, 1, func(int) {
 		assert.Zero(t, testing.AllocsPerRun(50, func() {
 			_ = file.Write(0, data, data)
