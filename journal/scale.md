@@ -20,6 +20,6 @@ The likely cause is the guest's reporting of free pages to its host, which has a
 
 ## Left open
 
-- A slow owner's machine sets the p99, since shards are balanced by count and not by latency.
+- A slow owner's machine set the p99, since shards were balanced by count and not by latency. See [slow-owners.md](slow-owners.md).
 - Logs are hashed to triples of backend servers. In the `widecolumn` run, the busiest triple received five times the puts of the idlest.
 - Takeover after a pause took up to 3.6 s, against 2.4 s on one machine. A shorter lease would meet 3 s, and suspect more healthy owners. It was not tried.

@@ -1,0 +1,58 @@
+# Slow owners, hot shards and the pause of a handoff
+
+## Problem
+
+On 62 servers, one of six owners with 40 ms of delay raised the cluster's p99 from 58 to 239 ms for as long as it lasted, and 5%
+packet loss did about the same. Shards were balanced by count alone. A paused owner's keys waited up to 3.6 s with a 2 s lease.
+
+## Which signal shows a slow owner
+
+Only the last option was built. The others were rejected by reasoning, and have no measurements.
+
+| Option | Why not |
+|---|---|
+| The latency of real requests, at the gateways | It includes the commit, and each log lives on three backend servers, so a slow backend server makes some owners look slow. It also ends once the owner is empty, so a second signal would decide the return, and the two can disagree forever. |
+| The owner's own commit latency | The same confusion with the backend, and it misses the delay of the replies. |
+| The controller's probes | One observer cannot tell a slow owner from its own slow link, and cannot observe itself. Four probes per second see 5% loss once in 5 s. |
+| **Pings from up to five gateways, 20 per second each** | Chosen. The signal is the same with and without shards, and requests pay nothing. The counts travel in the existing heartbeats, so the controller gets no more calls. Each owner answers at most about 100 pings per second at any cluster size. |
+
+Loss sets the rate of pings: 60 per second see 5% loss in 95% of the seconds, and 20 per second in 64%. So with one or two gateways, loss
+is detected later than delay. The simulator models a lost packet as a 200 ms retransmission. On a busy real connection a fast
+retransmit is quicker, and may stay below the 20 ms margin. Real packet loss was not tested.
+
+A slow owner releases all shards at once. At eight at a time, 85 shards would need 11 rounds of several 40 ms calls each.
+
+[docs/placement.md](../docs/placement.md) has the simulated figures. Ten negative cases moved nothing in 20 seeds each. On real processes behind a
+delaying proxy, on a busy machine, a controller with 40 ms of delay was empty after 5.2 s and had its share 8.9 and 9.2 s after the delay ended (two runs).
+With 11 processes on two cores and 4,000 requests in flight, 5 to 11% of every owner's answers were late, and none was marked slow.
+A fixed threshold low enough for 5% loss would have marked all three. That is why the ratio is compared with the median member's.
+
+## Load
+
+Weights proportional to every shard's rate would follow noise, and give up the exact balance of counts. So only a hot shard has a weight
+above 1, and the map holds it, so a new controller moves nothing back. With one key taking a fifth of the requests of four owners, the busiest
+owner went from 1.59 times the mean to 1.06–1.15. A request costs one more atomic add. A patch counts like a read, although it costs more.
+
+## The pause of a release
+
+| Change | Longest request |
+|---|---|
+| Before: gateways poll a moving shard, with a backoff of up to 64 ms (simulated, 3 ms round trip, five seeds) | 109–144 ms |
+| The old and the new owner park requests until their part ends (the same seeds) | 76–92 ms |
+| Real processes, a drain under 3,000 operations/s, busy machine, alternating: before; after | 162, 159, 193 ms; 86, 42, 66 ms |
+
+A shorter backoff was considered and not built: after a takeover, some 20,000 held requests would poll the servers that are opening their shards.
+What remains is about 20 round trips in sequence: the final flush and its commit, the map's commit, and the new owner's first checkpoint.
+
+A release also waited for a throttled flush of its shard. It now lifts the throttle, and a release during an 8 MB flush takes 60–70 ms.
+
+## A paused owner
+
+The lease was the first suspect, but the fence is put 2.01–2.25 s after the pause: the lease plus at most one tick. The rest is the replay. With 24 owners, each of
+about 11 successors reads the whole log of up to 4,000 batches, all from the same three backend servers. One machine hides that, since its clusters have two successors.
+With each simulated backend server limited to 40,000 messages per second, an assumption based on the measured 10,000 per core, the longest request took 3.02 s.
+
+Fewer successors would cut the reads, but overload those servers and need a second round of moves. More frequent flushes would cost writes all the time.
+Instead, the predicted successors read the log while the lease runs out, which is safe because a batch has only one value. The same seed then took 2.17 s,
+and 20 seeds 2.13–2.38 s. A wrong suspicion costs those reads, at most once in 5 s. The original 3.6 s was not traced on its machines, so
+other causes, such as loading the filters of a full index, may remain.
