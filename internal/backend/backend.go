@@ -1,9 +1,3 @@
-// Package backend defines the four calls that the metadata backends offer.
-//
-// The only guarantee: a put that returned success is durable, and every get or
-// list that starts later sees it, unless that key was ever deleted. A failed
-// put may land at any later time, or appear and disappear. A deleted key may
-// return. A list is not a snapshot.
 package backend
 
 // MaxValueBytes limits the size of one value.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
@@ -44,7 +43,7 @@ func measureCalls(b *testing.B, concurrency int, call func(index int) error) {
 }
 
 func startBenchmarkCluster(b *testing.B) backend.Backend {
-	store := startPebbleCluster(b, backend.ModelOrdered, vfs.Default)
+	store := startDiskCluster(b, backend.ModelOrdered)
 	putKeys(b, store, logPartition, "first")
 	return store
 }

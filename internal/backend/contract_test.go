@@ -8,56 +8,60 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/backend/client"
-	"tenure/internal/backend/pebblestore"
+	"tenure/internal/backend/diskstore"
 	"tenure/internal/backend/replication"
+	"tenure/internal/platform/diskio"
+	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/rpc/tcp"
 	"tenure/internal/platform/sched"
 )
 
-func newTransport(t testing.TB, nodeName string) *tcp.Transport {
+func newTransport(t testing.TB, loops *eventloop.Pool, nodeName string) *tcp.Transport {
 	options := tcp.GetDefaultOptions()
 	options.NodeName, options.Secret = nodeName, bytes.Repeat([]byte("test"), 8)
-	transport := tcp.New(eventlooptest.Start(t), options, slog.New(slog.DiscardHandler))
+	transport := tcp.New(loops, options, slog.New(slog.DiscardHandler))
 	t.Cleanup(transport.Close)
 	return transport
 }
 
-// startPebbleCluster runs three servers in this process, over TCP and Pebble.
-func startPebbleCluster(t testing.TB, model backend.Model, fileSystem vfs.FS) *client.Client {
+// startDiskCluster runs three servers in this process, over TCP and real files.
+func startDiskCluster(t testing.TB, model backend.Model) *client.Client {
 	topology, logger, runtime := buildTopology(model, 3), slog.New(slog.DiscardHandler), sched.NewSystem()
 	transports := make([]*tcp.Transport, len(topology.Servers))
+	loops := make([]*eventloop.Pool, len(topology.Servers))
 	for index := range transports {
+		loops[index] = eventlooptest.Start(t)
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		topology.Servers[index].Address, transports[index] = listener.Addr().String(), newTransport(t, topology.Servers[index].Name)
+		topology.Servers[index].Address, transports[index] = listener.Addr().String(), newTransport(t, loops[index], topology.Servers[index].Name)
 		go transports[index].Serve(listener)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)
 	for index, server := range topology.Servers {
-		options := pebblestore.GetDefaultOptions()
-		options.FileSystem, options.ReservedBytes = fileSystem, 0
-		store, err := pebblestore.Open(t.TempDir(), options, logger)
+		options, queue := diskstore.GetDefaultOptions(), diskio.NewQueue(loops[index])
+		t.Cleanup(queue.Close)
+		options.ReservedBytes = 0
+		store, err := diskstore.Open(t.TempDir(), diskstore.Dependencies{Runtime: loops[index], Queue: queue, Logger: logger}, options)
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
 		_, err = replication.Start(ctx, replication.Dependencies{
-			Endpoint: rpc.Endpoint{Runtime: runtime, Transport: transports[index]}, Topology: topology, Name: server.Name,
+			Endpoint: rpc.Endpoint{Runtime: loops[index], Transport: transports[index]}, Topology: topology, Name: server.Name,
 			Store: store, Logger: logger, Exit: func(reason error) { t.Error(reason) },
 		}, replication.GetDefaultOptions())
 		require.NoError(t, err)
 	}
 	options := client.GetDefaultOptions()
 	options.Timeout = options.IndexTimeout
-	store, err := client.New(rpc.Endpoint{Runtime: runtime, Transport: newTransport(t, "")}, topology, options)
+	store, err := client.New(rpc.Endpoint{Runtime: runtime, Transport: newTransport(t, eventlooptest.Start(t), "")}, topology, options)
 	require.NoError(t, err)
 	return store
 }
@@ -65,9 +69,9 @@ func startPebbleCluster(t testing.TB, model backend.Model, fileSystem vfs.FS) *c
 func TestContract(t *testing.T) {
 	t.Run("memory", func(t *testing.T) { checkContract(t, backendtest.NewMemory(), sched.NewSystem()) })
 	for _, model := range models {
-		t.Run(string(model)+"/pebble", func(t *testing.T) {
+		t.Run(string(model)+"/disk", func(t *testing.T) {
 			t.Parallel()
-			checkContract(t, startPebbleCluster(t, model, vfs.Default), sched.NewSystem())
+			checkContract(t, startDiskCluster(t, model), sched.NewSystem())
 		})
 		t.Run(string(model)+"/twelve_servers_one_dead", func(t *testing.T) {
 			t.Parallel()

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"tenure/internal/backend/pebblestore"
+	"tenure/internal/backend/diskstore"
 	"tenure/internal/backend/replication"
 	"tenure/internal/node/role"
 	"tenure/internal/storage/filedisk"
@@ -83,9 +83,9 @@ func (s *storageService) stop(bool) error {
 type backendService struct{ server *replication.Server }
 
 func (p *process) startBackend(ctx context.Context) (service, error) {
-	storeOptions := pebblestore.GetDefaultOptions()
+	storeOptions := diskstore.GetDefaultOptions()
 	storeOptions.MaxUsedBytes = p.self.DiskQuota.GetValue()
-	store, err := pebblestore.Open(p.directory.ContentPath, storeOptions, p.Logger)
+	store, err := diskstore.Open(p.directory.ContentPath, diskstore.Dependencies{Runtime: p.loops, Queue: p.startDiskQueue(), Logger: p.Logger}, storeOptions)
 	if err != nil {
 		return nil, err
 	}

@@ -231,10 +231,10 @@ func runStorageCorruption(f *fixture, victim *process) {
 	runWipe(f, victim)
 }
 
-// runBackendCorruption damages Pebble's logs and tables. The server may serve or exit; then its disk is replaced.
+// runBackendCorruption damages the segments and checkpoints. The server may serve or exit; then its disk is replaced.
 func runBackendCorruption(f *fixture, victim *process) {
 	f.killProcess(victim)
-	f.corruptFiles(victim.DataDirectory, ".log", ".sst", ".blob")
+	f.corruptFiles(victim.DataDirectory, ".segment", ".checkpoint")
 	f.mayExit.Store(victim, nil)
 	f.launchProcess(victim)
 	time.Sleep(time.Second)

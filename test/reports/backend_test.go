@@ -78,7 +78,7 @@ func (f *fixture) damageBackendValue(damage func(path string, pattern []byte)) {
 	require.NoError(f.t, store.Put(partition, "key", value))
 	damaged, pattern := f.FindProcess("backend-1"), value[len(value)/2:][:32]
 	f.Restart(damaged) // It then has the value, whether or not it was in the put's quorum.
-	f.Restart(damaged) // Recovery moves the value from the write-ahead log to a table.
+	f.Restart(damaged) // This process has not opened the value's file for reading yet.
 	f.requireValues(damaged.Name, bounds{"tenure_backend_corrupt_keys": expectExactly(0), "tenure_backend_disk_failed": expectExactly(0)})
 	f.pause("backend-2")
 	f.pause("backend-3")

@@ -162,6 +162,14 @@ func (s *memoryStore) Read(class backend.Class, key []byte) (*buffer.Buffer, err
 	return buffer.Wrap(value), nil
 }
 
+// ReadCached finds only the values of even length, so that tests take both paths of a read.
+func (s *memoryStore) ReadCached(class backend.Class, key []byte) *buffer.Buffer {
+	if value, err := s.Read(class, key); err == nil && len(value.Bytes)%2 == 0 {
+		return value
+	}
+	return nil
+}
+
 func (s *memoryStore) Commit(class backend.Class, mutations []Mutation) error {
 	s.runtime.Sleep(s.syncDuration / 2)
 	faults := s.disk.getFaults()

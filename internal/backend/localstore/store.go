@@ -34,11 +34,14 @@ type Usage struct {
 // Store holds one key space per class. A call on one class never waits for
 // another class. It is safe for concurrent use, and retains no argument.
 type Store interface {
-	// ScanKeys calls visit for every key. key is valid only until visit returns.
+	// ScanKeys calls visit for every key, in no particular order. key is valid only until visit returns.
 	ScanKeys(class backend.Class, visit func(key []byte) error) error
-	// Read returns the value of key, or ErrNotFound. The caller owns the Buffer.
+	// Read returns the value of key, or ErrNotFound. The caller owns the Buffer. It blocks its thread.
 	Read(class backend.Class, key []byte) (*buffer.Buffer, error)
+	// ReadCached is Read if that succeeds without waiting for the disk, and otherwise returns nil.
+	ReadCached(class backend.Class, key []byte) *buffer.Buffer
 	// Commit applies mutations in order and atomically, and returns after they are synced.
+	// It blocks only through the sched.Runtime, so a task of an event loop may call it.
 	Commit(class backend.Class, mutations []Mutation) error
 	// CheckSpace returns backendrpc.ErrDiskFull if class may store no more values. It never blocks.
 	CheckSpace(class backend.Class) error

@@ -97,7 +97,7 @@ func (s *Server) admitRead(route backendrpc.Route, key string) (admitted admissi
 	return admitted, err
 }
 
-// handleGet answers for a key with no value, such as a fence, without leaving the transport's goroutine.
+// handleGet leaves the event loop only for a value that is not in the page cache.
 func (s *Server) handleGet(request *backendrpc.GetRequest, respond func(*backendrpc.GetReply, error)) {
 	s.counters.getCount.Add(1)
 	admitted, err := s.admitRead(request.Route, request.Key)
@@ -106,30 +106,43 @@ func (s *Server) handleGet(request *backendrpc.GetRequest, respond func(*backend
 		return
 	}
 	replica := admitted.group
-	if stamp := replica.getState(request.Key).stamp; !stamp.HasValue() {
-		bootIDs, err := s.confirmRequest(admitted)
-		respond(&backendrpc.GetReply{BootIDs: bootIDs, Stamp: stamp}, err)
+	stamp := replica.getState(request.Key).stamp
+	if !stamp.HasValue() {
+		s.answerGet(request, admitted, stamp, nil, respond)
 		return
 	}
-	slots := s.readSlots[replica.id.GetClass()]
+	if value := s.readCachedValue(replica, backendrpc.Entry{Key: request.Key, Stamp: stamp}); value != nil {
+		s.answerGet(request, admitted, stamp, value, respond)
+		return
+	}
+	s.startDiskRead(request, admitted, respond)
+}
+
+func (s *Server) startDiskRead(request *backendrpc.GetRequest, admitted admission, respond func(*backendrpc.GetReply, error)) {
+	slots := s.readSlots[admitted.group.id.GetClass()]
 	if !slots.Acquire(1, 0) {
 		respond(nil, fmt.Errorf("%w: %d reads are in progress", rpc.ErrOverloaded, s.options.MaxPendingReads))
 		return
 	}
 	s.endpoint.Runtime.Go(func() {
 		defer slots.Release(1)
-		stamp, value, err := s.readRecord(replica, request.Key)
-		if value != nil && (request.Offset != 0 || request.Length != 0) {
-			value.Bytes = backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)}.ClipValue(value.Bytes)
-			stamp.Checksum = backendrpc.ComputeChecksum(value.Bytes)
+		if stamp, value, err := s.readRecord(admitted.group, request.Key); err != nil {
+			respond(nil, err)
+		} else {
+			s.answerGet(request, admitted, stamp, value, respond)
 		}
-		reply := &backendrpc.GetReply{Stamp: stamp, Attachment: rpc.Attachment{Data: value}}
-		if err == nil {
-			reply.BootIDs, err = s.confirmRequest(admitted)
-		}
-		respond(reply, err)
-		value.Release()
 	})
+}
+
+// answerGet releases value, which may be nil.
+func (s *Server) answerGet(request *backendrpc.GetRequest, admitted admission, stamp backendrpc.Stamp, value *buffer.Buffer, respond func(*backendrpc.GetReply, error)) {
+	if value != nil && (request.Offset != 0 || request.Length != 0) {
+		value.Bytes = backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)}.ClipValue(value.Bytes)
+		stamp.Checksum = backendrpc.ComputeChecksum(value.Bytes)
+	}
+	bootIDs, err := s.confirmRequest(admitted)
+	respond(&backendrpc.GetReply{BootIDs: bootIDs, Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
+	value.Release()
 }
 
 func (s *Server) handleList(request *backendrpc.ListRequest) (*backendrpc.ListReply, error) {

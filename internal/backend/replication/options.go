@@ -2,6 +2,9 @@ package replication
 
 import "time"
 
+// shutdownPollInterval bounds the time that an idle goroutine takes to observe cancellation.
+const shutdownPollInterval = time.Second
+
 // Options tunes a Server.
 type Options struct {
 	// MaxQueuedBytes limits the writes that wait for a commit, per class.

@@ -23,6 +23,16 @@ func (s *Server) readValue(replica *group, entry backendrpc.Entry) (*buffer.Buff
 	return value, err
 }
 
+// readCachedValue is readValue for the event loop. It returns nil if the value needs readRecord.
+func (s *Server) readCachedValue(replica *group, entry backendrpc.Entry) *buffer.Buffer {
+	value := s.store.ReadCached(replica.id.GetClass(), appendStoredKey(make([]byte, 0, len(entry.Key)+stampBytes), entry))
+	if value != nil && backendrpc.ComputeChecksum(value.Bytes) != entry.Stamp.Checksum {
+		value.Release()
+		return nil
+	}
+	return value
+}
+
 // readRecord returns the current state of key, with its value if it has one. A
 // value that is missing or damaged is an error, never an absent key (R2).
 func (s *Server) readRecord(replica *group, key string) (backendrpc.Stamp, *buffer.Buffer, error) {

@@ -5,9 +5,9 @@
 // only then counts toward quorums (R3). Two members exclude a silent third and merge each other, after which a restart
 // needs only the other survivor (R25). A slot moves between replica sets in three layouts (R26).
 //
-// Goroutines: one writer per class; per replica set, one heartbeat loop per peer and one that merges; and one
+// Goroutines: per replica set, one heartbeat loop per peer and one that merges; and one
 // each for the layout, copies, imports, the coordinator, purges, the disk probe and the scrub.
-// Server.layoutLock and replicaSet.updateLock are held across commits and never together. Every mutex is a leaf.
+// Package backend describes the paths of requests, and the locks.
 package replication
 
 import (
@@ -137,7 +137,7 @@ func (s *Server) loadStore() error {
 	}
 	if err == nil {
 		for class := range backendrpc.ClassCount {
-			s.writers[class] = startWriter(s, backend.Class(class))
+			s.writers[class] = newWriter(s, backend.Class(class))
 			s.readSlots[class] = sched.NewSemaphore(s.endpoint.Runtime, int64(s.options.MaxPendingReads))
 		}
 		err = s.installStoredLayout(&stored)

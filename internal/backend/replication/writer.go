@@ -1,20 +1,23 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
+	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
 const (
-	// shutdownPollInterval bounds the time that an idle writer takes to observe cancellation.
-	shutdownPollInterval = time.Second
+	// maxCommitBytes is the size at which a commit takes no more writes. The event loop copies them, and the other classes share the device.
+	maxCommitBytes = 1 << 20
 	// recordOverheadBytes approximates the memory of a queued record without its key and value.
 	recordOverheadBytes = 128
 )
@@ -25,9 +28,10 @@ type write struct {
 	records []backendrpc.Record
 	// isPurge removes the records instead.
 	isPurge bool
-	// done runs once, on the writer's goroutine or inside submitWrite, and must not block.
+	// done runs once, in the writer's task or inside submitWrite, and must not block.
 	done func(conflictVersion uint64, err error)
 
+	size            int
 	conflictVersion uint64
 	err             error
 }
@@ -40,27 +44,30 @@ type change struct {
 	value []byte
 }
 
-// writer commits the writes of one class. All that arrive during one commit share the next.
+// writer commits the writes of one class, in a task of the event loop. All that arrive during one commit share the next.
 type writer struct {
 	server *Server
 	class  backend.Class
-	wake   sched.Signal
+	// commitTask is runCommit, bound once to avoid an allocation.
+	commitTask func()
 
 	mutex       sync.Mutex
 	queue       []write
 	queuedBytes int
-	isStopped   bool
+	// isRunning is set from the start of a task until one finds the queue empty.
+	isRunning bool
 
 	// The commit in preparation. The memory is reused.
+	writes        []write
 	changes       []change
 	changeIndexes map[string]int
 	mutations     []localstore.Mutation
 	storedKeys    []byte
 }
 
-func startWriter(server *Server, class backend.Class) *writer {
-	w := &writer{server: server, class: class, wake: server.endpoint.Runtime.NewSignal(), changeIndexes: map[string]int{}}
-	server.endpoint.Runtime.Go(w.runCommits)
+func newWriter(server *Server, class backend.Class) *writer {
+	w := &writer{server: server, class: class, changeIndexes: map[string]int{}}
+	w.commitTask = w.runCommit
 	return w
 }
 
@@ -85,9 +92,9 @@ func (s *Server) applyWrite(request write) (err error) {
 }
 
 func (w *writer) enqueueWrite(request write) error {
-	size, hasValue := 0, false
+	hasValue := false
 	for _, record := range request.records {
-		size += recordOverheadBytes + len(record.Entry.Key) + len(record.Value)
+		request.size += recordOverheadBytes + len(record.Entry.Key) + len(record.Value)
 		hasValue = hasValue || record.Entry.Stamp.HasValue()
 	}
 	if hasValue {
@@ -97,40 +104,45 @@ func (w *writer) enqueueWrite(request write) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isStopped {
-		return backendrpc.ErrStopped
-	}
-	if len(w.queue) > 0 && w.queuedBytes+size > w.server.options.MaxQueuedBytes {
+	if len(w.queue) > 0 && w.queuedBytes+request.size > w.server.options.MaxQueuedBytes {
 		return fmt.Errorf("%w: %d bytes of class %d wait for a commit", rpc.ErrOverloaded, w.queuedBytes, w.class)
 	}
 	w.queue = append(w.queue, request)
-	w.queuedBytes += size
-	if len(w.queue) == 1 {
-		w.wake.Notify()
+	w.queuedBytes += request.size
+	if !w.isRunning {
+		w.isRunning = true
+		w.server.endpoint.Runtime.GoOnLoop(w.commitTask)
 	}
 	return nil
 }
 
-func (w *writer) runCommits() {
-	var writes []write
-	for isStopped := false; !isStopped; {
-		w.wake.Wait(shutdownPollInterval)
-		isStopped = w.server.ctx.Err() != nil
-		w.mutex.Lock()
-		writes, w.queue = w.queue, writes[:0]
-		w.queuedBytes, w.isStopped = 0, isStopped
-		w.mutex.Unlock()
-		var err error = backendrpc.ErrStopped
-		if !isStopped {
-			err = w.commitWrites(writes)
-		}
-		for _, request := range writes {
-			if err != nil {
-				request.err = err
-			}
-			request.done(request.conflictVersion, request.err)
-		}
-		clear(writes)
+// takeWrites moves the oldest writes from the queue to w.writes.
+func (w *writer) takeWrites() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	count, size := 0, 0
+	for ; count < len(w.queue) && size < maxCommitBytes; count++ {
+		size += w.queue[count].size
+	}
+	w.writes = append(w.writes[:0], w.queue[:count]...)
+	w.queue, w.queuedBytes = slices.Delete(w.queue, 0, count), w.queuedBytes-size
+}
+
+// runCommit makes one commit. It starts the next as a new task, which first lets the loop read its sockets.
+func (w *writer) runCommit() {
+	w.takeWrites()
+	var err error = backendrpc.ErrStopped
+	if w.server.ctx.Err() == nil {
+		err = w.commitWrites(w.writes)
+	}
+	for _, request := range w.writes {
+		request.done(request.conflictVersion, cmp.Or(err, request.err))
+	}
+	clear(w.writes)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isRunning = len(w.queue) > 0; w.isRunning {
+		w.server.endpoint.Runtime.GoOnLoop(w.commitTask)
 	}
 }
 
@@ -191,7 +203,7 @@ func (w *writer) prepareRecord(request *write, record backendrpc.Record, now tim
 	if held != stamp && held.Version >= stamp.Version {
 		request.conflictVersion = max(request.conflictVersion, held.Version)
 		if !isChanged && backendrpc.ComparePrecedence(held, stamp) == 0 {
-			value, err := w.server.readValue(request.group, backendrpc.Entry{Key: key, Stamp: held})
+			value, err := w.readHeldValue(request.group, backendrpc.Entry{Key: key, Stamp: held})
 			if err != nil {
 				return err
 			}
@@ -208,6 +220,15 @@ func (w *writer) prepareRecord(request *write, record backendrpc.Record, now tim
 	}
 	w.addChange(current, next, record.Value)
 	return nil
+}
+
+// readHeldValue waits for the disk without blocking the event loop.
+func (w *writer) readHeldValue(replica *group, entry backendrpc.Entry) (value *buffer.Buffer, err error) {
+	err = sched.RunInGoroutine(w.server.endpoint.Runtime, func() (err error) {
+		value, err = w.server.readValue(replica, entry)
+		return err
+	})
+	return value, err
 }
 
 func (w *writer) addChange(current change, next keyState, value []byte) {

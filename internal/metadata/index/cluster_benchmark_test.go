@@ -14,9 +14,10 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/client"
-	"tenure/internal/backend/pebblestore"
+	"tenure/internal/backend/diskstore"
 	"tenure/internal/backend/replication"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/rpc/tcp"
@@ -25,7 +26,7 @@ import (
 
 const backendShardCount = 85
 
-// startBackendCluster runs three backend servers on Pebble and TCP in this process, and returns a client.
+// startBackendCluster runs three backend servers on real files and TCP in this process, and returns a client.
 func startBackendCluster(b *testing.B) backend.Backend {
 	logger := slog.New(slog.DiscardHandler)
 	newTransport := func(nodeName string) (*tcp.Transport, rpc.Endpoint) {
@@ -44,7 +45,8 @@ func startBackendCluster(b *testing.B) backend.Backend {
 		topology.Servers = append(topology.Servers, backend.Server{Name: fmt.Sprint("backend-", index), Address: listener.Addr().String()})
 	}
 	for index, listener := range listeners {
-		store, err := pebblestore.Open(b.TempDir(), pebblestore.GetDefaultOptions(), logger)
+		runtime := sched.NewSystem()
+		store, err := diskstore.Open(b.TempDir(), diskstore.Dependencies{Runtime: runtime, Queue: diskio.NewThreadQueue(runtime), Logger: logger}, diskstore.GetDefaultOptions())
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, store.Close()) })
 		transport, endpoint := newTransport(topology.Servers[index].Name)

@@ -1,4 +1,4 @@
-package pebblestore
+package diskstore
 
 import (
 	"errors"

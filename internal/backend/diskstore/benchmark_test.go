@@ -1,8 +1,7 @@
-package pebblestore
+package diskstore
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -23,9 +22,8 @@ func BenchmarkChurn(b *testing.B) {
 	}{{backend.ClassLog, 512}, {backend.ClassLog, 8 << 10}, {backend.ClassIndex, 64 << 10}} {
 		b.Run(fmt.Sprintf("class=%d/bytes=%d", load.class, load.valueBytes), func(b *testing.B) {
 			options := GetDefaultOptions()
-			options.FlushInterval = time.Second
-			store, err := Open(b.TempDir(), options, slog.New(slog.DiscardHandler))
-			require.NoError(b, err)
+			options.MaintenanceInterval, options.RelocationAge = 100*time.Millisecond, time.Second
+			store := openStore(b, b.TempDir(), options)
 			value := make([]byte, load.valueBytes)
 			appendMutations := func(mutations []localstore.Mutation, commit int, isRemoval bool) []localstore.Mutation {
 				for index := 0; index < commitBytes/len(value) && commit >= 0 && commit < b.N; index++ {
@@ -41,7 +39,7 @@ func BenchmarkChurn(b *testing.B) {
 				peakBytes[half] = max(peakBytes[half], store.GetUsage().UsedBytes)
 			}
 			b.StopTimer()
-			time.Sleep(4 * options.FlushInterval)
+			time.Sleep(4 * options.RelocationAge)
 			b.ReportMetric(float64(peakBytes[0]>>20), "first-peak-MiB")
 			b.ReportMetric(float64(peakBytes[1]>>20), "second-peak-MiB")
 			b.ReportMetric(float64(store.GetUsage().UsedBytes>>20), "final-MiB")

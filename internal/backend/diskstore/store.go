@@ -1,0 +1,188 @@
+// Package diskstore implements localstore.Store with one value log per class,
+// so that a log commit never waits for index blocks. It also accounts for the disk's space.
+package diskstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/valuelog"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/diskio"
+	"tenure/internal/platform/sched"
+)
+
+const valuesDirectoryName = "values"
+
+// Options tunes a Store.
+type Options struct {
+	// MeasureDisk returns the capacity and the free space of the file system at path.
+	MeasureDisk func(path string) (capacityBytes, availableBytes int64, err error)
+	// ReservedBytes, or a quarter of a smaller capacity, is the free space that is kept for deletes, flushes and
+	// takeovers. A tenth of the used space is added for merges. Below their sum, the level is backend.SpaceLow.
+	ReservedBytes int64
+	// MaxUsedBytes, if positive, limits the capacity.
+	MaxUsedBytes int64
+	// UsageInterval is the period between measurements of disk space.
+	UsageInterval time.Duration
+	// MaintenanceInterval and RelocationAge are those of valuelog.Options.
+	MaintenanceInterval, RelocationAge time.Duration
+}
+
+// GetDefaultOptions returns the production Options. A log batch is deleted within RelocationAge, and so is never moved.
+func GetDefaultOptions() Options {
+	return Options{
+		MeasureDisk: measureDisk, ReservedBytes: 1 << 30, UsageInterval: 250 * time.Millisecond,
+		MaintenanceInterval: time.Second, RelocationAge: time.Minute,
+	}
+}
+
+// classSettings is what differs between the classes.
+type classSettings struct {
+	directoryName string
+	log           valuelog.Options
+	// reserveDivisor selects the fraction of the reserve below which the class refuses values.
+	reserveDivisor int64
+}
+
+// Only the log class is prewritten: that doubles the writes of a growing store, and only a log put has a client waiting.
+var settingsByClass = [backendrpc.ClassCount]classSettings{
+	backend.ClassControl: {directoryName: "control", reserveDivisor: 64, log: valuelog.Options{SegmentBytes: 4 << 20, MaxFreeSegments: 1}},
+	backend.ClassLog:     {directoryName: "log", reserveDivisor: 32, log: valuelog.Options{SegmentBytes: 8 << 20, MaxFreeSegments: 12, IsPrewritten: true}},
+	backend.ClassIndex:   {directoryName: "index", reserveDivisor: 16, log: valuelog.Options{SegmentBytes: 32 << 20, MaxFreeSegments: 2}},
+}
+
+// Dependencies is what a Store runs on.
+type Dependencies struct {
+	Runtime sched.Runtime
+	Queue   *diskio.Queue
+	Logger  *slog.Logger
+}
+
+// Store implements localstore.Store.
+type Store struct {
+	logs    [backendrpc.ClassCount]*valuelog.Log
+	space   *spaceMonitor
+	closing chan struct{}
+}
+
+// Open opens or creates the logs below directory, and imports any Pebble databases. On a full disk it waits for space.
+func Open(directory string, dependencies Dependencies, options Options) (*Store, error) {
+	s := &Store{space: &spaceMonitor{directory: directory, options: options, logger: dependencies.Logger}, closing: make(chan struct{})}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := s.space.measureUsage(0); err != nil {
+		return nil, err
+	}
+	err := sched.RunParallel(dependencies.Runtime, len(s.logs), len(s.logs), func(class int) (err error) {
+		settings := settingsByClass[class]
+		settings.log.MaintenanceInterval, settings.log.RelocationAge = options.MaintenanceInterval, options.RelocationAge
+		path := filepath.Join(directory, valuesDirectoryName, settings.directoryName)
+		if err = os.MkdirAll(path, 0o700); err == nil {
+			s.logs[class], err = valuelog.Open(valuelog.NewDirectory(path, dependencies.Queue), dependencies.Runtime, s.space, settings.log)
+		}
+		if err != nil {
+			return fmt.Errorf("open %s (a damaged disk can be emptied, and is then refilled from the peers): %w", path, err)
+		}
+		return nil
+	})
+	for _, path := range []string{filepath.Join(directory, valuesDirectoryName), directory, filepath.Dir(directory)} {
+		err = errors.Join(err, diskio.SyncDirectory(path))
+	}
+	for class := 0; class < len(s.logs) && err == nil; class++ {
+		err = importDatabase(filepath.Join(directory, settingsByClass[class].directoryName), s.logs[class], s.space)
+	}
+	if err == nil {
+		err = s.measureUsage()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	go s.monitorUsage()
+	return s, nil
+}
+
+// Close waits for the calls in progress. Later calls return localstore.ErrClosed. Call it once.
+func (s *Store) Close() (err error) {
+	close(s.closing)
+	for _, log := range s.logs {
+		if log != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}
+	return err
+}
+
+// measureUsage counts every file in the directory but the ballast. The logs know the sizes of theirs.
+func (s *Store) measureUsage() error {
+	var usedBytes int64
+	err := filepath.WalkDir(s.space.directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && path == filepath.Join(s.space.directory, valuesDirectoryName) {
+			return fs.SkipDir
+		} else if err == nil && !entry.IsDir() && entry.Name() != ballastName {
+			if info, err := entry.Info(); err == nil {
+				usedBytes += info.Size()
+			}
+		}
+		return nil // A file of another program may vanish or be unreadable.
+	})
+	for _, log := range s.logs {
+		usedBytes += log.GetUsedBytes()
+	}
+	return errors.Join(err, s.space.measureUsage(usedBytes))
+}
+
+func (s *Store) monitorUsage() {
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-time.After(s.space.options.UsageInterval):
+		}
+		if err := s.measureUsage(); err != nil {
+			s.space.logger.Warn("disk usage is unknown", "error", err)
+		}
+	}
+}
+
+// ScanKeys implements localstore.Store.
+func (s *Store) ScanKeys(class backend.Class, visit func(key []byte) error) error {
+	var visited []byte
+	for _, key := range s.logs[class].ListKeys() {
+		visited = append(visited[:0], key...)
+		if err := visit(visited); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Read implements localstore.Store.
+func (s *Store) Read(class backend.Class, key []byte) (*buffer.Buffer, error) {
+	return s.logs[class].Read(key)
+}
+
+// ReadCached implements localstore.Store.
+func (s *Store) ReadCached(class backend.Class, key []byte) *buffer.Buffer {
+	return s.logs[class].ReadCached(key)
+}
+
+// Commit implements localstore.Store.
+func (s *Store) Commit(class backend.Class, mutations []localstore.Mutation) error {
+	return s.logs[class].Commit(mutations)
+}
+
+// CheckSpace implements localstore.Store.
+func (s *Store) CheckSpace(class backend.Class) error { return s.space.checkSpace(class) }
+
+// GetUsage implements localstore.Store.
+func (s *Store) GetUsage() localstore.Usage { return s.space.getUsage() }

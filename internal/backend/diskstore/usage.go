@@ -1,0 +1,141 @@
+package diskstore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/localstore"
+)
+
+const (
+	// The reserve is at most 1/capacityDivisor of the capacity, and grows by 1/mergeDivisor of the used space.
+	capacityDivisor = 4
+	mergeDivisor    = 10
+	// These fractions of the two parts are kept from deletes. The first lies between the ballast and the limit of ClassIndex.
+	exhaustedDivisor      = 10
+	exhaustedMergeDivisor = 4
+	// The ballast file holds 1/ballastDivisor of the reserve against other programs that fill the disk.
+	ballastName    = "ballast"
+	ballastDivisor = 8
+	// backgroundErrorLifetime is how long Usage shows a failure of maintenance.
+	backgroundErrorLifetime = 30 * time.Second
+	logInterval             = 10 * time.Second
+)
+
+// spaceMonitor measures the space that is left for a Store. It implements valuelog.Monitor.
+type spaceMonitor struct {
+	directory string
+	options   Options
+	logger    *slog.Logger
+
+	usedBytes, availableBytes, reservedBytes atomic.Int64
+	backgroundError                          atomic.Pointer[backgroundError]
+	// noSpaceLogTime is in Unix nanoseconds.
+	noSpaceLogTime atomic.Int64
+
+	// hasBallast belongs to measureUsage.
+	hasBallast bool
+}
+
+type backgroundError struct {
+	message string
+	time    time.Time
+}
+
+func measureDisk(path string) (capacityBytes, availableBytes int64, err error) {
+	var statistics unix.Statfs_t
+	err = unix.Statfs(path, &statistics)
+	return int64(statistics.Blocks) * statistics.Frsize, int64(statistics.Bavail) * statistics.Frsize, err
+}
+
+func (m *spaceMonitor) IsSpaceLow() bool { return m.getLevel() != backend.SpaceSufficient }
+
+func (m *spaceMonitor) ReportNoSpace() {
+	m.availableBytes.Store(0)
+	if now := time.Now().UnixNano(); time.Duration(now-m.noSpaceLogTime.Load()) > logInterval {
+		m.noSpaceLogTime.Store(now)
+		m.logger.Error("backend disk is full; writes resume when space is available", "directory", m.directory)
+	}
+}
+
+func (m *spaceMonitor) ReportError(err error) {
+	if previous := m.backgroundError.Load(); previous == nil || time.Since(previous.time) > logInterval {
+		m.logger.Error("backend server failed to reclaim space", "error", err)
+		m.backgroundError.Store(&backgroundError{message: fmt.Sprintf("reclaiming space failed: %v", err), time: time.Now()})
+	}
+}
+
+func (m *spaceMonitor) checkSpace(class backend.Class) error {
+	availableBytes, requiredBytes := m.availableBytes.Load(), m.reservedBytes.Load()/settingsByClass[class].reserveDivisor
+	if availableBytes < requiredBytes {
+		return fmt.Errorf("%w: %d bytes are available, and %d are required", backendrpc.ErrDiskFull, availableBytes, requiredBytes)
+	}
+	return nil
+}
+
+func (m *spaceMonitor) getUsage() localstore.Usage {
+	usage := localstore.Usage{UsedBytes: m.usedBytes.Load(), AvailableBytes: m.availableBytes.Load(), Level: m.getLevel()}
+	if last := m.backgroundError.Load(); last != nil && time.Since(last.time) < backgroundErrorLifetime {
+		usage.BackgroundError = last.message
+	}
+	return usage
+}
+
+func (m *spaceMonitor) getLevel() backend.SpaceLevel {
+	availableBytes, reservedBytes, mergeBytes := m.availableBytes.Load(), m.reservedBytes.Load(), m.usedBytes.Load()/mergeDivisor
+	switch {
+	case reservedBytes == 0 || availableBytes >= reservedBytes+mergeBytes:
+		return backend.SpaceSufficient
+	case availableBytes >= reservedBytes/exhaustedDivisor+mergeBytes/exhaustedMergeDivisor:
+		return backend.SpaceLow
+	default:
+		return backend.SpaceExhausted
+	}
+}
+
+// measureUsage must not run concurrently with itself.
+func (m *spaceMonitor) measureUsage(usedBytes int64) error {
+	capacityBytes, diskAvailableBytes, err := m.options.MeasureDisk(m.directory)
+	if err != nil {
+		return fmt.Errorf("measure free space of %s: %w", m.directory, err)
+	}
+	availableBytes := diskAvailableBytes
+	if limit := m.options.MaxUsedBytes; limit > 0 {
+		capacityBytes, availableBytes = min(capacityBytes, limit), min(availableBytes, max(0, limit-usedBytes))
+	}
+	reservedBytes := min(m.options.ReservedBytes, capacityBytes/capacityDivisor)
+	m.usedBytes.Store(usedBytes)
+	m.availableBytes.Store(availableBytes)
+	m.reservedBytes.Store(reservedBytes)
+	return m.updateBallast(diskAvailableBytes, reservedBytes)
+}
+
+// updateBallast deletes the ballast when a class is about to refuse values, and restores it once the reserve is free again.
+func (m *spaceMonitor) updateBallast(diskAvailableBytes, reservedBytes int64) error {
+	path, ballastBytes := filepath.Join(m.directory, ballastName), reservedBytes/ballastDivisor
+	if diskAvailableBytes < reservedBytes/settingsByClass[backend.ClassIndex].reserveDivisor {
+		m.hasBallast = false
+		if os.Remove(path) == nil {
+			m.logger.Warn("the backend disk is full; released the ballast file for deletes and takeovers", "bytes", ballastBytes)
+		}
+	} else if !m.hasBallast && ballastBytes > 0 && diskAvailableBytes > reservedBytes+ballastBytes {
+		file, err := os.Create(path)
+		if err != nil {
+			return fmt.Errorf("create the ballast file: %w", err)
+		}
+		m.hasBallast = true
+		if err := errors.Join(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, ballastBytes), file.Close()); err != nil {
+			m.logger.Warn("the file system cannot preallocate the ballast file", "error", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+package valuelog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"tenure/internal/backend/localstore"
+	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// checkpointFactor is the least ratio of the bytes that a checkpoint makes reclaimable to its own size.
+	checkpointFactor = 8
+	// Relocation starts when the garbage of the sparse segments exceeds 1/garbageDivisor of all live bytes.
+	garbageDivisor = 4
+	// maxOpenReaders is the number of segments that stay open for reading.
+	maxOpenReaders = 2048
+	// relocationRetryDelay gives a peer the time to repair an unreadable value.
+	relocationRetryDelay = time.Minute
+)
+
+func (l *Log) runMaintenance() {
+	ticker := time.NewTicker(l.options.MaintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.closing:
+			return
+		case <-ticker.C:
+		}
+		for hasMore := true; hasMore && !l.isClosing(); {
+			var err error
+			if hasMore, err = l.reclaimSpace(); err != nil && !l.isClosing() {
+				l.monitor.ReportError(err)
+			}
+		}
+	}
+}
+
+// reclaimSpace relocates at most one segment, and reports whether it did. A failed checkpoint
+// does not stop the other steps, which may free the space that it needs.
+func (l *Log) reclaimSpace() (hasMore bool, err error) {
+	if l.isCheckpointDue() {
+		if err = l.writeCheckpoint(); err != nil {
+			err = fmt.Errorf("write a checkpoint: %w", err)
+		}
+	}
+	isSpaceLow := l.monitor.IsSpaceLow()
+	err = errors.Join(err, l.retireSegments(isSpaceLow))
+	source := l.selectSparseSegment(isSpaceLow)
+	if source != nil {
+		err = errors.Join(err, l.relocateValues(source))
+	}
+	return source != nil && err == nil, err
+}
+
+func (l *Log) isCheckpointDue() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var reclaimableBytes int64
+	for number := l.checkpointSegment; number < l.tail.segment; number++ {
+		if sealed := l.segments[number]; sealed != nil {
+			reclaimableBytes += max(sealed.fileBytes, blockBytes)
+		}
+	}
+	return reclaimableBytes > checkpointFactor*l.indexBytes
+}
+
+// retireSegments frees the segments that neither the index, a read nor the next start needs, and closes idle files.
+func (l *Log) retireSegments(isSpaceLow bool) (err error) {
+	var retired []*segment
+	var idleFiles []io.Closer
+	openReaderCount := 0
+	l.mutex.Lock()
+	for number, candidate := range l.segments {
+		if number < l.tail.segment && candidate.writer != nil {
+			idleFiles, candidate.writer = append(idleFiles, candidate.writer), nil
+		}
+		if candidate.reader != nil {
+			if openReaderCount++; openReaderCount > maxOpenReaders && candidate.readerCount.Load() == 0 {
+				idleFiles, candidate.reader = append(idleFiles, candidate.reader), nil
+			}
+		}
+		if number < l.checkpointSegment && candidate.liveBytes == 0 && candidate.readerCount.Load() == 0 {
+			retired, candidate.keys = append(retired, candidate), nil
+			delete(l.segments, number)
+		}
+	}
+	l.mutex.Unlock()
+	for _, file := range idleFiles {
+		err = errors.Join(err, file.Close())
+	}
+	for _, unused := range retired {
+		if err = errors.Join(err, unused.closeFiles()); unused.fileBytes > l.options.SegmentBytes {
+			err = errors.Join(err, l.removeSegment(unused))
+			continue
+		}
+		l.mutex.Lock()
+		l.free = append(l.free, unused)
+		l.mutex.Unlock()
+	}
+	keptCount := l.options.MaxFreeSegments
+	if isSpaceLow {
+		keptCount = 0
+	}
+	for excess := l.takeFreeSegment(keptCount); excess != nil; excess = l.takeFreeSegment(keptCount) {
+		err = errors.Join(err, l.removeSegment(excess))
+	}
+	return err
+}
+
+func (l *Log) removeSegment(removed *segment) error {
+	err := l.directory.Remove(getSegmentName(removed.number))
+	if err == nil {
+		l.usedBytes.Add(-removed.fileBytes)
+	}
+	return err
+}
+
+// isSparse is false for a segment that relocation has just filled, whatever the sizes of its values.
+func (s *segment) isSparse() bool {
+	return s.liveBytes > 0 && (4*s.liveBytes < 3*s.writtenBytes || 4*s.liveBytes < s.fileBytes)
+}
+
+// selectSparseSegment returns the segment whose relocation frees the most bytes, or nil if none is due.
+func (l *Log) selectSparseSegment(isSpaceLow bool) (selected *segment) {
+	now := l.runtime.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var liveBytes, garbageBytes int64
+	for number, candidate := range l.segments {
+		liveBytes += candidate.liveBytes
+		isOld := isSpaceLow || now-candidate.sealTime >= l.options.RelocationAge
+		if number < l.checkpointSegment && isOld && now >= candidate.retryTime && candidate.isSparse() {
+			garbageBytes += candidate.fileBytes - candidate.liveBytes
+			if selected == nil || candidate.fileBytes-candidate.liveBytes > selected.fileBytes-selected.liveBytes {
+				selected = candidate
+			}
+		}
+	}
+	if !isSpaceLow && garbageBytes <= liveBytes/garbageDivisor {
+		return nil
+	}
+	return selected
+}
+
+// relocation is a value that was read from source.
+type relocation struct {
+	key    []byte
+	value  *buffer.Buffer
+	source location
+}
+
+// relocateValues commits the values of source again. An unreadable one stays where it is, so that its reads keep failing.
+func (l *Log) relocateValues(source *segment) error {
+	source.retryTime = l.runtime.Now() + relocationRetryDelay
+	var batch []relocation
+	var readErr error
+	batchBytes := 0
+	slices.Sort(source.keys) // A key that was stored twice must be moved once.
+	source.keys = slices.Compact(source.keys)
+	for _, key := range source.keys {
+		l.mutex.Lock()
+		isLive := l.index[key].segment == source.number
+		l.mutex.Unlock()
+		if !isLive {
+			continue
+		}
+		moved := relocation{key: []byte(key)}
+		var err error
+		if moved.value, moved.source, err = l.readValue(moved.key, false); err != nil {
+			if !errors.Is(err, localstore.ErrNotFound) {
+				readErr = fmt.Errorf("relocate key %q: %w", key, err)
+			}
+			continue
+		}
+		if batch, batchBytes = append(batch, moved), batchBytes+cap(moved.value.Bytes); batchBytes >= backgroundWriteBytes {
+			if err := l.commitRelocations(batch); err != nil {
+				return err
+			}
+			batch, batchBytes = batch[:0], 0
+		}
+	}
+	return errors.Join(readErr, l.commitRelocations(batch))
+}
+
+// commitRelocations skips each key that has changed since its read, and releases the values.
+func (l *Log) commitRelocations(batch []relocation) error {
+	l.commitLock.Acquire(1, sched.Forever)
+	defer l.commitLock.Release(1)
+	var mutations []localstore.Mutation
+	l.mutex.Lock()
+	for _, moved := range batch {
+		if current, exists := l.index[string(moved.key)]; exists && current == moved.source {
+			mutations = append(mutations, localstore.Mutation{Key: moved.key, Value: moved.value.Bytes})
+		}
+	}
+	l.mutex.Unlock()
+	err := l.commitLocked(mutations)
+	for _, moved := range batch {
+		moved.value.Release()
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package valuelog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tenure/internal/backend/backendrpc"
+)
+
+// recoverState fills the index from the checkpoint and the frames after it. The process
+// never writes to a segment that it finds, so a torn frame is the last one in its segment.
+func (l *Log) recoverState() error {
+	// A process that was killed may have left changes that are visible, but not durable.
+	if err := l.directory.Sync(); err != nil {
+		return err
+	}
+	names, err := l.directory.List()
+	if err != nil {
+		return err
+	}
+	if err := l.openSegments(names); err != nil {
+		return err
+	}
+	if !slices.Contains(names, checkpointName) {
+		if len(l.segments) > 0 {
+			return fmt.Errorf("%w: there are %d segments, but the file %s is missing", backendrpc.ErrCorrupt, len(l.segments), checkpointName)
+		}
+		l.salt, l.tail = l.runtime.Random(), position{segment: 1}
+		return l.retryWithoutSpace(l.writeCheckpoint)
+	}
+	header, err := l.loadCheckpoint()
+	if err != nil {
+		return fmt.Errorf("load the file %s: %w", checkpointName, err)
+	}
+	l.salt, l.nextSequence = header.Salt, header.Sequence
+	nextNumber, state := header.Segment, replay{log: l}
+	for _, number := range slices.Sorted(maps.Keys(l.segments)) {
+		if number >= header.Segment {
+			if err := state.replaySegment(l.segments[number]); err != nil {
+				return fmt.Errorf("replay the file %s: %w", getSegmentName(number), err)
+			}
+			nextNumber = number + 1
+		}
+	}
+	if state.lastSegment != 0 && state.last.hasIntactValues() {
+		l.applyFrame(state.last, state.lastSegment, state.lastOffset)
+	}
+	if l.nextSequence < header.EndSequence {
+		return fmt.Errorf("%w: commit %d is missing or damaged, and the checkpoint covers %d commits", backendrpc.ErrCorrupt, l.nextSequence, header.EndSequence)
+	}
+	l.tail = position{segment: nextNumber, sequence: l.nextSequence}
+	return nil
+}
+
+func (l *Log) openSegments(names []string) error {
+	for _, name := range names {
+		if number, isSegment := parseSegmentName(name); isSegment {
+			// The last write of a killed process may still be in progress.
+			writer, err := l.directory.OpenWriter(name)
+			if err != nil {
+				return err
+			}
+			_ = writer.Close()
+			reader, size, err := l.directory.OpenReader(name)
+			if err != nil {
+				return err
+			}
+			_ = reader.Close()
+			l.segments[number] = &segment{number: number, writtenBytes: size, sealTime: l.runtime.Now()}
+			l.growSegment(l.segments[number], size)
+		}
+	}
+	return nil
+}
+
+// readFile also syncs the file, since the last write of a killed process may be visible, but not durable.
+func (l *Log) readFile(name string) ([]byte, error) {
+	reader, size, err := l.directory.OpenReader(name)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	return data, errors.Join(readFully(reader, data, 0), reader.Sync(), reader.Close())
+}
+
+func (l *Log) loadCheckpoint() (checkpointHeader, error) {
+	encoded, err := l.readFile(checkpointName)
+	if err != nil {
+		return checkpointHeader{}, err
+	}
+	return l.decodeCheckpoint(encoded)
+}
+
+// replay applies frames in order. A commit starts only after the previous one is durable, so a frame with a
+// successor was complete: damage to its values fails their reads, and damage to its table fails the start.
+// Only the last frame may be torn. The process after a torn frame uses its sequence number again.
+type replay struct {
+	log *Log
+	// last is not applied yet. lastSegment is 0 before the first frame.
+	last        frame
+	lastSegment uint64
+	lastOffset  int64
+}
+
+func (r *replay) replaySegment(replayed *segment) error {
+	data, err := r.log.readFile(getSegmentName(replayed.number))
+	if err != nil {
+		return err
+	}
+	for offset := 0; offset < len(data); {
+		parsed, size := parseFrame(data[offset:], r.log.salt^replayed.number)
+		if size == 0 { // The search continues, because a later frame would show that this one is damaged.
+			offset += blockBytes
+			continue
+		}
+		if r.lastSegment != 0 && parsed.previousChecksum == r.last.checksum {
+			r.log.applyFrame(r.last, r.lastSegment, r.lastOffset)
+		}
+		if parsed.sequence != r.log.nextSequence {
+			return fmt.Errorf("%w: commit %d is missing or damaged, and commit %d is at offset %d", backendrpc.ErrCorrupt, r.log.nextSequence, parsed.sequence, offset)
+		}
+		r.last, r.lastSegment, r.lastOffset = parsed, replayed.number, int64(offset)
+		offset += size
+	}
+	return nil
+}
