@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,6 +55,10 @@ func createFixture(t testing.TB, storageCount int, configure func(*config.Config
 func startFixture(t testing.TB, storageCount int, configure func(*config.Config)) *fixture {
 	f := createFixture(t, storageCount, configure)
 	f.StartAll()
+	// The cluster is ready once two servers have a volume, and a fault on a server without one would test nothing.
+	f.WaitForMap(func(current *clustermap.Map) bool {
+		return !slices.ContainsFunc(f.GetProcesses(config.RoleStorage), func(process *localcluster.Process) bool { return countVolumes(current, process.Name) == 0 })
+	})
 	f.createBucket()
 	return f
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 )
 
@@ -38,7 +39,7 @@ func TestServerWhoseFileSystemFailsIsRepaired(t *testing.T) {
 	directory := f.findPath("storage-1", "/volumes")
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.WriteFile(directory, nil, 0o600))
-	f.waitUntil("the status has a problem", func() bool { return !f.GetAdminClient().ReadStatus().Healthy })
+	f.waitUntil("the status reports the disk", func() bool { return f.GetAdminClient().ReadStatus().FindProblem(admin.KindDiskFailed) != nil })
 	_, err := f.RunCommand("status", "--safe-to-stop", "storage-2")
 	require.Error(t, err)
 	f.writeObjects(20)
