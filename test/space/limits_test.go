@@ -78,12 +78,16 @@ func TestCacheEvictsOldObjectsAndKeepsThoseInUse(t *testing.T) {
 		require.Equal(t, http.StatusPreconditionFailed, s.sendRequest(client, repeated).Status, "round %d", round)
 		time.Sleep(100 * time.Millisecond)
 	}
-	s.waitUntil("the cache is within its size", func() bool { return s.readUsage().Bytes <= cacheBytes })
-	usage := s.readUsage()
+	// The usage lags by a report, so only a listing shows that eviction has ended.
+	var keyCount int64
+	s.waitUntil("the cache is within its size", func() bool {
+		keyCount = 0
+		require.NoError(t, client.ListObjects(t.Context(), s3client.ListInput{}, func(s3client.ListEntry) { keyCount++ }))
+		return keyCount*objectBytes <= cacheBytes
+	})
+	usage := bucketUsage{Name: bucketName, Objects: keyCount, Bytes: keyCount * objectBytes, CacheBytes: cacheBytes}
 	require.Greater(t, usage.Bytes, int64(cacheBytes*9/10))
-	keyCount := 0
-	require.NoError(t, client.ListObjects(t.Context(), s3client.ListInput{}, func(s3client.ListEntry) { keyCount++ }))
-	require.Equal(t, bucketUsage{Name: bucketName, Objects: int64(keyCount), Bytes: int64(keyCount) * objectBytes, CacheBytes: cacheBytes}, usage)
+	s.waitUntil("the usage equals the listing", func() bool { return s.readUsage() == usage })
 
 	s.cluster.Restart(s.cluster.FindOwner(bucketName, "unused"))
 	retried := s.sendRequest(client, newCreate("unused", objectBytes))
