@@ -28,7 +28,7 @@
 //   - Each event loop owns its clients' sockets, its own connections to other nodes,
 //     and one open batch for each volume class. The process starts with one loop, and
 //     adds more, up to max_procs - 1, when clients take most of their time.
-//   - One goroutine accepts connections, and one dials each new connection to a node.
+//   - The first loop also accepts clients. A goroutine dials each new connection to a node.
 //   - Background goroutines follow the cluster map, send heartbeats and upload reports,
 //     retry slow appends, renew the holds of downloads, and write the access log.
 //   - A listing or a DeleteObjects starts goroutines for its parallel calls.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -98,8 +97,9 @@ func (p *process) fitOpenFileLimit(options *s3.Options) error {
 		return fmt.Errorf("read the limit of open files: %w", err)
 	}
 	fileLimit := int(min(limit.Cur, math.MaxInt32))
-	// The eighth is for nodes that join later. Each event loop has two descriptors.
-	reservedCount := fileLimit/8 + baseDescriptorCount + int(rpc.LaneCount)*len(p.settings.Nodes) + 2*runtime.GOMAXPROCS(0)
+	loopCount := getMaxLoopCount(p.self.Role)
+	// The eighth is for nodes that join later. Each event loop has three descriptors, and its own connections.
+	reservedCount := fileLimit/8 + baseDescriptorCount + 3*loopCount + min(fileLimit/2, loopCount*int(rpc.LaneCount)*len(p.settings.Nodes))
 	if fileLimit-reservedCount < minS3DescriptorCount {
 		return fmt.Errorf("the limit of %d open files is too low for a gateway; raise it with `ulimit -n` or LimitNOFILE", fileLimit)
 	}

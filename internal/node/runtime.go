@@ -7,6 +7,7 @@ import (
 
 	"tenure/internal/node/config"
 	"tenure/internal/platform/diskio"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -42,7 +43,7 @@ func (c *Connection) startDiskQueue() *diskio.Queue {
 // getMaxLoopCount leaves one processor for background work. Only a gateway has enough work for several loops.
 func getMaxLoopCount(role config.Role) int {
 	if role == config.RoleGateway {
-		return runtime.GOMAXPROCS(0) - 1
+		return min(max(1, runtime.GOMAXPROCS(0)-1), sched.MaxLoopCount)
 	}
 	return 1
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/sched"
 )
 
 // pollInterval spaces the checks of Shutdown, and the attempts to accept after a failure or at the limit.
@@ -18,43 +19,47 @@ const pollInterval = 20 * time.Millisecond
 // connectionSet holds what Shutdown must close.
 type connectionSet struct {
 	mutex       sync.Mutex
-	listeners   []net.Listener
+	listeners   []*eventloop.Listener
 	connections map[*clientConnection]struct{}
 }
 
-// Serve accepts TCP connections until Shutdown, and then returns nil.
+// Serve takes over listener, a *net.TCPListener. It accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	s.open.mutex.Lock()
-	s.open.listeners = append(s.open.listeners, listener)
-	s.open.mutex.Unlock()
-	for !s.stopping.Load() {
-		if s.connectionCount.Load() >= int64(s.options.MaxConnections+s.options.SpareConnections) {
-			time.Sleep(pollInterval)
-			continue
-		}
-		err := s.acceptConnection(listener)
-		switch {
-		case err == nil || s.stopping.Load():
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default: // Such as the limit of open files.
-			s.logFailure("accepting an S3 connection failed", "error", err)
-			time.Sleep(pollInterval)
-		}
-	}
-	return nil
-}
-
-func (s *Server) acceptConnection(listener net.Listener) error {
-	accepted, err := listener.Accept()
+	adopted, err := s.loops.Listen(listener.(*net.TCPListener))
 	if err != nil {
 		return err
 	}
-	s.connectionCount.Add(1)
-	if err = s.loops.Serve(accepted, s.serveConnection); err != nil {
-		s.connectionCount.Add(-1)
+	s.open.mutex.Lock()
+	s.open.listeners = append(s.open.listeners, adopted)
+	s.open.mutex.Unlock()
+	stopped := s.loops.NewSignal()
+	adopted.Start(func() {
+		defer stopped.Notify()
+		for !s.stopping.Load() {
+			if !s.acceptConnection(adopted) {
+				s.loops.Sleep(pollInterval)
+			}
+		}
+	})
+	stopped.Wait(sched.Forever)
+	return nil
+}
+
+// acceptConnection returns false at the limit of connections, and after a failure.
+func (s *Server) acceptConnection(listener *eventloop.Listener) bool {
+	if s.connectionCount.Load() >= int64(s.options.MaxConnections+s.options.SpareConnections) {
+		return false
 	}
-	return err
+	accepted, err := listener.Accept()
+	if err != nil {
+		if !s.stopping.Load() { // Such as the limit of open files.
+			s.logFailure("accepting an S3 connection failed", "error", err)
+		}
+		return s.stopping.Load()
+	}
+	s.connectionCount.Add(1)
+	accepted.Start(func() { s.serveConnection(accepted) }, nil)
+	return true
 }
 
 func (s *Server) serveConnection(socket *eventloop.Connection) {

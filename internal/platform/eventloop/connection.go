@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -47,7 +48,7 @@ type Connection struct {
 	descriptor    int
 	local, remote net.Addr
 	isClosed      atomic.Bool
-	// isClient is set for a connection of Pool.Serve, which has one task and may move between loops.
+	// isClient is set for a connection of Listener.Accept, which has one task and may move between loops.
 	isClient     bool
 	clientNumber uint32
 
@@ -64,18 +65,27 @@ type Connection struct {
 // Adopt closes socket, and returns a Connection to the same peer. The caller must call Start.
 func (l *Loop) Adopt(socket *net.TCPConn) (*Connection, error) {
 	defer socket.Close()
+	descriptor, err := duplicateDescriptor(socket)
+	if err != nil {
+		return nil, fmt.Errorf("duplicate the socket of %s: %w", socket.RemoteAddr(), err)
+	}
+	return l.newConnection(descriptor, socket.LocalAddr(), socket.RemoteAddr()), nil
+}
+
+// duplicateDescriptor returns a descriptor that is unknown to Go's poller, which would wake a thread for each of its events.
+func duplicateDescriptor(socket syscall.Conn) (duplicate int, err error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	adopted := &Connection{pool: l.pool, loop: l, local: socket.LocalAddr(), remote: socket.RemoteAddr()}
-	adopted.reading.isReady, adopted.writing.isReady = true, true
-	// The duplicate is unknown to Go's poller, which would wake a thread for each of its events.
-	controlErr := raw.Control(func(descriptor uintptr) { adopted.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	if err = cmp.Or(controlErr, err); err != nil {
-		return nil, fmt.Errorf("duplicate the socket of %s: %w", adopted.remote, err)
-	}
-	return adopted, nil
+	controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	return duplicate, cmp.Or(controlErr, err)
+}
+
+func (l *Loop) newConnection(descriptor int, local, remote net.Addr) *Connection {
+	created := &Connection{pool: l.pool, loop: l, descriptor: descriptor, local: local, remote: remote}
+	created.reading.isReady, created.writing.isReady = true, true
+	return created
 }
 
 // Start runs reader, and writer unless it is nil, as tasks. After a wait, writer continues only
@@ -87,7 +97,11 @@ func (c *Connection) Start(reader, writer func()) {
 		c.taskCount++
 		owner.startTask(func() { c.runTask(writer) }, priorityWriter, priorityWriter)
 	}
-	owner.startTask(func() { c.runTask(reader) }, priorityRunning, priorityRunning)
+	initial := priorityRunning
+	if c.isClient {
+		initial = priorityClientInput
+	}
+	owner.startTask(func() { c.runTask(reader) }, initial, priorityRunning)
 }
 
 func (c *Connection) runTask(function func()) {

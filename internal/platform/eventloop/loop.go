@@ -4,11 +4,15 @@ import (
 	"container/heap"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tenure/internal/platform/sched"
 )
+
+// maxClientInputTime limits the time that one turn spends on new input from clients.
+var maxClientInputTime = 1500 * time.Microsecond
 
 // watcher receives the events of one descriptor, on its loop. It must not block.
 type watcher interface{ handleEvents(events uint32) }
@@ -24,7 +28,7 @@ type Loop struct {
 	clientTime atomic.Int64
 
 	mutex  sync.Mutex
-	queues [priorityCount][]*task
+	queues [priorityCount + 1][]*task
 	// isWaiting is set while the loop needs an interrupt to notice a queued task.
 	isWaiting  bool
 	isStopping bool
@@ -127,12 +131,9 @@ func (l *Loop) stop() {
 
 func (l *Loop) run() {
 	for l.pollEvents() {
-		for l.takeRunnableTasks() {
-			for _, runnable := range l.running {
-				l.runTask(runnable)
-			}
-			clear(l.running)
-		}
+		l.runQueuedTasks(priorityRunning)
+		l.runClientInput()
+		l.runQueuedTasks(priorityWriter)
 	}
 	l.mutex.Lock()
 	idleTasks := l.idleTasks
@@ -155,7 +156,7 @@ func (l *Loop) pollEvents() bool {
 		l.mutex.Unlock()
 		return false
 	}
-	if len(l.postponed) > 0 || l.findRunnablePriority() < priorityCount {
+	if len(l.postponed) > 0 || l.findRunnablePriority() <= priorityClientInput {
 		timeout = 0
 	}
 	l.isWaiting = timeout > 0
@@ -174,7 +175,11 @@ func (l *Loop) pollEvents() bool {
 		heap.Pop(&l.timers).(*task).wake()
 	}
 	for _, resumed := range l.postponed {
-		resumed.wakeWithPriority(priorityClientInput)
+		if resumed.isClient {
+			resumed.wakeWithPriority(priorityClientInput)
+		} else {
+			resumed.wake()
+		}
 	}
 	clear(l.postponed)
 	l.postponed = l.postponed[:0]
@@ -183,22 +188,43 @@ func (l *Loop) pollEvents() bool {
 }
 
 func (l *Loop) findRunnablePriority() (level priority) {
-	for level < priorityCount && len(l.queues[level]) == 0 {
+	for level <= priorityClientInput && len(l.queues[level]) == 0 {
 		level++
 	}
 	return level
 }
 
-// takeRunnableTasks moves all tasks of the most urgent priority to l.running, and reports whether there are any.
-func (l *Loop) takeRunnableTasks() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	level := l.findRunnablePriority()
-	if level == priorityCount {
-		return false
+// runQueuedTasks runs tasks, the most urgent first, until none of at least lastPriority is runnable.
+func (l *Loop) runQueuedTasks(lastPriority priority) {
+	for {
+		l.mutex.Lock()
+		level := l.findRunnablePriority()
+		if level > lastPriority {
+			l.mutex.Unlock()
+			return
+		}
+		l.running, l.queues[level] = l.queues[level], l.running[:0]
+		l.mutex.Unlock()
+		for _, runnable := range l.running {
+			l.runTask(runnable)
+		}
+		clear(l.running)
 	}
-	l.running, l.queues[level] = l.queues[level], l.running[:0]
-	return true
+}
+
+func (l *Loop) runClientInput() {
+	for endTime := l.pool.Now() + maxClientInputTime; l.pool.Now() < endTime; {
+		l.mutex.Lock()
+		queue := &l.queues[priorityClientInput]
+		if len(*queue) == 0 {
+			l.mutex.Unlock()
+			return
+		}
+		runnable := (*queue)[0]
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		l.mutex.Unlock()
+		l.runTask(runnable)
+	}
 }
 
 func (l *Loop) runTask(runnable *task) {

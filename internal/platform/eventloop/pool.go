@@ -4,10 +4,11 @@
 // coroutine, so a wait costs no thread wake-up. In each turn, a loop
 //
 //  1. waits for sockets, notifications and timeouts;
-//  2. runs the tasks that they unblock;
-//  3. starts the tasks that GoOnLoop has queued, which thus find everything that arrived;
-//  4. runs the writers of its connections to other nodes, so that each peer gets one write;
-//  5. runs the tasks of clients that have sent more, and repeats steps 2 to 4 for the work that they make.
+//  2. runs the tasks of the requests in progress that they unblock;
+//  3. runs the tasks of clients that have sent more, in order of arrival and for a
+//     limited time, so that a backlog of new requests never delays those in progress;
+//  4. starts the tasks that GoOnLoop has queued, which thus find everything that arrived;
+//  5. runs the writers of its connections to other nodes, so that each peer gets one write.
 //
 // No timer forms a batch: a batch is whatever arrived during the previous one.
 //
@@ -18,7 +19,6 @@ package eventloop
 
 import (
 	"fmt"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +32,7 @@ import (
 type Pool struct {
 	*sched.System
 	loops []*Loop
-	// clientCount numbers the connections of Serve.
+	// clientCount numbers the connections of Listener.Accept.
 	clientCount atomic.Uint32
 	scaler      scaler
 	// taskCount counts the tasks that have not returned.
@@ -41,7 +41,7 @@ type Pool struct {
 }
 
 // Start returns a Pool of maxLoopCount loops. Everything runs on the first,
-// until the connections of Serve need more. An idle loop has no thread.
+// until the connections of clients need more. An idle loop has no thread.
 func Start(maxLoopCount int) (*Pool, error) {
 	pool := &Pool{System: sched.NewSystem()}
 	pool.scaler.activeCount.Store(1)
@@ -83,19 +83,6 @@ func (p *Pool) GetLoop() *Loop {
 
 // GetActiveLoopCount returns the number of loops that serve clients.
 func (p *Pool) GetActiveLoopCount() int { return int(p.scaler.activeCount.Load()) }
-
-// Serve takes over accepted, a *net.TCPConn, and runs handler with it as a task.
-// The task moves to another loop when the load changes. The connection closes when handler returns.
-func (p *Pool) Serve(accepted net.Conn, handler func(*Connection)) error {
-	number := p.clientCount.Add(1)
-	served, err := p.selectClientLoop(number).Adopt(accepted.(*net.TCPConn))
-	if err != nil {
-		return err
-	}
-	served.clientNumber, served.isClient = number, true
-	served.Start(func() { handler(served) }, nil)
-	return nil
-}
 
 func (p *Pool) selectClientLoop(clientNumber uint32) *Loop {
 	return p.loops[clientNumber%p.scaler.activeCount.Load()]

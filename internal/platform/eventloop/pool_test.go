@@ -34,9 +34,13 @@ func connectHandler(t *testing.T, pool *Pool, handler func(net.Conn)) *net.TCPCo
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	require.NoError(t, client.SetDeadline(time.Now().Add(time.Minute)))
-	accepted, err := listener.Accept()
+	adopted, err := pool.Listen(listener)
 	require.NoError(t, err)
-	require.NoError(t, pool.Serve(accepted, func(served *Connection) { handler(served) }))
+	adopted.Start(func() {
+		if accepted, err := adopted.Accept(); err == nil {
+			accepted.Start(func() { handler(accepted) }, nil)
+		}
+	})
 	return client
 }
 

@@ -18,8 +18,9 @@ const (
 	priorityRunning priority = iota
 	priorityStarting
 	priorityWriter
-	priorityClientInput
 	priorityCount
+	// priorityClientInput has a queue of its own, of which a turn runs only a part.
+	priorityClientInput = priorityCount
 )
 
 // maxIdleTaskCount limits the coroutines that a loop keeps for reuse.

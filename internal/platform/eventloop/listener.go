@@ -1,0 +1,67 @@
+package eventloop
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Listener accepts clients on the first loop, so that a new connection wakes no other thread.
+type Listener struct{ socket *Connection }
+
+// Listen closes listener, and returns a Listener on the same socket. The caller must call Start.
+func (p *Pool) Listen(listener *net.TCPListener) (*Listener, error) {
+	defer listener.Close()
+	descriptor, err := duplicateDescriptor(listener)
+	if err != nil {
+		return nil, fmt.Errorf("duplicate the listener on %s: %w", listener.Addr(), err)
+	}
+	return &Listener{p.loops[0].newConnection(descriptor, listener.Addr(), nil)}, nil
+}
+
+// Start runs acceptor as the only task that may call Accept. The socket closes when it returns.
+func (l *Listener) Start(acceptor func()) { l.socket.Start(acceptor, nil) }
+
+// Close makes Accept return net.ErrClosed. Any goroutine may call it.
+func (l *Listener) Close() error { return l.socket.Close() }
+
+// Accept returns a client's Connection, whose task moves between loops as the load changes.
+// The caller must call its Start, without a writer.
+func (l *Listener) Accept() (*Connection, error) {
+	for pool, input := l.socket.pool, &l.socket.reading; ; {
+		if err := l.socket.waitUntilReady(input); err != nil {
+			return nil, err
+		}
+		descriptor, remote, err := unix.Accept4(l.socket.descriptor, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		input.turnBytes += minTransferCost
+		if errors.Is(err, unix.EAGAIN) {
+			input.isReady = false
+			continue
+		} else if errors.Is(err, unix.ECONNABORTED) || errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil {
+			return nil, os.NewSyscallError("accept4", err)
+		}
+		// Neither call fails for a TCP socket.
+		local, _ := unix.Getsockname(descriptor)
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+		number := pool.clientCount.Add(1)
+		accepted := pool.selectClientLoop(number).newConnection(descriptor, convertAddress(local), convertAddress(remote))
+		accepted.clientNumber, accepted.isClient = number, true
+		return accepted, nil
+	}
+}
+
+func convertAddress(address unix.Sockaddr) *net.TCPAddr {
+	switch typed := address.(type) {
+	case *unix.SockaddrInet4:
+		return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4(typed.Addr), uint16(typed.Port)))
+	case *unix.SockaddrInet6:
+		return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom16(typed.Addr).Unmap(), uint16(typed.Port)))
+	}
+	return &net.TCPAddr{}
+}
