@@ -162,6 +162,7 @@ func drawOptions(random *rand.Rand) role.Options {
 	options.Metadata.FlushBatches = chooseOne[uint64](random, 8, 32, 4000)
 	options.Metadata.MaintenanceInterval = chooseOne(random, 50*time.Millisecond, 100*time.Millisecond, 200*time.Millisecond)
 	options.Metadata.Log.MaxConcurrentPuts = chooseOne(random, 1, options.Metadata.Log.MaxConcurrentPuts, 4)
+	options.Metadata.Log.OverlapDelay = chooseOne(random, 0, options.Metadata.Log.OverlapDelay)
 
 	index := &options.Metadata.Index
 	index.CacheBytes = chooseOne(random, 16<<10, 1<<20)

@@ -110,5 +110,9 @@ func buildNodes(counts map[config.Role]int, basePort int) []config.Node {
 // with more processors than work spends CPU time on spinning and wake-ups.
 func computeMaxProcs(role config.Role, nodeCount int) int {
 	sharePercent := map[config.Role]int{config.RoleGateway: 50, config.RoleMetadata: 30, config.RoleStorage: 50, config.RoleBackend: 50}[role]
-	return max(2, runtime.GOMAXPROCS(0)*sharePercent/100/nodeCount)
+	minCount := 2 // An event loop, and background work.
+	if role == config.RoleGateway && runtime.GOMAXPROCS(0) >= 4 {
+		minCount = 3
+	}
+	return max(minCount, runtime.GOMAXPROCS(0)*sharePercent/100/nodeCount)
 }

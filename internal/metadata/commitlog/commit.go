@@ -19,11 +19,17 @@ func (l *Log) requireOpenBatch() {
 
 // startWriter starts the put of the open batch, if it is required and the limits allow.
 func (l *Log) startWriter() {
-	if l.writerStarting || !l.getOpenBatch().required || l.putCount >= l.options.MaxConcurrentPuts ||
-		l.getOpenSequence()-l.committed > maxUncommittedBatches {
+	open, uncommittedCount := l.getOpenBatch(), l.getOpenSequence()-l.committed-1
+	if l.writerStarting || !open.required || l.putCount >= l.options.MaxConcurrentPuts || uncommittedCount >= maxUncommittedBatches {
 		return
 	}
-	l.writerStarting = true
+	// A commit costs four servers a wake-up and three a sync, so a batch overlaps only a slow one.
+	// A checkpoint does not wait, since a handoff may be waiting for it.
+	now := l.runtime.Now()
+	if uncommittedCount > 0 && now-l.lastPutTime < l.options.OverlapDelay && l.tableSequence != l.getOpenSequence() {
+		return
+	}
+	l.writerStarting, l.lastPutTime = true, now
 	l.putCount++
 	l.runtime.GoOnLoop(l.writeBatch)
 }

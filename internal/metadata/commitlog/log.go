@@ -29,6 +29,8 @@ type Options struct {
 	RenewalInterval time.Duration
 	// MaxConcurrentPuts limits the batches that are being put.
 	MaxConcurrentPuts int
+	// OverlapDelay is the age from which an uncommitted batch no longer holds back the next. No timer enforces it.
+	OverlapDelay time.Duration
 	// MaxPendingBytes and MaxWaiters are the limits of IsOverloaded.
 	MaxPendingBytes int
 	MaxWaiters      int
@@ -39,6 +41,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		RenewalInterval:   250 * time.Millisecond,
 		MaxConcurrentPuts: 2,
+		OverlapDelay:      4 * time.Millisecond,
 		MaxPendingBytes:   8 << 20,
 		MaxWaiters:        1 << 16,
 	}
@@ -91,6 +94,7 @@ type Log struct {
 	tableSequence                            uint64
 	pendingBytes, putCount                   int
 	writerStarting, checkerRunning           bool
+	lastPutTime                              time.Duration
 	statistics                               Statistics
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // maxClientInputTime limits the time that one turn spends on new input from clients.
-var maxClientInputTime = 1500 * time.Microsecond
+const maxClientInputTime = 2 * time.Millisecond
 
 // watcher receives the events of one descriptor, on its loop. It must not block.
 type watcher interface{ handleEvents(events uint32) }

@@ -20,12 +20,12 @@ type scaler struct {
 }
 
 const (
-	scalingWindow = 50 * time.Millisecond
+	scalingWindow = 100 * time.Millisecond
 	// Loops are added until clients take at most maxClientShare of each. One is
 	// removed if the others would have stayed below minClientShare for underloadedLimit windows.
-	maxClientShare   = 0.7
-	minClientShare   = 0.55
-	underloadedLimit = 20
+	maxClientShare   = 0.8
+	minClientShare   = 0.7
+	underloadedLimit = 5
 )
 
 func (s *scaler) adjustLoopCount(loops []*Loop, now time.Duration) {

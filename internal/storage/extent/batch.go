@@ -2,6 +2,7 @@ package extent
 
 import (
 	"sync"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/buffer"
@@ -23,7 +24,7 @@ type batchedWrite struct {
 }
 
 // batcher packs the small bodies of one event loop and one class into appends. A batch is
-// sent when the loop has read all that is ready, unless PipelineDepth batches are in flight.
+// sent when the loop has read all that is ready, unless it waits for the one in flight: see Options.OverlapDelay.
 type batcher struct {
 	client *Client
 	class  clustermap.VolumeClass
@@ -34,6 +35,7 @@ type batcher struct {
 	records       *buffer.Buffer
 	size          int
 	inFlightCount int
+	sentAt        time.Duration
 	isScheduled   bool
 }
 
@@ -57,7 +59,7 @@ func (b *batcher) addWrite(write *batchedWrite, data []byte) {
 // isSendable and scheduleBatch require b.mutex.
 func (b *batcher) isSendable() bool {
 	options := &b.client.options
-	return b.size > 0 && (b.inFlightCount < options.PipelineDepth || b.size >= options.TargetBatchBytes)
+	return b.size > 0 && (b.inFlightCount == 0 || b.size >= options.TargetBatchBytes || b.client.runtime.Now()-b.sentAt >= options.OverlapDelay)
 }
 
 func (b *batcher) scheduleBatch() {
@@ -78,7 +80,7 @@ func (b *batcher) scheduleBatch() {
 func (b *batcher) sendAndUnlock() {
 	writes, records, size := b.writes, b.records, b.size
 	b.writes, b.records, b.size = make([]*batchedWrite, 0, len(writes)), nil, 0
-	b.inFlightCount++
+	b.inFlightCount, b.sentAt = b.inFlightCount+1, b.client.runtime.Now()
 	b.mutex.Unlock()
 
 	records.Bytes = records.Bytes[:record.GetCount(int64(size))*record.Size]

@@ -4,10 +4,9 @@ import "time"
 
 // Options holds the tunables of a Client.
 type Options struct {
-	// PipelineDepth is the number of batches of each class that are sent without
-	// delay. While that many are in flight, bodies accumulate until one
-	// finishes or they reach TargetBatchBytes. See journal/extent-batching.md.
-	PipelineDepth    int
+	// While a batch is in flight, bodies accumulate until it finishes, until they reach TargetBatchBytes,
+	// or until one arrives more than OverlapDelay after it was sent. See journal/extent-batching.md.
+	OverlapDelay     time.Duration
 	TargetBatchBytes int
 	// MaxArrivingBytes limits the memory of bodies that are arriving quickly. See stagingArea.
 	MaxArrivingBytes int64
@@ -47,8 +46,8 @@ type Options struct {
 // GetDefaultOptions returns the options for production.
 func GetDefaultOptions() Options {
 	return Options{
-		PipelineDepth:       2,
-		TargetBatchBytes:    256 << 10,
+		OverlapDelay:        4 * time.Millisecond,
+		TargetBatchBytes:    512 << 10,
 		MaxArrivingBytes:    256 << 20,
 		MaxSlowBytes:        1 << 30,
 		MaxBatchedBytes:     256 << 20,
