@@ -64,9 +64,10 @@ func (s *Server) acceptConnection(listener *eventloop.Listener) bool {
 
 func (s *Server) serveConnection(socket *eventloop.Connection) {
 	defer s.connectionCount.Add(-1)
-	tracked := &clientConnection{Conn: socket, server: s, peer: describePeer(socket, s.options.TLS != nil), waitForInput: socket.WaitForInput}
+	tracked := &clientConnection{Conn: socket, server: s, peer: describePeer(socket, s.options.TLS != nil), input: connectionInput{source: socket}}
 	if s.options.TLS != nil {
-		tracked.Conn, tracked.waitForInput = tls.Server(socket, s.options.TLS), nil
+		tracked.Conn = tls.Server(socket, s.options.TLS)
+		tracked.input.source = &lookaheadReader{source: tracked.Conn}
 	}
 	defer tracked.Close()
 	s.open.mutex.Lock()

@@ -27,15 +27,12 @@ type clientConnection struct {
 	peer   peer
 	// isActive is set while the connection has a request, so that Shutdown does not close it.
 	isActive atomic.Bool
-	// waitForInput, if set, returns once the connection has something to read. TLS buffers by itself, and has none.
-	waitForInput func() error
-	input        connectionInput
-	body         framedBody
+	input    connectionInput
+	body     framedBody
 }
 
 // serveRequests returns when the connection must close.
 func (c *clientConnection) serveRequests() error {
-	c.input.source = c.Conn
 	// This also bounds the TLS handshake.
 	_ = c.SetDeadline(time.Now().Add(c.server.options.HeaderTimeout))
 	for isFirst := true; ; isFirst = false {
@@ -55,8 +52,8 @@ func (c *clientConnection) serveRequests() error {
 }
 
 func (c *clientConnection) receiveHead(hasHeaderDeadline bool) ([]byte, error) {
-	if c.input.reader == nil && c.waitForInput != nil {
-		if err := c.waitForInput(); err != nil {
+	if c.input.reader == nil {
+		if err := c.input.source.WaitForInput(); err != nil {
 			return nil, err
 		}
 	}
