@@ -1,5 +1,7 @@
 # Backend storage and its cost
 
+Pebble has since been replaced: see [value logs](value-logs.md).
+
 ## Problem
 
 A log put is on the path of every write, and shares a server with index values. The figures are from a 32-core virtual
