@@ -78,16 +78,16 @@ func TestCacheEvictsOldObjectsAndKeepsThoseInUse(t *testing.T) {
 		require.Equal(t, http.StatusPreconditionFailed, s.sendRequest(client, repeated).Status, "round %d", round)
 		time.Sleep(100 * time.Millisecond)
 	}
-	// The usage lags by a report, so only a listing shows that eviction has ended.
-	var keyCount int64
-	s.waitUntil("the cache is within its size", func() bool {
-		keyCount = 0
-		require.NoError(t, client.ListObjects(t.Context(), s3client.ListInput{}, func(s3client.ListEntry) { keyCount++ }))
-		return keyCount*objectBytes <= cacheBytes
+	// The usage lags by a report, and a listing may see a new cutoff in only some shards.
+	var usage bucketUsage
+	s.waitUntil("the cache is within its size, and its usage equals a listing", func() bool {
+		usage = bucketUsage{Name: bucketName, CacheBytes: cacheBytes}
+		require.NoError(t, client.ListObjects(t.Context(), s3client.ListInput{}, func(s3client.ListEntry) {
+			usage.Objects, usage.Bytes = usage.Objects+1, usage.Bytes+objectBytes
+		}))
+		return usage.Bytes <= cacheBytes && s.readUsage() == usage
 	})
-	usage := bucketUsage{Name: bucketName, Objects: keyCount, Bytes: keyCount * objectBytes, CacheBytes: cacheBytes}
 	require.Greater(t, usage.Bytes, int64(cacheBytes*9/10))
-	s.waitUntil("the usage equals the listing", func() bool { return s.readUsage() == usage })
 
 	s.cluster.Restart(s.cluster.FindOwner(bucketName, "unused"))
 	retried := s.sendRequest(client, newCreate("unused", objectBytes))
