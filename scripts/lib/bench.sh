@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Cluster control and measurement for scripts/bench and scripts/bench-peers.
+# Cluster control and measurement for the benchmark scripts.
 
 repository=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
 core_count=$(nproc)
@@ -54,12 +54,18 @@ start_cluster() {
   done
 }
 
-# stop_cluster keeps the logs and deletes the data.
-stop_cluster() {
+# shut_down_cluster keeps the data.
+shut_down_cluster() {
   [[ -n $cluster_pid ]] || return 0
   kill "$cluster_pid" 2>/dev/null || true
   wait "$cluster_pid" || true
   cluster_pid=
+}
+
+# stop_cluster keeps the logs and deletes the data.
+stop_cluster() {
+  [[ -n $cluster_pid ]] || return 0
+  shut_down_cluster
   rm -rf "$results_directory/logs"
   cp -r "$work_directory/cluster/logs" "$results_directory/logs" 2>/dev/null || true
   rm -rf "$work_directory/cluster"
