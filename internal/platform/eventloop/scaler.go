@@ -4,6 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // scaler sets the number of loops that serve clients. It counts only the time of the clients'
@@ -13,8 +16,8 @@ type scaler struct {
 	// nextTime is when the current window ends.
 	nextTime atomic.Int64
 
-	mutex                        sync.Mutex
-	windowStart, startClientTime time.Duration
+	mutex                                      sync.Mutex
+	windowStart, startClientTime, startCPUTime time.Duration
 	// underloadedCount counts the latest consecutive windows that needed fewer loops.
 	underloadedCount int
 }
@@ -40,9 +43,17 @@ func (s *scaler) adjustLoopCount(loops []*Loop, now time.Duration) {
 	for _, measured := range loops {
 		clientTime += time.Duration(measured.clientTime.Load())
 	}
-	s.applyLoad(float64(clientTime-s.startClientTime)/float64(now-s.windowStart), len(loops))
-	s.windowStart, s.startClientTime = now, clientTime
+	// A task's time includes its waits for a core, which another loop would only lengthen. The process's CPU time does not.
+	cpuTime := readProcessCPUTime()
+	s.applyLoad(float64(min(clientTime-s.startClientTime, cpuTime-s.startCPUTime))/float64(now-s.windowStart), len(loops))
+	s.windowStart, s.startClientTime, s.startCPUTime = now, clientTime, cpuTime
 	s.nextTime.Store(int64(now + scalingWindow))
+}
+
+func readProcessCPUTime() time.Duration {
+	var used unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
+	return time.Duration(used.Nano())
 }
 
 // applyLoad ends a window in which clients used load loops' worth of time.
