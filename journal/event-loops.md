@@ -1,5 +1,7 @@
 # Event loops in the gateway
 
+Replaced by [run-to-completion.md](run-to-completion.md).
+
 ## Problem
 
 With a goroutine for each connection, the gateway took 160 of the 295 µs of a create. A request waits three times: for its

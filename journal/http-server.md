@@ -42,3 +42,12 @@ It was not repeated on a quiet machine.
 - It writes `100 Continue` under the previous response's deadline, which may have passed on an idle connection.
 - A first version answered a header timeout with 400 `RequestTimeout`. A connection that a client had opened and never
   used got that too, and Go's client logged it as an unsolicited response. Such connections are now closed silently.
+
+## Later: the front end frames requests itself
+
+On four cores, `fasthttp` was about 12% of a gateway's profile, for work that the front end repeated: it parsed the headers a second time. Worse, it keeps a read buffer and parsed headers for each connection, so
+with hundreds of connections each request started in cold memory. `ReduceMemoryUsage` releases them, but reads one byte first, which is a system call for each request; it was not measured.
+
+The front end now reads the request line and the framing itself, in about 400 lines, with the standard library's chunked reader and token tables. A connection holds a buffer only while it has bytes in it.
+On a small machine with 256 clients, a write cost the gateway 83 µs instead of 125 (one run each; see [run-to-completion.md](run-to-completion.md)). The price is a parser of our own on an
+unauthenticated port. It refuses every ambiguous framing, and `FuzzFraming` requires each request that it accepts to end where `net/http` ends it. The load generator still uses `fasthttp`.

@@ -1,5 +1,7 @@
 # Pacing: batches at low and high load
 
+Replaced by [run-to-completion.md](run-to-completion.md).
+
 ## Problem
 
 The baseline batched only what had queued behind the previous operation. At 50,000 creates/s it cost 292–297 µs per

@@ -10,7 +10,7 @@ import (
 // startWithBatchPolicy starts command under SCHED_BATCH, with which a process that wakes does not preempt one
 // that runs. The nodes of a local cluster share cores and wake each other all the time, so each would
 // otherwise interrupt the turn of another for a tiny batch. An idle core still runs it at once.
-// A policy that the user has chosen is kept. journal/event-loops.md has the measurements.
+// A policy that the user has chosen is kept. journal/run-to-completion.md has the measurements.
 func startWithBatchPolicy(command *exec.Cmd) error {
 	// A child inherits the policy of the thread that starts it.
 	runtime.LockOSThread()

@@ -14,7 +14,7 @@
 //
 // A task may block only on a Connection, through the Pool's sched.Runtime, or
 // briefly on a mutex. Any other wait, or a long computation, stalls its whole
-// loop, and belongs in a goroutine. journal/event-loops.md has the measurements.
+// loop, and belongs in a goroutine. journal/run-to-completion.md has the measurements.
 package eventloop
 
 import (

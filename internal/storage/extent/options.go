@@ -5,7 +5,7 @@ import "time"
 // Options holds the tunables of a Client.
 type Options struct {
 	// While a batch is in flight, bodies accumulate until it finishes, until they reach TargetBatchBytes,
-	// or until one arrives more than OverlapDelay after it was sent. See journal/extent-batching.md.
+	// or until one arrives more than OverlapDelay after it was sent. See journal/run-to-completion.md.
 	OverlapDelay     time.Duration
 	TargetBatchBytes int
 	// MaxArrivingBytes limits the memory of bodies that are arriving quickly. See stagingArea.
