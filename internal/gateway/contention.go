@@ -18,6 +18,8 @@ const (
 	staleTagCount       = 16
 	// hotReplaceInterval is the longest time between two replaces of a key that counts as hot.
 	hotReplaceInterval = 100 * time.Millisecond
+	// refusalBurstCount stale replaces pass without a delay, so that a few writers are never paced.
+	refusalBurstCount = 32
 	// claimTimeout limits the wait for another replace with the same If-Match.
 	claimTimeout = 100 * time.Millisecond
 )
@@ -99,8 +101,8 @@ func (t *contentionTable) tryClaim(slot *contentionSlot, keyHash uint64, tag tag
 	switch {
 	case slices.Contains(slot.staleTags[:], tag):
 		// Each refused writer comes back with a read and a write, which the next winner would queue behind.
-		result.isStale, result.delay = true, min(max(slot.nextRefusalAt-now, 0), t.options.MaxRefusalDelay)
-		slot.nextRefusalAt = now + result.delay + t.options.RefusalInterval
+		dueAt := min(max(slot.nextRefusalAt, now-refusalBurstCount*t.options.RefusalInterval), now+t.options.MaxRefusalDelay)
+		result.isStale, result.delay, slot.nextRefusalAt = true, max(dueAt-now, 0), dueAt+t.options.RefusalInterval
 	case slices.Contains(slot.claims, tag):
 		return result, false
 	default:
