@@ -134,9 +134,9 @@ func listDataMutants() []mutant {
 		address := record.Address{Volume: piece.Volume, Extent: piece.Extent, Index: piece.Offset / record.PayloadSize}
 		zeros := buffer.Wrap(make([]byte, record.Size))
 		record.PutChecksums(zeros.Bytes, address)
-		if volume := c.watcher.GetMap().FindVolume(piece.Volume); volume != nil {
+		if volume := c.appender.watcher.GetMap().FindVolume(piece.Volume); volume != nil {
 			for _, name := range volume.Servers {
-				_, _ = storagerpc.Append.Call(c.endpoint, rpc.Peer{Name: name, Address: name}, time.Second, &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: zeros}, Address: address})
+				_, _ = storagerpc.Append.Call(c.appender.endpoint, rpc.Peer{Name: name, Address: name}, time.Second, &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: zeros}, Address: address})
 			}
 		}
 	}

@@ -26,8 +26,8 @@ type batchedWrite struct {
 // batcher packs the small bodies of one event loop and one class into appends. A batch is
 // sent when the loop has read all that is ready, unless it waits for the one in flight: see Options.OverlapDelay.
 type batcher struct {
-	client *Client
-	class  clustermap.VolumeClass
+	appender *appender
+	class    clustermap.VolumeClass
 
 	mutex  sync.Mutex
 	writes []*batchedWrite
@@ -58,8 +58,8 @@ func (b *batcher) addWrite(write *batchedWrite, data []byte) {
 
 // isSendable and scheduleBatch require b.mutex.
 func (b *batcher) isSendable() bool {
-	options := &b.client.options
-	return b.size > 0 && (b.inFlightCount == 0 || b.size >= options.TargetBatchBytes || b.client.runtime.Now()-b.sentAt >= options.OverlapDelay)
+	options := b.appender.options
+	return b.size > 0 && (b.inFlightCount == 0 || b.size >= options.TargetBatchBytes || b.appender.runtime.Now()-b.sentAt >= options.OverlapDelay)
 }
 
 func (b *batcher) scheduleBatch() {
@@ -67,7 +67,7 @@ func (b *batcher) scheduleBatch() {
 		return
 	}
 	b.isScheduled = true
-	b.client.runtime.GoOnLoop(func() {
+	b.appender.runtime.GoOnLoop(func() {
 		b.mutex.Lock()
 		if b.isScheduled = false; b.isSendable() {
 			b.sendAndUnlock()
@@ -80,11 +80,11 @@ func (b *batcher) scheduleBatch() {
 func (b *batcher) sendAndUnlock() {
 	writes, records, size := b.writes, b.records, b.size
 	b.writes, b.records, b.size = make([]*batchedWrite, 0, len(writes)), nil, 0
-	b.inFlightCount, b.sentAt = b.inFlightCount+1, b.client.runtime.Now()
+	b.inFlightCount, b.sentAt = b.inFlightCount+1, b.appender.runtime.Now()
 	b.mutex.Unlock()
 
 	records.Bytes = records.Bytes[:record.GetCount(int64(size))*record.Size]
-	b.client.startUpload(&upload{class: b.class, records: records, done: func(address record.Address, err error) {
+	b.appender.startUpload(&upload{class: b.class, records: records, done: func(address record.Address, err error) {
 		for _, write := range writes {
 			write.address, write.err = address, err
 			write.done.Notify()

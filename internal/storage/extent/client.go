@@ -38,75 +38,71 @@ var (
 )
 
 // Client writes and reads bodies. It is safe for concurrent use.
+//
+// A small body goes through a batcher, and a large one through the streamWriter. Both hand runs of records
+// to the appender, which asks the placer for addresses. Reads go through the cache and the replicaReader.
 type Client struct {
-	endpoint rpc.Endpoint
-	runtime  sched.Runtime
-	watcher  clustermap.Watcher
-	options  Options
-	logger   *slog.Logger
+	runtime sched.Runtime
+	options Options
+	peers   *peerTable
 
-	staging         stagingArea
-	batchMemory     *sched.Semaphore
-	streamMemory    *sched.Semaphore
-	streamWindow    *sched.Semaphore
-	readAheadMemory *sched.Semaphore
+	staging     stagingArea
+	batchMemory *sched.Semaphore
+	batchers    [sched.MaxLoopCount][classCount]batcher
+	writePool   sync.Pool // Of *batchedWrite.
+	streams     *streamWriter
+	appender    *appender
+
 	cache           *bodyCache
-	batchers        [sched.MaxLoopCount][classCount]batcher
-	holds           holdTable
-	writePool       sync.Pool // Of *batchedWrite.
-	monitorWake     sched.Signal
-
-	mutex sync.Mutex
-	// routedMap is the map that targets was built from.
-	routedMap      *clustermap.Map
-	targets        [classCount][]*target
-	peers          map[rpc.Peer]*peer
-	failedPeers    []*peer        // Those that await a successful ping.
-	reservations   []*reservation // One for each large Write that has not returned.
-	uploads        []*upload
-	hedgeDebt      int
-	monitorIdle    bool
-	monitorStopped bool
-	appendLatency  meanLatency
-	readLatency    meanLatency
-	statistics     Statistics
+	readAheadMemory *sched.Semaphore
+	reader          *replicaReader
 }
 
 // NewClient returns a Client, whose background work ends after ctx is canceled.
 func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Watcher, options Options, logger *slog.Logger) *Client {
 	runtime := endpoint.Runtime
 	c := &Client{
-		endpoint: endpoint, runtime: runtime, watcher: watcher, options: options, logger: logger,
+		runtime: runtime, options: options,
+		peers:           &peerTable{endpoint: endpoint, watcher: watcher, logger: logger, peers: map[rpc.Peer]*peer{}},
 		staging:         newStagingArea(runtime, options),
 		batchMemory:     sched.NewSemaphore(runtime, options.MaxBatchedBytes),
-		streamMemory:    sched.NewSemaphore(runtime, options.MaxStreamedBytes),
-		streamWindow:    sched.NewSemaphore(runtime, options.StreamWindowBytes),
 		readAheadMemory: sched.NewSemaphore(runtime, options.MaxReadAheadBytes),
 		cache:           newBodyCache(options.CacheBytes),
-		holds:           holdTable{endpoint: endpoint, watcher: watcher, volumes: map[clustermap.VolumeID]*heldVolume{}},
-		monitorWake:     runtime.NewSignal(),
-		peers:           map[rpc.Peer]*peer{},
+	}
+	c.appender = &appender{
+		endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, peers: c.peers, monitorWake: runtime.NewSignal(),
+		placer: placer{runtime: runtime, watcher: watcher, peers: c.peers, maxPieceBytes: options.MaxPieceBytes},
+	}
+	c.peers.onFailure = c.appender.wakeMonitor
+	c.streams = &streamWriter{
+		runtime: runtime, options: &c.options, appender: c.appender, staging: &c.staging,
+		memory: sched.NewSemaphore(runtime, options.MaxStreamedBytes), window: sched.NewSemaphore(runtime, options.StreamWindowBytes),
+	}
+	c.reader = &replicaReader{
+		endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, peers: c.peers,
+		holds: holdTable{endpoint: endpoint, watcher: watcher, volumes: map[clustermap.VolumeID]*heldVolume{}},
 	}
 	c.writePool.New = func() any { return &batchedWrite{done: runtime.NewSignal()} }
 	for loopIndex := range c.batchers {
 		for class := range c.batchers[loopIndex] {
-			c.batchers[loopIndex][class] = batcher{client: c, class: clustermap.VolumeClass(class)}
+			c.batchers[loopIndex][class] = batcher{appender: c.appender, class: clustermap.VolumeClass(class)}
 		}
 	}
-	runtime.Go(func() { c.runMonitor(ctx) })
+	runtime.Go(func() { c.appender.runMonitor(ctx) })
 	return c
 }
 
 // GetStatistics returns a snapshot of the client's counters and gauges.
 func (c *Client) GetStatistics() Statistics {
-	c.mutex.Lock()
-	statistics, now := c.statistics, c.runtime.Now()
-	for _, server := range c.peers {
+	c.peers.mutex.Lock()
+	statistics, now := c.appender.statistics, c.runtime.Now()
+	statistics.ReadCount, statistics.ReadRetryCount = c.reader.readCount, c.reader.retryCount
+	for _, server := range c.peers.peers {
 		if server.getHealth(now) != healthy {
 			statistics.AvoidedServers++
 		}
 	}
-	c.mutex.Unlock()
+	c.peers.mutex.Unlock()
 	c.cache.addStatistics(&statistics)
 	return statistics
 }

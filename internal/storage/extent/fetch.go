@@ -14,7 +14,7 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-// fetch reads one run of records from either replica. The goroutine that waits for it drives its hedge.
+// fetch reads one run of records from either replica. The caller that waits for it also sends its hedge.
 type fetch struct {
 	request  storagerpc.ReadRequest
 	answered sched.Signal
@@ -22,23 +22,37 @@ type fetch struct {
 	servers []*peer
 	sentAt  time.Duration
 
-	// Client.mutex guards these fields.
+	// peerTable.mutex guards these fields.
 	sentCount int
 	errs      []error
 	records   *buffer.Buffer
 }
 
+// replicaReader runs fetches: it finds the replicas of a volume, and reads from the healthier one first.
+type replicaReader struct {
+	endpoint rpc.Endpoint
+	runtime  sched.Runtime
+	watcher  clustermap.Watcher
+	options  *Options
+	peers    *peerTable
+	holds    holdTable
+
+	// peerTable.mutex guards these fields.
+	readLatency           meanLatency
+	readCount, retryCount uint64
+}
+
 // findReplicas returns the servers of a volume. It reads the latest map if the cached one lacks the volume, or if refresh is set.
-func (c *Client) findReplicas(id clustermap.VolumeID, refresh bool) ([2]*clustermap.StorageServer, error) {
+func (r *replicaReader) findReplicas(id clustermap.VolumeID, refresh bool) ([2]*clustermap.StorageServer, error) {
 	var replicas [2]*clustermap.StorageServer
-	current := c.watcher.GetMap()
+	current := r.watcher.GetMap()
 	if current != nil && id < current.NextVolumeID && current.FindVolume(id) == nil {
-		if held, found := c.holds.findReplicas(id); found {
+		if held, found := r.holds.findReplicas(id); found {
 			return held, nil
 		}
 	}
 	if refresh || current == nil || current.FindVolume(id) == nil {
-		latest, err := c.watcher.Refresh()
+		latest, err := r.watcher.Refresh()
 		if err == nil && latest != nil {
 			current = latest
 		} else if current == nil || current.FindVolume(id) == nil {
@@ -47,7 +61,7 @@ func (c *Client) findReplicas(id clustermap.VolumeID, refresh bool) ([2]*cluster
 	}
 	volume := current.FindVolume(id)
 	if volume == nil {
-		if held, found := c.holds.findReplicas(id); found {
+		if held, found := r.holds.findReplicas(id); found {
 			return held, nil
 		}
 		return replicas, fmt.Errorf("%w: volume=%d map_version=%d", ErrGone, id, current.Version)
@@ -60,56 +74,56 @@ func findServers(current *clustermap.Map, volume *clustermap.Volume) [2]*cluster
 }
 
 // startFetch sends request to the preferred replica.
-func (c *Client) startFetch(request storagerpc.ReadRequest, refresh bool) (*fetch, error) {
-	replicas, err := c.findReplicas(request.Address.Volume, refresh)
+func (r *replicaReader) startFetch(request storagerpc.ReadRequest, refresh bool) (*fetch, error) {
+	replicas, err := r.findReplicas(request.Address.Volume, refresh)
 	if err != nil {
 		return nil, err
 	}
-	f := &fetch{request: request, answered: c.runtime.NewSignal(), servers: make([]*peer, 0, len(replicas)), sentAt: c.runtime.Now()}
-	firstIndex := int(c.runtime.Random() & 1)
-	c.mutex.Lock()
+	f := &fetch{request: request, answered: r.runtime.NewSignal(), servers: make([]*peer, 0, len(replicas)), sentAt: r.runtime.Now()}
+	firstIndex := int(r.runtime.Random() & 1)
+	r.peers.mutex.Lock()
 	for index := range replicas {
 		if replica := replicas[index^firstIndex]; replica != nil {
-			f.servers = append(f.servers, c.getPeer(replica.GetPeer()))
+			f.servers = append(f.servers, r.peers.getPeer(replica.GetPeer()))
 		}
 	}
 	if len(f.servers) == 2 && f.servers[1].getHealth(f.sentAt) < f.servers[0].getHealth(f.sentAt) {
 		f.servers[0], f.servers[1] = f.servers[1], f.servers[0]
 	}
-	c.mutex.Unlock()
-	c.sendRead(f)
+	r.peers.mutex.Unlock()
+	r.sendRead(f)
 	return f, nil
 }
 
 // sendRead sends f's request to the next replica, if there is one.
-func (c *Client) sendRead(f *fetch) {
-	c.mutex.Lock()
+func (r *replicaReader) sendRead(f *fetch) {
+	r.peers.mutex.Lock()
 	index := f.sentCount
 	if index == len(f.servers) {
-		c.mutex.Unlock()
+		r.peers.mutex.Unlock()
 		return
 	}
 	f.sentCount++
-	c.statistics.ReadCount++
-	c.statistics.ReadRetryCount += uint64(index)
-	c.mutex.Unlock()
-	server, sentAt := f.servers[index], c.runtime.Now()
-	storagerpc.Read.WithLane(selectLane(f.request.RecordCount)).Send(c.endpoint, server.destination, c.options.CallTimeout, &f.request, func(reply *storagerpc.ReadReply, err error) {
+	r.readCount++
+	r.retryCount += uint64(index)
+	r.peers.mutex.Unlock()
+	server, sentAt := f.servers[index], r.runtime.Now()
+	storagerpc.Read.WithLane(selectLane(f.request.RecordCount)).Send(r.endpoint, server.destination, r.options.CallTimeout, &f.request, func(reply *storagerpc.ReadReply, err error) {
 		records, err := verifyReadReply(&f.request, reply, err)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		now := c.runtime.Now()
+		r.peers.mutex.Lock()
+		defer r.peers.mutex.Unlock()
+		now := r.runtime.Now()
 		switch {
 		case err != nil:
 			f.errs = append(f.errs, err)
 			if errors.Is(err, rpc.ErrTimeout) || errors.Is(err, rpc.ErrRefused) || errors.Is(err, rpc.ErrDisconnected) {
-				c.markFailed(server, err)
+				r.peers.markFailed(server, err)
 			}
 		case f.records != nil:
 			records.Release()
 		default:
 			f.records = records
-			c.readLatency.addSample(min(now-sentAt, c.options.MaxHedgeDelay))
+			r.readLatency.addSample(min(now-sentAt, r.options.MaxHedgeDelay))
 			if index > 0 && len(f.errs) == 0 { // The hedge overtook the first call.
 				f.servers[0].addPenalty(now)
 			}
@@ -130,13 +144,13 @@ func verifyReadReply(request *storagerpc.ReadRequest, reply *storagerpc.ReadRepl
 }
 
 // waitForReplicas returns the records, or the error of each replica.
-func (c *Client) waitForReplicas(f *fetch) (*buffer.Buffer, []error) {
+func (r *replicaReader) waitForReplicas(f *fetch) (*buffer.Buffer, []error) {
 	for {
-		c.mutex.Lock()
+		r.peers.mutex.Lock()
 		records, errs, sentCount := f.records, f.errs, f.sentCount
-		hedgeAt := f.sentAt + c.readLatency.getHedgeDelay(c.options.MinReadHedgeDelay, c.options.MaxHedgeDelay)
-		c.mutex.Unlock()
-		switch remaining := hedgeAt - c.runtime.Now(); {
+		hedgeAt := f.sentAt + r.readLatency.getHedgeDelay(r.options.MinReadHedgeDelay, r.options.MaxHedgeDelay)
+		r.peers.mutex.Unlock()
+		switch remaining := hedgeAt - r.runtime.Now(); {
 		case records != nil:
 			return records, nil
 		case len(errs) == len(f.servers):
@@ -144,7 +158,7 @@ func (c *Client) waitForReplicas(f *fetch) (*buffer.Buffer, []error) {
 		case sentCount == len(f.servers):
 			f.answered.Wait(sched.Forever)
 		case len(errs) == sentCount || remaining <= 0:
-			c.sendRead(f)
+			r.sendRead(f)
 		default:
 			f.answered.Wait(remaining)
 		}
@@ -152,10 +166,10 @@ func (c *Client) waitForReplicas(f *fetch) (*buffer.Buffer, []error) {
 }
 
 // finishFetch returns verified records. While both replicas fail it retries with the latest map, which may have moved the volume.
-func (c *Client) finishFetch(f *fetch) (*buffer.Buffer, error) {
-	startedAt := c.runtime.Now()
+func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
+	startedAt := r.runtime.Now()
 	for retryCount := 0; ; retryCount++ {
-		records, errs := c.waitForReplicas(f)
+		records, errs := r.waitForReplicas(f)
 		if records != nil {
 			return records, nil
 		}
@@ -167,20 +181,20 @@ func (c *Client) finishFetch(f *fetch) (*buffer.Buffer, error) {
 				unknownCount++
 			}
 		}
-		if retryCount > 0 && unknownCount > 0 && c.watcher.GetMap().FindVolume(f.request.Address.Volume) == nil {
+		if retryCount > 0 && unknownCount > 0 && r.watcher.GetMap().FindVolume(f.request.Address.Volume) == nil {
 			return nil, fmt.Errorf("%w: volume=%d was deleted although a download held it", ErrGone, f.request.Address.Volume)
 		}
 		if retryCount > 0 && damagedCount == len(errs) {
 			return nil, fmt.Errorf("%w: on every replica of %v", ErrCorrupt, f.request.Address)
 		}
-		if c.runtime.Now()-startedAt > c.options.OperationTimeout {
+		if r.runtime.Now()-startedAt > r.options.OperationTimeout {
 			return nil, fmt.Errorf("%w: no replica returned %v: %q", object.ErrUnavailable, f.request.Address, errs)
 		}
 		if retryCount > 0 {
-			c.runtime.Sleep(time.Duration(min(retryCount, 4)) * retryInterval)
+			r.runtime.Sleep(time.Duration(min(retryCount, 4)) * retryInterval)
 		}
 		var err error
-		if f, err = c.startFetch(f.request, true); err != nil {
+		if f, err = r.startFetch(f.request, true); err != nil {
 			return nil, err
 		}
 	}

@@ -34,18 +34,18 @@ type holdTable struct {
 }
 
 // holdPieces holds the volumes of length bytes at offset within pieces. The caller must pass the result to releaseVolumes.
-func (c *Client) holdPieces(pieces []object.Piece, offset, length int64) (held []clustermap.VolumeID, err error) {
+func (r *replicaReader) holdPieces(pieces []object.Piece, offset, length int64) (held []clustermap.VolumeID, err error) {
 	replicas := map[clustermap.VolumeID][2]*clustermap.StorageServer{}
 	for _, piece := range pieces {
 		if _, found := replicas[piece.Volume]; !found && offset < piece.Length && offset+length > 0 {
-			if replicas[piece.Volume], err = c.findReplicas(piece.Volume, false); err != nil {
+			if replicas[piece.Volume], err = r.findReplicas(piece.Volume, false); err != nil {
 				return nil, err
 			}
 			held = append(held, piece.Volume)
 		}
 		offset -= piece.Length
 	}
-	c.holds.addVolumes(held, replicas)
+	r.holds.addVolumes(held, replicas)
 	return held, nil
 }
 

@@ -1,7 +1,9 @@
 package extent
 
 import (
+	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -17,9 +19,9 @@ const (
 	minLag       = 10 * time.Millisecond
 	maxLagCount  = 3
 	pingTimeout  = time.Second
-	// fullDiskDelay spaces the appends to a full server. Each leaves garbage on its partner, which could fill that too.
+	// fullDiskDelay is the minimum interval between appends to a full server. Each leaves garbage on its partner, which could fill that too.
 	fullDiskDelay = time.Second
-	// refusalDelay spaces the appends to a volume that a replica refuses while the map lists it as open.
+	// refusalDelay is the minimum interval between appends to a volume that a replica refuses while the map lists it as open.
 	refusalDelay = time.Second
 )
 
@@ -33,7 +35,7 @@ const (
 	unresponsive        // Has an overdue append, or has failed and not answered since.
 )
 
-// peer is what the client has observed of one storage server. Client.mutex guards it.
+// peer is what the client has observed of one storage server. peerTable.mutex guards it.
 type peer struct {
 	destination  rpc.Peer
 	overdueCount int
@@ -82,55 +84,69 @@ func (p *peer) compareWithPartner(latency, partnerLatency, now time.Duration) {
 	}
 }
 
-// getPeer requires c.mutex.
-func (c *Client) getPeer(destination rpc.Peer) *peer {
-	server := c.peers[destination]
+// peerTable tracks the health of storage servers, for appends and reads alike.
+type peerTable struct {
+	endpoint rpc.Endpoint
+	watcher  clustermap.Watcher
+	logger   *slog.Logger
+	// onFailure is called with the mutex held, when a server starts to need pingFailedPeers.
+	onFailure func()
+
+	// mutex also guards the placer, the appender and the fetches, since each reply updates one of them together with a peer.
+	mutex       sync.Mutex
+	peers       map[rpc.Peer]*peer
+	failedPeers []*peer // Those that await a successful ping.
+}
+
+// getPeer requires t.mutex.
+func (t *peerTable) getPeer(destination rpc.Peer) *peer {
+	server := t.peers[destination]
 	if server == nil {
 		server = &peer{destination: destination}
-		c.peers[destination] = server
+		t.peers[destination] = server
 	}
 	return server
 }
 
-// markFailed makes traffic avoid server until it answers a ping. It requires c.mutex.
-func (c *Client) markFailed(server *peer, err error) {
-	now := c.runtime.Now()
+// markFailed makes traffic avoid server until it answers a ping. It requires t.mutex.
+func (t *peerTable) markFailed(server *peer, err error) {
+	now := t.endpoint.Runtime.Now()
 	server.addPenalty(now)
 	if !server.failed {
-		c.logger.Debug("avoiding a storage server", "server", server.destination.String(), "error", err)
+		t.logger.Debug("avoiding a storage server", "server", server.destination.String(), "error", err)
 		server.failed, server.pingAt = true, now
-		c.failedPeers = append(c.failedPeers, server)
-		c.wakeMonitor()
+		t.failedPeers = append(t.failedPeers, server)
+		t.onFailure()
 	}
 }
 
 // pingFailedPeers starts the pings that are due.
-func (c *Client) pingFailedPeers() {
+func (t *peerTable) pingFailedPeers() {
 	var due []*peer
-	current := c.watcher.GetMap()
-	c.mutex.Lock()
-	now := c.runtime.Now()
-	for _, server := range c.failedPeers {
+	current := t.watcher.GetMap()
+	t.mutex.Lock()
+	now := t.endpoint.Runtime.Now()
+	for _, server := range t.failedPeers {
 		if now >= server.pingAt {
 			server.pingAt = sched.Forever
 			due = append(due, server)
 		}
 	}
-	c.mutex.Unlock()
+	t.mutex.Unlock()
 	for _, server := range due {
 		if !slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.GetPeer() == server.destination }) {
-			c.finishPing(server, nil) // The server has left the cluster, so nothing selects it.
+			t.finishPing(server, nil) // The server has left the cluster, so nothing selects it.
 			continue
 		}
-		storagerpc.Ping.Send(c.endpoint, server.destination, pingTimeout, &rpc.Empty{}, func(_ *rpc.Empty, err error) { c.finishPing(server, err) })
+		storagerpc.Ping.Send(t.endpoint, server.destination, pingTimeout, &rpc.Empty{}, func(_ *rpc.Empty, err error) { t.finishPing(server, err) })
 	}
 }
 
-func (c *Client) finishPing(server *peer, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if server.pingAt = c.runtime.Now() + pingInterval; err == nil {
+func (t *peerTable) finishPing(server *peer, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if server.pingAt = t.endpoint.Runtime.Now() + pingInterval; err == nil {
 		server.failed = false
-		c.failedPeers = slices.DeleteFunc(c.failedPeers, func(other *peer) bool { return other == server })
+		t.failedPeers = slices.DeleteFunc(t.failedPeers, func(other *peer) bool { return other == server })
 	}
 }

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
 
-// target is an open volume. Client.mutex guards it.
+// target is an open volume. peerTable.mutex guards it.
 type target struct {
 	volume  clustermap.VolumeID
 	servers [2]*peer
@@ -45,16 +46,26 @@ func spansZones(servers [2]*clustermap.StorageServer) bool {
 	return servers[0] != nil && servers[1] != nil && servers[0].Zone != servers[1].Zone
 }
 
-// The methods below require Client.mutex.
+// placer chooses the volume and the address of each append. Its methods require peerTable.mutex.
+type placer struct {
+	runtime       sched.Runtime
+	watcher       clustermap.Watcher
+	peers         *peerTable
+	maxPieceBytes int64
+
+	// routedMap is the map that targets was built from.
+	routedMap *clustermap.Map
+	targets   [classCount][]*target
+}
 
 // updateTargets follows the watcher's map.
-func (c *Client) updateTargets() {
-	current := c.watcher.GetMap()
-	if current == c.routedMap {
+func (p *placer) updateTargets() {
+	current := p.watcher.GetMap()
+	if current == p.routedMap {
 		return
 	}
 	previous := map[clustermap.VolumeID]*target{}
-	for _, targets := range c.targets {
+	for _, targets := range p.targets {
 		for _, known := range targets {
 			previous[known.volume] = known
 			if volume := current.FindVolume(known.volume); volume == nil || volume.State != clustermap.VolumeOpen {
@@ -68,7 +79,7 @@ func (c *Client) updateTargets() {
 	}) {
 		sharedZoneHealth = lastResort
 	}
-	c.routedMap, c.targets = current, [classCount][]*target{}
+	p.routedMap, p.targets = current, [classCount][]*target{}
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
 		if volume.State != clustermap.VolumeOpen || int(volume.Class) >= classCount {
@@ -85,18 +96,18 @@ func (c *Client) updateTargets() {
 		if open.bestHealth = healthy; !spansZones([2]*clustermap.StorageServer{first, second}) {
 			open.bestHealth = sharedZoneHealth
 		}
-		open.servers = [2]*peer{c.getPeer(first.GetPeer()), c.getPeer(second.GetPeer())}
-		c.targets[volume.Class] = append(c.targets[volume.Class], open)
+		open.servers = [2]*peer{p.peers.getPeer(first.GetPeer()), p.peers.getPeer(second.GetPeer())}
+		p.targets[volume.Class] = append(p.targets[volume.Class], open)
 	}
 }
 
 // selectTarget returns a random one of the healthiest open volumes, preferring
 // class. It returns nil if none is at least as healthy as worst.
-func (c *Client) selectTarget(class clustermap.VolumeClass, worst health, now time.Duration) *target {
+func (p *placer) selectTarget(class clustermap.VolumeClass, worst health, now time.Duration) *target {
 	const sampleCount = 4
-	if preferred := c.targets[class]; len(preferred) > 0 {
+	if preferred := p.targets[class]; len(preferred) > 0 {
 		for range sampleCount {
-			if sample := preferred[c.runtime.Random()%uint64(len(preferred))]; sample.acceptsAppends(now) && sample.getHealth(now) == healthy {
+			if sample := preferred[p.runtime.Random()%uint64(len(preferred))]; sample.acceptsAppends(now) && sample.getHealth(now) == healthy {
 				return sample
 			}
 		}
@@ -104,8 +115,8 @@ func (c *Client) selectTarget(class clustermap.VolumeClass, worst health, now ti
 	var best *target
 	bestHealth := worst + 1
 	for classOffset := range classCount {
-		targets := c.targets[(int(class)+classOffset)%classCount]
-		firstIndex := int(c.runtime.Random() >> 33)
+		targets := p.targets[(int(class)+classOffset)%classCount]
+		firstIndex := int(p.runtime.Random() >> 33)
 		for index := range targets {
 			if candidate := targets[(firstIndex+index)%len(targets)]; candidate.acceptsAppends(now) && candidate.getHealth(now) < bestHealth {
 				best, bestHealth = candidate, candidate.getHealth(now)
@@ -116,28 +127,28 @@ func (c *Client) selectTarget(class clustermap.VolumeClass, worst health, now ti
 }
 
 // placeUpload returns a new address for u, or a nil target if no volume is at least as healthy as worst.
-func (c *Client) placeUpload(u *upload, worst health, now time.Duration) (*target, record.Address) {
-	c.updateTargets()
+func (p *placer) placeUpload(u *upload, worst health, now time.Duration) (*target, record.Address) {
+	p.updateTargets()
 	reserved := u.reservation
 	if reserved == nil {
-		selected := c.selectTarget(u.class, worst, now)
+		selected := p.selectTarget(u.class, worst, now)
 		if selected == nil {
 			return nil, record.Address{}
 		}
-		return selected, c.allocateAddresses(selected, &selected.batchExtent, u.recordCount)
+		return selected, p.allocateAddresses(selected, &selected.batchExtent, u.recordCount)
 	}
 	requiredCount := reserved.unplacedCount
 	if u.attemptCount > 0 {
 		requiredCount += u.recordCount
 	}
-	if !c.canContinuePiece(u, now) {
-		selected := c.selectTarget(u.class, worst, now)
+	if !p.canContinuePiece(u, now) {
+		selected := p.selectTarget(u.class, worst, now)
 		if selected == nil {
 			return nil, record.Address{}
 		}
-		pieceRecordCount := max(record.GetCount(c.options.MaxPieceBytes)/chunkRecordCount, 1) * chunkRecordCount
+		pieceRecordCount := max(record.GetCount(p.maxPieceBytes)/chunkRecordCount, 1) * chunkRecordCount
 		count := min(requiredCount, pieceRecordCount)
-		reserved.target, reserved.next = selected, c.allocateAddresses(selected, &selected.streamExtent, count)
+		reserved.target, reserved.next = selected, p.allocateAddresses(selected, &selected.streamExtent, count)
 		reserved.end = reserved.next.Index + count
 		reserved.volumes = append(reserved.volumes, selected.volume)
 	}
@@ -149,7 +160,7 @@ func (c *Client) placeUpload(u *upload, worst health, now time.Duration) (*targe
 
 // canContinuePiece reports whether u should use its reservation. A slow volume is
 // left only for a healthy one, or a loaded cluster would store large bodies in many pieces.
-func (c *Client) canContinuePiece(u *upload, now time.Duration) bool {
+func (p *placer) canContinuePiece(u *upload, now time.Duration) bool {
 	reserved := u.reservation
 	if reserved.target == nil || !reserved.target.acceptsAppends(now) || reserved.target == u.lastTarget || reserved.next.Index+u.recordCount > reserved.end {
 		return false
@@ -157,13 +168,13 @@ func (c *Client) canContinuePiece(u *upload, now time.Duration) bool {
 	if reserved.target.servers[0].failed || reserved.target.servers[1].failed {
 		return false
 	}
-	return reserved.target.getHealth(now) != unresponsive || c.selectTarget(u.class, healthy, now) == nil
+	return reserved.target.getHealth(now) != unresponsive || p.selectTarget(u.class, healthy, now) == nil
 }
 
 // allocateAddresses returns the first of count addresses that were never returned before.
-func (c *Client) allocateAddresses(selected *target, next *record.Address, count int64) record.Address {
+func (p *placer) allocateAddresses(selected *target, next *record.Address, count int64) record.Address {
 	if next.Volume == 0 || next.Index+count > record.MaxIndex {
-		*next = record.Address{Volume: selected.volume, Extent: c.runtime.Random()}
+		*next = record.Address{Volume: selected.volume, Extent: p.runtime.Random()}
 	}
 	address := *next
 	*next = address.Add(count)

@@ -11,10 +11,10 @@ import (
 
 func TestRefusedVolumeIsTriedAgainWhileTheMapListsItAsOpen(t *testing.T) {
 	for _, refusal := range []error{storagerpc.ErrSealed, storagerpc.ErrUnknownVolume} {
-		client, refused := &Client{runtime: sched.NewSystem()}, &target{servers: [2]*peer{{}, {}}}
-		start := client.runtime.Now()
-		client.recordAppendError(refused, refused.servers[0], refusal)
+		sender, refused := &appender{runtime: sched.NewSystem()}, &target{servers: [2]*peer{{}, {}}}
+		start := sender.runtime.Now()
+		sender.recordAppendError(refused, refused.servers[0], refusal)
 		require.False(t, refused.acceptsAppends(start))
-		require.True(t, refused.acceptsAppends(client.runtime.Now()+refusalDelay))
+		require.True(t, refused.acceptsAppends(sender.runtime.Now()+refusalDelay))
 	}
 }

@@ -83,7 +83,7 @@ func (c *Client) Open(pieces []object.Piece, offset, length int64) (io.ReadClose
 	reader := &streamReader{client: c, pieces: pieces, offset: offset, unrequestedBytes: length}
 	err := reader.loadSegment()
 	if err == nil && reader.unrequestedBytes > 0 {
-		reader.heldVolumes, err = c.holdPieces(reader.pieces, reader.offset, reader.unrequestedBytes)
+		reader.heldVolumes, err = c.reader.holdPieces(reader.pieces, reader.offset, reader.unrequestedBytes)
 	}
 	if err != nil {
 		_ = reader.Close()
@@ -97,11 +97,11 @@ func (c *Client) readCached(piece object.Piece) ([]byte, error) {
 		return body, nil
 	}
 	whole := segment{piece: piece, length: piece.Length}
-	started, err := c.startFetch(whole.getRequest(), false)
+	started, err := c.reader.startFetch(whole.getRequest(), false)
 	if err != nil {
 		return nil, err
 	}
-	records, err := c.finishFetch(started)
+	records, err := c.reader.finishFetch(started)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +162,7 @@ func (r *streamReader) requestSegments() error {
 			next.segment = getSegment(r.pieces[0], r.offset, r.unrequestedBytes, minSegmentRecordCount)
 		}
 		var err error
-		if next.fetch, err = c.startFetch(next.getRequest(), false); err != nil {
+		if next.fetch, err = c.reader.startFetch(next.getRequest(), false); err != nil {
 			c.readAheadMemory.Release(next.memoryBytes)
 			return err
 		}
@@ -183,7 +183,7 @@ func (r *streamReader) loadSegment() error {
 	}
 	next := r.pending[0]
 	r.pending, r.currentMemoryBytes = r.pending[1:], next.memoryBytes
-	records, err := r.client.finishFetch(next.fetch)
+	records, err := r.client.reader.finishFetch(next.fetch)
 	if err != nil {
 		return err
 	}
@@ -237,7 +237,7 @@ func (r *streamReader) Close() error {
 	for _, abandoned := range r.pending {
 		r.client.readAheadMemory.Release(abandoned.memoryBytes)
 	}
-	r.client.holds.releaseVolumes(r.heldVolumes)
+	r.client.reader.holds.releaseVolumes(r.heldVolumes)
 	r.pending, r.heldVolumes, r.err = nil, nil, fs.ErrClosed
 	return nil
 }

@@ -21,36 +21,50 @@ type chunkWrite struct {
 	done  sched.Signal
 }
 
+// streamWriter writes the bodies that are too large for a batch.
+type streamWriter struct {
+	runtime  sched.Runtime
+	options  *Options
+	appender *appender
+	staging  *stagingArea
+	// memory and window enforce Options.MaxStreamedBytes and Options.StreamWindowBytes.
+	memory, window *sched.Semaphore
+	// reservations has an element for each write that has not returned. peerTable.mutex guards it.
+	reservations []*reservation
+}
+
 // GetStreamingVolumes returns, sorted and without duplicates, the volumes that may hold bytes of a large Write that has not returned.
-func (c *Client) GetStreamingVolumes() []clustermap.VolumeID {
+func (c *Client) GetStreamingVolumes() []clustermap.VolumeID { return c.streams.listVolumes() }
+
+func (w *streamWriter) listVolumes() []clustermap.VolumeID {
 	var volumes []clustermap.VolumeID
-	c.mutex.Lock()
-	for _, reserved := range c.reservations {
+	w.appender.peers.mutex.Lock()
+	for _, reserved := range w.reservations {
 		volumes = append(volumes, reserved.volumes...)
 	}
-	c.mutex.Unlock()
+	w.appender.peers.mutex.Unlock()
 	slices.Sort(volumes)
 	return slices.Compact(volumes)
 }
 
 // writeStream stores a large body as pipelined chunks, and merges adjacent chunks into pieces.
-func (c *Client) writeStream(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
+func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
 	var pieces []object.Piece
 	var inFlight []*chunkWrite
 	reserved := &reservation{unplacedCount: record.GetCount(size)}
-	c.mutex.Lock()
-	c.reservations = append(c.reservations, reserved)
-	c.mutex.Unlock()
+	w.appender.peers.mutex.Lock()
+	w.reservations = append(w.reservations, reserved)
+	w.appender.peers.mutex.Unlock()
 	defer func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.reservations = slices.DeleteFunc(c.reservations, func(other *reservation) bool { return other == reserved })
+		w.appender.peers.mutex.Lock()
+		defer w.appender.peers.mutex.Unlock()
+		w.reservations = slices.DeleteFunc(w.reservations, func(other *reservation) bool { return other == reserved })
 	}()
 	for remaining := size; remaining > 0 || len(inFlight) > 0; {
-		if remaining > 0 && len(inFlight) < c.options.StreamDepth {
+		if remaining > 0 && len(inFlight) < w.options.StreamDepth {
 			length := min(remaining, chunkPayloadBytes)
 			remaining -= length
-			chunk, err := c.startChunk(body, int(length), remaining == 0, class, reserved)
+			chunk, err := w.startChunk(body, int(length), remaining == 0, class, reserved)
 			if err != nil {
 				return nil, err
 			}
@@ -67,24 +81,24 @@ func (c *Client) writeStream(body io.Reader, size int64, class clustermap.Volume
 	return pieces, nil
 }
 
-func (c *Client) startChunk(body io.Reader, length int, isLast bool, class clustermap.VolumeClass, reserved *reservation) (*chunkWrite, error) {
-	records, checksum, err := c.receiveChunk(body, length, isLast)
+func (w *streamWriter) startChunk(body io.Reader, length int, isLast bool, class clustermap.VolumeClass, reserved *reservation) (*chunkWrite, error) {
+	records, checksum, err := w.receiveChunk(body, length, isLast)
 	if err != nil {
 		return nil, err
 	}
-	if !c.streamWindow.Acquire(int64(length), c.options.OperationTimeout) {
+	if !w.window.Acquire(int64(length), w.options.OperationTimeout) {
 		records.Release()
-		c.streamMemory.Release(int64(length))
-		return nil, fmt.Errorf("%w: StreamWindowBytes=%d", rpc.ErrOverloaded, c.options.StreamWindowBytes)
+		w.memory.Release(int64(length))
+		return nil, fmt.Errorf("%w: StreamWindowBytes=%d", rpc.ErrOverloaded, w.options.StreamWindowBytes)
 	}
 	bodyCount := 0
 	if isLast {
 		bodyCount = 1
 	}
-	chunk := &chunkWrite{done: c.runtime.NewSignal()}
-	c.startUpload(&upload{class: class, records: records, reservation: reserved, done: func(address record.Address, err error) {
-		c.streamWindow.Release(int64(length))
-		c.streamMemory.Release(int64(length))
+	chunk := &chunkWrite{done: w.runtime.NewSignal()}
+	w.appender.startUpload(&upload{class: class, records: records, reservation: reserved, done: func(address record.Address, err error) {
+		w.window.Release(int64(length))
+		w.memory.Release(int64(length))
 		chunk.piece = object.Piece{Volume: address.Volume, Extent: address.Extent, Offset: address.Index * record.PayloadSize, Length: int64(length), Checksum: checksum}
 		chunk.err = err
 		chunk.done.Notify()
@@ -92,19 +106,19 @@ func (c *Client) startChunk(body io.Reader, length int, isLast bool, class clust
 	return chunk, nil
 }
 
-// receiveChunk reads length bytes of body, and then acquires as many from c.streamMemory.
+// receiveChunk reads length bytes of body, and then acquires as many from w.memory.
 // It returns their records, and the checksum of a piece that starts with them.
-func (c *Client) receiveChunk(body io.Reader, length int, isLast bool) (records *buffer.Buffer, checksum uint32, err error) {
+func (w *streamWriter) receiveChunk(body io.Reader, length int, isLast bool) (records *buffer.Buffer, checksum uint32, err error) {
 	var staged stagedBytes
-	defer c.staging.release(&staged)
-	if err = c.staging.fill(&staged, body, length); err == nil && isLast {
+	defer w.staging.release(&staged)
+	if err = w.staging.fill(&staged, body, length); err == nil && isLast {
 		err = readEnd(body, make([]byte, 1))
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	if !c.streamMemory.Acquire(int64(length), c.options.AdmissionTimeout) {
-		return nil, 0, fmt.Errorf("%w: MaxStreamedBytes=%d", rpc.ErrOverloaded, c.options.MaxStreamedBytes)
+	if !w.memory.Acquire(int64(length), w.options.AdmissionTimeout) {
+		return nil, 0, fmt.Errorf("%w: MaxStreamedBytes=%d", rpc.ErrOverloaded, w.options.MaxStreamedBytes)
 	}
 	records = allocateRecords(length)
 	for index, segment := range staged.segments {

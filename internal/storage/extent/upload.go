@@ -11,6 +11,7 @@ import (
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
@@ -19,7 +20,7 @@ const (
 	monitorInterval = 10 * time.Millisecond
 	// monitorLinger keeps the monitor polling after the last upload, so that a lone client need not wake it.
 	monitorLinger = time.Second
-	// retryInterval spaces the attempts that have no healthy server to go to.
+	// retryInterval is the minimum interval between attempts that have no healthy server to go to.
 	retryInterval = 40 * time.Millisecond
 	// A hedge adds hedgeCost to a debt that each new upload reduces by 1. So after a
 	// burst, hedges are a tenth of the traffic, even if the gateway's own link is what is slow.
@@ -29,14 +30,14 @@ const (
 
 // upload stores one run of records on both servers of some volume. It makes an
 // attempt at a new address after each error or slow reply, and the first
-// attempt that both servers acknowledge wins. Client.mutex guards it.
+// attempt that both servers acknowledge wins. peerTable.mutex guards it.
 type upload struct {
 	class       clustermap.VolumeClass
 	records     *buffer.Buffer
 	recordCount int64
 	// reservation is nil for a batch.
 	reservation *reservation
-	// done is called once, without Client.mutex. It must not block.
+	// done is called once, without peerTable.mutex. It must not block.
 	done func(record.Address, error)
 
 	startedAt    time.Duration
@@ -61,41 +62,66 @@ type attempt struct {
 	failed    bool
 }
 
+// appender runs uploads: it sends their attempts, and repeats those that fail or are slow.
+type appender struct {
+	endpoint    rpc.Endpoint
+	runtime     sched.Runtime
+	watcher     clustermap.Watcher
+	options     *Options
+	peers       *peerTable
+	monitorWake sched.Signal
+
+	// peerTable.mutex guards these fields.
+	placer         placer
+	uploads        []*upload
+	hedgeDebt      int
+	monitorIdle    bool
+	monitorStopped bool
+	appendLatency  meanLatency
+	statistics     Statistics
+}
+
+// isStorageFull reports whether the map leaves no space for this client's writes.
+func (a *appender) isStorageFull() bool {
+	current := a.watcher.GetMap()
+	return current != nil && current.StorageFull && !a.options.MayUseHeadroom
+}
+
 // startUpload takes over the caller's reference to u.records, whose payloads must be filled.
-func (c *Client) startUpload(u *upload, bodyCount, payloadBytes int) {
+func (a *appender) startUpload(u *upload, bodyCount, payloadBytes int) {
 	record.ClearPadding(u.records.Bytes, payloadBytes)
 	u.recordCount = int64(len(u.records.Bytes) / record.Size)
-	c.mutex.Lock()
-	if c.monitorStopped {
-		c.mutex.Unlock()
+	a.peers.mutex.Lock()
+	if a.monitorStopped {
+		a.peers.mutex.Unlock()
 		u.done(record.Address{}, fmt.Errorf("%w: the extent client has stopped", object.ErrUnavailable))
 		return
 	}
-	u.startedAt, c.hedgeDebt = c.runtime.Now(), max(0, c.hedgeDebt-1)
-	c.uploads = append(c.uploads, u)
-	c.statistics.WriteCount += uint64(bodyCount)
-	c.statistics.WriteBytes += uint64(payloadBytes)
-	c.wakeMonitor()
-	send := c.prepareAttempt(u, unresponsive, u.startedAt)
-	c.mutex.Unlock()
+	u.startedAt, a.hedgeDebt = a.runtime.Now(), max(0, a.hedgeDebt-1)
+	a.uploads = append(a.uploads, u)
+	a.statistics.WriteCount += uint64(bodyCount)
+	a.statistics.WriteBytes += uint64(payloadBytes)
+	a.wakeMonitor()
+	send := a.prepareAttempt(u, unresponsive, u.startedAt)
+	a.peers.mutex.Unlock()
 	send()
 }
 
-// prepareAttempt requires c.mutex. It returns a function, to be called without
+// prepareAttempt requires a.peers.mutex. It returns a function, to be called without
 // the mutex, that sends u to a volume that is at least as healthy as worst, if there is one.
-func (c *Client) prepareAttempt(u *upload, worst health, now time.Duration) (send func()) {
-	selected, address := c.placeUpload(u, worst, now)
+func (a *appender) prepareAttempt(u *upload, worst health, now time.Duration) (send func()) {
+	selected, address := a.placer.placeUpload(u, worst, now)
 	if selected == nil {
-		return c.watcher.RequestRefresh
+		return a.watcher.RequestRefresh
 	}
 	started := &attempt{target: selected, servers: selected.servers, address: address, sentAt: now, pending: [2]bool{true, true}}
-	isRetry, mapVersion := u.attemptCount > 0, c.routedMap.Version
+	isRetry, mapVersion := u.attemptCount > 0, a.placer.routedMap.Version
 	u.latest, u.lastTarget, u.attemptedAt = started, selected, now
 	u.attemptCount++
-	c.statistics.AppendCount++
-	c.statistics.AppendBytes += uint64(u.recordCount * record.Size)
+	a.statistics.AppendCount++
+	a.statistics.AppendBytes += uint64(u.recordCount * record.Size)
 	if isRetry {
-		c.statistics.AppendRetryCount++
+		a.statistics.AppendRetryCount++
 	}
 	records := u.records
 	records.Retain()
@@ -104,13 +130,13 @@ func (c *Client) prepareAttempt(u *upload, worst health, now time.Duration) (sen
 			records = copyPayloads(records)
 		}
 		record.PutChecksums(records.Bytes, address)
-		request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion, MayUseHeadroom: c.options.MayUseHeadroom}
+		request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion, MayUseHeadroom: a.options.MayUseHeadroom}
 		for index, server := range started.servers {
-			storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(c.endpoint, server.destination, c.options.CallTimeout, request, func(reply *storagerpc.AppendReply, err error) {
-				if err == nil && reply.MapVersion > mapVersion && reply.MapVersion > c.watcher.GetMap().Version {
-					c.watcher.RequestRefresh()
+			storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(a.endpoint, server.destination, a.options.CallTimeout, request, func(reply *storagerpc.AppendReply, err error) {
+				if err == nil && reply.MapVersion > mapVersion && reply.MapVersion > a.watcher.GetMap().Version {
+					a.watcher.RequestRefresh()
 				}
-				c.handleAppendReply(u, started, index, err)
+				a.handleAppendReply(u, started, index, err)
 			})
 		}
 		records.Release()
@@ -127,10 +153,10 @@ func copyPayloads(source *buffer.Buffer) *buffer.Buffer {
 	return copied
 }
 
-func (c *Client) handleAppendReply(u *upload, answered *attempt, index int, err error) {
+func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, err error) {
 	var next func()
-	c.mutex.Lock()
-	now, server := c.runtime.Now(), answered.servers[index]
+	a.peers.mutex.Lock()
+	now, server := a.runtime.Now(), answered.servers[index]
 	answered.pending[index], answered.latencies[index] = false, now-answered.sentAt
 	if err == nil {
 		server.acknowledgedAt = now
@@ -140,127 +166,127 @@ func (c *Client) handleAppendReply(u *upload, answered *attempt, index int, err 
 		server.addPenalty(now)
 	}
 	if err != nil {
-		c.recordAppendError(answered.target, server, err)
+		a.recordAppendError(answered.target, server, err)
 		answered.failed, u.lastErr = true, err
 		if u.latest == answered && !u.finished {
 			u.latest = nil
-			next = c.prepareAttempt(u, healthy, now)
+			next = a.prepareAttempt(u, healthy, now)
 		}
 	} else if !answered.failed && !answered.pending[1-index] {
-		c.recordLatencies(u, answered, now)
+		a.recordLatencies(u, answered, now)
 		if !u.finished { // P1: both servers have synced the records.
-			next = c.finishUpload(u, answered.address, nil)
+			next = a.finishUpload(u, answered.address, nil)
 		}
 	}
-	c.mutex.Unlock()
+	a.peers.mutex.Unlock()
 	if next != nil {
 		next()
 	}
 }
 
-// recordLatencies requires c.mutex. It ignores chunks, whose latency depends on the queue of their own body.
-func (c *Client) recordLatencies(u *upload, succeeded *attempt, now time.Duration) {
+// recordLatencies requires a.peers.mutex. It ignores chunks, whose latency depends on the queue of their own body.
+func (a *appender) recordLatencies(u *upload, succeeded *attempt, now time.Duration) {
 	if u.reservation != nil {
 		return
 	}
-	c.appendLatency.addSample(min(now-succeeded.sentAt, c.options.MaxHedgeDelay))
+	a.appendLatency.addSample(min(now-succeeded.sentAt, a.options.MaxHedgeDelay))
 	for index, server := range succeeded.servers {
 		server.compareWithPartner(succeeded.latencies[index], succeeded.latencies[1-index], now)
 	}
 }
 
-// recordAppendError requires c.mutex. Afterwards refused accepts no appends or is not healthy, so an immediate retry goes elsewhere.
-func (c *Client) recordAppendError(refused *target, server *peer, err error) {
+// recordAppendError requires a.peers.mutex. Afterwards refused accepts no appends or is not healthy, so an immediate retry goes elsewhere.
+func (a *appender) recordAppendError(refused *target, server *peer, err error) {
 	switch {
 	case errors.Is(err, storagerpc.ErrSealed), errors.Is(err, storagerpc.ErrUnknownVolume):
-		refused.refusedUntil = c.runtime.Now() + refusalDelay
+		refused.refusedUntil = a.runtime.Now() + refusalDelay
 	case errors.Is(err, storagerpc.ErrDiskFull):
-		server.fullUntil = c.runtime.Now() + fullDiskDelay
+		server.fullUntil = a.runtime.Now() + fullDiskDelay
 	case errors.Is(err, rpc.ErrOverloaded):
-		server.addPenalty(c.runtime.Now())
+		server.addPenalty(a.runtime.Now())
 	default:
-		c.markFailed(server, err)
+		a.peers.markFailed(server, err)
 	}
 }
 
-// finishUpload requires c.mutex, and returns a function to be called without it.
-func (c *Client) finishUpload(u *upload, address record.Address, err error) func() {
+// finishUpload requires a.peers.mutex, and returns a function to be called without it.
+func (a *appender) finishUpload(u *upload, address record.Address, err error) func() {
 	u.finished = true
-	index := slices.Index(c.uploads, u)
-	c.uploads = slices.Delete(c.uploads, index, index+1)
+	index := slices.Index(a.uploads, u)
+	a.uploads = slices.Delete(a.uploads, index, index+1)
 	return func() {
 		u.records.Release()
 		u.done(address, err)
 	}
 }
 
-// wakeMonitor requires c.mutex.
-func (c *Client) wakeMonitor() {
-	if c.monitorIdle {
-		c.monitorIdle = false
-		c.monitorWake.Notify()
+// wakeMonitor requires a.peers.mutex.
+func (a *appender) wakeMonitor() {
+	if a.monitorIdle {
+		a.monitorIdle = false
+		a.monitorWake.Notify()
 	}
 }
 
 // runMonitor drives the retries that no reply triggers. One polling goroutine costs less than a timer for each append.
-func (c *Client) runMonitor(ctx context.Context) {
+func (a *appender) runMonitor(ctx context.Context) {
 	var activeAt time.Duration
 	var lastAppendCount uint64
 	for {
 		var actions []func()
-		c.mutex.Lock()
-		now := c.runtime.Now()
-		for _, u := range slices.Clone(c.uploads) {
-			if action := c.checkUpload(u, now); action != nil {
+		a.peers.mutex.Lock()
+		now := a.runtime.Now()
+		for _, u := range slices.Clone(a.uploads) {
+			if action := a.checkUpload(u, now); action != nil {
 				actions = append(actions, action)
 			}
 		}
-		if len(c.uploads) > 0 || len(c.failedPeers) > 0 || c.statistics.AppendCount != lastAppendCount {
-			activeAt, lastAppendCount = now, c.statistics.AppendCount
+		if len(a.uploads) > 0 || len(a.peers.failedPeers) > 0 || a.statistics.AppendCount != lastAppendCount {
+			activeAt, lastAppendCount = now, a.statistics.AppendCount
 		}
-		c.monitorIdle = now-activeAt > monitorLinger
-		idle, stopping := c.monitorIdle, ctx.Err() != nil && len(c.uploads) == 0
-		c.monitorStopped = stopping
-		c.mutex.Unlock()
+		a.monitorIdle = now-activeAt > monitorLinger
+		idle, stopping := a.monitorIdle, ctx.Err() != nil && len(a.uploads) == 0
+		a.monitorStopped = stopping
+		a.peers.mutex.Unlock()
 		for _, action := range actions {
 			action()
 		}
 		if stopping {
 			return
 		}
-		c.pingFailedPeers()
+		a.peers.pingFailedPeers()
 		if idle {
-			c.monitorWake.Wait(monitorLinger)
+			a.monitorWake.Wait(monitorLinger)
 		} else {
-			c.monitorWake.Wait(monitorInterval)
+			a.monitorWake.Wait(monitorInterval)
 		}
 	}
 }
 
-// checkUpload requires c.mutex, and returns nil or a function to be called without it.
-func (c *Client) checkUpload(u *upload, now time.Duration) func() {
-	if now-u.startedAt > c.options.OperationTimeout {
+// checkUpload requires a.peers.mutex, and returns nil or a function to be called without it.
+func (a *appender) checkUpload(u *upload, now time.Duration) func() {
+	if now-u.startedAt > a.options.OperationTimeout {
 		reason := "the map has no open volume"
 		if u.lastErr != nil {
 			reason = u.lastErr.Error()
 		}
-		return c.finishUpload(u, record.Address{}, fmt.Errorf("%w: no volume stored the body within OperationTimeout=%v: %s", object.ErrUnavailable, c.options.OperationTimeout, reason))
+		return a.finishUpload(u, record.Address{}, fmt.Errorf("%w: no volume stored the body within OperationTimeout=%v: %s", object.ErrUnavailable, a.options.OperationTimeout, reason))
 	}
 	waited := now - u.attemptedAt
 	if u.latest == nil {
-		if c.isStorageFull() {
-			return c.finishUpload(u, record.Address{}, object.ErrInsufficientStorage)
+		if a.isStorageFull() {
+			return a.finishUpload(u, record.Address{}, object.ErrInsufficientStorage)
 		}
 		if waited < retryInterval && u.attemptCount > 0 {
 			return nil
 		}
-		return c.prepareAttempt(u, unresponsive, now)
+		return a.prepareAttempt(u, unresponsive, now)
 	}
-	minimum := c.options.MinAppendHedgeDelay
-	if u.reservation != nil { // A hedge splits a piece.
-		minimum = c.options.MaxHedgeDelay
+	minimum := a.options.MinAppendHedgeDelay
+	if u.reservation != nil { // A hedged chunk starts a new piece, which enlarges the index entry, so it waits longest.
+		minimum = a.options.MaxHedgeDelay
 	}
-	if waited < c.appendLatency.getHedgeDelay(minimum, c.options.MaxHedgeDelay) {
+	if waited < a.appendLatency.getHedgeDelay(minimum, a.options.MaxHedgeDelay) {
 		return nil
 	}
 	slow, stalled := u.latest, false
@@ -268,24 +294,24 @@ func (c *Client) checkUpload(u *upload, now time.Duration) func() {
 		if slow.pending[index] && !slow.overdue {
 			server.overdueCount++
 		}
-		stalled = stalled || slow.pending[index] && now-server.acknowledgedAt >= c.options.MaxHedgeDelay
+		stalled = stalled || slow.pending[index] && now-server.acknowledgedAt >= a.options.MaxHedgeDelay
 	}
 	slow.overdue = true
 	// A chunk that is only queued behind others is not written twice, or overload would waste disk bandwidth.
 	if u.reservation != nil && !stalled {
 		return nil
 	}
-	if c.hedgeDebt+hedgeCost > maxHedgeDebt {
+	if a.hedgeDebt+hedgeCost > maxHedgeDebt {
 		return nil
 	}
 	// When every server is slow, a hedge only adds load, so it first waits for the longest delay.
 	worst := lastResort
-	if waited < c.options.MaxHedgeDelay {
+	if waited < a.options.MaxHedgeDelay {
 		worst = healthy
 	}
-	send := c.prepareAttempt(u, worst, now)
+	send := a.prepareAttempt(u, worst, now)
 	if u.latest != slow {
-		c.hedgeDebt += hedgeCost
+		a.hedgeDebt += hedgeCost
 	}
 	return send
 }

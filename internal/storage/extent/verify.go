@@ -25,41 +25,41 @@ func (c *Client) VerifyPiece(piece object.Piece) ([2]CopyStatus, error) {
 	if err := validatePiece(piece); err != nil {
 		return [2]CopyStatus{}, err
 	}
-	copies, err := c.verifyCopies(piece, false)
+	copies, err := c.reader.verifyCopies(piece, false)
 	if err == nil && (copies[0].Err != nil || copies[1].Err != nil) { // The cached map may name a former replica.
-		return c.verifyCopies(piece, true)
+		return c.reader.verifyCopies(piece, true)
 	}
 	return copies, err
 }
 
-func (c *Client) verifyCopies(piece object.Piece, refresh bool) (copies [2]CopyStatus, err error) {
-	replicas, err := c.findReplicas(piece.Volume, refresh)
+func (r *replicaReader) verifyCopies(piece object.Piece, refresh bool) (copies [2]CopyStatus, err error) {
+	replicas, err := r.findReplicas(piece.Volume, refresh)
 	if err != nil {
 		return copies, err
 	}
-	err = sched.RunParallel(c.runtime, len(replicas), len(replicas), func(index int) error {
-		copies[index] = c.verifyCopy(piece, replicas[index])
+	err = sched.RunParallel(r.runtime, len(replicas), len(replicas), func(index int) error {
+		copies[index] = r.verifyCopy(piece, replicas[index])
 		return nil
 	})
 	return copies, err
 }
 
-func (c *Client) verifyCopy(piece object.Piece, replica *clustermap.StorageServer) CopyStatus {
+func (r *replicaReader) verifyCopy(piece object.Piece, replica *clustermap.StorageServer) CopyStatus {
 	if replica == nil {
 		return CopyStatus{Err: fmt.Errorf("%w: a server of volume %d has left the cluster", ErrCorrupt, piece.Volume)}
 	}
 	status := CopyStatus{Server: replica.Name}
 	for offset := int64(0); offset < piece.Length && status.Err == nil; {
 		next := getSegment(piece, offset, piece.Length-offset, chunkRecordCount)
-		status.Err = c.verifySegment(next, replica.GetPeer())
+		status.Err = r.verifySegment(next, replica.GetPeer())
 		offset += next.length
 	}
 	return status
 }
 
-func (c *Client) verifySegment(selected segment, server rpc.Peer) error {
+func (r *replicaReader) verifySegment(selected segment, server rpc.Peer) error {
 	request := selected.getRequest()
-	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(c.endpoint, server, c.options.CallTimeout, &request)
+	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(r.endpoint, server, r.options.CallTimeout, &request)
 	records, err := verifyReadReply(&request, reply, err)
 	if errors.Is(err, storagerpc.ErrDamaged) || errors.Is(err, storagerpc.ErrUnknownVolume) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -24,10 +24,10 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 		return nil, fmt.Errorf("write a body: size=%d or class=%d is out of range", size, class)
 	case size == 0:
 		return nil, readEnd(body, make([]byte, 1))
-	case c.isStorageFull():
+	case c.appender.isStorageFull():
 		return nil, object.ErrInsufficientStorage
 	case size > smallBodyBytes:
-		return c.writeStream(body, size, class)
+		return c.streams.writeStream(body, size, class)
 	}
 	write := c.writePool.Get().(*batchedWrite)
 	defer c.writePool.Put(write)
@@ -52,11 +52,6 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 		c.cache.addBody(piece, cached)
 	}
 	return []object.Piece{piece}, nil
-}
-
-func (c *Client) isStorageFull() bool {
-	current := c.watcher.GetMap()
-	return current != nil && current.StorageFull && !c.options.MayUseHeadroom
 }
 
 // receiveSmallBody reads all of body, and then acquires weight from c.batchMemory.
