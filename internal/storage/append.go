@@ -132,7 +132,7 @@ func (w *recordWriter) drainWriteQueue(v *volume, extent uint64, queue *writeQue
 	for {
 		w.table.mutex.Lock()
 		if !queue.takeGroup() {
-			if queue.isDraining = false; queue.tail == nil || v.manifestSaved {
+			if queue.isDraining = false; queue.tail == nil || v.catalogSaved {
 				delete(v.writeQueues, extent)
 			}
 			w.table.releaseVolume(v)

@@ -72,7 +72,7 @@ func (r *replicator) copyVolume(v *volume, request *storagerpc.CopyRequest) (par
 		return true, nil
 	}
 	r.table.mutex.Lock()
-	v.caughtUp, v.manifestSaved = true, false
+	v.caughtUp, v.catalogSaved = true, false
 	r.table.mutex.Unlock()
-	return false, r.loader.saveManifest(v)
+	return false, r.loader.saveCatalog(v)
 }

@@ -3,7 +3,7 @@ package storage
 import "tenure/internal/cluster/clustermap"
 
 // Disk holds one server's volumes. Its methods may block their thread, so the event loop never calls
-// them. They may be called concurrently. An absent extent or manifest is reported as fs.ErrNotExist.
+// them. They may be called concurrently. An absent extent or catalog is reported as fs.ErrNotExist.
 type Disk interface {
 	// ListVolumes returns the IDs of the stored volumes in ascending order.
 	ListVolumes() ([]clustermap.VolumeID, error)
@@ -11,10 +11,10 @@ type Disk interface {
 	ListExtents(volume clustermap.VolumeID) ([]ExtentInfo, error)
 	// OpenExtent opens an extent for reading and writing.
 	OpenExtent(volume clustermap.VolumeID, extent uint64, create bool) (File, error)
-	// ReadManifest returns the last manifest that was written for volume.
-	ReadManifest(volume clustermap.VolumeID) ([]byte, error)
-	// WriteManifest replaces a volume's manifest atomically and durably.
-	WriteManifest(volume clustermap.VolumeID, manifest []byte) error
+	// ReadCatalog returns the last catalog that was written for volume.
+	ReadCatalog(volume clustermap.VolumeID) ([]byte, error)
+	// WriteCatalog replaces a volume's catalog atomically and durably.
+	WriteCatalog(volume clustermap.VolumeID, catalog []byte) error
 	// RemoveVolume deletes a volume's files. A crash may leave any of them.
 	RemoveVolume(volume clustermap.VolumeID) error
 	// GetSpace returns the size of the disk, and the part of it that is free.

@@ -8,8 +8,8 @@
 //     accepts appends. A seal therefore needs no durable state: a restart seals everything (R18).
 //   - A replica is caught up if it has received every record that both replicas
 //     acknowledged. A copy is caught up if its source was, or if it has merged every server that may hold records.
-//   - A manifest is written only for a replica that is sealed and caught up. No
-//     append can be acknowledged afterwards, so the manifest proves completeness even on an old disk.
+//   - A catalog is written only for a replica that is sealed and caught up. No
+//     append can be acknowledged afterwards, so the catalog proves completeness even on an old disk.
 //   - A replica is deleted only when a published map drops the volume, or has
 //     changed the volume since giving it to this server and names it neither as a replica nor as the former server.
 //     In the second case, both listed replicas first receive every record that they lack (R23).
@@ -45,7 +45,7 @@
 //   - The event loop runs the transport, the inline handlers, and the tasks of write queues and
 //     reads. A queue's task alone uses its group and its extentTail.
 //   - The maintenance goroutine applies maps, and starts at most one goroutine for each replica: to
-//     load, scan, catch up, repair, hand over, save the manifest or delete. A copy excludes those too.
+//     load, scan, catch up, repair, hand over, save the catalog or delete. A copy excludes those too.
 //   - The probe's goroutine checks the disk and measures its free space. The scrub's verifies records.
 //   - A short-lived goroutine opens an extent that is not in fileCache, syncs a new file's name, waits
 //     for a newer map, or serves a Seal, Restore or Copy call.

@@ -41,7 +41,7 @@ func (r *replicator) handOverVolume(v *volume) error {
 	return nil
 }
 
-// handleRestore runs as the replica's task, so that no manifest without the records is saved afterwards.
+// handleRestore runs as the replica's task, so that no catalog without the records is saved afterwards.
 func (r *replicator) handleRestore(request *storagerpc.AppendRequest) (*rpc.Empty, error) {
 	defer request.Data.Release()
 	records := request.Data.GetBytes()
@@ -73,11 +73,11 @@ func (r *replicator) restoreRecords(v *volume, address record.Address, records [
 		return err
 	}
 	r.table.mutex.Lock()
-	v.manifestSaved = false
+	v.catalogSaved = false
 	isFinal := v.caughtUp && v.pendingAppendCount == 0
 	r.table.mutex.Unlock()
 	if !isFinal {
 		return nil
 	}
-	return r.loader.saveManifest(v)
+	return r.loader.saveCatalog(v)
 }

@@ -79,7 +79,7 @@ func TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords(t *testing.T) 
 		c.RequireSoon("the moved replica is deleted", func() bool { return !moved.HasPiece(newest.Pieces[0]) })
 		require.True(t, c.HasTwoCopies(c.Bodies...))
 
-		// The manifests list the restored records, so a later catch-up copies them.
+		// The catalogs list the restored records, so a later catch-up copies them.
 		c.StartServer(target)
 		c.Servers[1].Process.Crash()
 		c.Servers[1].Device.Wipe()

@@ -53,8 +53,8 @@ func (m *maintainer) selectTask(v *volume) task {
 		return task{"delete", deletePool, m.deleteVolume}
 	case v.removed:
 		return task{}
-	case v.loadState == manifestUnread:
-		return task{"load the manifest", manifestPool, m.loader.loadManifest}
+	case v.loadState == catalogUnread:
+		return task{"load the catalog", catalogPool, m.loader.loadCatalog}
 	case v.loadState == scanRequired:
 		return task{"scan", scanPool, m.loader.scanVolume}
 	case m.table.isMoved(v):
@@ -63,8 +63,8 @@ func (m *maintainer) selectTask(v *volume) task {
 		return task{"catch up", catchUpPool, m.replicator.catchUpVolume}
 	case v.entry != nil && len(v.damaged) > 0:
 		return task{"repair", repairPool, m.replicator.repairVolume}
-	case v.sealed && v.caughtUp && !v.manifestSaved && v.pendingAppendCount == 0:
-		return task{"save the manifest", manifestPool, m.loader.saveManifest}
+	case v.sealed && v.caughtUp && !v.catalogSaved && v.pendingAppendCount == 0:
+		return task{"save the catalog", catalogPool, m.loader.saveCatalog}
 	}
 	return task{}
 }

@@ -16,7 +16,7 @@ import (
 // chunkRecordCount is the size of one read by a scan, scrub or transfer.
 const chunkRecordCount = 256
 
-// replicaLoader finds out which records a stored replica has, and saves that in its manifest.
+// replicaLoader finds out which records a stored replica has, and saves that in its catalog.
 type replicaLoader struct {
 	ctx     context.Context
 	runtime sched.Runtime
@@ -27,12 +27,12 @@ type replicaLoader struct {
 	reader  *recordReader
 }
 
-// loadManifest marks the replica caught up if it has a valid manifest, and schedules a scan otherwise.
-func (l *replicaLoader) loadManifest(v *volume) error {
-	contents, err := l.readManifest(v)
+// loadCatalog marks the replica caught up if it has a valid catalog, and schedules a scan otherwise.
+func (l *replicaLoader) loadCatalog(v *volume) error {
+	contents, err := l.readCatalog(v)
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
-			l.logger.Warn("manifest is unusable; the replica will be scanned", "volume", v.id, "error", err)
+			l.logger.Warn("catalog is unusable; the replica will be scanned", "volume", v.id, "error", err)
 		}
 		l.table.mutex.Lock()
 		defer l.table.mutex.Unlock()
@@ -49,37 +49,37 @@ func (l *replicaLoader) loadManifest(v *volume) error {
 	if contents.VerifiedAt != 0 {
 		v.verifiedAt = l.runtime.Now() - max(0, l.runtime.GetWallTime().Sub(time.UnixMilli(contents.VerifiedAt)))
 	}
-	v.loadState, v.caughtUp, v.manifestSaved, v.assignedAt = loaded, true, true, max(v.assignedAt, contents.AssignedAt)
+	v.loadState, v.caughtUp, v.catalogSaved, v.assignedAt = loaded, true, true, max(v.assignedAt, contents.AssignedAt)
 	l.table.markDamaged(v, v.stored.Subtract(present))
 	return nil
 }
 
-func (l *replicaLoader) readManifest(v *volume) (*manifest, error) {
-	encoded, err := l.disk.ReadManifest(v.id)
+func (l *replicaLoader) readCatalog(v *volume) (*catalog, error) {
+	encoded, err := l.disk.ReadCatalog(v.id)
 	if err != nil {
 		return nil, err
 	}
-	contents, err := decodeManifest(encoded)
+	contents, err := decodeCatalog(encoded)
 	if err == nil && contents.Volume != v.id {
-		return nil, fmt.Errorf("manifest names volume %d, expected %d", contents.Volume, v.id)
+		return nil, fmt.Errorf("catalog names volume %d, expected %d", contents.Volume, v.id)
 	}
 	return contents, err
 }
 
-func (l *replicaLoader) saveManifest(v *volume) error {
+func (l *replicaLoader) saveCatalog(v *volume) error {
 	l.table.mutex.Lock()
 	verifiedAt := l.runtime.GetWallTime().Add(v.verifiedAt - l.runtime.Now())
-	encoded, err := encodeManifest(&manifest{Volume: v.id, AssignedAt: v.assignedAt, Ranges: v.stored, VerifiedAt: verifiedAt.UnixMilli()})
+	encoded, err := encodeCatalog(&catalog{Volume: v.id, AssignedAt: v.assignedAt, Ranges: v.stored, VerifiedAt: verifiedAt.UnixMilli()})
 	l.table.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	if err := l.disk.WriteManifest(v.id, encoded); err != nil {
+	if err := l.disk.WriteCatalog(v.id, encoded); err != nil {
 		return err
 	}
 	l.table.mutex.Lock()
 	defer l.table.mutex.Unlock()
-	v.manifestSaved = true
+	v.catalogSaved = true
 	maps.DeleteFunc(v.writeQueues, func(_ uint64, queue *writeQueue) bool { return !queue.isDraining })
 	return nil
 }
@@ -96,7 +96,7 @@ func (l *replicaLoader) listFileRanges(v *volume) (record.Set, error) {
 	return present, err
 }
 
-// scanVolume finds the valid records of a replica that has no manifest.
+// scanVolume finds the valid records of a replica that has no catalog.
 func (l *replicaLoader) scanVolume(v *volume) error {
 	present, err := l.listFileRanges(v)
 	if err != nil {

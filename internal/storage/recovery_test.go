@@ -99,7 +99,7 @@ func TestPartialCopyHasWhatRemains(t *testing.T) {
 	})
 }
 
-func TestManifestMakesRestartedReplicaASource(t *testing.T) {
+func TestCatalogMakesRestartedReplicaASource(t *testing.T) {
 	for name, seal := range map[string]func(*extenttest.Cluster){
 		"sealed by the map": func(c *extenttest.Cluster) { c.Sleep(2 * c.ServerOptions.SealDelay) },
 		"shut down":         func(c *extenttest.Cluster) { c.Servers[0].Shutdown(time.Second) },

@@ -116,13 +116,13 @@ func (s *Server) listStoredVolumes() error {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	for _, id := range ids {
-		s.table.addVolume(id).loadState = manifestUnread
+		s.table.addVolume(id).loadState = catalogUnread
 	}
 	s.table.hasListedVolumes = true
 	return nil
 }
 
-// Shutdown seals every replica, and waits up to timeout for their manifests, so
+// Shutdown seals every replica, and waits up to timeout for their catalogs, so
 // that the next start needs neither a scan nor the partners. It is optional.
 // Call it before canceling the server's context.
 func (s *Server) Shutdown(timeout time.Duration) {
@@ -135,7 +135,7 @@ func (s *Server) Shutdown(timeout time.Duration) {
 				v.sealed = true
 				s.table.maintenanceWake.Notify()
 			}
-			finished = finished && (!v.caughtUp || v.removed || v.manifestSaved)
+			finished = finished && (!v.caughtUp || v.removed || v.catalogSaved)
 		}
 		return finished
 	})

@@ -148,7 +148,7 @@ func (t *replicaTable) isObsolete(v *volume) bool {
 
 // isMoved reports whether the current map keeps the volume on other servers, and no longer needs this replica.
 func (t *replicaTable) isMoved(v *volume) bool {
-	return v.entry != nil && !v.listed && !t.isFormerServer(v.entry) && v.loadState != manifestUnread && v.entry.ChangedAt > v.assignedAt
+	return v.entry != nil && !v.listed && !t.isFormerServer(v.entry) && v.loadState != catalogUnread && v.entry.ChangedAt > v.assignedAt
 }
 
 // isAssigned reports whether the replica is on a disk that was given the volume (R23). A

@@ -19,7 +19,7 @@ const (
 type taskPool uint8
 
 const (
-	manifestPool taskPool = iota
+	catalogPool taskPool = iota
 	scanPool
 	catchUpPool
 	repairPool

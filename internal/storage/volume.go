@@ -10,9 +10,9 @@ import (
 type loadState uint8
 
 const (
-	loaded         loadState = iota // stored is complete.
-	manifestUnread                  // The volume was found on disk at start.
-	scanRequired                    // The volume has no valid manifest.
+	loaded        loadState = iota // stored is complete.
+	catalogUnread                  // The volume was found on disk at start.
+	scanRequired                   // The volume has no valid catalog.
 )
 
 // volume is the state of one replica. replicaTable.mutex guards its fields.
@@ -29,10 +29,10 @@ type volume struct {
 	// openAt is when the replica last saw the volume open in its map.
 	openAt time.Duration
 
-	loadState     loadState
-	sealed        bool
-	caughtUp      bool
-	manifestSaved bool
+	loadState    loadState
+	sealed       bool
+	caughtUp     bool
+	catalogSaved bool
 	// matchesPartner is set once the replica has all that its partner can read, although it awaits the former server.
 	matchesPartner bool
 	// verifiedAt is when the last complete scrub of the replica started, or else when the replica was created or scanned.
@@ -49,7 +49,7 @@ type volume struct {
 	// expectedBytes is the size that the running copy or catch-up leads to.
 	expectedBytes int64
 
-	// writeQueues holds the extents that have queued writes, and until the manifest is saved those that have had appends.
+	// writeQueues holds the extents that have queued writes, and until the catalog is saved those that have had appends.
 	writeQueues        map[uint64]*writeQueue
 	pendingAppendCount int
 	// userCount counts the reads and write queues that may have a file open.

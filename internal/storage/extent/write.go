@@ -39,7 +39,7 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 	defer c.batchMemory.Release(weight)
 	piece := object.Piece{Length: size, Checksum: envelope.ComputeChecksum(data.Bytes)}
 	var cached []byte
-	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) { // The next writer of a manifest reads it first.
+	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) { // The next writer of a replaced key reads it first.
 		cached = bytes.Clone(data.Bytes)
 	}
 	c.batchers[c.runtime.GetLoopIndex()][class].addWrite(write, data.Bytes)

@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	manifestName = "manifest"
+	// catalogName is the file name that format 1 gave to a catalog.
+	catalogName  = "manifest"
 	probeName    = "probe"
 	extentSuffix = ".extent"
 )
@@ -104,23 +105,23 @@ func (d *Disk) OpenExtent(volume clustermap.VolumeID, extent uint64, create bool
 	return &extentFile{runtime: d.runtime, file: file, directory: directory}, nil
 }
 
-// ReadManifest implements storage.Disk.
-func (d *Disk) ReadManifest(volume clustermap.VolumeID) ([]byte, error) {
-	return os.ReadFile(filepath.Join(d.getVolumePath(volume), manifestName))
+// ReadCatalog implements storage.Disk.
+func (d *Disk) ReadCatalog(volume clustermap.VolumeID) ([]byte, error) {
+	return os.ReadFile(filepath.Join(d.getVolumePath(volume), catalogName))
 }
 
-// WriteManifest implements storage.Disk.
-func (d *Disk) WriteManifest(volume clustermap.VolumeID, manifest []byte) error {
+// WriteCatalog implements storage.Disk.
+func (d *Disk) WriteCatalog(volume clustermap.VolumeID, catalog []byte) error {
 	directory := d.getVolumePath(volume)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	path := filepath.Join(directory, manifestName)
+	path := filepath.Join(directory, catalogName)
 	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(manifest)
+	_, err = file.Write(catalog)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}

@@ -43,8 +43,8 @@ type Device struct {
 }
 
 type volumeState struct {
-	manifest []byte
-	extents  map[uint64]*extentState
+	catalog []byte
+	extents map[uint64]*extentState
 }
 
 // extentState maps record indexes to immutable byte slices.
@@ -201,7 +201,7 @@ func (d *Device) addVolume(id clustermap.VolumeID) *volumeState {
 func cloneSynced(volumes map[clustermap.VolumeID]*volumeState) map[clustermap.VolumeID]*volumeState {
 	cloned := map[clustermap.VolumeID]*volumeState{}
 	for volumeID, volume := range volumes {
-		cloned[volumeID] = &volumeState{manifest: volume.manifest, extents: map[uint64]*extentState{}}
+		cloned[volumeID] = &volumeState{catalog: volume.catalog, extents: map[uint64]*extentState{}}
 		for extentID, extent := range volume.extents {
 			cloned[volumeID].extents[extentID] = &extentState{synced: maps.Clone(extent.synced), unsynced: map[int64][]byte{}}
 		}

@@ -84,21 +84,21 @@ func (d *disk) OpenExtent(volumeID clustermap.VolumeID, extentID uint64, create 
 	return opened, err
 }
 
-func (d *disk) ReadManifest(volumeID clustermap.VolumeID) (manifest []byte, err error) {
+func (d *disk) ReadCatalog(volumeID clustermap.VolumeID) (catalog []byte, err error) {
 	err = d.runOperation(OperationMetadata, func(device *Device) error {
 		volume := device.volumes[volumeID]
-		if volume == nil || volume.manifest == nil {
+		if volume == nil || volume.catalog == nil {
 			return fs.ErrNotExist
 		}
-		manifest = bytes.Clone(volume.manifest)
+		catalog = bytes.Clone(volume.catalog)
 		return nil
 	})
-	return manifest, err
+	return catalog, err
 }
 
-func (d *disk) WriteManifest(volumeID clustermap.VolumeID, manifest []byte) error {
+func (d *disk) WriteCatalog(volumeID clustermap.VolumeID, catalog []byte) error {
 	return d.runOperation(OperationMetadata, func(device *Device) error {
-		device.addVolume(volumeID).manifest = bytes.Clone(manifest)
+		device.addVolume(volumeID).catalog = bytes.Clone(catalog)
 		return nil
 	})
 }

@@ -11,11 +11,11 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	zd8611de7limitArrays = 1048576
+	z597e1446limitArrays = 1048576
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
 	// string "Volume"
@@ -41,7 +41,7 @@ func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -85,7 +85,7 @@ func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Ranges")
 				return
 			}
-			if zb0004 > zd8611de7limitArrays {
+			if zb0004 > z597e1446limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
@@ -120,7 +120,7 @@ func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *manifest) Msgsize() (s int) {
+func (z *catalog) Msgsize() (s int) {
 	s = 1 + 7 + msgp.Uint32Size + 11 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()

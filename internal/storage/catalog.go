@@ -14,13 +14,13 @@ import (
 //msgp:limit arrays:1048576
 
 const (
-	manifestVersion = 2
-	// oldestManifestVersion lacks VerifiedAt.
-	oldestManifestVersion = 1
+	catalogVersion = 2
+	// oldestCatalogVersion lacks VerifiedAt.
+	oldestCatalogVersion = 1
 )
 
-// manifest states that a sealed replica holds every acknowledged record of Volume within Ranges.
-type manifest struct {
+// catalog states that a sealed replica holds every acknowledged record of Volume within Ranges.
+type catalog struct {
 	Volume     clustermap.VolumeID
 	AssignedAt clustermap.Version
 	Ranges     []record.Range
@@ -28,21 +28,21 @@ type manifest struct {
 	VerifiedAt int64
 }
 
-func encodeManifest(contents *manifest) ([]byte, error) {
+func encodeCatalog(contents *catalog) ([]byte, error) {
 	payload, err := contents.MarshalMsg(nil)
-	return envelope.Wrap(manifestVersion, payload), err
+	return envelope.Wrap(catalogVersion, payload), err
 }
 
-// decodeManifest returns a manifest whose Ranges form a record.Set.
-func decodeManifest(encoded []byte) (*manifest, error) {
-	payload, err := envelope.Unwrap(manifestVersion, encoded)
-	if errors.Is(err, envelope.ErrUnsupportedVersion) && encoded[0] == oldestManifestVersion {
-		payload, err = envelope.Unwrap(oldestManifestVersion, encoded)
+// decodeCatalog returns a catalog whose Ranges form a record.Set.
+func decodeCatalog(encoded []byte) (*catalog, error) {
+	payload, err := envelope.Unwrap(catalogVersion, encoded)
+	if errors.Is(err, envelope.ErrUnsupportedVersion) && encoded[0] == oldestCatalogVersion {
+		payload, err = envelope.Unwrap(oldestCatalogVersion, encoded)
 	}
 	if err != nil {
 		return nil, err
 	}
-	contents := &manifest{}
+	contents := &catalog{}
 	if _, err := contents.UnmarshalMsg(payload); err != nil {
 		return nil, err
 	}
