@@ -36,3 +36,9 @@ one and a loop has that many bodies ready. Refilling lanes would save more, and 
 
 Keep `crypto/md5`. Fixed sizes on one thread would have suggested a gain of more than twice; realistic sizes reverse it.
 Reconsider when the rest of the gateway's cost per create is near 30 µs.
+
+## The signature's HMAC
+
+The first release computed the HMAC of a signature by hand from padded keys, because `hmac.New` for each request takes 0.84 µs and six
+allocations. Reusing `crypto/hmac` states from a pool for each signing key costs the same as the hand-written code: 0.51–0.53 µs against
+0.52–0.57 µs, with no allocation in either (`BenchmarkSignString`, three alternating runs on a busy AMD EPYC). So the hand-written code is gone.

@@ -6,6 +6,7 @@ import (
 	"encoding/base32"
 	"encoding/binary"
 	"encoding/hex"
+	"hash"
 	"sync"
 )
 
@@ -18,10 +19,17 @@ func DeriveSecret(clusterSecret []byte, accessKeyID string, salt []byte) string 
 	return base32.StdEncoding.EncodeToString(digest[:25])
 }
 
-// Key is the signing key of one secret, day and region. It is immutable.
+// Key is the signing key of one secret, day and region. It is safe for concurrent use.
 type Key struct {
-	scope              string
-	innerPad, outerPad [sha256.BlockSize]byte
+	scope string
+	// signers holds *signer, because hmac.New allocates and hashes the key for each use.
+	signers sync.Pool
+}
+
+// signer is a reusable HMAC of one Key, with a buffer for its input and output.
+type signer struct {
+	mac     hash.Hash
+	storage [384]byte
 }
 
 // NewKey derives the S3 signing key for date, which has the form YYYYMMDD.
@@ -31,12 +39,7 @@ func NewKey(secret, date, region string) *Key {
 		digest = computeHMAC(digest, []byte(component))
 	}
 	key := &Key{scope: date + "/" + region + ScopeSuffix}
-	copy(key.innerPad[:], digest)
-	copy(key.outerPad[:], digest)
-	for index := range sha256.BlockSize {
-		key.innerPad[index] ^= 0x36
-		key.outerPad[index] ^= 0x5c
-	}
+	key.signers.New = func() any { return &signer{mac: hmac.New(sha256.New, digest)} }
 	return key
 }
 
@@ -63,16 +66,15 @@ func (k *Key) SignTrailer(timestamp []byte, previous Signature, trailer []byte) 
 	return k.signString(Algorithm+"-TRAILER", timestamp, append(previous[:], '\n'), sha256.Sum256(trailer))
 }
 
-// signString computes the HMAC from the padded keys, because crypto/hmac allocates for each use. BenchmarkSignString compares the two.
 func (k *Key) signString(algorithm string, timestamp, chain []byte, digest [sha256.Size]byte) (signature Signature) {
-	var storage [448]byte
-	message := append(storage[:0], k.innerPad[:]...)
-	message = append(append(message, algorithm...), '\n')
+	reused := k.signers.Get().(*signer)
+	defer k.signers.Put(reused)
+	message := append(append(reused.storage[:0], algorithm...), '\n')
 	message = append(append(message, timestamp...), '\n')
 	message = append(append(message, k.scope...), '\n')
-	digest = sha256.Sum256(hex.AppendEncode(append(message, chain...), digest[:]))
-	digest = sha256.Sum256(append(append(storage[:0], k.outerPad[:]...), digest[:]...))
-	hex.Encode(signature[:], digest[:])
+	reused.mac.Reset()
+	reused.mac.Write(hex.AppendEncode(append(message, chain...), digest[:]))
+	hex.Encode(signature[:], reused.mac.Sum(reused.storage[:0]))
 	return signature
 }
 

@@ -59,17 +59,8 @@ func TestDeriveSecretSeparatesIDFromSalt(t *testing.T) {
 
 func BenchmarkSignString(b *testing.B) {
 	key, timestamp := NewKey(exampleSecret, "20130524", "us-east-1"), []byte(exampleTimestamp)
-	b.Run("padded keys", func(b *testing.B) {
-		b.ReportAllocs()
-		for b.Loop() {
-			key.signString(Algorithm, timestamp, nil, [sha256.Size]byte{})
-		}
-	})
-	b.Run("crypto/hmac", func(b *testing.B) {
-		b.ReportAllocs()
-		message := []byte(Algorithm + "\n" + exampleTimestamp + "\n" + key.scope + "\n" + EmptyPayloadHash)
-		for b.Loop() {
-			computeHMAC(key.innerPad[:sha256.Size], message)
-		}
-	})
+	b.ReportAllocs()
+	for b.Loop() {
+		key.signString(Algorithm, timestamp, nil, [sha256.Size]byte{})
+	}
 }
