@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `664322d`, tagged `baseline`, is the first that runs the main job from start to finish: `tenure up`, S3 clients, both backends, takeover.
+Commit `664322d`, which the journal calls the baseline, is the first that runs the main job from start to finish: `tenure up`, S3 clients, both backends, takeover.
 It batches whatever has queued at each hop, with a goroutine for each connection and no pacing.
 
 Three runs of 5 s on an idle 32-core AMD EPYC virtual machine, with the servers on 24 cores, the `ordered` backend and 1 million objects stored:

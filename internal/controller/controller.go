@@ -220,11 +220,11 @@ func (c *Controller) buildReport() *controllerrpc.MemberReport {
 	if current == nil {
 		return nil
 	}
-	member, news := current.FindMember(report.Incarnation), current.SelectNews(report)
-	if member == nil && stopping || member != nil && member.Stopping == stopping && len(news.Opened)+len(news.Released) == 0 {
+	member, unapplied := current.FindMember(report.Incarnation), current.SelectUnapplied(report)
+	if member == nil && stopping || member != nil && member.Stopping == stopping && len(unapplied.Opened)+len(unapplied.Released) == 0 {
 		return nil
 	}
-	return &controllerrpc.MemberReport{Node: c.dependencies.Node, Report: news, Stopping: stopping}
+	return &controllerrpc.MemberReport{Node: c.dependencies.Node, Report: unapplied, Stopping: stopping}
 }
 
 func (c *Controller) handleRequest(request *controllerrpc.Request) (*controllerrpc.Reply, error) {

@@ -43,7 +43,7 @@
 //
 //   - storageManager.runRounds plans volumes and repairs, and the repairer runs one goroutine for each copy.
 //   - weightManager.startPolls owns the request rates of the shards.
-//   - term.deleteGarbage and term.startLogSweep delete sealed logs and old maps.
+//   - term.deleteGarbage and term.startLogCollection delete sealed logs and old maps.
 //   - One goroutine runs for each seal, and one for each condemned bucket. Each ends by submitting a transition.
 //
 // Every controllerrpc.Execute request has a goroutine of its own, which may block.

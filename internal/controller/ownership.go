@@ -60,8 +60,8 @@ func (o *ownershipManager) checkAdmission(node clustermap.Node, incarnation clus
 
 func (o *ownershipManager) handleMemberReport(report *controllerrpc.MemberReport) (*controllerrpc.Reply, error) {
 	current, incarnation := o.maps.getMap(), report.Report.Incarnation
-	member, news := current.FindMember(incarnation), current.SelectNews(report.Report)
-	if member != nil && (member.Stopping || !report.Stopping) && len(news.Opened)+len(news.Released) == 0 {
+	member, unapplied := current.FindMember(incarnation), current.SelectUnapplied(report.Report)
+	if member != nil && (member.Stopping || !report.Stopping) && len(unapplied.Opened)+len(unapplied.Released) == 0 {
 		return &controllerrpc.Reply{MapVersion: current.Version}, nil
 	}
 	if member == nil {

@@ -20,7 +20,7 @@ import (
 const (
 	// pollIntervalPerServer caps the controller's status calls at 500 per second.
 	pollIntervalPerServer = 2 * time.Millisecond
-	// roundIntervalPerVolume spaces out changes of the volume list, which every process copies.
+	// roundIntervalPerVolume limits the rate of changes of the volume list, which every process copies.
 	roundIntervalPerVolume = 5 * time.Microsecond
 	minRoundInterval       = 20 * time.Millisecond
 	// downPollCount is the number of failed status calls in sequence that mark a server as down.

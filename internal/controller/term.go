@@ -122,7 +122,7 @@ func (t *term) runUntilEnd(parent context.Context) error {
 	defer cancel()
 	t.runtime.Go(func() { t.storage.runRounds(ctx) })
 	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, t.deleteGarbage)
-	t.startLogSweep(ctx)
+	t.startLogCollection(ctx)
 	(&weightManager{maps: t, endpoint: t.dependencies.Endpoint, options: t.options}).startPolls(ctx)
 	for _, member := range t.getMap().Members {
 		if member.Name == t.dependencies.Node.Name && member.Incarnation != t.self {
@@ -330,12 +330,12 @@ func (t *term) deleteGarbage() {
 	}
 }
 
-// startLogSweep deletes, until ctx ends, the batches that appear in logs that deleteGarbage has retired.
-func (t *term) startLogSweep(ctx context.Context) {
-	sweeper := commitlog.NewSweeper(t.runtime, t.dependencies.Backend)
+// startLogCollection deletes, until ctx ends, the batches that appear in logs that deleteGarbage has retired.
+func (t *term) startLogCollection(ctx context.Context) {
+	logCollector := commitlog.NewRetiredLogCollector(t.runtime, t.dependencies.Backend)
 	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, func() {
-		if err := sweeper.SweepNextPage(); err != nil {
-			t.dependencies.Logger.Warn("cannot sweep the retired logs", "error", err)
+		if err := logCollector.CollectNextPage(); err != nil {
+			t.dependencies.Logger.Warn("cannot delete the batches of retired logs", "error", err)
 		}
 	})
 }

@@ -41,7 +41,7 @@ func (g *Gateway) findPermission(isPermitted func(*clustermap.Map) bool) (bool, 
 	deadline := runtime.Now() + g.options.HoldTimeout
 	latest, err := g.refreshMap()
 	for err != nil && g.watcher.GetMap() != nil && runtime.Now() < deadline {
-		latest, err = g.refreshMap() // The watcher spaces its reads after a failure.
+		latest, err = g.refreshMap() // The watcher limits the rate of its reads after a failure.
 	}
 	return err == nil && isPermitted(latest), err
 }

@@ -144,7 +144,7 @@ func (w *patchWorker) takeCalls(mayWait bool) (calls []*inboundCall, isRemoved b
 	return calls, false
 }
 
-// dispatchPatch runs on a transport goroutine, so it leaves all parsing to the key's worker.
+// dispatchPatch runs on the event loop, so it leaves all parsing to the key's worker.
 func (c *inboundCall) dispatchPatch(target *shard) {
 	if !c.owner.patches.enqueuePatch(target, c) {
 		c.owner.counters.overloaded.Add(1)

@@ -73,33 +73,33 @@ func (d *Draft) ForgetSealedLog(incarnation IncarnationID) {
 	removeSorted(&d.SealedLogs, d.base.SealedLogs, incarnation, getIdentityKey)
 }
 
-// SelectNews returns the part of report that m does not reflect yet and would accept.
-func (m *Map) SelectNews(report OwnerReport) OwnerReport {
-	news := OwnerReport{Incarnation: report.Incarnation, MapVersion: report.MapVersion}
+// SelectUnapplied returns the part of report that m does not reflect yet and would accept.
+func (m *Map) SelectUnapplied(report OwnerReport) OwnerReport {
+	unapplied := OwnerReport{Incarnation: report.Incarnation, MapVersion: report.MapVersion}
 	isCurrent := func(checkpoint Checkpoint) bool {
 		return int(checkpoint.Shard) < len(m.Shards) && report.Incarnation != 0 &&
 			m.Shards[checkpoint.Shard].Owner == report.Incarnation && m.Shards[checkpoint.Shard].Epoch == checkpoint.Epoch
 	}
 	for _, checkpoint := range report.Opened {
 		if isCurrent(checkpoint) && m.Shards[checkpoint.Shard].Source.Kind != SourceOpened {
-			news.Opened = append(news.Opened, checkpoint)
+			unapplied.Opened = append(unapplied.Opened, checkpoint)
 		}
 	}
 	for _, checkpoint := range report.Released {
 		if isCurrent(checkpoint) {
-			news.Released = append(news.Released, checkpoint)
+			unapplied.Released = append(unapplied.Released, checkpoint)
 		}
 	}
-	return news
+	return unapplied
 }
 
 // ApplyReport clears the sources of opened shards (R10), and leaves released shards without an owner (R11).
 func (d *Draft) ApplyReport(report OwnerReport) {
-	news := d.SelectNews(report)
-	for _, checkpoint := range news.Opened {
+	unapplied := d.SelectUnapplied(report)
+	for _, checkpoint := range unapplied.Opened {
 		d.editShard(checkpoint.Shard).Source = Source{Kind: SourceOpened}
 	}
-	for _, checkpoint := range news.Released {
+	for _, checkpoint := range unapplied.Released {
 		shard := d.editShard(checkpoint.Shard)
 		*shard = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest, Manifest: checkpoint.Manifest}, ExtraWeight: shard.ExtraWeight}
 	}

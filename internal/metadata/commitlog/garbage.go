@@ -14,8 +14,8 @@ const (
 	truncationInterval = time.Second
 	// sweepInterval separates the lists that find truncated batches which have returned.
 	sweepInterval = 10 * time.Second
-	// sweepPageSize is the number of retired logs that one call of SweepNextPage lists.
-	sweepPageSize = 16
+	// retiredLogPageSize is the number of retired logs that one call of CollectNextPage lists.
+	retiredLogPageSize = 16
 )
 
 // startTruncation deletes the batches below the ReplayStart of a committed batch (R7).
@@ -52,7 +52,7 @@ func getRetiredPartition() backend.Partition {
 }
 
 // RetireLog deletes the batches of a sealed log that a published map no longer names
-// as a source, and records the log for Sweeper. No later map can name it again.
+// as a source, and records the log for RetiredLogCollector. No later map can name it again.
 func RetireLog(store backend.Backend, incarnation clustermap.IncarnationID) error {
 	name := getPartition(incarnation).Name
 	if err := store.Put(getRetiredPartition(), name, envelope.Wrap(formatVersion)); err != nil {
@@ -66,22 +66,22 @@ func deleteBatches(store backend.Backend, name string) error {
 	return backend.DeleteAll(store, backend.Partition{Class: backend.ClassLog, Name: name}, batchPrefix, "")
 }
 
-// Sweeper deletes the batches that appear in retired logs: the late puts of a
+// RetiredLogCollector deletes the batches that appear in retired logs: the late puts of a
 // paused incarnation, and those that a backend server's old disk brings back.
-type Sweeper struct {
+type RetiredLogCollector struct {
 	store backend.Backend
 	// cursor is the name after which the next page starts.
 	cursor string
 }
 
-// NewSweeper returns a Sweeper that starts at a random log, so that short-lived ones together cover all logs.
-func NewSweeper(runtime sched.Runtime, store backend.Backend) *Sweeper {
-	return &Sweeper{store: store, cursor: getPartition(clustermap.IncarnationID(runtime.Random())).Name}
+// NewRetiredLogCollector returns a RetiredLogCollector that starts at a random log, so that short-lived ones together cover all logs.
+func NewRetiredLogCollector(runtime sched.Runtime, store backend.Backend) *RetiredLogCollector {
+	return &RetiredLogCollector{store: store, cursor: getPartition(clustermap.IncarnationID(runtime.Random())).Name}
 }
 
-// SweepNextPage empties the next sweepPageSize retired logs. After the last log, the next call starts at the first.
-func (s *Sweeper) SweepNextPage() error {
-	names, err := s.store.List(getRetiredPartition(), "", s.cursor, sweepPageSize)
+// CollectNextPage empties the next retiredLogPageSize retired logs. After the last log, the next call starts at the first.
+func (s *RetiredLogCollector) CollectNextPage() error {
+	names, err := s.store.List(getRetiredPartition(), "", s.cursor, retiredLogPageSize)
 	if err != nil {
 		return fmt.Errorf("list the retired logs after %q: %w", s.cursor, err)
 	}
@@ -92,7 +92,7 @@ func (s *Sweeper) SweepNextPage() error {
 			return err
 		}
 	}
-	if len(names) < sweepPageSize {
+	if len(names) < retiredLogPageSize {
 		s.cursor = ""
 	}
 	return nil

@@ -175,26 +175,26 @@ func TestSweepDeletesOnlyTruncatedBatches(t *testing.T) {
 	})
 }
 
-func TestSweeperEmptiesEveryRetiredLogAndNoOther(t *testing.T) {
+func TestRetiredLogCollectorEmptiesEveryRetiredLogAndNoOther(t *testing.T) {
 	const pageCount = 3
 	runFixture(t, 1, func(f *fixture) {
 		f.appendPayload("sealed but not retired")
 		f.Sleep(time.Second)
 		f.sealAndReplay(f.memory)
-		retired := make([]clustermap.IncarnationID, pageCount*sweepPageSize)
+		retired := make([]clustermap.IncarnationID, pageCount*retiredLogPageSize)
 		for index := range retired {
 			retired[index] = clustermap.IncarnationID(f.process.Random())
 			_, err := Seal(f.process, f.memory, retired[index])
 			require.NoError(t, err)
 			require.NoError(t, RetireLog(f.memory, retired[index]))
 		}
-		keyCount, sweeper := f.memory.GetKeyCount(), NewSweeper(f.process, f.memory)
+		keyCount, logCollector := f.memory.GetKeyCount(), NewRetiredLogCollector(f.process, f.memory)
 		for range 2 {
 			for _, incarnation := range retired {
 				require.NoError(t, f.memory.Put(getPartition(incarnation), getBatchKey(1), nil))
 			}
 			for range pageCount + 1 {
-				require.NoError(t, sweeper.SweepNextPage())
+				require.NoError(t, logCollector.CollectNextPage())
 			}
 			require.Equal(t, keyCount, f.memory.GetKeyCount())
 		}

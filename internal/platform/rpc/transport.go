@@ -47,12 +47,12 @@ type Call struct {
 	Message msgp.Marshaler
 	// Attachment may be nil. The transport takes its own reference.
 	Attachment *buffer.Buffer
-	// Done runs exactly once, on a transport goroutine and never inside Send. It
+	// Done runs exactly once, usually on an event loop, and never inside Send. It
 	// must not block. It owns attachment; message is valid only until it returns.
 	Done func(message []byte, attachment *buffer.Buffer, err error)
 }
 
-// Handler receives one request on a transport goroutine, and must not block. It
+// Handler receives one request on an event loop, and must not block. It
 // owns attachment; message is valid only until it returns.
 type Handler func(message []byte, attachment *buffer.Buffer, responder Responder)
 

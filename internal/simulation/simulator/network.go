@@ -84,7 +84,7 @@ func (s *Simulator) drawLatency() time.Duration {
 }
 
 // transmit calls deliver when a message of e crosses route, unless it is lost.
-func (s *Simulator) transmit(e *exchange, route link, deliver func()) {
+func (s *Simulator) transmit(c *callInFlight, route link, deliver func()) {
 	if len(s.network.blockedLinks) > 0 {
 		if blocked := s.network.blockedLinks[route]; blocked != nil {
 			s.CountFault("message blocked by a partition")
@@ -97,20 +97,20 @@ func (s *Simulator) transmit(e *exchange, route link, deliver func()) {
 	if s.DrawChance(s.options.Conditions.LossProbability) {
 		s.CountFault("message lost")
 		if s.DrawChance(0.5) {
-			s.startTimer(&timer{step: step{process: e.caller, callback: func() { e.finish(nil, nil, rpc.ErrDisconnected) }}}, s.drawLatency())
+			s.startTimer(&timer{step: step{process: c.caller, callback: func() { c.finish(nil, nil, rpc.ErrDisconnected) }}}, s.drawLatency())
 		}
 		return
 	}
 	s.Schedule(s.drawLatency()+s.DrawLinkDelay(route.source, route.destination), deliver)
 }
 
-// exchange is one call and its reply. It implements rpc.Responder.
-type exchange struct {
+// callInFlight is one call and its reply. It implements rpc.Responder.
+type callInFlight struct {
 	caller, callee *Process
 	call           rpc.Call
 	request        []byte
 	timeout        timer
-	// index is the exchange's index in callee.openRequests.
+	// index is the call's index in callee.openRequests.
 	index                  int
 	isFinished, isAnswered bool
 }
@@ -132,83 +132,83 @@ func (p *Process) Send(call rpc.Call) {
 	if s.network.observer != nil && !p.isCrashed {
 		s.network.observer(Message{Source: p, Destination: call.Peer.Address, Method: call.Method})
 	}
-	e := &exchange{caller: p, call: call, request: encodeMessage(call.Message)}
-	e.call.Message = nil
-	e.timeout.step = step{process: p, callback: func() { e.finish(nil, nil, rpc.ErrTimeout) }}
+	c := &callInFlight{caller: p, call: call, request: encodeMessage(call.Message)}
+	c.call.Message = nil
+	c.timeout.step = step{process: p, callback: func() { c.finish(nil, nil, rpc.ErrTimeout) }}
 	if call.Timeout != sched.Forever {
-		s.startTimer(&e.timeout, p.convertToVirtual(call.Timeout))
+		s.startTimer(&c.timeout, p.convertToVirtual(call.Timeout))
 	}
 	if p.isCrashed {
 		return
 	}
 	call.Attachment.Retain()
-	s.MixTrace(uint64(call.Method)<<32 | uint64(len(e.request)))
-	s.transmit(e, link{p.name, call.Peer.Address}, e.deliverRequest)
+	s.MixTrace(uint64(call.Method)<<32 | uint64(len(c.request)))
+	s.transmit(c, link{p.name, call.Peer.Address}, c.deliverRequest)
 }
 
-func (e *exchange) deliverRequest() {
-	s := e.caller.simulator
-	callee := s.network.listeners[e.call.Peer.Address]
+func (c *callInFlight) deliverRequest() {
+	s := c.caller.simulator
+	callee := s.network.listeners[c.call.Peer.Address]
 	switch {
 	case callee != nil && callee.isPowerLost:
 	case callee == nil || callee.isCrashed:
-		e.sendReply(nil, nil, rpc.ErrRefused)
-	case callee.nodeName != e.call.Peer.Name:
-		e.sendReply(nil, nil, fmt.Errorf("%w: %w", rpc.ErrRefused, rpc.ErrWrongNode))
+		c.sendReply(nil, nil, rpc.ErrRefused)
+	case callee.nodeName != c.call.Peer.Name:
+		c.sendReply(nil, nil, fmt.Errorf("%w: %w", rpc.ErrRefused, rpc.ErrWrongNode))
 	default:
-		e.callee, e.index = callee, len(callee.openRequests)
-		callee.openRequests = append(callee.openRequests, e)
-		s.runStep(step{process: callee, callback: e.callHandler})
+		c.callee, c.index = callee, len(callee.openRequests)
+		callee.openRequests = append(callee.openRequests, c)
+		s.runStep(step{process: callee, callback: c.callHandler})
 	}
 }
 
-func (e *exchange) callHandler() {
-	handler := e.callee.handlers[e.call.Method]
+func (c *callInFlight) callHandler() {
+	handler := c.callee.handlers[c.call.Method]
 	if handler == nil {
-		e.Respond(nil, nil, rpc.ErrUnknownMethod)
+		c.Respond(nil, nil, rpc.ErrUnknownMethod)
 		return
 	}
-	handler(e.request, copyAttachment(e.call.Attachment), e)
-	poisonMessage(e.request)
+	handler(c.request, copyAttachment(c.call.Attachment), c)
+	poisonMessage(c.request)
 }
 
 // Respond implements rpc.Responder.
-func (e *exchange) Respond(message msgp.Marshaler, attachment *buffer.Buffer, err error) {
-	callee := e.callee
+func (c *callInFlight) Respond(message msgp.Marshaler, attachment *buffer.Buffer, err error) {
+	callee := c.callee
 	if callee.isCrashed {
 		return
 	}
-	if e.isAnswered {
-		panic(fmt.Sprintf("simulator: process %q responded twice to method %d", callee.name, e.call.Method))
+	if c.isAnswered {
+		panic(fmt.Sprintf("simulator: process %q responded twice to method %d", callee.name, c.call.Method))
 	}
-	e.isAnswered = true
+	c.isAnswered = true
 	last := len(callee.openRequests) - 1
-	callee.openRequests[e.index] = callee.openRequests[last]
-	callee.openRequests[e.index].index = e.index
+	callee.openRequests[c.index] = callee.openRequests[last]
+	callee.openRequests[c.index].index = c.index
 	callee.openRequests = callee.openRequests[:last]
 	if err != nil {
-		e.sendReply(nil, nil, rpc.ConvertError(err))
+		c.sendReply(nil, nil, rpc.ConvertError(err))
 		return
 	}
 	attachment.Retain()
-	e.sendReply(encodeMessage(message), attachment, nil)
+	c.sendReply(encodeMessage(message), attachment, nil)
 }
 
-func (e *exchange) sendReply(reply []byte, attachment *buffer.Buffer, err error) {
-	s := e.caller.simulator
+func (c *callInFlight) sendReply(reply []byte, attachment *buffer.Buffer, err error) {
+	s := c.caller.simulator
 	s.MixTrace(uint64(len(reply)))
-	s.transmit(e, link{e.call.Peer.Address, e.caller.name}, func() {
-		s.runStep(step{process: e.caller, callback: func() { e.finish(reply, attachment, err) }})
+	s.transmit(c, link{c.call.Peer.Address, c.caller.name}, func() {
+		s.runStep(step{process: c.caller, callback: func() { c.finish(reply, attachment, err) }})
 	})
 }
 
-func (e *exchange) finish(reply []byte, attachment *buffer.Buffer, err error) {
-	if e.isFinished {
+func (c *callInFlight) finish(reply []byte, attachment *buffer.Buffer, err error) {
+	if c.isFinished {
 		return
 	}
-	e.isFinished = true
-	e.caller.simulator.timers.remove(&e.timeout)
-	e.call.Done(reply, copyAttachment(attachment), err)
+	c.isFinished = true
+	c.caller.simulator.timers.remove(&c.timeout)
+	c.call.Done(reply, copyAttachment(attachment), err)
 	poisonMessage(reply)
 }
 

@@ -34,7 +34,7 @@ type Process struct {
 
 	handlers map[rpc.MethodID]rpc.Handler
 	// openRequests holds the received requests that have no response yet.
-	openRequests []*exchange
+	openRequests []*callInFlight
 }
 
 // GetDefaultPeer returns the destination of calls to the process that StartProcess(name) returns.
