@@ -77,7 +77,7 @@ func listOwnershipMutants() []mutant {
 			"err = s.commitCheckpoint(opened, false, nil)", "s.checkpointLock.Acquire(1, sched.Forever); s.owner.Endpoint.Runtime.Go(func() { _ = s.commitCheckpoint(opened, false, nil); s.checkpointLock.Release(1) })"),
 		newMutant(11, "a shard admits requests during its final flush", "metadata/handoff.go", "		s.setState(stateReleasing)\n", ""),
 		newMutant(11, "a release report of another epoch is accepted", "cluster/clustermap/ownership.go",
-			"		if isCurrent(checkpoint) {\n			news.Released", "		if true {\n			news.Released"),
+			"		if isCurrent(checkpoint) {\n			unapplied.Released", "		if true {\n			unapplied.Released"),
 		newMutant(12, "a proposal commits without a list of ballots", "cluster/mapstore/writer.go", "if highest != w.ballot {", "if highest != w.ballot && false {"),
 		newMutant(12, "a candidate adopts the published map instead of the highest proposal", "cluster/mapstore/writer.go",
 			"	if proposal != \"\" {\n", "	if w.current.Version > 0 {\n		return nil\n	}\n	if proposal != \"\" {\n"),
