@@ -1,4 +1,4 @@
-// Package architecture enforces the direction of imports that docs/architecture.md describes.
+// Package architecture enforces the direction of imports that docs/architecture.md describes, and checks the links of the manual.
 package architecture
 
 import (
