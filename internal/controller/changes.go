@@ -86,11 +86,11 @@ func (e *changeExecutor) waitForOwners(published *clustermap.Map, change *contro
 	if bucket == nil || enforced != nil && enforced.FindOutcome(change.Request.ID) != nil {
 		return nil
 	}
-	_, err := e.checkBucket(bucket.ID, published.Version)
-	if err == nil {
-		e.enforced.Store(published)
+	if err := metadataclient.WaitForOwners(e.endpoint, e.watcher, published.Version, e.options.BarrierTimeout); err != nil {
+		return fmt.Errorf("%w: wait for the owners to use map version %d: %s", object.ErrUnavailable, published.Version, err.Error())
 	}
-	return err
+	e.enforced.Store(published)
+	return nil
 }
 
 // checkBucket succeeds once every owner uses a map of at least version.

@@ -80,7 +80,7 @@ func (g *Gateway) commitRefusal(write *pendingWrite, cause error) (object.WriteR
 }
 
 func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySource, algorithm string) error {
-	version, err := g.HeadObject(source.Name)
+	version, err := g.LookUpObject(object.LookupInput{Name: source.Name, Client: write.request.Client})
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,20 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 	if write.Details.KeepHeaders {
 		write.Object.Attributes.Headers = version.Attributes.Headers
 	}
-	return g.storeBody(write, newDigestingBody(reader, cmp.Or(algorithm, version.Attributes.Checksum.Algorithm)), length)
+	return g.storeBody(write, newDigestingBody(clientBoundReader{reader, write.request.Client}, cmp.Or(algorithm, version.Attributes.Checksum.Algorithm)), length)
+}
+
+// clientBoundReader fails once client is gone. The copy has then committed nothing.
+type clientBoundReader struct {
+	source io.Reader
+	client object.Client
+}
+
+func (r clientBoundReader) Read(data []byte) (int, error) {
+	if err := object.CheckClient(r.client); err != nil {
+		return 0, err
+	}
+	return r.source.Read(data)
 }
 
 // digestingBody computes the ETag and checksum of bytes that storage has already verified.

@@ -27,11 +27,16 @@ type Options struct {
 	RefusalInterval, MaxRefusalDelay time.Duration
 	// MaxReplaceBytes limits the memory of the bodies that are read before they are stored. Further replaces store theirs at once.
 	MaxReplaceBytes int64
+	// ListSkipLimit is the number of deleted or expired keys after which a listing may return a short page.
+	ListSkipLimit int
 }
 
 // GetDefaultOptions returns the production options.
 func GetDefaultOptions() Options {
-	return Options{HoldTimeout: 12 * time.Second, RefusalInterval: 500 * time.Microsecond, MaxRefusalDelay: 100 * time.Millisecond, MaxReplaceBytes: 64 << 20}
+	return Options{
+		HoldTimeout: 12 * time.Second, RefusalInterval: 500 * time.Microsecond, MaxRefusalDelay: 100 * time.Millisecond, MaxReplaceBytes: 64 << 20,
+		ListSkipLimit: metadataclient.DefaultSkipLimit,
+	}
 }
 
 // DataStore stores bodies on storage servers.

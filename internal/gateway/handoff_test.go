@@ -23,7 +23,7 @@ func TestWokenOwnerAnswersNothing(t *testing.T) {
 			return err
 		},
 		"list": func(stale *fixture) error {
-			_, _, err := stale.ListEntries(&object.ListInput{Bucket: bucketName, Limit: 10})
+			_, err := stale.ListEntries(&object.ListInput{Bucket: bucketName, Limit: 10})
 			return err
 		},
 		"write": func(stale *fixture) error { return stale.DeleteObject(newWrite("key", "", unconditional)) },

@@ -9,22 +9,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/gateway"
+	"tenure/internal/metadata"
 	"tenure/internal/object"
 )
 
 // listAllKeys follows the pages of a listing.
 func (f *fixture) listAllKeys(input object.ListInput) (keys []string) {
 	for {
-		entries, truncated, err := f.ListEntries(&input)
+		page, err := f.ListEntries(&input)
 		require.NoError(f.t, err)
-		for _, entry := range entries {
+		for _, entry := range page.Entries {
 			keys = append(keys, entry.Key)
-			input.After, input.AfterUploadID = entry.Key, entry.UploadID
 		}
-		if !truncated {
+		if !page.IsTruncated {
 			return keys
 		}
-		require.Len(f.t, entries, input.Limit)
+		if !input.AllowsShortPage {
+			require.Len(f.t, page.Entries, input.Limit)
+		}
+		input.ContinueAfter(page)
 	}
 }
 
@@ -43,38 +47,66 @@ func computeExpectedKeys(sortedKeys []string, input object.ListInput) (expected 
 	return expected
 }
 
+func (f *fixture) generateKey(minLength, maxLength int) string {
+	key := make([]byte, minLength+f.GetRandom().IntN(maxLength-minLength+1))
+	for position := range key {
+		key[position] = "ab//\x00\x01\xff"[f.GetRandom().IntN(7)]
+	}
+	return string(key)
+}
+
+func (f *fixture) setSkipLimit(skipLimit int) {
+	options := gateway.GetDefaultOptions()
+	options.ListSkipLimit = skipLimit
+	f.Gateway = gateway.New(gateway.Dependencies{Endpoint: f.process.GetEndpoint(), Watcher: f.watcher, Data: f.data, Buckets: &f.buckets}, options)
+}
+
+// changeRandomKeys creates objects and uploads, and removes most of them later. It returns the sorted keys of those that remain.
+func (f *fixture) changeRandomKeys() (objectKeys, uploadKeys []string) {
+	objects, uploads := map[string]bool{}, map[string]string{}
+	for step := range 1800 {
+		key, isRemoval := f.generateKey(1, 6), step > 900 && step%8 != 0
+		switch {
+		case isRemoval && step%3 == 0 && len(uploads) > 20:
+			id := slices.Sorted(maps.Keys(uploads))[0]
+			require.NoError(f.t, f.AbortUpload(newWrite(uploads[id], "", unconditional), id))
+			delete(uploads, id)
+		case isRemoval && len(objects) > 150:
+			key = slices.Sorted(maps.Keys(objects))[f.GetRandom().IntN(len(objects)*3/4)]
+			require.NoError(f.t, f.DeleteObject(newWrite(key, "", unconditional)))
+			delete(objects, key)
+		case step%4 == 1:
+			id, err := f.CreateUpload(newWrite(key, "", unconditional), object.Attributes{})
+			require.NoError(f.t, err)
+			uploads[id] = key
+		default:
+			f.requirePut(newPut(key, "", "", unconditional))
+			objects[key] = true
+		}
+		f.Sleep(2 * time.Millisecond)
+	}
+	return slices.Sorted(maps.Keys(objects)), slices.Sorted(maps.Values(uploads))
+}
+
 func TestListingsMatchModel(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		random := f.GetRandom()
-		generateKey := func(minLength, maxLength int) string {
-			key := make([]byte, minLength+random.IntN(maxLength-minLength+1))
-			for position := range key {
-				key[position] = "ab/\x00\x01\xff"[random.IntN(6)]
+	for _, directoryBytes := range []int{0, 100, 32 << 10} {
+		runFixture(t, func(f *fixture) {
+			objectKeys, uploadKeys := f.changeRandomKeys()
+			for step := range 300 {
+				f.setSkipLimit([]int{1, 5, 1000}[step%3])
+				input := object.ListInput{
+					Bucket: bucketName, Prefix: f.generateKey(0, 1), Delimiter: []string{"/", f.generateKey(0, 2)}[step%2], After: f.generateKey(0, 2),
+					Limit: 1 + f.GetRandom().IntN(100), AllowsShortPage: step%5 < 3,
+				}
+				require.Equal(t, computeExpectedKeys(objectKeys, input), f.listAllKeys(input), "%#v", input)
+				input.Uploads, input.AllowsShortPage = true, false
+				require.Equal(t, computeExpectedKeys(uploadKeys, input), f.listAllKeys(input), "%#v", input)
 			}
-			return string(key)
-		}
-		objects, uploads := map[string]bool{}, []string{}
-		for step := range 900 {
-			switch key := generateKey(1, 5); step % 9 {
-			case 0:
-				require.NoError(t, f.DeleteObject(newWrite(key, "", unconditional)))
-				delete(objects, key)
-			case 1, 2:
-				_, err := f.CreateUpload(newWrite(key, "", unconditional), object.Attributes{})
-				require.NoError(t, err)
-				uploads = append(uploads, key)
-			default:
-				f.requirePut(newPut(key, "", "", unconditional))
-				objects[key] = true
-			}
-			f.Sleep(5 * time.Millisecond)
-		}
-		slices.Sort(uploads)
-		for range 150 {
-			input := object.ListInput{Bucket: bucketName, Prefix: generateKey(0, 1), Delimiter: generateKey(0, 2), After: generateKey(0, 2), Limit: 1 + random.IntN(200)}
-			require.Equal(t, computeExpectedKeys(slices.Sorted(maps.Keys(objects)), input), f.listAllKeys(input), "%#v", input)
-			input.Uploads = true
-			require.Equal(t, computeExpectedKeys(uploads, input), f.listAllKeys(input), "%#v", input)
-		}
-	})
+		}, keepTombstones, func(options *metadata.Options) { options.Index.MaxDirectoryBytes = directoryBytes })
+	}
+}
+
+// keepTombstones selects small blocks and segments, and lets no merge start.
+func keepTombstones(options *metadata.Options) {
+	options.Index.BlockBytes, options.Index.SegmentEntryCount, options.Index.MergeConcurrency = 256, 40, 0
 }

@@ -11,18 +11,17 @@ import (
 	"tenure/internal/object"
 )
 
-// HeadObject returns the current version of name, as confirmed by its owner (P3).
+// HeadObject is LookUpObject for a caller that always waits.
 func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
-	return g.lookUpVersion(name, &metadatarpc.Lookup{Reader: g.readerID})
+	return g.LookUpObject(object.LookupInput{Name: name})
 }
 
-// DescribeObject is HeadObject, and also sets the Writer of the version.
-func (g *Gateway) DescribeObject(name object.Name) (*object.Object, error) {
-	return g.lookUpVersion(name, &metadatarpc.Lookup{IncludeWriter: true})
-}
-
-func (g *Gateway) lookUpVersion(name object.Name, lookup *metadatarpc.Lookup) (*object.Object, error) {
-	request := &metadatarpc.Request{Lookup: lookup}
+// LookUpObject returns the current version of a key, as confirmed by its owner (P3).
+func (g *Gateway) LookUpObject(input object.LookupInput) (*object.Object, error) {
+	name, request := input.Name, &metadatarpc.Request{Lookup: &metadatarpc.Lookup{IncludeWriter: input.IncludeWriter}, Client: input.Client}
+	if !input.IncludeWriter {
+		request.Lookup.Reader = g.readerID
+	}
 	reply, err := g.callOwner(name, request)
 	if err == nil {
 		err = reply.Status.GetError()

@@ -162,9 +162,9 @@ func TestCoveredObjectIsAbsentForEveryOperation(t *testing.T) {
 		require.ErrorIs(t, getError(f.PatchObject(&object.PatchInput{Write: *newWrite("old/key", "", unconditional), Patch: []byte("[]")})), object.ErrNoSuchKey)
 		selfCopy := &object.CopyInput{Write: *newWrite("old/key", "", unconditional), Source: object.CopySource{Name: getName("old/key")}}
 		require.ErrorIs(t, getError(f.CopyObject(selfCopy)), object.ErrNoSuchKey)
-		listed, _, err := f.ListEntries(&object.ListInput{Bucket: bucketName, Delimiter: "/", Limit: 10})
+		listed, err := f.ListEntries(&object.ListInput{Bucket: bucketName, Delimiter: "/", Limit: 10})
 		require.NoError(t, err)
-		require.Len(t, listed, 1)
+		require.Len(t, listed.Entries, 1)
 		owner, _ := f.findOwner("old/key")
 		require.ErrorIs(t, owner.Relocate(entry, entry.Object.Pieces[0], entry.Object.Pieces), metadata.ErrEntryChanged)
 

@@ -248,7 +248,7 @@ func (s *scenario) sendCopy(c command) string {
 }
 
 func (s *scenario) sendGet(c command) string {
-	version, err := s.DescribeObject(getName(c.getKey()))
+	version, err := s.LookUpObject(object.LookupInput{Name: getName(c.getKey()), IncludeWriter: true})
 	if err != nil {
 		return formatError(err)
 	}

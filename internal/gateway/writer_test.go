@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) requireWriter(key, expected string) *object.Object {
 	f.t.Helper()
-	version, err := f.DescribeObject(getName(key))
+	version, err := f.LookUpObject(object.LookupInput{Name: getName(key), IncludeWriter: true})
 	require.NoError(f.t, err)
 	require.Equal(f.t, expected, version.Writer)
 	return version

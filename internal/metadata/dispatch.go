@@ -66,7 +66,8 @@ func (c *inboundCall) dispatch() {
 	case request.Lookup != nil:
 		c.dispatchLookup()
 	case request.List != nil || request.PartList != nil || request.Scan != nil:
-		c.runCounted(c.owner.Endpoint.Runtime.Go, c.executePageRead)
+		timer := startAttemptTimer(c.owner.Endpoint.Runtime, request.Timeout)
+		c.runCounted(c.owner.Endpoint.Runtime.Go, func() { c.executePageRead(timer) })
 	default:
 		c.respond(nil, errMalformedRequest)
 	}
@@ -179,7 +180,7 @@ func (c *inboundCall) confirmWithWriter(target *shard, keyHash uint64) {
 	})
 }
 
-func (c *inboundCall) executePageRead() {
+func (c *inboundCall) executePageRead(timer attemptTimer) {
 	c.owner.counters.reads.Add(1)
 	shards := c.request.Shards
 	if c.request.PartList != nil {
@@ -190,7 +191,7 @@ func (c *inboundCall) executePageRead() {
 		return
 	}
 	c.finish(c.owner.readViews(shards, func(views []shardView) error {
-		reply, err := c.readPage(views)
+		reply, err := c.readPage(views, timer)
 		if err == nil {
 			c.reply = *reply
 		}
@@ -198,12 +199,12 @@ func (c *inboundCall) executePageRead() {
 	}))
 }
 
-func (c *inboundCall) readPage(views []shardView) (*metadatarpc.Reply, error) {
+func (c *inboundCall) readPage(views []shardView, timer attemptTimer) (*metadatarpc.Reply, error) {
 	request := c.request
 	administrative := request.List != nil && request.List.Administrative
 	switch {
 	case request.Scan != nil:
-		return readScanPage(views[0], request.Scan)
+		return readScanPage(views[0], request.Scan, timer)
 	case administrative && views[0].clusterMap.Version < request.MapVersion:
 		return nil, errNotServing
 	case !administrative && findServableBucket(views[len(views)-1].clusterMap, request.Bucket) == nil:
@@ -211,7 +212,7 @@ func (c *inboundCall) readPage(views []shardView) (*metadatarpc.Reply, error) {
 	case request.PartList != nil:
 		return readPartPage(views[0], request)
 	default:
-		return readListPage(c.owner.Endpoint.Runtime, views, request)
+		return readListPage(views, request, timer)
 	}
 }
 
@@ -224,7 +225,7 @@ func (c *inboundCall) finishWithOutcome(outcome metadatarpc.Outcome, err error) 
 // newer map that might change the answer, it waits for that map and starts again.
 func (c *inboundCall) finish(err error) {
 	if err != nil {
-		if !errors.Is(err, errNotServing) && !errors.Is(err, commitlog.ErrFenced) && !errors.Is(err, errPatchBaseChanged) {
+		if !errors.Is(err, errNotServing) && !errors.Is(err, commitlog.ErrFenced) && !errors.Is(err, errPatchBaseChanged) && !errors.Is(err, errAttemptTimedOut) {
 			c.owner.logFailure("request failed", err)
 		}
 		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusRetry}}

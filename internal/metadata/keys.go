@@ -69,6 +69,16 @@ func getUploadKey(bucket clustermap.BucketID, key, uploadID string) []byte {
 	return append(append(appendUploadPrefix(nil, bucket, key), keyTerminator...), uploadID...)
 }
 
+// parseListedKey returns the key and the upload ID in the index key of an object or an upload.
+func parseListedKey(indexKey []byte) *object.ListEntry {
+	name := string(indexKey[bucketPrefixBytes:])
+	if isObjectKey(indexKey) {
+		return &object.ListEntry{Key: name}
+	}
+	escapedKey, uploadID, _ := strings.Cut(name, keyTerminator)
+	return &object.ListEntry{Key: strings.ReplaceAll(escapedKey, escapedNUL, "\x00"), UploadID: uploadID}
+}
+
 func getPartPrefix(uploadID string) []byte { return append([]byte{rangePart}, uploadID...) }
 
 func getPartKey(uploadID string, number int32) []byte {

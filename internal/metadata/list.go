@@ -1,58 +1,65 @@
 package metadata
 
 import (
-	"bytes"
-	"container/heap"
 	"strings"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
-	"tenure/internal/platform/sched"
 )
 
-const seekConcurrency = 32
-
-// iteratorHeap orders the positioned iterators of several shards by key.
-type iteratorHeap []*index.Iterator
-
-func (h iteratorHeap) Len() int           { return len(h) }
-func (h iteratorHeap) Less(a, b int) bool { return bytes.Compare(h[a].Key(), h[b].Key()) < 0 }
-func (h iteratorHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
-func (h *iteratorHeap) Push(value any)    { *h = append(*h, value.(*index.Iterator)) }
-
-func (h *iteratorHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
-}
-
-// listing merges one page from the snapshots of several shards.
+// listing reads one page from the snapshots of several shards.
 type listing struct {
 	*metadatarpc.List
-	runtime   sched.Runtime
-	bucket    clustermap.BucketID
-	iterators iteratorHeap
+	bucket clustermap.BucketID
+	shards shardMerger
+	page   metadatarpc.Page
+	// keyCount counts the entries of page that are not common prefixes.
+	keyCount int
 }
 
-func readListPage(runtime sched.Runtime, views []shardView, request *metadatarpc.Request) (*metadatarpc.Reply, error) {
-	merge := &listing{List: request.List, runtime: runtime, bucket: request.Bucket}
-	upper := index.GetPrefixEnd(merge.encodePrefix(merge.Prefix))
-	for _, view := range views {
-		iterator := view.snapshot.NewIterator(upper, false)
-		defer iterator.Close()
-		merge.iterators = append(merge.iterators, iterator)
+func readListPage(views []shardView, request *metadatarpc.Request, timer attemptTimer) (*metadatarpc.Reply, error) {
+	l := &listing{List: request.List, bucket: request.Bucket, shards: shardMerger{timer: timer}}
+	if l.Limit <= 0 {
+		return newPageReply(&l.page), nil
 	}
-	page := &metadatarpc.Page{}
-	err := merge.seekIterators(merge.getLowerBound(), true)
-	for err == nil && len(merge.iterators) > 0 {
-		if page.Truncated = len(page.ListEntries) >= min(merge.Limit, maxPageEntries); page.Truncated {
-			break
+	prefix := l.encodePrefix(l.Prefix)
+	if !l.Uploads && l.Delimiter == string(index.DirectorySeparator) {
+		l.shards.directoryPrefix = prefix
+	}
+	iterators := make([]*index.Iterator, len(views))
+	for position, view := range views {
+		iterators[position] = view.snapshot.NewIterator(index.GetPrefixEnd(prefix), false)
+		iterators[position].LimitSkips(l.SkipLimit)
+		defer iterators[position].Close()
+	}
+	err := l.shards.start(iterators, l.getLowerBound())
+	if err == nil {
+		err = l.fillPage()
+	}
+	return newPageReply(&l.page), err
+}
+
+func (l *listing) fillPage() error {
+	for {
+		lowest, err := l.shards.findLowest()
+		if lowest == nil {
+			return err
 		}
-		err = merge.appendNextEntry(page)
+		entryCount := len(l.page.ListEntries)
+		switch {
+		case entryCount > 0 && (entryCount >= min(l.Limit, maxPageEntries) || l.keyCount >= l.KeyLimit || l.shards.timer.isReplyDue()):
+			l.page.Truncated = true
+			return nil
+		case lowest.IsPaused():
+			l.page.Truncated, l.page.Skipped = true, parseListedKey(lowest.Key())
+			return nil
+		}
+		if err := l.appendEntry(lowest); err != nil {
+			return err
+		}
 	}
-	return newPageReply(page), err
 }
 
 // encodePrefix returns the common prefix of the index keys of all keys that start with keyPrefix.
@@ -80,7 +87,7 @@ func (l *listing) getLowerBound() []byte {
 	switch {
 	case l.After == "" || l.After < l.Prefix:
 		return l.encodePrefix(l.Prefix)
-	case rolledUp:
+	case rolledUp && !l.IsAfterSkipped:
 		return index.GetPrefixEnd(l.encodePrefix(commonPrefix))
 	case !l.Uploads:
 		return append(l.encodePrefix(l.After), 0)
@@ -91,45 +98,18 @@ func (l *listing) getLowerBound() []byte {
 	}
 }
 
-// seekIterators moves the iterators that are below target, or all of them at first, in parallel.
-func (l *listing) seekIterators(target []byte, first bool) error {
-	var moving []*index.Iterator
-	if first {
-		moving, l.iterators = l.iterators, nil
-	}
-	for len(l.iterators) > 0 && bytes.Compare(l.iterators[0].Key(), target) < 0 {
-		moving = append(moving, heap.Pop(&l.iterators).(*index.Iterator))
-	}
-	positioned := make([]bool, len(moving))
-	err := sched.RunParallel(l.runtime, len(moving), seekConcurrency, func(position int) error {
-		positioned[position] = moving[position].SeekGE(target)
-		return moving[position].Err()
-	})
-	for position, iterator := range moving {
-		if positioned[position] {
-			heap.Push(&l.iterators, iterator)
-		}
-	}
-	return err
-}
-
-func (l *listing) appendNextEntry(page *metadatarpc.Page) error {
-	lowest := l.iterators[0]
+func (l *listing) appendEntry(lowest *index.Iterator) error {
 	entry, err := decodeEntry(lowest.Key(), lowest.Value())
 	if err != nil {
 		return err
 	}
 	if commonPrefix, rolledUp := l.findCommonPrefix(entry.Key); rolledUp {
-		page.ListEntries = append(page.ListEntries, object.ListEntry{Key: commonPrefix, IsPrefix: true})
-		return l.seekIterators(index.GetPrefixEnd(l.encodePrefix(commonPrefix)), false)
+		l.page.ListEntries = append(l.page.ListEntries, object.ListEntry{Key: commonPrefix, IsPrefix: true})
+		return l.shards.skipTo(index.GetPrefixEnd(l.encodePrefix(commonPrefix)))
 	}
-	page.ListEntries = append(page.ListEntries, object.ListEntry{
+	l.keyCount++
+	l.page.ListEntries = append(l.page.ListEntries, object.ListEntry{
 		Key: entry.Key, UploadID: entry.UploadID, Size: entry.Object.Size, ETag: entry.Object.ETag, ModifiedAt: entry.Object.ModifiedAt,
 	})
-	if lowest.Next() {
-		heap.Fix(&l.iterators, 0)
-	} else {
-		heap.Pop(&l.iterators)
-	}
-	return lowest.Err()
+	return l.shards.advanceLowest()
 }

@@ -8,7 +8,12 @@ import (
 	"tenure/internal/object"
 )
 
-const maxPageEntries = 10000
+const (
+	maxPageEntries = 10000
+	// A Scan page exceeds maxScanPageBytes only if it has one entry, and passes at most maxScanSkips absent keys.
+	maxScanPageBytes = 4 << 20
+	maxScanSkips     = 64 << 10
+)
 
 // errStopVisit ends visitEntries without an error.
 var errStopVisit = errors.New("stop visiting entries")
@@ -41,23 +46,37 @@ func visitEntries(snapshot *index.Snapshot, lower, upper []byte, background bool
 
 // visitShard visits every object, part and upload after cursor.
 func visitShard(snapshot *index.Snapshot, cursor []byte, visit func(indexKey []byte, entry *metadatarpc.Entry) error) error {
-	lower := []byte{rangeObject}
-	if len(cursor) > 0 && cursor[0] >= rangeObject {
-		lower = append(append(lower[:0], cursor...), 0)
-	}
-	return visitEntries(snapshot, lower, []byte{rangeUpload + 1}, true, visit)
+	return visitEntries(snapshot, getScanStart(cursor), []byte{rangeUpload + 1}, true, visit)
 }
 
-func readScanPage(view shardView, scan *metadatarpc.Scan) (*metadatarpc.Reply, error) {
-	page := &metadatarpc.Page{}
-	err := visitShard(view.snapshot, scan.Cursor, func(indexKey []byte, entry *metadatarpc.Entry) error {
-		if page.Truncated = len(page.Entries) >= min(scan.Limit, maxPageEntries); page.Truncated {
-			return errStopVisit
+func getScanStart(cursor []byte) []byte {
+	if len(cursor) > 0 && cursor[0] >= rangeObject {
+		return append(cursor[:len(cursor):len(cursor)], 0)
+	}
+	return []byte{rangeObject}
+}
+
+func readScanPage(view shardView, scan *metadatarpc.Scan, timer attemptTimer) (*metadatarpc.Reply, error) {
+	iterator := view.snapshot.NewIterator([]byte{rangeUpload + 1}, true)
+	defer iterator.Close()
+	iterator.LimitSkips(maxScanSkips)
+	page, pageBytes := &metadatarpc.Page{}, 0
+	for valid := iterator.SeekGE(getScanStart(scan.Cursor)); valid && !page.Truncated; valid = iterator.Next() {
+		if page.Truncated = iterator.IsPaused(); !page.Truncated {
+			entry, err := decodeEntry(iterator.Key(), iterator.Value())
+			if err != nil {
+				return nil, err
+			}
+			pageBytes += entry.Msgsize()
+			if len(page.Entries) > 0 && (len(page.Entries) >= min(scan.Limit, maxPageEntries) || pageBytes > maxScanPageBytes || timer.isReplyDue()) {
+				page.Truncated = true
+				break
+			}
+			page.Entries = append(page.Entries, entry)
 		}
-		page.Entries, page.Cursor = append(page.Entries, *entry), append(page.Cursor[:0], indexKey...)
-		return nil
-	})
-	return newPageReply(page), err
+		page.Cursor = append(page.Cursor[:0], iterator.Key()...)
+	}
+	return newPageReply(page), iterator.Err()
 }
 
 func readPartPage(view shardView, request *metadatarpc.Request) (*metadatarpc.Reply, error) {

@@ -89,7 +89,7 @@ type Server struct {
 // Start registers the server's methods and follows the published maps.
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Server {
 	endpoint := dependencies.Endpoint
-	options.Index.ReadWriteTime = readWriteTime
+	options.Index.ReadWriteTime, options.Index.DirectoryKeyPrefix = readWriteTime, []byte{rangeObject}
 	indexStore := index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger)
 	server := &Server{Dependencies: dependencies, serverState: &serverState{options: options, indexStore: indexStore}, ctx: ctx}
 	server.bodies = &patchBodies{endpoint: endpoint, watcher: dependencies.Watcher, data: dependencies.Data}

@@ -116,7 +116,7 @@ func (g *gatewayService) probeWritePath() error {
 	if g.Watcher.GetMap() == nil {
 		return explainMissingMap(g.Watcher)
 	}
-	if _, err := metadataclient.CheckBucket(g.Endpoint, g.Watcher, 0, 0, writeProbeTimeout); err != nil {
+	if err := metadataclient.WaitForOwners(g.Endpoint, g.Watcher, 0, writeProbeTimeout); err != nil {
 		return fmt.Errorf("a shard is not served: %w", err)
 	}
 	if _, err := g.Data.Write(strings.NewReader("0"), 1, clustermap.ClassStable); err != nil {

@@ -1,6 +1,10 @@
 package object
 
-import "tenure/internal/platform/errorcode"
+import (
+	"fmt"
+
+	"tenure/internal/platform/errorcode"
+)
 
 // Definite refusals. The request had no effect.
 var (
@@ -26,6 +30,9 @@ var (
 // ErrUnavailable means that the request may or may not have taken effect, and
 // should be retried with the same request ID.
 var ErrUnavailable = errorcode.New("object.unavailable", "the key is temporarily unavailable")
+
+// ErrClientGone means that the request was given up because its Client is gone. A write may still take effect.
+var ErrClientGone = fmt.Errorf("%w: the client has closed its connection", ErrUnavailable)
 
 // ErrInsufficientStorage means that this attempt was not stored for lack of space. It is no outcome: a retry may succeed.
 var ErrInsufficientStorage = errorcode.New("object.insufficient_storage", "the cluster has no free space")

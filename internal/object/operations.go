@@ -70,6 +70,7 @@ type Write struct {
 	Caller
 	Name
 	Conditions Conditions
+	Client     Client
 }
 
 // PutInput writes an object from a request body.
@@ -125,6 +126,14 @@ type CompleteInput struct {
 	ExpectedSize     int64
 }
 
+// LookupInput reads the current version of a key.
+type LookupInput struct {
+	Name
+	// IncludeWriter also sets the version's Writer.
+	IncludeWriter bool
+	Client        Client
+}
+
 // ListInput selects one page of objects or uploads.
 type ListInput struct {
 	Bucket    string
@@ -134,7 +143,42 @@ type ListInput struct {
 	After string
 	// AfterUploadID, if set, includes the uploads of key After with greater IDs.
 	AfterUploadID string
+	// IsAfterSkipped is set if After is a ListPage.Skipped key. Its common prefix is then not excluded.
+	IsAfterSkipped bool
 	// Uploads selects multipart uploads instead of objects.
 	Uploads bool
 	Limit   int
+	// AllowsShortPage lets a long range of deleted or expired keys end the page with ListPage.Skipped. It is not for Uploads.
+	AllowsShortPage bool
+	Client          Client
+}
+
+// ListPage is one page of a listing, in ascending order of key, then upload ID.
+type ListPage struct {
+	Entries     []ListEntry
+	IsTruncated bool
+	// Skipped, if set, is the absent key after which the next page starts. Otherwise a truncated page continues after its last entry.
+	Skipped string
+}
+
+// ContinueAfter makes the input select the page after page, which is truncated.
+func (i *ListInput) ContinueAfter(page ListPage) {
+	if i.After, i.AfterUploadID, i.IsAfterSkipped = page.Skipped, "", page.Skipped != ""; !i.IsAfterSkipped {
+		last := page.Entries[len(page.Entries)-1]
+		i.After, i.AfterUploadID = last.Key, last.UploadID
+	}
+}
+
+// Client is the connection that waits for an operation.
+type Client interface {
+	// IsGone reports whether nobody is expected to read the answer. Any goroutine may call it.
+	IsGone() bool
+}
+
+// CheckClient returns ErrClientGone if client, which may be nil, is gone.
+func CheckClient(client Client) error {
+	if client != nil && client.IsGone() {
+		return ErrClientGone
+	}
+	return nil
 }

@@ -154,7 +154,8 @@ func (c *cluster) checkUsage() error {
 		for _, bucket := range usage.Buckets {
 			var entries []object.ListEntry
 			err := c.callAnyGateway(func(gateway *role.Gateway) (err error) {
-				entries, _, err = gateway.Store.ListEntries(&object.ListInput{Bucket: bucket.Name, Limit: 10_000})
+				page, err := gateway.Store.ListEntries(&object.ListInput{Bucket: bucket.Name, Limit: 10_000})
+				entries = page.Entries
 				return err
 			})
 			var byteCount int64

@@ -97,7 +97,7 @@ func TestGatewayFollowsMapsThroughMetadataServers(t *testing.T) {
 		c.pauseNode(c.listNodes(roleMetadata)[0])
 		requireCall(connected, func(gateway *role.Gateway) error { return gateway.Store.CreateBucket(object.Caller{}, "second") })
 		requireCall(cutOff, func(gateway *role.Gateway) error {
-			_, _, err := gateway.Store.ListEntries(&object.ListInput{Bucket: "second", Limit: 1})
+			_, err := gateway.Store.ListEntries(&object.ListInput{Bucket: "second", Limit: 1})
 			return err
 		})
 		s.Sleep(2 * scenario.Options.Watcher.MaxStaleness)
@@ -160,7 +160,7 @@ func TestOwnerWithoutSomePartitionsLosesItsShards(t *testing.T) {
 			// A listing needs every shard.
 			for end := s.Now() + 2*singleFaultDuration; s.Now() < end; s.Sleep(pollInterval) {
 				require.NoError(t, c.callGateway(c.chooseNode(roleGateway), 10*time.Second, func(gateway *role.Gateway) error {
-					_, _, err := gateway.Store.ListEntries(&object.ListInput{Bucket: mainBucket, Limit: 1})
+					_, err := gateway.Store.ListEntries(&object.ListInput{Bucket: mainBucket, Limit: 1})
 					return err
 				}), "seed=%d", seed)
 			}

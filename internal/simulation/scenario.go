@@ -164,6 +164,7 @@ func drawOptions(random *rand.Rand) role.Options {
 	options.Metadata.Log.MaxConcurrentPuts = chooseOne(random, 1, options.Metadata.Log.MaxConcurrentPuts, 4)
 	options.Metadata.Log.OverlapDelay = chooseOne(random, 0, options.Metadata.Log.OverlapDelay)
 
+	options.Gateway.ListSkipLimit = 2
 	index := &options.Metadata.Index
 	index.CacheBytes = chooseOne(random, 16<<10, 1<<20)
 	index.BlockBytes = chooseOne(random, 128, 1024)

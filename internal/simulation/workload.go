@@ -138,14 +138,15 @@ func (c *client) delayReader(version *object.Object) {
 func (c *client) newListing(prefix string) *request {
 	limit := chooseOne(c.GetRandom(), 3, 1000)
 	return c.newRequest(history.Operation{Kind: history.KindList, Key: prefix}, func(gateway *role.Gateway, record *history.Operation) error {
-		for input := (object.ListInput{Bucket: mainBucket, Prefix: prefix, Limit: limit}); ; {
-			entries, isTruncated, err := gateway.Store.ListEntries(&input)
-			for _, entry := range entries {
-				record.Entries, input.After = append(record.Entries, history.Entry{Key: entry.Key, ETag: entry.ETag.String()}), entry.Key
+		for input := (object.ListInput{Bucket: mainBucket, Prefix: prefix, Limit: limit, AllowsShortPage: limit > 3}); ; {
+			page, err := gateway.Store.ListEntries(&input)
+			for _, entry := range page.Entries {
+				record.Entries = append(record.Entries, history.Entry{Key: entry.Key, ETag: entry.ETag.String()})
 			}
-			if err != nil || !isTruncated {
+			if err != nil || !page.IsTruncated {
 				return err
 			}
+			input.ContinueAfter(page)
 		}
 	})
 }

@@ -153,7 +153,7 @@ func TestReportsOfAnOwnerThatWaitsForTheBackend(t *testing.T) {
 		f.pause(name)
 	}
 	// A gateway admits too few listings to fill the owner's queue.
-	request := &metadatarpc.Request{Bucket: current.Buckets[0].ID, Shards: []clustermap.ShardID{0}, List: &metadatarpc.List{Limit: 1}}
+	request := &metadatarpc.Request{Bucket: current.Buckets[0].ID, Shards: []clustermap.ShardID{0}, List: &metadatarpc.List{Limit: 1, KeyLimit: 1}}
 	for range 20_000 {
 		metadatarpc.Execute.Send(f.GetAdminClient().Endpoint, current.Members[0].GetPeer(), time.Minute, request, func(*metadatarpc.Reply, error) {})
 	}

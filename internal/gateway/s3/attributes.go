@@ -26,7 +26,7 @@ func (h readHandler) getObjectAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
-	version, err := h.store.HeadObject(r.name)
+	version, err := h.store.LookUpObject(r.getLookup())
 	if err != nil {
 		return err
 	}

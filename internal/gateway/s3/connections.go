@@ -16,6 +16,20 @@ import (
 // pollInterval spaces the checks of Shutdown, and the attempts to accept after a failure or at the limit.
 const pollInterval = 20 * time.Millisecond
 
+// halfCloseGrace is the age below which a request continues although its client has hung up. TCP
+// does not distinguish a client that has left from one that has only closed its sending side.
+const halfCloseGrace = 2 * time.Second
+
+// requestClient implements object.Client for one request. Its zero value is never gone.
+type requestClient struct {
+	socket    *eventloop.Connection
+	startedAt time.Time
+}
+
+func (c *requestClient) IsGone() bool {
+	return c.socket != nil && c.socket.IsHungUp() && time.Since(c.startedAt) >= halfCloseGrace
+}
+
 // connectionSet holds what Shutdown must close.
 type connectionSet struct {
 	mutex       sync.Mutex
@@ -64,7 +78,7 @@ func (s *Server) acceptConnection(listener *eventloop.Listener) bool {
 
 func (s *Server) serveConnection(socket *eventloop.Connection) {
 	defer s.connectionCount.Add(-1)
-	tracked := &clientConnection{Conn: socket, server: s, peer: describePeer(socket, s.options.TLS != nil), input: connectionInput{source: socket}}
+	tracked := &clientConnection{Conn: socket, socket: socket, server: s, peer: describePeer(socket, s.options.TLS != nil), input: connectionInput{source: socket}}
 	if s.options.TLS != nil {
 		tracked.Conn = tls.Server(socket, s.options.TLS)
 		tracked.input.source = &lookaheadReader{source: tracked.Conn}

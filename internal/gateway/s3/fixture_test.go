@@ -121,8 +121,8 @@ func (m *memoryStore) HeadObject(name object.Name) (version *object.Object, err 
 	return version, nil
 }
 
-func (m *memoryStore) DescribeObject(name object.Name) (*object.Object, error) {
-	return m.HeadObject(name)
+func (m *memoryStore) LookUpObject(input object.LookupInput) (*object.Object, error) {
+	return m.HeadObject(input.Name)
 }
 
 func (m *memoryStore) OpenObject(name object.Name, _ *object.Object, offset, length int64) (io.ReadCloser, error) {
@@ -148,8 +148,8 @@ func (*memoryStore) SetLifecycleRules(object.Caller, string, []clustermap.Lifecy
 	return nil
 }
 
-func (*memoryStore) ListEntries(*object.ListInput) ([]object.ListEntry, bool, error) {
-	return []object.ListEntry{{Key: "a"}, {Key: "b/", IsPrefix: true}}, true, nil
+func (*memoryStore) ListEntries(*object.ListInput) (object.ListPage, error) {
+	return object.ListPage{Entries: []object.ListEntry{{Key: "a"}, {Key: "b/", IsPrefix: true}}, IsTruncated: true}, nil
 }
 
 func (*memoryStore) CreateUpload(*object.Write, object.Attributes) (string, error) {

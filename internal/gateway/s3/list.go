@@ -8,7 +8,11 @@ import (
 	"tenure/internal/object"
 )
 
-const storageClass = "STANDARD"
+const (
+	storageClass = "STANDARD"
+	// skippedTokenPrefix starts a continuation token that holds an object.ListPage.Skipped key. It is not in the base64 alphabet.
+	skippedTokenPrefix = "."
+)
 
 // listHandler serves the listings of a bucket's objects and uploads.
 type listHandler struct{ store listStore }
@@ -16,10 +20,9 @@ type listHandler struct{ store listStore }
 // listing is one page of a bucket listing, and the document that presents it.
 type listing struct {
 	*document
-	input       object.ListInput
-	entries     []object.ListEntry
-	isTruncated bool
-	isEncoded   bool
+	input     object.ListInput
+	result    object.ListPage
+	isEncoded bool
 }
 
 // startListing fetches the page after input's markers, and writes the elements that all listings share.
@@ -39,7 +42,8 @@ func (h listHandler) startListing(r *request, root, limitParameter string, input
 	if input.Limit == 0 {
 		_, err = h.store.GetBucket(input.Bucket)
 	} else {
-		page.entries, page.isTruncated, err = h.store.ListEntries(&input)
+		input.Client = &r.client
+		page.result, err = h.store.ListEntries(&input)
 	}
 	if err != nil {
 		return nil, err
@@ -57,7 +61,7 @@ func (h listHandler) startListing(r *request, root, limitParameter string, input
 		page.addKey("Delimiter", input.Delimiter)
 	}
 	page.addOptionalText("EncodingType", strings.ToLower(encoding))
-	page.addBoolean("IsTruncated", page.isTruncated)
+	page.addBoolean("IsTruncated", page.result.IsTruncated)
 	return page, nil
 }
 
@@ -71,13 +75,24 @@ func (l *listing) addKey(name, key string) {
 	l.closeElement(name)
 }
 
-// getLastEntry is valid if the page is truncated.
-func (l *listing) getLastEntry() *object.ListEntry { return &l.entries[len(l.entries)-1] }
+// getLastEntry is valid if the page is truncated and has no skipped key.
+func (l *listing) getLastEntry() *object.ListEntry { return &l.result.Entries[len(l.result.Entries)-1] }
+
+// encodeToken is valid if the page is truncated.
+func (l *listing) encodeToken() string {
+	next := l.input
+	next.ContinueAfter(l.result)
+	token := base64.RawURLEncoding.EncodeToString([]byte(next.After))
+	if next.IsAfterSkipped {
+		return skippedTokenPrefix + token
+	}
+	return token
+}
 
 // finishListing writes an element for each entry, then the common prefixes, and closes root.
 func (l *listing) finishListing(root, element string, addDetails func(*object.ListEntry)) {
-	for index := range l.entries {
-		if entry := &l.entries[index]; !entry.IsPrefix {
+	for index := range l.result.Entries {
+		if entry := &l.result.Entries[index]; !entry.IsPrefix {
 			l.openElement(element)
 			l.addKey("Key", entry.Key)
 			addDetails(entry)
@@ -85,8 +100,8 @@ func (l *listing) finishListing(root, element string, addDetails func(*object.Li
 			l.closeElement(element)
 		}
 	}
-	for index := range l.entries {
-		if entry := &l.entries[index]; entry.IsPrefix {
+	for index := range l.result.Entries {
+		if entry := &l.result.Entries[index]; entry.IsPrefix {
 			l.openElement("CommonPrefixes")
 			l.addKey("Prefix", entry.Key)
 			l.closeElement("CommonPrefixes")
@@ -111,7 +126,7 @@ func (h listHandler) listObjectsV1(r *request) error {
 		return err
 	}
 	page.addKey("Marker", page.input.After)
-	if page.isTruncated {
+	if page.result.IsTruncated {
 		page.addKey("NextMarker", page.getLastEntry().Key)
 	}
 	page.finishListing(root, "Contents", func(entry *object.ListEntry) { page.addObjectDetails(entry, true) })
@@ -124,25 +139,26 @@ func (h listHandler) listObjectsV2(r *request) error {
 		return newArgumentError("list-type must be 2, not %.100q.", listType)
 	}
 	startAfter, token := r.query.getParameter("start-after"), r.query.getParameter("continuation-token")
-	input := object.ListInput{After: startAfter}
+	input := object.ListInput{After: startAfter, AllowsShortPage: true}
 	if token != "" {
-		lastKey, err := base64.RawURLEncoding.DecodeString(token)
+		encodedKey, isSkipped := strings.CutPrefix(token, skippedTokenPrefix)
+		lastKey, err := base64.RawURLEncoding.DecodeString(encodedKey)
 		if err != nil {
 			return newArgumentError("continuation-token is not a token that this server returned.")
 		}
-		input.After = string(lastKey)
+		input.After, input.IsAfterSkipped = string(lastKey), isSkipped
 	}
 	page, err := h.startListing(r, root, "max-keys", input)
 	if err != nil {
 		return err
 	}
-	page.addInteger("KeyCount", int64(len(page.entries)))
+	page.addInteger("KeyCount", int64(len(page.result.Entries)))
 	page.addOptionalText("ContinuationToken", token)
 	if startAfter != "" {
 		page.addKey("StartAfter", startAfter)
 	}
-	if page.isTruncated {
-		page.addText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.getLastEntry().Key)))
+	if page.result.IsTruncated {
+		page.addText("NextContinuationToken", page.encodeToken())
 	}
 	hasOwner := strings.EqualFold(r.query.getParameter("fetch-owner"), "true")
 	page.finishListing(root, "Contents", func(entry *object.ListEntry) { page.addObjectDetails(entry, hasOwner) })
@@ -158,7 +174,7 @@ func (h listHandler) listVersions(r *request) error {
 	}
 	page.addKey("KeyMarker", page.input.After)
 	page.addText("VersionIdMarker", r.query.getParameter("version-id-marker"))
-	if page.isTruncated {
+	if page.result.IsTruncated {
 		page.addKey("NextKeyMarker", page.getLastEntry().Key)
 		page.addText("NextVersionIdMarker", "null")
 	}
@@ -182,7 +198,7 @@ func (h listHandler) listUploads(r *request) error {
 	}
 	page.addKey("KeyMarker", input.After)
 	page.addText("UploadIdMarker", input.AfterUploadID)
-	if page.isTruncated {
+	if page.result.IsTruncated {
 		page.addKey("NextKeyMarker", page.getLastEntry().Key)
 		page.addText("NextUploadIdMarker", page.getLastEntry().UploadID)
 	}

@@ -40,9 +40,11 @@ func (h readHandler) getObject(r *request) (err error) {
 // findVersion includes the writer only for an authenticated HEAD. A GET stays cheaper, and an anonymous reader learns no key ID.
 func (h readHandler) findVersion(r *request) (*object.Object, error) {
 	if string(r.method) == http.MethodHead && r.identity.accessKey != nil {
-		return h.store.DescribeObject(r.name)
+		lookup := r.getLookup()
+		lookup.IncludeWriter = true
+		return h.store.LookUpObject(lookup)
 	}
-	return h.store.HeadObject(r.name)
+	return h.store.LookUpObject(r.getLookup())
 }
 
 func (h readHandler) readCurrentVersion(r *request) error {
@@ -134,7 +136,7 @@ func parseRange(header []byte, size int64) (byteRange, error) {
 
 // getObjectTagging reports no tags, which is accurate because a write with tags is refused.
 func (h readHandler) getObjectTagging(r *request) error {
-	if _, err := h.store.HeadObject(r.name); err != nil {
+	if _, err := h.store.LookUpObject(r.getLookup()); err != nil {
 		return err
 	}
 	body := r.response.startDocument("Tagging")
@@ -145,7 +147,7 @@ func (h readHandler) getObjectTagging(r *request) error {
 
 // getObjectACL describes the effect of grants and public prefixes as the closest ACL.
 func (h readHandler) getObjectACL(r *request) error {
-	if _, err := h.store.HeadObject(r.name); err != nil {
+	if _, err := h.store.LookUpObject(r.getLookup()); err != nil {
 		return err
 	}
 	isPublic, err := h.store.IsPublic(r.name)

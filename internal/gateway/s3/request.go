@@ -3,6 +3,7 @@ package s3
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -26,6 +27,7 @@ type request struct {
 type requestState struct {
 	// Set by the transport.
 	peer      *peer
+	client    requestClient
 	body      io.Reader
 	output    io.Writer
 	pacer     pacer
@@ -116,7 +118,7 @@ func (r *request) finishResponse(err error) {
 			failure = errIfNoneMatch
 		case failure == errOverloaded:
 			r.server.counters.rejectedRequests.Add(1)
-		case failure == errUnavailable:
+		case failure == errUnavailable && !errors.Is(err, object.ErrClientGone):
 			r.server.logFailure("S3 request failed", "operation", r.operation.name,
 				"bucket", r.name.Bucket, "key", r.name.Key, "request_id", string(r.id[:]), "error", err)
 		}
@@ -138,7 +140,11 @@ func (r *request) getCaller() object.Caller {
 	return object.Caller{AccessKeyID: key.ID, Administrator: key.Administrator, IdempotencyKey: string(r.getIdempotencyKey())}
 }
 
+func (r *request) getLookup() object.LookupInput {
+	return object.LookupInput{Name: r.name, Client: &r.client}
+}
+
 func (r *request) getWrite() object.Write {
 	conditions := object.Conditions{IfMatch: string(r.fields[fieldIfMatch]), IfNoneMatch: string(r.fields[fieldIfNoneMatch])}
-	return object.Write{Caller: r.getCaller(), Name: r.name, Conditions: conditions}
+	return object.Write{Caller: r.getCaller(), Name: r.name, Conditions: conditions, Client: &r.client}
 }

@@ -60,20 +60,16 @@ type deleteStore interface {
 
 type readStore interface {
 	publicPrefixStore
-	// HeadObject returns the current version of name.
-	HeadObject(name object.Name) (*object.Object, error)
-	// DescribeObject is HeadObject, and also sets the version's Writer.
-	DescribeObject(name object.Name) (*object.Object, error)
+	LookUpObject(input object.LookupInput) (*object.Object, error)
 	// OpenObject returns length bytes of version from offset. It reads the first
 	// bytes before it returns. If version was replaced and its space reclaimed, it
-	// returns an error that wraps object.ErrSuperseded: call HeadObject again.
+	// returns an error that wraps object.ErrSuperseded: call LookUpObject again.
 	OpenObject(name object.Name, version *object.Object, offset, length int64) (io.ReadCloser, error)
 }
 
 type listStore interface {
 	bucketGetter
-	// ListEntries returns a page in ascending order of key, then upload ID.
-	ListEntries(input *object.ListInput) (entries []object.ListEntry, truncated bool, err error)
+	ListEntries(input *object.ListInput) (object.ListPage, error)
 }
 
 type uploadStore interface {

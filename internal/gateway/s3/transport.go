@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"tenure/internal/platform/eventloop"
 )
 
 const (
@@ -23,6 +25,7 @@ const (
 // Errors from its deadline calls are ignored, since they recur in the next transfer.
 type clientConnection struct {
 	net.Conn
+	socket *eventloop.Connection
 	server *Server
 	peer   peer
 	// isActive is set while the connection has a request, so that Shutdown does not close it.
@@ -71,6 +74,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error, isFirst bool
 	s := c.server
 	r := s.acquireRequest(c, &c.peer)
 	defer r.release()
+	r.client = requestClient{c.socket, r.startedAt}
 	var frame framing
 	if err = refusal; err == nil {
 		frame, err = r.parseHead(head)

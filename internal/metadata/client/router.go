@@ -118,6 +118,9 @@ func (r *Router) retryUntil(deadline time.Duration, attempt func(first bool) err
 	}
 	runtime := r.endpoint.Runtime
 	for delay := minRetryDelay; err != nil; delay = min(2*delay, maxRetryDelay) {
+		if errors.Is(err, object.ErrClientGone) {
+			return err
+		}
 		if runtime.Now() >= deadline {
 			return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 		}
@@ -131,6 +134,11 @@ func (r *Router) retryUntil(deadline time.Duration, attempt func(first bool) err
 
 // callOwner makes one attempt. It returns an error if the request should be sent again.
 func (r *Router) callOwner(shard clustermap.ShardID, request *metadatarpc.Request, first bool) (reply *metadatarpc.Reply, err error) {
+	if !first {
+		if err := object.CheckClient(request.Client); err != nil {
+			return nil, err
+		}
+	}
 	current := r.watcher.GetMap()
 	owner := current.FindMember(current.Shards[shard].Owner)
 	if owner == nil {
@@ -138,9 +146,11 @@ func (r *Router) callOwner(shard clustermap.ShardID, request *metadatarpc.Reques
 	}
 	request.MapVersion = current.Version
 	if first && !r.reachability.isFailing(owner.Incarnation) {
+		request.Timeout = firstAttemptTimeout
 		reply, err = selectMethod(request).Call(r.endpoint, owner.GetPeer(), firstAttemptTimeout, request)
 		r.reachability.recordResult(owner.Incarnation, err)
 	} else {
+		request.Timeout = metadatarpc.LaterAttemptTimeout
 		reply, err = r.callWhileOwner(current, owner, shard, request)
 	}
 	if err != nil {
@@ -194,28 +204,4 @@ func (r *Router) selectRelays(current *clustermap.Map, owner *clustermap.Member)
 		}
 	}
 	return relays
-}
-
-// CheckBucket reports whether bucket has no objects. It succeeds once the owner
-// of every shard has answered under R5 with a map of at least minimumVersion,
-// so every later decision uses such a map.
-func CheckBucket(endpoint rpc.Endpoint, watcher clustermap.Watcher, bucket clustermap.BucketID, minimumVersion clustermap.Version, timeout time.Duration) (empty bool, err error) {
-	deadline := endpoint.Runtime.Now() + timeout
-	if current := watcher.WaitForVersion(minimumVersion, timeout); current == nil || current.Version < minimumVersion {
-		return false, fmt.Errorf("%w: map version %d is not known yet", object.ErrUnavailable, minimumVersion)
-	}
-	replies, err := NewRouter(endpoint, watcher).Broadcast(func(shards []clustermap.ShardID) *metadatarpc.Request {
-		return &metadatarpc.Request{Bucket: bucket, Shards: shards, List: &metadatarpc.List{Limit: 1, Administrative: true}}
-	}, deadline)
-	if err != nil {
-		return false, err
-	}
-	empty = true
-	for _, reply := range replies {
-		if err := reply.Status.GetError(); err != nil {
-			return false, err
-		}
-		empty = empty && len(reply.Page.ListEntries) == 0
-	}
-	return empty, nil
 }

@@ -211,14 +211,6 @@ func (c *runCursor) findUncoveredBound(cutoff clustermap.ClusterTime, limit []by
 	return bound
 }
 
-func (t *separatorTable) getKey(index int) []byte {
-	start := uint32(0)
-	if index > 0 {
-		start = t.Ends[index-1]
-	}
-	return slices.Concat(t.Prefix, t.Suffixes[start:t.Ends[index]])
-}
-
 // GetPrefixEnd returns the lowest key above all keys that start with prefix, or nil if there is none.
 func GetPrefixEnd(prefix []byte) []byte {
 	for last := len(prefix) - 1; last >= 0; last-- {

@@ -55,6 +55,8 @@ type summaryRecord struct {
 	// Samples represents the SampledCount entries that have a write time.
 	Samples      []sampleRecord
 	SampledCount int64
+	// Directories is the table that directoryBuilder describes. It may be empty, and is nil if the segment has none.
+	Directories *separatorTable
 }
 
 // sampleRecord describes one entry, from which a merge's yield is estimated.
@@ -64,7 +66,7 @@ type sampleRecord struct {
 	Date      int64
 }
 
-// separatorTable is a non-empty ascending list of keys. Key i is Prefix followed by Suffixes[Ends[i-1]:Ends[i]].
+// separatorTable is an ascending list of keys. Key i is Prefix followed by Suffixes[Ends[i-1]:Ends[i]].
 type separatorTable struct {
 	Prefix   []byte `msg:",limit=16777216"`
 	Suffixes []byte `msg:",limit=16777216"`

@@ -460,8 +460,8 @@ func (z *separatorTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *summaryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.FilterSeed)
 	o = msgp.AppendUint32(o, z.FilterSegmentLength)
 	o = msgp.AppendUint32(o, z.FilterSegmentCount)
@@ -492,6 +492,15 @@ func (z *summaryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Samples[za0004].Date)
 	}
 	o = msgp.AppendInt64(o, z.SampledCount)
+	if z.Directories == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Directories.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Directories")
+			return
+		}
+	}
 	return
 }
 
@@ -718,6 +727,25 @@ func (z *summaryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Directories = nil
+		} else {
+			if z.Directories == nil {
+				z.Directories = new(separatorTable)
+			}
+			bts, err = z.Directories.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Directories")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -737,5 +765,10 @@ func (z *summaryRecord) Msgsize() (s int) {
 		s += 1 + msgp.BytesPrefixSize + len(z.Samples[za0004].Key) + msgp.Int64Size + msgp.Int64Size
 	}
 	s += msgp.Int64Size
+	if z.Directories == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Directories.Msgsize()
+	}
 	return
 }

@@ -81,7 +81,7 @@ func getTinyOptions() Options {
 	options := GetDefaultOptions()
 	options.CacheBytes, options.BlockBytes, options.ChunkBytes, options.SegmentEntryCount = 128<<10, 24, 80, 12
 	options.MergeRatio, options.MinRunBytes, options.MaxRunCount, options.OrphanScanInterval = 2, 256, 5, 0
-	options.MergeBytesPerSecond = 1 << 40
+	options.MergeBytesPerSecond, options.MaxDirectoryBytes = 1<<40, 48
 	return options
 }
 

@@ -26,6 +26,8 @@ type Index struct {
 	epoch     clustermap.Version
 	closed    atomic.Bool
 	cutoffs   atomic.Pointer[Cutoffs]
+	// skippedCount counts the tombstones that have paused iterators since the last merge of all runs.
+	skippedCount atomic.Int64
 
 	// Each of these serializes one operation, and is held across backend calls.
 	flushMutex, mergeMutex, manifestMutex, collectMutex *sched.Semaphore

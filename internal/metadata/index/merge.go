@@ -61,7 +61,7 @@ func (x *Index) Flush(now clustermap.ClusterTime, throttle func(byteCount int)) 
 
 // NeedsMerge reports whether Merge has work. It never blocks.
 func (x *Index) NeedsMerge(expireBefore clustermap.ClusterTime) bool {
-	first, end := selectMerge(x.getState().runs, x.cutoffs.Load(), expireBefore, &x.store.options)
+	first, end := selectMerge(x.getState().runs, x.cutoffs.Load(), expireBefore, x.skippedCount.Load(), &x.store.options)
 	return first < end
 }
 
@@ -75,7 +75,7 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 	defer x.store.mergeSlots.Release(1)
 	// Only a merge removes runs, so these stay referenced without a pin.
 	runs, cutoffs := x.getState().runs, x.cutoffs.Load()
-	first, end := selectMerge(runs, cutoffs, expireBefore, &x.store.options)
+	first, end := selectMerge(runs, cutoffs, expireBefore, x.skippedCount.Load(), &x.store.options)
 	if first == end {
 		return nil
 	}
@@ -102,6 +102,9 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 	byteCount, err := x.executeRewrite(job)
 	if err != nil {
 		return fmt.Errorf("merge %d runs of shard=%s: %w", end-first, x.partition.Name, err)
+	}
+	if end-first == len(runs) {
+		x.skippedCount.Store(0)
 	}
 	x.store.counters.mergeCount.Add(1)
 	x.store.counters.mergedBytes.Add(byteCount)

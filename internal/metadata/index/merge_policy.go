@@ -6,8 +6,11 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
+// entriesPerSkip is the number of entries that a merge may rewrite for each tombstone that has paused a listing.
+const entriesPerSkip = 8
+
 // selectMerge returns the bounds of the runs to merge next. They are equal if no merge is due.
-func selectMerge(runs []*run, cutoffs *Cutoffs, expireBefore clustermap.ClusterTime, options *Options) (first, end int) {
+func selectMerge(runs []*run, cutoffs *Cutoffs, expireBefore clustermap.ClusterTime, skippedCount int64, options *Options) (first, end int) {
 	var entryCount, garbageCount, byteCount int64
 	hasExpiredRun := false
 	for _, candidate := range runs {
@@ -18,6 +21,9 @@ func selectMerge(runs []*run, cutoffs *Cutoffs, expireBefore clustermap.ClusterT
 	}
 	// In a tiny index, the few permanent entries of its owner would keep garbage below any share.
 	if garbageCount*100 >= entryCount*options.MaxGarbagePercent || hasExpiredRun && byteCount <= options.MinRunBytes {
+		return 0, len(runs)
+	}
+	if skippedCount*entriesPerSkip >= entryCount {
 		return 0, len(runs)
 	}
 	// The longest sequence that multiplies the size of each input by MergeRatio. An

@@ -16,6 +16,8 @@ type cursor interface {
 	seekEntry(key []byte, mayBlock bool) (*entry, error)
 	// readEntry returns the entry after the previous result.
 	readEntry() (*entry, error)
+	// advanceLookahead sets state to the result of Iterator.FindLowerBound for this source alone. It never blocks.
+	advanceLookahead(state *lookahead, target []byte)
 }
 
 // mergingCursor returns the newest entry of each key, tombstones included, from sources that are ordered newest first.

@@ -2,7 +2,7 @@ package index
 
 import "bytes"
 
-// A runCursor doubles the blocks per read while it reads sequentially, up to these limits.
+// A runCursor doubles the blocks per read while it reads sequentially or skips less than one read, up to these limits.
 const (
 	maxForegroundReadBlocks = 16
 	maxBackgroundReadBlocks = 128
@@ -18,6 +18,8 @@ type runCursor struct {
 	segmentIndex int
 	blockIndex   int
 	reader       blockReader
+	// isBlockOpen is set while reader is in the block at segmentIndex and blockIndex.
+	isBlockOpen bool
 
 	// window holds the result of the latest read: consecutive blocks of windowSegment from windowStart.
 	window        [][]byte
@@ -29,15 +31,21 @@ func (c *runCursor) seekEntry(key []byte, mayBlock bool) (*entry, error) {
 	if bytes.Compare(key, c.run.LastKey) > 0 {
 		return nil, nil
 	}
-	c.segmentIndex = max(c.run.Segments.findRange(key), 0)
+	previousSegment, previousBlock := c.segmentIndex, c.blockIndex
+	// A seek within the current block continues from the current entry.
+	isAhead := c.isBlockOpen && bytes.Compare(c.reader.current.key, key) < 0
+	c.segmentIndex, c.isBlockOpen = max(c.run.Segments.findRange(key), 0), false
 	layout, err := c.getSummary(mayBlock)
 	if err != nil {
 		return nil, err
 	}
 	c.blockIndex = max(layout.blocks.findRange(key), 0)
-	if err := c.openBlock(mayBlock); err != nil {
-		return nil, err
+	if !isAhead || c.segmentIndex != previousSegment || c.blockIndex != previousBlock {
+		if err := c.openBlock(mayBlock); err != nil {
+			return nil, err
+		}
 	}
+	c.isBlockOpen = true
 	if item, err := c.reader.skipToKey(key); item != nil || err != nil {
 		return item, err
 	}
@@ -53,7 +61,7 @@ func (c *runCursor) readEntry() (*entry, error) {
 
 // readNextBlock returns the first entry of the next block, or nil at the end of the run.
 func (c *runCursor) readNextBlock(mayBlock bool) (*entry, error) {
-	c.blockIndex++
+	c.blockIndex, c.isBlockOpen = c.blockIndex+1, false
 	if c.blockIndex == c.run.segments[c.segmentIndex].summary.Load().getBlockCount() {
 		c.segmentIndex, c.blockIndex = c.segmentIndex+1, 0
 		if c.segmentIndex == len(c.run.segments) {
@@ -63,6 +71,7 @@ func (c *runCursor) readNextBlock(mayBlock bool) (*entry, error) {
 	if err := c.openBlock(mayBlock); err != nil {
 		return nil, err
 	}
+	c.isBlockOpen = true
 	return c.reader.readEntry()
 }
 
@@ -96,7 +105,7 @@ func (c *runCursor) openBlock(mayBlock bool) error {
 	if !mayBlock {
 		return errNotReady
 	}
-	blockCount := c.getReadBlockCount(part == c.windowSegment && windowIndex == len(c.window))
+	blockCount := c.getReadBlockCount(part == c.windowSegment && windowIndex >= len(c.window) && windowIndex <= 2*len(c.window))
 	blocks, err := c.run.readBlocks(part, c.blockIndex, min(c.blockIndex+blockCount, layout.getBlockCount()), c.background)
 	if err != nil {
 		return err

@@ -39,6 +39,7 @@ type runWriter struct {
 	chunkEnds       []uint32
 	blockWriteTimes []int64
 	sampler         sampler
+	directories     directoryBuilder
 	chunkBlocks     [][]byte
 	chunkBytes      int
 	block           []byte
@@ -58,6 +59,12 @@ func (w *runWriter) addEntry(item *entry, hash uint64) error {
 	}
 	options := &w.index.store.options
 	w.recordWriteTime(item, options.getWriteTime(item))
+	if len(w.hashes) == 0 {
+		w.directories = newDirectoryBuilder(options.MaxDirectoryBytes)
+	}
+	if item.kind != KindDelete && bytes.HasPrefix(item.key, options.DirectoryKeyPrefix) {
+		w.directories.addKey(item.key)
+	}
 	w.block = appendBlockEntry(w.block, previousKey, item)
 	w.hashes = append(w.hashes, hash)
 	w.record.countEntry(item)
@@ -146,6 +153,7 @@ func (w *runWriter) finishSegment() error {
 		blockWriteTimes: slices.Clone(w.blockWriteTimes),
 		samples:         w.sampler.samples,
 		sampledCount:    w.sampler.entryCount,
+		directories:     w.directories.finishTable(),
 	}
 	w.blockWriteTimes, w.sampler = w.blockWriteTimes[:0], sampler{}
 	value, err := encodeSummary(finished)

@@ -35,11 +35,15 @@ func (t *separatorTable) findRange(key []byte) int {
 		}
 		return len(t.Ends) - 1
 	}
-	return sort.Search(len(t.Ends), func(index int) bool {
-		start := uint32(0)
-		if index > 0 {
-			start = t.Ends[index-1]
-		}
-		return bytes.Compare(t.Suffixes[start:t.Ends[index]], suffix) > 0
-	}) - 1
+	return sort.Search(len(t.Ends), func(index int) bool { return bytes.Compare(t.getSuffix(index), suffix) > 0 }) - 1
 }
+
+func (t *separatorTable) getSuffix(index int) []byte {
+	start := uint32(0)
+	if index > 0 {
+		start = t.Ends[index-1]
+	}
+	return t.Suffixes[start:t.Ends[index]]
+}
+
+func (t *separatorTable) getKey(index int) []byte { return slices.Concat(t.Prefix, t.getSuffix(index)) }

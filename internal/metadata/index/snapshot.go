@@ -1,6 +1,9 @@
 package index
 
-import "bytes"
+import (
+	"bytes"
+	"math"
+)
 
 // Snapshot is a point-in-time view of an Index. CollectGarbage keeps its runs
 // until Close. Its iterators may be used concurrently with each other.
@@ -41,6 +44,7 @@ func (s *Snapshot) NewIterator(upper []byte, background bool) *Iterator {
 	}
 	return &Iterator{
 		merged: mergingCursor{runtime: s.index.store.runtime, sources: sources}, upper: bytes.Clone(upper),
+		index: s.index, remainingSkips: math.MaxInt,
 		filter: coverFilter{cutoffs: s.cutoffs, options: &s.index.store.options},
 	}
 }
@@ -60,11 +64,30 @@ type Iterator struct {
 	filter  coverFilter
 	current *entry
 	err     error
+
+	index      *Index
+	lookaheads []lookahead
+	// remainingSkips is what is left of the limit of LimitSkips.
+	remainingSkips int
+	// tombstoneCount counts the tombstones of runs that were skipped and not yet reported to index.
+	tombstoneCount int64
+	isPaused       bool
+}
+
+// LimitSkips bounds the Iterator's work. Once it has passed skipCount tombstones and covered
+// entries in total, SeekGE and Next stop at each further one, return true and set IsPaused.
+func (i *Iterator) LimitSkips(skipCount int) { i.remainingSkips = skipCount }
+
+// IsPaused reports whether the current key is absent, and has no value. See LimitSkips.
+func (i *Iterator) IsPaused() bool { return i.isPaused }
+
+func (i *Iterator) isBelowUpper(key []byte) bool {
+	return i.upper == nil || bytes.Compare(key, i.upper) < 0
 }
 
 // SeekGE moves to the first key that is at least key. It returns false if there is none, or after an error.
 func (i *Iterator) SeekGE(key []byte) bool {
-	if i.err != nil || i.upper != nil && bytes.Compare(key, i.upper) >= 0 {
+	if i.err != nil || !i.isBelowUpper(key) {
 		i.current = nil
 		return false
 	}
@@ -77,9 +100,17 @@ func (i *Iterator) Next() bool {
 }
 
 func (i *Iterator) skipTombstones(item *entry, err error) bool {
-	for ; item != nil && (i.upper == nil || bytes.Compare(item.key, i.upper) < 0); item, err = i.filter.readAfter(&i.merged, item, i.upper) {
+	for ; item != nil && i.isBelowUpper(item.key); item, err = i.filter.readAfter(&i.merged, item, i.upper) {
 		if item.kind != KindDelete && !i.filter.isCovered(item) {
-			i.current = item
+			i.current, i.isPaused = item, false
+			return true
+		}
+		if _, isInRun := i.merged.sources[i.merged.heap[0].sourceIndex].(*runCursor); isInRun && item.kind == KindDelete {
+			i.tombstoneCount++
+		}
+		if i.remainingSkips--; i.remainingSkips < 0 {
+			i.index.skippedCount.Add(i.tombstoneCount)
+			i.current, i.isPaused, i.tombstoneCount = item, true, 0
 			return true
 		}
 	}

@@ -44,6 +44,9 @@ type Options struct {
 	ChunkBytes int
 	// SegmentEntryCount limits the entries that one summary describes.
 	SegmentEntryCount int
+	// MaxDirectoryBytes limits a segment's directory table, which describes the keys that start with DirectoryKeyPrefix.
+	MaxDirectoryBytes  int
+	DirectoryKeyPrefix []byte
 	// MergeRatio is the minimum ratio of a merge's total input size to its largest input.
 	MergeRatio int
 	// MinRunBytes is the size that merge selection assumes for any smaller run.
@@ -72,6 +75,7 @@ func GetDefaultOptions() Options {
 		BlockBytes:          4 << 10,
 		ChunkBytes:          64 << 10,
 		SegmentEntryCount:   32 << 10,
+		MaxDirectoryBytes:   32 << 10,
 		MergeRatio:          6,
 		MinRunBytes:         16 << 10,
 		MaxRunCount:         32,

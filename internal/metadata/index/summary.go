@@ -22,6 +22,7 @@ type summary struct {
 	blockWriteTimes []int64
 	samples         []sampleRecord
 	sampledCount    int64
+	directories     *separatorTable
 }
 
 // buildFilter returns a filter of hashes, which it reorders.
@@ -52,6 +53,7 @@ func encodeSummary(source *summary) ([]byte, error) {
 		BlockWriteTimes:     source.blockWriteTimes,
 		Samples:             source.samples,
 		SampledCount:        source.sampledCount,
+		Directories:         source.directories,
 	}
 	payload, err := record.MarshalMsg(nil)
 	return envelope.Wrap(formatVersion, payload), err
@@ -74,9 +76,12 @@ func decodeSummary(value []byte) (*summary, error) {
 		len(record.BlockWriteTimes) != 0 && len(record.BlockWriteTimes) != blockCount {
 		return nil, fmt.Errorf("%w: inconsistent block index with blockCount=%d chunkCount=%d", ErrMalformed, blockCount, chunkCount)
 	}
+	if table := record.Directories; table != nil && len(table.Ends) > 0 && !table.isValid() {
+		return nil, fmt.Errorf("%w: inconsistent directory table with %d bounds", ErrMalformed, len(table.Ends))
+	}
 	decoded := &summary{
 		blocks: record.Blocks, blockOffsets: record.BlockOffsets, chunkEnds: record.ChunkEnds,
-		blockWriteTimes: record.BlockWriteTimes, samples: record.Samples, sampledCount: record.SampledCount,
+		blockWriteTimes: record.BlockWriteTimes, samples: record.Samples, sampledCount: record.SampledCount, directories: record.Directories,
 	}
 	decoded.filter = xorfilter.BinaryFuse[uint16]{
 		Seed:               record.FilterSeed,

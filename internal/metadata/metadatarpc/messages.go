@@ -2,6 +2,8 @@
 package metadatarpc
 
 import (
+	"time"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 )
@@ -29,6 +31,10 @@ type Request struct {
 	List     *List
 	PartList *PartList
 	Scan     *Scan
+	// Timeout is how long the sender waits for this attempt of a List or Scan. 0 means no limit.
+	Timeout time.Duration
+	// Client, if set, lets the sender stop resending. It is not transmitted.
+	Client object.Client `msg:"-"`
 }
 
 // Reply answers a Request.
@@ -145,12 +151,18 @@ type Lookup struct {
 
 // List reads the first Limit entries of Request.Shards, with the meaning of object.ListInput.
 type List struct {
-	Prefix        string
-	Delimiter     string
-	After         string
-	AfterUploadID string
-	Uploads       bool
-	Limit         int
+	Prefix         string
+	Delimiter      string
+	After          string
+	AfterUploadID  string
+	IsAfterSkipped bool
+	Uploads        bool
+	// Limit may be 0, for an empty page that reads no entry.
+	Limit int
+	// KeyLimit ends the page after that many entries that are not common prefixes.
+	KeyLimit int
+	// SkipLimit is the number of deleted or expired keys that each shard passes before the page ends with Page.Skipped.
+	SkipLimit int
 	// Administrative makes the owner wait for Request.MapVersion, and answer whatever the bucket's state.
 	Administrative bool
 }
@@ -162,7 +174,7 @@ type PartList struct {
 	Limit       int
 }
 
-// Scan reads the first Limit entries of one shard after Cursor, which is empty at the start.
+// Scan reads at most Limit entries of one shard after Cursor, which is empty at the start. A truncated page may be empty.
 type Scan struct {
 	Cursor []byte
 	Limit  int
@@ -176,6 +188,8 @@ type Page struct {
 	Parts       []object.Part
 	Entries     []Entry
 	Cursor      []byte
+	// Skipped, if set, is the deleted or expired key at which a List ended. It follows ListEntries, and Truncated is set.
+	Skipped *object.ListEntry
 }
 
 // Entry is an object, an upload (UploadID is set) or a part (PartNumber is set too).

@@ -362,14 +362,17 @@ func (z HotKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.Delimiter)
 	o = msgp.AppendString(o, z.After)
 	o = msgp.AppendString(o, z.AfterUploadID)
+	o = msgp.AppendBool(o, z.IsAfterSkipped)
 	o = msgp.AppendBool(o, z.Uploads)
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendInt(o, z.KeyLimit)
+	o = msgp.AppendInt(o, z.SkipLimit)
 	o = msgp.AppendBool(o, z.Administrative)
 	return
 }
@@ -415,6 +418,14 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAfterSkipped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAfterSkipped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Uploads, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Uploads")
@@ -426,6 +437,22 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Limit, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeyLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SkipLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkipLimit")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -453,7 +480,7 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *List) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.After) + msgp.StringPrefixSize + len(z.AfterUploadID) + msgp.BoolSize + msgp.IntSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.After) + msgp.StringPrefixSize + len(z.AfterUploadID) + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -624,8 +651,8 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.Truncated)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ListEntries)))
 	for za0001 := range z.ListEntries {
@@ -657,6 +684,15 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Cursor)
+	if z.Skipped == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Skipped.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Skipped")
+			return
+		}
+	}
 	return
 }
 
@@ -784,6 +820,25 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Skipped = nil
+		} else {
+			if z.Skipped == nil {
+				z.Skipped = new(object.ListEntry)
+			}
+			bts, err = z.Skipped.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skipped")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -811,6 +866,11 @@ func (z *Page) Msgsize() (s int) {
 		s += z.Entries[za0003].Msgsize()
 	}
 	s += msgp.BytesPrefixSize + len(z.Cursor)
+	if z.Skipped == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Skipped.Msgsize()
+	}
 	return
 }
 
@@ -1175,8 +1235,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	o = msgp.AppendUint32(o, uint32(z.Bucket))
 	o = msgp.AppendString(o, z.Key)
@@ -1227,6 +1287,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Scan.Cursor)
 		o = msgp.AppendInt(o, z.Scan.Limit)
 	}
+	o = msgp.AppendDuration(o, z.Timeout)
 	return
 }
 
@@ -1501,6 +1562,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1541,6 +1610,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.BytesPrefixSize + len(z.Scan.Cursor) + msgp.IntSize
 	}
+	s += msgp.DurationSize
 	return
 }
 

@@ -57,7 +57,7 @@ type Connection struct {
 	reading, writing direction
 	vectors          []unix.Iovec
 	// isHungUp is set once no further event will report the end of the stream.
-	isHungUp  bool
+	isHungUp  atomic.Bool
 	isWatched bool
 	taskCount int
 }
@@ -124,12 +124,14 @@ func (c *Connection) watchEvents() {
 }
 
 func (c *Connection) handleEvents(events uint32) {
-	c.isHungUp = c.isHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
-	if c.isHungUp || events&unix.EPOLLOUT != 0 {
+	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		c.isHungUp.Store(true)
+	}
+	if c.isHungUp.Load() || events&unix.EPOLLOUT != 0 {
 		c.writing.isReady = true
 		c.writing.wakeWaiter()
 	}
-	if c.isHungUp || events&unix.EPOLLIN != 0 {
+	if c.isHungUp.Load() || events&unix.EPOLLIN != 0 {
 		c.reading.isReady = true
 		if waiter := c.reading.waiter.Load(); waiter != nil && c.isClient {
 			waiter.wakeWithPriority(priorityClientInput)
@@ -139,8 +141,8 @@ func (c *Connection) handleEvents(events uint32) {
 	}
 }
 
-// IsHungUp reports whether the peer has closed its side. Only the connection's tasks may call it.
-func (c *Connection) IsHungUp() bool { return c.isHungUp }
+// IsHungUp reports whether the peer has closed its side. Any goroutine may call it.
+func (c *Connection) IsHungUp() bool { return c.isHungUp.Load() }
 
 // followScaler moves a client to the loop that the current number of loops assigns to it.
 func (c *Connection) followScaler() {
@@ -223,7 +225,7 @@ func (c *Connection) Read(data []byte) (int, error) {
 		return 0, io.EOF
 	}
 	// A short read has emptied the buffer, and more data brings a new event. That saves a failing read for each request.
-	if err == nil && count < len(data) && !c.isHungUp {
+	if err == nil && count < len(data) && !c.isHungUp.Load() {
 		c.reading.isReady = false
 	}
 	return count, err
