@@ -44,11 +44,6 @@ func visitEntries(snapshot *index.Snapshot, lower, upper []byte, background bool
 	})
 }
 
-// visitShard visits every object, part and upload after cursor.
-func visitShard(snapshot *index.Snapshot, cursor []byte, visit func(indexKey []byte, entry *metadatarpc.Entry) error) error {
-	return visitEntries(snapshot, getScanStart(cursor), []byte{rangeUpload + 1}, true, visit)
-}
-
 func getScanStart(cursor []byte) []byte {
 	if len(cursor) > 0 && cursor[0] >= rangeObject {
 		return append(cursor[:len(cursor):len(cursor)], 0)
