@@ -43,7 +43,7 @@ func (f *fixture) startHAProxy() string {
 	}
 	configuration := f.readSnippet("HAProxy")
 	for documented, actual := range map[string]string{
-		"bind :443": "bind fd@3", "/etc/haproxy/s3.pem": "s3.pem", "10.0.0.1:9000 check port 9101": formatServer(0), "10.0.0.2:9000 check port 9102": formatServer(1),
+		"bind :443": "bind fd@3", "/etc/haproxy/s3.pem": "s3.pem", "10.0.0.1:9000 check port 7050": formatServer(0), "10.0.0.2:9000 check port 7050": formatServer(1),
 	} {
 		require.Contains(f.t, configuration, documented)
 		configuration = strings.Replace(configuration, documented, actual, 1)
