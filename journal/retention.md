@@ -56,7 +56,8 @@ times would have been smaller, but a quiet bucket's volume spans months, so its 
 - **The flush date of a run can date its entries.** A merged run takes its newest input's date, so frequent merges would keep covered entries for ever. Each object entry has its own date, for about 4 bytes.
 - **Deleting a volume is free.** At equal CPU time, the p99 of the full cache was 24.8, 23.6 and 24.2 ms against 16.2, 14.8 and 14.4 ms while filling. On ext4 with `discard`, the longest synced append
   in the 1.5 s after unlinking a 128 MiB file was 6, 56, 20, 23, 5 and 5 ms; with no deletion 3 to 10 ms; and with truncation by 4 MiB every 20 ms also 3 to 10 ms. Storage servers now delete in such steps.
-  The cluster's p99 was not measured again on an idle machine.
+  The full cache's p99 was then 14.5, 12.0 and 10.0 ms against 17.0, 13.0 and 10.1 ms while filling, at 116 to 122 against 114 to 124 µs.
+  That build also had a new write path and backend store, so the steps' own share of the gain is not known.
 
 ## Refresh on a hit
 
