@@ -82,3 +82,34 @@ write. That is small beside 32 cores, and half of what 4 cores can do. The targe
 A batch of copies takes longer when the cluster is busy, so a pause of three times its duration needs no measure of load. On an idle cluster the time to
 reclaim 90% of 4 GB did not rise: 60 s, against 70 s before. A lower default byte rate was not tried, since it would slow large and idle clusters too. Expirations
 are exempt, because they must keep up with creates. The noise of single pairs exceeds the effect, so the figures need a repeat on an idle machine.
+
+## Measurements of the first release
+
+Its collector found garbage by scanning. The runs used `tenure up` with the `ordered` backend. Servers and load shared 4 cores of a 32-core AMD EPYC
+virtual machine, whose disk and other cores were busy with other work.
+
+### Deleting 90% of 4 GB
+
+`go test ./test/space -run '^$' -bench Reclaim -benchtime 1x -v` uses 8 KB objects and the default settings. In 60 s, the storage
+servers fall from 8,335 MB to 830 MB, 1.04 × the live data's two copies. The three backend servers end at 1,056 MB.
+
+### Soak
+
+`scripts/soak` runs 2,500 creates, overwrites, deletes and reads per second for 30 minutes, with 262 MiB live, and samples
+the cluster every 10 s. The storage servers wrote 47,969 MiB, 7.8 times their quotas of 6,144 MiB. No request failed or
+had a wrong answer, and `tenure fsck` found two copies of every piece. Each figure is the highest total over a role's servers:
+
+| Minutes | 0–5 | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+|---|---|---|---|---|---|---|
+| Storage disk, MiB | 4,012 | 3,731 | 3,991 | 4,170 | 4,259 | 4,225 |
+| Backend disk, MiB | 1,218 | 1,186 | 1,163 | 1,154 | 1,159 | 1,159 |
+| Backend keys | 37,732 | 33,766 | 35,582 | 36,063 | 38,329 | 36,950 |
+| Backend tombstones | 100,536 | 110,820 | 98,019 | 110,289 | 106,834 | 110,043 |
+| Index entries | 641,512 | 638,621 | 640,957 | 618,283 | 611,653 | 601,745 |
+| RSS of 2 gateways, MiB | 1,397 | 1,403 | 1,405 | 1,405 | 1,463 | 1,463 |
+| RSS of 3 metadata servers, MiB | 530 | 602 | 607 | 617 | 617 | 617 |
+| RSS of 3 storage servers, MiB | 207 | 215 | 216 | 216 | 219 | 220 |
+| RSS of 3 backend servers, MiB | 1,167 | 1,275 | 1,284 | 1,302 | 1,302 | 1,277 |
+
+The script sets `retry_window = "1m"`, `request_age_limit = "2m"` and `index_cache_size = "32MiB"`. With the defaults, outcomes
+accumulate for two hours and the cache is still filling after 10 minutes; no run was long enough to show those level off.
