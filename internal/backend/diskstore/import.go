@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,7 +17,6 @@ import (
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/valuelog"
 	"tenure/internal/platform/diskio"
 )
 
@@ -24,16 +24,37 @@ const (
 	importedSuffix = ".imported"
 	// importCommitBytes is copied by one commit.
 	importCommitBytes = 4 << 20
-	// importStepCommits is the number of commits after which the copied keys are deleted from the database.
-	importStepCommits = 32
+	// importGarbageRatio is the share of deleted values at which Pebble stops rewriting blob files. It is
+	// below the share of free space at which a server refuses deletes.
+	importGarbageRatio     = 0.01
+	compactionPollInterval = 10 * time.Millisecond
 )
 
-// importDatabase moves the contents of the Pebble database at path, if there is one, into log. It frees the database's
-// space as it goes. After a crash it copies the remaining keys again, which is safe because the server has not started yet.
-func importDatabase(path string, log *valuelog.Log, space *spaceMonitor) error {
+// importer moves the contents of one Pebble database into a value log. After a crash it copies
+// the remaining keys again, which is safe because the server has not started yet.
+type importer struct {
+	fileSystem vfs.FS
+	logger     *slog.Logger
+	// commit returns once mutations are durable in the value log.
+	commit func(mutations []localstore.Mutation) error
+	// measureAvailableBytes returns the free space of the disk.
+	measureAvailableBytes func() (int64, error)
+}
+
+// importDatabase imports the Pebble database of class, if there is one, and removes it.
+func (s *Store) importDatabase(class int) error {
+	path := filepath.Join(s.space.directory, settingsByClass[class].directoryName)
 	if _, err := os.Stat(path); err == nil {
-		space.logger.Info("converting a backend database of an earlier release", "path", path)
-		if err := moveDatabase(path, log, space); err != nil {
+		s.space.logger.Info("converting a backend database of an earlier release", "path", path)
+		s.space.releaseBallast()
+		mover := importer{
+			fileSystem: vfs.OnDiskFull(vfs.Default, func() { waitForSpace(s.space) }), logger: s.space.logger, commit: s.logs[class].Commit,
+			measureAvailableBytes: func() (int64, error) {
+				err := s.measureUsage()
+				return s.space.availableBytes.Load(), err
+			},
+		}
+		if err := mover.moveKeys(path); err != nil {
 			if pebble.IsCorruptionError(err) {
 				err = fmt.Errorf("%w: %w", backendrpc.ErrCorrupt, err)
 			}
@@ -51,22 +72,80 @@ func importDatabase(path string, log *valuelog.Log, space *spaceMonitor) error {
 	return os.RemoveAll(path + importedSuffix)
 }
 
-func moveDatabase(path string, log *valuelog.Log, space *spaceMonitor) error {
-	fileSystem := vfs.OnDiskFull(vfs.Default, func() { waitForSpace(space) })
-	database, err := pebble.Open(path, buildPebbleOptions(fileSystem, space.logger))
+// moveKeys deletes the copied keys from the database only when their copies have taken half of the free space. Each blob
+// file holds keys of the whole range, so every deletion rewrites most of the database, which needs the other half.
+func (i importer) moveKeys(path string) error {
+	var hasFailedRewrite atomic.Bool
+	options := buildPebbleOptions(i.fileSystem, i.logger)
+	options.EventListener.BackgroundError = func(err error) {
+		if !hasFailedRewrite.Swap(true) {
+			i.logger.Error("freeing the space of a backend database failed", "path", path, "error", err)
+		}
+	}
+	database, err := pebble.Open(path, options)
 	if err != nil {
 		return err
 	}
 	for start := []byte{}; start != nil && err == nil; {
+		var availableBytes int64
 		var end []byte
-		if end, err = copyKeys(database, start, log); end != nil && err == nil {
-			if err = database.DeleteRange(start, end, pebble.Sync); err == nil {
-				err = database.Compact(context.Background(), start, end, false)
-			}
+		if availableBytes, err = i.measureAvailableBytes(); err == nil {
+			end, err = i.copyKeys(database, start, availableBytes/2)
+		}
+		if end != nil && err == nil {
+			err = freeKeys(database, start, end, &hasFailedRewrite)
 		}
 		start = end
 	}
 	return errors.Join(err, database.Close())
+}
+
+// copyKeys copies about stepBytes from start on, and at least one commit. It returns the first key that it has not copied, or nil.
+func (i importer) copyKeys(database *pebble.DB, start []byte, stepBytes int64) (end []byte, err error) {
+	iterator, err := database.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	iterator.SeekGE(start)
+	for range max(1, stepBytes/importCommitBytes) {
+		var mutations []localstore.Mutation
+		for size := 0; size < importCommitBytes && iterator.Valid(); iterator.Next() {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return nil, err
+			}
+			mutations = append(mutations, localstore.Mutation{Key: bytes.Clone(iterator.Key()), Value: bytes.Clone(value)})
+			size += len(iterator.Key()) + len(value)
+		}
+		if err := i.commit(mutations); err != nil || !iterator.Valid() {
+			return nil, err
+		}
+	}
+	return bytes.Clone(iterator.Key()), nil
+}
+
+// freeKeys deletes the keys from start to end, and waits until the background rewrites of blob files have freed their space.
+// Pebble repeats a failed rewrite forever, so that ends the wait.
+func freeKeys(database *pebble.DB, start, end []byte, hasFailedRewrite *atomic.Bool) error {
+	if err := database.DeleteRange(start, end, pebble.Sync); err != nil {
+		return err
+	}
+	if err := database.Compact(context.Background(), start, end, false); err != nil {
+		return err
+	}
+	// A poll may fall between two rewrites, so two consecutive ones must find the same count.
+	for idleCount := int64(-1); ; time.Sleep(compactionPollInterval) {
+		switch metrics := database.Metrics(); {
+		case hasFailedRewrite.Swap(false):
+			return nil
+		case metrics.Compact.NumInProgress > 0 || metrics.BlobFiles.Local.ObsoleteCount > 0:
+		case metrics.Compact.Count == idleCount:
+			return nil
+		default:
+			idleCount = metrics.Compact.Count
+		}
+	}
 }
 
 // waitForSpace blocks all writes of Pebble, which would exit on ENOSPC.
@@ -80,31 +159,6 @@ func waitForSpace(space *spaceMonitor) {
 	}
 }
 
-// copyKeys copies one step from start on. It returns the first key that it has not copied, or nil.
-func copyKeys(database *pebble.DB, start []byte, log *valuelog.Log) (end []byte, err error) {
-	iterator, err := database.NewIter(nil)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	iterator.SeekGE(start)
-	for range importStepCommits {
-		var mutations []localstore.Mutation
-		for size := 0; size < importCommitBytes && iterator.Valid(); iterator.Next() {
-			value, err := iterator.ValueAndErr()
-			if err != nil {
-				return nil, err
-			}
-			mutations = append(mutations, localstore.Mutation{Key: bytes.Clone(iterator.Key()), Value: bytes.Clone(value)})
-			size += len(iterator.Key()) + len(value)
-		}
-		if err := log.Commit(mutations); err != nil || !iterator.Valid() {
-			return nil, err
-		}
-	}
-	return bytes.Clone(iterator.Key()), nil
-}
-
 // buildPebbleOptions returns options that read the databases of earlier releases, and rewrite their blob files early.
 func buildPebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
@@ -114,7 +168,7 @@ func buildPebbleOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options 
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 1000, TargetGarbageRatio: 0.05}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 1000, TargetGarbageRatio: importGarbageRatio}
 	}
 	return options
 }

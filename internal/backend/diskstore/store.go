@@ -88,7 +88,7 @@ func Open(directory string, dependencies Dependencies, options Options) (*Store,
 		settings.log.MaintenanceInterval, settings.log.RelocationAge = options.MaintenanceInterval, options.RelocationAge
 		path := filepath.Join(directory, valuesDirectoryName, settings.directoryName)
 		if err = os.MkdirAll(path, 0o700); err == nil {
-			s.logs[class], err = valuelog.Open(valuelog.NewDirectory(path, dependencies.Queue), dependencies.Runtime, s.space, settings.log)
+			s.logs[class], err = valuelog.Open(valuelog.NewDirectory(path, dependencies.Runtime, dependencies.Queue), dependencies.Runtime, s.space, settings.log)
 		}
 		if err != nil {
 			return fmt.Errorf("open %s (a damaged disk can be emptied, and is then refilled from the peers): %w", path, err)
@@ -99,7 +99,7 @@ func Open(directory string, dependencies Dependencies, options Options) (*Store,
 		err = errors.Join(err, diskio.SyncDirectory(path))
 	}
 	for class := 0; class < len(s.logs) && err == nil; class++ {
-		err = importDatabase(filepath.Join(directory, settingsByClass[class].directoryName), s.logs[class], s.space)
+		err = s.importDatabase(class)
 	}
 	if err == nil {
 		err = s.measureUsage()

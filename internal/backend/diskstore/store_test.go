@@ -102,7 +102,7 @@ func TestPebbleDatabasesAreImportedOnce(t *testing.T) {
 	contents := [...][]localstore.Mutation{
 		backend.ClassControl: nil,
 		backend.ClassLog:     buildSmallMutations(),
-		backend.ClassIndex:   buildMutations(importStepCommits+2, func(int) int { return importCommitBytes }),
+		backend.ClassIndex:   buildMutations(3, func(int) int { return importCommitBytes }),
 	}
 	// An earlier import was interrupted after its first keys.
 	store := openStore(t, directory, getTestOptions())

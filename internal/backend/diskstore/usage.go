@@ -119,12 +119,17 @@ func (m *spaceMonitor) measureUsage(usedBytes int64) error {
 	return m.updateBallast(diskAvailableBytes, reservedBytes)
 }
 
+// releaseBallast reports whether there was a ballast file. It must not run concurrently with measureUsage.
+func (m *spaceMonitor) releaseBallast() bool {
+	m.hasBallast = false
+	return os.Remove(filepath.Join(m.directory, ballastName)) == nil
+}
+
 // updateBallast deletes the ballast when a class is about to refuse values, and restores it once the reserve is free again.
 func (m *spaceMonitor) updateBallast(diskAvailableBytes, reservedBytes int64) error {
 	path, ballastBytes := filepath.Join(m.directory, ballastName), reservedBytes/ballastDivisor
 	if diskAvailableBytes < reservedBytes/settingsByClass[backend.ClassIndex].reserveDivisor {
-		m.hasBallast = false
-		if os.Remove(path) == nil {
+		if m.releaseBallast() {
 			m.logger.Warn("the backend disk is full; released the ballast file for deletes and takeovers", "bytes", ballastBytes)
 		}
 	} else if !m.hasBallast && ballastBytes > 0 && diskAvailableBytes > reservedBytes+ballastBytes {

@@ -14,6 +14,9 @@ import (
 	"tenure/internal/backend/localstore"
 )
 
+// statBlockBytes is the unit of Stat_t.Blocks.
+const statBlockBytes = 512
+
 // getSizedOptions returns Options with the default reserve, and the free space that they report.
 func getSizedOptions() (Options, *atomic.Int64) {
 	options, availableBytes := getTestOptions(), new(atomic.Int64)
@@ -74,7 +77,6 @@ func TestSpaceIsLowLongBeforeAnyClassIsRefused(t *testing.T) {
 }
 
 func TestBallastIsReleasedOnFullDiskAndRestored(t *testing.T) {
-	const statBlockBytes = 512
 	directory := t.TempDir()
 	options, availableBytes := getSizedOptions()
 	store := openStore(t, directory, options)

@@ -12,6 +12,7 @@ import (
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/platform/diskio"
+	"tenure/internal/platform/sched"
 )
 
 var errNotCached = errors.New("the value is too large or not in the page cache")
@@ -51,12 +52,15 @@ func readFully(reader Reader, data []byte, offset int64) error {
 }
 
 type systemDirectory struct {
-	path  string
-	queue *diskio.Queue
+	path    string
+	queue   *diskio.Queue
+	remover diskio.Remover
 }
 
 // NewDirectory returns the Directory at path, which exists.
-func NewDirectory(path string, queue *diskio.Queue) Directory { return systemDirectory{path, queue} }
+func NewDirectory(path string, runtime sched.Runtime, queue *diskio.Queue) Directory {
+	return systemDirectory{path, queue, diskio.NewRemover(runtime)}
+}
 
 func (d systemDirectory) List() (names []string, err error) {
 	entries, err := os.ReadDir(d.path)
@@ -105,7 +109,9 @@ func (d systemDirectory) Rename(oldName, newName string) error {
 	return os.Rename(filepath.Join(d.path, oldName), filepath.Join(d.path, newName))
 }
 
-func (d systemDirectory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+func (d systemDirectory) Remove(name string) error {
+	return d.remover.RemoveFile(filepath.Join(d.path, name))
+}
 
 func (d systemDirectory) Sync() error { return diskio.SyncDirectory(d.path) }
 

@@ -107,7 +107,8 @@ func (l *Log) retireSegments(isSpaceLow bool) (err error) {
 	if isSpaceLow {
 		keptCount = 0
 	}
-	for excess := l.takeFreeSegment(keptCount); excess != nil; excess = l.takeFreeSegment(keptCount) {
+	// Removal is paced, so Close does not wait for all of it. The next start frees the rest.
+	for excess := l.takeFreeSegment(keptCount); excess != nil && !l.isClosing(); excess = l.takeFreeSegment(keptCount) {
 		err = errors.Join(err, l.removeSegment(excess))
 	}
 	return err

@@ -4,47 +4,19 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/platform/sched"
+	"tenure/internal/platform/diskio"
 )
 
-// A volume is freed in steps, at a limited rate for each volume. Freeing it at once stalls the synced
-// appends of other volumes for tens of milliseconds. See journal/retention.md.
-const (
-	freeStepBytes      = 4 << 20
-	freeBytesPerSecond = 200 << 20
-)
-
-// RemoveVolume implements storage.Disk.
+// RemoveVolume implements storage.Disk. Each volume is freed at its own limited rate.
 func (d *Disk) RemoveVolume(volume clustermap.VolumeID) error {
-	directory, throttle := d.getVolumePath(volume), sched.NewThrottle(d.runtime, freeBytesPerSecond)
+	directory, remover := d.getVolumePath(volume), diskio.NewRemover(d.runtime)
 	// RemoveAll deletes whatever this loop cannot, and reports what is wrong.
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
-		if entry.Type().IsRegular() && removeInSteps(filepath.Join(directory, entry.Name()), throttle) != nil {
+		if entry.Type().IsRegular() && remover.RemoveFile(filepath.Join(directory, entry.Name())) != nil {
 			break
 		}
 	}
 	return os.RemoveAll(directory)
-}
-
-// removeInSteps unlinks the file first, so that a crash leaves no shortened file.
-func removeInSteps(path string, throttle *sched.Throttle) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	var status unix.Stat_t
-	if err = os.Remove(path); err == nil {
-		err = unix.Fstat(int(file.Fd()), &status)
-	}
-	// A file that has another link, as in a backup, keeps its contents.
-	for size := status.Size; err == nil && status.Nlink == 0 && size > 0; size -= freeStepBytes {
-		throttle.WaitForBytes(min(size, freeStepBytes))
-		err = file.Truncate(max(size-freeStepBytes, 0))
-	}
-	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/sched"
 )
 
@@ -29,7 +30,7 @@ func TestRemovalIsPacedAndKeepsOtherLinks(t *testing.T) {
 	for _, name := range []string{"first", "linked", "second"} {
 		path := filepath.Join(disk.getVolumePath(1), name)
 		require.NoError(t, os.WriteFile(path, nil, 0o600))
-		require.NoError(t, os.Truncate(path, freeBytesPerSecond))
+		require.NoError(t, os.Truncate(path, diskio.FreeBytesPerSecond))
 	}
 	link := filepath.Join(disk.directory, "link")
 	require.NoError(t, os.Link(filepath.Join(disk.getVolumePath(1), "linked"), link))
@@ -39,6 +40,6 @@ func TestRemovalIsPacedAndKeepsOtherLinks(t *testing.T) {
 	require.InDelta(t, 2, clock.now.Seconds(), 0.05)
 	linked, err := os.Stat(link)
 	require.NoError(t, err)
-	require.EqualValues(t, freeBytesPerSecond, linked.Size())
+	require.EqualValues(t, diskio.FreeBytesPerSecond, linked.Size())
 	require.NoError(t, disk.RemoveVolume(1))
 }
