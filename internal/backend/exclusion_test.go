@@ -194,8 +194,8 @@ func TestOperatorCannotExcludeBesideEmptyDisk(t *testing.T) {
 	})
 }
 
-// startNamesake starts another process with the name of server 0 at address, with a configuration that only it has.
-func (c *testCluster) startNamesake(address string, disk *localstore.MemoryDisk) *testServer {
+// startDuplicate starts another process with the name of server 0 at address, with a configuration that only it has.
+func (c *testCluster) startDuplicate(address string, disk *localstore.MemoryDisk) *testServer {
 	topology, node := c.topology, &testServer{disk: disk}
 	topology.Servers = slices.Clone(topology.Servers)
 	topology.Servers[0].Address = address
@@ -214,7 +214,7 @@ func TestReplacedProcessNeverCountsAndExits(t *testing.T) {
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		replaced := c.servers[0]
 		replaced.Pause()
-		c.servers[0] = c.startNamesake("new-address", localstore.NewMemoryDisk())
+		c.servers[0] = c.startDuplicate("new-address", localstore.NewMemoryDisk())
 		c.waitForCatchUp(5 * time.Second)
 		c.restartServer(1, c.servers[1].disk)
 		c.waitForCatchUp(5 * time.Second)
@@ -231,8 +231,8 @@ func TestReplacedProcessNeverCountsAndExits(t *testing.T) {
 		c.requireSuperseded(replaced)
 		// It does not come back with its disk either, even while its successor is down.
 		c.crashServer(0)
-		c.requireSuperseded(c.startNamesake(replaced.GetName(), replaced.disk))
-		c.servers[0] = c.startNamesake("new-address", c.servers[0].disk)
+		c.requireSuperseded(c.startDuplicate(replaced.GetName(), replaced.disk))
+		c.servers[0] = c.startDuplicate("new-address", c.servers[0].disk)
 		c.waitForCatchUp(3 * time.Second)
 	})
 }
@@ -241,7 +241,7 @@ func TestSecondProcessDoesNotDisplaceRunningServer(t *testing.T) {
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		bootIDs := c.getBootIDs(1)
 		for _, disk := range []*localstore.MemoryDisk{c.servers[0].disk.Clone(), localstore.NewMemoryDisk()} {
-			c.requireSuperseded(c.startNamesake("second-address", disk))
+			c.requireSuperseded(c.startDuplicate("second-address", disk))
 		}
 		require.Equal(t, bootIDs, c.getBootIDs(1))
 	})

@@ -103,16 +103,16 @@ func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map) (transitions 
 		isMerged := func(server *serverState) bool {
 			return server.isReplicaComplete(volume.ID) && server.status.MapVersion >= volume.ChangedAt
 		}
-		isStuck := p.isOverdue(first, volume.ID) && p.isOverdue(second, volume.ID) &&
+		isStalled := p.isOverdue(first, volume.ID) && p.isOverdue(second, volume.ID) &&
 			(first.findReplica(volume.ID).Damaged || second.findReplica(volume.ID).Damaged)
 		if volume.FormerServer != "" {
 			if p.view.byName[volume.FormerServer].Lost || isMerged(first) && isMerged(second) {
 				transitions = append(transitions, func(draft *clustermap.Draft) { draft.ReleaseFormerServer(*volume) })
 				continue
 			}
-			isStuck = p.isOverdue(first, volume.ID) || p.isOverdue(second, volume.ID)
+			isStalled = p.isOverdue(first, volume.ID) || p.isOverdue(second, volume.ID)
 		}
-		if isStuck && volume.State == clustermap.VolumeSealed {
+		if isStalled && volume.State == clustermap.VolumeSealed {
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.CondemnVolume(volume.ID) })
 		}
 	}

@@ -22,7 +22,7 @@ type Options struct {
 	// HoldTimeout is how long a request is held and re-routed while its key is
 	// unavailable. It exceeds the 10 s of P5, and is below clients' 30 s timeouts.
 	HoldTimeout time.Duration
-	// RefusalInterval spaces the replaces of one key whose If-Match is known to be stale, and
+	// RefusalInterval is the minimum time between replaces of one key whose If-Match is known to be stale, and
 	// MaxRefusalDelay limits their wait. See journal/contended-replaces.md.
 	RefusalInterval, MaxRefusalDelay time.Duration
 	// MaxReplaceBytes limits the memory of the bodies that are read before they are stored. Further replaces store theirs at once.

@@ -77,7 +77,7 @@ func (s *Server) planScan(id clustermap.ShardID, plan func(current *clustermap.M
 	if err != nil {
 		return shardView{}, err
 	}
-	l := target.ledger
+	l := target.usage
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.countedVersion == 0 {
@@ -137,7 +137,7 @@ func (s *Server) FinishEvacuation(done Evacuation) {
 	if err != nil || target.epoch != done.Epoch || len(done.Volumes) == 0 {
 		return
 	}
-	l := target.ledger
+	l := target.usage
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if view, err := target.takeCountedView(); err == nil {

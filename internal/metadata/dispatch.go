@@ -29,7 +29,7 @@ type inboundCall struct {
 	reply        metadatarpc.Reply
 }
 
-// handleRequest runs on a transport goroutine, and never blocks.
+// handleRequest runs on the event loop, and never blocks.
 func (s *Server) handleRequest(request *metadatarpc.Request, respond func(*metadatarpc.Reply, error)) {
 	current := s.owner.Load()
 	if current == nil {

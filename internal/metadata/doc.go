@@ -40,7 +40,7 @@
 //
 // # Lock order
 //
-// shard.checkpointLock, ledger.mutex, shard.mutex, and then one of the mutexes of
+// shard.checkpointLock, usageTracker.mutex, shard.mutex, and then one of the mutexes of
 // the index, of the log, of the quota tracker or of the hot bodies. checkpointLock
 // is a sched.Semaphore, and the only one of these that is held across a wait.
 //

@@ -66,7 +66,7 @@ func (s *shard) open(manifest string, records [][]byte, replayStart uint64) erro
 	if err != nil {
 		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
 	}
-	s.ledger, s.applier = &ledger{epoch: s.epoch}, recordApplier{}
+	s.usage, s.applier = &usageTracker{epoch: s.epoch}, recordApplier{}
 	if err = s.applier.replayRecords(opened, s.owner.Watcher.GetMap(), records, replayStart); err == nil {
 		err = s.commitCheckpoint(opened, false, nil)
 	}

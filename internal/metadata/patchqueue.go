@@ -130,8 +130,8 @@ func (w *patchWorker) takeCalls(mayWait bool) (calls []*inboundCall, isRemoved b
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	// Idle workers keep at most half of each limit, so that they never exclude a busy key.
-	isScarce := 2*len(q.workers) > q.options.MaxKeyCount || 2*q.documentBytes.Load() > q.options.MaxDocumentBytes
-	if len(w.waiting) == 0 && (!mayWait || isScarce) {
+	isNearLimit := 2*len(q.workers) > q.options.MaxKeyCount || 2*q.documentBytes.Load() > q.options.MaxDocumentBytes
+	if len(w.waiting) == 0 && (!mayWait || isNearLimit) {
 		delete(q.workers, w.patchTarget)
 		return nil, true
 	}

@@ -41,7 +41,7 @@ func (s *Server) ReadVolumeUsage(read func(*ShardUsage)) error {
 // readUsage returns the batch of the last decision that read has seen.
 func (o *owner) readUsage(prune func(*usage.Table, *clustermap.Map), read func(*ShardUsage)) (sequence uint64) {
 	for _, target := range o.listServingShards() {
-		l := target.ledger
+		l := target.usage
 		l.mutex.Lock()
 		if view, err := target.takeCountedView(); err == nil {
 			view.snapshot.Close()
@@ -63,12 +63,12 @@ func (s *Server) CountShard(id clustermap.ShardID, pause PauseFunc) error {
 	if err != nil {
 		return err
 	}
-	l := target.ledger
+	l := target.usage
 	l.mutex.Lock()
 	isLoaded := l.isLoaded
 	l.mutex.Unlock()
 	if !isLoaded {
-		if err := target.loadLedger(); err != nil {
+		if err := target.loadUsage(); err != nil {
 			return err
 		}
 	}
@@ -86,7 +86,7 @@ func listStaleBuckets(current *clustermap.Map, countedVersion clustermap.Version
 }
 
 func (s *shard) recountStaleBuckets(pause PauseFunc) error {
-	l := s.ledger
+	l := s.usage
 	l.mutex.Lock()
 	countedVersion := l.countedVersion
 	if countedVersion != 0 && len(listStaleBuckets(s.owner.Watcher.GetMap(), countedVersion)) == 0 {

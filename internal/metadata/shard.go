@@ -54,8 +54,8 @@ type shard struct {
 	merging atomic.Bool
 	// preloaded belongs to the goroutine that loads filters.
 	preloaded bool
-	// ledger is replaced only before state leaves stateOpening.
-	ledger *ledger
+	// usage is replaced only before state leaves stateOpening.
+	usage *usageTracker
 
 	mutex sync.Mutex
 	state shardState

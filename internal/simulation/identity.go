@@ -20,7 +20,7 @@ const supervisorDelay = time.Second
 func init() {
 	named := []roleName{roleStorage, roleStorage, roleMetadata, roleGateway}
 	registerFaultKinds(
-		faultKind{"second process with one name", named, false, (*cluster).startRival},
+		faultKind{"second process with one name", named, false, (*cluster).startDuplicate},
 		faultKind{"return of a replaced process", named, false, (*cluster).replacePausedProcess},
 		faultKind{"swapped addresses", []roleName{roleStorage, roleMetadata}, false, (*cluster).swapAddresses},
 		faultKind{"missing directory", []roleName{roleStorage}, true, (*cluster).hideDisk},
@@ -31,12 +31,12 @@ func init() {
 type nodeIdentity struct {
 	// address replaces the node's name as its address, if it is set.
 	address string
-	// rival is a second node with the same name, or nil.
-	rival *node
+	// duplicate is a second node with the same name, or nil.
+	duplicate *node
 	// mayExit is set once another process or disk has had the node's name.
 	mayExit bool
-	// isRival is set for a node that is not in cluster.nodes, and has no supervisor.
-	isRival bool
+	// isDuplicate is set for a node that is not in cluster.nodes, and has no supervisor.
+	isDuplicate bool
 }
 
 func (n *node) getPeer() rpc.Peer { return rpc.Peer{Name: n.name, Address: cmp.Or(n.address, n.name)} }
@@ -51,46 +51,46 @@ func (c *cluster) exitProcess(n *node, process *simulator.Process, reason error)
 	}
 	c.CountFault("reached: a process lost its name")
 	process.Crash()
-	if n.isRival {
+	if n.isDuplicate {
 		return
 	}
-	if errors.Is(reason, controllerrpc.ErrRejected) && n.rival == nil && n == c.lossyStorageNode {
+	if errors.Is(reason, controllerrpc.ErrRejected) && n.duplicate == nil && n == c.lossyStorageNode {
 		n.eraseDisk() // As the refusal of a replaced disk advises.
 	}
 	c.Schedule(supervisorDelay, func() { c.startNode(n) })
 }
 
-// startRival starts a second process with n's name at another address. A storage server gets an empty disk or a copy of n's.
-func (c *cluster) startRival(n *node) func() {
-	if n.rival != nil || n.role == roleStorage && !c.claimDataLoss(n) {
+// startDuplicate starts a second process with n's name at another address. A storage server gets an empty disk or a copy of n's.
+func (c *cluster) startDuplicate(n *node) func() {
+	if n.duplicate != nil || n.role == roleStorage && !c.claimDataLoss(n) {
 		return nil
 	}
-	rival := &node{name: n.name, role: n.role, host: n.host, nodeIdentity: nodeIdentity{address: n.name + "-rival", mayExit: true, isRival: true}}
+	duplicate := &node{name: n.name, role: n.role, host: n.host, nodeIdentity: nodeIdentity{address: n.name + "-rival", mayExit: true, isDuplicate: true}}
 	if n.role == roleStorage {
-		if rival.device = storagetest.NewDevice(deviceCapacityBytes); c.DrawChance(0.5) {
-			rival.device.RollBack(n.device.TakeSnapshot())
+		if duplicate.device = storagetest.NewDevice(deviceCapacityBytes); c.DrawChance(0.5) {
+			duplicate.device.RollBack(n.device.TakeSnapshot())
 		}
 	}
-	n.rival, n.mayExit = rival, true
-	if c.startNode(rival); rival.process == nil { // The host is lost.
+	n.duplicate, n.mayExit = duplicate, true
+	if c.startNode(duplicate); duplicate.process == nil { // The host is lost.
 		return nil
 	}
 	return func() {
-		rival.process.Crash()
-		n.rival = nil
+		duplicate.process.Crash()
+		n.duplicate = nil
 	}
 }
 
 // replacePausedProcess resumes n while its replacement runs, and stops that a moment later.
 func (c *cluster) replacePausedProcess(n *node) func() {
-	stopRival := c.startRival(n)
-	if stopRival == nil {
+	stopDuplicate := c.startDuplicate(n)
+	if stopDuplicate == nil {
 		return nil
 	}
 	resume := c.pauseNode(n)
 	return func() {
 		resume()
-		c.Schedule(c.DrawSkewedDuration(3*time.Second), stopRival)
+		c.Schedule(c.DrawSkewedDuration(3*time.Second), stopDuplicate)
 	}
 }
 

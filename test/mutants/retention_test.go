@@ -72,7 +72,7 @@ func listMaximumMutants() []mutant {
 			setTest(ownerTests, "TestNoCutoffCoversTheParts"),
 		newMutant(22, "a shard without stored maxima proves that it has no pointers", "metadata/recount.go", "			if l.countedVersion != 0 {", "			if true {").
 			setTest(ownerTests, "TestShardProvesNothingUntilItIsCounted"),
-		newMutant(22, "a flush does not store its maxima", "metadata/ledger.go", "	l.storeChanges(shardIndex, s.owner.Watcher.GetMap())\n", "").
+		newMutant(22, "a flush does not store its maxima", "metadata/usagetracker.go", "	l.storeChanges(shardIndex, s.owner.Watcher.GetMap())\n", "").
 			setTest(ownerTests, "TestMaximaOfAFlushSurviveATakeover"),
 		newMutant(22, "a part that was completed during a scan counts as relocated", "metadata/collector/relocator.go", `return entry.UploadID == ""`, "return true").
 			setTest(collectorTests, "TestChangedPartLeavesItsVolumeUnproven"),

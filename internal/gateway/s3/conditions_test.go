@@ -29,7 +29,7 @@ func TestWriteConditionsAreNormalized(t *testing.T) {
 	require.Equal(t, object.Conditions{IfMatch: "*"}, f.store.getLastWrite().Conditions)
 }
 
-func TestUnintelligibleConditionsAreRefused(t *testing.T) {
+func TestMalformedConditionsAreRefused(t *testing.T) {
 	f := startFixture(t)
 	for _, value := range []string{`'*'`, `**`, `%2A`, `true`, `""`, `,`, `"other"`, sampleTag[:33], strings.ToUpper(sampleTag), sampleTag + `, x`} {
 		f.sendSigned("PUT", "/bucket/key", "", "If-None-Match: "+value).requireStatus(t, 400, "InvalidArgument")

@@ -13,7 +13,7 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// pollInterval spaces the checks of Shutdown, and the attempts to accept after a failure or at the limit.
+// pollInterval is the time between the checks of Shutdown, and between attempts to accept after a failure or at the limit.
 const pollInterval = 20 * time.Millisecond
 
 // halfCloseGrace is the age below which a request continues although its client has hung up. TCP

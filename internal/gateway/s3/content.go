@@ -10,7 +10,7 @@ import (
 // maxWriteBytes is the most content that is written under one deadline.
 const maxWriteBytes = 256 << 10
 
-// sendContent sends and closes the response's content, under the pacer's deadlines.
+// sendContent sends and closes the response's content, under the transferTimer's deadlines.
 func (r *request) sendContent(output io.Writer) error {
 	content := r.response.content
 	defer content.Close()
@@ -33,12 +33,12 @@ type contentWriter request
 
 func (c *contentWriter) Write(data []byte) (total int, err error) {
 	for total < len(data) && err == nil {
-		if err := c.pacer.connection.SetWriteDeadline(c.pacer.beginTransfer()); err != nil {
+		if err := c.timer.connection.SetWriteDeadline(c.timer.beginTransfer()); err != nil {
 			return total, err
 		}
 		var count int
 		count, err = c.output.Write(data[total:min(total+maxWriteBytes, len(data))])
-		c.pacer.endTransfer(count)
+		c.timer.endTransfer(count)
 		total += count
 	}
 	return total, err

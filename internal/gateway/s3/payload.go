@@ -44,18 +44,18 @@ type payloadState struct {
 	hasTrailer                                    bool
 }
 
-// wireReader reads a request's undecoded body under the pacer's deadlines.
+// wireReader reads a request's undecoded body under the transferTimer's deadlines.
 type wireReader request
 
 func (w *wireReader) Read(data []byte) (int, error) {
 	if w.body == nil {
 		return 0, io.EOF
 	}
-	if err := w.pacer.connection.SetReadDeadline(w.pacer.beginTransfer()); err != nil {
+	if err := w.timer.connection.SetReadDeadline(w.timer.beginTransfer()); err != nil {
 		return 0, errIncompleteBody
 	}
 	count, err := w.body.Read(data)
-	w.pacer.endTransfer(count)
+	w.timer.endTransfer(count)
 	switch {
 	case err == nil:
 		return count, nil

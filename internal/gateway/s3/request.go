@@ -30,7 +30,7 @@ type requestState struct {
 	client    requestClient
 	body      io.Reader
 	output    io.Writer
-	pacer     pacer
+	timer     transferTimer
 	startedAt time.Time
 
 	// id is the value of x-amz-request-id.
@@ -49,7 +49,7 @@ func (s *Server) acquireRequest(connection deadlineSetter, client *peer) *reques
 	}
 	r.response.reset()
 	r.peer, r.operation, r.memory.budget, r.startedAt = client, &s.operations[0], &s.memory, time.Now()
-	r.pacer = pacer{connection: connection, options: &s.options, expiresAt: r.startedAt.Add(s.options.RequestTimeout)}
+	r.timer = transferTimer{connection: connection, options: &s.options, expiresAt: r.startedAt.Add(s.options.RequestTimeout)}
 	var random [len(r.id) / 2]byte
 	binary.LittleEndian.PutUint64(random[:], rand.Uint64())
 	hex.Encode(r.id[:], random[:])

@@ -126,7 +126,7 @@ func (c *clientConnection) inviteBody(r *request, refusal error) error {
 func (r *request) drainBody() bool {
 	r.memory.release()
 	if r.contentLength > maxDrainBytes || errors.Is(r.payload.err, errRequestTimeout) ||
-		r.pacer.connection.SetReadDeadline(time.Now().Add(drainTimeout)) != nil {
+		r.timer.connection.SetReadDeadline(time.Now().Add(drainTimeout)) != nil {
 		return false
 	}
 	_, err := io.CopyN(io.Discard, r.body, maxDrainBytes+1)

@@ -106,13 +106,13 @@ func (b *Breaker) isCutOff(partition backend.Partition, watcher clustermap.Watch
 		return false
 	}
 	peers := slices.DeleteFunc(slices.Clone(watcher.GetMap().Members), func(member clustermap.Member) bool { return member.Name == name })
-	witnesses := clustermap.DrawPeers(peers, peerCount, runtime.Random())
-	if len(witnesses) == 0 {
+	probedPeers := clustermap.DrawPeers(peers, peerCount, runtime.Random())
+	if len(probedPeers) == 0 {
 		return false
 	}
-	race := rpc.NewRace[rpc.Empty](runtime, len(witnesses))
-	for _, witness := range witnesses {
-		probePartition.Send(b.endpoint, witness, peerProbeTimeout, &probeRequest{Class: uint8(partition.Class), Name: partition.Name}, race.ReceiveReply)
+	race := rpc.NewRace[rpc.Empty](runtime, len(probedPeers))
+	for _, probedPeer := range probedPeers {
+		probePartition.Send(b.endpoint, probedPeer, peerProbeTimeout, &probeRequest{Class: uint8(partition.Class), Name: partition.Name}, race.ReceiveReply)
 	}
 	race.Done.Wait(sched.Forever)
 	return race.Err == nil && !succeeded.Wait(0)

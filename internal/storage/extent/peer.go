@@ -31,7 +31,7 @@ type health uint8
 const (
 	healthy      health = iota
 	penalized           // Answers, but recently was slow or failed.
-	lastResort          // Only of a volume: it has both replicas in one zone, and others do not.
+	sharedZone          // Only of a volume: it has both replicas in one zone, and others do not.
 	unresponsive        // Has an overdue append, or has failed and not answered since.
 )
 

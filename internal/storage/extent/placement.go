@@ -17,7 +17,7 @@ type target struct {
 	closed bool
 	// refusedUntil follows a replica's refusal. That is not final, since a replica with an older map refuses an open volume.
 	refusedUntil time.Duration
-	// bestHealth is healthy or lastResort.
+	// bestHealth is healthy or sharedZone.
 	bestHealth health
 	// Batches and large bodies use separate extents, so that a small append never queues behind a large one.
 	batchExtent, streamExtent record.Address
@@ -77,7 +77,7 @@ func (p *placer) updateTargets() {
 	if slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
 		return volume.State == clustermap.VolumeOpen && spansZones(findServers(current, &volume))
 	}) {
-		sharedZoneHealth = lastResort
+		sharedZoneHealth = sharedZone
 	}
 	p.routedMap, p.targets = current, [classCount][]*target{}
 	for index := range current.Volumes {

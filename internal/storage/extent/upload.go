@@ -305,7 +305,7 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		return nil
 	}
 	// When every server is slow, a hedge only adds load, so it first waits for the longest delay.
-	worst := lastResort
+	worst := sharedZone
 	if waited < a.options.MaxHedgeDelay {
 		worst = healthy
 	}

@@ -19,13 +19,13 @@ const (
 	minStoredDeltaCount = 8
 )
 
-// ledger holds the usage table of one shard at one epoch. Each flush stores the
+// usageTracker holds the usage table of one shard at one epoch. Each flush stores the
 // changes since the previous one as index entries, beside the entries that they
 // describe, so the stored tables of any manifest sum to the table of its contents.
 // A base replaces all stored tables, and shows that the sum lacks nothing.
 //
-// Lock order: shard.checkpointLock, ledger.mutex, shard.mutex. Decisions take only the last.
-type ledger struct {
+// Lock order: shard.checkpointLock, usageTracker.mutex, shard.mutex. Decisions take only the last.
+type usageTracker struct {
 	mutex sync.Mutex
 	// total describes the whole shard once countedVersion is set. Until then it proves nothing (R22).
 	total usage.Table
@@ -48,10 +48,10 @@ type ledger struct {
 	lastSequence                      uint32
 }
 
-// exchangeChanges requires both mutexes. addSpare must follow, and needs only l.mutex.
-func (l *ledger) exchangeChanges(changes *usage.Table) { l.spare, *changes = *changes, l.spare }
+// swapChanges requires both mutexes. addSpare must follow, and needs only l.mutex.
+func (l *usageTracker) swapChanges(changes *usage.Table) { l.spare, *changes = *changes, l.spare }
 
-func (l *ledger) addSpare() {
+func (l *usageTracker) addSpare() {
 	l.total.AddTable(&l.spare)
 	l.unflushed.AddTable(&l.spare)
 	if l.sinceSnapshot != nil {
@@ -61,7 +61,7 @@ func (l *ledger) addSpare() {
 }
 
 // storeTable applies table to target, and returns its size. countedVersion is 0 for a table of changes.
-func (l *ledger) storeTable(target *index.Index, table *usage.Table, countedVersion clustermap.Version) (byteCount int) {
+func (l *usageTracker) storeTable(target *index.Index, table *usage.Table, countedVersion clustermap.Version) (byteCount int) {
 	parts := table.SplitTable(maxStoredRowCount)
 	if len(parts) == 0 && countedVersion != 0 {
 		parts = []usage.Table{{}}
@@ -80,7 +80,7 @@ func (l *ledger) storeTable(target *index.Index, table *usage.Table, countedVers
 }
 
 // storeBaseIfDue replaces the stored tables by total. The next Freeze of target makes that atomic.
-func (l *ledger) storeBaseIfDue(target *index.Index, current *clustermap.Map) {
+func (l *usageTracker) storeBaseIfDue(target *index.Index, current *clustermap.Map) {
 	hasContents := len(l.storedKeys) > 0 || !l.total.IsEmpty()
 	if l.countedVersion == 0 || !hasContents || !l.needsBase && (l.deltaCount < minStoredDeltaCount || l.deltaBytes < l.baseBytes) {
 		return
@@ -96,7 +96,7 @@ func (l *ledger) storeBaseIfDue(target *index.Index, current *clustermap.Map) {
 }
 
 // storeChanges applies unflushed to target.
-func (l *ledger) storeChanges(target *index.Index, current *clustermap.Map) {
+func (l *usageTracker) storeChanges(target *index.Index, current *clustermap.Map) {
 	l.unflushed.PruneSlots(current)
 	if !l.unflushed.IsEmpty() {
 		l.deltaBytes, l.deltaCount = l.deltaBytes+l.storeTable(target, &l.unflushed, 0), l.deltaCount+1
@@ -107,12 +107,12 @@ func (l *ledger) storeChanges(target *index.Index, current *clustermap.Map) {
 // freezeIndex freezes shardIndex together with the counts of its contents. It
 // returns the first batch that may hold a later decision, and the result of Freeze.
 func (s *shard) freezeIndex(shardIndex *index.Index) (replayStart uint64, hasChanges bool, err error) {
-	l, log := s.ledger, s.owner.log
+	l, log := s.usage, s.owner.log
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// A base is large, so it is encoded while decisions continue.
 	s.mutex.Lock()
-	l.exchangeChanges(&s.applier.changes)
+	l.swapChanges(&s.applier.changes)
 	current := s.owner.Watcher.GetMap()
 	s.mutex.Unlock()
 	l.addSpare()
@@ -120,7 +120,7 @@ func (s *shard) freezeIndex(shardIndex *index.Index) (replayStart uint64, hasCha
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	l.exchangeChanges(&s.applier.changes)
+	l.swapChanges(&s.applier.changes)
 	l.addSpare()
 	l.storeChanges(shardIndex, s.owner.Watcher.GetMap())
 	if replayStart = log.GetOpenSequence(); s.lastSequence == replayStart {
@@ -129,26 +129,26 @@ func (s *shard) freezeIndex(shardIndex *index.Index) (replayStart uint64, hasCha
 	return replayStart, shardIndex.Freeze(), err
 }
 
-// takeCountedView is takeView, after which the ledger includes exactly the decisions of the view. The caller holds ledger.mutex.
+// takeCountedView is takeView, after which the usageTracker includes exactly the decisions of the view. The caller holds usageTracker.mutex.
 func (s *shard) takeCountedView() (shardView, error) {
 	s.mutex.Lock()
 	view, err := s.takeViewLocked()
 	if err == nil {
-		s.ledger.exchangeChanges(&s.applier.changes)
+		s.usage.swapChanges(&s.applier.changes)
 	}
 	s.mutex.Unlock()
-	s.ledger.addSpare()
+	s.usage.addSpare()
 	return view, err
 }
 
-// loadLedger adds the stored tables of earlier epochs.
-func (s *shard) loadLedger() error {
+// loadUsage adds the stored tables of earlier epochs.
+func (s *shard) loadUsage() error {
 	view, err := s.takeView()
 	if err != nil {
 		return err
 	}
 	defer view.snapshot.Close()
-	var loaded ledger
+	var loaded usageTracker
 	err = visitValues(view.snapshot, []byte{rangeUsage}, getUsagePrefix(s.epoch), true, func(key, value []byte) error {
 		var table usage.Table
 		countedVersion, encoded, err := msgp.ReadUint64Bytes(value)
@@ -167,7 +167,7 @@ func (s *shard) loadLedger() error {
 	if err != nil {
 		return fmt.Errorf("load the usage of shard=%d: %w", s.id, err)
 	}
-	l := s.ledger
+	l := s.usage
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.total.AddTable(&loaded.total)
