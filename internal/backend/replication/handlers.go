@@ -137,12 +137,22 @@ func (s *Server) startDiskRead(request *backendrpc.GetRequest, admitted admissio
 // answerGet releases value, which may be nil.
 func (s *Server) answerGet(request *backendrpc.GetRequest, admitted admission, stamp backendrpc.Stamp, value *buffer.Buffer, respond func(*backendrpc.GetReply, error)) {
 	if value != nil && (request.Offset != 0 || request.Length != 0) {
-		value.Bytes = backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)}.ClipValue(value.Bytes)
+		value = extractRange(value, backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)})
 		stamp.Checksum = backendrpc.ComputeChecksum(value.Bytes)
 	}
 	bootIDs, err := s.confirmRequest(admitted)
 	respond(&backendrpc.GetReply{BootIDs: bootIDs, Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
 	value.Release()
+}
+
+// extractRange copies a range of value, and releases value. A reply is queued until the loop's turn
+// ends, so a burst of gets that each kept a whole value would allocate without bound and stall the loop.
+func extractRange(value *buffer.Buffer, options backend.GetOptions) *buffer.Buffer {
+	defer value.Release()
+	selected := options.ClipValue(value.Bytes)
+	extracted := buffer.Allocate(len(selected))
+	copy(extracted.Bytes, selected)
+	return extracted
 }
 
 func (s *Server) handleList(request *backendrpc.ListRequest) (*backendrpc.ListReply, error) {
