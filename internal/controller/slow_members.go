@@ -27,6 +27,10 @@ const (
 	relapseWindow          = 15 * time.Minute
 	// membersPerSlowMember bounds the load that the other members take over. One slow member is always allowed.
 	membersPerSlowMember = 3
+	// Most of a busy member's late pings come from its own load, which a move only passes to the others.
+	// So a lower limit applies unless at least severeLateRatio of the pings are late.
+	membersPerMildlySlowMember = 16
+	severeLateRatio            = 0.5
 )
 
 // slowMemberPolicy decides from one summary of the pings which members are slow.
@@ -45,14 +49,19 @@ func (p slowMemberPolicy) updateMembers(draft *clustermap.Draft, candidates []cl
 	}
 	// A slow owner is better than none, so the limit is 0 for the last candidate.
 	slowLimit := min(len(candidates)-1, max(1, len(candidates)/membersPerSlowMember))
+	mildlySlowLimit := min(slowLimit, max(1, len(candidates)/membersPerMildlySlowMember))
 	for _, incarnation := range candidates {
 		member, summary := *draft.FindMember(incarnation), p.summaries[incarnation]
+		limit := mildlySlowLimit
+		if summary.total.getLateRatio() >= severeLateRatio {
+			limit = slowLimit
+		}
 		switch {
 		case member.Slow && (slowCount == len(candidates) || p.hasRecovered(draft.ClusterTime, member, medianRatio)):
 			slowCount--
 			draft.SetSlow(incarnation, false, member.SlowCount)
 			p.logger.Info("a slow metadata server gets shards again", "name", member.Name, "late_ping_ratio", summary.total.getLateRatio())
-		case !member.Slow && slowCount < slowLimit && isSlow(summary, medianRatio):
+		case !member.Slow && slowCount < limit && isSlow(summary, medianRatio):
 			slowCount++
 			if draft.ClusterTime > member.SlowChangedAt.Add(relapseWindow) {
 				member.SlowCount = 0

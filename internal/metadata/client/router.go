@@ -24,6 +24,13 @@ const (
 	maxHeldRequests     = 16384
 	relayCount          = 2
 	broadcastFanOut     = 64
+	// Each request that waits beyond unpacedRequestCount adds resendInterval to the delay of a resend, up to
+	// maxPacedDelay. Otherwise the resends of a backlog use all of the owners' time, and it never clears.
+	unpacedRequestCount = 512
+	resendInterval      = 400 * time.Microsecond
+	maxPacedDelay       = 2 * time.Second
+	// maxRelayedRequests bounds the calls in progress that use relays, since each triples an owner's work.
+	maxRelayedRequests = 256
 )
 
 var (
@@ -39,6 +46,7 @@ type Router struct {
 	watcher      clustermap.Watcher
 	reachability reachability
 	heldCount    atomic.Int64
+	relayedCount atomic.Int64
 	retryCount   atomic.Uint64
 }
 
@@ -125,7 +133,8 @@ func (r *Router) retryUntil(deadline time.Duration, attempt func(first bool) err
 			return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 		}
 		r.watcher.RequestRefresh()
-		runtime.Sleep(delay/2 + time.Duration(runtime.Random()%uint64(delay/2)))
+		pacedDelay := max(delay, min(time.Duration(r.heldCount.Load()-unpacedRequestCount)*resendInterval, maxPacedDelay, deadline-runtime.Now()))
+		runtime.Sleep(pacedDelay/2 + time.Duration(runtime.Random()%uint64(pacedDelay/2)))
 		r.retryCount.Add(1)
 		err = attempt(false)
 	}
@@ -173,6 +182,12 @@ func selectMethod(request *metadatarpc.Request) rpc.Method[metadatarpc.Request, 
 // direct calls fail. It stops waiting once a map moves shard.
 func (r *Router) callWhileOwner(current *clustermap.Map, owner *clustermap.Member, shard clustermap.ShardID, request *metadatarpc.Request) (*metadatarpc.Reply, error) {
 	relays := r.selectRelays(current, owner)
+	if len(relays) > 0 {
+		defer r.relayedCount.Add(-1)
+		if r.relayedCount.Add(1) > maxRelayedRequests {
+			relays = nil
+		}
+	}
 	attempt := rpc.NewRace[metadatarpc.Reply](r.endpoint.Runtime, 1+len(relays))
 	for _, relay := range relays {
 		metadatarpc.Relay.Send(r.endpoint, relay.GetPeer(), metadatarpc.LaterAttemptTimeout, &metadatarpc.RelayRequest{Owner: owner.Incarnation, Request: *request}, attempt.ReceiveReply)
