@@ -75,6 +75,9 @@ type Client struct {
 	// spaceReports is indexed by SpaceLevel - 1.
 	spaceReports [backend.SpaceExhausted]spaceReport
 
+	// pendingReadCounts is indexed by lane.
+	pendingReadCounts [rpc.LaneCount]atomic.Int64
+
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }
 

@@ -15,7 +15,13 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-const quorumSize = 2
+const (
+	quorumSize = 2
+	// Each readsPerHedgeDelay pending reads of a lane add one hedge delay, up to maxHedgeDelayFactor
+	// in all. Reads that are late because of their own queue gain nothing from a hedge, which triples it.
+	readsPerHedgeDelay  = 64
+	maxHedgeDelayFactor = 25
+)
 
 // ErrNoQuorum reports that a call timed out. It is joined with each replica's last error.
 var ErrNoQuorum = errors.New("no quorum of backend replicas answered")
@@ -90,7 +96,9 @@ func (q *quorumCall[Request, Reply]) callReplicaSet(client *Client, now, deadlin
 	s.sendInitialRequests(now, attemptTimeout)
 	wakeTime := deadline
 	if s.isRead() {
-		wakeTime = now + client.options.HedgeDelays[q.lane]
+		pendingCount := client.pendingReadCounts[q.lane].Add(1)
+		defer client.pendingReadCounts[q.lane].Add(-1)
+		wakeTime = now + client.options.HedgeDelays[q.lane]*time.Duration(min(1+pendingCount/readsPerHedgeDelay, maxHedgeDelayFactor))
 	}
 	for {
 		s.wake.Wait(min(wakeTime, deadline) - now)

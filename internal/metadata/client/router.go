@@ -26,11 +26,11 @@ const (
 	broadcastFanOut     = 64
 	// Each request that waits beyond unpacedRequestCount adds resendInterval to the delay of a resend, up to
 	// maxPacedDelay. Otherwise the resends of a backlog use all of the owners' time, and it never clears.
-	unpacedRequestCount = 512
-	resendInterval      = 400 * time.Microsecond
-	maxPacedDelay       = 2 * time.Second
+	unpacedRequestCount = 64
+	resendInterval      = time.Millisecond
+	maxPacedDelay       = 500 * time.Millisecond
 	// maxRelayedRequests bounds the calls in progress that use relays, since each triples an owner's work.
-	maxRelayedRequests = 256
+	maxRelayedRequests = 128
 )
 
 var (

@@ -21,6 +21,8 @@ const (
 	maxBytesPerTurn = 512 << 10
 	// minTransferCost is what a small transfer counts toward that, so that pipelined requests take turns too.
 	minTransferCost = 16 << 10
+	// requestCost is what CountRequest adds to it.
+	requestCost = 8 << 10
 	// maxSegmentsPerWrite is Linux's IOV_MAX.
 	maxSegmentsPerWrite = 1024
 )
@@ -200,6 +202,15 @@ func (c *Connection) transferBytes(operation string, trap uintptr, transfer *dir
 			err = os.NewSyscallError(operation, errno)
 		}
 		return 0, &net.OpError{Op: operation, Net: "tcp", Source: c.local, Addr: c.remote, Err: err}
+	}
+}
+
+// CountRequest ends the turn of the reading task after many small requests. Otherwise a backlog of
+// them would delay the replies from other nodes, on which the requests in progress depend.
+func (c *Connection) CountRequest() {
+	if c.reading.turnBytes += requestCost; c.reading.turnBytes >= maxBytesPerTurn {
+		c.reading.turnBytes = 0
+		c.loop.current.Load().endTurn()
 	}
 }
 

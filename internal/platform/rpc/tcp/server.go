@@ -70,6 +70,7 @@ func (c *serverConnection) shutDown() {
 }
 
 func (c *serverConnection) dispatchRequest(request frame) error {
+	defer c.socket.CountRequest()
 	if len(c.freeResponders) == 0 {
 		c.freeResponders = make([]responder, responderSlabSize)
 	}
