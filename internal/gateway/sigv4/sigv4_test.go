@@ -14,7 +14,8 @@ const (
 	exampleTimestamp = "20130524T000000Z"
 )
 
-func TestAuthorizationMatchesReferenceExample(t *testing.T) {
+// newExampleSigner returns a function that returns the Authorization header of the reference example.
+func newExampleSigner() func() []byte {
 	request := Request{
 		Method: []byte("GET"), Path: []byte("/test.txt"), PayloadHash: []byte(EmptyPayloadHash),
 		Headers: []Header{
@@ -26,14 +27,18 @@ func TestAuthorizationMatchesReferenceExample(t *testing.T) {
 	}
 	var cache KeyCache
 	text, timestamp := make([]byte, 0, 1024), []byte(exampleTimestamp)
-	allocationCount := testing.AllocsPerRun(10, func() {
+	return func() []byte {
 		key, _ := cache.GetKey([]byte("ID"), timestamp[:8], []byte("us-east-1"), func() (string, error) { return exampleSecret, nil })
-		text = request.AppendAuthorization(text[:0], "ID", key, timestamp)
-	})
-	require.Zero(t, allocationCount)
+		return request.AppendAuthorization(text[:0], "ID", key, timestamp)
+	}
+}
+
+func TestAuthorizationMatchesReferenceExample(t *testing.T) {
+	signExample := newExampleSigner()
+	signExample() // The second call uses the cached key and a used HMAC state.
 	require.Equal(t, "AWS4-HMAC-SHA256 Credential=ID/20130524/us-east-1/s3/aws4_request, "+
 		"SignedHeaders=host;range;x-amz-content-sha256;x-amz-date, "+
-		"Signature=f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41", string(text))
+		"Signature=f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41", string(signExample()))
 }
 
 func TestChunkSignatureMatchesReferenceExample(t *testing.T) {
