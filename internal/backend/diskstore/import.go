@@ -107,7 +107,11 @@ func (i importer) copyKeys(database *pebble.DB, start []byte, stepBytes int64) (
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	iterator.SeekGE(start)
+	if len(start) == 0 {
+		iterator.First() // With the race detector, Pebble panics on a seek to the empty key.
+	} else {
+		iterator.SeekGE(start)
+	}
 	for range max(1, stepBytes/importCommitBytes) {
 		var mutations []localstore.Mutation
 		for size := 0; size < importCommitBytes && iterator.Valid(); iterator.Next() {
