@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/tools/s3client"
 )
@@ -267,16 +268,24 @@ func runFullQuota(f *fixture, victim *process) {
 		require.Equal(f.t, expectedStatus, response.Status)
 	}
 	objectCount := 0
-	for start := time.Now(); ; f.requireService() {
-		node := f.GetAdminClient().ReadStatus().FindNode(victim.Name)
-		if node.Storage != nil && node.Storage.CapacityBytes > 0 && node.Storage.FreeBytes <= 0 {
-			break
+	// fillQuota returns the first status in which the victim has no free space.
+	fillQuota := func() *admin.Status {
+		for start := time.Now(); ; f.requireService() {
+			status := f.GetAdminClient().ReadStatus()
+			if storage := status.FindNode(victim.Name).Storage; storage != nil && storage.CapacityBytes > 0 && storage.FreeBytes <= 0 {
+				return status
+			}
+			require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "%s did not fill its quota", victim.Name)
+			sendRequest(http.MethodPut, objectCount, body, http.StatusOK)
+			objectCount++
 		}
-		require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "%s did not fill its quota", victim.Name)
-		sendRequest(http.MethodPut, objectCount, body, http.StatusOK)
-		objectCount++
 	}
-	f.holdFault()
+	fillQuota()
+	f.holdLoad()
+	// Collection frees space at any time, after which the victim has no problem.
+	status := fillQuota()
+	require.True(f.t, status.IsNamed(victim.Name), "no problem names %s; problems: %q", victim.Name, status.FormatProblems())
+	f.stopSafeNodes(status)
 	for index := range objectCount {
 		sendRequest(http.MethodDelete, index, nil, http.StatusNoContent)
 	}
