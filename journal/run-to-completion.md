@@ -66,6 +66,24 @@ Giving that policy to all but the gateways was no better (p99 26 ms at 20,000/s,
   backlog never ended. A turn now admits clients for 2 ms, and accepts on the loop. Limits of 0.7, 1.5 and 3 ms were not distinguishable.
 - **The first seconds of a process** are page faults (a fifth of the gateway's profile), since the heap grows to its floor before the first collection.
 
+## Stalls that a review found
+
+Beside 20,000 patches/s, creates had a p99 of 400 ms in some short runs, and the same cluster was fine afterwards. The hot document was the wrong suspect: its
+clients only need more connections. Linux doubles a process's descriptor table on demand, and in a process with several threads each doubling waits for an RCU grace period.
+That took 16–40 ms for each of the sizes from 256 to 8,192, inside `accept4` on the loop, and again inside `socket` in the load generator. Each stall makes an open loop open more connections.
+
+Both now grow the table once at start. On a shared, busy machine, three alternating runs gave:
+
+| | Before | After |
+|---|---|---|
+| Waits above 20 ms of one client, while another opens 4,500 connections | 5, 5, 5 | 0, 1, 0 |
+| p99 of 10,000 creates/s in a cluster's first run beside 20,000 patches/s | 59, 65, 128 ms | 71, 35, 11 ms |
+
+The first row shows the stalls. The second is too noisy to show that they were the only cause. Patches and creates still share the gateways' processors and the owner's log.
+
+Two other things ran on the loop. A log record was written directly to standard error, so a full pipe stopped a gateway for good; records now pass through a bounded queue.
+Decoding a CompleteMultipartUpload of 10,000 parts took 104 ms, and now runs in a goroutine.
+
 ## What remains
 
 At 24,000 writes/s a gateway spends 18% in MD5, 10% in SHA-256, and 31% in socket calls, which the floor pays too. The rest is spread thinly. Hashing several bodies at once with SIMD could save about a tenth, but the one Go

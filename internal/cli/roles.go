@@ -11,6 +11,7 @@ import (
 
 	"tenure/internal/node"
 	"tenure/internal/node/config"
+	"tenure/internal/platform/logging"
 )
 
 func newRoleCommand(role config.Role, summary string) *cobra.Command {
@@ -44,9 +45,14 @@ certificate and reopen its access log, and has no effect on other roles.`,
 		if err != nil {
 			return err
 		}
-		handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.Monitoring.GetLogLevel(), ReplaceAttr: formatLogAttribute})
-		arguments.Version = command.Root().Version
-		return node.Run(settings, self, arguments, signals, slog.New(handler).With("node", self.Name))
+		var logger *slog.Logger
+		output := logging.NewAsyncWriter(command.ErrOrStderr(), func(droppedCount int) {
+			logger.Error("log records were dropped, because standard error did not accept them in time", "dropped_count", droppedCount)
+		})
+		defer output.Close()
+		handler := slog.NewJSONHandler(output, &slog.HandlerOptions{Level: settings.Monitoring.GetLogLevel(), ReplaceAttr: formatLogAttribute})
+		logger, arguments.Version = slog.New(handler).With("node", self.Name), command.Root().Version
+		return node.Run(settings, self, arguments, signals, logger)
 	}
 	return command
 }

@@ -21,6 +21,7 @@ import (
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -87,6 +88,7 @@ func (b stringBody) GetDigests() ([16]byte, object.Checksum) {
 type testServer struct {
 	*metadata.Server
 	process *simulator.Process
+	runtime *loopTracker
 	store   *backendtest.Interceptor
 	watcher *clustermaptest.Watcher
 }
@@ -143,8 +145,10 @@ func (f *fixture) startServer(name string, edits ...func(*metadata.Options)) {
 	for _, edit := range edits {
 		edit(&options)
 	}
+	server.runtime = &loopTracker{server.process, map[int64]bool{}}
 	server.Server = metadata.Start(f.t.Context(), metadata.Dependencies{
-		Endpoint: server.process.GetEndpoint(), Backend: server.store, Watcher: server.watcher, Data: f.data, Logger: slog.New(slog.DiscardHandler),
+		Endpoint: rpc.Endpoint{Runtime: server.runtime, Transport: server.process},
+		Backend:  server.store, Watcher: server.watcher, Data: f.data, Logger: slog.New(slog.DiscardHandler),
 	}, options)
 	f.servers = append(f.servers, server)
 }

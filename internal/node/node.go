@@ -20,6 +20,7 @@ import (
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
 	"tenure/internal/node/telemetry"
+	"tenure/internal/platform/descriptors"
 )
 
 // stopTimeout limits the handover after SIGTERM. The systemd units allow more.
@@ -61,6 +62,7 @@ type process struct {
 // Run runs the node self until it receives a value from signals. SIGTERM hands
 // its work over first, any other signal skips that, and a second signal ends the wait.
 func Run(settings *config.Config, self config.Node, arguments Arguments, signals <-chan os.Signal, logger *slog.Logger) error {
+	go descriptors.GrowTable()
 	ballast := tuneRuntime(self)
 	defer runtime.KeepAlive(ballast)
 	hangups := make(chan os.Signal, 1)

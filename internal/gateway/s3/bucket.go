@@ -44,7 +44,7 @@ func (h bucketHandler) createBucket(r *request) error {
 	text, err := readDocument(r, true)
 	var configuration createBucketDocument
 	if err == nil && len(text) > 0 {
-		err = decodeDocument(text, &configuration)
+		err = decodeDocument(r.server.loops, text, &configuration)
 	}
 	if err = cmp.Or(err, rejectUnknownElements(configuration.Unknown)); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"tenure/internal/object"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -128,8 +129,10 @@ func newDocumentError(format string, arguments ...any) error {
 }
 
 // decodeDocument unmarshals text into target, within the limits on depth and element count.
-func decodeDocument(text []byte, target any) error {
-	if err := xml.NewTokenDecoder(&boundedTokenReader{decoder: xml.NewDecoder(bytes.NewReader(text))}).Decode(target); err != nil {
+// It does so in a goroutine, since a large document would stall the event loop for about 100 ms.
+func decodeDocument(runtime sched.Runtime, text []byte, target any) error {
+	decoder := xml.NewTokenDecoder(&boundedTokenReader{decoder: xml.NewDecoder(bytes.NewReader(text))})
+	if err := sched.RunInGoroutine(runtime, func() error { return decoder.Decode(target) }); err != nil {
 		return newDocumentError("The XML body is not valid: %.200q.", err.Error())
 	}
 	return nil
@@ -189,5 +192,5 @@ func decodeBody(r *request, hasChecksum bool, target any) error {
 	if err != nil {
 		return err
 	}
-	return decodeDocument(text, target)
+	return decodeDocument(r.server.loops, text, target)
 }

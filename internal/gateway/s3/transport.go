@@ -3,6 +3,7 @@ package s3
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -19,6 +20,8 @@ const (
 	// the connection instead would reset it, and the client could miss the response.
 	maxDrainBytes = 32 << 20
 	drainTimeout  = 2 * time.Second
+	// lingerTimeout limits the wait for a client to close its side after the last response.
+	lingerTimeout = 500 * time.Millisecond
 )
 
 // clientConnection serves the HTTP/1.1 requests of one connection, one at a time.
@@ -45,12 +48,32 @@ func (c *clientConnection) serveRequests() error {
 			return err
 		}
 		c.isActive.Store(true)
-		if keepsAlive, err := c.serveRequest(head, err, isFirst); !keepsAlive || err != nil {
+		if keepsAlive, err := c.serveRequest(head, err, isFirst); err != nil {
 			return err
+		} else if !keepsAlive {
+			c.closeGracefully()
+			return nil
 		}
 		c.input.releaseIfEmpty()
 		_ = c.SetReadDeadline(time.Now().Add(c.server.options.IdleTimeout))
 		c.isActive.Store(false)
+	}
+}
+
+// closeGracefully ends the output, and discards input until the client closes (RFC 9112, section 9.6). Closing
+// a socket with unread input would reset it, and discard the part of the response that the kernel has not sent yet.
+func (c *clientConnection) closeGracefully() {
+	if encrypted, isTLS := c.Conn.(*tls.Conn); isTLS {
+		_ = encrypted.CloseWrite()
+	}
+	if c.socket.CloseWrite() != nil {
+		return
+	}
+	deadline := time.Now().Add(lingerTimeout)
+	_ = c.socket.SetReadDeadline(deadline)
+	// A read checks the deadline only if it must wait.
+	for err := error(nil); err == nil && time.Now().Before(deadline); {
+		_, err = io.CopyN(io.Discard, c.socket, readBufferBytes)
 	}
 }
 

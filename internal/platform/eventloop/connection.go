@@ -277,6 +277,11 @@ func (c *Connection) WriteSegments(segments [][]byte) error {
 	return nil
 }
 
+// CloseWrite ends the output after the bytes that are written already. Only the connection's tasks may call it.
+func (c *Connection) CloseWrite() error {
+	return os.NewSyscallError("shutdown", unix.Shutdown(c.descriptor, unix.SHUT_WR))
+}
+
 // Close makes every read and write fail, so that the connection's tasks return.
 func (c *Connection) Close() error {
 	c.isClosed.Store(true)

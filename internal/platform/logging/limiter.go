@@ -1,4 +1,4 @@
-// Package logging limits the rate of log records that a failure could otherwise produce for every request.
+// Package logging keeps log records from slowing requests: it limits their rate, and writes them in the background.
 package logging
 
 import (

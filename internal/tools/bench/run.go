@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/platform/descriptors"
 	"tenure/internal/tools/s3client"
 )
 
@@ -45,6 +46,7 @@ func Run(ctx context.Context, client *s3client.Client, options Options) (*Report
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	descriptors.GrowTable()
 	manifestClient := getManifestClient(client, options.Workload)
 	if err := errors.Join(client.EnsureBucket(ctx), manifestClient.EnsureBucket(ctx)); err != nil {
 		return nil, err
