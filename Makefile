@@ -5,6 +5,9 @@ FUZZ_TIME ?= 10s
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 WORKERS ?= $(shell nproc)
+# A test cluster preallocates about 500 MiB of disk. Go's defaults start up to one cluster per core in each package, which
+# fills the disk of a machine with many cores.
+TEST_PARALLELISM ?= -p $(shell echo $$(($(WORKERS) < 6 ? $(WORKERS) : 6))) -parallel $(shell echo $$(($(WORKERS) < 4 ? $(WORKERS) : 4)))
 RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join: (owner|storage)|wipe: backend)
 
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
@@ -16,7 +19,7 @@ build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
 
 test: ## Run every test, including those that start real clusters
-	go test ./...
+	go test $(TEST_PARALLELISM) ./...
 
 # The simulator runs one task at a time, so its tests have no race to detect. The cluster covers their packages.
 test-race: build-race ## Run the short unit tests, and clusters under faults, with the race detector
@@ -30,7 +33,7 @@ build-race:
 test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl and haproxy)
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata
 	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$$PATH:/usr/sbin" \
-		go test ./test/clients -count=1 -clients
+		go test $(TEST_PARALLELISM) ./test/clients -count=1 -clients
 
 test-faults: ## Run every fault scenario on each of 20 clusters of real processes, and print the count of each kind
 	go test ./test/faults -count=1 -timeout 0 -v -parallel 6 -seed-count 20
