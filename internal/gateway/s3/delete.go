@@ -25,9 +25,9 @@ type deleteDocument struct {
 }
 
 type deleteEntry struct {
-	Key       string
+	Key       leafElement
 	VersionID string `xml:"VersionId"`
-	ETag      *string
+	ETag      leafElement
 	Unknown   []unknownElement `xml:",any"`
 }
 
@@ -61,7 +61,7 @@ func (h deleteHandler) deleteObjects(r *request) error {
 			continue
 		}
 		body.openElement(element)
-		body.addText("Key", entry.Key)
+		body.addText("Key", entry.Key.text)
 		body.addOptionalText("VersionId", entry.VersionID)
 		if results[index] != nil {
 			body.addError(results[index])
@@ -102,18 +102,18 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 }
 
 func (h deleteHandler) deleteEntry(r *request, caller object.Caller, entry *deleteEntry) error {
-	write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entry.Key}}
-	if err := cmp.Or(validateKey(entry.Key), checkVersionID(entry.VersionID), rejectUnknownElements(entry.Unknown)); err != nil {
+	write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entry.Key.text}}
+	if err := cmp.Or(validateKey(entry.Key.text), checkVersionID(entry.VersionID), rejectUnknownElements(entry.Unknown)); err != nil {
 		return err
 	}
 	if !hasKeyGrant(r.identity.accessKey, write.Name, true) {
 		return errAccessDenied
 	}
-	if entry.ETag != nil {
-		if *entry.ETag == "" || len(*entry.ETag) > maxKeyBytes {
+	if entry.ETag.isPresent {
+		if entry.ETag.text == "" || len(entry.ETag.text) > maxKeyBytes {
 			return newArgumentError("The ETag element must have from 1 to %d bytes.", maxKeyBytes)
 		}
-		write.Conditions.IfMatch = string(normalizeTagList([]byte(*entry.ETag), false))
+		write.Conditions.IfMatch = string(normalizeTagList([]byte(entry.ETag.text), false))
 	}
 	return h.store.DeleteObject(&write)
 }

@@ -117,6 +117,29 @@ type unknownElement struct {
 	Text    string `xml:",chardata"`
 }
 
+// leafElement is an element that holds only text, and occurs at most once. For a string,
+// encoding/xml would keep the last occurrence and skip child elements, and so select other objects.
+type leafElement struct {
+	text      string
+	isPresent bool
+}
+
+// UnmarshalXML implements xml.Unmarshaler.
+func (l *leafElement) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	var content struct {
+		Text     string           `xml:",chardata"`
+		Children []unknownElement `xml:",any"`
+	}
+	if err := decoder.DecodeElement(&content, &start); err != nil {
+		return err
+	}
+	if l.isPresent || len(content.Children) > 0 {
+		return fmt.Errorf("the element %s must occur once, and hold only text", start.Name.Local)
+	}
+	*l = leafElement{text: content.Text, isPresent: true}
+	return nil
+}
+
 func rejectUnknownElements(elements []unknownElement) error {
 	if len(elements) > 0 {
 		return newUnimplementedError("The XML element %.100q is not implemented.", elements[0].XMLName.Local)

@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tenure/internal/cluster/clustermap"
 )
@@ -19,15 +20,18 @@ const (
 var errNoLifecycle = newError(404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
 
 type lifecycleDocument struct {
-	XMLName xml.Name        `xml:"LifecycleConfiguration"`
-	Rules   []lifecycleRule `xml:"Rule"`
+	XMLName xml.Name         `xml:"LifecycleConfiguration"`
+	Rules   []lifecycleRule  `xml:"Rule"`
+	Unknown []unknownElement `xml:",any"`
 }
 
 // lifecycleRule collects unknown elements at every level: ignoring a filter would expire too many objects.
 type lifecycleRule struct {
-	ID, Status, Prefix string
-	Filter             struct {
-		Prefix  string
+	ID             string
+	Status, Prefix leafElement
+	Filter         struct {
+		Prefix  leafElement
+		Text    string           `xml:",chardata"`
 		Unknown []unknownElement `xml:",any"`
 	}
 	Expiration struct {
@@ -49,7 +53,7 @@ func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, e
 		return rule, err
 	}
 	rule.ID = cmp.Or(l.ID, "rule-"+strconv.Itoa(index+1))
-	rule.Enabled, rule.Prefix = l.Status == "Enabled", l.Prefix+l.Filter.Prefix
+	rule.Enabled, rule.Prefix = l.Status.text == "Enabled", l.Prefix.text+l.Filter.Prefix.text
 	if l.Expiration.Days != nil {
 		rule.ExpirationDays = *l.Expiration.Days
 	}
@@ -61,9 +65,11 @@ func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, e
 		return rule, newUnimplementedError("ExpiredObjectDeleteMarker needs versioning, which is not implemented.")
 	case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > maxKeyBytes:
 		return rule, newArgumentError("Rule %d exceeds %d bytes of ID or %d bytes of Prefix.", index+1, maxRuleIDBytes, maxKeyBytes)
-	case !rule.Enabled && l.Status != "Disabled":
+	case !rule.Enabled && l.Status.text != "Disabled":
 		return rule, newDocumentError("The Status of rule %q must be Enabled or Disabled.", rule.ID)
-	case l.Prefix != "" && l.Filter.Prefix != "":
+	case strings.TrimSpace(l.Filter.Text) != "":
+		return rule, newDocumentError("The Filter of rule %q holds text; put it in a Prefix element.", rule.ID)
+	case l.Prefix.text != "" && l.Filter.Prefix.text != "":
 		return rule, newDocumentError("Rule %q has both Prefix and Filter.", rule.ID)
 	case l.Expiration.Days == nil && abort.DaysAfterInitiation == nil:
 		return rule, newRequestError("Rule %q needs Expiration or AbortIncompleteMultipartUpload.", rule.ID)
@@ -74,6 +80,9 @@ func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, e
 }
 
 func (l *lifecycleDocument) convertRules() (rules []clustermap.LifecycleRule, err error) {
+	if err := rejectUnknownElements(l.Unknown); err != nil {
+		return nil, err
+	}
 	if len(l.Rules) == 0 || len(l.Rules) > clustermap.MaxRuleCount {
 		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), clustermap.MaxRuleCount)
 	}

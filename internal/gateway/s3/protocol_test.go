@@ -44,6 +44,7 @@ func TestRefusedRequestsDoNotReachTheStore(t *testing.T) {
 	formatRule := func(content string) string {
 		return "<LifecycleConfiguration><Rule><Status>Enabled</Status>" + content + "</Rule></LifecycleConfiguration>"
 	}
+	const expiration = "<Expiration><Days>1</Days></Expiration>"
 	const part = "<Part><PartNumber>2</PartNumber><ETag>a</ETag></Part>"
 	for _, test := range []struct{ request, headers, body, code string }{
 		{"PUT /bucket/key?acl", "", "", "NotImplemented"},
@@ -69,6 +70,15 @@ func TestRefusedRequestsDoNotReachTheStore(t *testing.T) {
 		{"POST /bucket?delete", "If-Match: a", "", "NotImplemented"},
 		{"PUT /bucket?lifecycle", "", formatRule("<Filter><Tag/></Filter><Expiration><Days>1</Days></Expiration>"), "NotImplemented"},
 		{"PUT /bucket?lifecycle", "", formatRule("<Expiration><Days>0</Days></Expiration>"), "InvalidArgument"},
+		{"PUT /bucket?lifecycle", "", formatRule("<Filter>logs/</Filter>" + expiration), "MalformedXML"},
+		{"PUT /bucket?lifecycle", "", formatRule("<Filter><Prefix><Value>logs/</Value></Prefix></Filter>" + expiration), "MalformedXML"},
+		{"PUT /bucket?lifecycle", "", formatRule("<Filter><Prefix>logs/</Prefix><Prefix/></Filter>" + expiration), "MalformedXML"},
+		{"PUT /bucket?lifecycle", "", formatRule("<Filter><Prefix>logs/</Prefix></Filter><Filter><Prefix/></Filter>" + expiration), "MalformedXML"},
+		{"PUT /bucket?lifecycle", "", formatRule("<Prefix>logs/</Prefix><Prefix/>" + expiration), "MalformedXML"},
+		{"PUT /bucket?lifecycle", "", formatRule(expiration + "</Rule><Prefix>logs/</Prefix><Rule><Status>Disabled</Status>" + expiration), "NotImplemented"},
+		{"POST /bucket?delete", "", "<Delete><Object><Key>a</Key><ETag>1</ETag><Key>b</Key></Object></Delete>", "MalformedXML"},
+		{"POST /bucket?delete", "", "<Delete><Object><Key>a</Key><ETag>1</ETag><ETag>*</ETag></Object></Delete>", "MalformedXML"},
+		{"POST /bucket?delete", "", "<Delete><Object><Key>a<b/></Key></Object></Delete>", "MalformedXML"},
 		{"PUT /bucket/key", "If-Match:", "", "InvalidArgument"},
 		{"PUT /bucket/%FF", "", "", "InvalidArgument"},
 		{"PUT /bucket/key", "Idempotency-Key: " + strings.Repeat("a", 257), "", "InvalidArgument"},
