@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -38,6 +39,12 @@ func startBackupSite(t *testing.T, backend string) *backupSite {
 			node := &settings.Nodes[index]
 			if node.Host = "host-" + node.Name[len(node.Name)-1:]; node.Role.IsStateful() {
 				node.DataDirectory = filepath.Join(site.directory, "data", node.Host, node.Name)
+				if node.Host == "host-3" {
+					continue
+				}
+				// The directory is on another disk, and so is not replaced by a restore.
+				disk := filepath.Join(site.directory, "data", "disks", node.Name)
+				require.NoError(t, errors.Join(os.MkdirAll(disk, 0o700), os.MkdirAll(filepath.Dir(node.DataDirectory), 0o700), os.Symlink(disk, node.DataDirectory)))
 			}
 		}
 	}})
@@ -45,13 +52,16 @@ func startBackupSite(t *testing.T, backend string) *backupSite {
 }
 
 // runProcedure runs the numbered steps under heading in docs/backup.md. It calls afterStep with the number of each.
-func (s *backupSite) runProcedure(heading string, afterStep func(number int)) {
+func (s *backupSite) runProcedure(heading string, afterStep func(number int), skippedNumbers ...int) {
 	_, section, _ := strings.Cut(readRepositoryFile(s.t, "docs/backup.md"), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	steps := regexp.MustCompile("(?s)\n\\d\\. On (one|every) host.*?```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
 	require.Len(s.t, steps, strings.Count(section, "```sh"))
 	require.NotEmpty(s.t, steps)
 	for index, step := range steps {
+		if slices.Contains(skippedNumbers, index+1) {
+			continue
+		}
 		hosts, script := listBackupHosts(), strings.TrimSpace(step[2])
 		if step[1] == "one" {
 			hosts = hosts[:1]
@@ -107,6 +117,9 @@ func TestBackUpAndRestore(t *testing.T) {
 				site.KillAll()
 				require.NoError(t, os.RemoveAll(filepath.Join(site.directory, "data")))
 				require.NoError(t, os.Remove(site.ConfigPath))
+			} else { // An earlier restore has left the files that it set aside.
+				site.runProcedure("Restore", func(int) {}, 7)
+				require.Equal(t, http.StatusOK, createObject(t, administrator, "later"))
 			}
 			site.runProcedure("Restore", func(number int) {
 				if number == 4 && isSiteLost {
