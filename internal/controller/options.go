@@ -6,6 +6,8 @@ import "time"
 type Options struct {
 	// ShardCount is used only when the first map is created. It is 1 to 65,535.
 	ShardCount int
+	// DayLength is used only when the first map is created, as clustermap.Map.DayLength.
+	DayLength time.Duration
 	// LeaseDuration is how long a member's log may stop growing before the member is sealed. P5 needs at most 3 s.
 	LeaseDuration time.Duration
 	// MaxConcurrentMoves limits the shards that are paused at once by rebalance and drain.

@@ -97,6 +97,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 	draft := clustermap.NewDraft(t.writer.GetBase())
 	if t.writer.GetBase().Version == 0 {
 		draft.CreationID = clustermap.CreationID(max(1, t.runtime.Random()))
+		draft.DayLength = t.options.DayLength
 	}
 	draft.Initialize(t.options.ShardCount)
 	draft.SetRequestAgeLimit(t.options.RequestAgeLimit)

@@ -100,7 +100,7 @@ func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options.Collector.GracePeriod = settings.Collection.GracePeriod.GetValue()
 	options.Collector.RelocationBytesPerSecond = settings.Collection.RelocationRate.GetValue()
 	options.Collector.RelocationPercent = settings.Collection.RelocationPercent
-	options.Collector.DayLength = cmp.Or(settings.Collection.DayLength.GetValue(), options.Collector.DayLength)
+	options.Controller.DayLength = settings.Collection.DayLength.GetValue()
 	return options
 }
 

@@ -117,6 +117,7 @@ func NewScenario(seed uint64) Scenario {
 	scenario.MaxPublicationDelay = chooseOne(random, 0, 0, 0, 1500*time.Millisecond)
 	if random.IntN(2) == 0 {
 		drawCollectionOptions(random, &scenario.Options.Collector, scenario.Mode)
+		scenario.Options.Controller.DayLength = 2 * time.Second
 	}
 	if hostCount := chooseOne(random, 0, 0, 0, 3, 3, 4); hostCount > 0 {
 		scenario.setHostCount(hostCount)
@@ -140,7 +141,7 @@ func drawCollectionOptions(random *rand.Rand, options *collector.Options, mode F
 	if mode == ModeOverlapping {
 		options.GracePeriod = chooseOne(random, 0, options.GracePeriod)
 	}
-	options.DayLength, options.MinAgeMargin = 2*time.Second, 0
+	options.MinAgeMargin = 0
 }
 
 // drawOptions makes thresholds so small that a few hundred requests reach every path.

@@ -34,7 +34,7 @@ func startWorkload(c *cluster) *workload {
 	if c.DrawChance(0.5) {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount}).runBucketRounds)
 	}
-	if c.scenario.Options.Collector.DayLength < time.Hour {
+	if c.scenario.Options.Controller.DayLength != 0 {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 1}).runExpiration)
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 2}).runCache)
 	}

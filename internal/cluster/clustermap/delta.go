@@ -13,7 +13,7 @@ func ComputeDelta(previous, next *Map) Delta {
 	delta := Delta{
 		CreationID: next.CreationID, Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
 		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)), StorageFull: next.StorageFull,
-		RequestAgeLimit: next.RequestAgeLimit, MinStamp: next.MinStamp,
+		RequestAgeLimit: next.RequestAgeLimit, MinStamp: next.MinStamp, DayLength: next.DayLength,
 	}
 	for index, shard := range next.Shards {
 		if index >= len(previous.Shards) || previous.Shards[index] != shard {
@@ -59,7 +59,7 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 		return fmt.Errorf("delta version=%d does not follow map version=%d", delta.Version, m.Version)
 	}
 	if m.Version == 0 {
-		m.CreationID, m.Shards = delta.CreationID, make([]Shard, delta.ShardCount)
+		m.CreationID, m.DayLength, m.Shards = delta.CreationID, delta.DayLength, make([]Shard, delta.ShardCount)
 	}
 	if delta.CreationID != m.CreationID {
 		return fmt.Errorf("delta version=%d has creation ID %016x, and the map has %016x", delta.Version, delta.CreationID, m.CreationID)

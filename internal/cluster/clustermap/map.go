@@ -54,6 +54,8 @@ type Map struct {
 	// outcome another has expired (R16). It is 0 in a map of format 1. Owners also refuse stamps below MinStamp.
 	RequestAgeLimit time.Duration
 	MinStamp        ClusterTime
+	// DayLength is the unit of lifecycle rules, or 0 for 24 hours. It is constant, since shortening it would expire existing objects.
+	DayLength time.Duration
 	// StorageFull is set while fewer than two hosts have space for the writes of clients.
 	StorageFull  bool
 	Buckets      []Bucket // Sorted by ID.
@@ -300,6 +302,7 @@ type Delta struct {
 	ShardCount            uint16
 	RequestAgeLimit       time.Duration   `msg:",omitempty"`
 	MinStamp              ClusterTime     `msg:",omitempty"`
+	DayLength             time.Duration   `msg:",omitempty"`
 	StorageFull           bool            `msg:",omitempty"`
 	Shards                []ShardChange   `msg:",omitempty"`
 	Members               []Member        `msg:",omitempty"`

@@ -943,8 +943,8 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -958,77 +958,81 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.StorageFull == false {
+	if z.DayLength == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Shards == nil {
+	if z.StorageFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Members == nil {
+	if z.Shards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.RemovedMembers == nil {
+	if z.Members == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.StorageServers == nil {
+	if z.RemovedMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.RemovedStorageServers == nil {
+	if z.StorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Volumes == nil {
+	if z.RemovedStorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.RemovedVolumes == nil {
+	if z.Volumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Buckets == nil {
+	if z.RemovedVolumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.RemovedBuckets == nil {
+	if z.Buckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.AccessKeys == nil {
+	if z.RemovedBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.RemovedAccessKeys == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.SealedLogs == nil {
+	if z.RemovedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.RemovedSealedLogs == nil {
+	if z.SealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.DrainedNames == nil {
+	if z.RemovedSealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.RemovedDrainedNames == nil {
+	if z.DrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Outcomes == nil {
+	if z.RemovedDrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.RemovedOutcomes == nil {
+	if z.Outcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.RemovedOutcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1069,11 +1073,16 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, int64(z.MinStamp))
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "DayLength"
+			o = append(o, 0xa9, 0x44, 0x61, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68)
+			o = msgp.AppendDuration(o, z.DayLength)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "StorageFull"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 			o = msgp.AppendBool(o, z.StorageFull)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Shards"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
@@ -1091,7 +1100,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Members"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -1103,7 +1112,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "RemovedMembers"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedMembers)))
@@ -1111,7 +1120,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedMembers[za0003]))
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "StorageServers"
 			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
@@ -1123,7 +1132,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "RemovedStorageServers"
 			o = append(o, 0xb5, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedStorageServers)))
@@ -1131,7 +1140,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedStorageServers[za0005])
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Volumes"
 			o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
@@ -1143,7 +1152,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "RemovedVolumes"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
@@ -1151,7 +1160,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0007]))
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Buckets"
 			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
@@ -1163,7 +1172,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "RemovedBuckets"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedBuckets)))
@@ -1171,7 +1180,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedBuckets[za0009]))
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "AccessKeys"
 			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
@@ -1183,7 +1192,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "RemovedAccessKeys"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedAccessKeys)))
@@ -1191,7 +1200,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedAccessKeys[za0011])
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "SealedLogs"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
@@ -1199,7 +1208,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0012]))
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "RemovedSealedLogs"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
@@ -1207,7 +1216,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "DrainedNames"
 			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
@@ -1215,7 +1224,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DrainedNames[za0014])
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "RemovedDrainedNames"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
@@ -1223,7 +1232,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedDrainedNames[za0015])
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Outcomes"
 			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
@@ -1235,7 +1244,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "RemovedOutcomes"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
@@ -1350,6 +1359,12 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				z.MinStamp = ClusterTime(zb0008)
+			}
+		case "DayLength":
+			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DayLength")
+				return
 			}
 		case "StorageFull":
 			z.StorageFull, bts, err = msgp.ReadBoolBytes(bts)
@@ -1819,7 +1834,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].Shard.Msgsize()
 	}
@@ -2170,9 +2185,9 @@ func (z *LifecycleRule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
+	// map header, size 19
 	// string "CreationID"
-	o = append(o, 0xde, 0x0, 0x12, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x13, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.CreationID))
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -2232,6 +2247,9 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "MinStamp"
 	o = append(o, 0xa8, 0x4d, 0x69, 0x6e, 0x53, 0x74, 0x61, 0x6d, 0x70)
 	o = msgp.AppendInt64(o, int64(z.MinStamp))
+	// string "DayLength"
+	o = append(o, 0xa9, 0x44, 0x61, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68)
+	o = msgp.AppendDuration(o, z.DayLength)
 	// string "StorageFull"
 	o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendBool(o, z.StorageFull)
@@ -2463,6 +2481,12 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.MinStamp = ClusterTime(zb0011)
 			}
+		case "DayLength":
+			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DayLength")
+				return
+			}
 		case "StorageFull":
 			z.StorageFull, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2628,7 +2652,7 @@ func (z *Map) Msgsize() (s int) {
 	for za0004 := range z.Volumes {
 		s += z.Volumes[za0004].Msgsize()
 	}
-	s += 13 + msgp.Uint32Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 12 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	s += 13 + msgp.Uint32Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
 	for za0005 := range z.Buckets {
 		s += z.Buckets[za0005].Msgsize()
 	}

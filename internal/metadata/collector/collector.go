@@ -44,8 +44,6 @@ type Options struct {
 	RelocationPercent int
 	// ExpirationsPerSecond limits each server's removals of single entries.
 	ExpirationsPerSecond int64
-	// DayLength is the cluster time that lifecycle rules count as one day. Only tests change it.
-	DayLength time.Duration
 	// MinAgeMargin is the least that is added to an age limit. It exceeds the usual age of a process's map.
 	MinAgeMargin time.Duration
 
@@ -73,7 +71,6 @@ func GetDefaultOptions() Options {
 		RelocationBytesPerSecond: 64 << 20,
 		RelocationPercent:        10,
 		ExpirationsPerSecond:     20_000,
-		DayLength:                24 * time.Hour,
 		MinAgeMargin:             4 * time.Second,
 		GracePeriod:              30 * time.Second,
 		MaxLivePercent:           67,

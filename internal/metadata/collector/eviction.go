@@ -30,12 +30,12 @@ type cacheHistory struct {
 }
 
 // limitEviction returns the end of the slot that cutoff falls in, or less if that would evict an object below the minimum age.
-func (o *Options) limitEviction(cutoff, now clustermap.ClusterTime, limits *clustermap.BucketLimits) clustermap.ClusterTime {
+func (o *Options) limitEviction(cutoff clustermap.ClusterTime, current *clustermap.Map, limits *clustermap.BucketLimits) clustermap.ClusterTime {
 	if cutoff == 0 {
 		return 0
 	}
-	_, last := usage.GetSlotBounds(cutoff-1, now)
-	return min(last+1, o.getHighestCutoff(now, clustermap.ClusterTime(limits.GetCacheMinAge().Milliseconds())))
+	_, last := usage.GetSlotBounds(cutoff-1, current.ClusterTime)
+	return min(last+1, o.getHighestCutoff(current, clustermap.ClusterTime(limits.GetCacheMinAge().Milliseconds())))
 }
 
 // planEviction chooses the cutoff that brings bucket to its size. slots may lack some shards, which
@@ -45,7 +45,7 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	slots.Prune(cutoff, current.ClusterTime)
 	totalBytes, limitBytes := slots.GetBytesSince(0), bucket.Limits.CacheBytes
 	planned := eviction{limits: bucket.Limits, refreshBefore: bucket.Retention.RefreshBefore}
-	planned.cutoff = o.limitEviction(slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor)), current.ClusterTime, &bucket.Limits)
+	planned.cutoff = o.limitEviction(slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor)), current, &bucket.Limits)
 	if history == nil {
 		return planned
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
@@ -28,20 +29,20 @@ type lifetime struct {
 	age clustermap.ClusterTime
 }
 
-func (o *Options) convertDays(dayCount int32) clustermap.ClusterTime {
-	return clustermap.ClusterTime(int64(dayCount) * o.DayLength.Milliseconds())
+func convertDays(current *clustermap.Map, dayCount int32) clustermap.ClusterTime {
+	return clustermap.ClusterTime(int64(dayCount) * cmp.Or(current.DayLength, 24*time.Hour).Milliseconds())
 }
 
-// getAgeBoundary returns the write time below which an entry is older than age at time now. It
+// getAgeBoundary returns the write time below which an entry is older than age in current. It
 // includes a margin, because an entry's WrittenAt is from a map that was published before the write.
-func (o *Options) getAgeBoundary(now, age clustermap.ClusterTime) clustermap.ClusterTime {
-	margin := max(clustermap.ClusterTime(o.MinAgeMargin.Milliseconds()), min(age, o.convertDays(1))/marginDivisor)
-	return max(now-age-margin, 0)
+func (o *Options) getAgeBoundary(current *clustermap.Map, age clustermap.ClusterTime) clustermap.ClusterTime {
+	margin := max(clustermap.ClusterTime(o.MinAgeMargin.Milliseconds()), min(age, convertDays(current, 1))/marginDivisor)
+	return max(current.ClusterTime-age-margin, 0)
 }
 
 // getHighestCutoff returns the highest cutoff that is the start of a slot, and covers nothing younger than age.
-func (o *Options) getHighestCutoff(now, age clustermap.ClusterTime) clustermap.ClusterTime {
-	first, _ := usage.GetSlotBounds(o.getAgeBoundary(now, age), now)
+func (o *Options) getHighestCutoff(current *clustermap.Map, age clustermap.ClusterTime) clustermap.ClusterTime {
+	first, _ := usage.GetSlotBounds(o.getAgeBoundary(current, age), current.ClusterTime)
 	return first
 }
 
@@ -50,15 +51,15 @@ func (o *Options) isUploadExpired(current *clustermap.Map, upload *metadatarpc.E
 	bucket := current.FindBucket(upload.Bucket)
 	return current.IsBucketDeleted(upload.Bucket) || bucket != nil && slices.ContainsFunc(bucket.LifecycleRules, func(rule clustermap.LifecycleRule) bool {
 		return rule.Enabled && rule.AbortUploadDays > 0 && strings.HasPrefix(upload.Key, rule.Prefix) &&
-			upload.Object.WrittenAt < o.getAgeBoundary(current.ClusterTime, o.convertDays(rule.AbortUploadDays))
+			upload.Object.WrittenAt < o.getAgeBoundary(current, convertDays(current, rule.AbortUploadDays))
 	})
 }
 
 // listLifetimes returns the shortest lifetime of each prefix that a rule or limit of bucket names, sorted by prefix.
-func (o *Options) listLifetimes(bucket *clustermap.Bucket) (lifetimes []lifetime) {
+func listLifetimes(current *clustermap.Map, bucket *clustermap.Bucket) (lifetimes []lifetime) {
 	for _, rule := range bucket.LifecycleRules {
 		if rule.Enabled && rule.ExpirationDays > 0 {
-			lifetimes = append(lifetimes, lifetime{rule.Prefix, o.convertDays(rule.ExpirationDays)})
+			lifetimes = append(lifetimes, lifetime{rule.Prefix, convertDays(current, rule.ExpirationDays)})
 		}
 	}
 	if bucket.Limits.ExpireAfter > 0 {
@@ -106,7 +107,7 @@ func (c *retentionChange) applyChange(draft *clustermap.Draft) {
 	availableBytes := maxTotalGroupBytes
 	lifetimes := make([][]lifetime, len(draft.Buckets))
 	for index := range draft.Buckets {
-		lifetimes[index] = c.options.listLifetimes(&draft.Buckets[index])
+		lifetimes[index] = listLifetimes(&draft.Map, &draft.Buckets[index])
 		for _, listed := range lifetimes[index] {
 			ages = append(ages, listed.age)
 		}
@@ -118,14 +119,14 @@ func (c *retentionChange) applyChange(draft *clustermap.Draft) {
 	ages = slices.Compact(ages)
 	for index, bucket := range draft.Buckets {
 		next := bucket.Retention
-		next.Groups = c.updateGroups(draft.ClusterTime, &bucket, lifetimes[index], ages, &availableBytes)
+		next.Groups = c.updateGroups(&draft.Map, &bucket, lifetimes[index], ages, &availableBytes)
 		if !slices.EqualFunc(next.Groups, bucket.Retention.Groups, func(left, right clustermap.Group) bool { return left.Prefix == right.Prefix }) {
 			next.GroupsChangedAt = draft.Version
 		}
 		if bucket.Limits.CacheBytes == 0 {
 			next.RefreshBefore = 0
 		} else if planned, isPlanned := c.evictions[bucket.ID]; isPlanned && planned.limits == bucket.Limits && len(next.Groups) > 0 && next.Groups[0].Prefix == "" {
-			next.Groups[0].Cutoff = max(next.Groups[0].Cutoff, c.options.limitEviction(planned.cutoff, draft.ClusterTime, &bucket.Limits))
+			next.Groups[0].Cutoff = max(next.Groups[0].Cutoff, c.options.limitEviction(planned.cutoff, &draft.Map, &bucket.Limits))
 			next.RefreshBefore = planned.refreshBefore
 		}
 		if !next.IsEqual(&bucket.Retention) {
@@ -137,7 +138,7 @@ func (c *retentionChange) applyChange(draft *clustermap.Draft) {
 
 // updateGroups returns a new list with a group for each lifetime. ages lists all lifetimes of the cluster in
 // ascending order. Each has its own class of volumes, or shares one with its neighbors if there are too many.
-func (c *retentionChange) updateGroups(now clustermap.ClusterTime, bucket *clustermap.Bucket, lifetimes []lifetime, ages []clustermap.ClusterTime, availableBytes *int) []clustermap.Group {
+func (c *retentionChange) updateGroups(current *clustermap.Map, bucket *clustermap.Bucket, lifetimes []lifetime, ages []clustermap.ClusterTime, availableBytes *int) []clustermap.Group {
 	const classCount = int(clustermap.ClassCount - clustermap.ClassExpiring)
 	groups := slices.Clone(bucket.Retention.Groups)
 	for index := range groups {
@@ -153,7 +154,7 @@ func (c *retentionChange) updateGroups(now clustermap.ClusterTime, bucket *clust
 		}
 		rank, _ := slices.BinarySearch(ages, listed.age)
 		groups[index].Class = clustermap.ClassExpiring + clustermap.VolumeClass(rank*classCount/max(len(ages), classCount))
-		groups[index].Cutoff = max(groups[index].Cutoff, c.options.getHighestCutoff(now, listed.age))
+		groups[index].Cutoff = max(groups[index].Cutoff, c.options.getHighestCutoff(current, listed.age))
 	}
 	return slices.DeleteFunc(groups, func(group clustermap.Group) bool {
 		return !group.IsActive() && (group.Cutoff == 0 || slices.Contains(c.clearedGroups, groupReference{bucket.ID, group.Prefix, group.Cutoff}))

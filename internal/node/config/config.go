@@ -91,7 +91,7 @@ type Collection struct {
 	GracePeriod       Duration `toml:"grace_period" comment:"Time from a volume's last write until it can be collected."`
 	RelocationRate    ByteSize `toml:"relocation_rate" comment:"Live bytes per second that one metadata server copies out of collected volumes."`
 	RelocationPercent int      `toml:"relocation_percent" comment:"Pieces that a busy metadata server copies for each 100 requests of clients, unless space is short."`
-	// DayLength, if set, replaces 24 hours as the unit of lifecycle rules. It exists for tests.
+	// DayLength, if set, replaces 24 hours as the unit of lifecycle rules. It exists for tests, and is fixed at the first start.
 	DayLength Duration `toml:"day_length,omitempty"`
 }
 
