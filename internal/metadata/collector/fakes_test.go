@@ -60,6 +60,8 @@ type fakeOwner struct {
 	isMapStale bool
 	// afterSnapshot, if set, confirms each report of volumes.
 	afterSnapshot func() error
+	// scanUploads, if set, is the scan of the shard's uploads.
+	scanUploads func(visit metadata.VisitFunc) error
 }
 
 func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) {
@@ -240,9 +242,14 @@ func (*fakeOwner) FinishEvacuation(metadata.Evacuation) {}
 
 func (*fakeOwner) ExchangeBucketSizes(exchange func() ([]usage.BucketSize, bool)) { exchange() }
 
-func (*fakeOwner) ScanUploads(clustermap.ShardID, func(clustermap.BucketID) bool, metadata.PauseFunc, metadata.VisitFunc) error {
-	return nil
+func (o *fakeOwner) ScanUploads(_ clustermap.ShardID, _ func(clustermap.BucketID) bool, _ metadata.PauseFunc, visit metadata.VisitFunc) error {
+	if o.scanUploads == nil {
+		return nil
+	}
+	return o.scanUploads(visit)
 }
+
+func (*fakeOwner) Expire(*metadatarpc.Entry) error { return nil }
 
 func (o *fakeOwner) ReadBucketUsage(read func(*metadata.ShardUsage)) {
 	current, table := o.watcher.GetMap(), &usage.Table{}

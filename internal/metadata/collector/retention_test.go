@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
 	"tenure/internal/object"
@@ -134,6 +135,26 @@ func TestUploadExpiresByItsOwnRule(t *testing.T) {
 	for name, expected := range map[string]bool{"1/a": true, "1/b": false, "1/c": false, "1/d": false, "2/deleted": true, "3/newer-than-the-map": false} {
 		bucket, key, _ := strings.Cut(name, "/")
 		require.Equal(t, expected, options.isUploadExpired(current, &metadatarpc.Entry{Bucket: clustermap.BucketID(bucket[0] - '0'), Key: key}), name)
+	}
+}
+
+func TestRuleRemovedDuringScanAbortsNoUpload(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+			c.changeMap(func(draft *clustermap.Map) {
+				draft.ClusterTime, draft.Buckets[0].LifecycleRules = 26*hour, []clustermap.LifecycleRule{{Enabled: true, AbortUploadDays: 1}}
+			})
+			c.Sleep(time.Minute)
+			owner := c.owners[1]
+			owner.scanUploads = func(visit metadata.VisitFunc) error {
+				if isRemoved {
+					c.changeMap(func(draft *clustermap.Map) { draft.Buckets[0].LifecycleRules = nil })
+				}
+				return visit(&metadatarpc.Entry{Bucket: testBucket, Key: "key", UploadID: "upload"})
+			}
+			c.Sleep(time.Minute)
+			require.Equal(t, isRemoved, owner.collector.GetStatistics().ExpiredCount == 0)
+		})
 	}
 }
 
