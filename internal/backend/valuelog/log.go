@@ -180,6 +180,10 @@ func (l *Log) retryWithoutSpace(write func() error) error {
 			return err
 		}
 		l.monitor.ReportNoSpace()
+		// Maintenance cannot do this while it makes the write itself, or waits for commitLock.
+		if err := sched.RunInGoroutine(l.runtime, func() error { return l.removeFreeSegments(0) }); err != nil {
+			l.monitor.ReportError(err)
+		}
 		l.runtime.Sleep(l.options.MaintenanceInterval)
 		if l.isClosing() {
 			return localstore.ErrClosed

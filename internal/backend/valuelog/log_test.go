@@ -247,6 +247,55 @@ func TestDamagedValueFailsOnlyItsOwnReads(t *testing.T) {
 	require.NoError(t, log.Close())
 }
 
+func TestDamagedValueOfACheckpointedLastCommitDoesNotFailTheStart(t *testing.T) {
+	disk := newSimulatedDisk()
+	log := openLog(t, disk, getManualOptions())
+	putValue(t, log, "intact", "first value")
+	putValue(t, log, "damaged", "second value")
+	require.NoError(t, log.writeCheckpoint())
+	require.NoError(t, log.Close())
+	data := disk.files[getSegmentName(1)].data
+	data[bytes.Index(data, []byte("second value"))] ^= 1
+	log = openLog(t, disk, getManualOptions())
+	_, err := log.Read([]byte("damaged"))
+	require.ErrorIs(t, err, backendrpc.ErrCorrupt)
+	putValue(t, log, "damaged", "repaired")
+	require.NoError(t, log.Close())
+	actual, err := recoverContents(disk)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"damaged": "repaired", "intact": "first value"}, actual)
+}
+
+// The relocation runs in the goroutine that also removes free segments.
+func TestRelocationThatLacksSpaceRemovesFreeSegments(t *testing.T) {
+	disk, options := newSimulatedDisk(), getManualOptions()
+	options.IsPrewritten, options.MaxFreeSegments = false, 100
+	log := openLog(t, disk, options)
+	putValue(t, log, "moved", "value")
+	for range 4 * testSegmentBytes / blockBytes {
+		putValue(t, log, "replaced", "value")
+	}
+	require.NoError(t, log.writeCheckpoint())
+	require.NoError(t, log.retireSegments(false))
+	log.options.MaintenanceInterval = time.Millisecond
+	isFull := true
+	disk.setHook(func(write *pendingWrite) error {
+		if isFull = isFull && len(disk.files) > 4; write != nil && isFull {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	relocated := make(chan error, 1)
+	go func() { relocated <- log.relocateValues(log.segments[1]) }()
+	select {
+	case err := <-relocated:
+		require.NoError(t, err)
+	case <-time.After(10 * time.Second):
+		t.Error("the relocation waits for the space of the Log's own free segments")
+	}
+	require.NoError(t, log.Close())
+}
+
 func TestLongLivedKeysPinNoSpace(t *testing.T) {
 	disk := newSimulatedDisk()
 	log, expected := openLog(t, disk, getManualOptions()), map[string]string{}

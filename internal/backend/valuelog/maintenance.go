@@ -107,7 +107,11 @@ func (l *Log) retireSegments(isSpaceLow bool) (err error) {
 	if isSpaceLow {
 		keptCount = 0
 	}
-	// Removal is paced, so Close does not wait for all of it. The next start frees the rest.
+	return errors.Join(err, l.removeFreeSegments(keptCount))
+}
+
+// removeFreeSegments leaves keptCount. Removal is paced, so Close does not wait for all of it: the next start frees the rest.
+func (l *Log) removeFreeSegments(keptCount int) (err error) {
 	for excess := l.takeFreeSegment(keptCount); excess != nil && !l.isClosing(); excess = l.takeFreeSegment(keptCount) {
 		err = errors.Join(err, l.removeSegment(excess))
 	}

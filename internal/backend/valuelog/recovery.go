@@ -44,7 +44,8 @@ func (l *Log) recoverState() error {
 			nextNumber = number + 1
 		}
 	}
-	if state.lastSegment != 0 && state.last.hasIntactValues() {
+	// A frame that was durable before the checkpoint is not torn, so damage to its values fails only their reads.
+	if state.lastSegment != 0 && (state.last.sequence < header.EndSequence || state.last.hasIntactValues()) {
 		l.applyFrame(state.last, state.lastSegment, state.lastOffset)
 	}
 	if l.nextSequence < header.EndSequence {
