@@ -266,18 +266,23 @@ func TestDamagedValueOfACheckpointedLastCommitDoesNotFailTheStart(t *testing.T) 
 	require.Equal(t, map[string]string{"damaged": "repaired", "intact": "first value"}, actual)
 }
 
+// shortSleepRuntime shortens the wait after ENOSPC, but not the period of maintenance.
+type shortSleepRuntime struct{ sched.Runtime }
+
+func (shortSleepRuntime) Sleep(time.Duration) { time.Sleep(time.Millisecond) }
+
 // The relocation runs in the goroutine that also removes free segments.
 func TestRelocationThatLacksSpaceRemovesFreeSegments(t *testing.T) {
 	disk, options := newSimulatedDisk(), getManualOptions()
 	options.IsPrewritten, options.MaxFreeSegments = false, 100
-	log := openLog(t, disk, options)
+	log, err := Open(disk, shortSleepRuntime{sched.NewSystem()}, &testMonitor{}, options)
+	require.NoError(t, err)
 	putValue(t, log, "moved", "value")
 	for range 4 * testSegmentBytes / blockBytes {
 		putValue(t, log, "replaced", "value")
 	}
 	require.NoError(t, log.writeCheckpoint())
 	require.NoError(t, log.retireSegments(false))
-	log.options.MaintenanceInterval = time.Millisecond
 	isFull := true
 	disk.setHook(func(write *pendingWrite) error {
 		if isFull = isFull && len(disk.files) > 4; write != nil && isFull {
