@@ -46,7 +46,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		RetryWindow: time.Hour, RequestAgeLimit: time.Hour,
 		FlushBytes: 16 << 20, FlushBatches: 4000, FlushInterval: 30 * time.Second,
-		MaintenanceInterval: 100 * time.Millisecond, MaxBlockedRequests: 16384,
+		MaintenanceInterval: 100 * time.Millisecond, MaxBlockedRequests: 2048,
 		Log: commitlog.GetDefaultOptions(), Index: index.GetDefaultOptions(), Patch: getDefaultPatchOptions(),
 	}
 }

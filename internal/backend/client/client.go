@@ -200,7 +200,8 @@ func (c *Client) Get(partition backend.Partition, key string, options backend.Ge
 	}
 	if options.Background {
 		call.lane = rpc.LaneBackground
-	} else if options.KnownToExist || partition.Class == backend.ClassIndex {
+	} else if partition.Class == backend.ClassIndex || options.KnownToExist && partition.Class == backend.ClassLog {
+		// A map stays on the interactive lane: requests wait for it, so it must not queue behind their index reads.
 		call.lane = rpc.LaneData
 	}
 	if options.KnownToExist {
