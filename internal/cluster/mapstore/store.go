@@ -94,7 +94,7 @@ func decodeValue(encoded []byte, value msgp.Unmarshaler) error {
 }
 
 func readValue(store backend.Backend, key string, value msgp.Unmarshaler) error {
-	encoded, err := backend.GetReferenced(store, getPartition(), key, false)
+	encoded, err := readEncodedValue(store, key)
 	if err != nil {
 		return err
 	}

@@ -90,7 +90,7 @@ func (w *Writer) Commit(next *clustermap.Map) error {
 		panic(fmt.Sprintf("mapstore: version=%d does not follow base version=%d", next.Version, w.current.Version))
 	}
 	record := slices.Concat(w.unpublished, clustermap.Deltas{clustermap.ComputeDelta(w.current, next)})
-	value, err := encodeValue(record)
+	value, err := prepareValue(w.store, next.Version, record)
 	if err != nil {
 		return err
 	}
@@ -116,14 +116,14 @@ func (w *Writer) formatProposalKey(version clustermap.Version) string {
 }
 
 // Compact stores a snapshot of committed if one is due, and then deletes old
-// proposals, maps and snapshots. committed is a map for which Commit has
+// proposals, maps, snapshots and parts. committed is a map for which Commit has
 // succeeded. Compact may run concurrently with Commit, and after deposition.
 func (w *Writer) Compact(committed *clustermap.Map) error {
 	snapshotVersion, err := listHighestVersion(w.store, snapshotPrefix)
 	if err != nil || committed.Version < snapshotVersion+snapshotInterval {
 		return err
 	}
-	value, err := encodeValue(committed)
+	value, err := prepareValue(w.store, committed.Version, committed)
 	if err != nil {
 		return err
 	}
@@ -136,6 +136,7 @@ func (w *Writer) Compact(committed *clustermap.Map) error {
 		backend.DeleteAll(w.store, getPartition(), proposalPrefix, w.formatProposalKey(committed.Version)),
 		backend.DeleteAll(w.store, getPartition(), mapPrefix, formatVersionKey(mapPrefix, oldestRetained)),
 		backend.DeleteAll(w.store, getPartition(), snapshotPrefix, formatVersionKey(snapshotPrefix, oldestRetained)),
+		deleteOldParts(w.store, oldestRetained),
 	)
 }
 

@@ -1,0 +1,85 @@
+package mapstore
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+)
+
+func formatPaddedName(index, length int) string { return fmt.Sprintf("%0*d", length, index) }
+
+// newMapAtLimits returns a map of version 1 that reaches the documented limits together.
+func newMapAtLimits() *clustermap.Map {
+	const shardCount, groupBytes, bucketNameBytes = 16384, 5 << 20, 63
+	largest := &clustermap.Map{Version: 1, Shards: make([]clustermap.Shard, shardCount)}
+	for index := range largest.Shards {
+		largest.Shards[index] = clustermap.Shard{Owner: math.MaxUint64, Epoch: 1, Source: clustermap.Source{Manifest: formatPaddedName(index, 64)}}
+	}
+	for index := range controllerrpc.MaxServerCount {
+		node := clustermap.Node{Name: formatPaddedName(index, controllerrpc.MaxServerNameBytes), Address: formatPaddedName(index, controllerrpc.MaxNameBytes)}
+		largest.Members = append(largest.Members, clustermap.Member{Node: node, Incarnation: clustermap.IncarnationID(1<<63 + uint64(index))})
+		largest.StorageServers = append(largest.StorageServers, clustermap.StorageServer{Node: node, BootID: math.MaxUint64})
+		largest.DrainedNames = append(largest.DrainedNames, node.Name)
+	}
+	name := largest.DrainedNames[0]
+	for index := range controllerrpc.MaxVolumeCount {
+		largest.Volumes = append(largest.Volumes, clustermap.Volume{ID: clustermap.VolumeID(index + 1), Servers: [2]string{name, name}, FormerServer: name, CapacityBytes: 1 << 40})
+	}
+	for index := range controllerrpc.MaxOutcomeCount {
+		largest.Outcomes = append(largest.Outcomes, clustermap.Outcome{
+			Request: clustermap.Request{ID: formatPaddedName(index, 16), Fingerprint: math.MaxUint64}, DeletedBucketName: formatPaddedName(index, bucketNameBytes),
+		})
+	}
+	for index := range controllerrpc.MaxBucketCount {
+		bucket := clustermap.Bucket{ID: clustermap.BucketID(index + 1), Name: formatPaddedName(index, bucketNameBytes)}
+		bucket.PublicPrefixes = []string{strings.Repeat("p", controllerrpc.MaxTotalSettingBytes/controllerrpc.MaxBucketCount)}
+		bucket.Retention.Groups = []clustermap.Group{{Prefix: strings.Repeat("g", groupBytes/controllerrpc.MaxBucketCount)}}
+		largest.Buckets = append(largest.Buckets, bucket)
+	}
+	for index := range controllerrpc.MaxAccessKeyCount {
+		largest.AccessKeys = append(largest.AccessKeys, clustermap.AccessKey{ID: formatPaddedName(index, 128), Salt: make([]byte, 64), Ciphertext: make([]byte, 256)})
+	}
+	return largest
+}
+
+func requireLoadedMap(t *testing.T, store backend.Backend, expected *clustermap.Map) {
+	loaded, err := LoadMap(store, nil)
+	require.NoError(t, err)
+	require.True(t, reflect.DeepEqual(expected, loaded), "the loaded map of version=%d differs from the committed one", loaded.Version)
+}
+
+func TestMapAtEveryLimitIsCommittedAdoptedAndCompacted(t *testing.T) {
+	store, writer := electWriter(t)
+	largest := newMapAtLimits()
+	encoded, err := encodeValue(largest)
+	require.NoError(t, err)
+	require.Greater(t, len(encoded), backend.MaxValueBytes)
+	require.NoError(t, writer.Commit(largest))
+	requireLoadedMap(t, store, largest)
+
+	writer, err = Elect(store, 2, nil)
+	require.NoError(t, err)
+	for range 3 * snapshotInterval {
+		next := *writer.GetBase()
+		next.Version++
+		require.NoError(t, writer.Commit(&next))
+		require.NoError(t, writer.Compact(&next))
+	}
+	requireLoadedMap(t, store, writer.GetBase())
+
+	// The parts of the oldest retained snapshot remain, and those of the first two records do not.
+	keys, err := store.List(getPartition(), partPrefix, "", 1000)
+	require.NoError(t, err)
+	require.Contains(t, keys[len(keys)-1], formatVersionKey(partPrefix, snapshotInterval))
+	require.NoError(t, store.Put(getPartition(), keys[0], []byte("damaged")))
+	_, err = LoadMap(store, nil)
+	require.ErrorContains(t, err, "decode key")
+}
