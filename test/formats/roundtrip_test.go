@@ -2,6 +2,7 @@
 package formats
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -15,7 +16,11 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/collector"
+	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/metadata/usage"
+	"tenure/internal/node/admin"
 	"tenure/internal/object"
 	"tenure/internal/storage/storagerpc"
 )
@@ -42,8 +47,10 @@ var lengthLimits = map[string]int{
 	"Outcomes": controllerrpc.MaxOutcomeCount, "RemovedOutcomes": controllerrpc.MaxOutcomeCount,
 	"Pieces": maxPieceCount, "Parts": maxPartCount, "ListEntries": maxPartCount, "Page.Entries": maxPartCount,
 	"Cursor": 4096, "Ranges": 1 << 18, "Reply.Object": backend.MaxValueBytes, "Record.Value": backend.MaxValueBytes,
+	"GetReply.Value": backend.MaxValueBytes, "Body.Pieces": maxPartCount, "Body.Bytes": 4 << 20,
 }
 
+// listMessages returns the types that are tested directly. The types of their fields are tested through them.
 func listMessages() []codec {
 	return []codec{
 		&object.Object{}, &object.Upload{}, &object.Part{}, &object.WriteResult{},
@@ -54,6 +61,12 @@ func listMessages() []codec {
 		&backendrpc.PutRequest{}, &backendrpc.DeleteRequest{}, &backendrpc.ListReply{}, &backendrpc.DigestsRequest{}, &backendrpc.DigestsReply{},
 		&backendrpc.DiffReply{}, &backendrpc.FetchRequest{}, &backendrpc.FetchReply{}, &backendrpc.RepairRequest{}, &backendrpc.Status{},
 		&backendrpc.Heartbeat{}, &backendrpc.LayoutReply{}, &backendrpc.ProbeRequest{}, &backendrpc.ProbeReply{},
+		&backendrpc.DiffRequest{}, &backendrpc.DrainRequest{}, &backendrpc.ExcludeRequest{}, &backendrpc.GetRequest{}, &backendrpc.GetReply{},
+		&backendrpc.LayoutRequest{}, &backendrpc.ListRequest{}, &backendrpc.SpaceRequest{}, &backendrpc.WriteReply{},
+		&storagerpc.AppendReply{}, &storagerpc.CopyReply{}, &storagerpc.HoldRequest{}, &storagerpc.ReadReply{}, &storagerpc.StatusRequest{},
+		&clustermap.Deltas{}, &controllerrpc.ProbeReply{}, &controllerrpc.ShardLoads{}, &controllerrpc.Suspicion{},
+		&collector.Usage{}, &commitlog.Checkpoint{}, &metadatarpc.Body{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
+		&admin.NodeReport{}, &admin.ProbeRequest{},
 	}
 }
 
@@ -82,6 +95,12 @@ func (g *generator) fillValue(value reflect.Value, path string, lengthLimit int)
 		}
 	case reflect.Slice:
 		g.fillSlice(value, path, lengthLimit)
+	case reflect.Map:
+		key, element := reflect.New(value.Type().Key()).Elem(), reflect.New(value.Type().Elem()).Elem()
+		g.fillValue(key, path+"{key}", defaultLengthLimit)
+		g.fillValue(element, path+"{}", defaultLengthLimit)
+		value.Set(reflect.MakeMap(value.Type()))
+		value.SetMapIndex(key, element)
 	default:
 		if value.CanInt() {
 			value.SetInt(int64(g.random.Uint64()))
@@ -89,16 +108,22 @@ func (g *generator) fillValue(value reflect.Value, path string, lengthLimit int)
 			value.SetUint(g.random.Uint64())
 		} else if value.CanFloat() {
 			value.SetFloat(g.random.NormFloat64())
+		} else {
+			panic(fmt.Sprintf("the generator cannot fill %s of kind %s", path, value.Kind()))
 		}
 	}
 }
 
+func isEncodedField(field reflect.StructField) bool {
+	return field.IsExported() && field.Tag.Get("msg") != "-"
+}
+
 func (g *generator) fillStruct(value reflect.Value, path string) {
 	for field := range value.Type().Fields() {
-		if !field.IsExported() || field.Tag.Get("msg") == "-" {
+		if !isEncodedField(field) {
 			continue
 		}
-		limit := max(defaultLengthLimit, lengthLimits[field.Name], lengthLimits[value.Type().Name()+"."+field.Name])
+		limit := cmp.Or(lengthLimits[value.Type().Name()+"."+field.Name], lengthLimits[field.Name], defaultLengthLimit)
 		g.fillValue(value.FieldByIndex(field.Index), path+"."+field.Name, limit)
 	}
 }
