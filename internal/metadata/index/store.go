@@ -75,7 +75,7 @@ func GetDefaultOptions() Options {
 		BlockBytes:          4 << 10,
 		ChunkBytes:          64 << 10,
 		SegmentEntryCount:   32 << 10,
-		MaxDirectoryBytes:   32 << 10,
+		MaxDirectoryBytes:   128 << 10,
 		MergeRatio:          6,
 		MinRunBytes:         16 << 10,
 		MaxRunCount:         32,
