@@ -9,7 +9,7 @@ At `d712db0`, 40 gateways and 24 owners took 197,871 writes/s for 30 s, with a p
 - The load generator retried at the next endpoint, which then received twice its share.
 - It also gave every gateway an equal share, so the slowest one soon held every request in flight. It now takes the less busy of two.
 
-The three were fixed together, so their separate gains are unknown. The second attempt, at `2cfa13a`, is in [docs/scale.md](../docs/scale.md).
+The three were fixed together, so their separate gains are unknown. The second attempt was at `2cfa13a`; its figures are below.
 
 ## The stall every 2 s
 
@@ -18,8 +18,52 @@ traffic samples all have a period of 2 s. But the owners' queues did not grow du
 of machine. With every Tenure process killed, that time still had a peak at the same phase. So it belongs to the machines.
 The likely cause is the guest's reporting of free pages to its host, which has a period of 2 s ([tail-latency.md](tail-latency.md)).
 
-## Left open
+## Left open then
 
 - A slow owner's machine set the p99, since shards were balanced by count and not by latency. See [slow-owners.md](slow-owners.md).
 - Logs are hashed to triples of backend servers. In the `widecolumn` run, the busiest triple received five times the puts of the idlest.
 - Takeover after a pause took up to 3.6 s, against 2.4 s on one machine. A shorter lease would meet 3 s, and suspect more healthy owners. It was not tried.
+
+# A full cache, and an overload that sustained itself
+
+The fill of last round (`2cfa13a`, 586 cores, no reads) ran at 206,381 writes/s for 993 s, with a p50 of 28 ms, a p99 of 105 ms and 505 µs of CPU per write.
+Its ceiling was 297,000 creates/s. This round added 50,000 reads/s, a patched manifest and eviction, on 411 cores. It took five attempts.
+
+| Attempt | Code | Result at 205,000 writes/s |
+|---|---|---|
+| 1 | `0f7ce7b` | Collapsed after 15 s, at the first index flush. |
+| 2 | + ranged gets | Collapsed after 45 s, and stayed at 55,000/s. |
+| 3 | + slow-owner limit, paced resends | Held the rate, but one owner after another lost its lease from 35 s on. Requests failed. |
+| 4 | + turns and hedges (`b61c7d7` before its rebase) | No failed request for 280 s and 60 million objects. Collapsed 50 s after refreshes had begun. |
+| 5 | + map lane, 2,048 blocked requests | Run at 145,000 writes/s, then at 205,000: see docs/scale.md. |
+
+No attempt that ended with a report had a wrong answer; attempts 1 to 3 were stopped without one, and their progress lines do not tell failed requests from wrong ones.
+The fixes of attempts 3, 4 and 5 came in pairs, so their separate gains are unknown. Each but the last pair has a test that fails without it.
+
+1. **A reply kept its whole chunk.** A get of one 4 KiB block read the 64 KiB value, and the queued reply kept all of it until the loop's turn ended. One backend server's heap held 2.4 GB
+   of them. We infer that the page faults lengthened the turn, which queued more gets; log puts then timed out. The reply now copies its range. Backend memory fell from 1.1 GB to 0.3 GB each.
+2. **The slow-owner rule chased the load.** It emptied 8 of 24 owners, most at 3% to 6% of late pings. An empty owner's share fell to 0, so it got its shards back, and the next one was emptied.
+   The ratio cannot tell this from 5% packet loss, so only the number is limited: a sixteenth of the owners, unless half of the pings are late. One slot still rotates every 10 to 40 s.
+3. **Resends multiplied the backlog.** 240,000 held requests were resent 640,000 times per second, directly and through two relays. The delay now grows with a gateway's backlog, and 128 calls at most use relays.
+   The first limit, which spared 512 requests on each gateway, was too weak: forty gateways sent their sum to one owner.
+4. **A turn had no bound in requests.** Each connection could deliver 512 KiB, which is 2,000 small requests, and an owner has 64 of them. Backend replies waited for the turn, every read was hedged, and the lease expired.
+   A connection now yields after 64 requests, and the hedge delay grows with the number of pending reads.
+5. **The map queued behind the index.** In attempt 4, a failing owner had 12,811 tasks waiting for a map, whose read shared a connection with thousands of index reads.
+   Maps now use the interactive lane, and an owner refuses requests from 2,048 blocked ones, not 16,384.
+
+After the collapse of attempt 4, the disks filled. 668 volumes were condemned, but a volume is removed only once every shard has reported, and some shard was always between owners.
+Nothing fixes that yet.
+
+## Wrong guesses
+
+- The gateway's one loop used 0.95 cores, so we took it for the cause of the 100 ms median. Half of the gateways in attempt 4 added loops by the process's CPU time instead. They used 1.11 cores against 0.88,
+  took 10% more of the requests, and answered in 84 ms against 74. That was not landed. The round trip to a gateway's machine was itself 12 ms at the median, through its tunnel.
+- The first run of the expiring bucket had 55 timeouts, all on two of the four load machines, while 164 other machines started. The host took 50% of one's CPU time, and its round trip reached 1.2 s.
+  That run was abandoned after 457 s, and the next had a newer binary.
+- A rolling restart left 16 owners down. `scripts/deploy/host` took a process for exited once its command line was gone, and the new process could not bind the port.
+
+## Left open
+
+- An owner has one loop, which these machines saturate at about 9,000 writes/s with their reads and refreshes. More cores do not help it; more owners do.
+- Refreshes do not yield to clients as relocation does.
+- A ranged get still reads and hashes its whole chunk.
