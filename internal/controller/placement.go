@@ -16,9 +16,10 @@ const (
 	// lowSpaceDivisor: a server with less than this fraction of the mean free space needs only one partner.
 	lowSpaceDivisor = 4
 	// A volume takes at most 1/minVolumesPerDisk of a disk, or minVolumeBytes. Space is freed a volume
-	// at a time, so that keeps the open and the partly expired volumes a small part of any disk.
+	// at a time, so that keeps the open and the partly expired volumes a small part of any disk. It also keeps the
+	// largest replica well below the headroom that relocation needs, down to the smallest disk_quota of 16 MiB.
 	minVolumesPerDisk = 64
-	minVolumeBytes    = 1 << 20
+	minVolumeBytes    = 256 << 10
 )
 
 type transition = func(*clustermap.Draft)

@@ -2,6 +2,8 @@ package collector
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -118,7 +120,6 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 		p.Logger.Debug("reading volume sizes failed", "error", err)
 	}
 	sizes = make(map[clustermap.VolumeID]int64, len(current.Volumes))
-	var availableBytes, largestHostBytes int64
 	hostBytes := map[string]int64{}
 	for index, status := range statuses {
 		if status == nil {
@@ -127,14 +128,27 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 		space.usedBytes, space.freeBytes = space.usedBytes+status.UsedBytes, space.freeBytes+status.FreeBytes
 		if server := &current.StorageServers[index]; status.DiskError == "" {
 			hostBytes[server.Host] += status.FreeBytes + status.HeadroomBytes
-			availableBytes, largestHostBytes = availableBytes+status.FreeBytes+status.HeadroomBytes, max(largestHostBytes, hostBytes[server.Host])
 		}
 		for _, replica := range status.Volumes {
 			sizes[replica.ID] = max(sizes[replica.ID], replica.UsedBytes)
 		}
 	}
-	space.relocatableBytes = min(availableBytes/2, availableBytes-largestHostBytes)
+	space.relocatableBytes = computeRelocatableBytes(slices.Collect(maps.Values(hostBytes)))
 	return sizes, space
+}
+
+// computeRelocatableBytes returns how much can be written in two copies, given the available bytes of each host. Appends go to random
+// open volumes, so the hosts fill at the same rate, and the host with the most space cannot use what it has beyond the second.
+func computeRelocatableBytes(hostBytes []int64) int64 {
+	if len(hostBytes) < 2 {
+		return 0
+	}
+	slices.Sort(hostBytes)
+	usableBytes := hostBytes[len(hostBytes)-2]
+	for _, availableBytes := range hostBytes[:len(hostBytes)-1] {
+		usableBytes += availableBytes
+	}
+	return usableBytes / 2
 }
 
 func (p *volumePlanner) updateActivity(current *clustermap.Map, sizes map[clustermap.VolumeID]int64, uploadVolumes map[clustermap.VolumeID]bool) {
