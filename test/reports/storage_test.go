@@ -188,7 +188,14 @@ func TestReportsOfCollection(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2, Configure: func(settings *config.Config) {
 		settings.Cluster.VolumeSize, settings.Collection.Interval, settings.Collection.GracePeriod = "1MiB", "250ms", "1s"
 	}}).start()
-	f.sendToKeys(http.StatusOK, http.MethodPut, count)
+	for index := range count {
+		// A volume accepts four times its size until the controller seals it, so a fast client would fill only one.
+		if index == count/2 {
+			f.requireValues("metadata", bounds{`tenure_map_volumes{state="sealed"}`: expectAtLeast(1)})
+		}
+		key := fmt.Sprint("key-", index)
+		f.send(http.StatusOK, s3client.Request{Method: http.MethodPut, Key: key, IfAbsent: true, Body: buildBody(key)})
+	}
 	f.requireValues("metadata", bounds{
 		"tenure_collector_stored_bytes": expectBetween(count*bodyBytes, 2*count*bodyBytes), "tenure_collector_live_bytes": expectBetween(count*bodyBytes, count*bodyBytes*11/10),
 	})
