@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
 )
 
 const (
@@ -67,12 +69,26 @@ func newDiskScenario(run func(f *fixture, victim *process, mountPath string)) fu
 	}
 }
 
+// holdDiskFault is holdFault that requires a problem of kind for a storage server. The server detects the fault only after up to two
+// probes. Until then a problem with one of its volumes may name it, and the advice on stops cannot account for the fault.
+func (f *fixture) holdDiskFault(victim *process, kind admin.ProblemKind) {
+	if victim.Role != config.RoleStorage {
+		f.holdFault()
+		return
+	}
+	f.holdLoad()
+	f.stopSafeNodes(f.waitUntilNamedBy(victim.Name, func(status *admin.Status) bool {
+		problem := status.FindProblem(kind)
+		return problem != nil && slices.Contains(problem.Nodes, victim.Name)
+	}))
+}
+
 func runDiskFailure(f *fixture, victim *process, mountPath string) {
 	directory, err := os.Open(mountPath)
 	require.NoError(f.t, err)
 	require.NoError(f.t, unix.IoctlSetPointerInt(int(directory.Fd()), shutdownRequest, shutdownWithoutFlush))
 	require.NoError(f.t, directory.Close())
-	f.holdFault()
+	f.holdDiskFault(victim, admin.KindDiskFailed)
 	f.requireSampleObjects()
 	f.waitForRepair(victim)
 }
@@ -84,7 +100,7 @@ func runWriteErrors(f *fixture, victim *process, mountPath string) {
 		// A process that exits at its first failed write takes the mount with it.
 		_ = exec.CommandContext(f.t.Context(), "find", mountPath+"/", "-type", fileType, "-exec", "chattr", "+i", "{}", "+").Run()
 	}
-	f.holdFault()
+	f.holdDiskFault(victim, admin.KindDiskFailed)
 	f.requireSampleObjects()
 }
 
@@ -103,7 +119,7 @@ func runFullDisk(f *fixture, victim *process, mountPath string) {
 			size /= 2
 		}
 	}
-	f.holdFault()
+	f.holdDiskFault(victim, admin.KindDiskFull)
 	f.requireSampleObjects()
 	require.NoError(f.t, filler.Close())
 	if !victim.IsRunning() {

@@ -53,12 +53,16 @@ func (f *fixture) requireSampleObjects() {
 
 // waitUntilNamed returns the first status with a problem that names the given node or host.
 func (f *fixture) waitUntilNamed(name string) *admin.Status {
+	return f.waitUntilNamedBy(name, func(status *admin.Status) bool { return status.IsNamed(name) })
+}
+
+func (f *fixture) waitUntilNamedBy(name string, hasExpectedProblem func(*admin.Status) bool) *admin.Status {
 	for start := time.Now(); ; time.Sleep(probeInterval) {
 		status := f.GetAdminClient().ReadStatus()
-		if status.IsNamed(name) {
+		if hasExpectedProblem(status) {
 			return status
 		}
-		require.Less(f.t, time.Since(start), maxOutage, "no problem names %s; problems: %q", name, status.FormatProblems())
+		require.Less(f.t, time.Since(start), maxOutage, "no expected problem names %s; problems: %q", name, status.FormatProblems())
 	}
 }
 
