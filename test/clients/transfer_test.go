@@ -9,7 +9,8 @@ import (
 func TestCRTTransferClient(t *testing.T) {
 	f := startFixture(t)
 	f.writeTree()
-	f.runScript(f.readSnippet("CRT transfer client") + `
+	f.copyTestData("crt_ordering.py")
+	f.runScript("mkdir site\nmv crt_ordering.py site/sitecustomize.py\nexport PYTHONPATH=$PWD/site\n" + f.readSnippet("CRT transfer client") + `
 		diff -r tree restored
 		aws s3 cp --endpoint-url "$AWS_ENDPOINT_URL" --debug s3://cache/tree/empty empty 2>debug.log
 		grep -q s3transfer.crt debug.log
