@@ -20,4 +20,33 @@ skipped tombstones without a limit and each timed-out attempt kept running. A pa
 - One skip limit for all shards, spent in key order: it serializes the backend reads of different shards.
 - Tables built in memory by the first listing: the first listing stays slow, and every merge discards them.
 
-The design above has not been measured yet.
+## Measurements
+
+The benchmarks are in `test/s3/list_benchmark_test.go`. Each row is one run on a shared 32-core machine whose load average was between 100 and 500,
+so the figures are noisy. The first release was not run again, because it refuses the benchmark's configuration. Times are in milliseconds.
+
+| 3 million absent keys before 3 million live ones | Page of 1: first, median | Page of 1,000: median, highest | Rule change | DeleteBucket (refused) | First live key |
+|---|---|---|---|---|---|
+| Deleted, 256 shards | 152, 15 | 14, 23 | 17 | 1,603 | 2,139 |
+| Deleted, 32 shards | 166, 10 | 5, 8 | 20 | 1,375 | 1,013 |
+| Expired, 256 shards | 102, 8 | 13, 26 | 21 | 33 | 12 |
+| Expired, 32 shards | 35, 3 | 4, 17 | 13 | 17 | 3 |
+
+The medians meet the target of 50 ms, and the first listing after the load mostly does not. A first page of live keys is as slow (80-198 ms), so the absent keys
+are not the cause. Sorting the memtables and reading uncached blocks are the likely causes, which were not profiled. DeleteBucket of a bucket from which
+3 million keys had just been deleted succeeded at the first attempt, in 1.9 s. No run was large enough to need a retry.
+
+| 4 million keys in 4,000 directories | 1,000 keys: median | 1,000 common prefixes: median, highest |
+|---|---|---|
+| 256 shards, tables of at most 32 KiB | 23 | 172, 1,708 |
+| 256 shards, tables of at most 128 KiB | 12 | 72, 139 |
+| The same, repeated | 14 | 116, 524 |
+| 32 shards, 32 KiB | 8 | 116, 1,090 |
+| 32 shards, 128 KiB | 5 | 33, 137 |
+
+The first limit of 32 KiB was a wrong guess. A run that spans 4,000 directories needs about 36 KB, so it got no table, and its shard was sought for every prefix:
+with 32 shards, seeks took 70% of an owner's profile. The limit is now 128 KiB, which is resident, and at most 4 bytes for each entry of a full segment.
+
+A page of common prefixes still takes six to eight times as long as a page of keys, against a target of three. For each prefix, one goroutine of each owner advances the
+estimate of every run of every shard and rebuilds the heap, whereas a key advances one shard. That is from reading the code; the new limit was not profiled.
+Not tried: merging groups of shards in parallel, and caching the union of a shard's tables.
