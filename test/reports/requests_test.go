@@ -12,6 +12,7 @@ import (
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cluster/clustermap"
+	metadataserver "tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
@@ -154,10 +155,11 @@ func TestReportsOfAnOwnerThatWaitsForTheBackend(t *testing.T) {
 	}
 	// A gateway admits too few listings to fill the owner's queue.
 	request := &metadatarpc.Request{Bucket: current.Buckets[0].ID, Shards: []clustermap.ShardID{0}, List: &metadatarpc.List{Limit: 1, KeyLimit: 1}}
-	for range 20_000 {
+	limit := int(metadataserver.GetDefaultOptions().MaxBlockedRequests)
+	for range limit + limit/4 {
 		metadatarpc.Execute.Send(f.GetAdminClient().Endpoint, current.Members[0].GetPeer(), time.Minute, request, func(*metadatarpc.Reply, error) {})
 	}
-	f.requireIncrease("metadata", metadata, bounds{"tenure_metadata_waiting_requests": expectBetween(10_000, 20_000), "tenure_metadata_overloaded_requests_total": expectBetween(1, 10_000)})
+	f.requireIncrease("metadata", metadata, bounds{"tenure_metadata_waiting_requests": expectBetween(limit, limit+limit/4), "tenure_metadata_overloaded_requests_total": expectBetween(1, limit/2)})
 
 	status := f.waitForProblem(admin.KindBackendUnavailable, "backend-1", "backend-2")
 	require.Equal(t, []string{"backend-1", "backend-2"}, status.ListProblems(admin.CategoryCause)[0].Nodes)
