@@ -97,18 +97,21 @@ func (c *Client) SetBackendDrain(status *Status, name string, isDrained bool) er
 
 // ExcludeBackendServer lets the running backend servers catch up without the one with name (R25), and returns their names.
 func (c *Client) ExcludeBackendServer(name string) (peers []string, err error) {
-	status := c.ReadStatus()
-	switch node := status.FindNode(name); {
-	case node == nil || node.Role != config.RoleBackend:
+	// There is no controller while the backend waits, so asking for one would prolong the outage by controllerTimeout.
+	s := c.newSnapshot()
+	s.nodes = slices.DeleteFunc(s.nodes, func(node nodeSnapshot) bool { return node.Role != config.RoleBackend })
+	c.probeNodes(s)
+	switch index := slices.IndexFunc(s.nodes, func(node nodeSnapshot) bool { return node.Name == name }); {
+	case index < 0:
 		return nil, fmt.Errorf("the cluster has no backend server named %q; see 'tenure status'", name)
-	case node.Backend != nil:
+	case s.nodes[index].backend != nil:
 		return nil, fmt.Errorf("%s is running, so it needs no exclusion; see 'tenure status'", name)
 	}
-	for _, node := range status.Nodes {
-		if node.Backend == nil || node.Backend.SlotCount == 0 {
+	for _, node := range s.nodes {
+		if node.backend == nil || node.backend.SlotCount == 0 {
 			continue
 		}
-		if _, err := backendrpc.Exclude.Call(c.Endpoint, rpc.Peer{Name: node.Name, Address: node.Address}, probeTimeout, &backendrpc.ExcludeRequest{Name: name}); err != nil {
+		if _, err := backendrpc.Exclude.Call(c.Endpoint, node.GetPeer(), probeTimeout, &backendrpc.ExcludeRequest{Name: name}); err != nil {
 			return nil, fmt.Errorf("exclude %s: %w", name, err)
 		}
 		peers = append(peers, node.Name)

@@ -47,24 +47,33 @@ type nodeSnapshot struct {
 
 // ReadStatus asks the controller and every node. It reports failures to answer as problems.
 func (c *Client) ReadStatus() *Status {
-	s := &snapshot{settings: c.Settings, placement: c.Placement}
+	s := c.newSnapshot()
 	options := controllerclient.GetDefaultOptions()
 	options.RequestTimeout = controllerTimeout
 	s.controller, s.controllerErr = controllerclient.New(c.Endpoint, c.Watcher, options, c.Logger).GetStatus()
-	for _, node := range c.Settings.Nodes {
-		s.nodes = append(s.nodes, nodeSnapshot{Node: node})
-	}
 	if s.current = c.Watcher.GetMap(); s.controller != nil {
 		s.current = c.Watcher.WaitForVersion(s.controller.MapVersion, mapTimeout)
 		s.addUnconfiguredNodes()
 	}
 	// The probes come last, so that advice to stop a node accounts for failures that the controller has not noticed yet.
+	c.probeNodes(s)
+	return s.buildStatus()
+}
+
+func (c *Client) newSnapshot() *snapshot {
+	s := &snapshot{settings: c.Settings, placement: c.Placement}
+	for _, node := range c.Settings.Nodes {
+		s.nodes = append(s.nodes, nodeSnapshot{Node: node})
+	}
+	return s
+}
+
+func (c *Client) probeNodes(s *snapshot) {
 	_ = sched.RunParallel(c.Endpoint.Runtime, len(s.nodes), probeConcurrency, func(index int) error {
 		s.nodes[index].err = c.probeNode(&s.nodes[index], samplePeers(s.nodes, index))
 		return nil
 	})
 	c.probeLayout(s)
-	return s.buildStatus()
 }
 
 // addUnconfiguredNodes adds the nodes that joined with a newer configuration file, or were removed from it without a drain.
