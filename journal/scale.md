@@ -67,3 +67,10 @@ Nothing fixes that yet.
 - An owner has one loop, which these machines saturate at about 9,000 writes/s with their reads and refreshes. More cores do not help it; more owners do.
 - Refreshes do not yield to clients as relocation does.
 - A ranged get still reads and hashes its whole chunk.
+
+# 1,000 machines
+
+The run at `9962e02` failed; docs/scale.md has its figures. Starting the machines took 10 minutes and copying the files 5, which left 30 s of load, on cold connections.
+The idle cluster already changed its controller every 5 s, and former controllers were marked slow. We infer that the controller's own work makes its answers to pings late.
+Next steps, none of them tried: exempt the controller from that rule or make its work cheaper, and let each gateway append to a few volumes, so that it does not open connections to every storage server.
+Last round, 1,000 processes on one machine survived the same kill with a longest request of 3.4 s, before the slow-owner rule and the event loops existed.

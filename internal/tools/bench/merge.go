@@ -89,7 +89,7 @@ func mergeManifestSets(sets []ManifestSet) ([]ManifestSet, error) {
 		if index < 0 {
 			index = len(merged)
 			merged = append(merged, ManifestSet{
-				Seed: set.Seed, Sizes: set.Sizes, ClientCount: set.ClientCount,
+				Seed: set.Seed, Sizes: set.Sizes, Workload: set.Workload, ClientCount: set.ClientCount,
 				AcknowledgedCounts: make([]uint64, len(set.AcknowledgedCounts)), UnknownCounts: make([]uint64, len(set.AcknowledgedCounts)),
 			})
 		}
