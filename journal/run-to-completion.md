@@ -88,3 +88,10 @@ Decoding a CompleteMultipartUpload of 10,000 parts took 104 ms, and now runs in 
 
 At 24,000 writes/s a gateway spends 18% in MD5, 10% in SHA-256, and 31% in socket calls, which the floor pays too. The rest is spread thinly. Hashing several bodies at once with SIMD could save about a tenth, but the one Go
 library for it hands each body to a goroutine. A request still allocates about 1 KiB in the gateway and in the owner, which is 2% and 8–11% of their samples.
+
+## Tried afterwards, and not kept
+
+- **Pinning.** With each gateway on a core of its own and the rest on the other two, the p99 at 20,000/s was 17 and 17 ms against 27 and 22, and at 24,000/s 79 and 22 ms against 125 and 31. Confining only the other
+  roles gave 25 and 25, and 134 and 18. So part of the tail is a gateway that waits for a core. Pinning would cap reads at one core for each gateway, and helps only `tenure up`.
+- **A faster scaler** (25 ms windows, a loop added at 0.75), for the tail of reads. At 50,000 reads/s the p99 was 18, 232 and 14 ms against 72, 28 and 12. With it, `widecolumn` had 64, 30 and 21 ms at 20,000 writes/s.
+- **Adding loops earlier when cores are spare,** for the loss on 24 cores. It completed 44,013–53,611 writes/s beside 44,092–59,048 for `a7bf9d5`, on a busy host, and cost more CPU. The cause of that loss is not isolated.
