@@ -31,6 +31,8 @@ const (
 	// So a lower limit applies unless at least severeLateRatio of the pings are late.
 	membersPerMildlySlowMember = 16
 	severeLateRatio            = 0.5
+	// maxServersOfJudgedController is the count of metadata and storage servers above which the controller is never slow.
+	maxServersOfJudgedController = 256
 )
 
 // slowMemberPolicy decides from one summary of the pings which members are slow.
@@ -61,7 +63,7 @@ func (p slowMemberPolicy) updateMembers(draft *clustermap.Draft, candidates []cl
 			slowCount--
 			draft.SetSlow(incarnation, false, member.SlowCount)
 			p.logger.Info("a slow metadata server gets shards again", "name", member.Name, "late_ping_ratio", summary.total.getLateRatio())
-		case !member.Slow && slowCount < limit && isSlow(summary, medianRatio):
+		case !member.Slow && slowCount < limit && isSlow(summary, medianRatio) && !isBusyController(draft, incarnation):
 			slowCount++
 			if draft.ClusterTime > member.SlowChangedAt.Add(relapseWindow) {
 				member.SlowCount = 0
@@ -71,6 +73,12 @@ func (p slowMemberPolicy) updateMembers(draft *clustermap.Draft, candidates []cl
 				"late_ping_ratio", summary.total.getLateRatio(), "median_late_ping_ratio", medianRatio)
 		}
 	}
+}
+
+// isBusyController reports whether the controller's role, whose work grows with the cluster, can itself
+// make the member's pings late. Any successor would then be as slow, and the role would move for ever.
+func isBusyController(draft *clustermap.Draft, member clustermap.IncarnationID) bool {
+	return member == draft.Controller && len(draft.Members)+len(draft.StorageServers) > maxServersOfJudgedController
 }
 
 func isSlow(summary latencySummary, medianRatio float64) bool {
