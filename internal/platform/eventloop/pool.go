@@ -81,9 +81,6 @@ func (p *Pool) GetLoop() *Loop {
 	return p.loops[0]
 }
 
-// GetActiveLoopCount returns the number of loops that serve clients.
-func (p *Pool) GetActiveLoopCount() int { return int(p.scaler.activeCount.Load()) }
-
 func (p *Pool) selectClientLoop(clientNumber uint32) *Loop {
 	return p.loops[clientNumber%p.scaler.activeCount.Load()]
 }
