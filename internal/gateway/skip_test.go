@@ -15,6 +15,8 @@ type goneClient struct{}
 
 func (goneClient) IsGone() bool { return true }
 
+func (goneClient) GetInputDelay() time.Duration { return 0 }
+
 func TestListingPausesInDeletedRangeUntilItIsMerged(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		for number := range 1000 {

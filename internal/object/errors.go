@@ -31,6 +31,9 @@ var (
 // should be retried with the same request ID.
 var ErrUnavailable = errorcode.New("object.unavailable", "the key is temporarily unavailable")
 
+// ErrOverloaded means that the gateway refused this attempt because the load exceeds the capacity. It is no outcome, and is not recorded (R15).
+var ErrOverloaded = errorcode.New("object.overloaded", "the load exceeds the cluster's capacity")
+
 // ErrClientGone means that the request was given up because its Client is gone. A write may still take effect.
 var ErrClientGone = fmt.Errorf("%w: the client has closed its connection", ErrUnavailable)
 

@@ -1,6 +1,9 @@
 package object
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // Limits of S3 that both the front end and the owners enforce.
 const (
@@ -173,6 +176,8 @@ func (i *ListInput) ContinueAfter(page ListPage) {
 type Client interface {
 	// IsGone reports whether nobody is expected to read the answer. Any goroutine may call it.
 	IsGone() bool
+	// GetInputDelay returns the time for which the request's input has waited for its event loop. Any goroutine may call it.
+	GetInputDelay() time.Duration
 }
 
 // CheckClient returns ErrClientGone if client, which may be nil, is gone.

@@ -43,9 +43,11 @@ func (r *reservation) grow(byteCount int64) error {
 	return nil
 }
 
-func (r *reservation) release() {
-	if r.byteCount != 0 {
-		r.budget.usedBytes.Add(-r.byteCount)
-		r.byteCount = 0
+func (r *reservation) shrink(byteCount int64) {
+	if byteCount != 0 {
+		r.budget.usedBytes.Add(-byteCount)
+		r.byteCount -= byteCount
 	}
 }
+
+func (r *reservation) release() { r.shrink(r.byteCount) }

@@ -30,6 +30,13 @@ func (c *requestClient) IsGone() bool {
 	return c.socket != nil && c.socket.IsHungUp() && time.Since(c.startedAt) >= halfCloseGrace
 }
 
+func (c *requestClient) GetInputDelay() time.Duration {
+	if c.socket == nil {
+		return 0
+	}
+	return c.socket.GetInputDelay()
+}
+
 // connectionSet holds what Shutdown must close.
 type connectionSet struct {
 	mutex       sync.Mutex

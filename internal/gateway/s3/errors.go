@@ -58,7 +58,8 @@ var (
 	errAccessDenied      = newError(403, "AccessDenied", "The access key has no grant for this operation on this resource.")
 	errSignatureMismatch = newError(403, "SignatureDoesNotMatch", "The signature does not match the request. Check the secret key.")
 	errUnavailable       = newError(503, "SlowDown", "The resource is temporarily unavailable. Retry with the same request ID.")
-	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections, requests or memory. Retry later.")
+	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections or memory. Retry later.")
+	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.")
 	errRequestTimeout    = newError(400, "RequestTimeout", "The request was not received within the timeout.")
 	errIncompleteBody    = newError(400, "IncompleteBody", "The body's length differs from its declared length.")
 	errInvalidURI        = newError(400, "InvalidURI", "The request target is not a percent-encoded absolute path and query.")
@@ -77,6 +78,7 @@ var storeErrors = []struct {
 }{
 	{object.ErrNoSuchKey, errNoSuchKey},
 	{object.ErrPreconditionFailed, errPrecondition},
+	{object.ErrOverloaded, errRefused},
 	{object.ErrSourcePrecondition, errPrecondition.addDetail("Condition", "x-amz-copy-source-if-*")},
 	{object.ErrNoSuchBucket, newError(404, "NoSuchBucket", "The specified bucket does not exist.")},
 	{object.ErrBucketExists, newError(409, "BucketAlreadyOwnedByYou", "The bucket already exists.")},

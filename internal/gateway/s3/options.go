@@ -44,10 +44,7 @@ type Options struct {
 	MaxConnections int
 	// SpareConnections is how many connections above MaxConnections are accepted for that answer. Others wait in the backlog.
 	SpareConnections int
-	// MaxRequests is the count of requests in flight above which a new one gets 503. It
-	// must exceed the count that the Store holds for an unavailable owner.
-	MaxRequests int
-	// MaxBufferedBytes bounds the estimated memory of the reads, listings and XML
+	// MaxBufferedBytes bounds the estimated memory of the reads, listings and received
 	// bodies in flight. The Store bounds the memory of the content that it writes.
 	MaxBufferedBytes int64
 	// DeleteConcurrency is the count of keys that one DeleteObjects request deletes at a time.
@@ -70,7 +67,6 @@ func GetDefaultOptions() Options {
 		Region:            "us-east-1",
 		MaxConnections:    32768,
 		SpareConnections:  1024,
-		MaxRequests:       24576,
 		MaxBufferedBytes:  2 << 30,
 		DeleteConcurrency: 1000,
 		HeaderTimeout:     20 * time.Second,

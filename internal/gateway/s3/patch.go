@@ -50,13 +50,11 @@ func (h patchHandler) patchObject(r *request) error {
 // readPatch returns the body once its declared digests have matched.
 func readPatch(r *request) ([]byte, error) {
 	body, err := openPayload(r, true)
-	switch {
-	case err != nil:
+	if err == nil {
+		err = r.receiveBody(body, object.MaxPatchBytes, errPatchTooLarge)
+	}
+	if err != nil {
 		return nil, err
-	case body.size < 0 || !r.hasFraming():
-		return nil, errMissingLength
-	case body.size > object.MaxPatchBytes:
-		return nil, errPatchTooLarge
 	}
 	if err := r.memory.grow(body.size); err != nil {
 		return nil, err

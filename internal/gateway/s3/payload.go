@@ -8,7 +8,6 @@ import (
 	"errors"
 	"hash"
 	"io"
-	"os"
 
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/object"
@@ -42,30 +41,6 @@ type payloadState struct {
 	checksumKind                                  *checksumKind
 	checksumHash                                  hash.Hash
 	hasTrailer                                    bool
-}
-
-// wireReader reads a request's undecoded body under the transferTimer's deadlines.
-type wireReader request
-
-func (w *wireReader) Read(data []byte) (int, error) {
-	if w.body == nil {
-		return 0, io.EOF
-	}
-	if err := w.timer.connection.SetReadDeadline(w.timer.beginTransfer()); err != nil {
-		return 0, errIncompleteBody
-	}
-	count, err := w.body.Read(data)
-	w.timer.endTransfer(count)
-	switch {
-	case err == nil:
-		return count, nil
-	case errors.Is(err, io.EOF):
-		w.body = nil
-		return count, io.EOF
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return count, errRequestTimeout
-	}
-	return count, errIncompleteBody
 }
 
 // openPayload selects the decoder and the digests. If hasChecksum is false, the

@@ -39,6 +39,7 @@ type requestState struct {
 	identity   identity
 	isAdmitted bool
 	memory     reservation
+	received   receivedBody
 	putInput   object.PutInput
 }
 
@@ -56,8 +57,13 @@ func (s *Server) acquireRequest(connection deadlineSetter, client *peer) *reques
 	return r
 }
 
-func (r *request) release() {
+func (r *request) releaseMemory() {
+	r.releaseReceived()
 	r.memory.release()
+}
+
+func (r *request) release() {
+	r.releaseMemory()
 	if r.isAdmitted {
 		r.server.requestCount.Add(-1)
 	}
@@ -97,20 +103,20 @@ func (r *request) route() error {
 	return nil
 }
 
-// execute serves a request whose headers are parsed. The request counts as in flight until it is released.
-// execute serves a request that prepare has accepted.
+// execute serves a request that prepare has accepted. The request counts as in flight until it is released.
 func (r *request) execute() error {
 	r.isAdmitted = true
-	if r.server.requestCount.Add(1) > int64(r.server.options.MaxRequests) {
-		return errOverloaded
-	}
+	r.server.requestCount.Add(1)
 	return r.operation.serve(r)
 }
 
 // finishResponse turns err, if any, into the response, and records the request.
 func (r *request) finishResponse(err error) {
 	var failure *apiError
-	if err != nil {
+	if errors.Is(err, object.ErrOverloaded) {
+		failure = errRefused
+		r.response.setRefusal(r.id[:])
+	} else if err != nil {
 		switch failure = convertError(err); {
 		case failure == errPrecondition && r.hasField(fieldIfMatch):
 			failure = errIfMatch

@@ -147,3 +147,18 @@ func (r *response) setError(failure *apiError, requestID []byte) {
 	body.closeElement("RequestId")
 	body.closeElement("Error")
 }
+
+// refusalTemplate is the response to object.ErrOverloaded, with an empty request ID. An overloaded gateway sends more of it than of any other.
+var refusalTemplate = func() (prepared response) {
+	prepared.setError(errRefused, nil)
+	return prepared
+}()
+
+// setRefusal has the result of setError for errRefused.
+func (r *response) setRefusal(requestID []byte) {
+	r.reset()
+	r.status, r.headers = refusalTemplate.status, append(r.headers, refusalTemplate.headers...)
+	text := refusalTemplate.document.text
+	idOffset := len(text) - len("</RequestId></Error>")
+	r.document.text = append(append(append(r.document.text, text[:idOffset]...), requestID...), text[idOffset:]...)
+}

@@ -55,6 +55,7 @@ func (c *clientConnection) serveRequests() error {
 			return nil
 		}
 		c.input.releaseIfEmpty()
+		c.socket.ResetInputDelay()
 		_ = c.SetReadDeadline(time.Now().Add(c.server.options.IdleTimeout))
 		c.isActive.Store(false)
 	}
@@ -147,7 +148,7 @@ func (c *clientConnection) inviteBody(r *request, refusal error) error {
 
 // drainBody reports whether it reached the end of the body, so that the connection can be reused.
 func (r *request) drainBody() bool {
-	r.memory.release()
+	r.releaseMemory()
 	if r.contentLength > maxDrainBytes || errors.Is(r.payload.err, errRequestTimeout) ||
 		r.timer.connection.SetReadDeadline(time.Now().Add(drainTimeout)) != nil {
 		return false

@@ -84,18 +84,6 @@ func (f *fixture) holdKey() (release func()) {
 	return released.Notify
 }
 
-func TestRequestLimit(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.MaxRequests = 1 })
-	release := f.holdKey()
-	held := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/held", "body"))
-	waitUntil(t, func() bool { return f.server.GetStatistics().RequestsInFlight == 1 })
-	f.sendSigned("PUT", "/bucket/key", "body").requireStatus(t, 503, "SlowDown")
-	release()
-	held.readReply().requireStatus(t, 200, "")
-	f.sendSigned("PUT", "/bucket/key", "body").requireStatus(t, 200, "")
-	require.EqualValues(t, 1, f.server.GetStatistics().RejectedRequests)
-}
-
 func TestLargeReadsLeaveMemoryForSmallOnes(t *testing.T) {
 	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = 2 * maxReadBufferBytes })
 	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 32<<20), "x-amz-content-sha256: UNSIGNED-PAYLOAD")

@@ -38,14 +38,13 @@ func storeBody(r *request, algorithm string, store func(body object.Body, size i
 	switch {
 	case err != nil:
 		return err
-	case body.size < 0 || !r.hasFraming():
-		return errMissingLength
-	case body.size > object.MaxPutBytes:
-		return errTooLarge
 	case algorithm != "" && body.checksumKind == nil:
 		body.startChecksum(findChecksumKind(algorithm))
 	case algorithm != "" && body.checksumKind.algorithm != algorithm:
 		return newRequestError("The request has a %s checksum, but its x-amz-checksum-algorithm, or that of its upload, is %s.", body.checksumKind.algorithm, algorithm)
+	}
+	if err := r.receiveBody(body, object.MaxPutBytes, errTooLarge); err != nil {
+		return err
 	}
 	result, err := store(body, body.size)
 	r.server.counters.receivedBytes.Add(uint64(body.readCount))

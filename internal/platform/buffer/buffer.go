@@ -36,6 +36,9 @@ func Allocate(size int) *Buffer {
 	return buffer
 }
 
+// GetCapacity returns the capacity of the result of Allocate(size).
+func GetCapacity(size int) int { return 1 << getSizeClass(size) }
+
 // AllocateZeros returns size unpooled, aligned bytes of zero. size must be a power of two, and at least Alignment.
 func AllocateZeros(size int) []byte { return allocateAligned(size) }
 

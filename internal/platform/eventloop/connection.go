@@ -59,9 +59,10 @@ type Connection struct {
 	reading, writing direction
 	vectors          []unix.Iovec
 	// isHungUp is set once no further event will report the end of the stream.
-	isHungUp  atomic.Bool
-	isWatched bool
-	taskCount int
+	isHungUp   atomic.Bool
+	inputDelay atomic.Int64
+	isWatched  bool
+	taskCount  int
 }
 
 // Adopt closes socket, and returns a Connection to the same peer. The caller must call Start.
@@ -107,7 +108,10 @@ func (c *Connection) Start(reader, writer func()) {
 }
 
 func (c *Connection) runTask(function func()) {
-	c.loop.current.Load().isClient = c.isClient
+	if c.isClient {
+		c.loop.current.Load().client = c
+		c.inputDelay.Store(int64(c.loop.inputDelay))
+	}
 	c.watchEvents()
 	function()
 	if c.taskCount--; c.taskCount == 0 {
@@ -145,6 +149,12 @@ func (c *Connection) handleEvents(events uint32) {
 
 // IsHungUp reports whether the peer has closed its side. Any goroutine may call it.
 func (c *Connection) IsHungUp() bool { return c.isHungUp.Load() }
+
+// GetInputDelay returns the total time since ResetInputDelay for which a client's input waited for its loop. Any goroutine may call it.
+func (c *Connection) GetInputDelay() time.Duration { return time.Duration(c.inputDelay.Load()) }
+
+// ResetInputDelay is called between two requests.
+func (c *Connection) ResetInputDelay() { c.inputDelay.Store(0) }
 
 // followScaler moves a client to the loop that the current number of loops assigns to it.
 func (c *Connection) followScaler() {

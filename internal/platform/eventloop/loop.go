@@ -40,6 +40,8 @@ type Loop struct {
 	running  []*task
 	// postponed holds the tasks that continue after the next poll.
 	postponed []*task
+	// inputDelay is the time for which the latest task of priorityClientInput was queued.
+	inputDelay time.Duration
 }
 
 // GetIndex returns the position of the loop in its Pool.
@@ -112,6 +114,9 @@ func (l *Loop) enqueueTask(runnable *task, level priority) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.queues[level] = append(l.queues[level], runnable)
+	if level == priorityClientInput {
+		runnable.queuedTime = l.pool.Now()
+	}
 	l.interruptLocked()
 }
 
@@ -175,7 +180,7 @@ func (l *Loop) pollEvents() bool {
 		heap.Pop(&l.timers).(*task).wake()
 	}
 	for _, resumed := range l.postponed {
-		if resumed.isClient {
+		if resumed.client != nil {
 			resumed.wakeWithPriority(priorityClientInput)
 		} else {
 			resumed.wake()
@@ -213,7 +218,8 @@ func (l *Loop) runQueuedTasks(lastPriority priority) {
 }
 
 func (l *Loop) runClientInput() {
-	for endTime := l.pool.Now() + maxClientInputTime; l.pool.Now() < endTime; {
+	now := l.pool.Now()
+	for endTime := now + maxClientInputTime; now < endTime; now = l.pool.Now() {
 		l.mutex.Lock()
 		queue := &l.queues[priorityClientInput]
 		if len(*queue) == 0 {
@@ -222,7 +228,11 @@ func (l *Loop) runClientInput() {
 		}
 		runnable := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
+		l.inputDelay = max(0, now-runnable.queuedTime)
 		l.mutex.Unlock()
+		if runnable.client != nil {
+			runnable.client.inputDelay.Add(int64(l.inputDelay))
+		}
 		l.runTask(runnable)
 	}
 }
@@ -234,7 +244,7 @@ func (l *Loop) runTask(runnable *task) {
 	}
 	runnable.isQueued.Store(false)
 	l.current.Store(runnable)
-	if runnable.isClient && len(l.pool.loops) > 1 {
+	if runnable.client != nil && len(l.pool.loops) > 1 {
 		startTime := l.pool.Now()
 		runnable.continueRunning()
 		l.clientTime.Add(int64(l.pool.Now() - startTime))

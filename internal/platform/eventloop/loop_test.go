@@ -140,3 +140,26 @@ func TestScalerAddsLoopsAtOnceAndRemovesThemSlowly(t *testing.T) {
 	require.Equal(t, 3, applyLoad(0, underloadedLimit))
 	require.Equal(t, 1, applyLoad(0, 100))
 }
+
+func TestInputDelayIsTheWaitForOtherClients(t *testing.T) {
+	const workTime = 20 * time.Millisecond
+	pool := startPool(t)
+	started, delays := make(chan struct{}, 3), make(chan time.Duration, 2)
+	var clients []*net.TCPConn
+	for range cap(delays) {
+		clients = append(clients, connectHandler(t, pool, func(connection net.Conn) {
+			started <- struct{}{}
+			connection.(*Connection).ResetInputDelay()
+			_, _ = connection.Read(make([]byte, 1))
+			delays <- connection.(*Connection).GetInputDelay()
+			time.Sleep(workTime)
+		}))
+		<-started
+	}
+	pool.GoOnLoop(func() { // Both inputs arrive in one turn.
+		for _, client := range clients {
+			_, _ = client.Write([]byte{1})
+		}
+	})
+	require.GreaterOrEqual(t, max(<-delays, <-delays), workTime)
+}

@@ -38,6 +38,8 @@ type task struct {
 
 	// assignment is the next function of an idle task. Loop.mutex guards it.
 	assignment func()
+	// queuedTime is when the task last entered the queue of priorityClientInput. Loop.mutex guards it.
+	queuedTime time.Duration
 
 	// The remaining fields belong to the task and its loop.
 	resume func() (struct{}, bool)
@@ -45,8 +47,8 @@ type task struct {
 	yield  func(struct{}) bool
 	// destination is the loop to which the task moves when it next suspends, or nil.
 	destination *Loop
-	// isClient selects the tasks whose CPU time decides the number of loops.
-	isClient bool
+	// client is the connection of Listener.Accept that the task serves, or nil.
+	client *Connection
 	// wakeTime is valid while timerIndex, the position in Loop.timers, is not negative.
 	wakeTime   time.Duration
 	timerIndex int
@@ -72,7 +74,7 @@ func (t *task) runFunctions(yield func(struct{}) bool) {
 	for {
 		if function := t.loop.Load().takeAssignment(t); function != nil {
 			function()
-			t.isClient = false
+			t.client = nil
 			if !t.loop.Load().finishTask(t) {
 				return
 			}

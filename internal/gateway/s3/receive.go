@@ -1,0 +1,130 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"tenure/internal/platform/buffer"
+)
+
+const (
+	// smallBodyBytes is the largest declared size of a body that is received whole before the Store is called.
+	smallBodyBytes = 256 << 10
+	// maxUnsizedBytes limits a body that declares no length. It is received whole, since the Store needs its size.
+	maxUnsizedBytes = 16 << 20
+	// The buffer of a received body starts at this size at most, and grows by this factor when
+	// it is full. So a slow client holds little memory for the bytes that it has yet to send.
+	initialReceiveBytes = 32 << 10
+	receiveGrowthFactor = 4
+)
+
+var errUnsizedTooLarge = newError(411, errMissingLength.code, "A body of more than %d bytes needs Content-Length.", maxUnsizedBytes)
+
+// receivedBody is the start of a request's body, which has been neither decoded nor hashed.
+type receivedBody struct {
+	// data is nil once all of its bytes are consumed. Its capacity is charged to the request's memory.
+	data   *buffer.Buffer
+	offset int
+}
+
+// receiveBody receives the whole body if it is small or declares no length, and then sets its size.
+// So a slow client holds nothing in the Store, and a request that the Store refuses costs no hashing.
+// It returns tooLarge if the size exceeds maxBytes.
+func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) error {
+	switch {
+	case !r.hasFraming():
+		return errMissingLength
+	case body.size > maxBytes:
+		return tooLarge
+	case body.size > smallBodyBytes:
+		return nil
+	case body.size >= 0 && r.contentLength >= 0:
+		return r.receiveBytes(int(min(r.contentLength, 2*smallBodyBytes)))
+	case body.size >= 0: // The length of the aws-chunked framing is unknown.
+		return r.receiveBytes(int(body.size + body.size/8 + chunkBufferBytes))
+	}
+	if err := r.receiveBytes(int(min(maxBytes, maxUnsizedBytes)) + 1); err != nil {
+		return err
+	}
+	if body.size = int64(len(r.received.data.GetBytes())); body.size > maxBytes {
+		return tooLarge
+	} else if body.size > maxUnsizedBytes {
+		return errUnsizedTooLarge
+	}
+	return nil
+}
+
+// receiveBytes reads into r.received until it has byteCount bytes, or the body ends.
+func (r *request) receiveBytes(byteCount int) error {
+	for filled := 0; r.body != nil && filled < byteCount; {
+		if filled == cap(r.received.data.GetBytes()) {
+			if err := r.growReceived(min(byteCount, max(initialReceiveBytes, filled*receiveGrowthFactor))); err != nil {
+				return err
+			}
+		}
+		data := r.received.data
+		count, err := r.readConnection(data.Bytes[filled:min(byteCount, cap(data.Bytes))])
+		filled += count
+		if data.Bytes = data.Bytes[:filled]; err != nil && !errors.Is(err, io.EOF) {
+			r.payload.err = err
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *request) growReceived(size int) error {
+	if err := r.memory.grow(int64(buffer.GetCapacity(size))); err != nil {
+		return err
+	}
+	grown := buffer.Allocate(size)
+	grown.Bytes = append(grown.Bytes[:0], r.received.data.GetBytes()...)
+	r.releaseReceived()
+	r.received.data = grown
+	return nil
+}
+
+func (r *request) releaseReceived() {
+	r.memory.shrink(int64(cap(r.received.data.GetBytes())))
+	r.received.data.Release()
+	r.received = receivedBody{}
+}
+
+// readConnection reads the next bytes of the body under the transferTimer's deadlines. It clears r.body at the end.
+func (r *request) readConnection(data []byte) (int, error) {
+	if r.body == nil {
+		return 0, io.EOF
+	}
+	if err := r.timer.connection.SetReadDeadline(r.timer.beginTransfer()); err != nil {
+		return 0, errIncompleteBody
+	}
+	count, err := r.body.Read(data)
+	r.timer.endTransfer(count)
+	switch {
+	case err == nil:
+		return count, nil
+	case errors.Is(err, io.EOF):
+		r.body = nil
+		return count, io.EOF
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return count, errRequestTimeout
+	}
+	return count, errIncompleteBody
+}
+
+// wireReader reads a request's undecoded body: first the bytes that were received, and then the connection.
+type wireReader request
+
+func (w *wireReader) Read(data []byte) (int, error) {
+	r := (*request)(w)
+	remaining := r.received.data.GetBytes()[r.received.offset:]
+	if len(remaining) == 0 {
+		return r.readConnection(data)
+	}
+	count := copy(data, remaining)
+	if r.received.offset += count; count == len(remaining) {
+		r.releaseReceived()
+	}
+	return count, nil
+}
