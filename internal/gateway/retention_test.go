@@ -443,6 +443,7 @@ func TestDelayedReadDoesNotReviveAnEntryOfARemovedGroup(t *testing.T) {
 func TestQuotaCoversEveryWriteThatAddsBytes(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.publishMap(func(next *clustermap.Map) { next.Buckets[0].Limits.QuotaBytes = 10 })
+		f.reportBucketSize(0, true)
 		f.requirePut(newPut("key", `{"a":1}`, "", ifAbsent))
 		f.requirePutError(object.ErrQuotaExceeded, newPut("key", "12345678901", "refused", unconditional))
 		patch := &object.PatchInput{Write: *newWrite("key", "", unconditional), Patch: []byte(`[{"op":"add","path":"/b","value":2}]`)}

@@ -3,6 +3,7 @@ package metadata
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -15,6 +16,9 @@ import (
 const mapWaitTimeout = time.Second
 
 var errMalformedRequest = errors.New("request names no valid operation or shard")
+
+// expectedErrors make the sender retry a request, and are not failures of the server.
+var expectedErrors = []error{errNotServing, commitlog.ErrFenced, errPatchBaseChanged, errAttemptTimedOut, errBucketSizeUnknown}
 
 // inboundCall is a request that an owner has received and not yet answered.
 type inboundCall struct {
@@ -225,7 +229,7 @@ func (c *inboundCall) finishWithOutcome(outcome metadatarpc.Outcome, err error) 
 // newer map that might change the answer, it waits for that map and starts again.
 func (c *inboundCall) finish(err error) {
 	if err != nil {
-		if !errors.Is(err, errNotServing) && !errors.Is(err, commitlog.ErrFenced) && !errors.Is(err, errPatchBaseChanged) && !errors.Is(err, errAttemptTimedOut) {
+		if !slices.ContainsFunc(expectedErrors, func(expected error) bool { return errors.Is(err, expected) }) {
 			c.owner.logFailure("request failed", err)
 		}
 		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusRetry}}

@@ -58,7 +58,7 @@ func (d *cachedDocument) load(version *object.Object, readBody func(*object.Obje
 }
 
 // applyPatch returns nil if d now holds the result of text, and so no longer the body of a version.
-func (d *cachedDocument) applyPatch(text []byte) *jsonpatch.Refusal {
+func (d *cachedDocument) applyPatch(text []byte, quotaBytes int64) *jsonpatch.Refusal {
 	patch, refusal := jsonpatch.ParsePatch(text)
 	switch {
 	case refusal != nil:
@@ -66,7 +66,7 @@ func (d *cachedDocument) applyPatch(text []byte) *jsonpatch.Refusal {
 	case d.refusal != nil:
 		return d.refusal
 	}
-	if refusal = d.parsed.Apply(patch); refusal == nil {
+	if refusal = d.parsed.Apply(patch, int(quotaBytes)); refusal == nil {
 		d.version = metadatarpc.VersionID{}
 	}
 	return refusal

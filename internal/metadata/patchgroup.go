@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"crypto/md5"
 	"errors"
 	"slices"
@@ -17,7 +18,7 @@ import (
 const outcomeReadConcurrency = 64
 
 // errPatchBaseChanged makes the gateways resend a group's patches.
-var errPatchBaseChanged = errors.New("the version, the rules or the volumes changed while patches were applied")
+var errPatchBaseChanged = errors.New("the version, the rules, the free quota or the volumes changed while patches were applied")
 
 // patchGroup decides consecutive patches of one key with one body and one log record (R29).
 // It is a single decision in the key's order, in three steps:
@@ -137,7 +138,12 @@ func (g *patchGroup) answerRetries() {
 	})
 }
 
-// abandonNewRequests leaves them undecided after a failure of storage.
+func (m *patchMember) leaveUndecided(status metadatarpc.Status) {
+	m.isNew, m.outcome = false, metadatarpc.Outcome{Status: status}
+}
+
+// abandonNewRequests leaves them undecided after a failure of storage. A refusal that follows an applied
+// patch may depend on it, so it is sent again. One that precedes every applied patch stands.
 func (g *patchGroup) abandonNewRequests(cause error) {
 	status := metadatarpc.StatusStorageFull
 	if !errors.Is(cause, object.ErrInsufficientStorage) {
@@ -145,9 +151,16 @@ func (g *patchGroup) abandonNewRequests(cause error) {
 		g.shard.owner.logFailure("applying patches failed", cause)
 	}
 	g.last, g.version = nil, object.Object{}
+	followsAppliedPatch := false
 	for index := range g.members {
-		if member := &g.members[index]; member.isNew {
-			member.isNew, member.outcome = false, metadatarpc.Outcome{Status: status}
+		member := &g.members[index]
+		switch isRefused := member.outcome.Status > metadatarpc.StatusOK; {
+		case !member.isNew:
+		case !isRefused:
+			followsAppliedPatch = true
+			member.leaveUndecided(status)
+		case followsAppliedPatch:
+			member.leaveUndecided(metadatarpc.StatusRetry)
 		}
 	}
 }
@@ -208,6 +221,10 @@ func (g *patchGroup) replayOutcome(member *patchMember, recorded storedOutcome) 
 func (g *patchGroup) applyPatches() error {
 	owner := g.shard.owner
 	write := clientWrite{bucket: g.settings, key: g.key, current: g.base}
+	freeBytes, isSizeKnown := owner.retention.quotas.getFreeBytes(g.settings)
+	if !isSizeKnown {
+		freeBytes = -object.MaxDocumentBytes
+	}
 	for index := range g.members {
 		member := &g.members[index]
 		if !member.isNew {
@@ -224,11 +241,17 @@ func (g *patchGroup) applyPatches() error {
 				return err
 			}
 		}
-		if refusal := g.document.applyPatch(member.Details.Patch); refusal != nil {
+		// Like any write, a patch needs quota only if it adds bytes to the version before it.
+		quotaBytes := max(write.current.Size, g.base.Size+min(freeBytes, object.MaxDocumentBytes))
+		if refusal := g.document.applyPatch(member.Details.Patch, quotaBytes); refusal != nil {
 			member.outcome.Status, _ = metadatarpc.FindRefusal(refusal)
 			member.outcome.Message = refusal.Message
+			if member.outcome.Status == metadatarpc.StatusQuotaExceeded && !isSizeKnown {
+				member.leaveUndecided(metadatarpc.StatusRetry)
+			}
 			continue
 		}
+		g.version.Size = int64(g.document.parsed.GetSize())
 		g.version.ETag = object.DeriveOpaqueETag(write.current.ETag, object.ETag{}, member.Object.Creator.ID)
 		member.outcome.Result.ETag, g.last, write.current = g.version.ETag, member, &g.version
 		g.appliedCount++
@@ -275,10 +298,7 @@ func (g *patchGroup) stage(t *transaction, bucket *clustermap.Bucket) error {
 			return err
 		}
 		if isAdmitted, err := write.admitGrowth(); !isAdmitted {
-			if err == nil {
-				g.refuseGrowth(&write)
-			}
-			return err
+			return cmp.Or(err, errPatchBaseChanged) // Other keys have used the free quota since step 2.
 		}
 		g.document.version = metadatarpc.VersionID{Creator: g.last.Object.Creator, ETag: g.last.outcome.Result.ETag}
 		t.shard.owner.counters.patches.Add(g.appliedCount)
@@ -295,18 +315,6 @@ func (g *patchGroup) stage(t *transaction, bucket *clustermap.Bucket) error {
 	return nil
 }
 
-// refuseGrowth refuses the applied patches for the bucket's quota. Other refusals may depend on those patches, so they are sent again.
-func (g *patchGroup) refuseGrowth(write *clientWrite) {
-	for index := range g.members {
-		if member := &g.members[index]; member.isNew && member.outcome.Status == metadatarpc.StatusOK {
-			write.Write = member.Write
-			member.outcome = write.recordStatus(metadatarpc.StatusQuotaExceeded)
-		} else if member.isNew {
-			member.outcome = metadatarpc.Outcome{Status: metadatarpc.StatusRetry}
-		}
-	}
-}
-
 // isStillValid reports whether the decisions of step 2 hold in the state of t.
 func (g *patchGroup) isStillValid(t *transaction, bucket *clustermap.Bucket, current *object.Object) bool {
 	hasSameBase := current == g.base || current != nil && g.base != nil && metadatarpc.GetVersionID(current) == metadatarpc.GetVersionID(g.base)
@@ -314,7 +322,8 @@ func (g *patchGroup) isStillValid(t *transaction, bucket *clustermap.Bucket, cur
 	hasExpiredStamp := slices.ContainsFunc(g.members, func(member patchMember) bool {
 		return member.isNew && t.shard.owner.isStampExpired(member.Stamp, t.clusterMap.ClusterTime)
 	})
-	return hasSameBase && !hasExpiredStamp && slices.Equal(bucket.WriteRules, g.settings.WriteRules) && t.acceptsPieces(g.version.Pieces)
+	hasSameRules := slices.Equal(bucket.WriteRules, g.settings.WriteRules) && bucket.Limits.QuotaBytes == g.settings.Limits.QuotaBytes
+	return hasSameBase && !hasExpiredStamp && hasSameRules && t.acceptsPieces(g.version.Pieces)
 }
 
 // finish answers in a goroutine of its own, so that a large group does not delay the other waiters of its batch.

@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"errors"
+	"math"
 	"sync"
 
 	"tenure/internal/cluster/clustermap"
@@ -10,18 +12,21 @@ import (
 // quotaReportDivisor is the ratio of a bucket's free quota to the growth that all owners together leave unreported.
 const quotaReportDivisor = 32
 
+// errBucketSizeUnknown makes the gateway resend a write. A refusal would be recorded (R15), and might be wrong.
+var errBucketSizeUnknown = errors.New("the size of the bucket is not known yet")
+
 // quotaTracker estimates the size of each bucket as the last total of all shards, plus this server's changes since.
 type quotaTracker struct {
-	mutex   sync.Mutex
-	buckets map[clustermap.BucketID]*bucketEstimate
+	mutex sync.Mutex
+	// hasTotals is set once the controller has sent totals to this incarnation. A bucket that they lack was created later.
+	hasTotals bool
+	buckets   map[clustermap.BucketID]*bucketEstimate
 	// requestReport, if set, asks for an early report. It does not block.
 	requestReport func()
 }
 
 type bucketEstimate struct {
-	// totalBytes is from a reply if isKnown is set.
 	totalBytes int64
-	isKnown    bool
 	// addedBytes is this server's growth that totalBytes lacks, and reportedBytes its part in the report that is in flight.
 	addedBytes, reportedBytes int64
 }
@@ -36,21 +41,42 @@ func (q *quotaTracker) getEstimate(id clustermap.BucketID) *bucketEstimate {
 	return q.buckets[id]
 }
 
-// admitGrowth accounts for a change of bucket's size, unless it is an increase beyond the quota.
-func (q *quotaTracker) admitGrowth(bucket *clustermap.Bucket, byteCount int64, ownerCount int) bool {
+// discardTotals makes the sizes unknown. A fenced server may have missed any number of reports.
+func (q *quotaTracker) discardTotals() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.hasTotals = false
+}
+
+// getFreeBytes returns the growth that admitGrowth would accept now. It is negative for a bucket above its quota.
+func (q *quotaTracker) getFreeBytes(bucket *clustermap.Bucket) (freeBytes int64, isKnown bool) {
+	if bucket.Limits.QuotaBytes == 0 {
+		return math.MaxInt64, true
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	estimate := q.getEstimate(bucket.ID)
+	return bucket.Limits.QuotaBytes - estimate.totalBytes - estimate.addedBytes, q.hasTotals
+}
+
+// admitGrowth accounts for a change of bucket's size, unless it is an increase beyond the quota or of an unknown size.
+func (q *quotaTracker) admitGrowth(bucket *clustermap.Bucket, byteCount int64, ownerCount int) (bool, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	estimate := q.getEstimate(bucket.ID)
 	freeBytes := bucket.Limits.QuotaBytes - estimate.totalBytes
-	if byteCount > 0 && estimate.addedBytes+byteCount > freeBytes {
-		return false
+	switch {
+	case byteCount > 0 && !q.hasTotals:
+		return false, errBucketSizeUnknown
+	case byteCount > 0 && estimate.addedBytes+byteCount > freeBytes:
+		return false, nil
 	}
 	estimate.addedBytes += byteCount
 	unreported := estimate.addedBytes - estimate.reportedBytes
 	if byteCount != 0 && max(unreported, -unreported) > freeBytes/int64(quotaReportDivisor*ownerCount) && q.requestReport != nil {
 		q.requestReport()
 	}
-	return true
+	return true, nil
 }
 
 // admitGrowth reports whether the staged changes are within the bucket's quota, and otherwise discards them.
@@ -59,11 +85,14 @@ func (w *clientWrite) admitGrowth() (bool, error) {
 		return true, nil
 	}
 	growth, err := w.measureGrowth()
-	if err == nil && w.shard.owner.retention.quotas.admitGrowth(w.bucket, growth, max(len(w.clusterMap.Members), 1)) {
-		return true, nil
+	isAdmitted := false
+	if err == nil {
+		isAdmitted, err = w.shard.owner.retention.quotas.admitGrowth(w.bucket, growth, max(len(w.clusterMap.Members), 1))
 	}
-	w.record = w.record[:0]
-	return false, err
+	if !isAdmitted {
+		w.record = w.record[:0]
+	}
+	return isAdmitted, err
 }
 
 // SetQuotaListener makes the server call listener, which must not block, when a
@@ -76,7 +105,8 @@ func (s *Server) SetQuotaListener(listener func()) {
 }
 
 // ExchangeBucketSizes calls exchange, which reports the counts that were just read and returns the
-// sizes of all buckets. Unless those are complete, they serve only for buckets without an estimate.
+// sizes of all buckets. Unless those are complete, they are another server's result of GetBucketSizes,
+// which serves only a server that has no totals.
 func (s *Server) ExchangeBucketSizes(exchange func() (sizes []usage.BucketSize, isComplete bool)) {
 	quotas := &s.retention.quotas
 	quotas.mutex.Lock()
@@ -88,9 +118,13 @@ func (s *Server) ExchangeBucketSizes(exchange func() (sizes []usage.BucketSize, 
 	current := s.Watcher.GetMap()
 	quotas.mutex.Lock()
 	defer quotas.mutex.Unlock()
-	for _, size := range sizes {
-		if estimate := quotas.getEstimate(size.Bucket); isComplete || !estimate.isKnown {
-			*estimate = bucketEstimate{totalBytes: size.ByteCount, isKnown: true, addedBytes: estimate.addedBytes - estimate.reportedBytes}
+	if isComplete || !quotas.hasTotals && len(sizes) > 0 {
+		quotas.hasTotals = true
+		for _, size := range sizes {
+			estimate := quotas.getEstimate(size.Bucket)
+			if estimate.totalBytes = size.ByteCount; isComplete {
+				estimate.addedBytes, estimate.reportedBytes = estimate.addedBytes-estimate.reportedBytes, 0
+			}
 		}
 	}
 	for id := range quotas.buckets {
@@ -98,4 +132,17 @@ func (s *Server) ExchangeBucketSizes(exchange func() (sizes []usage.BucketSize, 
 			delete(quotas.buckets, id)
 		}
 	}
+}
+
+// GetBucketSizes returns the server's estimate of each bucket's size, or nil if it has no totals.
+func (s *Server) GetBucketSizes() (sizes []usage.BucketSize) {
+	quotas, current := &s.retention.quotas, s.Watcher.GetMap()
+	quotas.mutex.Lock()
+	defer quotas.mutex.Unlock()
+	for index := 0; quotas.hasTotals && index < len(current.Buckets); index++ {
+		id := current.Buckets[index].ID
+		estimate := quotas.getEstimate(id)
+		sizes = append(sizes, usage.BucketSize{Bucket: id, ByteCount: estimate.totalBytes + estimate.addedBytes})
+	}
+	return sizes
 }

@@ -167,6 +167,7 @@ func (s *Server) retireOwner(fenced *owner) {
 	s.chooseIncarnation()
 	s.owner.Store(nil)
 	fenced.stop()
+	s.retention.quotas.discardTotals()
 	if s.ctx.Err() == nil {
 		s.counters.fences.Add(1)
 		s.Logger.Warn("incarnation ended; joining as a new one", "incarnation", fenced.incarnation)

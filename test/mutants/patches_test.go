@@ -23,7 +23,7 @@ func init() {
 			setTest(gatewayPackage, "TestDecisions"),
 		newMutant(29, "an owner that is cut off from storage uses no relay", "metadata/patchbodies.go", "if len(others) == 0 {", "if len(others) >= 0 {").
 			setTest(simulationPackage, "TestOwnerThatIsCutOffFromStorageAppliesPatches"),
-		newMutant(29, "a refused patch keeps its first operations", "metadata/jsonpatch/document.go", "				undo()\n", "				_ = undo\n").
+		newMutant(29, "a refused patch keeps its first operations", "metadata/jsonpatch/document.go", "			undo()\n", "			_ = undo\n").
 			setTest(gatewayPackage, "TestDecisions"),
 	)
 }

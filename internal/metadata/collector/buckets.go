@@ -37,7 +37,10 @@ func (p *bucketPlanner) handleReport(report *bucketReport) (*bucketReply, error)
 	p.reports[report.Server] = receivedReport{report, p.Endpoint.Runtime.Now()}
 	p.mutex.Unlock()
 	total := p.getUsage()
-	reply := &bucketReply{IsComplete: total.IsComplete}
+	if !total.IsComplete {
+		return &bucketReply{Sizes: p.Owner.GetBucketSizes()}, nil
+	}
+	reply := &bucketReply{IsComplete: true}
 	for _, bucket := range total.Buckets {
 		reply.Sizes = append(reply.Sizes, usage.BucketSize{Bucket: bucket.ID, ByteCount: bucket.ObjectBytes + bucket.UploadBytes})
 	}

@@ -92,6 +92,7 @@ type Owner interface {
 	ReadVolumeUsage(read func(*metadata.ShardUsage)) error
 	ReadBucketUsage(read func(*metadata.ShardUsage))
 	ExchangeBucketSizes(exchange func() (sizes []usage.BucketSize, isComplete bool))
+	GetBucketSizes() []usage.BucketSize
 	SetQuotaListener(listener func())
 	SetHitListener(listener metadata.HitListener)
 

@@ -249,6 +249,8 @@ func (o *fakeOwner) ScanUploads(_ clustermap.ShardID, _ func(clustermap.BucketID
 	return o.scanUploads(visit)
 }
 
+func (*fakeOwner) GetBucketSizes() []usage.BucketSize { return nil }
+
 func (*fakeOwner) Expire(*metadatarpc.Entry) error { return nil }
 
 func (o *fakeOwner) ReadBucketUsage(read func(*metadata.ShardUsage)) {

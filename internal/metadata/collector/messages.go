@@ -88,7 +88,7 @@ type groupReference struct {
 // bucketReply answers a bucketReport.
 type bucketReply struct {
 	Sizes []usage.BucketSize
-	// IsComplete is set if Sizes counts every shard.
+	// IsComplete is set if Sizes counts every shard now. Otherwise Sizes continues the last such total, or is empty.
 	IsComplete bool
 }
 

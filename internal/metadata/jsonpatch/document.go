@@ -48,10 +48,32 @@ func (d *Document) AppendText(text []byte) []byte {
 	return d.root.appendText(slices.Grow(text, d.size))
 }
 
+// GetSize returns the length of the document's text.
+func (d *Document) GetSize() int { return d.size }
+
 // Apply applies every operation of patch, or returns a refusal and leaves the document unchanged.
-func (d *Document) Apply(patch *Patch) *Refusal {
+// A result of more than quotaBytes is refused with object.ErrQuotaExceeded.
+func (d *Document) Apply(patch *Patch, quotaBytes int) *Refusal {
 	root, size := d.root, d.size
 	defer func() { d.rollback, d.shrunk, d.copiedBytes = nil, nil, 0 }()
+	refusal := d.applyOperations(patch)
+	if refusal == nil && d.size > quotaBytes {
+		refusal = newRefusal(object.ErrQuotaExceeded, "the document would have %d bytes; the bucket's quota leaves room for %d", d.size, quotaBytes)
+	}
+	if refusal != nil {
+		for _, undo := range slices.Backward(d.rollback) {
+			undo()
+		}
+		d.root, d.size = root, size
+		return refusal
+	}
+	for _, parent := range d.shrunk {
+		parent.dropRemovedMembers()
+	}
+	return nil
+}
+
+func (d *Document) applyOperations(patch *Patch) *Refusal {
 	for index := range patch.operations {
 		current := &patch.operations[index]
 		refusal := d.applyOperation(current)
@@ -59,15 +81,8 @@ func (d *Document) Apply(patch *Patch) *Refusal {
 			refusal = newRefusal(object.ErrPatchLimit, "the document would have %d bytes; the limit is %d", d.size, object.MaxDocumentBytes)
 		}
 		if refusal != nil {
-			for _, undo := range slices.Backward(d.rollback) {
-				undo()
-			}
-			d.root, d.size = root, size
 			return newRefusal(refusal.Cause, "operation %d (%s %.100q): %s", index, current.kind, current.pointer, refusal.Message)
 		}
-	}
-	for _, parent := range d.shrunk {
-		parent.dropRemovedMembers()
 	}
 	return nil
 }

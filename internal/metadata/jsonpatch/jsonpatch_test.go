@@ -18,7 +18,7 @@ func applyText(t testing.TB, document *Document, patch string) (string, *Refusal
 	before := string(document.AppendText(nil))
 	parsed, refusal := ParsePatch([]byte(patch))
 	if refusal == nil {
-		refusal = document.Apply(parsed)
+		refusal = document.Apply(parsed, object.MaxDocumentBytes)
 	}
 	after := string(document.AppendText(nil))
 	require.Len(t, after, document.size)
@@ -211,7 +211,7 @@ func BenchmarkPatch(b *testing.B) {
 	b.Run("apply", func(b *testing.B) {
 		document := parseText(b, text)
 		for b.Loop() {
-			if parsed, _ := ParsePatch(patch); document.Apply(parsed) != nil {
+			if parsed, _ := ParsePatch(patch); document.Apply(parsed, object.MaxDocumentBytes) != nil {
 				b.Fatal("the patch was refused")
 			}
 		}

@@ -1,0 +1,129 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/usage"
+	"tenure/internal/object"
+)
+
+func (f *fixture) setQuota(quotaBytes int64) {
+	f.publishMap(func(next *clustermap.Map) { next.Buckets[0].Limits.QuotaBytes = quotaBytes })
+}
+
+// reportBucketSize gives every server the controller's reply for a bucket of byteCount bytes.
+func (f *fixture) reportBucketSize(byteCount int64, isComplete bool) {
+	for _, server := range f.servers {
+		server.ExchangeBucketSizes(func() ([]usage.BucketSize, bool) {
+			return []usage.BucketSize{{Bucket: 1, ByteCount: byteCount}}, isComplete
+		})
+	}
+}
+
+func (f *fixture) applyPatch(key, patch string) error {
+	return getError(f.PatchObject(&object.PatchInput{Write: *newWrite(key, "", unconditional), Patch: []byte(patch)}))
+}
+
+// applyPatchGroup sends patches of "key" so that they form one group, after a patch that changes nothing. beforeBody runs before that group stores its body.
+func (f *fixture) applyPatchGroup(beforeBody func(), patches ...string) []error {
+	f.data.afterWrite = func() {
+		f.Sleep(300 * time.Millisecond)
+		beforeBody()
+	}
+	var waits []func() error
+	for _, patch := range append([]string{"[]"}, patches...) {
+		waits = append(waits, f.startRequest(func() error { return f.applyPatch("key", patch) }))
+	}
+	errs := make([]error, len(waits))
+	for index, waitForError := range waits {
+		errs[index] = waitForError()
+	}
+	require.NoError(f.t, errs[0])
+	return errs[1:]
+}
+
+func formatAddPatch(member string, valueBytes int) string {
+	return fmt.Sprintf(`[{"op":"add","path":"/%s","value":"%s"}]`, member, strings.Repeat("x", valueBytes))
+}
+
+func TestQuotaDecidesEachPatchOfAGroup(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.requirePut(newPut("key", `{"a":"12345678","b":1}`, "", ifAbsent))
+		f.setQuota(22)
+		f.reportBucketSize(22, true)
+		errs := f.applyPatchGroup(func() {},
+			formatAddPatch("c", 1), `[{"op":"remove","path":"/a"}]`, formatAddPatch("d", 100), formatAddPatch("e", 1), `[{"op":"remove","path":"/d"}]`)
+		for index, expected := range []error{object.ErrQuotaExceeded, nil, object.ErrQuotaExceeded, nil, object.ErrPatchPathNotFound} {
+			require.ErrorIs(t, errs[index], expected, "patch %d", index)
+		}
+		f.requireContent("key", `{"b":1,"e":"x"}`)
+	})
+}
+
+func TestPatchesAreDecidedAgainIfAnotherKeyTakesTheFreeQuota(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.requirePut(newPut("key", `{"a":1}`, "", ifAbsent))
+		f.setQuota(100)
+		f.reportBucketSize(7, true)
+		errs := f.applyPatchGroup(func() { f.data.afterWrite = func() { f.reportBucketSize(100, true) } },
+			`[{"op":"remove","path":"/a"}]`, formatAddPatch("b", 50))
+		require.NoError(t, errs[0])
+		require.ErrorIs(t, errs[1], object.ErrQuotaExceeded)
+		f.requireContent("key", `{}`)
+	})
+}
+
+func TestFullStorageDoesNotChangeTheRefusalOfAnotherPatch(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.requirePut(newPut("key", `{}`, "", ifAbsent))
+		missing := `[{"op":"remove","path":"/missing"}]`
+		errs := f.applyPatchGroup(func() { f.data.writeErr = object.ErrInsufficientStorage }, missing, formatAddPatch("a", 1), missing)
+		for index, expected := range []error{object.ErrPatchPathNotFound, object.ErrInsufficientStorage, object.ErrPatchPathNotFound} {
+			require.ErrorIs(t, errs[index], expected, "patch %d", index)
+		}
+	})
+}
+
+func TestWritesThatAddBytesWaitForTheSizeOfTheBucket(t *testing.T) {
+	writes := map[string]func(*fixture) error{
+		"put":   func(f *fixture) error { return getError(f.PutObject(newPut("new", "1", "", ifAbsent))) },
+		"patch": func(f *fixture) error { return f.applyPatch("key", formatAddPatch("c", 1)) },
+	}
+	for name, write := range writes {
+		for byteCount, expected := range map[int64]error{50: nil, 1000: object.ErrQuotaExceeded} {
+			t.Run(fmt.Sprint(name, "/", byteCount), func(t *testing.T) {
+				runFixture(t, func(f *fixture) {
+					f.requirePut(newPut("key", `{"a":1,"b":2}`, "", ifAbsent))
+					f.setQuota(100)
+					isFinished := false
+					waitForError := f.startRequest(func() error {
+						defer func() { isFinished = true }()
+						return write(f)
+					})
+					require.NoError(t, f.applyPatch("key", `[{"op":"remove","path":"/a"}]`))
+					f.Sleep(time.Second)
+					require.False(t, isFinished)
+					f.reportBucketSize(byteCount, false)
+					require.ErrorIs(t, waitForError(), expected)
+				})
+			})
+		}
+	}
+}
+
+func TestNewIncarnationForgetsTheSizesOfBuckets(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.reportBucketSize(5, true)
+		paused := f.takeOver("key")
+		require.Len(t, paused.GetBucketSizes(), 1)
+		paused.process.Resume()
+		require.True(t, f.WaitUntil(5*time.Second, func() bool { return paused.GetStatistics().FenceCount == 1 }))
+		require.Empty(t, paused.GetBucketSizes())
+	})
+}
