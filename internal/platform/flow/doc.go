@@ -1,0 +1,36 @@
+// Package flow is the cluster's flow control. A gateway admits or refuses each request before it does any work for it, and
+// the servers behind it execute whatever they receive.
+//
+// A Gate limits the work in flight toward one destination, so that it takes about TargetLatency there, whichever role is the
+// bottleneck. A Shedder refuses requests that have waited too long for the gateway's own CPU. Both share the capacity
+// equally between tenants, and neither has a setting. journal/flow-control.md has the alternatives and their measurements.
+package flow
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// TargetLatency is how long admitted work takes while its destination is saturated.
+	TargetLatency = 250 * time.Millisecond
+	// MaxWait is how long a request waits for capacity. With TargetLatency it stays below one second.
+	MaxWait = 600 * time.Millisecond
+)
+
+// Errors of admission.
+var (
+	// ErrRefused means that the request was not started, because more work is offered than can be done.
+	ErrRefused = errors.New("the cluster is at its capacity")
+	// ErrDeadline means that no capacity became free before the caller's deadline.
+	ErrDeadline = errors.New("no capacity became free before the deadline")
+)
+
+// Tenant is the path along which capacity is divided equally: by access key, then by bucket, then by document.
+type Tenant struct {
+	// AccessKey is empty unless the request's credentials were verified.
+	AccessKey string
+	Bucket    string
+	// Document is the key of a patch. Patches of one key execute in series, so they queue apart from other requests.
+	Document string
+}

@@ -1,0 +1,225 @@
+package flow_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/flow"
+	"tenure/internal/platform/sched"
+	"tenure/internal/simulation/simulator"
+)
+
+const (
+	// capacity is the cost that the modelled server completes in one second.
+	capacity    = 4000
+	holdTimeout = 12 * time.Second
+)
+
+// model is one server that executes requests in order of arrival, and answers them in batches.
+type model struct {
+	*simulator.Simulator
+	runtime sched.Runtime
+	gates   []*flow.Gate
+	// batchInterval is the time between two batches of answers.
+	batchInterval time.Duration
+	busyUntil     time.Duration
+}
+
+func runModel(t *testing.T, senderCount int, body func(*model)) {
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		m := &model{Simulator: s, runtime: s.StartProcess("gateways"), batchInterval: 5 * time.Millisecond}
+		for range senderCount {
+			m.gates = append(m.gates, flow.NewGate(m.runtime))
+		}
+		body(m)
+	}))
+}
+
+func (m *model) execute(cost int) {
+	m.busyUntil = max(m.busyUntil, m.Now()) + time.Duration(cost)*time.Second/capacity
+	m.runtime.Sleep(m.busyUntil.Truncate(m.batchInterval) + m.batchInterval - m.Now())
+}
+
+// result describes the requests of one load.
+type result struct {
+	duration                   time.Duration
+	latencies                  []time.Duration
+	refusalCount, pendingCount int
+	longestRefusal             time.Duration
+}
+
+// getGoodput returns the answers within one second, as a part of the capacity.
+func (r *result) getGoodput() float64 {
+	slices.Sort(r.latencies)
+	count, _ := slices.BinarySearch(r.latencies, time.Second)
+	return float64(count) / r.duration.Seconds() / capacity
+}
+
+func (r *result) getP99() time.Duration {
+	slices.Sort(r.latencies)
+	return r.latencies[len(r.latencies)*99/100]
+}
+
+// offerLoad sends Poisson arrivals at load times the capacity for duration. It does not wait for their answers.
+func (m *model) offerLoad(load float64, duration time.Duration, send func() error) *result {
+	r := &result{duration: duration}
+	for end := m.Now() + duration; m.Now() < end; m.Sleep(time.Duration(m.GetRandom().ExpFloat64() / load / capacity * 1e9)) {
+		r.pendingCount++
+		m.runtime.Go(func() {
+			start := m.Now()
+			if err := send(); err == nil {
+				r.latencies = append(r.latencies, m.Now()-start)
+			} else if errors.Is(err, flow.ErrRefused) {
+				r.refusalCount, r.longestRefusal = r.refusalCount+1, max(r.longestRefusal, m.Now()-start)
+			}
+			r.pendingCount--
+		})
+	}
+	return r
+}
+
+func (m *model) newSender(tenant flow.Tenant, cost int) func() error {
+	return func() error {
+		permit := flow.Permit{Destination: m.gates[m.GetRandom().IntN(len(m.gates))], Tenant: tenant, Cost: cost}
+		if err := permit.Acquire(m.runtime.Now() + holdTimeout); err != nil {
+			return err
+		}
+		defer permit.Release()
+		m.execute(cost)
+		return nil
+	}
+}
+
+func TestGateKeepsGoodputAndRecovers(t *testing.T) {
+	for name, shape := range map[string]struct {
+		senderCount   int
+		batchInterval time.Duration
+	}{"one sender": {1, 5 * time.Millisecond}, "40 senders": {40, 5 * time.Millisecond}, "large batches": {2, 100 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			runModel(t, shape.senderCount, func(m *model) {
+				m.batchInterval = shape.batchInterval
+				send := m.newSender(flow.Tenant{}, 1)
+				m.offerLoad(0.2, time.Second, send)
+				before := m.offerLoad(0.9, 4*time.Second, send)
+				for _, load := range []float64{1.5, 3, 10} {
+					overload := m.offerLoad(load, 5*time.Second, send)
+					m.offerLoad(0.8, 3*time.Second, send)
+					after := m.offerLoad(0.8, time.Second, send)
+					m.Sleep(time.Second)
+					t.Logf("load=%v goodput=%.2f p99=%v longest_refusal=%v p99_after=%v", load, overload.getGoodput(), overload.getP99(), overload.longestRefusal, after.getP99())
+					require.Greater(t, overload.getGoodput(), 0.95, "load=%v", load)
+					require.Less(t, overload.longestRefusal, time.Second)
+					require.Zero(t, after.refusalCount)
+					require.Less(t, after.getP99(), before.getP99()*3/2)
+				}
+				require.Zero(t, before.refusalCount)
+			})
+		})
+	}
+}
+
+func TestGateRefusesNoTenantBelowItsShare(t *testing.T) {
+	heavy := flow.Tenant{AccessKey: "a", Bucket: "cache", Document: "hot"}
+	for name, light := range map[string]flow.Tenant{
+		"access key": {AccessKey: "b", Bucket: "cache"}, "bucket": {AccessKey: "a", Bucket: "other"}, "document": {AccessKey: "a", Bucket: "cache"},
+	} {
+		for _, heavyCost := range []int{1, 9} {
+			t.Run(name, func(t *testing.T) {
+				runModel(t, 4, func(m *model) {
+					var flood *result
+					m.Go(func() { flood = m.offerLoad(3/float64(heavyCost), 5*time.Second, m.newSender(heavy, heavyCost)) })
+					m.Sleep(2 * time.Second)
+					beside := m.offerLoad(0.4, 3*time.Second, m.newSender(light, 1))
+					m.Sleep(2 * time.Second)
+					require.Positive(t, flood.refusalCount)
+					require.Zero(t, beside.refusalCount)
+					require.Less(t, beside.getP99(), time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestStallIsNotOverload(t *testing.T) {
+	runModel(t, 2, func(m *model) {
+		m.Schedule(time.Second, func() { m.busyUntil = m.Now() + 3*time.Second })
+		r := m.offerLoad(0.1, 6*time.Second, m.newSender(flow.Tenant{}, 1))
+		m.Sleep(time.Second)
+		require.Greater(t, r.getP99(), 2*time.Second)
+		require.Zero(t, r.refusalCount+r.pendingCount)
+	})
+}
+
+func TestWaiterGivesUpAtItsDeadline(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		gate := m.gates[0]
+		limit, _, _ := gate.GetCosts()
+		holder, late := flow.Permit{Destination: gate, Cost: limit}, flow.Permit{Destination: gate, Cost: 1}
+		require.NoError(t, holder.Acquire(0))
+		for _, enter := range []func(time.Duration) error{late.Acquire, late.Continue, late.Resume} {
+			require.ErrorIs(t, enter(m.runtime.Now()+time.Second), flow.ErrDeadline)
+			late.Release()
+		}
+		holder.Suspend()
+		_, inFlight, waiting := gate.GetCosts()
+		require.Zero(t, inFlight+waiting)
+	})
+}
+
+func TestResumedBacklogIsPacedAndNeverRefused(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		send, finishedCount := m.newSender(flow.Tenant{}, 1), 0
+		m.offerLoad(0.5, time.Second, send)
+		for range capacity / 2 {
+			m.runtime.Go(func() {
+				permit := flow.Permit{Destination: m.gates[0], Cost: 1}
+				if permit.Resume(m.runtime.Now()+holdTimeout) == nil {
+					m.execute(1)
+					finishedCount++
+				}
+				permit.Release()
+			})
+		}
+		beside := m.offerLoad(0.5, 3*time.Second, send)
+		m.Sleep(time.Second)
+		require.Equal(t, capacity/2, finishedCount)
+		require.Zero(t, beside.refusalCount)
+		require.Less(t, beside.getP99(), flow.TargetLatency/2)
+	})
+}
+
+// newLocalSender models a process whose CPU spends a tenth of a request's cost on its headers, and the rest only if it is admitted.
+func (m *model) newLocalSender(shedder *flow.Shedder, input *sched.Semaphore, accessKey string) func() error {
+	return func() error {
+		arrivedAt := m.Now()
+		input.Acquire(1, sched.Forever)
+		defer input.Release(1)
+		err := shedder.Admit(accessKey, 1, m.Now()-arrivedAt)
+		if m.runtime.Sleep(time.Second / capacity / 10); err == nil {
+			m.runtime.Sleep(time.Second / capacity * 9 / 10)
+		}
+		return err
+	}
+}
+
+func TestShedderRefusesOnlyTheHeavyKey(t *testing.T) {
+	runModel(t, 0, func(m *model) {
+		shedder, input := flow.NewShedder(m.runtime), sched.NewSemaphore(m.runtime, 1)
+		heavy, light := m.newLocalSender(shedder, input, "heavy"), m.newLocalSender(shedder, input, "light")
+		before := m.offerLoad(0.9, 2*time.Second, heavy)
+		var beside *result
+		m.Go(func() { beside = m.offerLoad(0.2, 5*time.Second, light) })
+		overload := m.offerLoad(3, 5*time.Second, heavy)
+		m.offerLoad(0.8, 2*time.Second, heavy)
+		after := m.offerLoad(0.8, time.Second, heavy)
+		m.Sleep(time.Second)
+		require.Zero(t, before.refusalCount+beside.refusalCount+after.refusalCount)
+		require.Less(t, beside.getP99(), time.Second)
+		require.Greater(t, overload.getGoodput()+beside.getGoodput(), 0.72)
+		require.Less(t, after.getP99(), before.getP99()*3/2)
+	})
+}

@@ -1,0 +1,175 @@
+package flow
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// overloadQueueWindows bounds the waiters of an overloaded Gate, in windows. Their wait slows clients that retry at once.
+	overloadQueueWindows = 2
+	// resumedRoundTrips is the number of round trips over which a backlog of resumed permits is spread when there is no other traffic.
+	resumedRoundTrips = 32
+)
+
+// Gate limits the cost that is in flight toward one destination. Any goroutine may use it.
+type Gate struct {
+	runtime sched.Runtime
+
+	mutex  sync.Mutex
+	window window
+	// inFlightCost includes resumedCost, the part that was admitted from resumed.
+	inFlightCost, resumedCost int
+	waitingCost               int
+	tenants                   share
+	resumed                   list.List
+	// refusable holds the waiters that start a request, in order of arrival.
+	refusable list.List
+	// progressTime advances only while work completes. A stall is no overload, so it does not count toward MaxWait.
+	progressTime, lastCompletionAt time.Duration
+}
+
+// NewGate returns an idle Gate.
+func NewGate(runtime sched.Runtime) *Gate {
+	return &Gate{runtime: runtime, window: window{size: minWindow}}
+}
+
+// GetCosts returns the gate's limit, and the costs that are in flight and waiting.
+func (g *Gate) GetCosts() (limit, inFlight, waiting int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return int(g.window.size), g.inFlightCost, g.waitingCost
+}
+
+// entryKind selects the queue in which a Permit waits.
+type entryKind uint8
+
+const (
+	entryStarting entryKind = iota
+	entryContinuing
+	entryResumed
+)
+
+// acquire returns nil once permit is in flight.
+func (g *Gate) acquire(permit *Permit, kind entryKind, deadline time.Duration) error {
+	now := g.runtime.Now()
+	permit.isResumed = kind == entryResumed
+	g.mutex.Lock()
+	if g.hasRoom() && g.tenants.rotation.Len() == 0 && !permit.isResumed {
+		g.grant(permit, now)
+		g.mutex.Unlock()
+		return nil
+	}
+	waiting := g.addWaiter(permit, kind)
+	g.grantWaiters(now)
+	g.mutex.Unlock()
+
+	waiting.done.Wait(max(0, deadline-now))
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !waiting.isDone {
+		g.finishWaiter(waiting, ErrDeadline)
+	}
+	return waiting.err
+}
+
+func (g *Gate) hasRoom() bool { return float64(g.inFlightCost) < g.window.size }
+
+func (g *Gate) grant(permit *Permit, now time.Duration) {
+	permit.gate, permit.grantedAt = g, now
+	g.inFlightCost += permit.Cost
+	if permit.isResumed {
+		g.resumedCost += permit.Cost
+	}
+}
+
+func (g *Gate) addWaiter(permit *Permit, kind entryKind) *waiter {
+	added := &waiter{permit: permit, done: g.runtime.NewSignal(), queue: &g.resumed, arrivedAt: g.progressTime}
+	if kind != entryResumed {
+		added.share = g.tenants.findLeaf(permit.Tenant)
+		added.queue = &added.share.continuing
+	}
+	if kind == entryStarting {
+		added.queue, added.arrival = &added.share.starting, g.refusable.PushBack(added)
+	}
+	added.element = added.queue.PushBack(added)
+	g.waitingCost += permit.Cost
+	if kind == entryStarting && added.share.isOverloaded && float64(g.waitingCost) > overloadQueueWindows*g.window.size {
+		g.finishWaiter(added.queue.Front().Value.(*waiter), ErrRefused)
+	}
+	return added
+}
+
+func (g *Gate) finishWaiter(finished *waiter, err error) {
+	finished.queue.Remove(finished.element)
+	if finished.arrival != nil {
+		g.refusable.Remove(finished.arrival)
+	}
+	finished.share.removeIfEmpty()
+	g.waitingCost -= finished.permit.Cost
+	finished.isDone, finished.err = true, err
+	finished.done.Notify()
+}
+
+func (g *Gate) grantWaiters(now time.Duration) {
+	for g.hasRoom() {
+		var selected *waiter
+		switch {
+		// The backlog of a handoff may match the other work in flight, so it at most doubles that work's latency.
+		case g.resumed.Len() > 0 && g.resumedCost < minWindow/2+g.inFlightCost-g.resumedCost+g.resumed.Len()/resumedRoundTrips:
+			selected = g.resumed.Front().Value.(*waiter)
+		case g.tenants.rotation.Len() > 0:
+			selected = g.tenants.selectWaiter()
+		default:
+			return
+		}
+		g.grant(selected.permit, now)
+		g.finishWaiter(selected, nil)
+	}
+}
+
+// exitKind says why a Permit leaves a Gate.
+type exitKind uint8
+
+const (
+	exitCompleted exitKind = iota
+	exitSuspended
+	exitOverloaded
+)
+
+func (g *Gate) release(permit *Permit, kind exitKind) {
+	now := g.runtime.Now()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.inFlightCost -= permit.Cost
+	if permit.isResumed {
+		g.resumedCost -= permit.Cost
+	}
+	permit.gate = nil
+	switch kind {
+	case exitCompleted:
+		elapsed := min(max(now-g.lastCompletionAt, 0), TargetLatency)
+		g.progressTime, g.lastCompletionAt = g.progressTime+elapsed, max(now, g.lastCompletionAt)
+		g.window.addSample(float64(permit.Cost), now-permit.grantedAt, elapsed)
+	case exitOverloaded:
+		g.window.shrink(float64(permit.Cost))
+	}
+	if g.waitingCost > 0 {
+		g.grantWaiters(now)
+		g.refuseExpiredWaiters()
+	}
+}
+
+func (g *Gate) refuseExpiredWaiters() {
+	for g.refusable.Len() > 0 {
+		oldest := g.refusable.Front().Value.(*waiter)
+		if g.progressTime-oldest.arrivedAt < MaxWait {
+			return
+		}
+		oldest.share.isOverloaded = true
+		g.finishWaiter(oldest, ErrRefused)
+	}
+}

@@ -1,0 +1,56 @@
+package flow
+
+import "time"
+
+// Destination is where a request's work goes. Its Gate changes when a shard moves.
+type Destination interface{ FindGate() *Gate }
+
+// FindGate makes a Gate a Destination that never changes.
+func (g *Gate) FindGate() *Gate { return g }
+
+// Permit is one request's share of a Gate. Only that request's task uses it. The
+// methods that release or resume it accept nil, which stands for work that is not limited.
+type Permit struct {
+	Destination Destination
+	Tenant      Tenant
+	// Cost is at least 1, the cost of a small read or write. It must not change while the permit is held.
+	Cost int
+
+	// gate is set while the permit is held.
+	gate      *Gate
+	grantedAt time.Duration
+	isResumed bool
+}
+
+// Acquire admits a new request. It returns ErrRefused if the destination completes work, but has had no room for MaxWait.
+func (p *Permit) Acquire(deadline time.Duration) error {
+	return p.Destination.FindGate().acquire(p, entryStarting, deadline)
+}
+
+// Continue admits the next step of an admitted request, before the tenant's new requests. It is never refused.
+func (p *Permit) Continue(deadline time.Duration) error {
+	return p.Destination.FindGate().acquire(p, entryContinuing, deadline)
+}
+
+// Resume takes a suspended permit again, at the destination's current Gate. It is never refused, and does nothing while the permit is held.
+func (p *Permit) Resume(deadline time.Duration) error {
+	if p == nil || p.gate != nil {
+		return nil
+	}
+	return p.Destination.FindGate().acquire(p, entryResumed, deadline)
+}
+
+// Release ends the work, whose duration adjusts the Gate. It does nothing unless the permit is held.
+func (p *Permit) Release() { p.exit(exitCompleted) }
+
+// Suspend frees the permit during a wait that says nothing about the destination's capacity, such as a handoff.
+func (p *Permit) Suspend() { p.exit(exitSuspended) }
+
+// ReportOverload suspends the permit, and lowers the limit of its Gate.
+func (p *Permit) ReportOverload() { p.exit(exitOverloaded) }
+
+func (p *Permit) exit(kind exitKind) {
+	if p != nil && p.gate != nil {
+		p.gate.release(p, kind)
+	}
+}

@@ -1,0 +1,90 @@
+package flow
+
+import (
+	"container/list"
+	"time"
+
+	"tenure/internal/platform/sched"
+)
+
+// waiter is a Permit that waits in a Gate. The gate's mutex guards it.
+type waiter struct {
+	permit *Permit
+	done   sched.Signal
+	// err is the result, once isDone is set.
+	err    error
+	isDone bool
+
+	// share is nil for a resumed permit.
+	share *share
+	// element is the waiter's position in queue.
+	queue   *list.List
+	element *list.Element
+	// arrival is its position in Gate.refusable, if it may be refused, and arrivedAt is Gate.progressTime at its arrival.
+	arrival   *list.Element
+	arrivedAt time.Duration
+}
+
+// share is a node of the tree of tenants that have waiters. Each node serves its children by deficit round robin, weighted by cost.
+type share struct {
+	parent *share
+	name   string
+	// turn is the position in parent.rotation, and debt the number of turns that the node must skip.
+	turn *list.Element
+	debt int
+
+	children map[string]*share
+	rotation list.List
+
+	// Only leaves have waiters. Those that continue an admitted request precede those that start one.
+	continuing, starting list.List
+	// isOverloaded is set after a refusal, until the leaf is empty. The newest request is then served first,
+	// so that the admitted ones do not wait, and the backlog is gone as soon as the overload ends.
+	isOverloaded bool
+}
+
+// findLeaf returns the leaf of tenant below the root s, and creates the nodes that are missing.
+func (s *share) findLeaf(tenant Tenant) *share {
+	for _, name := range [...]string{tenant.AccessKey, tenant.Bucket, tenant.Document} {
+		child := s.children[name]
+		if child == nil {
+			if s.children == nil {
+				s.children = map[string]*share{}
+			}
+			child = &share{parent: s, name: name}
+			child.turn, s.children[name] = s.rotation.PushBack(child), child
+		}
+		s = child
+	}
+	return s
+}
+
+// selectWaiter returns the waiter whose turn it is, and charges its cost. s must not be empty.
+func (s *share) selectWaiter() *waiter {
+	switch {
+	case s.continuing.Len() > 0:
+		return s.continuing.Front().Value.(*waiter)
+	case s.isOverloaded:
+		return s.starting.Back().Value.(*waiter)
+	case s.starting.Len() > 0:
+		return s.starting.Front().Value.(*waiter)
+	}
+	for {
+		child := s.rotation.Front().Value.(*share)
+		s.rotation.MoveToBack(child.turn)
+		if child.debt == 0 || s.rotation.Len() == 1 {
+			selected := child.selectWaiter()
+			child.debt = selected.permit.Cost - 1
+			return selected
+		}
+		child.debt--
+	}
+}
+
+// removeIfEmpty removes s and its ancestors from the tree as far as they have no waiters.
+func (s *share) removeIfEmpty() {
+	for ; s != nil && s.parent != nil && s.continuing.Len()+s.starting.Len()+s.rotation.Len() == 0; s = s.parent {
+		s.parent.rotation.Remove(s.turn)
+		delete(s.parent.children, s.name)
+	}
+}
