@@ -17,7 +17,7 @@ import (
 )
 
 // FormatVersion is the newest layout of a data directory that this program can open.
-const FormatVersion = 2
+const FormatVersion = 3
 
 const (
 	identityFileName = "identity.json"
