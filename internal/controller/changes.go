@@ -62,7 +62,9 @@ func (e *changeExecutor) handleChange(change *controllerrpc.Change) (*controller
 		refusal = object.ErrRequestMismatch.Code
 	}
 	e.logChange("administrative change decided", change, "outcome", cmp.Or(refusal, "applied"), "map_version", published.Version)
-	if handler.waitsForOwners && refusal == "" {
+	// An operator who repeats a deletion that timed out learns that the entry is absent, and must not learn it before the owners.
+	isAbsent := refusal == controllerrpc.ErrNoSuchAccessKey.Code || refusal == controllerrpc.ErrNoSuchPrefix.Code
+	if handler.waitsForOwners && (refusal == "" || isAbsent) {
 		if err := e.waitForOwners(published, change); err != nil {
 			return nil, err
 		}
@@ -82,8 +84,7 @@ func (e *changeExecutor) logChange(message string, change *controllerrpc.Change,
 // waitForOwners returns once every owner uses a map that includes change, as published does.
 // It remembers a success, which a retry needs if the check outlasted the client's attempt.
 func (e *changeExecutor) waitForOwners(published *clustermap.Map, change *controllerrpc.Change) error {
-	bucket, enforced := published.FindBucketByName(change.Name), e.enforced.Load()
-	if bucket == nil || enforced != nil && enforced.FindOutcome(change.Request.ID) != nil {
+	if enforced := e.enforced.Load(); enforced != nil && enforced.FindOutcome(change.Request.ID) != nil {
 		return nil
 	}
 	if err := metadataclient.WaitForOwners(e.endpoint, e.watcher, published.Version, e.options.BarrierTimeout); err != nil {
@@ -145,6 +146,8 @@ func (e *changeExecutor) decideChange(draft *clustermap.Draft, change *controlle
 	case len(draft.Outcomes) >= outcomeLimit:
 		return fmt.Errorf("%w: %d bucket operations were made within the retry window", object.ErrUnavailable, len(draft.Outcomes))
 	case change.Kind == controllerrpc.DeleteBucket && bucket != nil && bucket.Condemned:
+	case change.Authorization != nil && draft.IsRevoked(*change.Authorization, clustermap.PermitAdministrator, change.Name, ""):
+		draft.RecordOutcome(change.Request, object.ErrAccessRevoked.Code)
 	case change.Kind == controllerrpc.DeleteBucket && bucket != nil && bucket.ID != occupied:
 		condemned := *bucket
 		condemned.Condemned, condemned.Deletion = true, change.Request

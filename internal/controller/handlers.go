@@ -20,7 +20,7 @@ type changeHandler struct {
 	apply applyFunc
 	// isS3Operation is set if clients can request the change. It then cannot use the outcomes that are reserved for operators.
 	isS3Operation bool
-	// waitsForOwners is set if the change of a bucket is acknowledged only after every owner has the map (R13).
+	// waitsForOwners is set if the change is acknowledged only after every owner has the map (R13, R30).
 	waitsForOwners bool
 }
 
@@ -31,12 +31,12 @@ var changeHandlers = map[controllerrpc.ChangeKind]changeHandler{
 	controllerrpc.SetWriteRule:       {name: "set_write_rule", apply: editBucket(changeWriteRule), waitsForOwners: true},
 	controllerrpc.DeleteWriteRule:    {name: "delete_write_rule", apply: editBucket(changeWriteRule), waitsForOwners: true},
 	controllerrpc.SetPublicPrefix:    {name: "set_public_prefix", apply: editBucket(changePublicPrefix)},
-	controllerrpc.DeletePublicPrefix: {name: "delete_public_prefix", apply: editBucket(changePublicPrefix)},
+	controllerrpc.DeletePublicPrefix: {name: "delete_public_prefix", apply: editBucket(changePublicPrefix), waitsForOwners: true},
 	controllerrpc.SetBucketLimits:    {name: "set_bucket_limits", apply: editBucket(setBucketLimits), waitsForOwners: true},
 	controllerrpc.CreateAccessKey:    {name: "create_access_key", apply: createAccessKey},
-	controllerrpc.UpdateAccessKey:    {name: "update_access_key", apply: updateAccessKey},
-	controllerrpc.RotateAccessKey:    {name: "rotate_access_key", apply: updateAccessKey},
-	controllerrpc.DeleteAccessKey:    {name: "delete_access_key", apply: deleteAccessKey},
+	controllerrpc.UpdateAccessKey:    {name: "update_access_key", apply: updateAccessKey, waitsForOwners: true},
+	controllerrpc.RotateAccessKey:    {name: "rotate_access_key", apply: updateAccessKey, waitsForOwners: true},
+	controllerrpc.DeleteAccessKey:    {name: "delete_access_key", apply: deleteAccessKey, waitsForOwners: true},
 	controllerrpc.DrainServer:        {name: "drain_server", apply: applyDrainChange},
 	controllerrpc.CancelDrain:        {name: "cancel_drain", apply: applyDrainChange},
 	controllerrpc.DeclareLost:        {name: "declare_server_lost", apply: applyDrainChange},

@@ -5,37 +5,44 @@ import (
 	"tenure/internal/object"
 )
 
-// FindAccessKey returns nil if the latest map has no key with the given ID.
-func (g *Gateway) FindAccessKey(id string) (key *clustermap.AccessKey, err error) {
-	_, err = g.findPermission(func(current *clustermap.Map) bool {
+// FindAccessKey returns nil if the latest map has no key with the given ID. version is that of the map that has the key.
+func (g *Gateway) FindAccessKey(id string) (key *clustermap.AccessKey, version clustermap.Version, err error) {
+	version, err = g.findPermission(func(current *clustermap.Map) bool {
 		key = current.FindAccessKey(id)
 		return key != nil
 	})
-	return key, err
+	return key, version, err
 }
 
 // ReloadAccessKey is FindAccessKey with a fresh map.
-func (g *Gateway) ReloadAccessKey(id string) (*clustermap.AccessKey, error) {
+func (g *Gateway) ReloadAccessKey(id string) (*clustermap.AccessKey, clustermap.Version, error) {
 	latest, err := g.refreshMap()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return latest.FindAccessKey(id), nil
+	return latest.FindAccessKey(id), latest.Version, nil
 }
 
-// IsPublic reports whether a public prefix of the latest map covers name.
-func (g *Gateway) IsPublic(name object.Name) (bool, error) {
+// FindPublicPrefix returns the version of a map in which a public prefix covers name, or 0 if none does in the latest map.
+func (g *Gateway) FindPublicPrefix(name object.Name) (clustermap.Version, error) {
 	return g.findPermission(func(current *clustermap.Map) bool {
 		bucket := current.FindBucketByName(name.Bucket)
 		return bucket != nil && bucket.IsPublic(name.Key)
 	})
 }
 
-// findPermission evaluates isPermitted. Owners do not verify permissions, so it trusts a
+// IsRevoked checks authorization against a map that is at least as new as every earlier result of GetBucket and ListBuckets (R30).
+func (g *Gateway) IsRevoked(authorization clustermap.Authorization, required clustermap.Permission, name object.Name) bool {
+	return authorization.MapVersion != 0 && g.watcher.GetMap().IsRevoked(authorization, required, name.Bucket, name.Key)
+}
+
+// findPermission returns the version of a map for which isPermitted is true, or 0. Owners check no expiry time, so it trusts a
 // positive result only from a recent map, and a negative one only from a fresh map. It holds the request until it has one.
-func (g *Gateway) findPermission(isPermitted func(*clustermap.Map) bool) (bool, error) {
-	if g.watcher.IsRecent() && isPermitted(g.watcher.GetMap()) {
-		return true, nil
+func (g *Gateway) findPermission(isPermitted func(*clustermap.Map) bool) (clustermap.Version, error) {
+	if g.watcher.IsRecent() {
+		if current := g.watcher.GetMap(); isPermitted(current) {
+			return current.Version, nil
+		}
 	}
 	runtime := g.endpoint.Runtime
 	deadline := runtime.Now() + g.options.HoldTimeout
@@ -43,5 +50,8 @@ func (g *Gateway) findPermission(isPermitted func(*clustermap.Map) bool) (bool, 
 	for err != nil && g.watcher.GetMap() != nil && runtime.Now() < deadline {
 		latest, err = g.refreshMap() // The watcher limits the rate of its reads after a failure.
 	}
-	return err == nil && isPermitted(latest), err
+	if err != nil || !isPermitted(latest) {
+		return 0, err
+	}
+	return latest.Version, nil
 }

@@ -19,7 +19,9 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 		return err
 	}
 	write := &metadatarpc.Write{Operation: metadatarpc.OperationRecordStatus, Stamp: latest.ClusterTime, Details: &metadatarpc.WriteDetails{Status: metadatarpc.StatusOK}}
-	if latest.FindBucketByName(name) != nil {
+	if latest.IsRevoked(caller.Authorization, clustermap.PermitAdministrator, name, "") {
+		write.Details.Status = metadatarpc.StatusAccessRevoked
+	} else if latest.FindBucketByName(name) != nil {
 		write.Details.Status = metadatarpc.StatusBucketExists
 	}
 	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, requestScope{operation: nameCreateBucket})

@@ -37,7 +37,7 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 	write := &pendingWrite{name: input.Name, Write: metadatarpc.Write{
 		Operation: operation, AccessKeyID: input.AccessKeyID, Administrator: input.Administrator, Conditions: input.Conditions,
 	}}
-	write.request.Key, write.request.Write, write.request.Client = input.Key, &write.Write, input.Client
+	write.request.Key, write.request.Write, write.request.Client, write.request.Authorization = input.Key, &write.Write, input.Client, input.Authorization
 	write.Object.Creator.ID = g.deriveRequestID(input, scope)
 	if scope.part.UploadID != "" {
 		write.Details = &metadatarpc.WriteDetails{

@@ -44,7 +44,7 @@ func (g *Gateway) UploadPartCopy(input *object.PartCopyInput) (object.WriteResul
 		return object.WriteResult{}, err
 	}
 	write.Object.Creator.Fingerprint = computeCopyFingerprint(&object.CopyInput{Write: input.Write, Source: input.Source}, input.PartName)
-	upload, _, _, err := g.ListParts(input.Name, input.UploadID, 0, 0)
+	upload, _, _, err := g.ListParts(object.LookupInput{Name: input.Name}, input.UploadID, 0, 0)
 	if err != nil {
 		return g.commitRefusal(write, err)
 	}
@@ -80,7 +80,7 @@ func (g *Gateway) commitRefusal(write *pendingWrite, cause error) (object.WriteR
 }
 
 func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySource, algorithm string) error {
-	version, err := g.LookUpObject(object.LookupInput{Name: source.Name, Client: write.request.Client})
+	version, err := g.LookUpObject(object.LookupInput{Name: source.Name, Client: write.request.Client, Authorization: source.Authorization})
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, er
 }
 
 func (g *Gateway) collectPage(bucket clustermap.BucketID, input *object.ListInput, deadline time.Duration) (page object.ListPage, accepted bool, err error) {
-	lister := g.router.NewLister(metadatarpc.Request{Bucket: bucket, Client: input.Client, List: &metadatarpc.List{
+	lister := g.router.NewLister(metadatarpc.Request{Bucket: bucket, Client: input.Client, Authorization: input.Authorization, List: &metadatarpc.List{
 		Prefix: input.Prefix, Delimiter: input.Delimiter, Uploads: input.Uploads,
 		After: input.After, AfterUploadID: input.AfterUploadID, IsAfterSkipped: input.IsAfterSkipped,
 	}}, g.options.ListSkipLimit)

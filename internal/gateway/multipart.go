@@ -65,8 +65,10 @@ func (g *Gateway) AbortUpload(input *object.Write, uploadID string) error {
 }
 
 // ListParts returns an upload, and the first limit of its parts after afterNumber.
-func (g *Gateway) ListParts(name object.Name, uploadID string, afterNumber int32, limit int) (*object.Upload, []object.Part, bool, error) {
-	reply, err := g.callOwner(name, &metadatarpc.Request{PartList: &metadatarpc.PartList{UploadID: uploadID, AfterNumber: afterNumber, Limit: limit}})
+func (g *Gateway) ListParts(input object.LookupInput, uploadID string, afterNumber int32, limit int) (*object.Upload, []object.Part, bool, error) {
+	reply, err := g.callOwner(input.Name, &metadatarpc.Request{
+		PartList: &metadatarpc.PartList{UploadID: uploadID, AfterNumber: afterNumber, Limit: limit}, Client: input.Client, Authorization: input.Authorization,
+	})
 	if err == nil {
 		err = reply.Status.GetError()
 	}

@@ -26,7 +26,7 @@ func TestCompletionIsConditionalAndRepeatable(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		large := strings.Repeat("x", object.MinPartBytes)
 		winner, loser := f.uploadParts("key", large, "tail", "unlisted"), f.uploadParts("key", "other")
-		_, parts, truncated, err := f.ListParts(getName("key"), winner.UploadID, 1, 1)
+		_, parts, truncated, err := f.ListParts(object.LookupInput{Name: getName("key")}, winner.UploadID, 1, 1)
 		require.NoError(t, err)
 		require.True(t, truncated)
 		require.EqualValues(t, 2, parts[0].Number)

@@ -18,7 +18,7 @@ func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
 
 // LookUpObject returns the current version of a key, as confirmed by its owner (P3).
 func (g *Gateway) LookUpObject(input object.LookupInput) (*object.Object, error) {
-	name, request := input.Name, &metadatarpc.Request{Lookup: &metadatarpc.Lookup{IncludeWriter: input.IncludeWriter}, Client: input.Client}
+	name, request := input.Name, &metadatarpc.Request{Lookup: &metadatarpc.Lookup{IncludeWriter: input.IncludeWriter}, Client: input.Client, Authorization: input.Authorization}
 	if !input.IncludeWriter {
 		request.Lookup.Reader = g.readerID
 	}

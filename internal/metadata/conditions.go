@@ -15,7 +15,8 @@ func (w *clientWrite) checkConditions() metadatarpc.Status {
 			return status
 		}
 	}
-	administrativeDelete := w.Administrator && w.Operation == metadatarpc.OperationDelete
+	administrativeDelete := w.Administrator && w.Operation == metadatarpc.OperationDelete &&
+		!w.clusterMap.IsRevoked(w.authorization, clustermap.PermitAdministrator, w.bucket.Name, w.key)
 	for _, rule := range w.bucket.WriteRules {
 		switch {
 		case !strings.HasPrefix(w.key, rule.Prefix):

@@ -233,6 +233,8 @@ func (c *inboundCall) finish(err error) {
 			c.owner.logFailure("request failed", err)
 		}
 		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusRetry}}
+	} else if c.request.Write == nil && isRevoked(c.owner.Watcher.GetMap(), c.request) {
+		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusAccessRevoked}}
 	}
 	status := c.reply.Status
 	dependsOnMap := errors.Is(err, errNotServing) || status == metadatarpc.StatusBucketUnavailable || status == metadatarpc.StatusVolumeRejected

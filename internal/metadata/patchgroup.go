@@ -37,7 +37,7 @@ type patchGroup struct {
 	// Step 1 sets these. stored is the key's index entry, and base is the version that conditions see. Both may be nil.
 	stored, base *object.Object
 	settings     *clustermap.Bucket
-	clusterTime  clustermap.ClusterTime
+	clusterMap   *clustermap.Map
 
 	// Step 2 sets these. last is the member that wrote version, or nil if no patch was applied.
 	isPrepared   bool
@@ -90,7 +90,7 @@ func (g *patchGroup) captureBase(t *transaction, bucket *clustermap.Bucket) (err
 	if g.stored, g.base, err = g.loadVersions(t); err != nil {
 		return err
 	}
-	g.settings, g.clusterTime = bucket, t.clusterMap.ClusterTime
+	g.settings, g.clusterMap = bucket, t.clusterMap
 	return t.runBlocking(g.prepare)
 }
 
@@ -174,7 +174,7 @@ func (g *patchGroup) findRetries() error {
 	for index := range g.members {
 		member := &g.members[index]
 		id := member.Object.Creator.ID
-		if owner.isStampExpired(member.Stamp, g.clusterTime) {
+		if owner.isStampExpired(member.Stamp, g.clusterMap.ClusterTime) {
 			member.outcome.Status = metadatarpc.StatusStampExpired
 			continue
 		}
@@ -228,6 +228,10 @@ func (g *patchGroup) applyPatches() error {
 	for index := range g.members {
 		member := &g.members[index]
 		if !member.isNew {
+			continue
+		}
+		if isRevoked(g.clusterMap, member.call.request) {
+			member.outcome.Status = metadatarpc.StatusAccessRevoked
 			continue
 		}
 		if write.Write, member.outcome.Status = member.Write, metadatarpc.StatusNoSuchKey; g.base != nil {
@@ -322,7 +326,8 @@ func (g *patchGroup) isStillValid(t *transaction, bucket *clustermap.Bucket, cur
 	hasExpiredStamp := slices.ContainsFunc(g.members, func(member patchMember) bool {
 		return member.isNew && t.shard.owner.isStampExpired(member.Stamp, t.clusterMap.ClusterTime)
 	})
-	hasSameRules := slices.Equal(bucket.WriteRules, g.settings.WriteRules) && bucket.Limits.QuotaBytes == g.settings.Limits.QuotaBytes
+	hasSameRules := slices.Equal(bucket.WriteRules, g.settings.WriteRules) && bucket.Limits.QuotaBytes == g.settings.Limits.QuotaBytes &&
+		t.clusterMap.RevokedAt == g.clusterMap.RevokedAt
 	return hasSameBase && !hasExpiredStamp && hasSameRules && t.acceptsPieces(g.version.Pieces)
 }
 

@@ -15,8 +15,9 @@ import (
 type clientWrite struct {
 	*transaction
 	*metadatarpc.Write
-	bucket *clustermap.Bucket
-	key    string
+	bucket        *clustermap.Bucket
+	key           string
+	authorization clustermap.Authorization
 	// current is the key's version before the write, or nil.
 	current *object.Object
 	// uploadConditions is set while a completion is decided.
@@ -73,6 +74,9 @@ func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outc
 	if t.shard.owner.getBackendSpaceLevel() > handler.maxSpaceLevel {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusStorageFull}, nil
 	}
+	if isRevoked(t.clusterMap, request) {
+		return write.recordStatus(metadatarpc.StatusAccessRevoked), nil
+	}
 	write.current = t.hideCovered(request.Bucket, request.Key, write.current)
 	return write.applyLimits(handler.decide(write))
 }
@@ -80,7 +84,7 @@ func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outc
 // begin loads the key's current version. It returns StatusUndecided if request
 // must be decided now, and otherwise its answer or an error.
 func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
-	*w = clientWrite{transaction: t, Write: request.Write, bucket: findServableBucket(t.clusterMap, request.Bucket), key: request.Key}
+	*w = clientWrite{transaction: t, Write: request.Write, bucket: findServableBucket(t.clusterMap, request.Bucket), key: request.Key, authorization: request.Authorization}
 	if w.bucket == nil && needsBucket(request) {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusBucketUnavailable}, nil
 	}

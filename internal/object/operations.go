@@ -3,6 +3,8 @@ package object
 import (
 	"io"
 	"time"
+
+	"tenure/internal/cluster/clustermap"
 )
 
 // Limits of S3 that both the front end and the owners enforce.
@@ -17,6 +19,7 @@ const (
 type Caller struct {
 	AccessKeyID   string
 	Administrator bool
+	Authorization clustermap.Authorization
 	// IdempotencyKey is the client's request ID, or empty if it sent none.
 	IdempotencyKey string
 }
@@ -42,6 +45,7 @@ type CopySource struct {
 	Conditions ReadConditions
 	// Offset and Length select a range for a part. A Length of 0 selects the whole object.
 	Offset, Length int64
+	Authorization  clustermap.Authorization
 }
 
 // NamesETag reports whether If-Match names the version that a write replaces.
@@ -134,6 +138,7 @@ type LookupInput struct {
 	Name
 	// IncludeWriter also sets the version's Writer.
 	IncludeWriter bool
+	Authorization clustermap.Authorization
 	Client        Client
 }
 
@@ -153,6 +158,7 @@ type ListInput struct {
 	Limit   int
 	// AllowsShortPage lets a long range of deleted or expired keys end the page with ListPage.Skipped. It is not for Uploads.
 	AllowsShortPage bool
+	Authorization   clustermap.Authorization
 	Client          Client
 }
 

@@ -13,7 +13,7 @@ func ComputeDelta(previous, next *Map) Delta {
 	delta := Delta{
 		CreationID: next.CreationID, Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
 		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)), StorageFull: next.StorageFull,
-		RequestAgeLimit: next.RequestAgeLimit, MinStamp: next.MinStamp, DayLength: next.DayLength,
+		RequestAgeLimit: next.RequestAgeLimit, MinStamp: next.MinStamp, DayLength: next.DayLength, RevokedAt: next.RevokedAt,
 	}
 	for index, shard := range next.Shards {
 		if index >= len(previous.Shards) || previous.Shards[index] != shard {
@@ -69,7 +69,7 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 	}
 	m.Version, m.ClusterTime, m.Controller = delta.Version, delta.ClusterTime, delta.Controller
 	m.NextVolumeID, m.NextBucketID, m.StorageFull = delta.NextVolumeID, delta.NextBucketID, delta.StorageFull
-	m.RequestAgeLimit, m.MinStamp = delta.RequestAgeLimit, delta.MinStamp
+	m.RequestAgeLimit, m.MinStamp, m.RevokedAt = delta.RequestAgeLimit, delta.MinStamp, delta.RevokedAt
 	for _, change := range delta.Shards {
 		if int(change.ID) >= len(m.Shards) {
 			return fmt.Errorf("delta version=%d changes shard=%d, and shard_count=%d", delta.Version, change.ID, len(m.Shards))

@@ -73,7 +73,8 @@ func (d *Draft) CreateBucket(name string, createdAt int64) {
 
 // UpdateBucket replaces the settings of an existing bucket.
 func (d *Draft) UpdateBucket(bucket Bucket) {
-	if d.FindBucket(bucket.ID) != nil {
+	if previous := d.FindBucket(bucket.ID); previous != nil {
+		d.recordRevocation(!slices.Equal(previous.PublicPrefixes, bucket.PublicPrefixes))
 		putSorted(&d.Buckets, d.base.Buckets, bucket, getBucketKey)
 	}
 }
@@ -81,6 +82,7 @@ func (d *Draft) UpdateBucket(bucket Bucket) {
 // RemoveBucket removes a condemned bucket, and records the outcome of its deletion.
 func (d *Draft) RemoveBucket(id BucketID) {
 	if bucket := d.FindBucket(id); bucket != nil && bucket.Condemned {
+		d.recordRevocation(len(bucket.PublicPrefixes) > 0)
 		d.recordDeletion(bucket)
 		removeSorted(&d.Buckets, d.base.Buckets, id, getBucketKey)
 	}
@@ -88,12 +90,21 @@ func (d *Draft) RemoveBucket(id BucketID) {
 
 // PutAccessKey adds or replaces an access key.
 func (d *Draft) PutAccessKey(key AccessKey) {
+	d.recordRevocation(d.FindAccessKey(key.ID) != nil)
 	putSorted(&d.AccessKeys, d.base.AccessKeys, key, getAccessKeyKey)
 }
 
 // RemoveAccessKey removes an access key.
 func (d *Draft) RemoveAccessKey(id string) {
+	d.recordRevocation(d.FindAccessKey(id) != nil)
 	removeSorted(&d.AccessKeys, d.base.AccessKeys, id, getAccessKeyKey)
+}
+
+// recordRevocation precedes each change of an access key or of public prefixes.
+func (d *Draft) recordRevocation(mayRevoke bool) {
+	if mayRevoke {
+		d.RevokedAt = d.Version
+	}
 }
 
 // RecordOutcome records the result of request, unless it has one.

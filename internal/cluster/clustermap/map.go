@@ -61,6 +61,8 @@ type Map struct {
 	Buckets      []Bucket // Sorted by ID.
 	NextBucketID BucketID
 	AccessKeys   []AccessKey // Sorted by ID.
+	// RevokedAt is the version of the last map that may have withdrawn a secret, a grant or a public prefix (R30).
+	RevokedAt Version `msg:",omitempty"`
 	// SealedLogs lists, in ascending order, the sealed incarnations whose logs are not deleted yet.
 	SealedLogs []IncarnationID
 	// DrainedNames lists, in ascending order, the servers that an operator has drained.
@@ -302,6 +304,7 @@ type Delta struct {
 	ShardCount            uint16
 	RequestAgeLimit       time.Duration   `msg:",omitempty"`
 	MinStamp              ClusterTime     `msg:",omitempty"`
+	RevokedAt             Version         `msg:",omitempty"`
 	DayLength             time.Duration   `msg:",omitempty"`
 	StorageFull           bool            `msg:",omitempty"`
 	Shards                []ShardChange   `msg:",omitempty"`

@@ -943,8 +943,8 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -958,81 +958,85 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.DayLength == 0 {
+	if z.RevokedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.StorageFull == false {
+	if z.DayLength == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Shards == nil {
+	if z.StorageFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Members == nil {
+	if z.Shards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.RemovedMembers == nil {
+	if z.Members == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.StorageServers == nil {
+	if z.RemovedMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.RemovedStorageServers == nil {
+	if z.StorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Volumes == nil {
+	if z.RemovedStorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.RemovedVolumes == nil {
+	if z.Volumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Buckets == nil {
+	if z.RemovedVolumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.RemovedBuckets == nil {
+	if z.Buckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.AccessKeys == nil {
+	if z.RemovedBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.RemovedAccessKeys == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.SealedLogs == nil {
+	if z.RemovedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.RemovedSealedLogs == nil {
+	if z.SealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.DrainedNames == nil {
+	if z.RemovedSealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.RemovedDrainedNames == nil {
+	if z.DrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Outcomes == nil {
+	if z.RemovedDrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.RemovedOutcomes == nil {
+	if z.Outcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.RemovedOutcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1073,16 +1077,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, int64(z.MinStamp))
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "RevokedAt"
+			o = append(o, 0xa9, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "DayLength"
 			o = append(o, 0xa9, 0x44, 0x61, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68)
 			o = msgp.AppendDuration(o, z.DayLength)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "StorageFull"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 			o = msgp.AppendBool(o, z.StorageFull)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Shards"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
@@ -1100,7 +1109,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Members"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -1112,7 +1121,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "RemovedMembers"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedMembers)))
@@ -1120,7 +1129,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedMembers[za0003]))
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "StorageServers"
 			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
@@ -1132,7 +1141,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "RemovedStorageServers"
 			o = append(o, 0xb5, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedStorageServers)))
@@ -1140,7 +1149,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedStorageServers[za0005])
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Volumes"
 			o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
@@ -1152,7 +1161,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "RemovedVolumes"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
@@ -1160,7 +1169,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0007]))
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Buckets"
 			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
@@ -1172,7 +1181,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "RemovedBuckets"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedBuckets)))
@@ -1180,7 +1189,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedBuckets[za0009]))
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "AccessKeys"
 			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
@@ -1192,7 +1201,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "RemovedAccessKeys"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedAccessKeys)))
@@ -1200,7 +1209,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedAccessKeys[za0011])
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "SealedLogs"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
@@ -1208,7 +1217,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0012]))
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "RemovedSealedLogs"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
@@ -1216,7 +1225,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "DrainedNames"
 			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
@@ -1224,7 +1233,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DrainedNames[za0014])
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "RemovedDrainedNames"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
@@ -1232,7 +1241,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedDrainedNames[za0015])
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Outcomes"
 			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
@@ -1244,7 +1253,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "RemovedOutcomes"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
@@ -1360,6 +1369,16 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.MinStamp = ClusterTime(zb0008)
 			}
+		case "RevokedAt":
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokedAt")
+					return
+				}
+				z.RevokedAt = Version(zb0009)
+			}
 		case "DayLength":
 			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -1373,34 +1392,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Shards":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if zb0009 > zaffed733limitArrays {
+			if zb0010 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shards) >= int(zb0009) {
-				z.Shards = (z.Shards)[:zb0009]
+			if cap(z.Shards) >= int(zb0010) {
+				z.Shards = (z.Shards)[:zb0010]
 			} else {
-				z.Shards = make([]ShardChange, zb0009)
+				z.Shards = make([]ShardChange, zb0010)
 			}
 			for za0001 := range z.Shards {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Shards", za0001)
 					return
 				}
-				if zb0010 > zaffed733limitMaps {
+				if zb0011 > zaffed733limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Shards", za0001)
@@ -1409,13 +1428,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0011 uint16
-							zb0011, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0012 uint16
+							zb0012, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Shards", za0001, "ID")
 								return
 							}
-							z.Shards[za0001].ID = ShardID(zb0011)
+							z.Shards[za0001].ID = ShardID(zb0012)
 						}
 					case "Shard":
 						bts, err = z.Shards[za0001].Shard.UnmarshalMsg(bts)
@@ -1433,20 +1452,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Members":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Members")
 				return
 			}
-			if zb0012 > zaffed733limitArrays {
+			if zb0013 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Members) >= int(zb0012) {
-				z.Members = (z.Members)[:zb0012]
+			if cap(z.Members) >= int(zb0013) {
+				z.Members = (z.Members)[:zb0013]
 			} else {
-				z.Members = make([]Member, zb0012)
+				z.Members = make([]Member, zb0013)
 			}
 			for za0002 := range z.Members {
 				bts, err = z.Members[za0002].UnmarshalMsg(bts)
@@ -1456,47 +1475,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedMembers":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedMembers")
 				return
 			}
-			if zb0013 > zaffed733limitArrays {
+			if zb0014 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedMembers) >= int(zb0013) {
-				z.RemovedMembers = (z.RemovedMembers)[:zb0013]
+			if cap(z.RemovedMembers) >= int(zb0014) {
+				z.RemovedMembers = (z.RemovedMembers)[:zb0014]
 			} else {
-				z.RemovedMembers = make([]IncarnationID, zb0013)
+				z.RemovedMembers = make([]IncarnationID, zb0014)
 			}
 			for za0003 := range z.RemovedMembers {
 				{
-					var zb0014 uint64
-					zb0014, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0015 uint64
+					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedMembers", za0003)
 						return
 					}
-					z.RemovedMembers[za0003] = IncarnationID(zb0014)
+					z.RemovedMembers[za0003] = IncarnationID(zb0015)
 				}
 			}
 		case "StorageServers":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StorageServers")
 				return
 			}
-			if zb0015 > zaffed733limitArrays {
+			if zb0016 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.StorageServers) >= int(zb0015) {
-				z.StorageServers = (z.StorageServers)[:zb0015]
+			if cap(z.StorageServers) >= int(zb0016) {
+				z.StorageServers = (z.StorageServers)[:zb0016]
 			} else {
-				z.StorageServers = make([]StorageServer, zb0015)
+				z.StorageServers = make([]StorageServer, zb0016)
 			}
 			for za0004 := range z.StorageServers {
 				bts, err = z.StorageServers[za0004].UnmarshalMsg(bts)
@@ -1506,20 +1525,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedStorageServers":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedStorageServers")
 				return
 			}
-			if zb0016 > zaffed733limitArrays {
+			if zb0017 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedStorageServers) >= int(zb0016) {
-				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0016]
+			if cap(z.RemovedStorageServers) >= int(zb0017) {
+				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0017]
 			} else {
-				z.RemovedStorageServers = make([]string, zb0016)
+				z.RemovedStorageServers = make([]string, zb0017)
 			}
 			for za0005 := range z.RemovedStorageServers {
 				z.RemovedStorageServers[za0005], bts, err = msgp.ReadStringBytes(bts)
@@ -1529,20 +1548,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Volumes":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Volumes")
 				return
 			}
-			if zb0017 > zaffed733limitArrays {
+			if zb0018 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Volumes) >= int(zb0017) {
-				z.Volumes = (z.Volumes)[:zb0017]
+			if cap(z.Volumes) >= int(zb0018) {
+				z.Volumes = (z.Volumes)[:zb0018]
 			} else {
-				z.Volumes = make([]Volume, zb0017)
+				z.Volumes = make([]Volume, zb0018)
 			}
 			for za0006 := range z.Volumes {
 				bts, err = z.Volumes[za0006].UnmarshalMsg(bts)
@@ -1552,47 +1571,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedVolumes":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedVolumes")
 				return
 			}
-			if zb0018 > zaffed733limitArrays {
+			if zb0019 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedVolumes) >= int(zb0018) {
-				z.RemovedVolumes = (z.RemovedVolumes)[:zb0018]
+			if cap(z.RemovedVolumes) >= int(zb0019) {
+				z.RemovedVolumes = (z.RemovedVolumes)[:zb0019]
 			} else {
-				z.RemovedVolumes = make([]VolumeID, zb0018)
+				z.RemovedVolumes = make([]VolumeID, zb0019)
 			}
 			for za0007 := range z.RemovedVolumes {
 				{
-					var zb0019 uint32
-					zb0019, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0020 uint32
+					zb0020, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedVolumes", za0007)
 						return
 					}
-					z.RemovedVolumes[za0007] = VolumeID(zb0019)
+					z.RemovedVolumes[za0007] = VolumeID(zb0020)
 				}
 			}
 		case "Buckets":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0020 > zaffed733limitArrays {
+			if zb0021 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0020) {
-				z.Buckets = (z.Buckets)[:zb0020]
+			if cap(z.Buckets) >= int(zb0021) {
+				z.Buckets = (z.Buckets)[:zb0021]
 			} else {
-				z.Buckets = make([]Bucket, zb0020)
+				z.Buckets = make([]Bucket, zb0021)
 			}
 			for za0008 := range z.Buckets {
 				bts, err = z.Buckets[za0008].UnmarshalMsg(bts)
@@ -1602,47 +1621,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedBuckets":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedBuckets")
 				return
 			}
-			if zb0021 > zaffed733limitArrays {
+			if zb0022 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedBuckets) >= int(zb0021) {
-				z.RemovedBuckets = (z.RemovedBuckets)[:zb0021]
+			if cap(z.RemovedBuckets) >= int(zb0022) {
+				z.RemovedBuckets = (z.RemovedBuckets)[:zb0022]
 			} else {
-				z.RemovedBuckets = make([]BucketID, zb0021)
+				z.RemovedBuckets = make([]BucketID, zb0022)
 			}
 			for za0009 := range z.RemovedBuckets {
 				{
-					var zb0022 uint32
-					zb0022, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0023 uint32
+					zb0023, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedBuckets", za0009)
 						return
 					}
-					z.RemovedBuckets[za0009] = BucketID(zb0022)
+					z.RemovedBuckets[za0009] = BucketID(zb0023)
 				}
 			}
 		case "AccessKeys":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
-			if zb0023 > zaffed733limitArrays {
+			if zb0024 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0023) {
-				z.AccessKeys = (z.AccessKeys)[:zb0023]
+			if cap(z.AccessKeys) >= int(zb0024) {
+				z.AccessKeys = (z.AccessKeys)[:zb0024]
 			} else {
-				z.AccessKeys = make([]AccessKey, zb0023)
+				z.AccessKeys = make([]AccessKey, zb0024)
 			}
 			for za0010 := range z.AccessKeys {
 				bts, err = z.AccessKeys[za0010].UnmarshalMsg(bts)
@@ -1652,20 +1671,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedAccessKeys":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedAccessKeys")
 				return
 			}
-			if zb0024 > zaffed733limitArrays {
+			if zb0025 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedAccessKeys) >= int(zb0024) {
-				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0024]
+			if cap(z.RemovedAccessKeys) >= int(zb0025) {
+				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0025]
 			} else {
-				z.RemovedAccessKeys = make([]string, zb0024)
+				z.RemovedAccessKeys = make([]string, zb0025)
 			}
 			for za0011 := range z.RemovedAccessKeys {
 				z.RemovedAccessKeys[za0011], bts, err = msgp.ReadStringBytes(bts)
@@ -1675,74 +1694,74 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SealedLogs":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0025 > zaffed733limitArrays {
+			if zb0026 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0025) {
-				z.SealedLogs = (z.SealedLogs)[:zb0025]
+			if cap(z.SealedLogs) >= int(zb0026) {
+				z.SealedLogs = (z.SealedLogs)[:zb0026]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0025)
+				z.SealedLogs = make([]IncarnationID, zb0026)
 			}
 			for za0012 := range z.SealedLogs {
 				{
-					var zb0026 uint64
-					zb0026, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0027 uint64
+					zb0027, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SealedLogs", za0012)
 						return
 					}
-					z.SealedLogs[za0012] = IncarnationID(zb0026)
+					z.SealedLogs[za0012] = IncarnationID(zb0027)
 				}
 			}
 		case "RemovedSealedLogs":
-			var zb0027 uint32
-			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedSealedLogs")
 				return
 			}
-			if zb0027 > zaffed733limitArrays {
+			if zb0028 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedSealedLogs) >= int(zb0027) {
-				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0027]
+			if cap(z.RemovedSealedLogs) >= int(zb0028) {
+				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0028]
 			} else {
-				z.RemovedSealedLogs = make([]IncarnationID, zb0027)
+				z.RemovedSealedLogs = make([]IncarnationID, zb0028)
 			}
 			for za0013 := range z.RemovedSealedLogs {
 				{
-					var zb0028 uint64
-					zb0028, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0029 uint64
+					zb0029, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedSealedLogs", za0013)
 						return
 					}
-					z.RemovedSealedLogs[za0013] = IncarnationID(zb0028)
+					z.RemovedSealedLogs[za0013] = IncarnationID(zb0029)
 				}
 			}
 		case "DrainedNames":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
-			if zb0029 > zaffed733limitArrays {
+			if zb0030 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0029) {
-				z.DrainedNames = (z.DrainedNames)[:zb0029]
+			if cap(z.DrainedNames) >= int(zb0030) {
+				z.DrainedNames = (z.DrainedNames)[:zb0030]
 			} else {
-				z.DrainedNames = make([]string, zb0029)
+				z.DrainedNames = make([]string, zb0030)
 			}
 			for za0014 := range z.DrainedNames {
 				z.DrainedNames[za0014], bts, err = msgp.ReadStringBytes(bts)
@@ -1752,20 +1771,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedDrainedNames":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedDrainedNames")
 				return
 			}
-			if zb0030 > zaffed733limitArrays {
+			if zb0031 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedDrainedNames) >= int(zb0030) {
-				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0030]
+			if cap(z.RemovedDrainedNames) >= int(zb0031) {
+				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0031]
 			} else {
-				z.RemovedDrainedNames = make([]string, zb0030)
+				z.RemovedDrainedNames = make([]string, zb0031)
 			}
 			for za0015 := range z.RemovedDrainedNames {
 				z.RemovedDrainedNames[za0015], bts, err = msgp.ReadStringBytes(bts)
@@ -1775,20 +1794,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Outcomes":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
-			if zb0031 > zaffed733limitArrays {
+			if zb0032 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0031) {
-				z.Outcomes = (z.Outcomes)[:zb0031]
+			if cap(z.Outcomes) >= int(zb0032) {
+				z.Outcomes = (z.Outcomes)[:zb0032]
 			} else {
-				z.Outcomes = make([]Outcome, zb0031)
+				z.Outcomes = make([]Outcome, zb0032)
 			}
 			for za0016 := range z.Outcomes {
 				bts, err = z.Outcomes[za0016].UnmarshalMsg(bts)
@@ -1798,20 +1817,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedOutcomes":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedOutcomes")
 				return
 			}
-			if zb0032 > zaffed733limitArrays {
+			if zb0033 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedOutcomes) >= int(zb0032) {
-				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0032]
+			if cap(z.RemovedOutcomes) >= int(zb0033) {
+				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0033]
 			} else {
-				z.RemovedOutcomes = make([]string, zb0032)
+				z.RemovedOutcomes = make([]string, zb0033)
 			}
 			for za0017 := range z.RemovedOutcomes {
 				z.RemovedOutcomes[za0017], bts, err = msgp.ReadStringBytes(bts)
@@ -1834,7 +1853,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.Uint64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].Shard.Msgsize()
 	}
@@ -2185,117 +2204,135 @@ func (z *LifecycleRule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 19
-	// string "CreationID"
-	o = append(o, 0xde, 0x0, 0x13, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.CreationID))
-	// string "Version"
-	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Version))
-	// string "ClusterTime"
-	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, int64(z.ClusterTime))
-	// string "Controller"
-	o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
-	o = msgp.AppendUint64(o, uint64(z.Controller))
-	// string "Members"
-	o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
-	for za0001 := range z.Members {
-		o, err = z.Members[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Members", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
+	_ = zb0001Mask
+	if z.RevokedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "CreationID"
+		o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.CreationID))
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Version))
+		// string "ClusterTime"
+		o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, int64(z.ClusterTime))
+		// string "Controller"
+		o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
+		o = msgp.AppendUint64(o, uint64(z.Controller))
+		// string "Members"
+		o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+		for za0001 := range z.Members {
+			o, err = z.Members[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Members", za0001)
+				return
+			}
 		}
-	}
-	// string "Shards"
-	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
-	for za0002 := range z.Shards {
-		o, err = z.Shards[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Shards", za0002)
-			return
+		// string "Shards"
+		o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+		for za0002 := range z.Shards {
+			o, err = z.Shards[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards", za0002)
+				return
+			}
 		}
-	}
-	// string "StorageServers"
-	o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
-	for za0003 := range z.StorageServers {
-		o, err = z.StorageServers[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "StorageServers", za0003)
-			return
+		// string "StorageServers"
+		o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
+		for za0003 := range z.StorageServers {
+			o, err = z.StorageServers[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "StorageServers", za0003)
+				return
+			}
 		}
-	}
-	// string "Volumes"
-	o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
-	for za0004 := range z.Volumes {
-		o, err = z.Volumes[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Volumes", za0004)
-			return
+		// string "Volumes"
+		o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
+		for za0004 := range z.Volumes {
+			o, err = z.Volumes[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Volumes", za0004)
+				return
+			}
 		}
-	}
-	// string "NextVolumeID"
-	o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
-	o = msgp.AppendUint32(o, uint32(z.NextVolumeID))
-	// string "RequestAgeLimit"
-	o = append(o, 0xaf, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x41, 0x67, 0x65, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendDuration(o, z.RequestAgeLimit)
-	// string "MinStamp"
-	o = append(o, 0xa8, 0x4d, 0x69, 0x6e, 0x53, 0x74, 0x61, 0x6d, 0x70)
-	o = msgp.AppendInt64(o, int64(z.MinStamp))
-	// string "DayLength"
-	o = append(o, 0xa9, 0x44, 0x61, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68)
-	o = msgp.AppendDuration(o, z.DayLength)
-	// string "StorageFull"
-	o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
-	o = msgp.AppendBool(o, z.StorageFull)
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0005 := range z.Buckets {
-		o, err = z.Buckets[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Buckets", za0005)
-			return
+		// string "NextVolumeID"
+		o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.NextVolumeID))
+		// string "RequestAgeLimit"
+		o = append(o, 0xaf, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x41, 0x67, 0x65, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+		o = msgp.AppendDuration(o, z.RequestAgeLimit)
+		// string "MinStamp"
+		o = append(o, 0xa8, 0x4d, 0x69, 0x6e, 0x53, 0x74, 0x61, 0x6d, 0x70)
+		o = msgp.AppendInt64(o, int64(z.MinStamp))
+		// string "DayLength"
+		o = append(o, 0xa9, 0x44, 0x61, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68)
+		o = msgp.AppendDuration(o, z.DayLength)
+		// string "StorageFull"
+		o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
+		o = msgp.AppendBool(o, z.StorageFull)
+		// string "Buckets"
+		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+		for za0005 := range z.Buckets {
+			o, err = z.Buckets[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets", za0005)
+				return
+			}
 		}
-	}
-	// string "NextBucketID"
-	o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint32(o, uint32(z.NextBucketID))
-	// string "AccessKeys"
-	o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
-	for za0006 := range z.AccessKeys {
-		o, err = z.AccessKeys[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "AccessKeys", za0006)
-			return
+		// string "NextBucketID"
+		o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.NextBucketID))
+		// string "AccessKeys"
+		o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
+		for za0006 := range z.AccessKeys {
+			o, err = z.AccessKeys[za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessKeys", za0006)
+				return
+			}
 		}
-	}
-	// string "SealedLogs"
-	o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
-	for za0007 := range z.SealedLogs {
-		o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0007]))
-	}
-	// string "DrainedNames"
-	o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
-	for za0008 := range z.DrainedNames {
-		o = msgp.AppendString(o, z.DrainedNames[za0008])
-	}
-	// string "Outcomes"
-	o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
-	for za0009 := range z.Outcomes {
-		o, err = z.Outcomes[za0009].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Outcomes", za0009)
-			return
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "RevokedAt"
+			o = append(o, 0xa9, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
+		}
+		// string "SealedLogs"
+		o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
+		for za0007 := range z.SealedLogs {
+			o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0007]))
+		}
+		// string "DrainedNames"
+		o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
+		for za0008 := range z.DrainedNames {
+			o = msgp.AppendString(o, z.DrainedNames[za0008])
+		}
+		// string "Outcomes"
+		o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
+		for za0009 := range z.Outcomes {
+			o, err = z.Outcomes[za0009].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcomes", za0009)
+				return
+			}
 		}
 	}
 	return
@@ -2549,48 +2586,58 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RevokedAt":
+			{
+				var zb0015 uint64
+				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokedAt")
+					return
+				}
+				z.RevokedAt = Version(zb0015)
+			}
 		case "SealedLogs":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
-			if zb0015 > zaffed733limitArrays {
+			if zb0016 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealedLogs) >= int(zb0015) {
-				z.SealedLogs = (z.SealedLogs)[:zb0015]
+			if cap(z.SealedLogs) >= int(zb0016) {
+				z.SealedLogs = (z.SealedLogs)[:zb0016]
 			} else {
-				z.SealedLogs = make([]IncarnationID, zb0015)
+				z.SealedLogs = make([]IncarnationID, zb0016)
 			}
 			for za0007 := range z.SealedLogs {
 				{
-					var zb0016 uint64
-					zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0017 uint64
+					zb0017, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "SealedLogs", za0007)
 						return
 					}
-					z.SealedLogs[za0007] = IncarnationID(zb0016)
+					z.SealedLogs[za0007] = IncarnationID(zb0017)
 				}
 			}
 		case "DrainedNames":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
-			if zb0017 > zaffed733limitArrays {
+			if zb0018 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0017) {
-				z.DrainedNames = (z.DrainedNames)[:zb0017]
+			if cap(z.DrainedNames) >= int(zb0018) {
+				z.DrainedNames = (z.DrainedNames)[:zb0018]
 			} else {
-				z.DrainedNames = make([]string, zb0017)
+				z.DrainedNames = make([]string, zb0018)
 			}
 			for za0008 := range z.DrainedNames {
 				z.DrainedNames[za0008], bts, err = msgp.ReadStringBytes(bts)
@@ -2600,20 +2647,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Outcomes":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
-			if zb0018 > zaffed733limitArrays {
+			if zb0019 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0018) {
-				z.Outcomes = (z.Outcomes)[:zb0018]
+			if cap(z.Outcomes) >= int(zb0019) {
+				z.Outcomes = (z.Outcomes)[:zb0019]
 			} else {
-				z.Outcomes = make([]Outcome, zb0018)
+				z.Outcomes = make([]Outcome, zb0019)
 			}
 			for za0009 := range z.Outcomes {
 				bts, err = z.Outcomes[za0009].UnmarshalMsg(bts)
@@ -2660,7 +2707,7 @@ func (z *Map) Msgsize() (s int) {
 	for za0006 := range z.AccessKeys {
 		s += z.AccessKeys[za0006].Msgsize()
 	}
-	s += 11 + msgp.ArrayHeaderSize + (len(z.SealedLogs) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
+	s += 10 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.SealedLogs) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
 	for za0008 := range z.DrainedNames {
 		s += msgp.StringPrefixSize + len(z.DrainedNames[za0008])
 	}

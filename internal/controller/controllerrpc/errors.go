@@ -27,7 +27,7 @@ var (
 )
 
 // refusals is complete once the package is initialized.
-var refusals = []*rpc.Error{object.ErrNoSuchBucket, object.ErrBucketExists, object.ErrBucketNotEmpty, object.ErrTooManyBuckets, object.ErrRequestMismatch}
+var refusals = []*rpc.Error{object.ErrNoSuchBucket, object.ErrBucketExists, object.ErrBucketNotEmpty, object.ErrTooManyBuckets, object.ErrRequestMismatch, object.ErrAccessRevoked}
 
 func newRefusal(code, format string, arguments ...any) *rpc.Error {
 	refusal := rpc.NewError("controller."+code, fmt.Sprintf(format, arguments...))

@@ -136,8 +136,10 @@ type Change struct {
 	RuleKind  clustermap.WriteRuleKind `msg:",omitempty"`
 	AccessKey *AccessKeyChange         `msg:",omitempty"`
 	Limits    *LimitsChange            `msg:",omitempty"`
-	// Actor names the caller in the log. It is not part of the fingerprint.
+	// Actor names the caller in the log. It and Authorization are not part of the fingerprint.
 	Actor string `msg:",omitempty"`
+	// Authorization is set for an S3 request, which only an administrator may send (R30).
+	Authorization *clustermap.Authorization `msg:",omitempty"`
 }
 
 // AccessKeyChange holds the parts of an access key to set. A nil part keeps its value.

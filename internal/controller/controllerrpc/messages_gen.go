@@ -282,8 +282,8 @@ func (z Announcement) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.LifecycleRules == nil {
 		zb0001Len--
@@ -308,6 +308,10 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Actor == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Authorization == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -382,6 +386,19 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Actor"
 			o = append(o, 0xa5, 0x41, 0x63, 0x74, 0x6f, 0x72)
 			o = msgp.AppendString(o, z.Actor)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Authorization"
+			o = append(o, 0xad, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+			if z.Authorization == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Authorization.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Authorization")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -516,6 +533,23 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Actor")
 				return
 			}
+		case "Authorization":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Authorization = nil
+			} else {
+				if z.Authorization == nil {
+					z.Authorization = new(clustermap.Authorization)
+				}
+				bts, err = z.Authorization.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Authorization")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -546,7 +580,12 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Limits.Msgsize()
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Actor)
+	s += 6 + msgp.StringPrefixSize + len(z.Actor) + 14
+	if z.Authorization == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Authorization.Msgsize()
+	}
 	return
 }
 

@@ -54,7 +54,8 @@ func describePeer(connection net.Conn, usesTLS bool) peer {
 type identity struct {
 	method string
 	// accessKey is set once the request is authenticated. It is nil for an anonymous request.
-	accessKey *clustermap.AccessKey
+	accessKey     *clustermap.AccessKey
+	authorization clustermap.Authorization
 	// claimedKeyID is the existing key that the request names, even if its authentication failed.
 	claimedKeyID string
 	signer       chunkSigner
@@ -174,9 +175,9 @@ type secretVerifier func(key *clustermap.AccessKey, secret clustermap.Secret) (b
 
 // verifyKey authenticates r as the access key id. It returns absence if no such key exists, and mismatch if verify accepts none of its secrets.
 func (a *authenticator) verifyKey(r *request, id []byte, absence, mismatch error, verify secretVerifier) (err error) {
-	key := &a.rootKey
+	key, version := &a.rootKey, clustermap.Version(0)
 	if len(id) == 0 || string(id) != key.ID || a.rootSecret == "" {
-		key, err = a.store.FindAccessKey(string(id))
+		key, version, err = a.store.FindAccessKey(string(id))
 	}
 	for isFresh := key == &a.rootKey; err == nil; isFresh = true {
 		if key == nil || key != &a.rootKey && len(a.clusterSecret) == 0 {
@@ -184,21 +185,26 @@ func (a *authenticator) verifyKey(r *request, id []byte, absence, mismatch error
 		}
 		r.identity.claimedKeyID = key.ID
 		var isVerified bool
-		if isVerified, err = verify(key, key.GetSecret()); err == nil && !isVerified {
+		secret := key.GetSecret()
+		if isVerified, err = verify(key, secret); err == nil && !isVerified {
 			if previous := key.FindPreviousSecret(r.startedAt.UnixMilli()); previous != nil {
-				isVerified, err = verify(key, *previous)
+				secret = *previous
+				isVerified, err = verify(key, secret)
 			}
 		}
 		switch {
 		case err != nil:
 			return err
 		case isVerified:
+			if version != 0 {
+				r.identity.authorization = clustermap.Authorization{MapVersion: version, SecretID: secret.GetID(key.ID)}
+			}
 			return r.identity.acceptKey(key, r.startedAt)
 		case isFresh:
 			return mismatch
 		}
 		// The sender may have the secret of a rotation that this gateway has not yet seen.
-		key, err = a.store.ReloadAccessKey(key.ID)
+		key, version, err = a.store.ReloadAccessKey(key.ID)
 	}
 	return err
 }

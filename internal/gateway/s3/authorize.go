@@ -1,83 +1,60 @@
 package s3
 
 import (
-	"strings"
-
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 )
 
-// permission is what an operation requires of an access key that is not an administrator.
-type permission uint8
+type permission = clustermap.Permission
 
+// The handler of an operation with permitAnyKey filters its result, and one with permitBucket checks the keys that it touches.
 const (
-	permitAdministrator permission = iota // No grant suffices.
-	permitAnyKey                          // Any valid access key; the handler filters its result.
-	permitBucket                          // Any grant on the bucket; the handler checks the keys that it touches.
-	permitList                            // A grant that covers the prefix parameter.
-	permitRead                            // A grant that covers the key.
-	permitDownload                        // A grant or a public prefix that covers the key.
-	permitWrite                           // A writable grant that covers the key.
+	permitAdministrator = clustermap.PermitAdministrator
+	permitAnyKey        = clustermap.PermitAnyKey
+	permitBucket        = clustermap.PermitBucket
+	permitList          = clustermap.PermitList
+	permitRead          = clustermap.PermitRead
+	permitDownload      = clustermap.PermitDownload
+	permitWrite         = clustermap.PermitWrite
 )
 
+// getResource returns the bucket, and the key or prefix, to which the required permission applies.
+func getResource(required permission, m *message) object.Name {
+	if required == permitList {
+		return object.Name{Bucket: m.name.Bucket, Key: m.query.getParameter("prefix")}
+	}
+	return m.name
+}
+
 // authorize returns nil if the sender may perform an operation that requires the given permission on m's resource.
-func (i *identity) authorize(required permission, m *message, store publicPrefixStore) error {
+func (i *identity) authorize(required permission, m *message, store publicPrefixStore) (err error) {
+	i.authorization, err = i.findAuthorization(required, getResource(required, m), store)
+	return err
+}
+
+// findAuthorization returns the basis on which the sender has the required permission on name, or the refusal.
+func (i *identity) findAuthorization(required permission, name object.Name, store publicPrefixStore) (clustermap.Authorization, error) {
+	if i.accessKey != nil && i.accessKey.Permits(required, name.Bucket, name.Key) {
+		return i.authorization, nil
+	}
 	if required == permitDownload {
-		return i.authorizeRead(m.name, store)
-	}
-	if i.accessKey == nil {
-		return i.anonymousRefusal
-	}
-	isAllowed := i.accessKey.Administrator
-	switch required {
-	case permitAdministrator, permitDownload:
-	case permitAnyKey:
-		isAllowed = true
-	case permitBucket:
-		isAllowed = hasBucketGrant(i.accessKey, m.name.Bucket)
-	case permitList:
-		isAllowed = hasKeyGrant(i.accessKey, object.Name{Bucket: m.name.Bucket, Key: m.query.getParameter("prefix")}, false)
-	case permitRead, permitWrite:
-		isAllowed = hasKeyGrant(i.accessKey, m.name, required == permitWrite)
-	}
-	if !isAllowed {
-		return errAccessDenied
-	}
-	return nil
-}
-
-// authorizeRead returns nil if a grant or a public prefix covers name.
-func (i *identity) authorizeRead(name object.Name, store publicPrefixStore) error {
-	if i.accessKey != nil && hasKeyGrant(i.accessKey, name, false) {
-		return nil
-	}
-	if isPublic, err := store.IsPublic(name); isPublic || err != nil {
-		return err
-	}
-	if i.accessKey == nil {
-		return i.anonymousRefusal
-	}
-	return errAccessDenied
-}
-
-func hasBucketGrant(accessKey *clustermap.AccessKey, bucket string) bool {
-	for _, grant := range accessKey.Grants {
-		if coversBucket(grant, bucket) {
-			return true
+		if version, err := store.FindPublicPrefix(name); version != 0 || err != nil {
+			return clustermap.Authorization{MapVersion: version}, err
 		}
 	}
-	return accessKey.Administrator
-}
-
-func hasKeyGrant(accessKey *clustermap.AccessKey, name object.Name, isWrite bool) bool {
-	for _, grant := range accessKey.Grants {
-		if coversBucket(grant, name.Bucket) && strings.HasPrefix(name.Key, grant.Prefix) && (grant.Writable || !isWrite) {
-			return true
-		}
+	if i.accessKey == nil {
+		return i.authorization, i.anonymousRefusal
 	}
-	return accessKey.Administrator
+	return i.authorization, errAccessDenied
 }
 
-func coversBucket(grant clustermap.Grant, bucket string) bool {
-	return grant.Bucket == "*" || grant.Bucket == bucket
+// serveAuthorized serves r. The answer to a read of buckets comes from the gateway's map and not from an
+// owner, so the gateway itself checks that this map has not revoked the permission (R30).
+func (r *request) serveAuthorized() error {
+	err := r.operation.serve(r)
+	if required := r.operation.permission; r.operation.scope != scopeObject && r.operation.isRead() &&
+		r.server.authenticator.store.IsRevoked(r.identity.authorization, required, getResource(required, &r.message)) {
+		return object.ErrAccessRevoked
+	}
+	return err
 }

@@ -119,7 +119,8 @@ func (h bucketHandler) listBuckets(r *request) error {
 	}
 	prefix, after := r.query.getParameter("prefix"), r.query.getParameter("continuation-token")
 	buckets = slices.DeleteFunc(slices.Clone(buckets), func(bucket clustermap.Bucket) bool {
-		return !hasBucketGrant(r.identity.accessKey, bucket.Name) || !strings.HasPrefix(bucket.Name, prefix) || bucket.Name <= after
+		return !strings.HasPrefix(bucket.Name, prefix) || bucket.Name <= after || !r.identity.accessKey.Permits(permitBucket, bucket.Name, "") ||
+			h.store.IsRevoked(r.identity.authorization, permitBucket, object.Name{Bucket: bucket.Name})
 	})
 	slices.SortFunc(buckets, func(left, right clustermap.Bucket) int { return strings.Compare(left.Name, right.Name) })
 	body := r.response.startDocument("ListAllMyBucketsResult")

@@ -106,7 +106,7 @@ func (h deleteHandler) deleteEntry(r *request, caller object.Caller, entry *dele
 	if err := cmp.Or(validateKey(entry.Key.text), checkVersionID(entry.VersionID), rejectUnknownElements(entry.Unknown)); err != nil {
 		return err
 	}
-	if !hasKeyGrant(r.identity.accessKey, write.Name, true) {
+	if !r.identity.accessKey.Permits(permitWrite, write.Bucket, write.Key) {
 		return errAccessDenied
 	}
 	if entry.ETag.isPresent {

@@ -72,17 +72,24 @@ func (m *memoryStore) getLastWrite() (write object.Write) {
 	return write
 }
 
-func (m *memoryStore) FindAccessKey(id string) (key *clustermap.AccessKey, err error) {
+func (m *memoryStore) FindAccessKey(id string) (key *clustermap.AccessKey, version clustermap.Version, err error) {
 	m.runLocked(func() { key = m.accessKeys[id] })
-	return key, nil
+	return key, 1, nil
 }
 
-func (m *memoryStore) ReloadAccessKey(id string) (*clustermap.AccessKey, error) {
+func (m *memoryStore) ReloadAccessKey(id string) (*clustermap.AccessKey, clustermap.Version, error) {
 	return m.FindAccessKey(id)
 }
 
-func (*memoryStore) IsPublic(name object.Name) (bool, error) {
-	return name.Bucket == "bucket" && strings.HasPrefix(name.Key, "public/"), nil
+func (*memoryStore) FindPublicPrefix(name object.Name) (version clustermap.Version, err error) {
+	if name.Bucket == "bucket" && strings.HasPrefix(name.Key, "public/") {
+		version = 1
+	}
+	return version, nil
+}
+
+func (*memoryStore) IsRevoked(clustermap.Authorization, clustermap.Permission, object.Name) bool {
+	return false
 }
 
 func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, error) {
@@ -160,7 +167,7 @@ func (m *memoryStore) CompleteUpload(input *object.CompleteInput) (object.WriteR
 	return object.WriteResult{}, m.recordWrite("complete", &input.Write)
 }
 
-func (*memoryStore) ListParts(object.Name, string, int32, int) (*object.Upload, []object.Part, bool, error) {
+func (*memoryStore) ListParts(object.LookupInput, string, int32, int) (*object.Upload, []object.Part, bool, error) {
 	return &object.Upload{}, nil, false, nil
 }
 

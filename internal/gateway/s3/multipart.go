@@ -128,7 +128,7 @@ func (h uploadHandler) uploadPart(r *request) error {
 	}
 	// Only the owner may refuse a part for an absent upload or bucket, since it may hold the request's outcome (R15).
 	var algorithm string
-	if upload, _, _, err := h.store.ListParts(r.name, part.UploadID, 0, 0); err == nil {
+	if upload, _, _, err := h.store.ListParts(object.LookupInput{Name: r.name}, part.UploadID, 0, 0); err == nil {
 		algorithm = upload.Attributes.Checksum.Algorithm
 	} else if !errors.Is(err, object.ErrNoSuchUpload) && !errors.Is(err, object.ErrNoSuchBucket) {
 		return err
@@ -282,7 +282,7 @@ func (h uploadHandler) listParts(r *request) error {
 	if err != nil {
 		return err
 	}
-	upload, parts, isTruncated, err := h.store.ListParts(r.name, uploadID, int32(marker), max(limit, 1))
+	upload, parts, isTruncated, err := h.store.ListParts(r.getLookup(), uploadID, int32(marker), max(limit, 1))
 	if err != nil {
 		return err
 	}

@@ -150,8 +150,8 @@ func (h readHandler) getObjectACL(r *request) error {
 	if _, err := h.store.LookUpObject(r.getLookup()); err != nil {
 		return err
 	}
-	isPublic, err := h.store.IsPublic(r.name)
-	r.response.addACL(isPublic)
+	publicVersion, err := h.store.FindPublicPrefix(r.name)
+	r.response.addACL(publicVersion != 0)
 	return err
 }
 

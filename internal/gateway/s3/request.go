@@ -107,7 +107,7 @@ func (r *request) route() error {
 func (r *request) execute() error {
 	r.isAdmitted = true
 	r.server.requestCount.Add(1)
-	return r.operation.serve(r)
+	return r.serveAuthorized()
 }
 
 // finishResponse turns err, if any, into the response, and records the request.
@@ -143,11 +143,11 @@ func (r *request) finishResponse(err error) {
 // getCaller identifies the authenticated sender and its request ID (P4).
 func (r *request) getCaller() object.Caller {
 	key := r.identity.accessKey
-	return object.Caller{AccessKeyID: key.ID, Administrator: key.Administrator, IdempotencyKey: string(r.getIdempotencyKey())}
+	return object.Caller{AccessKeyID: key.ID, Administrator: key.Administrator, Authorization: r.identity.authorization, IdempotencyKey: string(r.getIdempotencyKey())}
 }
 
 func (r *request) getLookup() object.LookupInput {
-	return object.LookupInput{Name: r.name, Client: &r.client}
+	return object.LookupInput{Name: r.name, Authorization: r.identity.authorization, Client: &r.client}
 }
 
 func (r *request) getWrite() object.Write {

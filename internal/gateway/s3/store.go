@@ -23,16 +23,22 @@ type Store interface {
 }
 
 type publicPrefixStore interface {
-	// IsPublic reports whether name can be read without credentials. It is false if the bucket does not exist.
-	IsPublic(name object.Name) (bool, error)
+	// FindPublicPrefix returns the version of a map that lets anyone read name, or 0 if name is not public or its bucket does not exist.
+	FindPublicPrefix(name object.Name) (clustermap.Version, error)
+}
+
+type revocationChecker interface {
+	// IsRevoked uses a map that is at least as new as every earlier result of GetBucket and ListBuckets.
+	IsRevoked(authorization clustermap.Authorization, required clustermap.Permission, name object.Name) bool
 }
 
 type accessStore interface {
 	publicPrefixStore
-	// FindAccessKey returns nil if no key has the given ID.
-	FindAccessKey(id string) (*clustermap.AccessKey, error)
+	revocationChecker
+	// FindAccessKey returns a key and the version of its map, or nil if no key has the given ID.
+	FindAccessKey(id string) (*clustermap.AccessKey, clustermap.Version, error)
 	// ReloadAccessKey is FindAccessKey with every change that was acknowledged before the call.
-	ReloadAccessKey(id string) (*clustermap.AccessKey, error)
+	ReloadAccessKey(id string) (*clustermap.AccessKey, clustermap.Version, error)
 }
 
 type bucketGetter interface {
@@ -40,6 +46,7 @@ type bucketGetter interface {
 }
 
 type bucketStore interface {
+	revocationChecker
 	bucketGetter
 	CreateBucket(caller object.Caller, name string) error
 	DeleteBucket(caller object.Caller, name string) error
@@ -78,5 +85,5 @@ type uploadStore interface {
 	UploadPartCopy(input *object.PartCopyInput) (object.WriteResult, error)
 	CompleteUpload(input *object.CompleteInput) (object.WriteResult, error)
 	AbortUpload(input *object.Write, uploadID string) error
-	ListParts(name object.Name, uploadID string, afterNumber int32, limit int) (upload *object.Upload, parts []object.Part, truncated bool, err error)
+	ListParts(input object.LookupInput, uploadID string, afterNumber int32, limit int) (upload *object.Upload, parts []object.Part, truncated bool, err error)
 }

@@ -116,7 +116,7 @@ func parseCopySource(r *request) (*object.CopySource, error) {
 	if err != nil || source.Bucket == "" || validateKey(source.Key) != nil {
 		return nil, newArgumentError("x-amz-copy-source must be a percent-encoded <bucket>/<key>.")
 	}
-	if err := r.identity.authorizeRead(source.Name, r.server.authenticator.store); err != nil {
+	if source.Authorization, err = r.identity.findAuthorization(permitDownload, source.Name, r.server.authenticator.store); err != nil {
 		return nil, err
 	}
 	source.Conditions = parseReadConditions(&r.fields, fieldCopyIfMatch, r.startedAt)

@@ -67,8 +67,15 @@ func (l *Lister) ReadRound(limit int, deadline time.Duration) (*Round, error) {
 		}
 		return &request
 	}, deadline)
-	if err != nil || slices.ContainsFunc(replies, func(reply *metadatarpc.Reply) bool { return reply.Status != metadatarpc.StatusOK }) {
+	if err != nil {
 		return nil, err
+	}
+	for _, reply := range replies {
+		if !reply.Status.IsFinal() {
+			return nil, nil
+		} else if err := reply.Status.GetError(); err != nil {
+			return nil, err
+		}
 	}
 	l.roundCount++
 	return l.mergePages(replies), nil

@@ -33,6 +33,8 @@ type Request struct {
 	Scan     *Scan
 	// Timeout is how long the sender waits for this attempt of a List or Scan. 0 means no limit.
 	Timeout time.Duration
+	// Authorization is checked against the owner's map (R30).
+	Authorization clustermap.Authorization
 	// Client, if set, lets the sender stop resending. It is not transmitted.
 	Client object.Client `msg:"-"`
 }

@@ -1235,8 +1235,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	o = msgp.AppendUint32(o, uint32(z.Bucket))
 	o = msgp.AppendString(o, z.Key)
@@ -1288,6 +1288,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.Scan.Limit)
 	}
 	o = msgp.AppendDuration(o, z.Timeout)
+	o, err = z.Authorization.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Authorization")
+		return
+	}
 	return
 }
 
@@ -1570,6 +1575,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Authorization.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Authorization")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1610,7 +1623,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.BytesPrefixSize + len(z.Scan.Cursor) + msgp.IntSize
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + z.Authorization.Msgsize()
 	return
 }
 

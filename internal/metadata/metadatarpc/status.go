@@ -42,6 +42,7 @@ const (
 	StatusNotJSON
 	StatusPatchLimit
 	StatusQuotaExceeded
+	StatusAccessRevoked
 )
 
 // Statuses that record nothing.
@@ -87,6 +88,7 @@ var refusalErrors = [...]error{
 	StatusNotJSON:            object.ErrNotJSON,
 	StatusPatchLimit:         object.ErrPatchLimit,
 	StatusQuotaExceeded:      object.ErrQuotaExceeded,
+	StatusAccessRevoked:      object.ErrAccessRevoked,
 }
 
 // IsFinal reports whether s is a success or a refusal, which every attempt of the request gets.
