@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
@@ -176,5 +177,21 @@ func TestAccessKeysAndInvalidChanges(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.ErrorIs(t, caller.CreateBucket(object.Caller{}, "excess"), object.ErrTooManyBuckets)
+	})
+}
+
+func TestTransitionThatMakesTheMapUndecodableIsRefused(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		before, leader := c.getMap(), c.metadata[c.findMember(true)]
+		_, err := leader.Submit(func(draft *clustermap.Draft) {
+			bucket := *draft.FindBucketByName(bucketName)
+			bucket.PublicPrefixes = make([]string, 1<<20+1)
+			draft.UpdateBucket(bucket)
+		})
+		require.ErrorIs(t, err, mapstore.ErrUndecodable)
+		require.NoError(t, c.getClient().CreateBucket(object.Caller{}, "second"))
+		require.Equal(t, before.Controller, c.getMap().Controller)
+		require.Empty(t, c.getMap().FindBucketByName(bucketName).PublicPrefixes)
 	})
 }

@@ -33,7 +33,8 @@ var (
 type submission struct {
 	transition func(*clustermap.Draft)
 	done       sched.Signal
-	published  *clustermap.Map // nil if the term ended first.
+	published  *clustermap.Map
+	err        error
 }
 
 // mapPublisher is the part of a term that its managers use to read and change the map.
@@ -136,9 +137,7 @@ func (t *term) runUntilEnd(parent context.Context) error {
 			err = t.commitRound()
 		}
 	}
-	for _, queued := range t.takeQueue(true) {
-		queued.done.Notify()
-	}
+	t.finishSubmissions(t.takeQueue(true), controllerrpc.ErrNotController)
 	return err
 }
 
@@ -181,14 +180,18 @@ func (t *term) commitRound() error {
 	if needed {
 		err = t.commitDraft(draft)
 	}
-	for _, submitted := range submissions {
-		if err == nil {
-			submitted.published = t.getMap()
-		}
-		submitted.done.Notify()
-	}
-	if err != nil || resignation != nil {
+	switch {
+	case errors.Is(err, mapstore.ErrUndecodable):
+		// Nothing was proposed, so the term continues, and the other submitters succeed in a later round.
+		t.dependencies.Logger.Error("discarding the next cluster map", "error", err)
+		t.finishSubmissions(submissions, fmt.Errorf("%w: %w", object.ErrUnavailable, err))
+	case err != nil:
+		t.finishSubmissions(submissions, controllerrpc.ErrNotController)
 		return errors.Join(err, resignation)
+	default:
+		if t.finishSubmissions(submissions, nil); resignation != nil {
+			return resignation
+		}
 	}
 	t.changes.startBucketDeletions()
 	if needed {
@@ -200,6 +203,15 @@ func (t *term) commitRound() error {
 	}
 	t.wake.Wait(timeout)
 	return nil
+}
+
+func (t *term) finishSubmissions(submissions []*submission, err error) {
+	for _, submitted := range submissions {
+		if submitted.err = err; err == nil {
+			submitted.published = t.getMap()
+		}
+		submitted.done.Notify()
+	}
 }
 
 // advanceClusterTime adds the elapsed local time once it amounts to a step. It
@@ -251,10 +263,7 @@ func (t *term) submitTransition(transition func(*clustermap.Draft)) (*clustermap
 		return nil, err
 	}
 	submitted.done.Wait(sched.Forever)
-	if submitted.published == nil {
-		return nil, controllerrpc.ErrNotController
-	}
-	return submitted.published, nil
+	return submitted.published, submitted.err
 }
 
 func (t *term) enqueueSubmission(submitted *submission) error {

@@ -3,6 +3,7 @@ package clustermap
 import (
 	"math"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -12,7 +13,7 @@ import (
 //msgp:replace ClusterTime with:int64
 //msgp:replace Version with:uint64
 //msgp:replace VolumeClass with:uint8
-//msgp:limit arrays:65536
+//msgp:limit arrays:1048576
 
 // EndOfTime is above every cluster time. It is the cutoff of a deleted bucket.
 const EndOfTime = ClusterTime(math.MaxInt64)
@@ -66,13 +67,35 @@ func (r *Retention) IsEqual(other *Retention) bool {
 	return r.GroupsChangedAt == other.GroupsChangedAt && r.RefreshBefore == other.RefreshBefore && slices.Equal(r.Groups, other.Groups)
 }
 
+// findLongestGroup returns the index of the last of the sorted groups that key is in, or -1.
+func findLongestGroup[Key string | []byte](groups []Group, key Key) int {
+	for len(groups) > 0 {
+		// A prefix of key sorts no later than key, and is also a prefix of every string between the two.
+		last := sort.Search(len(groups), func(index int) bool { return groups[index].Prefix > string(key) }) - 1
+		if last < 0 {
+			break
+		}
+		prefix, length := groups[last].Prefix, 0
+		for length < min(len(prefix), len(key)) && prefix[length] == key[length] {
+			length++
+		}
+		if length == len(prefix) {
+			return last
+		}
+		groups, key = groups[:last], key[:length]
+	}
+	return -1
+}
+
 // FindGroups returns, of the groups that key is in, the one with the longest prefix and the one with the highest cutoff, or nil.
 func FindGroups[Key string | []byte](retention *Retention, key Key) (longest, highest *Group) {
-	for index := range retention.Groups {
-		if group := &retention.Groups[index]; len(key) >= len(group.Prefix) && string(key[:len(group.Prefix)]) == group.Prefix {
-			if longest = group; highest == nil || group.Cutoff > highest.Cutoff {
-				highest = group
-			}
+	groups := retention.Groups
+	for index := findLongestGroup(groups, key); index >= 0; index = findLongestGroup(groups[:index], key) {
+		if longest == nil {
+			longest = &groups[index]
+		}
+		if highest == nil || groups[index].Cutoff >= highest.Cutoff {
+			highest = &groups[index]
 		}
 	}
 	return longest, highest
@@ -107,10 +130,10 @@ func (b *Bucket) HasExpiry(key string) bool {
 func (m *Map) GetVolumeClass(bucket BucketID, key string) VolumeClass {
 	class := ClassStable
 	if found := m.FindBucket(bucket); found != nil {
-		for index := range found.Retention.Groups {
-			group := &found.Retention.Groups[index]
+		groups := found.Retention.Groups
+		for index := findLongestGroup(groups, key); index >= 0; index = findLongestGroup(groups[:index], key) {
 			// A lower class has a shorter lifetime.
-			if group.IsActive() && strings.HasPrefix(key, group.Prefix) && (class == ClassStable || group.Class < class) {
+			if group := &groups[index]; group.IsActive() && (class == ClassStable || group.Class < class) {
 				class = group.Class
 			}
 		}

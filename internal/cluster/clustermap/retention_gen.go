@@ -8,7 +8,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z4e2f0a87limitArrays = 65536
+	z4e2f0a87limitArrays = 1048576
 )
 
 // MarshalMsg implements msgp.Marshaler

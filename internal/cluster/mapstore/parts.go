@@ -24,10 +24,17 @@ const (
 
 // prepareValue returns what to put under a key of version. If the encoding of value exceeds
 // backend.MaxValueBytes, it stores that in parts, and returns a value that names them.
-func prepareValue(store backend.Backend, version clustermap.Version, value msgp.Marshaler) ([]byte, error) {
+// It first decodes the encoding into decoded, since one value that readers refuse would stop every process.
+func prepareValue(store backend.Backend, version clustermap.Version, value msgp.Marshaler, decoded msgp.Unmarshaler) ([]byte, error) {
 	encoded, err := encodeValue(value)
-	if err != nil || len(encoded) <= backend.MaxValueBytes {
-		return encoded, err
+	if err == nil {
+		err = decodeValue(encoded, decoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: version=%d: %w", ErrUndecodable, version, err)
+	}
+	if len(encoded) <= backend.MaxValueBytes {
+		return encoded, nil
 	}
 	// The hash separates the proposals of different ballots for one version, so that each key has one value.
 	keyPrefix := fmt.Sprintf("%s/%x/", formatVersionKey(partPrefix, version), sha256.Sum256(encoded))

@@ -83,3 +83,31 @@ func TestMapAtEveryLimitIsCommittedAdoptedAndCompacted(t *testing.T) {
 	_, err = LoadMap(store, nil)
 	require.ErrorContains(t, err, "decode key")
 }
+
+func newMapWithGroups(groupCount int) *clustermap.Map {
+	groups := make([]clustermap.Group, groupCount)
+	for index := range groups {
+		groups[index] = clustermap.Group{Prefix: formatPaddedName(index, 7), Cutoff: 1}
+	}
+	return &clustermap.Map{Version: 1, Shards: make([]clustermap.Shard, 1), Buckets: []clustermap.Bucket{{ID: 1, Retention: clustermap.Retention{Groups: groups}}}}
+}
+
+// The limit of 5 MiB on groups counts 32 bytes for each, so one bucket has at most 163,840.
+func TestBucketWithTheMostGroupsIsDecoded(t *testing.T) {
+	store, writer := electWriter(t)
+	largest := newMapWithGroups(5 << 20 / 32)
+	require.NoError(t, writer.Commit(largest))
+	requireLoadedMap(t, store, largest)
+}
+
+func TestUndecodableMapIsNotProposed(t *testing.T) {
+	store, writer := electWriter(t)
+	require.ErrorIs(t, writer.Commit(newMapWithGroups(1<<20+1)), ErrUndecodable)
+	version, err := ReadProposedVersion(store)
+	require.NoError(t, err)
+	require.Zero(t, version)
+
+	valid := newMapWithGroups(1)
+	require.NoError(t, writer.Commit(valid))
+	requireLoadedMap(t, store, valid)
+}

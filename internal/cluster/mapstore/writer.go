@@ -17,10 +17,14 @@ const (
 	retainedVersionCount = 2 * snapshotInterval
 )
 
-// ErrDeposed reports that a higher ballot exists.
-var ErrDeposed = errors.New("another candidate has a higher ballot")
+// Errors of a Writer.
+var (
+	ErrDeposed = errors.New("another candidate has a higher ballot")
+	// ErrUndecodable means that nothing was stored, because readers would have refused it.
+	ErrUndecodable = errors.New("the map exceeds a limit of its decoder")
+)
 
-// Writer commits maps under one ballot. After Commit fails, it must not be used again.
+// Writer commits maps under one ballot. After Commit fails with another error than ErrUndecodable, it must not be used again.
 type Writer struct {
 	store  backend.Backend
 	ballot string
@@ -90,7 +94,7 @@ func (w *Writer) Commit(next *clustermap.Map) error {
 		panic(fmt.Sprintf("mapstore: version=%d does not follow base version=%d", next.Version, w.current.Version))
 	}
 	record := slices.Concat(w.unpublished, clustermap.Deltas{clustermap.ComputeDelta(w.current, next)})
-	value, err := prepareValue(w.store, next.Version, record)
+	value, err := prepareValue(w.store, next.Version, record, new(clustermap.Deltas))
 	if err != nil {
 		return err
 	}
@@ -123,7 +127,7 @@ func (w *Writer) Compact(committed *clustermap.Map) error {
 	if err != nil || committed.Version < snapshotVersion+snapshotInterval {
 		return err
 	}
-	value, err := prepareValue(w.store, committed.Version, committed)
+	value, err := prepareValue(w.store, committed.Version, committed, new(clustermap.Map))
 	if err != nil {
 		return err
 	}

@@ -105,9 +105,13 @@ func (p *bucketPlanner) runRound() {
 	reports, isComplete := p.selectReports(current)
 	change := &retentionChange{options: &p.options, evictions: p.planEvictions(current, reports, isComplete)}
 	if isComplete {
-		change.clearedGroups = slices.DeleteFunc(listDueGroups(current), func(group groupReference) bool {
-			return slices.ContainsFunc(reports, func(report *bucketReport) bool { return !slices.Contains(report.ClearedGroups, group) })
-		})
+		reportCounts := map[groupReference]int{}
+		for _, report := range reports {
+			for _, group := range report.ClearedGroups {
+				reportCounts[group]++
+			}
+		}
+		change.clearedGroups = selectGroups(listDueGroups(current), func(group groupReference) bool { return reportCounts[group] == len(reports) })
 	}
 	trial := clustermap.NewDraft(current)
 	if change.applyChange(trial); !trial.IsChanged() {

@@ -91,13 +91,24 @@ func listDueGroups(current *clustermap.Map) (due []groupReference) {
 	return due
 }
 
+// selectGroups returns the set of the groups that isSelected accepts.
+func selectGroups(groups []groupReference, isSelected func(groupReference) bool) map[groupReference]bool {
+	selected := map[groupReference]bool{}
+	for _, group := range groups {
+		if isSelected(group) {
+			selected[group] = true
+		}
+	}
+	return selected
+}
+
 // retentionChange is what one round changes in the Retention of every bucket.
 type retentionChange struct {
 	options *Options
 	// evictions has the plan of each cache.
 	evictions map[clustermap.BucketID]eviction
 	// clearedGroups cover no entry in any shard.
-	clearedGroups []groupReference
+	clearedGroups map[groupReference]bool
 }
 
 // applyChange changes draft, which may be newer than the map of the plan. Each cutoff
@@ -157,6 +168,6 @@ func (c *retentionChange) updateGroups(current *clustermap.Map, bucket *clusterm
 		groups[index].Cutoff = max(groups[index].Cutoff, c.options.getHighestCutoff(current, listed.age))
 	}
 	return slices.DeleteFunc(groups, func(group clustermap.Group) bool {
-		return !group.IsActive() && (group.Cutoff == 0 || slices.Contains(c.clearedGroups, groupReference{bucket.ID, group.Prefix, group.Cutoff}))
+		return !group.IsActive() && (group.Cutoff == 0 || c.clearedGroups[groupReference{bucket.ID, group.Prefix, group.Cutoff}])
 	})
 }

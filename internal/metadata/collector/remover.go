@@ -82,7 +82,8 @@ func (r *entryRemover) abortUploads(current *clustermap.Map) {
 func (r *entryRemover) clearGroups(current *clustermap.Map) {
 	due := listDueGroups(current)
 	r.mutex.Lock()
-	maps.DeleteFunc(r.clearedShards, func(group groupReference, _ map[clustermap.ShardID]bool) bool { return !slices.Contains(due, group) })
+	retained := selectGroups(due, func(group groupReference) bool { return r.clearedShards[group] != nil })
+	maps.DeleteFunc(r.clearedShards, func(group groupReference, _ map[clustermap.ShardID]bool) bool { return !retained[group] })
 	r.mutex.Unlock()
 	for _, group := range due {
 		r.scanner.runOnShards("scanning a shard for covered entries", func(id clustermap.ShardID) error {

@@ -68,7 +68,7 @@ func TestInactiveGroupsAreRemovedOnlyOnceTheyAreCleared(t *testing.T) {
 	due := listDueGroups(current)
 	require.Len(t, due, 12)
 	current.Buckets[0].Retention.Groups[0].Cutoff++ // The rule returned for a moment after the shards were cleared.
-	current = applyToMap(current, retentionChange{clearedGroups: due})
+	current = applyToMap(current, retentionChange{clearedGroups: selectGroups(due, func(groupReference) bool { return true })})
 	require.Len(t, current.Buckets[0].Retention.Groups, 9)
 	require.Equal(t, current.Version, current.Buckets[0].Retention.GroupsChangedAt)
 }
