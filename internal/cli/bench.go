@@ -60,7 +60,8 @@ The exit status is 1 if an answer was wrong or a request failed.`,
 	flags := &benchFlags{options: bench.GetDefaultOptions()}
 	flags.addLoadFlags(command.Flags())
 	flags.addWorkloadFlags(command.Flags())
-	command.MarkFlagsMutuallyExclusive("rate", "concurrency")
+	command.MarkFlagsMutuallyExclusive("rate", "phases", "concurrency")
+	command.MarkFlagsMutuallyExclusive("phases", "duration")
 	command.MarkFlagsMutuallyExclusive("prefill", "objects-from")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := flags.getOptions(command)
@@ -72,9 +73,9 @@ The exit status is 1 if an answer was wrong or a request failed.`,
 			return err
 		}
 		defer client.Close()
-		options.Servers = servers
+		options.Servers, options.SnapshotPath = servers, output.getSnapshotPath()
 		if flags.affectedNode != "" {
-			if options.IsAffectedKey, err = target.selectOwnedKeys(command.Context(), client, flags.affectedNode); err != nil {
+			if options.IsAffectedKey, err = target.selectOwnedKeys(command.Context(), client, options.Workload, flags.affectedNode); err != nil {
 				return err
 			}
 		}
@@ -88,7 +89,7 @@ The exit status is 1 if an answer was wrong or a request failed.`,
 		}
 		return output.printResult(command, report)
 	}
-	command.AddCommand(newBenchMergeCommand(), newBenchCheckCommand(), newBenchSampleCommand(), newBenchPlotCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchTimelineCommand(), newBenchCheckCommand(), newBenchSampleCommand(), newBenchPlotCommand())
 	return command
 }
 
@@ -102,6 +103,11 @@ func addTimeFlag(flags *pflag.FlagSet, target *time.Time, name, usage string) {
 func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	o := &f.options
 	flags.Float64Var(&o.Rate, "rate", 0, "operations per second of an open loop, over all clients (default: closed loop)")
+	flags.Func("phases", "open loop whose rate changes, as a `list` such as 8000:10s,30000:1m", func(text string) (err error) {
+		o.Phases, err = bench.ParsePhases(text)
+		return err
+	})
+	flags.StringVar((*string)(&o.RetryPolicy), "retry", string(o.RetryPolicy), "retry `policy`: always, errors (not 503 Slow Down), never, immediately (three attempts of 2 s) or sdk (aws-sdk-go-v2)")
 	flags.IntVarP(&o.Concurrency, "concurrency", "c", o.Concurrency, "workers of a closed loop")
 	flags.IntVar(&o.MaximumInFlight, "max-in-flight", o.MaximumInFlight, "bound on an open loop's unfinished operations")
 	flags.DurationVar(&o.MaximumSendDelay, "max-send-delay", o.MaximumSendDelay, "count an operation as unsent if it cannot start within this time")

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/signal"
@@ -22,15 +24,45 @@ func newBenchMergeCommand() *cobra.Command {
 	}
 	output := addResultFlags(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		reports, err := readReports(paths)
-		if err != nil {
-			return err
-		}
-		merged, err := bench.Merge(reports)
+		merged, err := mergeReports(paths)
 		if err != nil {
 			return err
 		}
 		return output.printResult(command, merged)
+	}
+	return command
+}
+
+func mergeReports(paths []string) (*bench.Report, error) {
+	reports, err := readReports(paths)
+	if err != nil {
+		return nil, err
+	}
+	return bench.Merge(reports)
+}
+
+func newBenchTimelineCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "timeline REPORT...",
+		Short: "Print goodput, throttled requests and latency for each step of a run",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	step := command.Flags().Duration("step", 0, "length of a step (default: the report's interval)")
+	isJSON := command.Flags().Bool("json", false, "print JSON instead of text")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		merged, err := mergeReports(paths)
+		if err != nil {
+			return err
+		}
+		summaries, err := merged.SummarizeSteps(cmp.Or(*step, merged.Options.Interval))
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(summaries)
+		}
+		_, err = fmt.Fprint(command.OutOrStdout(), bench.FormatWindows(summaries))
+		return err
 	}
 	return command
 }

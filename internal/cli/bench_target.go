@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tenure/internal/cli/localcluster"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
@@ -111,28 +112,37 @@ func (t *targetFlags) connectAdmin(ctx context.Context) (client *admin.Client, c
 }
 
 // selectOwnedKeys returns a predicate for the keys that the metadata server nodeName owns now.
-func (t *targetFlags) selectOwnedKeys(ctx context.Context, store *s3client.Client, nodeName string) (func(key string) bool, error) {
+func (t *targetFlags) selectOwnedKeys(ctx context.Context, store *s3client.Client, workload, nodeName string) (func(bucket, key string) bool, error) {
 	if t.configPath == "" {
 		return nil, errors.New("--affected-node requires --config")
 	}
-	if err := store.EnsureBucket(ctx); err != nil {
-		return nil, err
+	bucketNames := []string{store.GetBucket()}
+	if workload == bench.WorkloadSteady {
+		bucketNames = append(bucketNames, store.GetBucket()+bench.ManifestBucketSuffix)
 	}
 	client, closeClient, err := t.connectAdmin(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer closeClient()
-	bucket, current, err := client.FindBucket(store.GetBucket())
-	if err != nil {
-		return nil, err
+	var current *clustermap.Map
+	bucketIDs := map[string]clustermap.BucketID{}
+	for _, name := range bucketNames {
+		if err := store.WithBucket(name).EnsureBucket(ctx); err != nil {
+			return nil, err
+		}
+		bucket, latest, err := client.FindBucket(name)
+		if err != nil {
+			return nil, err
+		}
+		bucketIDs[name], current = bucket.ID, latest
 	}
 	member := current.FindMemberByName(nodeName)
 	if member == nil {
 		return nil, fmt.Errorf("--affected-node %q is not a running metadata server", nodeName)
 	}
-	return func(key string) bool {
-		return current.Shards[current.GetShardID(bucket.ID, key)].Owner == member.Incarnation
+	return func(bucket, key string) bool {
+		return current.Shards[current.GetShardID(bucketIDs[bucket], key)].Owner == member.Incarnation
 	}, nil
 }
 
@@ -153,6 +163,14 @@ func addResultFlags(command *cobra.Command) *resultFlags {
 	command.Flags().BoolVar(&output.isJSON, "json", false, "print JSON instead of text")
 	command.Flags().StringVarP(&output.path, "output", "o", "", "also write the result as JSON to this `path`")
 	return output
+}
+
+// getSnapshotPath returns --output, unless that is a device, a pipe or a link, which a rename would replace.
+func (f *resultFlags) getSnapshotPath() string {
+	if info, err := os.Lstat(f.path); err == nil && !info.Mode().IsRegular() {
+		return ""
+	}
+	return f.path
 }
 
 // printResult returns the result's own error after it has written the result.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"slices"
 
 	"tenure/internal/tools/s3client"
 )
@@ -24,8 +23,8 @@ type ArtifactSet struct {
 	MayBeRemoved bool `json:"may_be_removed,omitempty"`
 	// KeyCount bounds the key numbers, which start at 0.
 	KeyCount uint64 `json:"key_count"`
-	// Unacknowledged lists, in ascending order, the key numbers that may or may not exist.
-	Unacknowledged []uint64 `json:"unacknowledged,omitempty"`
+	// Unacknowledged holds the key numbers that may or may not exist.
+	Unacknowledged NumberSet `json:"unacknowledged,omitempty"`
 }
 
 func (s *ArtifactSet) getID(number uint64) artifactID {
@@ -33,12 +32,11 @@ func (s *ArtifactSet) getID(number uint64) artifactID {
 }
 
 func (s *ArtifactSet) getAcknowledgedCount() uint64 {
-	return s.KeyCount - uint64(len(s.Unacknowledged))
+	return s.KeyCount - s.Unacknowledged.countNumbers()
 }
 
 func (s *ArtifactSet) isAcknowledged(number uint64) bool {
-	_, unacknowledged := slices.BinarySearch(s.Unacknowledged, number)
-	return number < s.KeyCount && !unacknowledged
+	return number < s.KeyCount && !s.Unacknowledged.hasNumber(number)
 }
 
 // artifactSource regenerates the objects of an ArtifactSet.

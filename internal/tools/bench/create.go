@@ -13,11 +13,7 @@ import (
 	"tenure/internal/tools/s3client"
 )
 
-const (
-	// maximumUnacknowledgedCount bounds the report's size. Reaching it ends the run.
-	maximumUnacknowledgedCount = 1 << 20
-	recentArtifactCount        = 1 << 12
-)
+const recentArtifactCount = 1 << 12
 
 // knownArtifact is an acknowledged key number with its ETag.
 type knownArtifact struct {
@@ -34,7 +30,7 @@ type creator struct {
 	// recent holds acknowledged artifacts at their number modulo its length.
 	recent         [recentArtifactCount]atomic.Pointer[knownArtifact]
 	mutex          sync.Mutex
-	unacknowledged []uint64
+	unacknowledged NumberSet
 	// lifetimes is set if the store may remove artifacts.
 	lifetimes *lifetimeTable
 }
@@ -56,7 +52,7 @@ func newCreator(options *Options) *creator {
 func (c *creator) getSet() ArtifactSet {
 	set := c.source.ArtifactSet
 	set.KeyCount = min(c.nextNumber.Load(), c.numberLimit)
-	set.Unacknowledged = slices.Sorted(slices.Values(c.unacknowledged))
+	set.Unacknowledged = slices.Clone(c.unacknowledged)
 	return set
 }
 
@@ -104,9 +100,7 @@ func (c *creator) createNext(w *worker) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.unacknowledged = append(c.unacknowledged, number); len(c.unacknowledged) >= maximumUnacknowledgedCount {
-		w.stopped.Store(true)
-	}
+	c.unacknowledged.addNumber(number)
 }
 
 // buildRequest returns the request's body for the caller to release. A buffer in each of thousands of

@@ -8,12 +8,18 @@ import (
 
 // Histogram is an HDR histogram of durations from 1 µs to 1 hour, accurate to 1%. Its
 // text form is the standard compressed V2 encoding, in microseconds. The zero value is empty.
-type Histogram struct{ counts *hdrhistogram.Histogram }
+type Histogram struct {
+	counts *hdrhistogram.Histogram
+	// text caches the text form, because each snapshot of a run encodes the whole timeline.
+	text *[]byte
+}
 
+// getCounts returns the counts for a modification.
 func (h *Histogram) getCounts() *hdrhistogram.Histogram {
 	if h.counts == nil {
-		h.counts = hdrhistogram.New(1, time.Hour.Microseconds(), 2)
+		h.counts, h.text = hdrhistogram.New(1, time.Hour.Microseconds(), 2), new([]byte)
 	}
+	*h.text = nil
 	return h.counts
 }
 
@@ -38,16 +44,20 @@ func (h Histogram) GetMilliseconds(percentile float64) float64 {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (h Histogram) MarshalText() ([]byte, error) {
+func (h Histogram) MarshalText() (text []byte, err error) {
 	if h.counts == nil {
 		return nil, nil
 	}
-	return h.counts.EncodeV2()
+	if *h.text == nil {
+		*h.text, err = h.counts.EncodeV2()
+	}
+	return *h.text, err
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (h *Histogram) UnmarshalText(text []byte) (err error) {
 	if len(text) > 0 {
+		h.text = new([]byte)
 		h.counts, err = hdrhistogram.Decode(text)
 	}
 	return err

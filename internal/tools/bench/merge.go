@@ -49,6 +49,7 @@ func (r *Report) mergeLoad(other *Report) error {
 	if other.EndTime.After(r.EndTime) {
 		r.EndTime = other.EndTime
 	}
+	r.IsPartial = r.IsPartial || other.IsPartial
 	r.Violations.merge(other.Violations)
 	r.Failures.merge(other.Failures)
 	r.LongestOutage = max(r.LongestOutage, other.LongestOutage)
@@ -74,6 +75,8 @@ func (r *Report) mergeLoad(other *Report) error {
 		target.Waited += source.Waited
 		target.AffectedLatency.Merge(source.AffectedLatency)
 		target.Latency.Merge(source.Latency)
+		target.Outcomes.merge(&source.Outcomes)
+		target.AffectedOutcomes.merge(&source.AffectedOutcomes)
 	}
 	r.Artifacts = append(r.Artifacts, other.Artifacts...)
 	var err error

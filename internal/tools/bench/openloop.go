@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -23,11 +22,12 @@ type openLoop struct {
 
 // runOpenLoop starts operations at the times of a Poisson process. The schedule never
 // slips: a late operation keeps its scheduled time, from which its latency is measured.
-func (r *run) runOpenLoop(rate float64, operation func(*worker), scheduledTime, endTime time.Time) {
+func (r *run) runOpenLoop(phases []Phase, operation func(*worker), startTime time.Time) {
 	loop := &openLoop{run: r, operation: operation, inFlight: make(chan struct{}, r.options.MaximumInFlight), unstarted: make(chan struct{}, maximumUnstartedCount)}
-	meanGap := float64(time.Second) * float64(r.options.ClientCount) / rate
+	arrivals := newArrivalProcess(phases, &r.options, startTime)
 	for !r.stopped.Load() {
-		if scheduledTime = scheduledTime.Add(time.Duration(rand.ExpFloat64() * meanGap)); scheduledTime.After(endTime) {
+		scheduledTime, exists := arrivals.drawArrival()
+		if !exists {
 			break
 		}
 		time.Sleep(time.Until(scheduledTime))

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"tenure/internal/tools/s3client"
 )
 
 // The workloads.
@@ -36,6 +38,10 @@ type Options struct {
 
 	// Rate is the mean number of operations per second of an open loop. Zero selects a closed loop.
 	Rate float64 `json:"rate"`
+	// Phases, if set, replaces Rate and Duration. The warm-up has the rate of the first phase.
+	Phases []Phase `json:"phases,omitempty"`
+	// RetryPolicy applies to the load. Requests that prepare or check a run are always retried.
+	RetryPolicy s3client.RetryPolicy `json:"retry_policy"`
 	// Concurrency is the number of closed-loop workers in this process.
 	Concurrency int `json:"concurrency"`
 	// MaximumInFlight bounds an open loop's unfinished operations. An operation that
@@ -87,17 +93,19 @@ type Options struct {
 	// WaitThreshold is the latency above which a request counts as having waited.
 	WaitThreshold time.Duration `json:"wait_threshold_ns"`
 	// IsAffectedKey, if set, selects the keys that a planned fault affects. The timeline keeps their latencies apart.
-	IsAffectedKey func(key string) bool `json:"-"`
+	IsAffectedKey func(bucket, key string) bool `json:"-"`
 	// Servers are local processes whose CPU time and memory are reported.
 	Servers []Process `json:"-"`
 	// Progress, if set, receives one line each second.
 	Progress io.Writer `json:"-"`
+	// SnapshotPath, if set, names a file that is replaced by a partial Report every few seconds.
+	SnapshotPath string `json:"-"`
 }
 
 // GetDefaultOptions returns a closed-loop publish run. The caller sets Seed.
 func GetDefaultOptions() Options {
 	return Options{
-		Workload: WorkloadPublish, ClientCount: 1,
+		Workload: WorkloadPublish, ClientCount: 1, RetryPolicy: s3client.RetryAlways,
 		Concurrency: 256, MaximumInFlight: 8192, MaximumSendDelay: 5 * time.Second,
 		Warmup: 2 * time.Second, Duration: 10 * time.Second,
 		Sizes: Sizes{MeanBytes: 8192}, DuplicateRatio: 0.01, ManifestRatio: 0.025, ReadRatio: 0.2,
@@ -109,6 +117,14 @@ func GetDefaultOptions() Options {
 // getShare returns this process's part of total.
 func (o *Options) getShare(total uint64) uint64 {
 	return (total + uint64(o.ClientCount-1-o.ClientIndex)) / uint64(o.ClientCount)
+}
+
+// getPhases returns nil for a closed loop.
+func (o *Options) getPhases() []Phase {
+	if len(o.Phases) == 0 && o.Rate > 0 {
+		return []Phase{{Rate: o.Rate, Duration: o.Duration}}
+	}
+	return o.Phases
 }
 
 func (o *Options) hasPublishMix() bool {
@@ -130,7 +146,7 @@ func (o *Options) validate() error {
 		return fmt.Errorf("workload %s requires a prefill or the objects of an earlier run", o.Workload)
 	case o.Workload == WorkloadSteady && o.MinimumAge <= 0:
 		return errors.New("workload steady requires a minimum age: the time for which the bucket keeps every object")
-	case o.ExclusiveWriters && (o.Workload != WorkloadManifests || o.Rate > 0 || o.KeyCount < o.ClientCount):
+	case o.ExclusiveWriters && (o.Workload != WorkloadManifests || len(o.getPhases()) > 0 || o.KeyCount < o.ClientCount):
 		return errors.New("exclusive writers require the manifests workload, a closed loop and at least one key for each client")
 	case o.Interval < 10*time.Millisecond || o.Warmup < 0 || o.MaximumSendDelay <= 0:
 		return fmt.Errorf("interval %v must be at least 10ms, warm-up %v non-negative and maximum send delay %v positive", o.Interval, o.Warmup, o.MaximumSendDelay)

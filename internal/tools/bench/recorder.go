@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 
 const (
 	aggregationPeriod = 20 * time.Millisecond
+	snapshotPeriod    = 5 * time.Second
 	// maximumMessageCount bounds the messages of each kind in a report.
 	maximumMessageCount = 20
 )
@@ -20,6 +23,7 @@ type outcome uint8
 const (
 	outcomeSucceeded outcome = iota
 	outcomeRefused
+	outcomeThrottled
 	outcomeFailed
 	outcomeWrong
 	outcomeUnsent
@@ -52,15 +56,16 @@ func (p *Problems) merge(other Problems) {
 // recorder builds a Report. Workers only append samples; one goroutine aggregates them.
 type recorder struct {
 	problemCount atomic.Uint64
+	// isRecording is true during the load.
+	isRecording atomic.Bool
 
 	mutex                sync.Mutex
-	isRecording          bool
 	samples              []sample
 	violations, failures Problems
 
 	// The aggregating goroutine owns these fields between startWindow and finishWindow.
 	report          *Report
-	progress        Interval
+	progress        Outcomes
 	stop, isStopped chan struct{}
 }
 
@@ -70,7 +75,7 @@ func newRecorder(options Options) *recorder {
 
 func (r *recorder) recordSample(s sample) {
 	r.mutex.Lock()
-	if r.isRecording {
+	if r.isRecording.Load() {
 		r.samples = append(r.samples, s)
 	}
 	r.mutex.Unlock()
@@ -103,26 +108,48 @@ func (r *recorder) copyProblems(report *Report) {
 }
 
 // startWindow starts recording. It must precede the load.
-func (r *recorder) startWindow(startTime, endTime time.Time) {
-	r.report.StartTime, r.report.EndTime, r.isRecording = startTime, endTime, true
+func (r *recorder) startWindow(bucket string, startTime, endTime time.Time) {
+	r.report.Bucket, r.report.StartTime, r.report.EndTime = bucket, startTime, endTime
+	r.isRecording.Store(true)
 	go r.aggregateSamples()
 }
 
 // finishWindow must follow the load. It shortens the window if the load ended early.
 func (r *recorder) finishWindow() *Report {
 	now := time.Now()
+	r.isRecording.Store(false)
 	close(r.stop)
 	<-r.isStopped
-	if now.Before(r.report.EndTime) {
-		r.report.EndTime = r.report.StartTime.Add(max(0, now.Sub(r.report.StartTime)))
-	}
+	r.report.truncateWindow(now)
 	return r.report
+}
+
+func (r *Report) truncateWindow(now time.Time) {
+	if now.Before(r.EndTime) {
+		r.EndTime = r.StartTime.Add(max(0, now.Sub(r.StartTime)))
+	}
+}
+
+// writeSnapshot replaces the file at path atomically, so that a run that is killed leaves a readable report.
+func (r *recorder) writeSnapshot(path string) error {
+	snapshot := *r.report
+	snapshot.IsPartial = true
+	snapshot.truncateWindow(time.Now())
+	r.copyProblems(&snapshot)
+	document, err := json.Marshal(&snapshot)
+	if err == nil {
+		err = os.WriteFile(path+".tmp", document, 0o644)
+	}
+	if err == nil {
+		err = os.Rename(path+".tmp", path)
+	}
+	return err
 }
 
 func (r *recorder) aggregateSamples() {
 	defer close(r.isStopped)
 	var samples []sample
-	lastProgressTime := time.Now()
+	lastProgressTime, lastSnapshotTime := time.Now(), time.Now()
 	ticker := time.NewTicker(aggregationPeriod)
 	defer ticker.Stop()
 	for isRecording := true; isRecording; {
@@ -132,7 +159,7 @@ func (r *recorder) aggregateSamples() {
 			isRecording = false
 		}
 		r.mutex.Lock()
-		samples, r.samples, r.isRecording = r.samples, samples[:0], isRecording
+		samples, r.samples = r.samples, samples[:0]
 		r.mutex.Unlock()
 		for index := range samples {
 			r.progress.addSample(&samples[index])
@@ -140,15 +167,21 @@ func (r *recorder) aggregateSamples() {
 		}
 		if elapsed := time.Since(lastProgressTime); elapsed >= time.Second {
 			r.printProgress(elapsed)
-			r.progress, lastProgressTime = Interval{}, time.Now()
+			r.progress, lastProgressTime = Outcomes{}, time.Now()
+		}
+		if options := &r.report.Options; options.SnapshotPath != "" && time.Since(lastSnapshotTime) >= snapshotPeriod {
+			if err := r.writeSnapshot(options.SnapshotPath); err != nil && options.Progress != nil {
+				_, _ = fmt.Fprintln(options.Progress, "write the partial report:", err)
+			}
+			lastSnapshotTime = time.Now()
 		}
 	}
 }
 
 func (r *recorder) printProgress(elapsed time.Duration) {
 	if output := r.report.Options.Progress; output != nil {
-		_, _ = fmt.Fprintf(output, "%+7.0fs %8.0f succeeded/s %7.0f refused/s  p50 %7.2f ms  p99 %8.2f ms  %d failed  %d unsent  %d problems in total\n",
-			time.Since(r.report.StartTime).Seconds(), float64(r.progress.Succeeded)/elapsed.Seconds(), float64(r.progress.Refused)/elapsed.Seconds(),
+		_, _ = fmt.Fprintf(output, "%+7.0fs %8.0f goodput/s %7.0f throttled/s  p50 %7.2f ms  p99 %8.2f ms  %d failed  %d unsent  %d problems in total\n",
+			time.Since(r.report.StartTime).Seconds(), float64(r.progress.Good)/elapsed.Seconds(), float64(r.progress.Throttled)/elapsed.Seconds(),
 			r.progress.Latency.GetMilliseconds(50), r.progress.Latency.GetMilliseconds(99), r.progress.Failed, r.progress.Unsent, r.problemCount.Load())
 	}
 }

@@ -12,8 +12,12 @@ const reportVersion = 1
 
 // Report is the result of a run. Its window, from StartTime to EndTime, excludes the warm-up.
 type Report struct {
-	Version   int       `json:"version"`
-	Summary   Summary   `json:"summary"`
+	Version int     `json:"version"`
+	Summary Summary `json:"summary"`
+	// Phases holds the figures of each of Options.Phases.
+	Phases []Summary `json:"phases,omitempty"`
+	// IsPartial marks the report of a run that had not ended. It has no figures until Merge computes them, and describes no objects.
+	IsPartial bool      `json:"is_partial,omitempty"`
 	Options   Options   `json:"options"`
 	Bucket    string    `json:"bucket"`
 	StartTime time.Time `json:"start_time"`
@@ -60,6 +64,9 @@ type Interval struct {
 	// those of them that exceeded Options.WaitThreshold or were not sent.
 	Scheduled uint64 `json:"scheduled"`
 	Waited    uint64 `json:"waited"`
+	// Outcomes covers the requests that were due in the interval, except those that AffectedOutcomes covers.
+	Outcomes         Outcomes `json:"outcomes,omitzero"`
+	AffectedOutcomes Outcomes `json:"affected_outcomes,omitzero"`
 }
 
 func newReport(options Options) *Report {
@@ -119,7 +126,14 @@ func (r *Report) addSample(s *sample) {
 	if latency > r.Options.WaitThreshold || s.outcome == outcomeUnsent {
 		scheduledInterval.Waited++
 	}
-	if s.outcome == outcomeUnsent {
+	switch {
+	case s.scheduledTime.Before(r.StartTime):
+	case s.isAffected:
+		scheduledInterval.AffectedOutcomes.addSample(s)
+	default:
+		scheduledInterval.Outcomes.addSample(s)
+	}
+	if s.outcome == outcomeUnsent || s.outcome == outcomeThrottled {
 		return
 	}
 	r.LongestOutage = max(r.LongestOutage, s.endTime.Sub(s.sendTime))
@@ -143,6 +157,8 @@ func (i *Interval) addSample(s *sample) {
 	switch s.outcome {
 	case outcomeUnsent:
 		i.Unsent++
+		return
+	case outcomeThrottled:
 		return
 	case outcomeSucceeded:
 		i.Succeeded++

@@ -6,6 +6,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,8 @@ type run struct {
 // Run executes a workload. Cancelling ctx ends the load early, and still yields a report.
 // Wrong answers and failed requests are in the report; an error means that the run could not start.
 func Run(ctx context.Context, client *s3client.Client, options Options) (*Report, error) {
-	if err := options.validate(); err != nil {
+	loadClient, policyError := client.WithRetryPolicy(options.RetryPolicy)
+	if err := cmp.Or(policyError, options.applyPhases(), options.validate()); err != nil {
 		return nil, err
 	}
 	descriptors.GrowTable()
@@ -66,7 +68,9 @@ func Run(ctx context.Context, client *s3client.Client, options Options) (*Report
 		startTime = startTime.Add(options.StartTime.Sub(startTime))
 		sleepUntil(ctx, startTime)
 	}
+	r.client, r.manifestClient = loadClient, getManifestClient(loadClient, options.Workload)
 	report := r.measureLoad(startTime)
+	r.client, r.manifestClient = client, manifestClient
 	r.finishWorkload(report)
 	r.recorder.copyProblems(report)
 	report.computeSummary()
@@ -75,7 +79,7 @@ func Run(ctx context.Context, client *s3client.Client, options Options) (*Report
 
 func getManifestClient(client *s3client.Client, workload string) *s3client.Client {
 	if workload == WorkloadSteady {
-		return client.WithBucket(client.GetBucket() + manifestBucketSuffix)
+		return client.WithBucket(client.GetBucket() + ManifestBucketSuffix)
 	}
 	return client
 }
@@ -163,13 +167,15 @@ func (r *run) measureLoad(startTime time.Time) *Report {
 	sampler.Go(func() {
 		usage = measureUsage(loadCtx, append([]Process{getOwnProcess()}, r.options.Servers...), windowStart, windowEnd)
 	})
-	r.recorder.startWindow(windowStart, windowEnd)
+	r.recorder.startWindow(r.client.GetBucket(), windowStart, windowEnd)
 	var patchLoop sync.WaitGroup
 	if r.options.PatchRate > 0 {
-		patchLoop.Go(func() { r.runOpenLoop(r.options.PatchRate, r.patched.runOperation, startTime, windowEnd) })
+		patchLoop.Go(func() {
+			r.runOpenLoop([]Phase{{Rate: r.options.PatchRate, Duration: r.options.Duration}}, r.patched.runOperation, startTime)
+		})
 	}
-	if r.options.Rate > 0 {
-		r.runOpenLoop(r.options.Rate, (*worker).runOperation, startTime, windowEnd)
+	if phases := r.options.getPhases(); len(phases) > 0 {
+		r.runOpenLoop(phases, (*worker).runOperation, startTime)
 	} else {
 		r.runClosedLoop(windowEnd)
 	}
@@ -180,7 +186,7 @@ func (r *run) measureLoad(startTime time.Time) *Report {
 	endLoad()
 	report := r.recorder.finishWindow()
 	sampler.Wait()
-	report.Bucket, report.Usage = r.client.GetBucket(), usage
+	report.Usage = usage
 	return report
 }
 

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// manifestBucketSuffix names the bucket of a steady run's manifests, which must not be evicted.
-	manifestBucketSuffix = "-manifests"
+	// ManifestBucketSuffix names the bucket of a steady run's manifests, which must not be evicted.
+	ManifestBucketSuffix = "-manifests"
 	// The shares of a steady run's lookups. The remainder selects any artifact with equal probability.
 	recentLookupRatio  = 0.4
 	popularLookupRatio = 0.3
@@ -99,8 +99,9 @@ func (t *lifetimeTable) lookUpKey(w *worker) {
 	number := t.selectNumber(w.random, count)
 	// The state is read before the request is sent, so the request follows the answer that set it.
 	state := t.getState(number)
-	for state == 0 && number > 0 {
-		number--
+	// The stride doubles, because an overloaded store leaves long ranges unacknowledged.
+	for stride := uint64(1); state == 0 && number > 0; stride *= 2 {
+		number -= min(stride, number)
 		state = t.getState(number)
 	}
 	if state == 0 {

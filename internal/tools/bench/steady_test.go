@@ -19,7 +19,7 @@ func newEvictingClient(t *testing.T, isHidden func(key string) bool) *s3client.C
 	store := s3mock.Start(t)
 	options := store.GetClientOptions()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request.URL.Path = strings.Replace(request.URL.Path, manifestBucketSuffix, "", 1)
+		request.URL.Path = strings.Replace(request.URL.Path, ManifestBucketSuffix, "", 1)
 		if request.Method != http.MethodPut && strings.Contains(request.URL.Path, artifactPrefix) && isHidden(request.URL.Path) {
 			writer.WriteHeader(http.StatusNotFound)
 			return

@@ -66,6 +66,7 @@ func (r *Report) computeSummary() {
 		summary.setFigure(name, value)
 	}
 	r.summarizeTimeline()
+	r.summarizeGoodput()
 	r.summarizeUsage(successCount/seconds, writeCount/seconds)
 }
 
@@ -147,10 +148,20 @@ func (r *Report) FormatText() string {
 		usage := r.Usage[role]
 		rows = append(rows, fmt.Sprintf("%s\t%d\t%.2f\t%.1f\t%d\t", role, usage.ProcessCount, usage.Cores, 1e6*usage.Cores/r.Summary["operations_per_s"], usage.PeakRSSBytes>>20))
 	}
+	text.WriteString(formatTable(rows))
+	if len(r.Phases) > 0 {
+		text.WriteString("\n" + FormatWindows(r.Phases))
+	}
+	return fmt.Sprintf("%s\n%s%s\n", &text, formatProblems(r.Violations, r.Failures), r.Summary)
+}
+
+// formatTable aligns rows whose cells each end with a tab.
+func formatTable(rows []string) string {
+	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	_, _ = fmt.Fprintln(table, strings.Join(rows, "\n"))
 	_ = table.Flush()
-	return fmt.Sprintf("%s\n%s%s\n", &text, formatProblems(r.Violations, r.Failures), r.Summary)
+	return text.String()
 }
 
 func formatProblems(violations, failures Problems) string {

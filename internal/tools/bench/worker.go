@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -78,7 +79,7 @@ func (w *worker) runOperation() {
 }
 
 // sendRequest reports whether w.response is an answer about the key: 200, 204, 404 or 412. If so, the
-// caller checks it and calls finishRequest. Otherwise the request is already recorded as failed.
+// caller checks it and calls finishRequest. Otherwise the request is already recorded as throttled or failed.
 func (w *worker) sendRequest(operation string, request *s3client.Request) bool {
 	if request.EndpointIndex == 0 {
 		request.EndpointIndex = w.client.SelectEndpoint(w.random.IntN(1<<30), w.random.IntN(1<<30))
@@ -96,7 +97,7 @@ func (w *worker) sendRequest(operation string, request *s3client.Request) bool {
 	w.sample.endTime = time.Now()
 	w.sample.retryCount = w.response.AttemptCount - 1
 	w.sample.byteCount = len(request.Body) + len(w.response.Body)
-	w.sample.isAffected = w.options.IsAffectedKey != nil && w.options.IsAffectedKey(request.Key)
+	w.sample.isAffected = w.options.IsAffectedKey != nil && w.options.IsAffectedKey(client.GetBucket(), request.Key)
 	status := w.response.Status
 	isRefusal := status == http.StatusNotFound || status == http.StatusPreconditionFailed
 	switch {
@@ -108,8 +109,11 @@ func (w *worker) sendRequest(operation string, request *s3client.Request) bool {
 	default:
 		return true
 	}
-	w.recorder.recordFailure(err)
-	w.sample.outcome = outcomeFailed
+	w.sample.outcome = outcomeThrottled
+	if !errors.Is(err, s3client.ErrThrottled) || w.options.RetryPolicy == s3client.RetryAlways || !w.recorder.isRecording.Load() {
+		w.recorder.recordFailure(err)
+		w.sample.outcome = outcomeFailed
+	}
 	w.recorder.recordSample(w.sample)
 	return false
 }

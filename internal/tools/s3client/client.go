@@ -15,6 +15,8 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 const (
@@ -101,6 +103,9 @@ type Client struct {
 	options      Options
 	endpoints    []*endpoint
 	signingState atomic.Pointer[signingState]
+	retryRules   retryRules
+	// sdkClients is set under RetrySDK.
+	sdkClients []*s3.Client
 }
 
 // New validates options. It opens no connection.
@@ -115,7 +120,7 @@ func New(options Options) (*Client, error) {
 	case options.Timeout <= 0 || options.AttemptTimeout <= 0:
 		return nil, fmt.Errorf("timeout %v and attempt timeout %v must be positive", options.Timeout, options.AttemptTimeout)
 	}
-	client := &Client{options: options}
+	client := &Client{options: options, retryRules: retryRulesByPolicy[RetryAlways]}
 	for _, address := range options.Endpoints {
 		target, err := newEndpoint(address, options.TLS)
 		if err != nil {
@@ -128,7 +133,7 @@ func New(options Options) (*Client, error) {
 
 // WithBucket returns a client of another bucket that shares c's connections.
 func (c *Client) WithBucket(bucket string) *Client {
-	other := &Client{options: c.options, endpoints: c.endpoints}
+	other := &Client{options: c.options, endpoints: c.endpoints, retryRules: c.retryRules, sdkClients: c.sdkClients}
 	other.options.Bucket = bucket
 	return other
 }
@@ -152,7 +157,7 @@ func (c *Client) Close() {
 	}
 }
 
-// Do sends request until it has a final response. It retries connection errors and
+// Do sends request until it has a final response, or the client's RetryPolicy ends it. It retries connection errors and
 // the statuses 408, 409, 429 and 5xx except 501. Every error wraps ErrNoAnswer.
 // Cancelling ctx prevents retries but does not interrupt an attempt.
 func (c *Client) Do(ctx context.Context, request *Request, response *Response) error {
@@ -160,6 +165,9 @@ func (c *Client) Do(ctx context.Context, request *Request, response *Response) e
 		request.ID = rand.Text()
 	}
 	deadline := time.Now().Add(cmp.Or(request.Timeout, c.options.Timeout))
+	if c.sdkClients != nil && request.isSupportedBySDK() {
+		return c.sendThroughSDK(ctx, request, deadline, response)
+	}
 	payloadHash := c.getPayloadHash(request.Body)
 	delay := initialRetryDelay
 	skipCount := 0
@@ -175,28 +183,24 @@ func (c *Client) Do(ctx context.Context, request *Request, response *Response) e
 			return nil
 		}
 		if err == nil {
-			err = response.GetError()
+			err = response.getRetryableError()
 		}
-		if request.SingleAttempt || time.Until(deadline) < delay || ctx.Err() != nil {
+		isLast := request.SingleAttempt || attempt+1 == c.retryRules.maximumAttemptCount || !c.retryRules.retriesThrottled && errors.Is(err, ErrThrottled)
+		if isLast || time.Until(deadline) < delay || ctx.Err() != nil {
 			return fmt.Errorf("%s %q: %w after %d attempts, the last to %s: %w", request.Method, request.Key, ErrNoAnswer, attempt+1, target.host, err)
 		}
-		if attempt > 0 {
+		if attempt > 0 && c.retryRules.hasBackoff {
 			time.Sleep(delay/2 + mathrand.N(delay/2))
 			delay = min(2*delay, maximumRetryDelay)
 		}
 	}
 }
 
-func isRetryable(status int) bool {
-	return status >= 500 && status != http.StatusNotImplemented ||
-		status == http.StatusRequestTimeout || status == http.StatusConflict || status == http.StatusTooManyRequests
-}
-
 func (c *Client) sendAttempt(target *endpoint, request *Request, payloadHash []byte, deadline time.Time, response *Response) error {
 	target.inFlightCount.Add(1)
 	defer target.inFlightCount.Add(-1)
 	now := time.Now()
-	if attemptDeadline := now.Add(c.options.AttemptTimeout); attemptDeadline.Before(deadline) {
+	if attemptDeadline := now.Add(cmp.Or(c.retryRules.attemptTimeout, c.options.AttemptTimeout)); attemptDeadline.Before(deadline) {
 		deadline = attemptDeadline
 	}
 	connection, err := target.acquireConnection(now, deadline)

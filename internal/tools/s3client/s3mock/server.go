@@ -30,10 +30,11 @@ const (
 // Defect is a way in which the server sometimes misbehaves.
 type Defect string
 
-// The defects. All but DefectLostReply break a promise.
+// The defects. All but DefectLostReply and DefectThrottled break a promise.
 const (
 	DefectNone                     Defect = ""
 	DefectLostReply                Defect = "answers 503 after it applied a write"
+	DefectThrottled                Defect = "answers 503 Slow Down"
 	DefectIgnoredIfAbsent          Defect = "ignores If-None-Match"
 	DefectIgnoredIfMatch           Defect = "ignores If-Match"
 	DefectFalseRefusal             Defect = "refuses a write whose precondition holds"
@@ -145,6 +146,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	result := outcome{status: http.StatusOK}
 	s.mutex.Lock()
 	switch {
+	case s.injectDefect(DefectThrottled):
+		result = outcome{status: http.StatusServiceUnavailable, body: []byte("<Error><Code>SlowDown</Code></Error>")}
 	case key == "" && request.Method == http.MethodGet:
 		result.body = s.listObjects(request)
 	case key == "" && request.Method != http.MethodPost:

@@ -1,6 +1,7 @@
 package s3mock
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/xml"
 	"fmt"
@@ -16,7 +17,7 @@ type condition struct {
 }
 
 func (s *Server) writeOnce(request *http.Request, key string, body []byte) outcome {
-	id := request.Header.Get("Idempotency-Key")
+	id := cmp.Or(request.Header.Get("Idempotency-Key"), request.Header.Get("Amz-Sdk-Invocation-Id"))
 	result, isReplay := s.outcomes[id]
 	if !isReplay || s.injectDefect(DefectForgottenRequestID) {
 		result = s.dispatchWrite(request, key, body)
