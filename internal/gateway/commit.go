@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/sched"
 )
 
@@ -30,10 +31,12 @@ type pendingWrite struct {
 	deletedBuckets []clustermap.BucketID
 	// discardCause is set if the body was not stored. See omitBody.
 	discardCause error
+	permit       flow.Permit
 }
 
-// beginWrite stamps a request with its ID and the cluster time of its arrival (R16).
-func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operation, scope requestScope) (*pendingWrite, error) {
+// beginWrite stamps a request with its ID and the cluster time of its arrival (R16), and admits it. The caller must
+// release the write's permit. bodyBytes is the size of the body that the request has sent or will send.
+func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operation, scope requestScope, bodyBytes int64) (*pendingWrite, error) {
 	write := &pendingWrite{name: input.Name, Write: metadatarpc.Write{
 		Operation: operation, AccessKeyID: input.AccessKeyID, Administrator: input.Administrator, Conditions: input.Conditions,
 	}}
@@ -59,7 +62,24 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 	} else if write.request.Bucket = bucket.ID; mayBeRetry {
 		write.deletedBuckets = bucket.Predecessors
 	}
+	if err := g.admitWrite(write, input.IsAdmitted, bodyBytes); err != nil {
+		return nil, err
+	}
 	return write, nil
+}
+
+func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int64) error {
+	write.request.Permit, write.permit = &write.permit, flow.Permit{
+		Destination: (*writeDestination)(g.entrance.findShard(write.request.Bucket, write.name.Key)),
+		Tenant:      flow.Tenant{AccessKey: write.AccessKeyID, Bucket: write.name.Bucket}, Cost: computeBodyCost(bodyBytes),
+	}
+	if write.Operation == metadatarpc.OperationPatch {
+		write.permit.Tenant.Document = write.name.Key
+	}
+	if isAdmitted {
+		return g.continueRequest(&write.permit, write.request.Client)
+	}
+	return g.admitRequest(&write.permit, write.request.Client)
 }
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
@@ -123,7 +143,7 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite) (*metadatarpc.Reply, e
 	query := metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Details: write.Details}
 	query.Object.Creator = write.Object.Creator
 	runtime, replies := g.endpoint.Runtime, make([]*metadatarpc.Reply, len(write.deletedBuckets))
-	deadline := runtime.Now() + g.options.HoldTimeout
+	deadline := g.getHoldDeadline()
 	err := sched.RunParallel(runtime, len(replies), outcomeQueryConcurrency, func(index int) (err error) {
 		request := &metadatarpc.Request{Bucket: write.deletedBuckets[index], Key: write.name.Key, Write: &query}
 		replies[index], err = g.router.Call(g.watcher.GetMap().GetShardID(request.Bucket, request.Key), request, deadline)

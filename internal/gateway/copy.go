@@ -18,10 +18,11 @@ const maxCopyAttempts = 4
 
 // CopyObject stores the current version of input.Source under another key, or under the same key.
 func (g *Gateway) CopyObject(input *object.CopyInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: nameCopy})
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: nameCopy}, 0)
 	if err != nil {
 		return object.WriteResult{}, err
 	}
+	defer write.permit.Release()
 	write.Object.Creator.Fingerprint = computeCopyFingerprint(input, object.PartName{})
 	write.Object.Attributes.Headers = input.Headers
 	write.Details = &metadatarpc.WriteDetails{SourceConditions: input.Source.Conditions, KeepHeaders: input.KeepSourceHeaders}
@@ -39,10 +40,11 @@ func (g *Gateway) CopyObject(input *object.CopyInput) (object.WriteResult, error
 
 // UploadPartCopy stores a range of the current version of input.Source as a part.
 func (g *Gateway) UploadPartCopy(input *object.PartCopyInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPutPart, requestScope{operation: nameCopyPart, part: input.PartName})
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPutPart, requestScope{operation: nameCopyPart, part: input.PartName}, 0)
 	if err != nil {
 		return object.WriteResult{}, err
 	}
+	defer write.permit.Release()
 	write.Object.Creator.Fingerprint = computeCopyFingerprint(&object.CopyInput{Write: input.Write, Source: input.Source}, input.PartName)
 	upload, _, _, err := g.ListParts(object.LookupInput{Name: input.Name}, input.UploadID, 0, 0)
 	if err != nil {
@@ -80,7 +82,7 @@ func (g *Gateway) commitRefusal(write *pendingWrite, cause error) (object.WriteR
 }
 
 func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySource, algorithm string) error {
-	version, err := g.LookUpObject(object.LookupInput{Name: source.Name, Client: write.request.Client, Authorization: source.Authorization})
+	version, err := g.lookUpVersion(object.LookupInput{Name: source.Name, Client: write.request.Client, Authorization: source.Authorization}, false)
 	if err != nil {
 		return err
 	}

@@ -69,6 +69,9 @@ type Statistics struct {
 	// HeldRequests counts the requests that wait for an owner now.
 	HeldRequests int64
 	RetryCount   uint64
+	// RefusalCounts counts the requests that the flow control has refused, and RecentRefusals covers the last 5 to 10 seconds.
+	RefusalCounts  map[Role]uint64
+	RecentRefusals []RefusalRate
 }
 
 // Gateway implements s3.Store. No answer depends on state that outlives a request.
@@ -79,6 +82,7 @@ type Gateway struct {
 	data     DataStore
 	router   *metadataclient.Router
 	options  Options
+	entrance *entrance
 
 	contention    contentionTable
 	replaceMemory *sched.Semaphore
@@ -92,7 +96,7 @@ func New(dependencies Dependencies, options Options) *Gateway {
 		buckets: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
 		data: dependencies.Data, router: metadataclient.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
 		contention: contentionTable{runtime: runtime, options: &options}, replaceMemory: sched.NewSemaphore(runtime, options.MaxReplaceBytes),
-		readerID: metadatarpc.ReaderID(1 + runtime.Random()%metadatarpc.MaxReaderID),
+		entrance: newEntrance(runtime, dependencies.Watcher), readerID: metadatarpc.ReaderID(1 + runtime.Random()%metadatarpc.MaxReaderID),
 	}
 }
 
@@ -104,7 +108,8 @@ func (g *Gateway) GetUnreachableOwners() []clustermap.IncarnationID {
 // GetStatistics returns the gateway's counters.
 func (g *Gateway) GetStatistics() Statistics {
 	heldCount, retryCount := g.router.GetCounts()
-	return Statistics{HeldRequests: heldCount, RetryCount: retryCount}
+	refusalCounts, recentRefusals := g.getRefusals()
+	return Statistics{HeldRequests: heldCount, RetryCount: retryCount, RefusalCounts: refusalCounts, RecentRefusals: recentRefusals}
 }
 
 // GetBucket returns the bucket's settings from the latest map (R13).
@@ -150,7 +155,7 @@ func (g *Gateway) resolveBucket(name string) (*clustermap.Bucket, error) {
 // runInBucket calls attempt until the owners accept the bucket ID that it is given.
 func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error)) error {
 	runtime := g.endpoint.Runtime
-	deadline := runtime.Now() + g.options.HoldTimeout
+	deadline := g.getHoldDeadline()
 	for {
 		bucket, err := g.resolveBucket(name)
 		if err != nil {
@@ -167,10 +172,17 @@ func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.Bucket
 	}
 }
 
-// callOwner sends a read to the owner of name.
+// callOwner sends a read to the owner of name. It first admits the read, if request has a Permit.
 func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (reply *metadatarpc.Reply, err error) {
 	err = g.runInBucket(name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
 		request.Bucket, request.Key = bucket, name.Key
+		if permit := request.Permit; permit != nil {
+			permit.Destination = (*readDestination)(g.entrance.findShard(bucket, name.Key))
+			if err := g.admitRequest(permit, request.Client); err != nil {
+				return false, err
+			}
+			defer permit.Release()
+		}
 		reply, err = g.router.Call(g.watcher.GetMap().GetShardID(bucket, name.Key), request, deadline)
 		return err == nil && reply.Status != metadatarpc.StatusBucketUnavailable, err
 	})

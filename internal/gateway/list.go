@@ -6,6 +6,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 )
 
 // maxSkipsPerEntry is the ratio of deleted or expired keys to entries above which a page may be short.
@@ -14,6 +15,11 @@ const maxSkipsPerEntry = 256
 // ListEntries merges one page from all owners. It includes every write that was acknowledged before it began.
 func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, err error) {
 	err = g.runInBucket(input.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
+		permit := &flow.Permit{Destination: g.entrance.listings, Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, Cost: computeListCost(input.Limit)}
+		if err := g.admitRequest(permit, input.Client); err != nil {
+			return false, err
+		}
+		defer permit.Release()
 		page, accepted, err = g.collectPage(bucket, input, deadline)
 		return accepted, err
 	})
@@ -43,6 +49,6 @@ func (g *Gateway) collectPage(bucket clustermap.BucketID, input *object.ListInpu
 		if err := object.CheckClient(input.Client); err != nil {
 			return object.ListPage{}, false, err
 		}
-		deadline = g.endpoint.Runtime.Now() + g.options.HoldTimeout
+		deadline = g.getHoldDeadline()
 	}
 }

@@ -7,10 +7,11 @@ import (
 
 // PatchObject has the owner of the key apply a JSON Patch to its current version (R29).
 func (g *Gateway) PatchObject(input *object.PatchInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPatch, requestScope{operation: namePatch})
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPatch, requestScope{operation: namePatch}, int64(len(input.Patch)))
 	if err != nil {
 		return object.WriteResult{}, err
 	}
+	defer write.permit.Release()
 	write.Details = &metadatarpc.WriteDetails{Patch: input.Patch}
 	write.Object.Creator.Fingerprint = computeFingerprint(&input.Write, nil, input.Patch)
 	outcome, err := g.commitWrite(write)

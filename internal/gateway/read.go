@@ -9,18 +9,35 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 )
 
-// HeadObject is LookUpObject for a caller that always waits.
+// pendingLookup is a lookup and its envelope, in one allocation.
+type pendingLookup struct {
+	metadatarpc.Lookup
+	request metadatarpc.Request
+	permit  flow.Permit
+}
+
+// HeadObject is LookUpObject as a step of a request that is already admitted.
 func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
-	return g.LookUpObject(object.LookupInput{Name: name})
+	return g.lookUpVersion(object.LookupInput{Name: name}, false)
 }
 
 // LookUpObject returns the current version of a key, as confirmed by its owner (P3).
 func (g *Gateway) LookUpObject(input object.LookupInput) (*object.Object, error) {
-	name, request := input.Name, &metadatarpc.Request{Lookup: &metadatarpc.Lookup{IncludeWriter: input.IncludeWriter}, Client: input.Client, Authorization: input.Authorization}
+	return g.lookUpVersion(input, true)
+}
+
+func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool) (*object.Object, error) {
+	lookup := &pendingLookup{Lookup: metadatarpc.Lookup{IncludeWriter: input.IncludeWriter}}
+	name, request := input.Name, &lookup.request
+	request.Lookup, request.Client, request.Authorization = &lookup.Lookup, input.Client, input.Authorization
 	if !input.IncludeWriter {
-		request.Lookup.Reader = g.readerID
+		lookup.Reader = g.readerID
+	}
+	if needsAdmission {
+		request.Permit, lookup.permit.Tenant, lookup.permit.Cost = &lookup.permit, flow.Tenant{AccessKey: input.AccessKeyID, Bucket: name.Bucket}, 1
 	}
 	reply, err := g.callOwner(name, request)
 	if err == nil {
@@ -50,12 +67,27 @@ func (g *Gateway) OpenObject(name object.Name, version *object.Object, offset, l
 	return reader, nil
 }
 
+// DownloadObject is OpenObject for the client of input. The reader's WriteTo proceeds at the pace of the flow control.
+func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Object, offset, length int64) (io.ReadCloser, error) {
+	reader := &objectReader{gateway: g, name: input.Name, version: version, offset: offset, end: offset + length}
+	download := &reader.download
+	if err := g.startTransfer(&download.transfer, g.entrance.downloads, flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, input.Client, length); err != nil {
+		return nil, err
+	}
+	defer download.permit.Release()
+	if err := reader.open(); err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
+
 type objectReader struct {
 	gateway     *Gateway
 	name        object.Name
 	version     *object.Object
 	offset, end int64
 	source      io.ReadCloser
+	download    downloadWriter
 }
 
 func (r *objectReader) open() (err error) {
@@ -112,11 +144,13 @@ func (r *objectReader) Read(destination []byte) (int, error) {
 
 // WriteTo passes the source's buffers to destination without a copy.
 func (r *objectReader) WriteTo(destination io.Writer) (int64, error) {
-	start, recorder := r.offset, &errorRecorder{Writer: destination}
+	start, download := r.offset, &r.download
+	download.destination, download.remainingBytes = destination, r.end-r.offset
+	defer download.permit.Release()
 	for r.source != nil {
-		count, err := io.Copy(recorder, r.source)
+		count, err := io.Copy(download, r.source)
 		r.offset += count
-		if err == nil || recorder.err != nil {
+		if err == nil || download.err != nil {
 			return r.offset - start, err
 		}
 		if err = r.reopen(err); err != nil {
@@ -124,17 +158,6 @@ func (r *objectReader) WriteTo(destination io.Writer) (int64, error) {
 		}
 	}
 	return 0, io.ErrClosedPipe
-}
-
-// errorRecorder tells a failure of the destination from one of the source.
-type errorRecorder struct {
-	io.Writer
-	err error
-}
-
-func (w *errorRecorder) Write(data []byte) (count int, err error) {
-	count, w.err = w.Writer.Write(data)
-	return count, w.err
 }
 
 func (r *objectReader) Close() error {

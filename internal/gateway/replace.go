@@ -31,6 +31,9 @@ func (g *Gateway) reserveReplaceBuffer(input *object.PutInput) bool {
 // the write without a body, which the owner refuses as any other (R5, R15), or rejects if its condition holds.
 func (g *Gateway) putReplace(write *pendingWrite, input *object.PutInput) (outcome metadatarpc.Outcome, err error) {
 	defer g.replaceMemory.Release(input.Size)
+	if input.Size > pacedBytes {
+		write.permit.Suspend() // The body may still be arriving.
+	}
 	body, err := readSmallBody(input.Body, input.Size)
 	if err != nil {
 		return outcome, err
@@ -42,6 +45,7 @@ func (g *Gateway) putReplace(write *pendingWrite, input *object.PutInput) (outco
 	defer func() { predicted.release(err == nil || errors.Is(err, object.ErrPreconditionFailed)) }()
 	if predicted.isStale {
 		if predicted.delay > 0 {
+			write.permit.Suspend()
 			g.endpoint.Runtime.Sleep(predicted.delay)
 		}
 		write.omitBody(input.Size, errConditionHolds)

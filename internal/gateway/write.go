@@ -19,10 +19,11 @@ func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass 
 
 // PutObject stores an object from a request body.
 func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) {
-	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: namePut})
+	write, err := g.beginWrite(&input.Write, metadatarpc.OperationPut, requestScope{operation: namePut}, input.Size)
 	if err != nil {
 		return object.WriteResult{}, err
 	}
+	defer write.permit.Release()
 	write.Object.Attributes.Headers = input.Headers
 	if g.reserveReplaceBuffer(input) {
 		outcome, err := g.putReplace(write, input)
@@ -51,10 +52,27 @@ func (g *Gateway) storeBody(write *pendingWrite, body object.Body, size int64) (
 
 func (g *Gateway) storePieces(write *pendingWrite, body io.Reader, size int64) (err error) {
 	write.discardCause = nil
-	if write.Object.Pieces, err = g.data.Write(body, size, g.selectVolumeClass(write)); errors.Is(err, object.ErrInsufficientStorage) {
+	if write.Object.Pieces, err = g.writePieces(write, body, size); errors.Is(err, object.ErrInsufficientStorage) {
 		return g.discardBody(write, body, size, err)
 	}
 	return err
+}
+
+// writePieces stores a small body under the write's permit. A large one lasts as long as its client takes, so it is a transfer.
+func (g *Gateway) writePieces(write *pendingWrite, body io.Reader, size int64) ([]object.Piece, error) {
+	if size <= pacedBytes {
+		gates, cost := (*shardDestinations)(write.permit.Destination.(*writeDestination)).findOwner(), int64(write.permit.Cost)
+		gates.storingCost.Add(cost)
+		defer gates.storingCost.Add(-cost)
+		return g.data.Write(body, size, g.selectVolumeClass(write))
+	}
+	write.permit.Suspend()
+	upload := &uploadReader{source: body}
+	if err := g.startTransfer(&upload.transfer, g.entrance.uploads, write.permit.Tenant, write.request.Client, size); err != nil {
+		return nil, err
+	}
+	defer upload.permit.Release()
+	return g.data.Write(upload, size, g.selectVolumeClass(write))
 }
 
 // describeBody requires that body has been read to its end.
@@ -78,10 +96,11 @@ func (write *pendingWrite) omitBody(size int64, cause error) {
 
 // DeleteObject deletes a key, if its conditions hold.
 func (g *Gateway) DeleteObject(input *object.Write) error {
-	write, err := g.beginWrite(input, metadatarpc.OperationDelete, requestScope{operation: nameDelete})
+	write, err := g.beginWrite(input, metadatarpc.OperationDelete, requestScope{operation: nameDelete}, 0)
 	if err != nil {
 		return err
 	}
+	defer write.permit.Release()
 	write.Object.Creator.Fingerprint = computeFingerprint(input, nil, nil)
 	_, err = g.commitWrite(write)
 	return err

@@ -78,6 +78,8 @@ type Write struct {
 	Name
 	Conditions Conditions
 	Client     Client
+	// IsAdmitted marks one of the writes of a request that the flow control has admitted. It waits for capacity, and is not refused.
+	IsAdmitted bool
 }
 
 // PutInput writes an object from a request body.
@@ -136,6 +138,8 @@ type CompleteInput struct {
 // LookupInput reads the current version of a key.
 type LookupInput struct {
 	Name
+	// AccessKeyID selects the share of the capacity. It is empty for an anonymous request.
+	AccessKeyID string
 	// IncludeWriter also sets the version's Writer.
 	IncludeWriter bool
 	Authorization clustermap.Authorization
@@ -144,9 +148,11 @@ type LookupInput struct {
 
 // ListInput selects one page of objects or uploads.
 type ListInput struct {
-	Bucket    string
-	Prefix    string
-	Delimiter string
+	// AccessKeyID selects the share of the capacity.
+	AccessKeyID string
+	Bucket      string
+	Prefix      string
+	Delimiter   string
 	// After excludes keys and common prefixes up to and including it.
 	After string
 	// AfterUploadID, if set, includes the uploads of key After with greater IDs.

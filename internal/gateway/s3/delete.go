@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
+	"net/http"
 	"sync/atomic"
 
 	"tenure/internal/object"
@@ -88,12 +89,12 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 		if failed.Load() {
 			return nil
 		}
-		err := h.deleteEntry(r, caller, &entries[index])
+		err := h.deleteEntry(r, caller, &entries[index], index)
 		if err != nil {
 			results[index] = convertError(err)
 		}
 		logDeletion(r, &entries[index], results[index])
-		if results[index] == errUnavailable {
+		if results[index] != nil && results[index].status == http.StatusServiceUnavailable {
 			failed.Store(true)
 			return err
 		}
@@ -101,8 +102,8 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 	})
 }
 
-func (h deleteHandler) deleteEntry(r *request, caller object.Caller, entry *deleteEntry) error {
-	write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entry.Key.text}}
+func (h deleteHandler) deleteEntry(r *request, caller object.Caller, entry *deleteEntry, index int) error {
+	write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entry.Key.text}, IsAdmitted: index > 0}
 	if err := cmp.Or(validateKey(entry.Key.text), checkVersionID(entry.VersionID), rejectUnknownElements(entry.Unknown)); err != nil {
 		return err
 	}

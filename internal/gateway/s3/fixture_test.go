@@ -132,7 +132,8 @@ func (m *memoryStore) LookUpObject(input object.LookupInput) (*object.Object, er
 	return m.HeadObject(input.Name)
 }
 
-func (m *memoryStore) OpenObject(name object.Name, _ *object.Object, offset, length int64) (io.ReadCloser, error) {
+func (m *memoryStore) DownloadObject(input object.LookupInput, _ *object.Object, offset, length int64) (io.ReadCloser, error) {
+	name := input.Name
 	var content []byte
 	m.runLocked(func() { content = m.contents[name] })
 	return io.NopCloser(io.NewSectionReader(bytes.NewReader(content), offset, length)), m.runIntercept("open", name)

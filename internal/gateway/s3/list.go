@@ -42,7 +42,7 @@ func (h listHandler) startListing(r *request, root, limitParameter string, input
 	if input.Limit == 0 {
 		_, err = h.store.GetBucket(input.Bucket)
 	} else {
-		input.Client, input.Authorization = &r.client, r.identity.authorization
+		input.AccessKeyID, input.Client, input.Authorization = r.identity.accessKey.ID, &r.client, r.identity.authorization
 		page.result, err = h.store.ListEntries(&input)
 	}
 	if err != nil {

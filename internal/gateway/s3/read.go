@@ -97,7 +97,7 @@ func (h readHandler) readCurrentVersion(r *request) error {
 	if err := r.memory.grow(min(selected.length, maxReadBufferBytes)); err != nil {
 		return err
 	}
-	content, err := h.store.OpenObject(r.name, version, selected.offset, selected.length)
+	content, err := h.store.DownloadObject(r.getLookup(), version, selected.offset, selected.length)
 	if err == nil {
 		output.content = content
 	}

@@ -147,7 +147,11 @@ func (r *request) getCaller() object.Caller {
 }
 
 func (r *request) getLookup() object.LookupInput {
-	return object.LookupInput{Name: r.name, Authorization: r.identity.authorization, Client: &r.client}
+	input := object.LookupInput{Name: r.name, Authorization: r.identity.authorization, Client: &r.client}
+	if key := r.identity.accessKey; key != nil {
+		input.AccessKeyID = key.ID
+	}
+	return input
 }
 
 func (r *request) getWrite() object.Write {

@@ -68,10 +68,10 @@ type deleteStore interface {
 type readStore interface {
 	publicPrefixStore
 	LookUpObject(input object.LookupInput) (*object.Object, error)
-	// OpenObject returns length bytes of version from offset. It reads the first
+	// DownloadObject returns length bytes of version from offset. It reads the first
 	// bytes before it returns. If version was replaced and its space reclaimed, it
 	// returns an error that wraps object.ErrSuperseded: call LookUpObject again.
-	OpenObject(name object.Name, version *object.Object, offset, length int64) (io.ReadCloser, error)
+	DownloadObject(input object.LookupInput, version *object.Object, offset, length int64) (io.ReadCloser, error)
 }
 
 type listStore interface {

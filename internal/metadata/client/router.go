@@ -69,7 +69,12 @@ func (r *Router) GetUnreachableOwners() []clustermap.IncarnationID {
 // StatusRetry and StatusOverloaded. At deadline it returns object.ErrUnavailable.
 func (r *Router) Call(shard clustermap.ShardID, request *metadatarpc.Request, deadline time.Duration) (reply *metadatarpc.Reply, err error) {
 	err = r.retryUntil(deadline, func(first bool) (err error) {
-		reply, err = r.callOwner(shard, request, first)
+		if err = request.Permit.Resume(deadline); err != nil {
+			return err
+		}
+		if reply, err = r.callOwner(shard, request, first); err != nil {
+			request.Permit.Suspend()
+		}
 		return err
 	})
 	return reply, err
@@ -164,6 +169,9 @@ func (r *Router) callOwner(shard clustermap.ShardID, request *metadatarpc.Reques
 	}
 	if err != nil {
 		return nil, err
+	}
+	if reply.Status == metadatarpc.StatusOverloaded {
+		request.Permit.ReportOverload()
 	}
 	if reply.Status == metadatarpc.StatusRetry || reply.Status == metadatarpc.StatusOverloaded {
 		return nil, errNotServing

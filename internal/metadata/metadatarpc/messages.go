@@ -6,6 +6,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -37,6 +38,8 @@ type Request struct {
 	Authorization clustermap.Authorization
 	// Client, if set, lets the sender stop resending. It is not transmitted.
 	Client object.Client `msg:"-"`
+	// Permit, if set, is held whenever the request is at an owner that serves it. It is not transmitted.
+	Permit *flow.Permit `msg:"-"`
 }
 
 // Reply answers a Request.

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+	"tenure/internal/platform/flow"
+	"tenure/internal/platform/sched"
+)
+
+// The work that counts as one unit of cost, beside the request itself.
+const (
+	bodyBytesPerCost   = 32 << 10
+	listEntriesPerCost = 250
+)
+
+// computeBodyCost covers the part of a body that one permit transfers.
+func computeBodyCost(size int64) int { return 1 + int(min(size, pacedBytes)/bodyBytesPerCost) }
+
+func computeListCost(entryCount int) int { return 1 + entryCount/listEntriesPerCost }
+
+// entrance is where a gateway admits or refuses requests. Each destination that can
+// saturate or stall by itself has its own flow.Gate, so that it delays no request for another.
+type entrance struct {
+	runtime sched.Runtime
+	watcher clustermap.Watcher
+	shedder *flow.Shedder
+	// listings reach every owner. uploads and downloads reach the storage servers.
+	listings, uploads, downloads *flow.Gate
+	refusals                     refusalLog
+
+	shards atomic.Pointer[[]shardDestinations]
+	mutex  sync.Mutex
+	owners map[clustermap.IncarnationID]*ownerGates
+}
+
+// ownerGates has two gates, because reads must continue while writes wait for the storage servers.
+type ownerGates struct {
+	incarnation   clustermap.IncarnationID
+	name          string
+	reads, writes *flow.Gate
+	// storingCost is the part of the cost in flight in writes that waits for the storage servers.
+	storingCost atomic.Int64
+}
+
+// shardDestinations implements the flow.Destination of a shard's reads and of its writes.
+type shardDestinations struct {
+	entrance *entrance
+	shard    clustermap.ShardID
+	latest   atomic.Pointer[ownerGates]
+}
+
+type (
+	readDestination  shardDestinations
+	writeDestination shardDestinations
+)
+
+func (d *readDestination) FindGate() *flow.Gate  { return (*shardDestinations)(d).findOwner().reads }
+func (d *writeDestination) FindGate() *flow.Gate { return (*shardDestinations)(d).findOwner().writes }
+
+func newEntrance(runtime sched.Runtime, watcher clustermap.Watcher) *entrance {
+	return &entrance{
+		runtime: runtime, watcher: watcher, shedder: flow.NewShedder(runtime), owners: map[clustermap.IncarnationID]*ownerGates{},
+		listings: flow.NewGate(runtime), uploads: flow.NewGate(runtime), downloads: flow.NewGate(runtime),
+		refusals: refusalLog{totals: map[Role]uint64{RoleGateway: 0, RoleStorage: 0, RoleMetadata: 0}},
+	}
+}
+
+func (e *entrance) findShard(bucket clustermap.BucketID, key string) *shardDestinations {
+	current := e.watcher.GetMap()
+	if e.shards.Load() == nil {
+		shards := make([]shardDestinations, len(current.Shards))
+		for shard := range shards {
+			shards[shard].entrance, shards[shard].shard = e, clustermap.ShardID(shard)
+		}
+		e.shards.CompareAndSwap(nil, &shards)
+	}
+	return &(*e.shards.Load())[current.GetShardID(bucket, key)]
+}
+
+func (d *shardDestinations) findOwner() *ownerGates {
+	e := d.entrance
+	current := e.watcher.GetMap()
+	incarnation := current.Shards[d.shard].Owner
+	if latest := d.latest.Load(); latest != nil && latest.incarnation == incarnation {
+		return latest
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	gates := e.owners[incarnation]
+	if gates == nil {
+		maps.DeleteFunc(e.owners, func(id clustermap.IncarnationID, _ *ownerGates) bool { return current.FindMember(id) == nil })
+		gates = &ownerGates{incarnation: incarnation, reads: flow.NewGate(e.runtime), writes: flow.NewGate(e.runtime)}
+		if member := current.FindMember(incarnation); member != nil {
+			gates.name = member.Name
+		}
+		e.owners[incarnation] = gates
+	}
+	d.latest.Store(gates)
+	return gates
+}
+
+// admitRequest returns nil once permit is held. It is the first step of every request that reads or writes objects.
+func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client) error {
+	if client != nil && g.entrance.shedder.Admit(permit.Tenant.AccessKey, permit.Cost, client.GetInputDelay()) != nil {
+		g.recordRefusal(permit.Tenant, Bottleneck{Role: RoleGateway})
+		return object.ErrOverloaded
+	}
+	return g.convertAdmissionError(permit.Acquire(g.getHoldDeadline()), permit, client)
+}
+
+// continueRequest returns nil once permit is held for a further step of an admitted request.
+func (g *Gateway) continueRequest(permit *flow.Permit, client object.Client) error {
+	return g.convertAdmissionError(permit.Continue(g.getHoldDeadline()), permit, client)
+}
+
+func (g *Gateway) getHoldDeadline() time.Duration {
+	return g.endpoint.Runtime.Now() + g.options.HoldTimeout
+}
+
+// convertAdmissionError releases permit unless it returns nil. err is the result of waiting for it.
+func (g *Gateway) convertAdmissionError(err error, permit *flow.Permit, client object.Client) error {
+	switch {
+	case errors.Is(err, flow.ErrRefused):
+		g.recordRefusal(permit.Tenant, g.findBottleneck(permit.Destination))
+		return object.ErrOverloaded
+	case err != nil:
+		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
+	}
+	if err = object.CheckClient(client); err != nil {
+		permit.Suspend()
+	}
+	return err
+}
