@@ -48,6 +48,7 @@ func GetDefaultOptions() Options {
 			rpc.LaneInteractive: 4 * time.Millisecond,
 			rpc.LaneData:        20 * time.Millisecond,
 			rpc.LaneBackground:  250 * time.Millisecond,
+			rpc.LaneLiveness:    4 * time.Millisecond,
 		},
 		ProbeInterval:       250 * time.Millisecond,
 		MaxInteractiveBytes: 32 << 10,

@@ -121,6 +121,9 @@ func (c *Connection) runTask(function func()) {
 	}
 }
 
+// SetUrgent makes the calling task of c run before the loop's other tasks after each wait.
+func (c *Connection) SetUrgent() { c.loop.current.Load().wakePriority.Store(uint32(priorityUrgent)) }
+
 func (c *Connection) watchEvents() {
 	// A task that cannot get events still runs, and finds the connection closed.
 	if !c.isWatched && c.loop.addWatcher(c.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP, c) != nil {

@@ -4,7 +4,7 @@
 // coroutine, so a wait costs no thread wake-up. In each turn, a loop
 //
 //  1. waits for sockets, notifications and timeouts;
-//  2. runs the tasks of the requests in progress that they unblock;
+//  2. runs the tasks of urgent connections, and then of the requests in progress, that they unblock;
 //  3. runs the tasks of clients that have sent more, in order of arrival and for a
 //     limited time, so that a backlog of new requests never delays those in progress;
 //  4. starts the tasks that GoOnLoop has queued, which thus find everything that arrived;
@@ -80,6 +80,9 @@ func (p *Pool) GetLoop() *Loop {
 	}
 	return p.loops[0]
 }
+
+// GetLoopAt returns the loop with index, modulo the number of loops.
+func (p *Pool) GetLoopAt(index int) *Loop { return p.loops[index%len(p.loops)] }
 
 func (p *Pool) selectClientLoop(clientNumber uint32) *Loop {
 	return p.loops[clientNumber%p.scaler.activeCount.Load()]

@@ -15,7 +15,8 @@ import (
 type priority uint8
 
 const (
-	priorityRunning priority = iota
+	priorityUrgent priority = iota
+	priorityRunning
 	priorityStarting
 	priorityWriter
 	priorityCount

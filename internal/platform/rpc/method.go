@@ -20,6 +20,17 @@ func (a *Attachment) getAttachment() *Attachment { return a }
 
 type attachmentCarrier interface{ getAttachment() *Attachment }
 
+// Deadline tells a handler that queues work when its caller stops waiting. Embed it in a request type with the tag `msg:"-"`.
+type Deadline struct{ expiryTime time.Duration }
+
+// HasExpired reports whether the call had timed out at now, which is a value of the receiver's
+// Runtime.Now. It is false for a request that no Transport has delivered.
+func (d *Deadline) HasExpired(now time.Duration) bool { return d.expiryTime > 0 && now > d.expiryTime }
+
+func (d *Deadline) setDeadline(expiryTime time.Duration) { d.expiryTime = expiryTime }
+
+type deadlineCarrier interface{ setDeadline(time.Duration) }
+
 // Empty is a request or reply with no fields.
 type Empty struct{}
 
@@ -92,6 +103,9 @@ func (m Method[Request, Reply]) HandleInline(endpoint Endpoint, handler func(req
 		if err != nil {
 			responder.Respond(nil, nil, err)
 			return
+		}
+		if carrier, ok := any(request).(deadlineCarrier); ok {
+			carrier.setDeadline(responder.GetDeadline())
 		}
 		handler(request, func(reply *Reply, err error) {
 			if err != nil {

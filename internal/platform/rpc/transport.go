@@ -1,5 +1,8 @@
 // Package rpc defines typed calls between nodes over an exchangeable Transport.
 // Package tcp implements the real transport, and the simulator another.
+//
+// Both use this package's HealthTable, which is a process's only record of its peers' health, and its
+// relay. A client sends a request again on evidence from there, and never because a reply is late.
 package rpc
 
 import (
@@ -22,6 +25,7 @@ const (
 	LaneInteractive Lane = iota // Small, latency-critical messages.
 	LaneData                    // Object bodies that a client waits for.
 	LaneBackground              // Merges, repair and catch-up.
+	LaneLiveness                // Small calls on which leases and failure detection depend. Both ends handle them before other input.
 	LaneCount
 )
 
@@ -39,9 +43,10 @@ func (p Peer) String() string { return p.Name + " at " + p.Address }
 
 // Call is one untyped request.
 type Call struct {
-	Peer    Peer
-	Method  MethodID
-	Lane    Lane
+	Peer   Peer
+	Method MethodID
+	Lane   Lane
+	// Timeout travels with the request, and the receiver drops a request whose call has timed out.
 	Timeout time.Duration
 	// Message is encoded before Send returns.
 	Message msgp.Marshaler
@@ -61,6 +66,8 @@ type Responder interface {
 	// Respond never blocks, and may be called once from any goroutine. It encodes
 	// message before it returns, and takes its own reference to attachment.
 	Respond(message msgp.Marshaler, attachment *buffer.Buffer, err error)
+	// GetDeadline returns the time on the receiver's Runtime.Now after which the caller no longer waits.
+	GetDeadline() time.Duration
 }
 
 // Transport carries one process's calls. A request may be lost, delayed without
@@ -70,6 +77,8 @@ type Transport interface {
 	Send(call Call)
 	// Handle registers the handler of method. It panics if method has one.
 	Handle(method MethodID, handler Handler)
+	// GetHealth returns the same value for all calls with peer. It never blocks.
+	GetHealth(peer Peer) *Health
 }
 
 // Endpoint is a process's access to other nodes.
@@ -77,3 +86,6 @@ type Endpoint struct {
 	Runtime   sched.Runtime
 	Transport Transport
 }
+
+// GetHealth returns the Health of peer, which the caller may keep.
+func (e Endpoint) GetHealth(peer Peer) *Health { return e.Transport.GetHealth(peer) }

@@ -97,7 +97,7 @@ func (s *Simulator) transmit(c *callInFlight, route link, deliver func()) {
 	if s.DrawChance(s.options.Conditions.LossProbability) {
 		s.CountFault("message lost")
 		if s.DrawChance(0.5) {
-			s.startTimer(&timer{step: step{process: c.caller, callback: func() { c.finish(nil, nil, rpc.ErrDisconnected) }}}, s.drawLatency())
+			s.startTimer(&timer{step: step{process: c.caller, callback: func() { c.fail(rpc.ErrDisconnected) }}}, s.drawLatency())
 		}
 		return
 	}
@@ -110,6 +110,10 @@ type callInFlight struct {
 	call           rpc.Call
 	request        []byte
 	timeout        timer
+	health         *rpc.Health
+	// deadline is on the callee's clock. It counts from the request's arrival, since a real
+	// connection may not notice a delay in the network, so requests still execute arbitrarily late.
+	deadline time.Duration
 	// index is the call's index in callee.openRequests.
 	index                  int
 	isFinished, isAnswered bool
@@ -132,9 +136,10 @@ func (p *Process) Send(call rpc.Call) {
 	if s.network.observer != nil && !p.isCrashed {
 		s.network.observer(Message{Source: p, Destination: call.Peer.Address, Method: call.Method})
 	}
-	c := &callInFlight{caller: p, call: call, request: encodeMessage(call.Message)}
+	c := &callInFlight{caller: p, call: call, request: encodeMessage(call.Message), health: p.GetHealth(call.Peer)}
 	c.call.Message = nil
-	c.timeout.step = step{process: p, callback: func() { c.finish(nil, nil, rpc.ErrTimeout) }}
+	c.health.RecordStart(call.Method)
+	c.timeout.step = step{process: p, callback: func() { c.fail(rpc.ErrTimeout) }}
 	if call.Timeout != sched.Forever {
 		s.startTimer(&c.timeout, p.convertToVirtual(call.Timeout))
 	}
@@ -152,11 +157,12 @@ func (c *callInFlight) deliverRequest() {
 	switch {
 	case callee != nil && callee.isPowerLost:
 	case callee == nil || callee.isCrashed:
-		c.sendReply(nil, nil, rpc.ErrRefused)
+		c.sendFailure(rpc.ErrRefused)
 	case callee.nodeName != c.call.Peer.Name:
-		c.sendReply(nil, nil, fmt.Errorf("%w: %w", rpc.ErrRefused, rpc.ErrWrongNode))
+		c.sendFailure(fmt.Errorf("%w: %w", rpc.ErrRefused, rpc.ErrWrongNode))
 	default:
 		c.callee, c.index = callee, len(callee.openRequests)
+		c.deadline = callee.Now() + min(c.call.Timeout, s.options.TimeLimit)
 		callee.openRequests = append(callee.openRequests, c)
 		s.runStep(step{process: callee, callback: c.callHandler})
 	}
@@ -164,6 +170,10 @@ func (c *callInFlight) deliverRequest() {
 
 func (c *callInFlight) callHandler() {
 	handler := c.callee.handlers[c.call.Method]
+	if c.callee.Now() > c.deadline {
+		c.Respond(nil, nil, rpc.ErrTimeout)
+		return
+	}
 	if handler == nil {
 		c.Respond(nil, nil, rpc.ErrUnknownMethod)
 		return
@@ -171,6 +181,9 @@ func (c *callInFlight) callHandler() {
 	handler(c.request, copyAttachment(c.call.Attachment), c)
 	poisonMessage(c.request)
 }
+
+// GetDeadline implements rpc.Responder.
+func (c *callInFlight) GetDeadline() time.Duration { return c.deadline }
 
 // Respond implements rpc.Responder.
 func (c *callInFlight) Respond(message msgp.Marshaler, attachment *buffer.Buffer, err error) {
@@ -195,21 +208,38 @@ func (c *callInFlight) Respond(message msgp.Marshaler, attachment *buffer.Buffer
 }
 
 func (c *callInFlight) sendReply(reply []byte, attachment *buffer.Buffer, err error) {
-	s := c.caller.simulator
-	s.MixTrace(uint64(len(reply)))
-	s.transmit(c, link{c.call.Peer.Address, c.caller.name}, func() {
-		s.runStep(step{process: c.caller, callback: func() { c.finish(reply, attachment, err) }})
+	c.caller.simulator.MixTrace(uint64(len(reply)))
+	c.transmitToCaller(func() {
+		if c.health.RecordFrame(); c.finish(nil) {
+			c.call.Done(reply, copyAttachment(attachment), err)
+			poisonMessage(reply)
+		}
 	})
 }
 
-func (c *callInFlight) finish(reply []byte, attachment *buffer.Buffer, err error) {
+// sendFailure delivers err from the callee's kernel, which is no sign of life of the callee.
+func (c *callInFlight) sendFailure(err error) { c.transmitToCaller(func() { c.fail(err) }) }
+
+func (c *callInFlight) transmitToCaller(callback func()) {
+	s := c.caller.simulator
+	s.transmit(c, link{c.call.Peer.Address, c.caller.name}, func() { s.runStep(step{process: c.caller, callback: callback}) })
+}
+
+func (c *callInFlight) fail(err error) {
+	if c.finish(err) {
+		c.call.Done(nil, nil, err)
+	}
+}
+
+// finish reports whether the call was pending. err is nil if the callee has replied.
+func (c *callInFlight) finish(err error) bool {
 	if c.isFinished {
-		return
+		return false
 	}
 	c.isFinished = true
 	c.caller.simulator.timers.remove(&c.timeout)
-	c.call.Done(reply, copyAttachment(attachment), err)
-	poisonMessage(reply)
+	c.health.RecordEnd(c.call.Method, err)
+	return true
 }
 
 func encodeMessage(message msgp.Marshaler) []byte {

@@ -15,6 +15,7 @@ const wallTimeOrigin = 1_800_000_000
 // Process is one run of a program. It implements sched.Runtime and
 // rpc.Transport. Its name is its network address.
 type Process struct {
+	*rpc.HealthTable
 	simulator *Simulator
 	name      string
 	// nodeName is the name that calls to the process must carry.
@@ -54,6 +55,7 @@ func (s *Simulator) StartPeer(peer rpc.Peer) *Process {
 		simulator: s, name: name, nodeName: peer.Name, id: uint64(len(s.processes)),
 		clockBaseTime: s.now, clockRate: 1, handlers: map[rpc.MethodID]rpc.Handler{},
 	}
+	process.HealthTable = rpc.NewHealthTable(process, process)
 	s.processes = append(s.processes, process)
 	s.network.listeners[name] = process
 	return process
@@ -140,7 +142,7 @@ func (p *Process) Crash() {
 	}
 	p.isCrashed, p.parkedSteps, p.handlers = true, nil, nil
 	for _, request := range p.openRequests {
-		request.sendReply(nil, nil, rpc.ErrDisconnected)
+		request.sendFailure(rpc.ErrDisconnected)
 	}
 	p.openRequests = nil
 	s := p.simulator

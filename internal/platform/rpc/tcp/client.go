@@ -29,6 +29,8 @@ type peer struct {
 	transport *Transport
 	loop      *eventloop.Loop
 	target    rpc.Peer
+	lane      rpc.Lane
+	health    *rpc.Health
 	current   atomic.Pointer[clientConnection]
 }
 
@@ -45,7 +47,7 @@ func (p *peer) send(call *rpc.Call) error {
 			}
 			redialTime = connection.redialTime
 		}
-		next := newClientConnection(p.transport, p.target)
+		next := newClientConnection(p)
 		if p.current.CompareAndSwap(connection, next) {
 			open, err := next.startCall(call)
 			go next.connect(p.loop, redialTime)
@@ -59,6 +61,7 @@ func (p *peer) send(call *rpc.Call) error {
 
 type pendingCall struct {
 	deadline time.Duration
+	method   rpc.MethodID
 	done     func(message []byte, attachment *buffer.Buffer, err error)
 }
 
@@ -66,7 +69,7 @@ type pendingCall struct {
 // expires calls and closes the connection when it is idle.
 type clientConnection struct {
 	sendQueue
-	target rpc.Peer
+	peer *peer
 
 	pending      map[uint64]pendingCall
 	lastCallID   uint64
@@ -77,9 +80,10 @@ type clientConnection struct {
 	redialTime time.Duration
 }
 
-func newClientConnection(transport *Transport, target rpc.Peer) *clientConnection {
-	connection := &clientConnection{target: target, pending: map[uint64]pendingCall{}}
-	connection.initialize(transport)
+func newClientConnection(target *peer) *clientConnection {
+	connection := &clientConnection{peer: target, pending: map[uint64]pendingCall{}}
+	connection.initialize(target.transport)
+	connection.isUrgent = target.lane == rpc.LaneLiveness
 	return connection
 }
 
@@ -99,15 +103,16 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		c.timerTime = wakeTime
 		c.timer.Reset(wakeTime - now)
 	}
-	if c.queuedBytes >= options.MaxQueuedBytes || len(c.pending) >= options.MaxPendingCalls ||
-		c.queuedBytes >= smallQueueBytes && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
+	if c.queuedBytes >= options.MaxQueuedBytes ||
+		c.queuedBytes >= smallQueueBytes && !c.isUrgent && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
 		return true, rpc.ErrOverloaded
 	}
 	c.lastCallID++
-	if err := c.enqueueLocked(c.lastCallID, uint32(call.Method), call.Message, call.Attachment); err != nil {
+	if err := c.enqueueLocked(frameHeader{callID: c.lastCallID, tag: uint32(call.Method), time: deadline}, call.Message, call.Attachment); err != nil {
 		return true, err
 	}
-	c.pending[c.lastCallID] = pendingCall{deadline: deadline, done: call.Done}
+	c.pending[c.lastCallID] = pendingCall{deadline: deadline, method: call.Method, done: call.Done}
+	c.peer.health.RecordStart(call.Method)
 	return true, nil
 }
 
@@ -135,10 +140,14 @@ func (c *clientConnection) expireCalls() {
 	}
 	c.mutex.Unlock()
 	c.transport.counters.timedOutCalls.Add(uint64(len(expired)))
-	c.transport.recordFailedCalls(c.target, len(expired))
 	for _, call := range expired {
-		call.done(nil, nil, rpc.ErrTimeout)
+		c.failCall(call, rpc.ErrTimeout)
 	}
+}
+
+func (c *clientConnection) failCall(call pendingCall, err error) {
+	c.peer.health.RecordEnd(call.method, err)
+	call.done(nil, nil, err)
 }
 
 // connect dials at dialTime, and then starts the connection's tasks on loop.
@@ -151,7 +160,7 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 	if transport.options.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
 	}
-	dialed, err := dialer.DialContext(transport.ctx, "tcp", c.target.Address)
+	dialed, err := dialer.DialContext(transport.ctx, "tcp", c.peer.target.Address)
 	var socket *eventloop.Connection
 	if err == nil {
 		socket, err = transport.adoptSocket(loop, dialed.(*net.TCPConn))
@@ -164,32 +173,47 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 	c.attachSocket(socket)
 	socket.Start(func() {
 		defer stopWatching()
-		connection, err := transport.openStream(socket, sideClient, c.target.Name)
+		if c.isUrgent {
+			socket.SetUrgent()
+		}
+		connection, err := transport.openStream(socket, sideClient, c.peer.target.Name)
 		if err == nil {
 			err = c.exchangeFrames(connection, c.completeCall)
 		}
 		c.fail(err)
 	}, func() {
-		if err := c.writeFrames(); err != nil {
+		clock := clockSender{transport: transport, lane: c.peer.lane}
+		if err := c.writeFrames(clock.encodeFrame); err != nil {
 			c.fail(err)
 		}
 	})
 }
 
 func (c *clientConnection) completeCall(reply frame) error {
-	if reply.tag != tagSuccess && reply.tag != tagError {
+	if reply.tag > tagExpired {
 		return fmt.Errorf("%w: reply tag=%d", errInvalidFrame, reply.tag)
 	}
+	c.peer.health.RecordFrame()
 	c.mutex.Lock()
 	call, found := c.pending[reply.callID]
+	if found && reply.tag == tagExpired {
+		c.mutex.Unlock()
+		if remaining := call.deadline - c.transport.getTime(); remaining > 0 {
+			// A new connection measures the clocks' offset again.
+			return fmt.Errorf("the peer dropped a request %s before its deadline, so a clock has jumped", remaining)
+		}
+		return nil
+	}
 	delete(c.pending, reply.callID)
 	c.mutex.Unlock()
-	switch {
-	case !found:
+	if !found {
 		reply.attachment.Release()
-	case reply.tag == tagError:
+		return nil
+	}
+	c.peer.health.RecordEnd(call.method, nil)
+	if reply.tag == tagError {
 		call.done(nil, nil, decodeError(reply.message))
-	default:
+	} else {
 		call.done(reply.message, reply.attachment, nil)
 	}
 	return nil
@@ -211,10 +235,9 @@ func (c *clientConnection) fail(cause error) {
 	c.shutDownLocked(c.transport.getTime() + redialDelay)
 	c.mutex.Unlock()
 	c.transport.counters.disconnectedCalls.Add(uint64(len(pending)))
-	c.transport.recordFailedCalls(c.target, len(pending))
 	err := fmt.Errorf("%w: %w", sentinel, cause)
 	for _, call := range pending {
-		call.done(nil, nil, err)
+		c.failCall(call, err)
 	}
 }
 

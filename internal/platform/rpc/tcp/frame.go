@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -14,39 +15,51 @@ import (
 )
 
 const (
-	headerBytes     = 20
+	headerBytes     = 28
 	readBufferBytes = 64 << 10
 	// noAttachment is the attachment length that distinguishes a nil attachment from an empty one.
 	noAttachment = ^uint32(0)
 )
 
-// The tags of reply frames. The tag of a request frame is its method.
+// The tags of reply frames.
 const (
 	tagSuccess uint32 = iota
 	tagError
+	// tagExpired answers a request that was dropped because of its deadline.
+	tagExpired
 )
+
+// tagClock marks a frame of the dialing side that has its clock as time, and its lane as callID. The tag of any other frame of that side is a method.
+const tagClock uint32 = 0
 
 var errInvalidFrame = errors.New("invalid frame")
 
+type frameHeader struct {
+	callID uint64
+	tag    uint32
+	// time is a request's deadline on the sender's clock.
+	time time.Duration
+}
+
 // frame is one received request or reply.
 type frame struct {
-	callID     uint64
-	tag        uint32
+	frameHeader
 	message    []byte
 	attachment *buffer.Buffer
 }
 
 // appendFrame appends a header and message to data. The attachment's bytes belong between the two.
-func appendFrame(data []byte, callID uint64, tag uint32, message msgp.Marshaler, attachment *buffer.Buffer) ([]byte, error) {
+func appendFrame(data []byte, header frameHeader, message msgp.Marshaler, attachment *buffer.Buffer) ([]byte, error) {
 	start := len(data)
 	attachmentLength := noAttachment
 	if attachment != nil {
 		attachmentLength = uint32(len(attachment.Bytes))
 	}
-	data = binary.LittleEndian.AppendUint64(data, callID)
-	data = binary.LittleEndian.AppendUint32(data, tag)
+	data = binary.LittleEndian.AppendUint64(data, header.callID)
+	data = binary.LittleEndian.AppendUint32(data, header.tag)
 	data = binary.LittleEndian.AppendUint32(data, attachmentLength)
 	data = binary.LittleEndian.AppendUint32(data, 0)
+	data = binary.LittleEndian.AppendUint64(data, uint64(header.time))
 	if message != nil {
 		var err error
 		if data, err = message.MarshalMsg(data); err != nil {
@@ -70,7 +83,9 @@ func readFrames(source io.Reader, deliver func(frame) error) error {
 		if err != nil {
 			return err
 		}
-		received := frame{callID: binary.LittleEndian.Uint64(header), tag: binary.LittleEndian.Uint32(header[8:])}
+		received := frame{frameHeader: frameHeader{
+			callID: binary.LittleEndian.Uint64(header), tag: binary.LittleEndian.Uint32(header[8:]), time: time.Duration(binary.LittleEndian.Uint64(header[20:])),
+		}}
 		attachmentLength, messageLength := binary.LittleEndian.Uint32(header[12:]), binary.LittleEndian.Uint32(header[16:])
 		if messageLength > rpc.MaxPayloadBytes || (attachmentLength > rpc.MaxPayloadBytes && attachmentLength != noAttachment) {
 			return fmt.Errorf("%w: message_length=%d attachment_length=%d", errInvalidFrame, messageLength, attachmentLength)

@@ -17,15 +17,15 @@ func (m rawMessage) MarshalMsg(data []byte) ([]byte, error) { return append(data
 
 // FuzzReadFrames checks that the frames accepted from any input encode to a prefix of that input.
 func FuzzReadFrames(f *testing.F) {
-	request, _ := appendFrame(nil, 1, 7, rawMessage("message"), nil)
-	failure, _ := appendFrame(nil, 2, tagError, &errorMessage{Code: "code", Message: "text"}, buffer.Wrap(nil))
+	request, _ := appendFrame(nil, frameHeader{callID: 1, tag: 7, time: 9}, rawMessage("message"), nil)
+	failure, _ := appendFrame(nil, frameHeader{callID: 2, tag: tagError}, &errorMessage{Code: "code", Message: "text"}, buffer.Wrap(nil))
 	f.Add(append(request, failure...))
 	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		queue := sendQueue{transport: &Transport{}, writerSignal: sched.NewSystem().NewSignal()}
 		require.Error(t, readFrames(iotest.HalfReader(bytes.NewReader(input)), func(received frame) error {
 			require.Error(t, decodeError(received.message))
-			require.NoError(t, queue.enqueueLocked(received.callID, received.tag, rawMessage(received.message), received.attachment))
+			require.NoError(t, queue.enqueueLocked(received.frameHeader, rawMessage(received.message), received.attachment))
 			return nil
 		}))
 		require.True(t, bytes.HasPrefix(input, bytes.Join(queue.batch.appendSegments(nil), nil)))

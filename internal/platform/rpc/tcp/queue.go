@@ -64,6 +64,8 @@ type sendQueue struct {
 	// socket is nil until the connection is established, and destination until it is authenticated.
 	socket      *eventloop.Connection
 	destination *stream
+	// isUrgent is set once the connection is known to carry rpc.LaneLiveness.
+	isUrgent bool
 }
 
 func (q *sendQueue) initialize(transport *Transport) {
@@ -71,9 +73,9 @@ func (q *sendQueue) initialize(transport *Transport) {
 }
 
 // enqueueLocked encodes one frame. The queue must not be closed.
-func (q *sendQueue) enqueueLocked(callID uint64, tag uint32, message msgp.Marshaler, attachment *buffer.Buffer) error {
+func (q *sendQueue) enqueueLocked(header frameHeader, message msgp.Marshaler, attachment *buffer.Buffer) error {
 	start := len(q.batch.encoded)
-	encoded, err := appendFrame(q.batch.encoded, callID, tag, message, attachment)
+	encoded, err := appendFrame(q.batch.encoded, header, message, attachment)
 	if err != nil {
 		return err
 	}
@@ -130,8 +132,8 @@ func (q *sendQueue) exchangeFrames(connection *stream, deliver func(frame) error
 	return readFrames(connection, deliver)
 }
 
-// writeFrames sends each batch until the queue is closed or a write fails.
-func (q *sendQueue) writeFrames() error {
+// writeFrames sends each batch until the queue is closed or a write fails. getPrefix returns the frames that precede a batch.
+func (q *sendQueue) writeFrames(getPrefix func() []byte) error {
 	var writing frameBatch
 	var segments [][]byte
 	for {
@@ -141,6 +143,9 @@ func (q *sendQueue) writeFrames() error {
 		if destination != nil {
 			q.batch, writing = writing, q.batch
 		}
+		if q.isUrgent {
+			q.socket.SetUrgent()
+		}
 		q.mutex.Unlock()
 		if isClosed {
 			return nil
@@ -148,7 +153,7 @@ func (q *sendQueue) writeFrames() error {
 		if writing.frameCount == 0 {
 			continue
 		}
-		segments = writing.appendSegments(segments[:0])
+		segments = writing.appendSegments(append(segments[:0], getPrefix()))
 		q.transport.counters.countWrite(writing.frameCount, segments)
 		if err := destination.writeSegments(segments); err != nil {
 			return err

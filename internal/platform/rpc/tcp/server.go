@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -22,28 +23,40 @@ const (
 // errReplyDropped is not rpc.ErrOverloaded, because the request was executed.
 var errReplyDropped = fmt.Errorf("%w: the reply was dropped because the peer's send queue is full", rpc.ErrDisconnected)
 
+var errExpired = errors.New("the request's deadline has passed")
+
 // serverConnection receives requests and sends their replies.
 type serverConnection struct {
 	sendQueue
 	// refusalBytes counts the bytes queued since the queue was last below its limit.
 	refusalBytes int
-	// freeResponders belongs to the reader.
+	// loopIndex is that of the loop that runs the connection's handlers.
+	loopIndex int
+	// freeResponders and clock belong to the reader.
 	freeResponders []responder
+	clock          remoteClock
 }
 
-// serveConnection does not wait. All accepted connections belong to the first loop.
+// serveConnection does not wait. It gives accepted to the serving loop that has the fewest connections.
 func (t *Transport) serveConnection(accepted *net.TCPConn) {
-	socket, err := t.adoptSocket(t.loops.GetLoop(), accepted)
+	loopIndex := 0
+	for index := range min(t.options.ServingLoopCount, len(t.acceptedCounts)) {
+		if t.acceptedCounts[index].Load() < t.acceptedCounts[loopIndex].Load() {
+			loopIndex = index
+		}
+	}
+	socket, err := t.adoptSocket(t.loops.GetLoopAt(loopIndex), accepted)
 	if err != nil {
 		t.logWarning("accept failed", accepted.RemoteAddr().String(), err)
 		return
 	}
-	c := &serverConnection{}
+	c := &serverConnection{loopIndex: loopIndex}
+	t.acceptedCounts[loopIndex].Add(1)
 	c.initialize(t)
 	c.attachSocket(socket)
 	t.handshakeCount.Add(1)
 	socket.Start(c.readRequests, func() {
-		if c.writeFrames() != nil {
+		if c.writeFrames(func() []byte { return nil }) != nil {
 			c.shutDown()
 		}
 	})
@@ -51,6 +64,7 @@ func (t *Transport) serveConnection(accepted *net.TCPConn) {
 
 func (c *serverConnection) readRequests() {
 	t := c.transport
+	defer t.acceptedCounts[c.loopIndex].Add(-1)
 	defer c.shutDown()
 	defer context.AfterFunc(t.ctx, c.shutDown)()
 	connection, err := t.openStream(c.socket, sideServer, t.options.NodeName)
@@ -70,19 +84,33 @@ func (c *serverConnection) shutDown() {
 }
 
 func (c *serverConnection) dispatchRequest(request frame) error {
+	now := c.transport.getTime()
+	if request.tag == tagClock {
+		c.clock.recordFrame(request.time, now)
+		if request.callID == uint64(rpc.LaneLiveness) {
+			c.socket.SetUrgent()
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.isUrgent = true
+		}
+		return nil
+	}
 	defer c.socket.CountRequest()
 	if len(c.freeResponders) == 0 {
 		c.freeResponders = make([]responder, responderSlabSize)
 	}
 	reply := &c.freeResponders[0]
 	c.freeResponders = c.freeResponders[1:]
-	*reply = responder{connection: c, callID: request.callID}
+	*reply = responder{connection: c, callID: request.callID, deadline: c.clock.convertDeadline(request.time, now)}
 
 	handler, found := c.transport.handlers.Load(rpc.MethodID(request.tag))
 	c.mutex.Lock()
 	full := c.queuedBytes >= c.transport.options.MaxQueuedBytes
 	c.mutex.Unlock()
 	switch {
+	case now > reply.deadline:
+		c.transport.counters.expiredRequests.Add(1)
+		reply.Respond(nil, nil, errExpired)
 	case !found:
 		reply.Respond(nil, nil, rpc.ErrUnknownMethod)
 	case full:
@@ -98,7 +126,11 @@ func (c *serverConnection) dispatchRequest(request frame) error {
 type responder struct {
 	connection *serverConnection
 	callID     uint64
+	deadline   time.Duration
 }
+
+// GetDeadline implements rpc.Responder.
+func (r *responder) GetDeadline() time.Duration { return r.deadline }
 
 // Respond implements rpc.Responder.
 func (r *responder) Respond(message msgp.Marshaler, attachment *buffer.Buffer, err error) {
@@ -115,11 +147,15 @@ func (r *responder) Respond(message msgp.Marshaler, attachment *buffer.Buffer, e
 		err = errReplyDropped
 	}
 	if err == nil {
-		if err = c.enqueueLocked(r.callID, tagSuccess, message, attachment); err == nil {
+		if err = c.enqueueLocked(frameHeader{callID: r.callID, tag: tagSuccess}, message, attachment); err == nil {
 			return
 		}
 	}
-	err = c.enqueueLocked(r.callID, tagError, (*errorMessage)(rpc.ConvertError(err)), nil)
+	if errors.Is(err, errExpired) {
+		err = c.enqueueLocked(frameHeader{callID: r.callID, tag: tagExpired}, nil, nil)
+	} else {
+		err = c.enqueueLocked(frameHeader{callID: r.callID, tag: tagError}, (*errorMessage)(rpc.ConvertError(err)), nil)
+	}
 	c.refusalBytes += c.queuedBytes - initialBytes
 	if err != nil || c.refusalBytes > maxRefusalBytes {
 		c.closeLocked()

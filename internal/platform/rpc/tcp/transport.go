@@ -51,8 +51,8 @@ type Options struct {
 	// MaxTotalQueuedBytes limits the unsent bytes of all connections together. Above
 	// it, a call is accepted only by a connection that has almost nothing queued.
 	MaxTotalQueuedBytes int64
-	// MaxPendingCalls limits the unanswered calls of one connection.
-	MaxPendingCalls int
+	// ServingLoopCount is the number of event loops over which accepted connections, and so their handlers, are spread. 0 means 1.
+	ServingLoopCount int
 	// MaxHandshakes limits the accepted connections that have not authenticated yet.
 	MaxHandshakes int
 }
@@ -68,7 +68,6 @@ func GetDefaultOptions() Options {
 		IdleTimeout:            time.Minute,
 		MaxTotalQueuedBytes:    512 << 20,
 		MaxQueuedBytes:         64 << 20,
-		MaxPendingCalls:        1 << 16,
 		MaxHandshakes:          4096,
 	}
 }
@@ -82,14 +81,15 @@ type Statistics struct {
 	RejectedHandshakes uint64
 	TimedOutCalls      uint64
 	OverloadedCalls    uint64
+	ExpiredRequests    uint64
 	DisconnectedCalls  uint64
 	OpenConnections    int
 }
 
 type counters struct {
-	framesSent, bytesSent, writes, dials, rejectedHandshakes atomic.Uint64
-	timedOutCalls, overloadedCalls, disconnectedCalls        atomic.Uint64
-	openConnections                                          atomic.Int64
+	framesSent, bytesSent, writes, dials, rejectedHandshakes           atomic.Uint64
+	timedOutCalls, overloadedCalls, disconnectedCalls, expiredRequests atomic.Uint64
+	openConnections                                                    atomic.Int64
 }
 
 func (c *counters) countWrite(frameCount int, segments [][]byte) {
@@ -110,6 +110,7 @@ type peerTable struct {
 
 // Transport implements rpc.Transport.
 type Transport struct {
+	*rpc.HealthTable
 	// queuedBytes is the sum over the open connections.
 	queuedBytes atomic.Int64
 	options     Options
@@ -119,9 +120,10 @@ type Transport struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	handlers       sync.Map // rpc.MethodID to rpc.Handler.
-	peers          [sched.MaxLoopCount]peerTable
-	failureTimes   sync.Map // rpc.Peer to the time.Duration of its latest failed call.
+	handlers sync.Map // rpc.MethodID to rpc.Handler.
+	peers    [sched.MaxLoopCount]peerTable
+	// acceptedCounts holds the number of accepted connections of each loop.
+	acceptedCounts [sched.MaxLoopCount]atomic.Int64
 	handshakeCount atomic.Int64
 	warnings       logging.Limiter
 	counters       counters
@@ -135,11 +137,16 @@ func New(loops *eventloop.Pool, options Options, logger *slog.Logger) *Transport
 		panic("tcp: Options.Secret is empty")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Transport{options: options, loops: loops, logger: logger, ctx: ctx, cancel: cancel}
+	transport := &Transport{options: options, loops: loops, logger: logger, ctx: ctx, cancel: cancel}
+	transport.HealthTable = rpc.NewHealthTable(loops, transport)
+	return transport
 }
 
 // Close closes every listener and connection, and fails every pending call.
-func (t *Transport) Close() { t.cancel() }
+func (t *Transport) Close() {
+	t.HealthTable.Close()
+	t.cancel()
+}
 
 // Handle implements rpc.Transport.
 func (t *Transport) Handle(method rpc.MethodID, handler rpc.Handler) {
@@ -169,7 +176,7 @@ func (t *Transport) getPeer(target rpc.Peer, lane rpc.Lane) *peer {
 		if table.lanes[lane] == nil {
 			table.lanes[lane] = map[rpc.Peer]*peer{}
 		}
-		known = &peer{transport: t, loop: loop, target: target}
+		known = &peer{transport: t, loop: loop, target: target, lane: lane, health: t.GetHealth(target)}
 		table.lanes[lane][target] = known
 	}
 	return known
@@ -182,24 +189,8 @@ func (t *Transport) GetStatistics() Statistics {
 		FramesSent: c.framesSent.Load(), BytesSent: c.bytesSent.Load(), Writes: c.writes.Load(),
 		Dials: c.dials.Load(), RejectedHandshakes: c.rejectedHandshakes.Load(),
 		TimedOutCalls: c.timedOutCalls.Load(), OverloadedCalls: c.overloadedCalls.Load(),
-		DisconnectedCalls: c.disconnectedCalls.Load(), OpenConnections: int(c.openConnections.Load()),
+		ExpiredRequests: c.expiredRequests.Load(), DisconnectedCalls: c.disconnectedCalls.Load(), OpenConnections: int(c.openConnections.Load()),
 	}
-}
-
-func (t *Transport) recordFailedCalls(target rpc.Peer, count int) {
-	if count > 0 {
-		t.failureTimes.Store(target, t.getTime())
-	}
-}
-
-// ListFailedPeers returns the peers to which a call has timed out or lost its connection within maxAge.
-func (t *Transport) ListFailedPeers(maxAge time.Duration) (peers []rpc.Peer) {
-	for target, failedAt := range t.failureTimes.Range {
-		if t.getTime()-failedAt.(time.Duration) <= maxAge {
-			peers = append(peers, target.(rpc.Peer))
-		}
-	}
-	return peers
 }
 
 // Serve accepts connections from listener until it or the Transport is closed.

@@ -278,7 +278,7 @@ func TestPausedClientBoundsTheReplyQueue(t *testing.T) {
 	socket := dialRaw(t, server)
 	var requests []byte
 	for callID := range uint64(requestCount) {
-		requests, _ = appendFrame(requests, callID, method, nil, nil)
+		requests, _ = appendFrame(requests, frameHeader{callID: callID, tag: method}, nil, nil)
 	}
 	_, err := socket.Write(requests)
 	require.NoError(t, err)

@@ -1,0 +1,207 @@
+package rpc
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// PeerState is what this process has observed of a peer. It is a hint for routing, and no promise depends on it.
+type PeerState uint32
+
+// The states of a peer.
+const (
+	// PeerResponsive means that there is no evidence against the peer. It may be slow.
+	PeerResponsive PeerState = iota
+	// PeerRelayed means that the peer answers probes only through a relay. See Endpoint.WithRelays.
+	PeerRelayed
+	// PeerSilent means that the peer has sent no frame for half a second, although it was probed.
+	PeerSilent
+	// PeerRefused means that the peer has refused a connection, and has sent no frame since.
+	PeerRefused
+)
+
+const (
+	// A peer's hedge budget grows by one for each callsPerHedge calls, and for each hedgeInterval.
+	callsPerHedge  = 10
+	hedgeInterval  = 100 * time.Millisecond
+	maxHedgeBudget = 16
+)
+
+// Health is the state of one peer, shared by all lanes and event loops. Any goroutine may call its methods.
+type Health struct {
+	table *HealthTable
+	peer  Peer
+
+	state atomic.Uint32
+	// relay is set while state is PeerRelayed.
+	relay atomic.Pointer[Peer]
+	// listRelays is set once an Endpoint with relays has used the peer.
+	listRelays atomic.Pointer[func() []Peer]
+	// startedCount and endedCount count the calls other than probes.
+	startedCount, endedCount atomic.Uint64
+	// hasReceived, hasRelayAnswered and isQueried report events to the next tick of the monitor.
+	hasReceived, hasRelayAnswered, isQueried atomic.Bool
+	isMonitored                              atomic.Bool
+	ticks                                    tickCounts
+
+	mutex         sync.Mutex
+	subscriptions *Subscription
+	// directState is state without regard to relays. It left PeerResponsive at failingSince.
+	directState  PeerState
+	failingSince time.Duration
+	// lastFailureTime is that of the latest failed call, if hasFailed is set.
+	lastFailureTime time.Duration
+	hasFailed       bool
+	// hedgeBudget was computed at hedgeTime, when startedCount was hedgeStartedCount.
+	hedgeBudget       float64
+	hedgeTime         time.Duration
+	hedgeStartedCount uint64
+}
+
+// GetState returns the current state. An unresponsive peer is probed for as long as some caller keeps asking.
+func (h *Health) GetState() PeerState {
+	state := PeerState(h.state.Load())
+	if state != PeerResponsive {
+		h.isQueried.Store(true)
+	}
+	return state
+}
+
+// IsResponsive reports whether the peer is expected to answer a direct call.
+func (h *Health) IsResponsive() bool { return h.GetState() == PeerResponsive }
+
+// IsReachable reports whether the peer is expected to answer a call of an Endpoint with relays.
+func (h *Health) IsReachable() bool { return h.GetState() <= PeerRelayed }
+
+// GetFailureDuration returns the time since the peer left PeerResponsive, or 0 if it is responsive.
+func (h *Health) GetFailureDuration() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.directState == PeerResponsive {
+		return 0
+	}
+	return h.table.runtime.Now() - h.failingSince
+}
+
+// TryHedge reports whether a slow call to this peer may be duplicated, and takes that from the
+// peer's budget. Failover from a peer that is not responsive needs no budget.
+func (h *Health) TryHedge() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now, startedCount := h.table.runtime.Now(), h.startedCount.Load()
+	growth := float64(startedCount-h.hedgeStartedCount)/callsPerHedge + float64(now-h.hedgeTime)/float64(hedgeInterval)
+	h.hedgeBudget, h.hedgeTime, h.hedgeStartedCount = min(h.hedgeBudget+growth, maxHedgeBudget), now, startedCount
+	if h.hedgeBudget < 1 {
+		return false
+	}
+	h.hedgeBudget--
+	return true
+}
+
+// Notifier receives the changes of a Health. Notify must not block. It may be called spuriously, even after Unsubscribe.
+type Notifier interface{ Notify() }
+
+// NotifierFunc adapts a function to Notifier.
+type NotifierFunc func()
+
+// Notify implements Notifier.
+func (f NotifierFunc) Notify() { f() }
+
+// Subscription is an element of a Health's list of notifiers. The subscriber provides it, so subscribing allocates nothing.
+type Subscription struct {
+	previous, next *Subscription
+	notifier       Notifier
+}
+
+// Subscribe notifies notifier after each change of the state or of the relay. subscription must not be in use.
+func (h *Health) Subscribe(subscription *Subscription, notifier Notifier) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	*subscription = Subscription{next: h.subscriptions, notifier: notifier}
+	if h.subscriptions != nil {
+		h.subscriptions.previous = subscription
+	}
+	h.subscriptions = subscription
+}
+
+// Unsubscribe undoes Subscribe.
+func (h *Health) Unsubscribe(subscription *Subscription) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if subscription.previous != nil {
+		subscription.previous.next = subscription.next
+	} else {
+		h.subscriptions = subscription.next
+	}
+	if subscription.next != nil {
+		subscription.next.previous = subscription.previous
+	}
+	*subscription = Subscription{}
+}
+
+// RecordStart is called by a Transport for each call that it accepts. It notifies no subscriber.
+func (h *Health) RecordStart(method MethodID) {
+	if method != probeMethod.id {
+		h.startedCount.Add(1)
+		h.table.startMonitoring(h)
+	}
+}
+
+// RecordFrame is called by a Transport, with no lock held, for each reply. One that comes too late for its call counts too.
+func (h *Health) RecordFrame() {
+	if !h.hasReceived.Load() {
+		h.hasReceived.Store(true)
+	}
+	if PeerState(h.state.Load()) != PeerResponsive {
+		h.updateState(func() { h.directState = PeerResponsive })
+	}
+}
+
+// RecordEnd is called by a Transport, with no lock held, once for each RecordStart and before Call.Done. err is nil if the peer replied.
+func (h *Health) RecordEnd(method MethodID, err error) {
+	if err != nil {
+		h.updateState(func() {
+			if method != probeMethod.id {
+				h.hasReceived.Store(false)
+				h.hasFailed, h.lastFailureTime = true, h.table.runtime.Now()
+			}
+			if errors.Is(err, ErrRefused) {
+				h.directState = PeerRefused
+			}
+		})
+	}
+	if method != probeMethod.id {
+		h.endedCount.Add(1)
+	}
+}
+
+// updateState runs change, which may set directState and relay, and notifies the subscribers if the result differs.
+func (h *Health) updateState(change func()) {
+	var notifiers []Notifier
+	h.mutex.Lock()
+	wasResponsive, previousRelay := h.directState == PeerResponsive, h.relay.Load()
+	change()
+	state := h.directState
+	if state == PeerResponsive {
+		h.relay.Store(nil)
+	} else if wasResponsive {
+		h.failingSince = h.table.runtime.Now()
+	}
+	if h.relay.Load() != nil {
+		state = PeerRelayed
+	}
+	if PeerState(h.state.Swap(uint32(state))) != state || h.relay.Load() != previousRelay {
+		for subscription := h.subscriptions; subscription != nil; subscription = subscription.next {
+			notifiers = append(notifiers, subscription.notifier)
+		}
+	}
+	h.mutex.Unlock()
+	if state != PeerResponsive {
+		h.table.startMonitoring(h)
+	}
+	for index := len(notifiers) - 1; index >= 0; index-- { // The oldest subscriber is last.
+		notifiers[index].Notify()
+	}
+}

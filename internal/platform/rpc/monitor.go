@@ -1,0 +1,188 @@
+package rpc
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/platform/sched"
+)
+
+// The monitor counts its own ticks instead of reading a clock, and runs on the event loop that receives
+// the answers to its probes. So a pause or a stall of this process counts as one tick against its peers.
+const (
+	tickInterval = 50 * time.Millisecond
+	// A peer that owes a reply is probed after firstProbeTick ticks without a frame, and then every ticksPerProbe.
+	firstProbeTick = 2
+	ticksPerProbe  = 4
+	// silentTick is the number of ticks without a frame after which a peer is silent, or a relay is given up.
+	silentTick = 10
+	// expiryTick is the number of ticks without a call or a query after which the evidence against a peer is dropped.
+	expiryTick   = 200
+	probeTimeout = time.Second
+	// relayProbeCount is the number of relays that one round of probes tries.
+	relayProbeCount = 3
+)
+
+var probeMethod = NewMethod[Empty, Empty]("rpc.probe", LaneLiveness)
+
+// HealthTable holds the Health of a process's peers, and probes those that owe a reply. Each Transport has one.
+type HealthTable struct {
+	runtime   sched.Runtime
+	transport Transport
+	// peers is replaced for each new peer, so that a lookup takes no lock.
+	peers    atomic.Pointer[map[Peer]*Health]
+	isClosed atomic.Bool
+
+	mutex sync.Mutex
+	// added holds the peers that the monitor takes over at its next tick.
+	added            []*Health
+	isMonitorRunning bool
+}
+
+// NewHealthTable returns the table of transport, and registers the handlers of probes and of relayed calls.
+func NewHealthTable(runtime sched.Runtime, transport Transport) *HealthTable {
+	table := &HealthTable{runtime: runtime, transport: transport}
+	table.peers.Store(&map[Peer]*Health{})
+	probeMethod.HandleInline(table.getEndpoint(), func(request *Empty, respond func(*Empty, error)) { respond(request, nil) })
+	transport.Handle(relayMethodID, table.forwardCall)
+	return table
+}
+
+func (t *HealthTable) getEndpoint() Endpoint {
+	return Endpoint{Runtime: t.runtime, Transport: t.transport}
+}
+
+// Close ends the probes.
+func (t *HealthTable) Close() { t.isClosed.Store(true) }
+
+// GetHealth implements Transport.GetHealth.
+func (t *HealthTable) GetHealth(peer Peer) *Health {
+	if health := (*t.peers.Load())[peer]; health != nil {
+		return health
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peers := *t.peers.Load()
+	if peers[peer] == nil {
+		extended := maps.Clone(peers)
+		extended[peer] = &Health{table: t, peer: peer, hedgeBudget: maxHedgeBudget}
+		t.peers.Store(&extended)
+		return extended[peer]
+	}
+	return peers[peer]
+}
+
+// ListFailedPeers returns, in no order, the peers to which a call has timed out or lost its connection within maxAge.
+func (t *HealthTable) ListFailedPeers(maxAge time.Duration) (peers []Peer) {
+	for peer, health := range *t.peers.Load() {
+		health.mutex.Lock()
+		if health.hasFailed && t.runtime.Now()-health.lastFailureTime <= maxAge || health.directState != PeerResponsive {
+			peers = append(peers, peer)
+		}
+		health.mutex.Unlock()
+	}
+	return peers
+}
+
+func (t *HealthTable) startMonitoring(health *Health) {
+	if health.isMonitored.Load() || health.isMonitored.Swap(true) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.added = append(t.added, health); !t.isMonitorRunning {
+		t.isMonitorRunning = true
+		// GoOnLoop selects the first loop for a goroutine, so all probes share one connection for each peer.
+		t.runtime.Go(func() { t.runtime.GoOnLoop(t.runMonitor) })
+	}
+}
+
+// runMonitor returns when no peer owes a reply, so an idle process has no timer.
+func (t *HealthTable) runMonitor() {
+	var monitored []*Health
+	for timer := t.runtime.NewSignal(); !t.isClosed.Load(); {
+		t.mutex.Lock()
+		monitored, t.added = append(monitored, t.added...), t.added[:0]
+		t.isMonitorRunning = len(monitored) > 0
+		t.mutex.Unlock()
+		if len(monitored) == 0 {
+			return
+		}
+		timer.Wait(tickInterval)
+		monitored = slices.DeleteFunc(monitored, func(health *Health) bool { return !health.advanceTick() })
+	}
+}
+
+// tickCounts belongs to the monitor.
+type tickCounts struct {
+	// quiet counts the ticks since the last frame, relayQuiet since the last answer through the relay, and unused since the last call or query.
+	quiet, relayQuiet, unused int
+	// startedCount is Health.startedCount at the previous tick.
+	startedCount uint64
+}
+
+// advanceTick reports whether the peer needs another tick.
+func (h *Health) advanceTick() bool {
+	ticks, startedCount := &h.ticks, h.startedCount.Load()
+	isPending := startedCount != h.endedCount.Load()
+	if ticks.unused++; h.isQueried.Swap(false) || isPending || startedCount != ticks.startedCount {
+		ticks.unused = 0
+	}
+	ticks.startedCount = startedCount
+	if ticks.unused >= expiryTick {
+		h.RecordFrame()
+	}
+	if h.hasReceived.Swap(false) {
+		ticks.quiet, ticks.unused = 0, 0
+		return isPending || h.stopMonitoring()
+	}
+	if ticks.relayQuiet++; h.hasRelayAnswered.Swap(false) {
+		ticks.relayQuiet = 0
+	}
+	if ticks.quiet++; ticks.quiet >= silentTick {
+		h.updateState(func() {
+			if h.directState == PeerResponsive && !h.hasReceived.Load() {
+				h.directState = PeerSilent
+			}
+			if ticks.relayQuiet >= silentTick {
+				h.relay.Store(nil)
+			}
+		})
+	}
+	if ticks.quiet%ticksPerProbe == firstProbeTick {
+		h.sendProbes()
+	}
+	return true
+}
+
+// stopMonitoring reports whether a concurrent call or failure keeps the peer monitored after all.
+func (h *Health) stopMonitoring() bool {
+	h.isMonitored.Store(false)
+	isChanged := h.startedCount.Load() != h.ticks.startedCount || PeerState(h.state.Load()) != PeerResponsive
+	return isChanged && !h.isMonitored.Swap(true)
+}
+
+// sendProbes probes the peer directly. If it is not responsive, it also checks its relay, or looks for one.
+func (h *Health) sendProbes() {
+	probeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &Empty{}, func(*Empty, error) {})
+	listRelays := h.listRelays.Load()
+	if listRelays == nil || PeerState(h.state.Load()) == PeerResponsive {
+		return
+	}
+	if relay := h.relay.Load(); relay != nil {
+		h.probeThrough(*relay)
+		return
+	}
+	relays := slices.DeleteFunc((*listRelays)(), func(relay Peer) bool {
+		known := (*h.table.peers.Load())[relay]
+		return known != nil && PeerState(known.state.Load()) != PeerResponsive
+	})
+	for range min(relayProbeCount, len(relays)) {
+		index := h.table.runtime.Random() % uint64(len(relays))
+		h.probeThrough(relays[index])
+		relays[index], relays = relays[len(relays)-1], relays[:len(relays)-1]
+	}
+}

@@ -1,0 +1,209 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sync"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"tenure/internal/platform/buffer"
+)
+
+var relayMethodID = MethodID(crc32.ChecksumIEEE([]byte("rpc.relay")))
+
+// WithRelays returns an Endpoint whose calls survive a cut link. While a peer is not responsive, it is probed through
+// some of the processes that listRelays returns. Once one of them reaches it, the pending calls are sent again through
+// that relay, and so are new ones. So a request may execute more than once, and the first reply wins. A peer that is
+// paused or dead answers through no relay, and gets no copy. listRelays must not block, and must return a new slice.
+func (e Endpoint) WithRelays(listRelays func() []Peer) Endpoint {
+	return Endpoint{Runtime: e.Runtime, Transport: &relayingTransport{Transport: e.Transport, listRelays: listRelays}}
+}
+
+type relayingTransport struct {
+	Transport
+	listRelays func() []Peer
+	calls      sync.Pool
+}
+
+// GetHealth implements Transport.
+func (t *relayingTransport) GetHealth(peer Peer) *Health {
+	health := t.Transport.GetHealth(peer)
+	if health.listRelays.Load() == nil {
+		health.listRelays.Store(&t.listRelays)
+	}
+	return health
+}
+
+// Send implements Transport.
+func (t *relayingTransport) Send(call Call) {
+	c, _ := t.calls.Get().(*routedCall)
+	if c == nil {
+		c = &routedCall{transport: t}
+		c.receiveDirect = func(message []byte, attachment *buffer.Buffer, err error) {
+			c.finishCopy(nil, message, attachment, err)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var err error
+	if c.encoded, err = call.Message.MarshalMsg(c.encoded[:0]); err != nil {
+		t.Transport.Send(call) // It reports the error.
+		return
+	}
+	c.call, c.health = call, t.GetHealth(call.Peer)
+	c.call.Message, c.startTime = &c.encoded, c.health.table.runtime.Now()
+	call.Attachment.Retain()
+	c.health.Subscribe(&c.subscription, c)
+	c.sendCopy(c.health.relay.Load(), call.Timeout)
+}
+
+// routedCall is a call of a relayingTransport. It sends one copy of the request on each route that is found to work.
+type routedCall struct {
+	transport     *relayingTransport
+	receiveDirect func(message []byte, attachment *buffer.Buffer, err error)
+
+	mutex sync.Mutex
+	// call.Done is nil once the call has finished.
+	call         Call
+	encoded      encodedMessage
+	startTime    time.Duration
+	health       *Health
+	subscription Subscription
+	// latestRelay carries the latest copy. It is nil for the direct route.
+	latestRelay     *Peer
+	pendingCount    int
+	isDirectPending bool
+}
+
+// Notify implements Notifier.
+func (c *routedCall) Notify() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.call.Done == nil {
+		return
+	}
+	relay, remaining := c.health.relay.Load(), c.call.Timeout-(c.health.table.runtime.Now()-c.startTime)
+	isNewRoute := relay != c.latestRelay && (relay != nil || !c.isDirectPending && c.health.IsResponsive())
+	if isNewRoute && remaining > 0 {
+		c.sendCopy(relay, remaining)
+	}
+}
+
+// sendCopy requires c.mutex.
+func (c *routedCall) sendCopy(relay *Peer, timeout time.Duration) {
+	call := c.call
+	c.latestRelay, call.Timeout = relay, timeout
+	if c.pendingCount++; relay == nil {
+		c.isDirectPending, call.Done = true, c.receiveDirect
+		c.transport.Transport.Send(call)
+		return
+	}
+	call.Done = func(message []byte, attachment *buffer.Buffer, err error) {
+		c.finishCopy(relay, message, attachment, err)
+	}
+	c.health.sendThrough(*relay, call)
+}
+
+// finishCopy ends the call, unless a copy that a later one has replaced was lost.
+func (c *routedCall) finishCopy(relay *Peer, message []byte, attachment *buffer.Buffer, err error) {
+	c.mutex.Lock()
+	done := c.call.Done
+	if c.pendingCount--; relay == nil {
+		c.isDirectPending = false
+	}
+	if relay != c.latestRelay && (errors.Is(err, ErrDisconnected) || errors.Is(err, ErrRefused) || errors.Is(err, ErrTimeout)) {
+		done = nil
+	}
+	if done != nil {
+		c.health.Unsubscribe(&c.subscription)
+		c.call.Attachment.Release()
+		c.call = Call{}
+	}
+	isReusable := c.pendingCount == 0 && cap(c.encoded) <= maxRetainedMessageBytes
+	c.mutex.Unlock()
+	if isReusable {
+		c.transport.calls.Put(c)
+	}
+	if done != nil {
+		done(message, attachment, err)
+	} else {
+		attachment.Release()
+	}
+}
+
+// probeThrough makes relay the peer's relay if it has none, and if the peer answers through it.
+func (h *Health) probeThrough(relay Peer) {
+	h.sendThrough(relay, Call{
+		Peer: h.peer, Method: probeMethod.id, Lane: probeMethod.lane, Timeout: probeTimeout, Message: &Empty{},
+		Done: func(_ []byte, _ *buffer.Buffer, err error) {
+			if err != nil {
+				return
+			}
+			h.updateState(func() {
+				if current := h.relay.Load(); current == nil || *current == relay {
+					h.hasRelayAnswered.Store(true)
+					h.relay.CompareAndSwap(nil, &relay)
+				}
+			})
+		},
+	})
+}
+
+// sendThrough has relay make call. The relay's own connection names call.Peer, so it checks the destination (R23).
+func (h *Health) sendThrough(relay Peer, call Call) {
+	h.table.transport.Send(Call{
+		Peer: relay, Method: relayMethodID, Lane: call.Lane, Timeout: call.Timeout, Message: (*relayRequest)(&call), Attachment: call.Attachment,
+		Done: func(message []byte, attachment *buffer.Buffer, err error) {
+			if errors.Is(err, ErrRefused) { // Callers take ErrRefused as proof that call.Peer is not running.
+				err = fmt.Errorf("%w: through %s: %s", ErrDisconnected, relay, err.Error())
+			}
+			call.Done(message, attachment, err)
+		},
+	})
+}
+
+// forwardCall is the Handler of relayMethodID.
+func (t *HealthTable) forwardCall(message []byte, attachment *buffer.Buffer, responder Responder) {
+	defer attachment.Release()
+	call, err := decodeRelayRequest(message)
+	if err != nil {
+		responder.Respond(nil, nil, err)
+		return
+	}
+	call.Timeout, call.Attachment = responder.GetDeadline()-t.runtime.Now(), attachment
+	call.Done = func(reply []byte, attachment *buffer.Buffer, err error) {
+		responder.Respond((*encodedMessage)(&reply), attachment, err)
+		attachment.Release()
+	}
+	t.transport.Send(call)
+}
+
+// encodedMessage is a message that is already encoded.
+type encodedMessage []byte
+
+func (m *encodedMessage) MarshalMsg(data []byte) ([]byte, error) { return append(data, *m...), nil }
+
+// relayRequest encodes the destination, method, lane and message of a Call.
+type relayRequest Call
+
+func (r *relayRequest) MarshalMsg(data []byte) ([]byte, error) {
+	data = msgp.AppendString(msgp.AppendString(data, r.Peer.Name), r.Peer.Address)
+	return r.Message.MarshalMsg(msgp.AppendUint8(msgp.AppendUint32(data, uint32(r.Method)), uint8(r.Lane)))
+}
+
+func decodeRelayRequest(message []byte) (Call, error) {
+	name, rest, nameErr := msgp.ReadStringBytes(message)
+	address, rest, addressErr := msgp.ReadStringBytes(rest)
+	method, rest, methodErr := msgp.ReadUint32Bytes(rest)
+	lane, rest, laneErr := msgp.ReadUint8Bytes(rest)
+	if err := errors.Join(nameErr, addressErr, methodErr, laneErr); err != nil {
+		return Call{}, fmt.Errorf("decode a relayed call: %w", err)
+	}
+	if Lane(lane) >= LaneCount || MethodID(method) == relayMethodID {
+		return Call{}, fmt.Errorf("a relayed call has an invalid lane=%d or method=%#x", lane, method)
+	}
+	return Call{Peer: Peer{Name: name, Address: address}, Method: MethodID(method), Lane: Lane(lane), Message: (*encodedMessage)(&rest)}, nil
+}
