@@ -1,0 +1,112 @@
+// Package owner_test measures one metadata server behind the connections of many gateways. docs/benchmarking.md describes it.
+package owner_test
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/node/config"
+	"tenure/internal/node/telemetry"
+)
+
+var (
+	ownerCPUs   = flag.String("owner-cpus", "0-3", "the cores of the metadata server, as a list for taskset; run the benchmark itself on other cores")
+	objectCount = flag.Uint64("objects", 1_000_000, "the number of objects that are stored before the measurement")
+	depth       = flag.Int("depth", 16, "the number of requests in flight on each connection")
+	readPercent = flag.Int("read-percent", 20, "the share of requests that read a random stored object")
+	duration    = flag.Duration("duration", 10*time.Second, "the length of the measurement")
+	profilePath = flag.String("owner-profile", "", "an absolute path that receives a CPU profile of the metadata server")
+)
+
+// BenchmarkOwner sends creates and lookups in a closed loop, each in a socket write of its own. The index is larger than its cache.
+func BenchmarkOwner(b *testing.B) {
+	cluster := clustertest.Start(b, localcluster.Options{
+		Gateways: 1, MetadataServers: 1,
+		Configure: func(settings *config.Config) {
+			settings.Cluster.IndexCacheSize = "8MiB"
+			for index := range settings.Nodes {
+				if settings.Nodes[index].Role == config.RoleMetadata {
+					settings.Nodes[index].MaxProcs = 0
+				}
+			}
+		},
+		WrapCommand: func(node config.Node, command []string) []string {
+			if node.Role != config.RoleMetadata {
+				return command
+			}
+			return append([]string{"taskset", "-c", *ownerCPUs}, command...)
+		},
+	})
+	cluster.NewClient("bucket")
+	cluster.WaitForBalance()
+	requests := newLoad(b, cluster.Config, cluster.WaitForMap(func(current *clustermap.Map) bool { return len(current.Buckets) > 0 && len(current.Volumes) > 0 }))
+	requests.runPhase(b, phase{depth: 64, isBatched: true, isDone: func(sender *connection) bool { return sender.createdCount*connectionCount >= *objectCount }})
+	for _, sender := range requests.connections {
+		sender.readableCount = sender.createdCount
+	}
+
+	owner := cluster.GetProcesses(config.RoleMetadata)[0]
+	profiled := make(chan error, 1)
+	go func() { profiled <- saveProfile(b, cluster, owner) }()
+	initial, startTime := readProcessStat(b, owner), time.Now()
+	latencies, refusedCount := requests.runPhase(b, phase{depth: *depth, readPercent: *readPercent, isDone: func(*connection) bool { return time.Since(startTime) >= *duration }})
+	seconds, final := time.Since(startTime).Seconds(), readProcessStat(b, owner)
+	require.NoError(b, <-profiled)
+
+	slices.Sort(latencies)
+	cpuSeconds := final.CPUTime() - initial.CPUTime()
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(len(latencies))/seconds, "requests/s")
+	b.ReportMetric(cpuSeconds*1e6/float64(len(latencies)), "cpu-us/request")
+	b.ReportMetric(cpuSeconds/seconds, "busy-cores")
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(float64(refusedCount), "refusals")
+	b.ReportMetric(float64(final.ResidentMemory())/(1<<20), "resident-MiB")
+}
+
+func readProcessStat(b *testing.B, process *localcluster.Process) procfs.ProcStat {
+	opened, err := procfs.NewProc(process.GetPID())
+	require.NoError(b, err)
+	stat, err := opened.Stat()
+	require.NoError(b, err)
+	return stat
+}
+
+// saveProfile profiles process for the length of the measurement, if profilePath is set.
+func saveProfile(b *testing.B, cluster *clustertest.Cluster, process *localcluster.Process) error {
+	if *profilePath == "" {
+		return nil
+	}
+	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", process.MonitoringAddress, duration.Seconds())
+	request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	request.SetBasicAuth(telemetry.UserName, cluster.Config.Monitoring.Password)
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("get %s: %s", url, response.Status)
+	}
+	profile, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(*profilePath, profile, 0o600)
+}
