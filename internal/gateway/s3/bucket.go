@@ -26,7 +26,8 @@ type createBucketDocument struct {
 	XMLName xml.Name `xml:"CreateBucketConfiguration"`
 	// LocationConstraint is ignored, because a cluster is one region.
 	LocationConstraint string
-	Unknown            []unknownElement `xml:",any"`
+	Location, Bucket   unimplementedElement
+	Tags               struct{ Tag unimplementedElement }
 }
 
 func validateBucketName(name string) error {
@@ -46,7 +47,7 @@ func (h bucketHandler) createBucket(r *request) error {
 	if err == nil && len(text) > 0 {
 		err = decodeDocument(r.server.loops, text, &configuration)
 	}
-	if err = cmp.Or(err, rejectUnknownElements(configuration.Unknown)); err != nil {
+	if err != nil {
 		return err
 	}
 	if r.identity.accessKey.Administrator {

@@ -152,7 +152,7 @@ func TestEchoedParametersAreValidXML(t *testing.T) {
 func TestDefaultDeleteMarkerSetting(t *testing.T) {
 	f := startFixture(t)
 	for value, status := range map[string]int{"false": 200, "true": 501} {
-		document := "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Days>1</Days><ExpiredObjectDeleteMarker>" +
+		document := "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days><ExpiredObjectDeleteMarker>" +
 			value + "</ExpiredObjectDeleteMarker></Expiration></Rule></LifecycleConfiguration>"
 		require.Equal(t, status, f.sendSigned("PUT", "/bucket?lifecycle", document).status)
 	}

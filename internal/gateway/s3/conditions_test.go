@@ -40,7 +40,8 @@ func TestMalformedConditionsAreRefused(t *testing.T) {
 	for _, query := range []string{"If-None-Match=*", "x-goog-if-generation-match=0"} {
 		f.sendSigned("PUT", "/bucket/key?"+query, "").requireStatus(t, 501, "NotImplemented")
 	}
-	f.sendSigned("POST", "/bucket?delete", `<Delete><IfMatch>a</IfMatch><Object><Key>a</Key></Object></Delete>`).requireStatus(t, 501, "NotImplemented")
+	f.sendSigned("POST", "/bucket?delete", `<Delete><IfMatch>a</IfMatch><Object><Key>a</Key></Object></Delete>`).requireStatus(t, 400, "MalformedXML")
+	f.sendSigned("POST", "/bucket?delete", `<Delete><Object><Key>a</Key><Size>1</Size></Object></Delete>`).requireStatus(t, 501, "NotImplemented")
 	for _, header := range []string{"If-Match:", "If-Unmodified-Since:", "If-Unmodified-Since: yesterday", "If-Unmodified-Since: Sat, 01 Jan 2000 00:00:00 CST"} {
 		f.sendSigned("GET", "/bucket/key", "", header).requireStatus(t, 400, "InvalidArgument")
 	}

@@ -21,15 +21,14 @@ type deleteHandler struct {
 type deleteDocument struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
-	Objects []deleteEntry    `xml:"Object"`
-	Unknown []unknownElement `xml:",any"`
+	Objects []deleteEntry `xml:"Object"`
 }
 
 type deleteEntry struct {
-	Key       leafElement
-	VersionID string `xml:"VersionId"`
-	ETag      leafElement
-	Unknown   []unknownElement `xml:",any"`
+	Key                    string
+	VersionID              string `xml:"VersionId"`
+	ETag                   *string
+	LastModifiedTime, Size unimplementedElement
 }
 
 func (h deleteHandler) deleteObject(r *request) error {
@@ -41,9 +40,6 @@ func (h deleteHandler) deleteObject(r *request) error {
 func (h deleteHandler) deleteObjects(r *request) error {
 	var input deleteDocument
 	if err := decodeBody(r, true, &input); err != nil {
-		return err
-	}
-	if err := rejectUnknownElements(input.Unknown); err != nil {
 		return err
 	}
 	if len(input.Objects) == 0 || len(input.Objects) > maxPageSize {
@@ -62,7 +58,7 @@ func (h deleteHandler) deleteObjects(r *request) error {
 			continue
 		}
 		body.openElement(element)
-		body.addText("Key", entry.Key.text)
+		body.addText("Key", entry.Key)
 		body.addOptionalText("VersionId", entry.VersionID)
 		if results[index] != nil {
 			body.addError(results[index])
@@ -103,18 +99,18 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 }
 
 func (h deleteHandler) deleteEntry(r *request, caller object.Caller, entry *deleteEntry, index int) error {
-	write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entry.Key.text}, IsAdmitted: index > 0}
-	if err := cmp.Or(validateKey(entry.Key.text), checkVersionID(entry.VersionID), rejectUnknownElements(entry.Unknown)); err != nil {
+	write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entry.Key}, IsAdmitted: index > 0}
+	if err := cmp.Or(validateKey(entry.Key), checkVersionID(entry.VersionID)); err != nil {
 		return err
 	}
 	if !r.identity.accessKey.Permits(permitWrite, write.Bucket, write.Key) {
 		return errAccessDenied
 	}
-	if entry.ETag.isPresent {
-		if entry.ETag.text == "" || len(entry.ETag.text) > maxKeyBytes {
+	if entry.ETag != nil {
+		if *entry.ETag == "" || len(*entry.ETag) > maxKeyBytes {
 			return newArgumentError("The ETag element must have from 1 to %d bytes.", maxKeyBytes)
 		}
-		write.Conditions.IfMatch = string(normalizeTagList([]byte(entry.ETag.text), false))
+		write.Conditions.IfMatch = string(normalizeTagList([]byte(*entry.ETag), false))
 	}
 	return h.store.DeleteObject(&write)
 }

@@ -2,9 +2,7 @@ package s3
 
 import (
 	"bytes"
-	"encoding/xml"
 	"errors"
-	"fmt"
 	"io"
 	"strconv"
 	"strings"
@@ -12,15 +10,11 @@ import (
 	"unicode/utf8"
 
 	"tenure/internal/object"
-	"tenure/internal/platform/sched"
 )
 
 const (
-	xmlDeclaration   = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
-	ownerElements    = "<ID>tenure</ID><DisplayName>tenure</DisplayName>"
-	maxDocumentDepth = 8
-	// maxElementCount admits a CompleteMultipartUpload with 10,000 parts and all of their checksums.
-	maxElementCount   = 100_000
+	xmlDeclaration    = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
+	ownerElements     = "<ID>tenure</ID><DisplayName>tenure</DisplayName>"
 	documentStepBytes = 16 << 10
 )
 
@@ -111,74 +105,8 @@ func (d *document) addOwner(name string) {
 	d.closeElement(name)
 }
 
-// unknownElement collects, with the tag ",any", elements that the server does not implement.
-type unknownElement struct {
-	XMLName xml.Name
-	Text    string `xml:",chardata"`
-}
-
-// leafElement is an element that holds only text, and occurs at most once. For a string,
-// encoding/xml would keep the last occurrence and skip child elements, and so select other objects.
-type leafElement struct {
-	text      string
-	isPresent bool
-}
-
-// UnmarshalXML implements xml.Unmarshaler.
-func (l *leafElement) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
-	var content struct {
-		Text     string           `xml:",chardata"`
-		Children []unknownElement `xml:",any"`
-	}
-	if err := decoder.DecodeElement(&content, &start); err != nil {
-		return err
-	}
-	if l.isPresent || len(content.Children) > 0 {
-		return fmt.Errorf("the element %s must occur once, and hold only text", start.Name.Local)
-	}
-	*l = leafElement{text: content.Text, isPresent: true}
-	return nil
-}
-
-func rejectUnknownElements(elements []unknownElement) error {
-	if len(elements) > 0 {
-		return newUnimplementedError("The XML element %.100q is not implemented.", elements[0].XMLName.Local)
-	}
-	return nil
-}
-
 func newDocumentError(format string, arguments ...any) error {
 	return newError(400, "MalformedXML", format, arguments...)
-}
-
-// decodeDocument unmarshals text into target, within the limits on depth and element count.
-// It does so in a goroutine, since a large document would stall the event loop for about 100 ms.
-func decodeDocument(runtime sched.Runtime, text []byte, target any) error {
-	decoder := xml.NewTokenDecoder(&boundedTokenReader{decoder: xml.NewDecoder(bytes.NewReader(text))})
-	if err := sched.RunInGoroutine(runtime, func() error { return decoder.Decode(target) }); err != nil {
-		return newDocumentError("The XML body is not valid: %.200q.", err.Error())
-	}
-	return nil
-}
-
-type boundedTokenReader struct {
-	decoder             *xml.Decoder
-	depth, elementCount int
-}
-
-func (b *boundedTokenReader) Token() (xml.Token, error) {
-	token, err := b.decoder.RawToken()
-	switch token.(type) {
-	case xml.StartElement:
-		b.depth++
-		b.elementCount++
-	case xml.EndElement:
-		b.depth--
-	}
-	if b.depth > maxDocumentDepth || b.elementCount > maxElementCount {
-		return nil, fmt.Errorf("it exceeds %d levels or %d elements", maxDocumentDepth, maxElementCount)
-	}
-	return token, err
 }
 
 // readDocument returns the verified XML body.

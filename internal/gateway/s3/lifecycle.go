@@ -5,7 +5,6 @@ import (
 	"encoding/xml"
 	"slices"
 	"strconv"
-	"strings"
 
 	"tenure/internal/cluster/clustermap"
 )
@@ -20,69 +19,56 @@ const (
 var errNoLifecycle = newError(404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
 
 type lifecycleDocument struct {
-	XMLName xml.Name         `xml:"LifecycleConfiguration"`
-	Rules   []lifecycleRule  `xml:"Rule"`
-	Unknown []unknownElement `xml:",any"`
+	XMLName xml.Name        `xml:"LifecycleConfiguration"`
+	Rules   []lifecycleRule `xml:"Rule"`
 }
 
-// lifecycleRule collects unknown elements at every level: ignoring a filter would expire too many objects.
 type lifecycleRule struct {
-	ID             string
-	Status, Prefix leafElement
-	Filter         struct {
-		Prefix  leafElement
-		Text    string           `xml:",chardata"`
-		Unknown []unknownElement `xml:",any"`
+	ID, Status string
+	Prefix     *string
+	Filter     *struct {
+		Prefix                                              *string
+		And, Tag, ObjectSizeGreaterThan, ObjectSizeLessThan unimplementedElement
 	}
 	Expiration struct {
 		Days *int32
 		// ExpiredObjectDeleteMarker is accepted if it is false, which some clients send as a default.
-		ExpiredObjectDeleteMarker bool
-		Unknown                   []unknownElement `xml:",any"`
+		ExpiredObjectDeleteMarker *bool
+		Date                      unimplementedElement
 	}
-	AbortIncompleteMultipartUpload struct {
-		DaysAfterInitiation *int32
-		Unknown             []unknownElement `xml:",any"`
-	}
-	Unknown []unknownElement `xml:",any"`
+	AbortIncompleteMultipartUpload                                       struct{ DaysAfterInitiation *int32 }
+	Transition, NoncurrentVersionTransition, NoncurrentVersionExpiration unimplementedElement
 }
 
+// getValue returns the zero value for an absent element.
+func getValue[Value any](element *Value) Value { return *cmp.Or(element, new(Value)) }
+
 func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, err error) {
-	abort := &l.AbortIncompleteMultipartUpload
-	if err := rejectUnknownElements(slices.Concat(l.Unknown, l.Filter.Unknown, l.Expiration.Unknown, abort.Unknown)); err != nil {
-		return rule, err
-	}
-	rule.ID = cmp.Or(l.ID, "rule-"+strconv.Itoa(index+1))
-	rule.Enabled, rule.Prefix = l.Status.text == "Enabled", l.Prefix.text+l.Filter.Prefix.text
-	if l.Expiration.Days != nil {
-		rule.ExpirationDays = *l.Expiration.Days
-	}
-	if abort.DaysAfterInitiation != nil {
-		rule.AbortUploadDays = *abort.DaysAfterInitiation
+	days, abortDays, filterPrefix := l.Expiration.Days, l.AbortIncompleteMultipartUpload.DaysAfterInitiation, getValue(getValue(l.Filter).Prefix)
+	rule = clustermap.LifecycleRule{
+		ID: cmp.Or(l.ID, "rule-"+strconv.Itoa(index+1)), Enabled: l.Status == "Enabled", Prefix: getValue(l.Prefix) + filterPrefix,
+		ExpirationDays: getValue(days), AbortUploadDays: getValue(abortDays),
 	}
 	switch {
-	case l.Expiration.ExpiredObjectDeleteMarker:
+	case getValue(l.Expiration.ExpiredObjectDeleteMarker):
 		return rule, newUnimplementedError("ExpiredObjectDeleteMarker needs versioning, which is not implemented.")
 	case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > maxKeyBytes:
 		return rule, newArgumentError("Rule %d exceeds %d bytes of ID or %d bytes of Prefix.", index+1, maxRuleIDBytes, maxKeyBytes)
-	case !rule.Enabled && l.Status.text != "Disabled":
+	case !rule.Enabled && l.Status != "Disabled":
 		return rule, newDocumentError("The Status of rule %q must be Enabled or Disabled.", rule.ID)
-	case strings.TrimSpace(l.Filter.Text) != "":
-		return rule, newDocumentError("The Filter of rule %q holds text; put it in a Prefix element.", rule.ID)
-	case l.Prefix.text != "" && l.Filter.Prefix.text != "":
+	case l.Prefix == nil && l.Filter == nil:
+		return rule, newDocumentError("Rule %q has no Filter. Send an empty Filter to select the whole bucket.", rule.ID)
+	case getValue(l.Prefix) != "" && filterPrefix != "": // minio-go sends an empty Filter beside a Prefix.
 		return rule, newDocumentError("Rule %q has both Prefix and Filter.", rule.ID)
-	case l.Expiration.Days == nil && abort.DaysAfterInitiation == nil:
+	case days == nil && abortDays == nil:
 		return rule, newRequestError("Rule %q needs Expiration or AbortIncompleteMultipartUpload.", rule.ID)
-	case l.Expiration.Days != nil && rule.ExpirationDays < 1, abort.DaysAfterInitiation != nil && rule.AbortUploadDays < 1:
+	case days != nil && *days < 1, abortDays != nil && *abortDays < 1:
 		return rule, newArgumentError("The counts of days in rule %q must be positive.", rule.ID)
 	}
 	return rule, nil
 }
 
 func (l *lifecycleDocument) convertRules() (rules []clustermap.LifecycleRule, err error) {
-	if err := rejectUnknownElements(l.Unknown); err != nil {
-		return nil, err
-	}
 	if len(l.Rules) == 0 || len(l.Rules) > clustermap.MaxRuleCount {
 		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), clustermap.MaxRuleCount)
 	}

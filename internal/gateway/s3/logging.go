@@ -36,11 +36,11 @@ func logDeletion(r *request, deletion *deleteEntry, failure *apiError) {
 		return
 	}
 	entry := describeRequest(r, failure, time.Since(r.startedAt))
-	if entry.Key, entry.ByteCount = deletion.Key.text, 0; failure == nil {
+	if entry.Key, entry.ByteCount = deletion.Key, 0; failure == nil {
 		entry.Status = http.StatusNoContent
 	}
-	if deletion.ETag.isPresent {
-		entry.IfMatch = []byte(deletion.ETag.text)
+	if deletion.ETag != nil {
+		entry.IfMatch = []byte(*deletion.ETag)
 	}
 	log.AddLine(entry.AppendLine(nil))
 }

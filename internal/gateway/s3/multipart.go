@@ -33,7 +33,7 @@ type completeDocument struct {
 type completedPart struct {
 	PartNumber int32
 	ETag       string
-	Checksums  []unknownElement `xml:",any"`
+	Checksums  []otherElement `xml:",any"`
 }
 
 // parseUploadID never returns an empty ID.
@@ -259,7 +259,7 @@ func convertParts(m *message, listed []completedPart) (parts []object.CompletedP
 			}
 			kind := findChecksumKind(algorithm)
 			if kind == nil {
-				return nil, rejectUnknownElements([]unknownElement{element})
+				return nil, newUnimplementedError("The checksum algorithm %.100q is not implemented.", algorithm)
 			}
 			if parts[index].Checksum, err = parseChecksum(m, kind, []byte(element.Text)); err != nil {
 				return nil, err
