@@ -21,6 +21,17 @@ func parseScope(scope string) (bucket, prefix string, err error) {
 	return bucket, prefix, err
 }
 
+// addPartialPrefixFlag returns parseScope for a scope that is opened or granted. Without the flag it refuses a prefix that is not a directory.
+func addPartialPrefixFlag(command *cobra.Command) func(scope string) (bucket, prefix string, err error) {
+	isAllowed := command.Flags().Bool("partial-prefix", false, "accept a prefix that does not end in '/', and so also covers longer names")
+	return func(scope string) (bucket, prefix string, err error) {
+		if bucket, prefix, err = parseScope(scope); err == nil && prefix != "" && !strings.HasSuffix(prefix, "/") && !*isAllowed {
+			err = fmt.Errorf("%q would also cover keys such as %q; use %q for the directory, or pass --partial-prefix", scope, prefix+"-private/secret", scope+"/")
+		}
+		return bucket, prefix, err
+	}
+}
+
 // changeScope calls change with the scope in the first argument. entryName and commandName describe the entry in errors.
 func changeScope(c adminContext, entryName, commandName string, change func(bucket, prefix string) error) error {
 	bucket, prefix, err := parseScope(c.arguments[0])
@@ -87,8 +98,12 @@ func newPublicCommand() *cobra.Command {
 		Use: "set BUCKET[/PREFIX]", Short: "Let anyone read the objects under a prefix", Args: requireArguments(1),
 		Long: "Let anyone who reaches a gateway GET and HEAD the objects under a prefix, without credentials.\nListing and writing still need an access key.",
 	}
+	parseOpenedScope := addPartialPrefixFlag(set)
 	return newCommandGroup("public", "Manage the prefixes that allow anonymous reads",
 		bindAdminAction(set, func(c adminContext) error {
+			if _, _, err := parseOpenedScope(c.arguments[0]); err != nil {
+				return err
+			}
 			return changeScope(c, entryName, "public", c.ControllerClient.SetPublicPrefix)
 		}),
 		bindAdminAction(&cobra.Command{Use: "delete BUCKET[/PREFIX]", Short: "Remove a public prefix", Args: requireArguments(1)}, func(c adminContext) error {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -15,7 +16,6 @@ import (
 	"tenure/internal/metadata/collector"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
-	"tenure/internal/object"
 )
 
 // bucketRow is one element of the output of `tenure bucket list --json`. A limit that is not set is 0.
@@ -45,7 +45,8 @@ func newBucketSetCommand() *cobra.Command {
 		Use: "set BUCKET", Short: "Make a bucket a cache, or give it a lifetime or a quota", Args: requireArguments(1),
 		Long: `Change the limits of a bucket. A limit whose flag is not passed keeps its value, and the value 0 removes a limit.
 
---cache-size and --expire-after DELETE objects, also under a create-only rule. Raising the limit later does not bring them back.`,
+--cache-size and --expire-after DELETE objects, also under a create-only rule. Raising the limit later does not bring them back.
+So in a bucket that holds objects, setting or lowering them, or lowering --cache-min-age, needs a confirmation or --yes.`,
 		Example: "  tenure bucket set build-cache --cache-size 20TiB\n  tenure bucket set releases --quota 500GiB",
 	}
 	flags := command.Flags()
@@ -53,6 +54,7 @@ func newBucketSetCommand() *cobra.Command {
 	flags.String("quota", "", "refuse writes above this size")
 	flags.Duration("cache-min-age", 0, fmt.Sprintf("never evict an object younger than this (0 selects %v)", clustermap.DefaultCacheMinAge))
 	flags.Duration("expire-after", 0, "delete every object at this age, such as 90s or 48h")
+	confirmRemoval := addConfirmationFlag(command)
 	return bindAdminAction(command, func(c adminContext) (err error) {
 		var change controllerrpc.LimitsChange
 		var errs [4]error
@@ -67,11 +69,51 @@ func newBucketSetCommand() *cobra.Command {
 			return errors.New("pass at least one of --cache-size, --cache-min-age, --expire-after and --quota")
 		}
 		name := strings.TrimPrefix(c.arguments[0], "s3://")
-		if err = c.ControllerClient.SetBucketLimits(name, change); errors.Is(err, object.ErrNoSuchBucket) {
-			return fmt.Errorf("bucket %q does not exist; see 'tenure bucket list'", name)
+		bucket, _, err := c.FindBucket(name)
+		if err != nil {
+			return fmt.Errorf("%w; see 'tenure bucket list'", err)
 		}
-		return err
+		removal, err := describeRemoval(c, bucket, change)
+		if err == nil && removal != "" {
+			err = confirmRemoval(c, removal)
+		}
+		if err != nil {
+			return err
+		}
+		return c.ControllerClient.SetBucketLimits(name, change)
 	})
+}
+
+// describeRemoval returns "" unless change lets expiry or eviction remove existing objects of bucket sooner.
+func describeRemoval(c adminContext, bucket *clustermap.Bucket, change controllerrpc.LimitsChange) (string, error) {
+	previous, next := bucket.Limits, bucket.Limits
+	change.ApplyTo(&next)
+	expiresSooner := isLowerLimit(next.ExpireAfter, previous.ExpireAfter)
+	evictsSooner := isLowerLimit(next.CacheBytes, previous.CacheBytes) || next.CacheBytes > 0 && next.GetCacheMinAge() < previous.GetCacheMinAge()
+	if !expiresSooner && !evictsSooner {
+		return "", nil
+	}
+	objectCount, byteCount, err := c.MeasureBucket(bucket.ID)
+	if err != nil || objectCount == 0 {
+		return "", err
+	}
+	text := fmt.Sprintf("Bucket %q holds %s objects (%s).", bucket.Name, humanize.Comma(objectCount), admin.FormatBytes(byteCount))
+	if expiresSooner {
+		text += fmt.Sprintf(" All %s will be deleted, each as soon as it is %v old.", humanize.Comma(objectCount), next.ExpireAfter)
+	}
+	if evictsSooner {
+		evictedCount := int64(math.Ceil(float64(objectCount) * float64(max(byteCount-next.CacheBytes, 0)) / float64(max(byteCount, 1))))
+		text += fmt.Sprintf(" About %s will be evicted to fit %s, and more as objects are added.", humanize.Comma(evictedCount), admin.FormatBytes(next.CacheBytes))
+	}
+	if slices.ContainsFunc(bucket.WriteRules, func(rule clustermap.WriteRule) bool { return rule.Kind == clustermap.RuleCreateOnly }) {
+		text += " Its create-only rules do not protect them."
+	}
+	return text, nil
+}
+
+// isLowerLimit treats 0 as no limit.
+func isLowerLimit[Value ~int64](next, previous Value) bool {
+	return next > 0 && (previous == 0 || next < previous)
 }
 
 // readSizeFlag returns nil if the flag was not passed.

@@ -127,10 +127,11 @@ func addPermissionFlags(command *cobra.Command) func() (*controllerrpc.Permissio
 	readable := flags.StringArray("read", nil, "allow reads in BUCKET or BUCKET/PREFIX; the bucket '*' means all (repeatable)")
 	writable := flags.StringArray("write", nil, "allow reads and writes in BUCKET or BUCKET/PREFIX (repeatable)")
 	administrator := flags.Bool("admin", false, "allow everything, including deletion under a create-only rule")
+	parseGrantedScope := addPartialPrefixFlag(command)
 	return func() (*controllerrpc.Permissions, error) {
 		permissions := &controllerrpc.Permissions{Administrator: *administrator}
 		for index, scope := range slices.Concat(*readable, *writable) {
-			bucket, prefix, err := parseScope(scope)
+			bucket, prefix, err := parseGrantedScope(scope)
 			if err != nil {
 				return nil, err
 			}

@@ -19,7 +19,7 @@ func runKillDuringEviction(f *fixture, victim *process) {
 	const minimumAge, firstEviction = time.Second, 6 * time.Second
 	bucket := fmt.Sprintf("cache-%016x", f.random.Uint64())
 	client := f.NewClient(bucket)
-	f.requireCommand("bucket", "set", bucket, "--cache-size", "1MiB", "--cache-min-age", minimumAge.String())
+	f.requireCommand("bucket", "set", bucket, "--yes", "--cache-size", "1MiB", "--cache-min-age", minimumAge.String())
 	options := bench.GetDefaultOptions()
 	options.Workload, options.MinimumAge, options.Rate, options.Seed = bench.WorkloadSteady, minimumAge, 200, f.random.Uint64()
 	options.Warmup, options.Duration, options.ReadRatio = 0, firstEviction+4*time.Second, 0.5

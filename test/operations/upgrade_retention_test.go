@@ -29,7 +29,7 @@ func TestStoreOfFormat1IsCountedAndExpires(t *testing.T) {
 	require.Contains(t, runCommand(t, cluster, "bucket", "list", "--json"), fmt.Sprintf(`"objects": %d,`, fixtureObjectCount))
 	usedVolume := cluster.WaitForMap(func(*clustermap.Map) bool { return true }).NextVolumeID
 
-	runCommand(t, cluster, "bucket", "set", "bucket", "--expire-after", "1s")
+	runCommand(t, cluster, "bucket", "set", "bucket", "--yes", "--expire-after", "1s")
 	require.Eventually(t, func() bool {
 		listed, err := cluster.RunCommand("bucket", "list", "--json")
 		return err == nil && strings.Contains(listed, `"objects": 0,`)

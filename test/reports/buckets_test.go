@@ -30,7 +30,7 @@ func TestMetricsOfABucket(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2, Configure: func(settings *config.Config) {
 		settings.Collection.Interval, settings.Collection.DayLength = "250ms", "1s"
 	}}).start()
-	f.runCommand("bucket", "set", bucketName, "--cache-size", "64MiB", "--quota", "1GiB")
+	f.runCommand("bucket", "set", bucketName, "--yes", "--cache-size", "64MiB", "--quota", "1GiB")
 	f.sendToKeys(http.StatusOK, http.MethodPut, count)
 	client := sdktest.NewClient(f.Cluster, 0)
 	upload, err := client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: aws.String(bucketName), Key: aws.String("upload")})
@@ -66,7 +66,7 @@ func TestMetricsOfABucket(t *testing.T) {
 
 func TestMetricsOfACacheHit(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2, Configure: func(settings *config.Config) { settings.Collection.Interval = "250ms" }}).start()
-	f.runCommand("bucket", "set", bucketName, "--cache-size", "16MiB", "--cache-min-age", "1s")
+	f.runCommand("bucket", "set", bucketName, "--yes", "--cache-size", "16MiB", "--cache-min-age", "1s")
 	f.sendToKeys(http.StatusOK, http.MethodPut, 1)
 	fillerCount := 0
 	f.waitUntil("the object that is being read is refreshed", func() bool {

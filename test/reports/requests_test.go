@@ -105,7 +105,7 @@ func TestMetricsDescribeTheClusterAndItsConnections(t *testing.T) {
 
 	metadata := f.scrape("metadata")
 	for index := range 10 {
-		_, err := f.RunCommand("public", "set", fmt.Sprint(bucketName, "/", index))
+		_, err := f.RunCommand("public", "set", fmt.Sprint(bucketName, "/", index, "/"))
 		require.NoError(t, err)
 	}
 	f.requireIncrease("metadata", metadata, bounds{"tenure_controller_maps_total": expectBetween(10, 50), "tenure_map_version": expectBetween(2*10, 2*50)})

@@ -55,7 +55,7 @@ func TestCacheEvictsOldObjectsAndKeepsThoseInUse(t *testing.T) {
 	s := startStore(t, "32MiB")
 	client := s.cluster.NewClient(bucketName)
 	s.runCommand("rule", "set", bucketName, "create-only")
-	s.runCommand("bucket", "set", bucketName, "--cache-size", "16MiB", "--cache-min-age", "1s")
+	s.runCommand("bucket", "set", bucketName, "--yes", "--cache-size", "16MiB", "--cache-min-age", "1s")
 	etags := map[string]string{}
 	for _, key := range []string{"unused", "read", "created-again"} {
 		response := s.sendRequest(client, newCreate(key, objectBytes))
@@ -102,7 +102,7 @@ func TestExpiredVolumesAreFreedWithoutRelocation(t *testing.T) {
 	const objectCount, objectBytes = 1000, 32 << 10
 	t.Parallel()
 	s := startStore(t, "")
-	s.runCommand("bucket", "set", bucketName, "--expire-after", "3s")
+	s.runCommand("bucket", "set", bucketName, "--yes", "--expire-after", "3s")
 	require.NoError(t, sched.RunParallel(sched.NewSystem(), objectCount, 8, func(number int) error {
 		_, err := s.putObject(fmt.Sprint(number), objectBytes)
 		return err

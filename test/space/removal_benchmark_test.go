@@ -178,7 +178,7 @@ func BenchmarkHitRatio(b *testing.B) {
 		settings.Cluster.VolumeSize, settings.Collection.Interval, settings.Collection.GracePeriod = config.ByteSize(*volumeSize), "1s", "5s"
 	}})
 	client := cluster.NewClient(bucketName)
-	_, err := cluster.RunCommand("bucket", "set", bucketName, "--cache-size", fmt.Sprint(cacheObjectCount*objectBytes, "B"), "--cache-min-age", "1s")
+	_, err := cluster.RunCommand("bucket", "set", bucketName, "--yes", "--cache-size", fmt.Sprint(cacheObjectCount*objectBytes, "B"), "--cache-min-age", "1s")
 	require.NoError(b, err)
 	trace := generateZipfTrace(*lookupRate*int(runDuration.Seconds()), 20*cacheObjectCount, *zipfExponent)
 	var mutex sync.Mutex
