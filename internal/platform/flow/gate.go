@@ -34,7 +34,7 @@ type Gate struct {
 
 // NewGate returns an idle Gate.
 func NewGate(runtime sched.Runtime) *Gate {
-	return &Gate{runtime: runtime, window: window{size: minWindow}}
+	return &Gate{runtime: runtime, window: window{size: spareWindow}}
 }
 
 // GetCosts returns the gate's limit, and the costs that are in flight and waiting.
@@ -119,7 +119,7 @@ func (g *Gate) grantWaiters(now time.Duration) {
 		var selected *waiter
 		switch {
 		// The backlog of a handoff may match the other work in flight, so it at most doubles that work's latency.
-		case g.resumed.Len() > 0 && g.resumedCost < minWindow/2+g.inFlightCost-g.resumedCost+g.resumed.Len()/resumedRoundTrips:
+		case g.resumed.Len() > 0 && g.resumedCost < spareWindow/2+g.inFlightCost-g.resumedCost+g.resumed.Len()/resumedRoundTrips:
 			selected = g.resumed.Front().Value.(*waiter)
 		case g.tenants.rotation.Len() > 0:
 			selected = g.tenants.selectWaiter()

@@ -3,9 +3,12 @@ package flow
 import "time"
 
 const (
-	// minWindow is the cost that may always be in flight. It is also the queue that each sender keeps at a
-	// saturated destination, so the windows of competing senders converge to equal sizes, as in FAST TCP.
-	minWindow = 16
+	// spareWindow is the window of an idle Gate. It is also the queue that each sender adds at a saturated
+	// destination, so the windows of competing senders converge to equal sizes, as in FAST TCP.
+	spareWindow = 16
+	// The added queue falls to nothing at maxLatency, so that hundreds of senders do not add seconds.
+	maxLatency = 3 * TargetLatency
+	minWindow  = 2
 	// windowGain is the part of the distance to its equilibrium that a window moves in one round trip.
 	windowGain = 0.5
 	// unusedWindowLifetime is the time constant with which a window shrinks to what its traffic needs.
@@ -23,8 +26,9 @@ type window struct {
 // addSample records that cost completed after latency, and elapsed after the previous sample.
 func (w *window) addSample(cost float64, latency, elapsed time.Duration) {
 	w.recentCost = w.recentCost*float64(TargetLatency)/float64(TargetLatency+elapsed) + cost
-	step := min(1, windowGain*(float64(TargetLatency)/float64(max(latency, 1))-1+minWindow/w.size))
-	if unused := w.size - minWindow - w.recentCost; unused > 0 {
+	addedQueue := spareWindow * min(1, max(0, float64(maxLatency-latency)/float64(maxLatency-TargetLatency)))
+	step := min(1, windowGain*(float64(TargetLatency)/float64(max(latency, 1))-1+addedQueue/w.size))
+	if unused := w.size - spareWindow - w.recentCost; unused > 0 {
 		w.size -= unused * float64(elapsed) / float64(unusedWindowLifetime)
 		step = min(step, 0)
 	}
