@@ -8,7 +8,7 @@ WORKERS ?= $(shell nproc)
 # A test cluster preallocates about 500 MiB of disk. Go's defaults start up to one cluster per core in each package, which
 # fills the disk of a machine with many cores.
 TEST_PARALLELISM ?= -p $(shell echo $$(($(WORKERS) < 6 ? $(WORKERS) : 6))) -parallel $(shell echo $$(($(WORKERS) < 4 ? $(WORKERS) : 4)))
-RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join: (owner|storage)|wipe: backend)
+RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join|wipe)
 
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
 HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
@@ -19,13 +19,11 @@ build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
 
 test: ## Run every test, including those that start real clusters
-	go test $(TEST_PARALLELISM) ./...
+	go test $(TEST_PARALLELISM) -timeout 30m ./...
 
-# The simulator runs one task at a time, so its tests have no race to detect. The cluster covers their packages.
 test-race: build-race ## Run the short unit tests, and clusters under faults, with the race detector
-	CGO_ENABLED=1 go test -race -short $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./internal/... | \
-		awk '$$1 !~ /\/tools\// && !/\/simulation/ && /testing/ { print $$1 }')
-	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -run TestFaults -seed-count 1 -scenarios '$(RACE_SCENARIOS)'
+	CGO_ENABLED=1 go test -race -short ./internal/...
+	GORACE=halt_on_error=1 TENURE_TEST_BINARY=$(CURDIR)/bin/race/tenure go test ./test/faults -count=1 -run TestFaults -seed-count 2 -scenarios '$(RACE_SCENARIOS)'
 
 build-race:
 	CGO_ENABLED=1 go build -race -buildvcs=false -o bin/race/tenure ./cmd/tenure

@@ -1,7 +1,7 @@
 // Package faults_test injects faults into clusters of real processes under load, and checks P1 to P5.
 //
 // A seed selects the backend, the order of the scenarios, the victims and the durations. By default,
-// two seeds share the scenarios. With -seed-count, each seed runs all of them. See docs/testing.md.
+// four seeds run each scenario once on each backend. With -seed-count, each seed runs all of them. See docs/testing.md.
 package faults_test
 
 import (
@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -32,24 +31,13 @@ var (
 	outputDirectory = flag.String("output-directory", "", "an absolute path that keeps each seed's timeline, and a failed seed's history, logs and data")
 )
 
-const (
-	shortSeedCount = 2
-	// fullCoreCount is the number of cores from which the short form runs every scenario.
-	fullCoreCount = 8
-)
+// shortSeedCount gives each of the two backends two clusters, which share the scenarios.
+const shortSeedCount = 4
 
-// selectScenarios returns the scenarios of seed. A loaded cluster keeps about two cores busy, so
-// on a small machine the short form runs an evenly spaced share of them, which -first-seed shifts.
 func selectScenarios(seed uint64) (selected []scenario) {
-	period := uint64(shortSeedCount)
-	if *seedCount > 0 {
-		period = 1
-	} else if *scenarioPattern == "" {
-		period *= uint64(max(1, fullCoreCount/runtime.NumCPU()))
-	}
 	pattern := regexp.MustCompile(*scenarioPattern)
 	for index, candidate := range registeredScenarios {
-		if pattern.MatchString(candidate.name) && uint64(index)%period == seed%period {
+		if pattern.MatchString(candidate.name) && (*seedCount > 0 || uint64(index)%2 == (seed+seed/2)%2) {
 			selected = append(selected, candidate)
 		}
 	}
