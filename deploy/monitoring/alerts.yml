@@ -37,6 +37,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} volumes have no complete, reachable copy."}
+      - alert: TenureVolumesLost
+        expr: max(tenure_controller_lost_volumes) > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} volumes may hold objects that were lost with their disks."}
       - alert: TenureVolumesDegraded
         expr: max(tenure_controller_degraded_volumes) > 0
         for: 30m

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,57 +18,134 @@ func newDrainCommand() *cobra.Command {
 		Long: `Move all shards, volumes or slots off a metadata, storage or backend server, and show progress.
 
 The drain continues if this command is interrupted. The server stays empty, even
-after a restart, until --cancel.`,
-		Args: requireArguments(1),
+after a restart, until --cancel.
+
+--lost takes every storage server whose disk is permanently lost. One that already
+runs on a new disk returns to service when this command ends.`,
 	}
 	flags := command.Flags()
 	cancel := flags.Bool("cancel", false, "return the server to service")
-	lost := flags.Bool("lost", false, "declare an unreachable storage server's disk permanently lost: records that only it held are given up")
+	lost := flags.Bool("lost", false, "declare the disks of storage servers permanently lost: records that only they held are given up")
 	timeout := flags.Duration("wait", 24*time.Hour, "how long to wait for the end; 0 returns at once")
 	command.MarkFlagsMutuallyExclusive("cancel", "lost")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if *lost && len(arguments) > 1 {
+			return nil
+		}
+		return requireArguments(1)(command, arguments)
+	}
 	return bindAdminAction(command, func(c adminContext) error {
 		name := c.arguments[0]
 		if *cancel {
-			if err := cancelDrain(c, name); err != nil {
-				return fmt.Errorf("cancel the drain of %q: %w", name, err)
-			}
-			c.printf("%s is back in service.\n", name)
-			return nil
+			return returnToService(c, name)
 		}
-		if err := startDrain(c, name, *lost); err != nil {
+		start, follow := startDrain, followDrain
+		if *lost {
+			start, follow = declareLost, followLoss
+		}
+		if err := start(c); err != nil {
 			return err
-		} else if *timeout == 0 {
+		} else if *timeout > 0 {
+			return follow(c, *timeout)
+		}
+		for _, name := range c.arguments {
 			c.printf("%s is draining. Run this command without --wait 0 to follow it.\n", name)
-			return nil
 		}
-		if _, err := pollStatus(c, *timeout, func(status *admin.Status) (string, error) { return describeDrain(status, name) }); err != nil {
-			return err
-		}
-		c.printf("%s is drained, and can be stopped and removed from the configuration.\n", name)
 		return nil
 	})
 }
 
-func startDrain(c adminContext, name string, lost bool) error {
-	status := c.ReadStatus()
+func findDrainedNode(status *admin.Status, name string) (*admin.NodeStatus, error) {
 	node := status.FindNode(name)
 	switch {
 	case node == nil:
-		return fmt.Errorf("the cluster has no node named %q; see 'tenure status'", name)
+		return nil, fmt.Errorf("the cluster has no node named %q; see 'tenure status'", name)
 	case node.Role == config.RoleGateway:
-		return fmt.Errorf("%s is a gateway and holds nothing; stop it with SIGTERM", name)
-	case lost && (node.Role != config.RoleStorage || node.IsRunning()):
-		return fmt.Errorf("--lost applies only to a storage server that does not answer; drain %s without it", name)
-	case lost:
-		return c.ControllerClient.DeclareServerLost(name)
+		return nil, fmt.Errorf("%s is a gateway and holds nothing; stop it with SIGTERM", name)
+	}
+	return node, nil
+}
+
+func startDrain(c adminContext) error {
+	status := c.ReadStatus()
+	node, err := findDrainedNode(status, c.arguments[0])
+	if err != nil {
+		return err
 	}
 	if node.Role == config.RoleBackend {
-		return c.SetBackendDrain(status, name, true)
+		return c.SetBackendDrain(status, node.Name, true)
 	}
 	if err := status.CheckDrainTargets(node); err != nil {
 		return err
 	}
-	return c.ControllerClient.DrainServer(name)
+	return c.ControllerClient.DrainServer(node.Name)
+}
+
+const drainedFormat = "%s is drained, and can be stopped and removed from the configuration.\n"
+
+func followDrain(c adminContext, timeout time.Duration) error {
+	_, err := pollStatus(c, timeout, func(status *admin.Status) (string, error) { return describeDrain(status, c.arguments[0]) })
+	if err == nil {
+		c.printf(drainedFormat, c.arguments[0])
+	}
+	return err
+}
+
+// declareLost changes nothing unless every named server may be declared lost.
+func declareLost(c adminContext) error {
+	status := c.ReadStatus()
+	for _, name := range c.arguments {
+		node, err := findDrainedNode(status, name)
+		if err != nil {
+			return err
+		}
+		if node.Role != config.RoleStorage || node.IsRunning() && (node.Storage == nil || node.Storage.UnreadVolumeCount == 0 && !node.Storage.Lost) {
+			return fmt.Errorf("--lost applies only to a storage server that does not answer, or whose replaced disk may hold the only copy of a volume; drain %s without it", name)
+		}
+	}
+	for _, name := range c.arguments {
+		if err := c.ControllerClient.DeclareServerLost(name); err != nil {
+			return fmt.Errorf("declare %q lost: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// followLoss waits until no volume depends on the lost disks. A server that runs on a new disk need not become empty.
+func followLoss(c adminContext, timeout time.Duration) error {
+	status, err := pollStatus(c, timeout, func(status *admin.Status) (string, error) {
+		for _, name := range c.arguments {
+			if node := status.FindNode(name); node != nil && node.IsRunning() && node.Storage != nil && node.Storage.UnreadVolumeCount == 0 {
+				continue
+			}
+			if remaining, err := describeDrain(status, name); remaining != "" || err != nil {
+				return remaining, err
+			}
+		}
+		return "", nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, name := range c.arguments {
+		if node := status.FindNode(name); node == nil || !node.IsRunning() {
+			c.printf(drainedFormat, name)
+		} else if err := returnToService(c, name); err != nil {
+			return err
+		}
+	}
+	if problem := status.FindProblem(admin.KindVolumesLost); problem != nil {
+		c.printf("Warning: %s.\n", problem.Message)
+	}
+	return nil
+}
+
+func returnToService(c adminContext, name string) error {
+	if err := cancelDrain(c, name); err != nil {
+		return fmt.Errorf("cancel the drain of %q: %w", name, err)
+	}
+	c.printf("%s is back in service.\n", name)
+	return nil
 }
 
 func cancelDrain(c adminContext, name string) error {
@@ -94,9 +172,11 @@ func describeDrain(status *admin.Status, name string) (string, error) {
 			return remaining + "; copying " + progress.FormatProgress(), nil
 		}
 	}
-	if count := max(status.Volumes.UnavailableCount, status.Volumes.UnmergedCount); node.Role == config.RoleStorage && !node.IsRunning() && count > 0 {
-		remaining += fmt.Sprintf("; %d volumes have no complete, reachable copy: start the missing servers, or pass --lost if the disk of %s is permanently lost",
-			count, name)
+	if unread := status.ListUnreadServers(); node.Role == config.RoleStorage && len(unread) > 0 {
+		remaining += fmt.Sprintf("; some volumes have no complete, reachable copy: start the missing servers with their disks, or pass --lost if the disk of %s is permanently lost",
+			strings.Join(unread, " and of "))
+	} else if node.Storage != nil && node.Storage.Lost && status.CheckDrainTargets(node) != nil {
+		remaining += "; " + status.CheckDrainTargets(node).Error()
 	}
 	return remaining, nil
 }

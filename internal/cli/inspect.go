@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,11 +54,18 @@ func newFsckCommand() *cobra.Command {
 
 It is safe on a cluster under load. The exit status is 1 if any piece has fewer
 than two good copies. A server that finds its copy damaged repairs it from the
-other one, so run fsck again to confirm.`,
+other one, so run fsck again to confirm.
+
+--delete-lost then deletes each version whose copies are both "lost": every server
+that may have held it was declared lost with 'tenure drain --lost'. It ignores write
+rules. Reads of those keys then get 404, and creates succeed.`,
 		Args: requireArguments(0),
 	}
 	useJSON := addJSONFlag(command)
 	concurrency := command.Flags().Int("concurrency", 64, "pieces that are read at a time")
+	deletesLost := command.Flags().Bool("delete-lost", false, "delete the versions that are lost, after a confirmation")
+	confirm := addYesFlag(command)
+	command.MarkFlagsMutuallyExclusive("json", "delete-lost")
 	return bindAdminAction(command, func(c adminContext) error {
 		if *concurrency < 1 || *concurrency > 4096 {
 			return fmt.Errorf("--concurrency %d is invalid; use 1 to 4096", *concurrency)
@@ -76,6 +84,9 @@ other one, so run fsck again to confirm.`,
 			err = c.printJSON(report)
 		} else {
 			printCheckReport(c, report)
+		}
+		if lost := report.ListLost(); *deletesLost && len(lost) > 0 {
+			return deleteLost(c, lost, *concurrency, confirm)
 		}
 		if report.DegradedCount+report.LostCount > 0 {
 			return fmt.Errorf("%d pieces lack a verified second copy, and %d have no good copy", report.DegradedCount, report.LostCount)
@@ -97,4 +108,16 @@ func printCheckReport(c adminContext, report admin.CheckReport) {
 	}
 	c.printf("Checked %d objects and %d parts (%s): %d of %d pieces have two good copies.\n",
 		report.ObjectCount, report.PartCount, admin.FormatBytes(report.CheckedBytes), report.PieceCount-problemCount, report.PieceCount)
+}
+
+func deleteLost(c adminContext, lost []admin.PieceProblem, concurrency int, confirm confirmFunc) error {
+	if table, isBuffered := c.output.(*tabwriter.Writer); isBuffered { // The keys must precede the question.
+		_ = table.Flush()
+	}
+	if err := confirm(fmt.Sprintf("This deletes %d objects or parts whose copies are both lost.", len(lost))); err != nil {
+		return err
+	}
+	deletedCount, err := c.DeleteLost(lost, concurrency)
+	c.printf("Deleted %d of %d lost objects or parts. Run 'tenure fsck' to check what remains.\n", deletedCount, len(lost))
+	return err
 }

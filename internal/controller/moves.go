@@ -94,11 +94,15 @@ func (p repairPolicy) listPendingMoves(current *clustermap.Map) (moves []pending
 	return moves
 }
 
-// planUnmergedVolumes releases the former servers that are no longer needed (R27), and condemns the volumes
+// planUnmergedVolumes releases the former servers that are no longer needed (R27), marks the volumes that are lost (R2), and condemns those
 // that no copy can complete. Collection then moves their intact objects, and removes them if none is damaged (R19).
-func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map) (transitions []transition) {
+func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map, drawRandom func() uint64) (transitions []transition) {
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
+		if markLost := p.view.planLostVolume(volume, drawRandom); markLost != nil {
+			transitions = append(transitions, markLost)
+			continue
+		}
 		first, second := p.view.getReplicas(volume)
 		isMerged := func(server *serverState) bool {
 			return server.isReplicaComplete(volume.ID) && server.status.MapVersion >= volume.ChangedAt
@@ -106,7 +110,7 @@ func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map) (transitions 
 		isStalled := p.isOverdue(first, volume.ID) && p.isOverdue(second, volume.ID) &&
 			(first.findReplica(volume.ID).Damaged || second.findReplica(volume.ID).Damaged)
 		if volume.FormerServer != "" {
-			if p.view.byName[volume.FormerServer].Lost || isMerged(first) && isMerged(second) {
+			if isMerged(first) && isMerged(second) || p.view.byName[volume.FormerServer].Lost && (isMerged(first) || isMerged(second)) {
 				transitions = append(transitions, func(draft *clustermap.Draft) { draft.ReleaseFormerServer(*volume) })
 				continue
 			}

@@ -90,8 +90,8 @@ func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *control
 			continue
 		}
 		if !claim.WasRegistered {
-			return fmt.Errorf("%w: data_dir is empty or was rolled back, and %s has no complete copy of volume %d either; mount the current disk of either server, or run 'tenure drain %s --lost' if both are lost",
-				controllerrpc.ErrDeferred, partner.Name, volume.ID, name)
+			return fmt.Errorf("%w: data_dir is empty or was rolled back, and %s has no complete copy of volume %d either; mount the current disk of either server, or run 'tenure drain %s %s --lost' if both are lost",
+				controllerrpc.ErrDeferred, partner.Name, volume.ID, name, partner.Name)
 		}
 		if volume.IsAssignedTo(name, claim.DiskID) {
 			return nil

@@ -60,7 +60,7 @@ func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view 
 		r.nextScanAt = view.now + time.Duration(len(current.Volumes))*roundIntervalPerVolume
 		policy := repairPolicy{view: view, repairDelay: r.options.RepairDelay}
 		moves := policy.listPendingMoves(current)
-		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves), policy.planUnmergedVolumes(current), removeDrainedServers(current, view))
+		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves), policy.planUnmergedVolumes(current, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
 		r.startCopies(ctx, current, policy, moves)
 		r.startRebalance(ctx, current, view)
 	}

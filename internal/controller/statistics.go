@@ -25,6 +25,7 @@ type Statistics struct {
 	VolumeCount            int
 	DegradedVolumeCount    int
 	UnavailableVolumeCount int
+	LostVolumeCount        int
 	PendingCopyCount       int
 	// Members is sorted by name.
 	Members []controllerrpc.MemberStatus
@@ -50,7 +51,7 @@ func (c *Controller) GetStatistics() Statistics {
 	statistics.GatewayCount, statistics.StorageServerCount = len(status.Gateways), len(status.StorageServers)
 	statistics.OpenVolumeCount, statistics.VolumeCount = volumes.OpenCount, volumes.OpenCount+volumes.SealedCount+volumes.CondemnedCount
 	statistics.DegradedVolumeCount, statistics.UnavailableVolumeCount = volumes.DegradedCount, volumes.UnavailableCount
-	statistics.PendingCopyCount = volumes.PendingCopyCount
+	statistics.PendingCopyCount, statistics.LostVolumeCount = volumes.PendingCopyCount, volumes.LostCount
 	statistics.UnavailableShardCount = len(status.Shards)
 	statistics.Members = status.Members
 	for _, shard := range status.Shards {

@@ -41,6 +41,12 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 		summary.DegradedCount += countIf(copyCount == 1 || copyCount == 2 && sharesHost)
 		summary.UnavailableCount += countIf(copyCount == 0)
 		summary.DelayedCopyCount += countIf(byName[first.Name].RepairStartsIn > 0 || byName[second.Name].RepairStartsIn > 0)
+		summary.LostCount += countIf(volume.Lost)
+		if !first.isReplicaComplete(volume.ID) && !second.isReplicaComplete(volume.ID) {
+			for _, holder := range view.listHolders(volume) {
+				byName[holder.Name].UnreadVolumeCount += countIf(view.isUnread(volume, holder))
+			}
+		}
 		if volume.FormerServer != "" {
 			summary.UnmergedCount++
 			byName[volume.FormerServer].VolumeCount++

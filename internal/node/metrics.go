@@ -193,6 +193,7 @@ func collectControllerMetrics(sample *telemetry.Sample, statistics controller.St
 	}
 	sample.AddGauge("controller_down_storage_servers", "Storage servers that do not answer.", float64(statistics.DownStorageServerCount))
 	sample.AddGauge("controller_degraded_volumes", "Volumes with one complete, reachable copy.", float64(statistics.DegradedVolumeCount))
+	sample.AddGauge("controller_lost_volumes", "Volumes that may have lost objects with a server that was declared lost.", float64(statistics.LostVolumeCount))
 	sample.AddGauge("controller_unavailable_volumes", "Volumes with no complete, reachable copy.", float64(statistics.UnavailableVolumeCount))
 	sample.AddGauge("controller_pending_copies", "Volumes that repair or drain has yet to copy.", float64(statistics.PendingCopyCount))
 }

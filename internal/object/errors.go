@@ -41,6 +41,9 @@ var ErrClientGone = fmt.Errorf("%w: the client has closed its connection", ErrUn
 // ErrInsufficientStorage means that this attempt was not stored for lack of space. It is no outcome: a retry may succeed.
 var ErrInsufficientStorage = errorcode.New("object.insufficient_storage", "the cluster has no free space")
 
+// ErrDataLost means that no server can supply a version's bytes, except one that is declared lost (R2).
+var ErrDataLost = errorcode.New("object.data_lost", "the data is lost with the servers that held it")
+
 // ErrSuperseded means that the version being read was replaced, and its bytes are gone.
 var ErrSuperseded = errorcode.New("object.superseded", "the version was replaced and its space reclaimed")
 

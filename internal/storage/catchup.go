@@ -188,6 +188,7 @@ func (r *replicator) reportLostRecords(v *volume, lost record.Set) {
 		return
 	}
 	r.table.mutex.Lock()
+	v.lost.AddAll(lost)
 	r.table.statistics.LostRecordCount += uint64(lost.GetCount())
 	r.table.mutex.Unlock()
 	r.logger.Error("records are invalid on both replicas", "volume", v.id, "record_count", lost.GetCount(), "first", lost[0].GetAddress(v.id))

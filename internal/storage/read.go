@@ -80,12 +80,16 @@ func (r *recordReader) serveRead(v *volume, request *storagerpc.ReadRequest) (*b
 	}
 	r.table.mutex.Lock()
 	r.table.markDamaged(v, invalid)
+	cause := storagerpc.ErrDamaged
+	if v.hasLostRecords(invalid) {
+		cause = storagerpc.ErrLost
+	}
 	r.table.mutex.Unlock()
 	if err != nil || request.Unverified {
 		return records, err
 	}
 	records.Release()
-	return nil, fmt.Errorf("%w: volume=%d ranges=%+v", storagerpc.ErrDamaged, v.id, invalid[:1])
+	return nil, fmt.Errorf("%w: volume=%d ranges=%+v", cause, v.id, invalid[:1])
 }
 
 // readRecords returns the bytes of selected, and the records among them that

@@ -153,13 +153,13 @@ func (t *replicaTable) isMoved(v *volume) bool {
 
 // isAssigned reports whether the replica is on a disk that was given the volume (R23). A
 // replacement of that disk lacks records without any sign of it. Two replacements therefore
-// prove nothing to each other, unless an operator has declared a replaced disk lost.
+// prove nothing to each other, until an operator has declared both replaced disks lost and a map has assigned them the volume.
 func (t *replicaTable) isAssigned(v *volume) bool {
 	self := t.clusterMap.FindStorageServer(t.name)
 	if !v.listed {
 		return t.isFormerServer(v.entry) && len(v.stored) > 0
 	}
-	return self != nil && (self.Lost || v.entry.IsAssignedTo(self.Name, self.DiskID))
+	return self != nil && v.entry.IsAssignedTo(self.Name, self.DiskID)
 }
 
 // isFormerServer reports whether entry, which may be nil, tells this server to keep a replaced replica (R27).

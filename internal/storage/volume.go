@@ -46,6 +46,8 @@ type volume struct {
 	stored    record.Set
 	damaged   record.Set
 	usedBytes int64
+	// lost holds the stored records that a repair has found invalid on every replica.
+	lost record.Set
 	// expectedBytes is the size that the running copy or catch-up leads to.
 	expectedBytes int64
 
@@ -66,4 +68,9 @@ func (v *volume) isOpenInMap() bool { return v.listed && v.entry.State == cluste
 
 func (v *volume) setStored(stored record.Set) {
 	v.stored, v.usedBytes = stored, stored.GetCount()*record.Size
+}
+
+// hasLostRecords reports whether no server can supply some of the invalid records, except one that is declared lost (R2).
+func (v *volume) hasLostRecords(invalid record.Set) bool {
+	return v.listed && v.entry.Lost && v.entry.FormerServer == "" && v.caughtUp && len(invalid.Subtract(v.stored.Subtract(v.lost))) > 0
 }

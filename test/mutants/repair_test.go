@@ -13,5 +13,15 @@ func init() {
 			setTest("internal/controller", formerServerTest),
 		newMutant(27, "an unreadable record counts as lost", "storage/transfer.go", "if reply.Unreadable {", "if false {").
 			setTest("internal/storage", "TestCopyIsPartialWhileARecordIsUnreadable"),
+		newMutant(2, "one declaration gives up the disks of all servers", "controller/lost.go",
+			"|| slices.ContainsFunc(unread, func(server clustermap.StorageServer) bool { return !server.Lost })",
+			"|| !slices.ContainsFunc(unread, func(server clustermap.StorageServer) bool { return server.Lost })").
+			setTest("internal/controller", "TestNothingIsLostWhileAHolderIsUndeclared"),
+		newMutant(2, "a replaced disk counts as read", "controller/lost.go", "return !hasAssignedDisk && ", "return false && !hasAssignedDisk && ").
+			setTest("internal/controller", "TestNothingIsLostWhileAHolderIsUndeclared"),
+		newMutant(2, "a replica that has not caught up reports a loss", "storage/volume.go", " && v.caughtUp && ", " && ").
+			setTest("internal/storage", "TestOnlyACaughtUpReplicaOfALostVolumeReportsALoss"),
+		newMutant(2, "a lost delete removes a later version", "metadata/lost.go", "if !slices.Contains(current.Object.Pieces, lost) {", "if !slices.Contains(entry.Object.Pieces, lost) {").
+			setTest("test/identity", "TestLostDisksOfDeadServers"),
 	)
 }

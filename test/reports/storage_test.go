@@ -74,6 +74,21 @@ func TestReportsOfFailedStorageServers(t *testing.T) {
 	countStatuses()
 }
 
+func TestReportsOfLostVolumes(t *testing.T) {
+	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 4}).start()
+	f.sendToKeys(http.StatusOK, http.MethodPut, 1)
+	copies := f.locate("key-0").Copies
+	f.requireValues("metadata", bounds{"tenure_controller_lost_volumes": expectExactly(0)})
+	for _, replica := range copies {
+		f.FindProcess(replica.Server).Kill()
+	}
+	output, err := f.RunCommand("drain", copies[0].Server, copies[1].Server, "--lost")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "objects may be lost")
+	f.requireValues("metadata", bounds{"tenure_controller_lost_volumes": expectAtLeast(1)})
+	f.waitForProblem(admin.KindVolumesLost)
+}
+
 func TestReportsOfADiskThatFailsUnderARunningServer(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2, Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "1s" }}).start()
 	f.sendToKeys(http.StatusOK, http.MethodPut, 5)

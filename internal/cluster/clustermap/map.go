@@ -177,6 +177,8 @@ type Volume struct {
 	FormerServer string
 	// Disks holds, for each of Servers, the disk that was assigned the replica. Any other disk starts without its records.
 	Disks [2]DiskID
+	// Lost is set once a server was declared lost that may have held the only copy of some records (R2). The volume is then condemned.
+	Lost bool
 }
 
 // Bucket is one bucket and its settings.

@@ -3848,8 +3848,8 @@ func (z Version) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Volume) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint8(o, uint8(z.Class))
@@ -3864,6 +3864,7 @@ func (z *Volume) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Disks {
 		o = msgp.AppendUint32(o, uint32(z.Disks[za0002]))
 	}
+	o = msgp.AppendBool(o, z.Lost)
 	return
 }
 
@@ -3984,6 +3985,14 @@ func (z *Volume) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4002,7 +4011,7 @@ func (z *Volume) Msgsize() (s int) {
 	for za0001 := range z.Servers {
 		s += msgp.StringPrefixSize + len(z.Servers[za0001])
 	}
-	s += msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerServer) + msgp.ArrayHeaderSize + (2 * (msgp.Uint32Size))
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerServer) + msgp.ArrayHeaderSize + (2 * (msgp.Uint32Size)) + msgp.BoolSize
 	return
 }
 

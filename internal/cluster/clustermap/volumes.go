@@ -123,17 +123,20 @@ func (d *Draft) ReplaceReplica(copied Volume, previous, next string) bool {
 	return true
 }
 
-// ReplaceUnreadReplica is ReplaceReplica for a copy that may lack records which only previous holds. previous becomes the
-// volume's former server, unless it is declared lost (R27). It returns false if the volume already has a former server.
+// ReplaceUnreadReplica is ReplaceReplica for a copy that may lack records which only previous holds. previous becomes the volume's
+// former server (R27), unless the volume is lost already. If it has a former server, previous must be declared lost, and the volume is then lost.
 func (d *Draft) ReplaceUnreadReplica(copied Volume, previous, next string) bool {
-	if server := d.FindStorageServer(previous); server != nil && server.Lost {
-		return d.ReplaceReplica(copied, previous, next)
-	}
-	if copied.FormerServer != "" || !d.ReplaceReplica(copied, previous, next) {
+	server := d.FindStorageServer(previous)
+	isLost := server != nil && server.Lost && (copied.Lost || copied.FormerServer != "")
+	if copied.FormerServer != "" && !isLost || !d.ReplaceReplica(copied, previous, next) {
 		return false
 	}
 	replaced := *d.FindVolume(copied.ID)
-	replaced.FormerServer = previous
+	if isLost {
+		replaced.State, replaced.Lost = VolumeCondemned, true
+	} else {
+		replaced.FormerServer = previous
+	}
 	// A partial copy of a replacement disk is no better than that disk (R23).
 	if kept := d.FindStorageServer(copied.GetPartner(previous)); !copied.IsAssignedTo(kept.Name, kept.DiskID) {
 		replaced.Disks = copied.Disks
@@ -143,7 +146,7 @@ func (d *Draft) ReplaceUnreadReplica(copied Volume, previous, next string) bool 
 }
 
 // ReleaseFormerServer lets the former server of observed delete its replica, unless the volume has changed.
-// The caller has shown that both replicas are caught up, or that the server is declared lost (R27).
+// The caller has shown that both replicas are caught up, or that one is and the server is declared lost (R27).
 func (d *Draft) ReleaseFormerServer(observed Volume) {
 	if volume := d.FindVolume(observed.ID); volume != nil && *volume == observed {
 		observed.FormerServer = ""
@@ -151,6 +154,26 @@ func (d *Draft) ReleaseFormerServer(observed Volume) {
 			observed.Disks[index] = d.FindStorageServer(name).DiskID
 		}
 		d.putVolume(observed)
+	}
+}
+
+// GetLostVolume returns v as a lost volume whose records are whatever the present disks of replicas hold.
+// It is condemned, so that collection moves the intact objects elsewhere, and only the lost ones keep it in the map.
+func (v Volume) GetLostVolume(replicas [2]StorageServer) Volume {
+	v.State, v.Lost, v.FormerServer = VolumeCondemned, true, ""
+	v.Servers, v.Disks = [2]string{replicas[0].Name, replicas[1].Name}, [2]DiskID{replicas[0].DiskID, replicas[1].DiskID}
+	return v
+}
+
+// MarkVolumeLost gives up the records of observed that only the servers unread may hold (R2), and assigns
+// it to replicas. It does nothing if the volume or one of those servers has changed since the caller observed it.
+func (d *Draft) MarkVolumeLost(observed Volume, unread []StorageServer, replicas [2]StorageServer) {
+	hasChanged := func(server StorageServer) bool {
+		listed := d.FindStorageServer(server.Name)
+		return listed == nil || *listed != server
+	}
+	if volume := d.FindVolume(observed.ID); volume != nil && *volume == observed && !slices.ContainsFunc(slices.Concat(unread, replicas[:]), hasChanged) {
+		d.putVolume(observed.GetLostVolume(replicas))
 	}
 }
 

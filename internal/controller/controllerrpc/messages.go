@@ -235,6 +235,8 @@ type StorageStatus struct {
 	OpenVolumeCount int
 	// IncompleteVolumeCount counts the replicas that are catching up or damaged.
 	IncompleteVolumeCount int
+	// UnreadVolumeCount counts the volumes without a complete replica whose missing records may be on the server, or on a disk that it has replaced.
+	UnreadVolumeCount int
 	// DiskError is the failure of the server's disk probe, or is empty. While it is set, no replica on the server counts as a copy.
 	DiskError string
 	// Relayed is set while the controller reaches the server only through another storage server.
@@ -262,6 +264,8 @@ type VolumeSummary struct {
 	SharedHostCount int
 	// UnmergedCount counts the volumes that have a FormerServer, which may hold records that both replicas lack.
 	UnmergedCount int
+	// LostCount counts the volumes that are marked as lost, and that collection has not emptied.
+	LostCount int
 	// PendingCopyCount counts the volumes with a replica that is due to be moved by repair or drain.
 	PendingCopyCount int
 	// DelayedCopyCount counts the volumes whose repair waits for repair_delay.

@@ -2766,9 +2766,9 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 17
 	// string "Server"
-	o = append(o, 0xde, 0x0, 0x10, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x11, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 	o, err = z.Server.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Server")
@@ -2798,6 +2798,9 @@ func (z *StorageStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IncompleteVolumeCount"
 	o = append(o, 0xb5, 0x49, 0x6e, 0x63, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.IncompleteVolumeCount)
+	// string "UnreadVolumeCount"
+	o = append(o, 0xb1, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.UnreadVolumeCount)
 	// string "DiskError"
 	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
 	o = msgp.AppendString(o, z.DiskError)
@@ -2894,6 +2897,12 @@ func (z *StorageStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IncompleteVolumeCount")
 				return
 			}
+		case "UnreadVolumeCount":
+			z.UnreadVolumeCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnreadVolumeCount")
+				return
+			}
 		case "DiskError":
 			z.DiskError, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -2950,7 +2959,7 @@ func (z *StorageStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageStatus) Msgsize() (s int) {
-	s = 3 + 7 + z.Server.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.DurationSize + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 12 + msgp.IntSize + 16 + msgp.IntSize + 22 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 8 + msgp.BoolSize + 15 + msgp.DurationSize + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 9 + msgp.StringPrefixSize + len(z.StopRisk) + 13 + msgp.StringPrefixSize + len(z.HostStopRisk)
+	s = 3 + 7 + z.Server.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.DurationSize + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 12 + msgp.IntSize + 16 + msgp.IntSize + 22 + msgp.IntSize + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 8 + msgp.BoolSize + 15 + msgp.DurationSize + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 9 + msgp.StringPrefixSize + len(z.StopRisk) + 13 + msgp.StringPrefixSize + len(z.HostStopRisk)
 	return
 }
 
@@ -3013,9 +3022,9 @@ func (z Suspicion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VolumeSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "OpenCount"
-	o = append(o, 0x8a, 0xa9, 0x4f, 0x70, 0x65, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = append(o, 0x8b, 0xa9, 0x4f, 0x70, 0x65, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.OpenCount)
 	// string "SealedCount"
 	o = append(o, 0xab, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -3035,6 +3044,9 @@ func (z *VolumeSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UnmergedCount"
 	o = append(o, 0xad, 0x55, 0x6e, 0x6d, 0x65, 0x72, 0x67, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.UnmergedCount)
+	// string "LostCount"
+	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.LostCount)
 	// string "PendingCopyCount"
 	o = append(o, 0xb0, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.PendingCopyCount)
@@ -3107,6 +3119,12 @@ func (z *VolumeSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UnmergedCount")
 				return
 			}
+		case "LostCount":
+			z.LostCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostCount")
+				return
+			}
 		case "PendingCopyCount":
 			z.PendingCopyCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -3139,6 +3157,6 @@ func (z *VolumeSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VolumeSummary) Msgsize() (s int) {
-	s = 1 + 10 + msgp.IntSize + 12 + msgp.IntSize + 15 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 16 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 17 + msgp.IntSize + 19 + msgp.IntSize
+	s = 1 + 10 + msgp.IntSize + 12 + msgp.IntSize + 15 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 16 + msgp.IntSize + 14 + msgp.IntSize + 10 + msgp.IntSize + 17 + msgp.IntSize + 17 + msgp.IntSize + 19 + msgp.IntSize
 	return
 }

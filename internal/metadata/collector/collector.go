@@ -6,7 +6,7 @@
 // volume from the map once R19 allows it. Storage servers then delete it.
 //
 // On every server, the reporter sends the counts of its shards to both planners, the relocator
-// moves live pieces out of condemned volumes, the entry remover aborts old uploads, and the
+// moves live pieces out of condemned volumes and deletes the lost objects of caches, the entry remover aborts old uploads, and the
 // refresher copies forward the objects of a cache that are still being read.
 //
 // Start lists the goroutines. Each mutex guards one component's fields, and none is held across
@@ -104,6 +104,7 @@ type Owner interface {
 	Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error
 	Refresh(entry *metadatarpc.Entry, replacement []object.Piece) error
 	Expire(entry *metadatarpc.Entry) error
+	DeleteLost(entry *metadatarpc.Entry, lost object.Piece) error
 }
 
 // DataStore is the part of an *extent.Client that relocation uses.
@@ -185,6 +186,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	reportUsage.Handle(endpoint, volumes.handleUsageReport)
 	reportUploads.Handle(endpoint, volumes.handleUploadReport)
 	reportBuckets.Handle(endpoint, buckets.handleReport)
+	deleteLost.Handle(endpoint, shared.handleDeleteLost)
 	getUsage.Handle(endpoint, func(*rpc.Empty) (*Usage, error) { return buckets.getUsage(), nil })
 	sched.RunPeriodically(ctx, runtime, options.Interval, volumes.runRound)
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), buckets.runRound)

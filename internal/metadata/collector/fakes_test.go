@@ -251,6 +251,8 @@ func (o *fakeOwner) ScanUploads(_ clustermap.ShardID, _ func(clustermap.BucketID
 
 func (*fakeOwner) GetBucketSizes() []usage.BucketSize { return nil }
 
+func (*fakeOwner) DeleteLost(*metadatarpc.Entry, object.Piece) error { return nil }
+
 func (*fakeOwner) Expire(*metadatarpc.Entry) error { return nil }
 
 func (o *fakeOwner) ReadBucketUsage(read func(*metadata.ShardUsage)) {

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
+	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
 )
 
@@ -24,6 +26,20 @@ var (
 	reportBuckets = rpc.NewMethod[bucketReport, bucketReply]("collector.report_buckets", rpc.LaneInteractive)
 	getUsage      = rpc.NewMethod[rpc.Empty, Usage]("collector.get_usage", rpc.LaneInteractive)
 )
+
+// deleteLost is answered by the owner of the entry.
+var deleteLost = rpc.NewMethod[lostRequest, lostReply]("collector.delete_lost", rpc.LaneInteractive)
+
+// lostRequest names a version, and one of its pieces that is lost.
+type lostRequest struct {
+	Entry metadatarpc.Entry
+	Piece object.Piece
+}
+
+// lostReply answers a lostRequest.
+type lostReply struct {
+	IsDeleted bool
+}
 
 // usageReport is the sum of the volume rows of one metadata server's shards.
 type usageReport struct {

@@ -89,7 +89,9 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 		result.storedBytes, result.liveBytes = result.storedBytes+usage.storedBytes, result.liveBytes+usage.liveBytes
 		switch {
 		case volume.State == clustermap.VolumeCondemned:
-			backlogBytes += usage.liveBytes
+			if !volume.Lost { // Its live bytes may wait for an operator, and must not keep other volumes from being collected.
+				backlogBytes += usage.liveBytes
+			}
 			if counts.isRemovable(*volume) {
 				result.removed = append(result.removed, volume.ID)
 			}

@@ -124,7 +124,7 @@ func (r *relocator) evacuateVolumes() {
 // evacuateShard moves the shard's live pieces out of the sorted volumes condemned in one scan. A volume
 // for which nothing failed then has no pointer in the shard, and needs no second scan (R22).
 func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.VolumeID) (finished, unfinished []clustermap.VolumeID, err error) {
-	tasks := r.pipeline.newGroup()
+	tasks, current := r.pipeline.newGroup(), r.Watcher.GetMap()
 	var mutex sync.Mutex
 	isUnfinished := map[clustermap.VolumeID]bool{}
 	evacuation, err := r.Owner.ScanCondemned(id, condemned, r.scanner.pauseScan, func(entry *metadatarpc.Entry) error {
@@ -132,7 +132,10 @@ func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.
 			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned {
 				continue
 			}
-			r.throttle.waitForPiece(piece.Length)
+			// The lost pieces of a volume are tried in every scan, and must not use up the rate of the others.
+			if !isLostVolume(current, piece.Volume) {
+				r.throttle.waitForPiece(piece.Length)
+			}
 			tasks.startTask(piece.Length, func() {
 				if !r.relocatePiece(entry, piece) {
 					mutex.Lock()
@@ -157,6 +160,10 @@ func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) 
 	replacement, err := copyPieces(r.Data, []object.Piece{piece}, piece.Length, r.Watcher.GetMap().GetVolumeClass(entry.Bucket, entry.Key))
 	if err == nil {
 		err = r.Owner.Relocate(entry, piece, replacement)
+	} else if errors.Is(err, object.ErrDataLost) && isCache(r.Watcher.GetMap(), entry.Bucket) {
+		if err = r.deleteLostEntry(entry, piece, "cache"); err == nil {
+			return true
+		}
 	}
 	switch {
 	case err == nil:

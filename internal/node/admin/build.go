@@ -169,7 +169,7 @@ func (s *Status) addStorage(controller *controllerrpc.Status) {
 			UsedBytes: server.UsedBytes, FreeBytes: server.FreeBytes, CapacityBytes: server.CapacityBytes,
 			VolumeCount: server.VolumeCount, OpenVolumeCount: server.OpenVolumeCount, IncompleteVolumeCount: server.IncompleteVolumeCount,
 			DiskError: server.DiskError, RepairStartsInSeconds: int64((server.RepairStartsIn + time.Second - 1) / time.Second),
-			ScrubAgeSeconds: int64(server.ScrubAge.Seconds()),
+			ScrubAgeSeconds: int64(server.ScrubAge.Seconds()), UnreadVolumeCount: server.UnreadVolumeCount, Lost: server.Server.Lost,
 		}
 		switch {
 		case !node.IsRunning():

@@ -29,6 +29,7 @@ func (s *Status) addProblems(source *snapshot) {
 	s.addGatewayImpact()
 	s.addShardProblems()
 	s.addStorageImpact(source.current)
+	s.addLossProblem()
 	s.addNodeProblems()
 	s.addIdentityProblems(source)
 	s.addLinkProblems()

@@ -17,7 +17,7 @@ import (
 const (
 	scanPageSize     = 1000
 	shardConcurrency = 4
-	// MaxListedProblems limits CheckReport.Problems. The counts include every problem.
+	// MaxListedProblems limits the pieces with one good copy in CheckReport.Problems. Those with none are all listed.
 	MaxListedProblems = 1000
 )
 
@@ -31,7 +31,7 @@ type CheckReport struct {
 	CheckedBytes      int64 `json:"checked_bytes"`
 	// DegradedCount counts the pieces with fewer than two good copies that are not lost.
 	DegradedCount int64 `json:"degraded_count"`
-	// LostCount counts the pieces whose copies are both damaged.
+	// LostCount counts the pieces whose copies are both damaged or lost.
 	LostCount int64          `json:"lost_count"`
 	Problems  []PieceProblem `json:"problems"`
 }
@@ -43,6 +43,9 @@ type PieceProblem struct {
 	UploadID   string `json:"upload_id,omitempty"`
 	PartNumber int32  `json:"part_number,omitempty"`
 	Piece      Piece  `json:"piece"`
+
+	entry   *metadatarpc.Entry
+	pointer object.Piece
 }
 
 type pointerCheck struct {
@@ -90,6 +93,9 @@ func (c *Client) CheckPointers(concurrency int, reportProgress func(CheckReport)
 func (c *Client) checkStorageResponds(current *clustermap.Map) error {
 	return sched.RunParallel(c.Endpoint.Runtime, len(current.StorageServers), probeConcurrency, func(index int) error {
 		server := current.StorageServers[index]
+		if !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(server.Name) }) {
+			return nil
+		}
 		if _, err := pingNode.Call(c.Endpoint, server.GetPeer(), probeTimeout, &rpc.Empty{}); err != nil && !errors.Is(err, rpc.ErrRefused) {
 			return fmt.Errorf("storage server %s does not answer; bring it back or drain it first: %w", server.Name, err)
 		}
@@ -167,15 +173,15 @@ func (c *pointerCheck) recordPage(page *metadatarpc.Page, failed []pageItem) {
 		report.CheckedBytes += entry.Object.Size
 	}
 	for _, item := range failed {
-		if item.verified.countCopies(CopyDamaged) == 2 {
+		if item.verified.countCopies(CopyDamaged)+item.verified.countCopies(CopyLost) == 2 {
 			report.LostCount++
 		} else {
 			report.DegradedCount++
 		}
-		if len(report.Problems) < MaxListedProblems {
+		if len(report.Problems) < MaxListedProblems || item.verified.countCopies(CopyGood) == 0 {
 			report.Problems = append(report.Problems, PieceProblem{
 				Bucket: getBucketName(c.Watcher.GetMap(), item.entry.Bucket), Key: item.entry.Key,
-				UploadID: item.entry.UploadID, PartNumber: item.entry.PartNumber, Piece: item.verified,
+				UploadID: item.entry.UploadID, PartNumber: item.entry.PartNumber, Piece: item.verified, entry: item.entry, pointer: item.pointer,
 			})
 		}
 	}

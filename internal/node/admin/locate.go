@@ -18,6 +18,8 @@ const (
 	CopyGood        = "good"
 	CopyDamaged     = "damaged"
 	CopyUnreachable = "unreachable"
+	// CopyLost is a copy that is missing or damaged, and that only a server which is declared lost could supply (R2).
+	CopyLost = "lost"
 )
 
 // Location names a key's owner, and its current version if it has one.
@@ -109,6 +111,8 @@ func (c *Client) verifyPiece(pointer object.Piece) (Piece, error) {
 		}
 		if errors.Is(status.Err, extent.ErrCorrupt) || errors.Is(status.Err, extent.ErrGone) {
 			piece.Copies[index].State = CopyDamaged
+		} else if errors.Is(status.Err, object.ErrDataLost) {
+			piece.Copies[index].State = CopyLost
 		}
 	}
 	return piece, nil

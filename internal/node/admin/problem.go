@@ -39,6 +39,7 @@ var (
 	KindNoGateway          = newProblemKind(CategoryImpact, "no_gateway")
 	KindShardsUnavailable  = newProblemKind(CategoryImpact, "shards_unavailable")
 	KindVolumesUnavailable = newProblemKind(CategoryImpact, "volumes_unavailable")
+	KindVolumesLost        = newProblemKind(CategoryImpact, "volumes_lost")
 	KindWritesUnavailable  = newProblemKind(CategoryImpact, "writes_unavailable")
 	KindServerErrors       = newProblemKind(CategoryImpact, "server_errors")
 

@@ -129,6 +129,10 @@ type StorageStatus struct {
 	OpenVolumeCount       int    `json:"open_volume_count"`
 	IncompleteVolumeCount int    `json:"incomplete_volume_count"`
 	DiskError             string `json:"disk_error,omitempty"`
+	// UnreadVolumeCount counts the volumes without a complete copy whose missing records may be on this server, or on a disk that it has replaced.
+	UnreadVolumeCount int `json:"unread_volume_count"`
+	// Lost is set once an operator has declared the server's disk lost.
+	Lost bool `json:"lost,omitempty"`
 	// RepairStartsInSeconds is the rest of repair_delay for a server that has failed.
 	RepairStartsInSeconds int64 `json:"repair_starts_in_seconds,omitempty"`
 	// ScrubAgeSeconds is the longest time for which one of its copies has not been verified.
@@ -154,6 +158,7 @@ type VolumeCounts struct {
 	UnavailableCount   int `json:"no_copy"`
 	SharedHostCount    int `json:"shared_host"`
 	UnmergedCount      int `json:"unmerged"`
+	LostCount          int `json:"lost"`
 	PendingCopyCount   int `json:"pending_copies"`
 	DelayedCopyCount   int `json:"delayed_copies"`
 	RebalanceCopyCount int `json:"rebalance_copies"`

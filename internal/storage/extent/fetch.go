@@ -173,18 +173,14 @@ func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
 		if records != nil {
 			return records, nil
 		}
-		damagedCount, unknownCount := 0, 0
-		for _, err := range errs {
-			if errors.Is(err, storagerpc.ErrDamaged) {
-				damagedCount++
-			} else if errors.Is(err, storagerpc.ErrUnknownVolume) {
-				unknownCount++
-			}
+		lostCount, unknownCount := countErrors(errs, storagerpc.ErrLost), countErrors(errs, storagerpc.ErrUnknownVolume)
+		if lostCount == 2 {
+			return nil, fmt.Errorf("%w: on both replicas of %v", object.ErrDataLost, f.request.Address)
 		}
 		if retryCount > 0 && unknownCount > 0 && r.watcher.GetMap().FindVolume(f.request.Address.Volume) == nil {
 			return nil, fmt.Errorf("%w: volume=%d was deleted although a download held it", ErrGone, f.request.Address.Volume)
 		}
-		if retryCount > 0 && damagedCount == len(errs) {
+		if retryCount > 0 && lostCount+countErrors(errs, storagerpc.ErrDamaged) == len(errs) {
 			return nil, fmt.Errorf("%w: on every replica of %v", ErrCorrupt, f.request.Address)
 		}
 		if r.runtime.Now()-startedAt > r.options.OperationTimeout {
@@ -198,4 +194,13 @@ func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
 			return nil, err
 		}
 	}
+}
+
+func countErrors(errs []error, target error) (count int) {
+	for _, err := range errs {
+		if errors.Is(err, target) {
+			count++
+		}
+	}
+	return count
 }

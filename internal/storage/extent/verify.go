@@ -15,7 +15,7 @@ import (
 type CopyStatus struct {
 	Server string
 	// Err is nil for a good copy. It wraps ErrCorrupt for a missing or corrupt
-	// one, and is any other error if the server did not answer.
+	// one, object.ErrDataLost for a lost one (R2), and is any other error if the server did not answer.
 	Err error
 }
 
@@ -61,6 +61,9 @@ func (r *replicaReader) verifySegment(selected segment, server rpc.Peer) error {
 	request := selected.getRequest()
 	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(r.endpoint, server, r.options.CallTimeout, &request)
 	records, err := verifyReadReply(&request, reply, err)
+	if errors.Is(err, storagerpc.ErrLost) {
+		return fmt.Errorf("%w: %w", object.ErrDataLost, err)
+	}
 	if errors.Is(err, storagerpc.ErrDamaged) || errors.Is(err, storagerpc.ErrUnknownVolume) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

@@ -50,6 +50,7 @@ var (
 	ErrSealed        = rpc.NewError("storage.sealed", "the volume accepts no more appends")
 	ErrDiskFull      = rpc.NewError("storage.disk_full", "the storage server's disk is full")
 	ErrDamaged       = rpc.NewError("storage.damaged", "a record is missing or fails its checksum")
+	ErrLost          = rpc.NewError("storage.lost", "a record is missing, and every other server that may hold it is declared lost")
 	ErrNoSource      = rpc.NewError("storage.no_source", "a server that may hold records of the volume cannot be read")
 	ErrStaleCopy     = rpc.NewError("storage.stale_copy", "the volume is open, removed or changed since the copy was requested")
 	ErrBadRequest    = rpc.NewError("storage.bad_request", "the request is malformed")

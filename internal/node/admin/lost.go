@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/metadata/collector"
+	"tenure/internal/platform/sched"
+)
+
+const deleteRetryInterval = 200 * time.Millisecond
+
+// ListLost returns one problem for each object or part that has a piece whose copies are both CopyLost.
+func (r *CheckReport) ListLost() (lost []PieceProblem) {
+	for _, problem := range r.Problems {
+		if problem.Piece.countCopies(CopyLost) == 2 && (len(lost) == 0 || lost[len(lost)-1].entry != problem.entry) {
+			lost = append(lost, problem)
+		}
+	}
+	return lost
+}
+
+// DeleteLost deletes the versions of lost, which CheckReport.ListLost has returned, unless they have been replaced (R2). It returns their number.
+func (c *Client) DeleteLost(lost []PieceProblem, concurrency int) (int64, error) {
+	runtime := c.Endpoint.Runtime
+	var deletedCount atomic.Int64
+	var hasFailed atomic.Bool
+	err := sched.RunParallel(runtime, len(lost), concurrency, func(index int) error {
+		problem := &lost[index]
+		for deadline := runtime.Now() + ownerTimeout; !hasFailed.Load(); runtime.Sleep(deleteRetryInterval) {
+			isDeleted, err := collector.DeleteLost(c.Endpoint, c.Watcher.GetMap(), problem.entry, problem.pointer, ownerTimeout)
+			if isDeleted {
+				deletedCount.Add(1)
+			}
+			if err == nil {
+				break
+			}
+			if c.Watcher.RequestRefresh(); runtime.Now() >= deadline {
+				hasFailed.Store(true)
+				return fmt.Errorf("delete bucket=%q key=%q: %w", problem.Bucket, problem.Key, err)
+			}
+		}
+		return nil
+	})
+	return deletedCount.Load(), err
+}
+
+// ListUnreadServers returns the storage servers that may hold the only copy of some records, cannot supply it, and are not declared lost.
+func (s *Status) ListUnreadServers() []string {
+	return s.listNodeNames(func(node *NodeStatus) bool {
+		return node.Storage != nil && node.Storage.UnreadVolumeCount > 0 && !node.Storage.Lost
+	})
+}
+
+func (s *Status) addLossProblem() {
+	if lostCount := s.Volumes.LostCount; lostCount > 0 {
+		s.addProblem(KindVolumesLost, nil, "objects may be lost: %s no complete copy when a server was declared lost; "+
+			"list the keys with 'tenure fsck', and remove them with 'tenure fsck --delete-lost'", formatCount(lostCount, "volume had", "volumes had"))
+	}
+}
