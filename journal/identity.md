@@ -51,11 +51,40 @@ controller now decides a rejection in the map transition, and the process reads 
 | Storage refuses a map of another creation | Keeps the data, but clients get 404 and can create existing keys. Kept as a second check |
 | The first controller asks the storage servers | Misses metadata servers that keep running: they would commit to the empty backend, and restoring the disks would lose those writes |
 | A creation ID in the handshake | Stops foreign disks, but an empty disk has no ID |
-| An explicit command that formats a cluster | Safe, but breaks every existing deployment script |
+| An explicit command that formats a cluster | Safe, but breaks every existing deployment script. Added later: see below |
 | Backend servers do not serve until they are admitted | Chosen: nothing above the backend can see an empty one |
 
 Admission needs two backend disks of one creation, or most storage servers to confirm that they are empty. Waiting for all of them
 would let one dead machine block a first start. Format 1 has no IDs, so its disks and maps are creation 0, and need no migration step.
+
+### Two used disks in each replica set
+
+An audit lost 197 of 300 objects with six backend servers: it stopped one member of a replica set, wrote, and restarted without the other two
+directories. Admission counted two used disks anywhere, and found them in the other set. Every test had three servers, where the two counts agree.
+
+Admission cannot count by set, since it runs before the server has a layout. So catch-up counts: it waits while two members have never
+completed one (`Membership.HasCaughtUp`). A new backend looks the same, which leaves the question of how a disk knows that it missed nothing.
+
+| Option | Verdict |
+|---|---|
+| All three are empty, so the set is new | Wrong with six servers: one whole set can lose its mounts while the other has a layout |
+| The first layout lists the disks' IDs | Any server may create that layout, and each version must have one content |
+| Each disk records that it saw every server without a layout, and none adopts the first layout before all have recorded that | Chosen: one more round at the first start |
+
+A set that a move creates needs nothing: it catches up while it has no slot. As a second check, the controller does not seal a log that lacks
+a checkpoint which the map says it holds. That alone would not have sufficed, since a stale replica has the checkpoint and lacks only later batches.
+
+### Only a command creates
+
+With every disk unmounted, the nodes formed an empty cluster and accepted second creates. No poll can tell that from a first start.
+
+| Option | Verdict |
+|---|---|
+| A flag or a configuration key | Stays in the unit or the file, and is still there when the mounts fail |
+| `tenure init` writes a deadline for the creation | The same within the deadline, and depends on a clock |
+| `tenure create`, in place of the first `tenure status --wait` | Chosen. It fails on an existing cluster, so that it does not end up in a boot script |
+
+`tenure up` writes a permit into the first backend server's directory when it writes a new configuration. A failed mount hides the permit with the data.
 
 ## Rollbacks
 

@@ -312,6 +312,23 @@ func TestScrubRepairsValuesThatNobodyReads(t *testing.T) {
 	})
 }
 
+func TestScrubProgressOutlastsRestarts(t *testing.T) {
+	runCluster(t, backend.ModelWideColumn, 3, 1, func(c *testCluster) {
+		c.options.ScrubPeriod = time.Minute
+		keys := formatKeys("block/", 100)
+		putKeys(t, c.client, indexPartition, keys...)
+		c.Sleep(time.Second)
+		c.servers[0].disk.CorruptValues(backend.ClassIndex)
+		var fetchedCount int64
+		for range 6 {
+			c.restartServer(0, c.servers[0].disk)
+			c.Sleep(c.options.ScrubPeriod / 2)
+			fetchedCount += c.getStatus(0).FetchedKeyCount
+		}
+		require.EqualValues(t, len(keys), fetchedCount)
+	})
+}
+
 func TestStalledDiskIsReportedAndDoesNotBlockRestartOfPeer(t *testing.T) {
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		c.servers[2].disk.SetFaults(localstore.DiskFaults{StallsWrites: true})

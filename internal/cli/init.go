@@ -88,5 +88,6 @@ func (o *initOptions) writeConfig(command *cobra.Command, settings *config.Confi
 	for _, node := range settings.Nodes {
 		fmt.Fprintf(table, "  on %s:\ttenure %s --config %s --name %s\n", node.Host, node.Role, o.path, node.Name)
 	}
+	fmt.Fprintf(table, "\nThen create the cluster, once and from any host:\n\n  tenure create --config %s\n", o.path)
 	return table.Flush()
 }

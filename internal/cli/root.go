@@ -33,6 +33,7 @@ func Run(version string, arguments []string, stdout, stderr io.Writer) int {
 	root.AddCommand(
 		newUpCommand(),
 		newInitCommand(),
+		newCreateCommand(),
 		newBenchCommand(),
 		newVerifyCommand(),
 		newRoleCommand(config.RoleGateway, "Run a gateway, which serves S3"),

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"tenure/internal/backend/placement"
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/node/config"
+	"tenure/internal/node/datadir"
 )
 
 // upReadyTimeout is generous because backend servers compare their contents at every start.
@@ -87,6 +89,9 @@ func runLocalCluster(ctx context.Context, options localcluster.Options, stdout, 
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
+	if !slices.ContainsFunc(cluster.GetProcesses(config.RoleBackend), func(process *localcluster.Process) bool { return !datadir.IsBlank(process.DataDirectory) }) {
+		return fmt.Errorf("%s belongs to an existing cluster, but every backend directory is missing or empty; restore them, or delete %s to start a new cluster", cluster.ConfigPath, cluster.Directory)
+	}
 	if err := cluster.CheckPorts(); err != nil {
 		return fmt.Errorf("%w; stop the program that uses the port, or pass another --base-port", err)
 	}

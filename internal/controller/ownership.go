@@ -129,6 +129,9 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 	o.runtime.Go(func() {
 		for !o.maps.hasEnded() {
 			result, err := commitlog.Seal(o.runtime, o.backend, incarnation)
+			if err == nil {
+				err = checkSealedLog(o.maps.getMap(), incarnation, result)
+			}
 			if err != nil {
 				logger.Warn("seal failed and will be retried", "error", err)
 				o.runtime.Sleep(o.options.getTickInterval() / 4)
@@ -143,6 +146,21 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 			return
 		}
 	})
+}
+
+// checkSealedLog fails if the log lacks a checkpoint that current says it holds (R9). A map would make that loss permanent,
+// while the missing batches may be on a disk that returns.
+func checkSealedLog(current *clustermap.Map, incarnation clustermap.IncarnationID, sealed commitlog.SealResult) error {
+	for index, shard := range current.Shards {
+		isInLog := func(checkpoint clustermap.Checkpoint) bool {
+			return checkpoint.Shard == clustermap.ShardID(index) && checkpoint.Epoch == shard.Epoch
+		}
+		if shard.Owner == incarnation && shard.Source.Kind == clustermap.SourceOpened && !slices.ContainsFunc(sealed.Checkpoints, isInLog) {
+			return fmt.Errorf("the log of incarnation %s ends at batch %d, and lacks the checkpoint of shard %d at epoch %d; mount the current backend disks: %w",
+				incarnation, sealed.End, index, shard.Epoch, backend.ErrMissing)
+		}
+	}
+	return nil
 }
 
 // memberSets classifies the members that have not failed. Each of live, eligible and preferred includes the next.

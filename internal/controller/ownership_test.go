@@ -43,6 +43,21 @@ func TestNewClusterAssignsEachShardOnce(t *testing.T) {
 	})
 }
 
+func TestLogThatLacksAnOpenedShardIsNotSealed(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		victim, store := c.findMember(false), c.backend.Connect(c.observer)
+		incarnation := c.getMap().FindMemberByName(victim).Incarnation
+		partition := backend.Partition{Class: backend.ClassLog, Name: incarnation.String()}
+		c.metadata[victim].Pause()
+		c.Sleep(100 * time.Millisecond)
+		require.NoError(t, backend.DeleteAll(store, partition, "", ""))
+		c.Sleep(2 * pauseLimit)
+		require.NotNil(t, c.getMap().FindMember(incarnation))
+		require.Zero(t, c.countSeals())
+	})
+}
+
 func TestCrashedMemberIsReplacedAndTakesItsShareBack(t *testing.T) {
 	t.Parallel()
 	runForEachVictim(t, func(c *cluster, victim string) {

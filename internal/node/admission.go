@@ -57,9 +57,12 @@ func (p *process) startBackendAfterAdmission(ctx context.Context) service {
 		admission := &identity.Admission{
 			Endpoint: p.Endpoint, Store: p.directory, Name: p.self.Name, AcceptLoss: p.arguments.AcceptLoss, ReportDelay: reportDelay,
 			BackendServers: p.listOtherNodes(config.RoleBackend), StorageServers: p.listOtherNodes(config.RoleStorage),
-			StatelessNodes: p.listOtherNodes(config.RoleGateway, config.RoleMetadata),
+			StatelessNodes: p.listOtherNodes(config.RoleGateway, config.RoleMetadata), MayCreate: p.directory.HasCreationPermit(),
 		}
-		return admission.Wait(ctx)
+		if err := admission.Wait(ctx); err != nil {
+			return err
+		}
+		return p.directory.RemoveCreationPermit()
 	}, func() (service, error) { return p.startBackend(ctx) })
 }
 

@@ -91,7 +91,7 @@ func (p *process) startBackend(ctx context.Context) (service, error) {
 	}
 	options := replication.GetDefaultOptions()
 	options.FetchBytesPerSecond = p.settings.Cluster.RepairRate.GetValue()
-	options.ScrubPeriod = p.settings.Cluster.ScrubPeriod.GetValue()
+	options.ScrubPeriod, options.AcceptsLoss = p.settings.Cluster.ScrubPeriod.GetValue(), p.arguments.AcceptLoss
 	server, err := replication.Start(ctx, replication.Dependencies{
 		Endpoint: p.Endpoint, Topology: buildTopology(p.settings), Name: p.self.Name, Store: store, Logger: p.Logger, Exit: p.reportFailure,
 	}, options)

@@ -24,6 +24,7 @@ func init() {
 		faultKind{"backend disk faults", servers, true, (*cluster).failBackendDisk},
 		faultKind{"low space on all backend servers", servers, false, (*cluster).lowerBackendSpace},
 		faultKind{"backend restart while a peer is dead", servers, false, (*cluster).restartBesideDeadPeer},
+		faultKind{"missing directories of one replica set", servers, false, (*cluster).hideReplicaSetDisks},
 		faultKind{"backend join", servers, true, (*cluster).addBackendServer},
 		faultKind{"backend drain", servers, true, (*cluster).drainBackendServer},
 	)
@@ -91,6 +92,59 @@ func (c *cluster) restartBesideDeadPeer(target *node) func() {
 		isHealed = true
 		heal()
 	}
+}
+
+// hideReplicaSetDisks restarts two or three members of a replica set on empty directories, as after failed mounts (R24).
+// With two, the third has missed the latest writes.
+func (c *cluster) hideReplicaSetDisks(target *node) func() {
+	if slices.ContainsFunc(c.listNodes(roleBackend), func(n *node) bool { return !n.isCaughtUp() }) || c.lostHost != "" || c.hasHiddenBackendDisks() {
+		return nil
+	}
+	layout := target.replica.GetStatus().Layout
+	slot := layout.Slots[c.GetRandom().IntN(len(c.nodes))]
+	var members []*node
+	for _, position := range c.GetRandom().Perm(backendrpc.ReplicaCount) {
+		name := layout.Servers[slot.Replicas[position]].Name
+		members = append(members, c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == name })])
+	}
+	// With no used disk at all, only package identity would keep a new backend from forming.
+	hidden := members[:min(2+c.GetRandom().IntN(2), len(c.topology.Servers)-1)]
+	for _, n := range hidden {
+		n.isDiskHidden, n.wasDiskHidden = true, true
+	}
+	restartThird, disks, isHealed := c.crashNode(members[2]), map[*node]*localstore.MemoryDisk{}, false
+	c.Schedule(c.DrawDuration(0, time.Second), func() {
+		if isHealed {
+			return
+		}
+		for _, n := range hidden {
+			n.process.Crash()
+			disks[n], n.replicaDisk = n.replicaDisk, localstore.NewMemoryDisk()
+			c.startNode(n)
+		}
+		restartThird()
+		c.CountFault("reached: a replica set lacks its disks")
+	})
+	return func() {
+		isHealed = true
+		for _, n := range hidden {
+			if n.isDiskHidden = false; disks[n] != nil {
+				n.process.Crash()
+				n.replicaDisk = disks[n]
+				c.startNode(n)
+			}
+		}
+		restartThird()
+	}
+}
+
+// hasHiddenBackendDisks is true until the disks of hideReplicaSetDisks are back and have caught up.
+func (c *cluster) hasHiddenBackendDisks() (hasHidden bool) {
+	for _, n := range c.listNodes(roleBackend) {
+		n.wasDiskHidden = n.isDiskHidden || n.wasDiskHidden && !n.isCaughtUp()
+		hasHidden = hasHidden || n.wasDiskHidden
+	}
+	return hasHidden
 }
 
 // addBackendServer changes the configuration only of the processes that start later (R26).

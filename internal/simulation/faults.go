@@ -305,6 +305,9 @@ func (c *cluster) claimDataLoss(n *node) bool {
 		}
 		return c.lossyStorageNode == n
 	}
+	if c.hasHiddenBackendDisks() {
+		return false
+	}
 	if previous := c.lossyBackendNode; previous == nil || previous.isCaughtUp() {
 		c.lossyBackendNode = n
 	}

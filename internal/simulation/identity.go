@@ -37,6 +37,8 @@ type nodeIdentity struct {
 	mayExit bool
 	// isDuplicate is set for a node that is not in cluster.nodes, and has no supervisor.
 	isDuplicate bool
+	// isDiskHidden is set during hideReplicaSetDisks, and wasDiskHidden until the disk has caught up after that.
+	isDiskHidden, wasDiskHidden bool
 }
 
 func (n *node) getPeer() rpc.Peer { return rpc.Peer{Name: n.name, Address: cmp.Or(n.address, n.name)} }

@@ -104,7 +104,7 @@ func NewScenario(seed uint64) Scenario {
 		Options:                   drawOptions(random),
 	}
 	if scenario.BackendModel != "" {
-		scenario.BackendCount = chooseOne(random, 3, 3, 4)
+		scenario.BackendCount = chooseOne(random, 3, 4, 6)
 	}
 	if scenario.Mode == ModeOverlapping && random.IntN(3) == 0 {
 		scenario.FocusRole = chooseOne(random, roleMetadata, roleMetadata, roleStorage)

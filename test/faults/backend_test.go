@@ -14,14 +14,31 @@ func init() {
 	addScenarios("drain and join", true, runBackendDrainAndJoin, backendTarget)
 }
 
+// listReplicaSets returns the members of each slot that member has.
+func (f *fixture) listReplicaSets(member *process) (sets [][]*process) {
+	layout := f.GetAdminClient().ReadStatus().FindNode(member.Name).Backend.Layout
+	for _, slot := range layout.Slots {
+		var set []*process
+		for _, serverIndex := range slot.Replicas {
+			set = append(set, f.FindProcess(layout.Servers[serverIndex].Name))
+		}
+		if slices.Contains(set, member) {
+			sets = append(sets, set)
+		}
+	}
+	return sets
+}
+
 func runRestartBesideDeadPeer(f *fixture, victim *process) {
+	members := slices.Concat(f.listReplicaSets(victim)...)
+	peers := slices.DeleteFunc(f.GetProcesses(config.RoleBackend), func(p *process) bool { return p == victim || !slices.Contains(members, p) })
 	f.killProcess(victim)
 	f.waitUntil("every peer has excluded "+victim.Name, func() bool {
 		return !slices.ContainsFunc(f.GetAdminClient().ReadStatus().Nodes, func(node admin.NodeStatus) bool {
-			return node.Backend != nil && !slices.Contains(node.Backend.ExcludedPeers, victim.Name)
+			return slices.Contains(peers, f.FindProcess(node.Name)) && (node.Backend == nil || !slices.Contains(node.Backend.ExcludedPeers, victim.Name))
 		})
 	})
-	f.restartProcess(f.drawProcess(config.RoleBackend, victim))
+	f.restartProcess(peers[f.random.IntN(len(peers))])
 	f.holdLoad()
 	f.restartProcess(victim)
 }

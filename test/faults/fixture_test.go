@@ -61,7 +61,7 @@ type fixture struct {
 func startFixture(t *testing.T, seed uint64, directory string) *fixture {
 	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	f.Cluster = clustertest.Create(t, localcluster.Options{
-		Directory: directory, Backend: getBackend(seed), Gateways: 3, StorageServers: 4, BackendServers: getHostCount(seed),
+		Directory: directory, Backend: getBackend(seed), Gateways: 3, StorageServers: 4, BackendServers: getBackendCount(seed),
 		Configure: func(settings *config.Config) {
 			configureCluster(settings)
 			assignHosts(settings, getHostCount(seed))
@@ -86,6 +86,14 @@ func getBackend(seed uint64) string {
 }
 
 func getHostCount(seed uint64) int { return 3 + int(seed/2%2) }
+
+// getBackendCount gives each host one backend server. One seed of each model in eight has two, which form separate replica sets.
+func getBackendCount(seed uint64) int {
+	if seed%8 == 1 || seed%8 == 4 {
+		return 2 * getHostCount(seed)
+	}
+	return getHostCount(seed)
+}
 
 // assignHosts distributes each role's nodes over hostCount hosts, as `tenure init --hosts` does.
 func assignHosts(settings *config.Config, hostCount int) {

@@ -151,12 +151,13 @@ func runPowerLossWithoutReturn(f *fixture, processes []*process) {
 		require.NoError(f.t, p.Start())
 	}
 	f.waitUntilNamed(f.affectedName)
-	lost := processes[slices.IndexFunc(processes, func(p *process) bool { return p.Role == config.RoleBackend })]
-	// The command is refused until the other backend servers answer.
-	f.waitUntil("tenure exclude succeeds", func() bool {
-		_, err := f.RunCommand("exclude", lost.Name)
-		return err == nil
-	})
+	for _, lost := range slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return p.Role != config.RoleBackend }) {
+		// The command is refused until the other backend servers answer.
+		f.waitUntil("tenure exclude succeeds", func() bool {
+			_, err := f.RunCommand("exclude", lost.Name, "--wait", "0")
+			return err == nil
+		})
+	}
 	for _, p := range survivors {
 		require.NoError(f.t, f.waitUntilReady(p))
 	}

@@ -29,6 +29,7 @@ func init() {
 	addScenarios("a new storage server gets the address", false, runAddressReuse, storageTarget, backendTarget, ownerTarget)
 	addScenarios("swapped directories", false, runDirectorySwap, storageTarget, backendTarget)
 	addScenarios("all backend directories are missing", false, runMissingBackendDirectories, clusterTarget)
+	addScenarios("misses writes, and its peers' directories are missing", false, runMissingPeerDirectories, backendTarget)
 	addScenarios("changed host label", false, runHostLabelChange, storageTarget)
 	addScenarios("another retry window", false, newConfigurationScenario(func(settings *config.Config) { settings.Cluster.RetryWindow = "2h" }), ownerTarget)
 	addScenarios("another secret", false, newConfigurationScenario(func(settings *config.Config) { settings.Cluster.Secret += "x" }), gatewayTarget, storageTarget, backendTarget)
@@ -165,9 +166,22 @@ func runDirectorySwap(f *fixture, victim *process) {
 
 // runMissingBackendDirectories starts the whole cluster as after failed mounts. It must not form anew over the stored data.
 func runMissingBackendDirectories(f *fixture, _ *process) {
+	f.restartWithoutDirectories(f.GetProcesses(config.RoleBackend))
+}
+
+// runMissingPeerDirectories hides the only two disks that have the latest writes of one replica set.
+func runMissingPeerDirectories(f *fixture, victim *process) {
+	peers := slices.DeleteFunc(f.listReplicaSets(victim)[0], func(p *process) bool { return p == victim })
+	victim.Kill()
+	f.holdLoad()
+	f.writeSampleObjects()
+	f.restartWithoutDirectories(peers)
+}
+
+// restartWithoutDirectories restarts every node, first without the directories of servers, and then with them.
+func (f *fixture) restartWithoutDirectories(servers []*process) {
 	const formationTime = 1500 * time.Millisecond
 	defer f.suspendProber()()
-	servers := f.GetProcesses(config.RoleBackend)
 	f.KillAll()
 	for _, p := range servers {
 		require.NoError(f.t, os.Rename(p.DataDirectory, p.DataDirectory+".unmounted"))

@@ -103,6 +103,21 @@ func TestNoMapFormsOnMissingBackendDirectories(t *testing.T) {
 	}
 }
 
+// Only backend-1 and backend-2 hold the latest writes of their replica sets, and the other servers have their disks.
+func TestReplicaSetWaitsForItsOwnDisks(t *testing.T) {
+	t.Parallel()
+	for backend, serverCount := range map[string]int{config.BackendOrdered: 6, config.BackendWideColumn: 4} {
+		t.Run(backend, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, localcluster.Options{Backend: backend, BackendServers: serverCount})
+			f.FindProcess("backend-3").Kill()
+			f.createObjects()
+			f.KillAll()
+			f.requireRecoveryFromMissingBackends(2, "backend-1 and backend-2 share keys, and each has an empty data_dir")
+		})
+	}
+}
+
 func TestNoMapFormsOverStorageOfFormat1(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -139,6 +154,11 @@ func TestDisksOfAnEarlierCreationAreRefusedAndKept(t *testing.T) {
 		earlierDisks[name] = f.copyDirectory(f.FindProcess(name).DataDirectory)
 	}
 	mount, earlierKeys := f.unmountDisks(f.Processes...), f.keys
+	f.startStopped()
+	f.waitForProblem(admin.KindNodeNotReady, "if the cluster is new, run 'tenure create'")
+	f.requireNoWrongAnswer()
+	output, err := f.RunCommand("create")
+	require.NoError(t, err, output)
 	f.StartAll()
 	f.client, f.keys = f.NewClient("bucket"), nil
 	f.createObjects()

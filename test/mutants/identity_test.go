@@ -25,6 +25,12 @@ func init() {
 			setTest("internal/cluster/identity", admissionTest),
 		newMutant(24, "an empty backend disk joins a single survivor", "cluster/identity/admission.go", "memberCount > 0 && a.AcceptLoss", "memberCount > 0").
 			setTest("internal/cluster/identity", admissionTest),
+		newMutant(24, "empty disks form a cluster by themselves", "cluster/identity/admission.go", "memberCount == 0 && !mayCreate", "false").
+			setTest("internal/cluster/identity", "TestEmptyDisksFormClusterOnlyOnRequest"),
+		newMutant(24, "a replica set catches up with two empty disks", "backend/replication/recovery.go", "if len(names) <= 1 ||", "if len(names) <= 2 ||").
+			setTest("internal/backend", "TestReplicaSetWithTwoEmptyDisksAnswersNothing"),
+		newMutant(9, "a log is sealed without a checkpoint that the map names", "controller/ownership.go", "!slices.ContainsFunc(sealed.Checkpoints, isInLog)", "!slices.ContainsFunc(sealed.Checkpoints, isInLog) && false").
+			setTest("internal/controller", "TestLogThatLacksAnOpenedShardIsNotSealed"),
 		newMutant(24, "a backend disk serves another creation", "cluster/identity/admission.go", "1 + backends.countMembers(own)", "1 + len(backends.joined)").
 			setTest("internal/cluster/identity", admissionTest),
 		newMutant(24, "a metadata server starts on a rolled-back backend", "cluster/identity/rollback.go", "return version > proposed", "return false").

@@ -60,7 +60,8 @@ func TestDeployAndAddServers(t *testing.T) {
 	for _, command := range commands {
 		startCommand(t, append([]string{executable}, strings.Fields(command[1])...)...)
 	}
-	runTenure("status", "--wait", waitTimeout.String())
+	runTenure("create")
+	requireFailure(t, "the cluster already exists", "create")
 	credentials := regexp.MustCompile(`=(.*)\n.*=(.*)`).FindStringSubmatch(runTenure("key", "create", "--admin"))
 
 	options.Endpoints, options.Bucket = []string{"https://" + subnet + ".1:26000", "https://" + subnet + ".3:26000"}, "bucket"

@@ -146,6 +146,11 @@ func TestUpKeepsDataAndLeavesNoProcess(t *testing.T) {
 
 	require.NoError(t, up.Process.Kill())
 	waitUntil(t, "the kernel has killed every node", func() bool { return !hasRunningNode(restarted) })
+
+	for _, process := range restarted.Processes {
+		require.NoError(t, os.RemoveAll(process.DataDirectory))
+	}
+	requireFailure(t, "every backend directory is missing or empty", "up", "--dir", directory)
 }
 
 func TestInvalidArgumentsNameTheFix(t *testing.T) {

@@ -175,8 +175,14 @@ type Membership struct {
 	IsCovered [ReplicaCount]bool
 	// OwnBootID is the last ID that a process chose on this disk.
 	OwnBootID uint64
-	// HasCaughtUp means that this disk has counted toward quorums at some time.
+	// HasCaughtUp means that this disk has completed a catch-up, or is older than the set's first write. Otherwise it may replace a lost one.
 	HasCaughtUp bool
+}
+
+// ScrubPosition is what a server stores about its scrub: the first key that the current pass has not verified.
+type ScrubPosition struct {
+	Group uint16
+	Start string
 }
 
 // Heartbeat is both the request and the reply between two members of a replica set.
@@ -278,6 +284,10 @@ type Status struct {
 	LayoutVersion uint64  `json:"layout_version"`
 	// IsLayoutUnconfirmed means that the layout gives the server no keys, and may be outdated.
 	IsLayoutUnconfirmed bool `json:"-"`
+	// IsRefilling means that the disk has not yet completed its first catch-up in some replica set that holds keys.
+	IsRefilling bool `json:"-"`
+	// EmptyServers names the servers, this one included, whose empty disks keep a replica set from catching up (R24).
+	EmptyServers []string `json:"empty_servers"`
 	// SlotCount slots have a replica here, or are moving to or from here.
 	SlotCount int `json:"slot_count"`
 	// GroupCount groups have a replica here, and CaughtUpGroupCount of those count toward quorums.

@@ -2877,6 +2877,67 @@ func (z Route) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ScrubPosition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Group"
+	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint16(o, z.Group)
+	// string "Start"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+	o = msgp.AppendString(o, z.Start)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ScrubPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			z.Group, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+		case "Start":
+			z.Start, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ScrubPosition) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint16Size + 6 + msgp.StringPrefixSize + len(z.Start)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Slot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -3107,9 +3168,9 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 21
+	// map header, size 23
 	// string "Name"
-	o = append(o, 0xde, 0x0, 0x15, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0xde, 0x0, 0x17, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Layout"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
@@ -3128,6 +3189,15 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsLayoutUnconfirmed"
 	o = append(o, 0xb3, 0x49, 0x73, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsLayoutUnconfirmed)
+	// string "IsRefilling"
+	o = append(o, 0xab, 0x49, 0x73, 0x52, 0x65, 0x66, 0x69, 0x6c, 0x6c, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.IsRefilling)
+	// string "EmptyServers"
+	o = append(o, 0xac, 0x45, 0x6d, 0x70, 0x74, 0x79, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EmptyServers)))
+	for za0001 := range z.EmptyServers {
+		o = msgp.AppendString(o, z.EmptyServers[za0001])
+	}
 	// string "SlotCount"
 	o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.SlotCount)
@@ -3173,20 +3243,20 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "FailingPeers"
 	o = append(o, 0xac, 0x46, 0x61, 0x69, 0x6c, 0x69, 0x6e, 0x67, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.FailingPeers)))
-	for za0001 := range z.FailingPeers {
-		o = msgp.AppendString(o, z.FailingPeers[za0001])
+	for za0002 := range z.FailingPeers {
+		o = msgp.AppendString(o, z.FailingPeers[za0002])
 	}
 	// string "AwaitedPeers"
 	o = append(o, 0xac, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
-	for za0002 := range z.AwaitedPeers {
-		o = msgp.AppendString(o, z.AwaitedPeers[za0002])
+	for za0003 := range z.AwaitedPeers {
+		o = msgp.AppendString(o, z.AwaitedPeers[za0003])
 	}
 	// string "ExcludedPeers"
 	o = append(o, 0xad, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ExcludedPeers)))
-	for za0003 := range z.ExcludedPeers {
-		o = msgp.AppendString(o, z.ExcludedPeers[za0003])
+	for za0004 := range z.ExcludedPeers {
+		o = msgp.AppendString(o, z.ExcludedPeers[za0004])
 	}
 	return
 }
@@ -3243,6 +3313,35 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "IsLayoutUnconfirmed")
 				return
+			}
+		case "IsRefilling":
+			z.IsRefilling, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRefilling")
+				return
+			}
+		case "EmptyServers":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EmptyServers")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.EmptyServers) >= int(zb0002) {
+				z.EmptyServers = (z.EmptyServers)[:zb0002]
+			} else {
+				z.EmptyServers = make([]string, zb0002)
+			}
+			for za0001 := range z.EmptyServers {
+				z.EmptyServers[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EmptyServers", za0001)
+					return
+				}
 			}
 		case "SlotCount":
 			z.SlotCount, bts, err = msgp.ReadIntBytes(bts)
@@ -3329,71 +3428,71 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "FailingPeers":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FailingPeers")
-				return
-			}
-			if zb0002 > z2c18a699limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.FailingPeers) >= int(zb0002) {
-				z.FailingPeers = (z.FailingPeers)[:zb0002]
-			} else {
-				z.FailingPeers = make([]string, zb0002)
-			}
-			for za0001 := range z.FailingPeers {
-				z.FailingPeers[za0001], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FailingPeers", za0001)
-					return
-				}
-			}
-		case "AwaitedPeers":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AwaitedPeers")
+				err = msgp.WrapError(err, "FailingPeers")
 				return
 			}
 			if zb0003 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AwaitedPeers) >= int(zb0003) {
-				z.AwaitedPeers = (z.AwaitedPeers)[:zb0003]
+			if cap(z.FailingPeers) >= int(zb0003) {
+				z.FailingPeers = (z.FailingPeers)[:zb0003]
 			} else {
-				z.AwaitedPeers = make([]string, zb0003)
+				z.FailingPeers = make([]string, zb0003)
 			}
-			for za0002 := range z.AwaitedPeers {
-				z.AwaitedPeers[za0002], bts, err = msgp.ReadStringBytes(bts)
+			for za0002 := range z.FailingPeers {
+				z.FailingPeers[za0002], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AwaitedPeers", za0002)
+					err = msgp.WrapError(err, "FailingPeers", za0002)
 					return
 				}
 			}
-		case "ExcludedPeers":
+		case "AwaitedPeers":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ExcludedPeers")
+				err = msgp.WrapError(err, "AwaitedPeers")
 				return
 			}
 			if zb0004 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ExcludedPeers) >= int(zb0004) {
-				z.ExcludedPeers = (z.ExcludedPeers)[:zb0004]
+			if cap(z.AwaitedPeers) >= int(zb0004) {
+				z.AwaitedPeers = (z.AwaitedPeers)[:zb0004]
 			} else {
-				z.ExcludedPeers = make([]string, zb0004)
+				z.AwaitedPeers = make([]string, zb0004)
 			}
-			for za0003 := range z.ExcludedPeers {
-				z.ExcludedPeers[za0003], bts, err = msgp.ReadStringBytes(bts)
+			for za0003 := range z.AwaitedPeers {
+				z.AwaitedPeers[za0003], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ExcludedPeers", za0003)
+					err = msgp.WrapError(err, "AwaitedPeers", za0003)
+					return
+				}
+			}
+		case "ExcludedPeers":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExcludedPeers")
+				return
+			}
+			if zb0005 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ExcludedPeers) >= int(zb0005) {
+				z.ExcludedPeers = (z.ExcludedPeers)[:zb0005]
+			} else {
+				z.ExcludedPeers = make([]string, zb0005)
+			}
+			for za0004 := range z.ExcludedPeers {
+				z.ExcludedPeers[za0004], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExcludedPeers", za0004)
 					return
 				}
 			}
@@ -3417,17 +3516,21 @@ func (z *Status) Msgsize() (s int) {
 	} else {
 		s += z.Layout.Msgsize()
 	}
-	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
-	for za0001 := range z.FailingPeers {
-		s += msgp.StringPrefixSize + len(z.FailingPeers[za0001])
+	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 12 + msgp.BoolSize + 13 + msgp.ArrayHeaderSize
+	for za0001 := range z.EmptyServers {
+		s += msgp.StringPrefixSize + len(z.EmptyServers[za0001])
+	}
+	s += 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
+	for za0002 := range z.FailingPeers {
+		s += msgp.StringPrefixSize + len(z.FailingPeers[za0002])
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0002 := range z.AwaitedPeers {
-		s += msgp.StringPrefixSize + len(z.AwaitedPeers[za0002])
+	for za0003 := range z.AwaitedPeers {
+		s += msgp.StringPrefixSize + len(z.AwaitedPeers[za0003])
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0003 := range z.ExcludedPeers {
-		s += msgp.StringPrefixSize + len(z.ExcludedPeers[za0003])
+	for za0004 := range z.ExcludedPeers {
+		s += msgp.StringPrefixSize + len(z.ExcludedPeers[za0004])
 	}
 	return
 }

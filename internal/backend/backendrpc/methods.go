@@ -47,6 +47,7 @@ var (
 	ErrInvalidRequest   = rpc.NewError("backend.invalid_request", "invalid backend request")
 	ErrTopologyMismatch = rpc.NewError("backend.topology_mismatch", "backend layouts differ")
 	ErrNoLayout         = rpc.NewError("backend.no_layout", "server has no backend layout yet")
+	ErrNotFounder       = rpc.NewError("backend.not_founder", "server has no backend layout, and has not confirmed that the backend is new")
 	ErrBootMismatch     = rpc.NewError("backend.boot_mismatch", "replica has another boot ID")
 	ErrRefused          = rpc.NewError("backend.refused", "backend server refuses the change")
 	ErrCatchingUp       = rpc.NewError("backend.catching_up", "replica has not caught up with its peers")

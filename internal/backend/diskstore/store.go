@@ -176,6 +176,18 @@ func (s *Store) ReadCached(class backend.Class, key []byte) *buffer.Buffer {
 	return s.logs[class].ReadCached(key)
 }
 
+// ReadUncached implements localstore.Store.
+func (s *Store) ReadUncached(class backend.Class, key []byte) (*buffer.Buffer, error) {
+	return s.logs[class].ReadUncached(key)
+}
+
+// ScrubMetadata implements localstore.Store.
+func (s *Store) ScrubMetadata() {
+	for _, log := range s.logs {
+		log.ScrubMetadata()
+	}
+}
+
 // Commit implements localstore.Store.
 func (s *Store) Commit(class backend.Class, mutations []localstore.Mutation) error {
 	return s.logs[class].Commit(mutations)

@@ -69,8 +69,8 @@ func (m *spaceMonitor) ReportNoSpace() {
 
 func (m *spaceMonitor) ReportError(err error) {
 	if previous := m.backgroundError.Load(); previous == nil || time.Since(previous.time) > logInterval {
-		m.logger.Error("backend server failed to reclaim space", "error", err)
-		m.backgroundError.Store(&backgroundError{message: fmt.Sprintf("reclaiming space failed: %v", err), time: time.Now()})
+		m.logger.Error("maintenance of the backend disk failed", "error", err)
+		m.backgroundError.Store(&backgroundError{message: fmt.Sprintf("maintenance failed: %v", err), time: time.Now()})
 	}
 }
 

@@ -162,6 +162,12 @@ func (s *memoryStore) Read(class backend.Class, key []byte) (*buffer.Buffer, err
 	return buffer.Wrap(value), nil
 }
 
+func (s *memoryStore) ReadUncached(class backend.Class, key []byte) (*buffer.Buffer, error) {
+	return s.Read(class, key)
+}
+
+func (*memoryStore) ScrubMetadata() {}
+
 // ReadCached finds only the values of even length, so that tests take both paths of a read.
 func (s *memoryStore) ReadCached(class backend.Class, key []byte) *buffer.Buffer {
 	if value, err := s.Read(class, key); err == nil && len(value.Bytes)%2 == 0 {

@@ -40,6 +40,11 @@ type Store interface {
 	Read(class backend.Class, key []byte) (*buffer.Buffer, error)
 	// ReadCached is Read if that succeeds without waiting for the disk, and otherwise returns nil.
 	ReadCached(class backend.Class, key []byte) *buffer.Buffer
+	// ReadUncached is Read from the device, even if the page cache has the value.
+	ReadUncached(class backend.Class, key []byte) (*buffer.Buffer, error)
+	// ScrubMetadata reads from the device what the next start needs to list the keys. It rewrites
+	// what is damaged, and reports that in Usage.BackgroundError. It blocks its thread.
+	ScrubMetadata()
 	// Commit applies mutations in order and atomically, and returns after they are synced.
 	// It blocks only through the sched.Runtime, so a task of an event loop may call it.
 	Commit(class backend.Class, mutations []Mutation) error

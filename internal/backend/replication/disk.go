@@ -9,7 +9,6 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/backend/placement"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/sched"
 )
@@ -42,10 +41,20 @@ type readError struct {
 // Read implements localstore.Store. Corrupt values are counted by their groups.
 func (m *monitoredStore) Read(class backend.Class, key []byte) (*buffer.Buffer, error) {
 	value, err := m.Store.Read(class, key)
+	return value, m.recordReadError(err)
+}
+
+// ReadUncached implements localstore.Store.
+func (m *monitoredStore) ReadUncached(class backend.Class, key []byte) (*buffer.Buffer, error) {
+	value, err := m.Store.ReadUncached(class, key)
+	return value, m.recordReadError(err)
+}
+
+func (m *monitoredStore) recordReadError(err error) error {
 	if err != nil && !errors.Is(err, localstore.ErrNotFound) && !errors.Is(err, localstore.ErrClosed) && !errors.Is(err, backendrpc.ErrCorrupt) {
 		m.readError.Store(&readError{err: err, time: m.runtime.Now()})
 	}
-	return value, err
+	return err
 }
 
 // Commit implements localstore.Store. A failed commit may have been applied, so the keys in memory can no longer be trusted.
@@ -77,38 +86,4 @@ func (m *monitoredStore) describeError() string {
 		return fmt.Sprintf("a read failed: %v", last.err)
 	}
 	return m.GetUsage().BackgroundError
-}
-
-// scrubber reads every value once per Options.ScrubPeriod. A read marks a damaged value, which the next merge repairs.
-type scrubber struct {
-	server *Server
-	group  placement.GroupID
-	start  string
-}
-
-func (b *scrubber) verifyNextValues() {
-	s := b.server
-	var valueCount int64
-	for _, replica := range s.groups {
-		valueCount += replica.getCounts().values
-	}
-	remainingCount := int(1 + valueCount*int64(s.options.AntiEntropyInterval/time.Millisecond)/int64(s.options.ScrubPeriod/time.Millisecond))
-	for finishedCount := 0; remainingCount > 0 && finishedCount <= placement.GroupCount && s.ctx.Err() == nil; {
-		replica := s.groups[b.group]
-		var entries []backendrpc.Entry
-		b.start = replica.scanPage(b.start, func(key string, state keyState) bool {
-			if len(entries) < remainingCount && state.stamp.HasValue() {
-				entries = append(entries, backendrpc.Entry{Key: key})
-				return true
-			}
-			return len(entries) < remainingCount
-		})
-		for _, entry := range entries {
-			_, value, _ := s.readRecord(replica, entry.Key)
-			value.Release()
-		}
-		if remainingCount -= len(entries); b.start == "" {
-			b.group, finishedCount = (b.group+1)%placement.GroupID(placement.GroupCount), finishedCount+1
-		}
-	}
 }

@@ -22,6 +22,8 @@ const (
 	recordPrefix = "\xff"
 	identityKey  = recordPrefix
 	layoutKey    = recordPrefix + "layout"
+	founderKey   = recordPrefix + "founder"
+	scrubKey     = recordPrefix + "scrub"
 	probeKey     = recordPrefix + "probe"
 	// stampBytes is the size of the version, the checksum and the tombstone flag.
 	stampBytes = 17

@@ -126,7 +126,7 @@ func (s *Server) startDiskRead(request *backendrpc.GetRequest, admitted admissio
 	}
 	s.endpoint.Runtime.Go(func() {
 		defer slots.Release(1)
-		if stamp, value, err := s.readRecord(admitted.group, request.Key); err != nil {
+		if stamp, value, err := s.readRecord(admitted.group, request.Key, s.store.Read); err != nil {
 			respond(nil, err)
 		} else {
 			s.answerGet(request, admitted, stamp, value, respond)

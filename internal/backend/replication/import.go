@@ -33,7 +33,7 @@ func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.Prob
 		return nil, backendrpc.ErrCatchingUp
 	}
 	if slot.Phase == backendrpc.PhaseCopying {
-		isCopied = isCopied && set.isCaughtUp(set.membership.Load()) && s.store.GetUsage().Level == backend.SpaceSufficient
+		isCopied = isCopied && set.isCaughtUp(set.membership.Load()) && !current.isRefilling() && s.store.GetUsage().Level == backend.SpaceSufficient
 	}
 	return &backendrpc.ProbeReply{BootIDs: set.getBootIDs(bootID), IsCopied: isCopied}, nil
 }

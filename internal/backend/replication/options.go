@@ -37,6 +37,8 @@ type Options struct {
 	ScrubPeriod time.Duration
 	// MaxMovingSlots limits the slots that move at a time.
 	MaxMovingSlots int
+	// AcceptsLoss lets an emptied disk catch up in a replica set that has only one other disk left (R24).
+	AcceptsLoss bool
 }
 
 // GetDefaultOptions returns the production Options.

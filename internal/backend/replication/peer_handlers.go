@@ -84,7 +84,7 @@ func (s *Server) handleFetch(request *backendrpc.FetchRequest) (*backendrpc.Fetc
 		var stamp backendrpc.Stamp
 		var value *buffer.Buffer
 		if err == nil {
-			stamp, value, err = s.readRecord(replica, key)
+			stamp, value, err = s.readRecord(replica, key, s.store.Read)
 		}
 		if err != nil {
 			if reply.KeyCount > 0 {

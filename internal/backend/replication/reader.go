@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/platform/buffer"
@@ -13,9 +14,12 @@ import (
 // maxReadAttempts bounds the retries of a read that races with overwrites.
 const maxReadAttempts = 4
 
+// readFunction is Read or ReadUncached of a localstore.Store.
+type readFunction func(class backend.Class, key []byte) (*buffer.Buffer, error)
+
 // readValue returns the verified value of entry, which is not a tombstone.
-func (s *Server) readValue(replica *group, entry backendrpc.Entry) (*buffer.Buffer, error) {
-	value, err := s.store.Read(replica.id.GetClass(), appendStoredKey(nil, entry))
+func readValue(replica *group, entry backendrpc.Entry, read readFunction) (*buffer.Buffer, error) {
+	value, err := read(replica.id.GetClass(), appendStoredKey(nil, entry))
 	if err == nil && backendrpc.ComputeChecksum(value.Bytes) != entry.Stamp.Checksum {
 		value.Release()
 		return nil, fmt.Errorf("%w: key %q fails its checksum", backendrpc.ErrCorrupt, entry.Key)
@@ -35,13 +39,13 @@ func (s *Server) readCachedValue(replica *group, entry backendrpc.Entry) *buffer
 
 // readRecord returns the current state of key, with its value if it has one. A
 // value that is missing or damaged is an error, never an absent key (R2).
-func (s *Server) readRecord(replica *group, key string) (backendrpc.Stamp, *buffer.Buffer, error) {
+func (s *Server) readRecord(replica *group, key string, read readFunction) (backendrpc.Stamp, *buffer.Buffer, error) {
 	for range maxReadAttempts {
 		stamp := replica.getState(key).stamp
 		if !stamp.HasValue() {
 			return stamp, nil, nil
 		}
-		value, err := s.readValue(replica, backendrpc.Entry{Key: key, Stamp: stamp})
+		value, err := readValue(replica, backendrpc.Entry{Key: key, Stamp: stamp}, read)
 		switch {
 		case err == nil:
 			return stamp, value, nil

@@ -129,6 +129,26 @@ func (r *replicaSet) listRequiredPeers(membership *backendrpc.Membership) []*pee
 	return required
 }
 
+// listBlockingDisks returns the names of the members whose disks have never caught up, if they keep the set from
+// catching up. Two such disks may replace the only two that hold an acknowledged write (R24).
+func (r *replicaSet) listBlockingDisks(membership *backendrpc.Membership, current *view) (names []string) {
+	if len(current.setGroups[r.members]) == 0 {
+		return nil
+	}
+	if !membership.HasCaughtUp {
+		names = append(names, r.server.self.Name)
+	}
+	for _, remote := range r.peers {
+		if heartbeat := remote.getState().heartbeat; heartbeat != nil && !heartbeat.Membership.HasCaughtUp && !r.canSkipPeer(membership, remote) {
+			names = append(names, remote.name)
+		}
+	}
+	if len(names) <= 1 || r.server.options.AcceptsLoss && len(names) < backendrpc.ReplicaCount {
+		return nil
+	}
+	return names
+}
+
 // catchUp merges the required peers class by class, and lets each group count as soon as it has merged all of them (R3).
 func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	required, bootID := r.listRequiredPeers(membership), membership.Boots[r.position].ID
@@ -136,7 +156,11 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 		return errAwaitingPeers
 	}
 	// This layout is at least the peers', so no earlier boot has acknowledged anything for a group that it does not assign to the set.
-	groups := r.server.view.Load().setGroups[r.members]
+	current := r.server.view.Load()
+	if len(r.listBlockingDisks(membership, current)) > 0 {
+		return errAwaitingPeers
+	}
+	groups := current.setGroups[r.members]
 	var pending [backendrpc.ClassCount][]*group
 	for _, replica := range r.server.groups {
 		if len(groups) == 0 || groups[0] != replica {
@@ -161,9 +185,12 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
+	if err := r.updateMembership(func(next *backendrpc.Membership) { next.HasCaughtUp = true }); err != nil {
+		return err
+	}
 	r.caughtUpBootID.Store(bootID)
 	r.notifyLoops()
-	return r.updateMembership(func(next *backendrpc.Membership) { next.HasCaughtUp = true })
+	return nil
 }
 
 // mergeGroups merges the boot of the peer that membership names, until any boot changes.

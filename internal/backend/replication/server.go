@@ -59,6 +59,8 @@ type Server struct {
 	view       atomic.Pointer[view]
 	// awaitedServers names the configured servers that keep this one from creating the first layout.
 	awaitedServers atomic.Pointer[[]string]
+	// isFounder means that the disk is older than the first layout, and so lacks no write of that layout's replica sets.
+	isFounder atomic.Bool
 	// These end the waits of their goroutines.
 	layoutWake, copyWake, importWake sched.Signal
 
@@ -105,7 +107,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	runtime.Go(s.runImports)
 	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, s.purgeGroups)
 	sched.RunPeriodically(s.ctx, runtime, options.DiskProbeInterval, s.store.probeDisk)
-	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, (&scrubber{server: s}).verifyNextValues)
+	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, newScrubber(s).takeStep)
 	coordinator.Start(s.ctx, coordinator.Dependencies{
 		Endpoint: s.endpoint, Client: backendClient, Self: s.self, Logger: s.logger, IsSettled: s.isSettled,
 	}, options.MaxMovingSlots)
@@ -134,6 +136,11 @@ func (s *Server) loadStore() error {
 	err := s.loadKeys()
 	if err == nil {
 		err = s.loadRecord(layoutKey, &stored)
+	}
+	if err == nil {
+		var founder backendrpc.Membership
+		err = s.loadRecord(founderKey, &founder)
+		s.isFounder.Store(founder.HasCaughtUp)
 	}
 	if err == nil {
 		for class := range backendrpc.ClassCount {

@@ -41,7 +41,7 @@ func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrp
 		r.peers[index] = &peer{set: r, position: position, name: layout.Servers[members[position]].Name, wake: runtime.NewSignal()}
 		r.peers[index].contactTime.Store(int64(runtime.Now()))
 	}
-	membership := &backendrpc.Membership{}
+	membership := &backendrpc.Membership{HasCaughtUp: server.isFounder.Load() && isFirstSet(layout, members)}
 	r.membership.Store(membership)
 	return r, server.loadRecord(getMembershipKey(members), membership)
 }

@@ -40,6 +40,16 @@ func (s *Server) GetStatistics() Statistics {
 	}
 }
 
+func (s *Server) countKeys() (total keyCounts) {
+	for _, replica := range s.groups {
+		counts := replica.getCounts()
+		total.values += counts.values
+		total.tombstones += counts.tombstones
+		total.corruptValues += counts.corruptValues
+	}
+	return total
+}
+
 // GetStatus returns the reply of backendrpc.GetStatus. It never blocks.
 func (s *Server) GetStatus() backendrpc.Status {
 	usage, current := s.store.GetUsage(), s.view.Load()
@@ -47,12 +57,8 @@ func (s *Server) GetStatus() backendrpc.Status {
 		Name: s.self.Name, FetchedKeyCount: s.counters.fetchedKeyCount.Load(), FetchedBytes: s.counters.fetchedBytes.Load(),
 		DiskUsedBytes: usage.UsedBytes, DiskAvailableBytes: usage.AvailableBytes, IsSpaceLow: usage.Level >= backend.SpaceLow, DiskError: s.store.describeError(),
 	}
-	for _, replica := range s.groups {
-		counts := replica.getCounts()
-		status.KeyCount += counts.values
-		status.TombstoneCount += counts.tombstones
-		status.CorruptKeyCount += counts.corruptValues
-	}
+	counts := s.countKeys()
+	status.KeyCount, status.TombstoneCount, status.CorruptKeyCount = counts.values, counts.tombstones, counts.corruptValues
 	if current.selfIndex < 0 {
 		if names := s.awaitedServers.Load(); names != nil && current.Version == 0 {
 			status.AwaitedPeers = *names
@@ -60,7 +66,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 		return status
 	}
 	status.Layout, status.LayoutVersion = current.Layout, current.Version
-	status.SlotCount = current.CountSlots(current.selfIndex)
+	status.SlotCount, status.IsRefilling = current.CountSlots(current.selfIndex), current.isRefilling()
 	for _, set := range current.activeSets {
 		set.addStatus(&status, current)
 	}
@@ -68,7 +74,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 	if latest, _ := s.directory.GetPlacement(); status.GroupCount == 0 && (!s.directory.HasComparedLayout() || latest.Version > current.Version) {
 		status.IsLayoutUnconfirmed = true
 	}
-	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers} {
+	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers, &status.EmptyServers} {
 		slices.Sort(*names)
 		*names = slices.Compact(*names)
 	}
@@ -82,6 +88,9 @@ func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
 		if r.getServingBootID(replica.id) != 0 {
 			status.CaughtUpGroupCount++
 		}
+	}
+	if !r.isCaughtUp(membership) {
+		status.EmptyServers = append(status.EmptyServers, r.listBlockingDisks(membership, current)...)
 	}
 	status.RefusesGrowth = status.RefusesGrowth || r.getSpaceLevel() >= backend.SpaceLow
 	status.RefusesDeletes = status.RefusesDeletes || r.getSpaceLevel() >= backend.SpaceExhausted

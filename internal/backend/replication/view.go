@@ -1,11 +1,9 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
@@ -30,6 +28,14 @@ type view struct {
 // holdsSlot is true before the first layout, so that no key is removed.
 func (v *view) holdsSlot(slot int) bool {
 	return v.Version == 0 || slices.ContainsFunc(v.Slots[slot].ListSets(), func(set backendrpc.ReplicaSet) bool { return set.FindPosition(v.selfIndex) >= 0 })
+}
+
+// isRefilling reports whether the disk has yet to catch up for the first time in a set that holds keys.
+// It may stand in for one that is not mounted, so no slot moves to it.
+func (v *view) isRefilling() bool {
+	return slices.ContainsFunc(v.activeSets, func(set *replicaSet) bool {
+		return len(v.setGroups[set.members]) > 0 && !set.membership.Load().HasCaughtUp
+	})
 }
 
 // listSets returns the replica sets of layout that include serverIndex.
@@ -99,6 +105,8 @@ func (s *Server) registerLayoutHandlers() {
 		switch latest, isCommitted := s.directory.GetPlacement(); {
 		case s.ctx.Err() != nil:
 			respond(nil, backendrpc.ErrStopped)
+		case !isCommitted && !s.isFounder.Load():
+			respond(nil, backendrpc.ErrNotFounder)
 		case !isCommitted:
 			respond(nil, backendrpc.ErrNoLayout)
 		case request.Fingerprint == latest.Fingerprint && request.Version >= latest.Version:
@@ -158,47 +166,4 @@ func (s *Server) requestLayouts(current *view) {
 		}
 	}
 	s.directory.RequestLayoutFromNextServer()
-}
-
-// waitForFirstLayout has its own goroutine, so that a layout is installed while other calls still wait for a dead server.
-func (s *Server) waitForFirstLayout() {
-	for s.ctx.Err() == nil {
-		configured, isCommitted := s.directory.GetPlacement()
-		if isCommitted {
-			return
-		}
-		s.findFirstLayout(configured)
-		s.endpoint.Runtime.Sleep(s.options.RetryInterval * time.Duration(len(configured.Servers)) / backendrpc.ReplicaCount)
-	}
-}
-
-// findFirstLayout adopts the layout of any configured server. Only if all of them have none does it create the backend.
-func (s *Server) findFirstLayout(configured *placement.Placement) {
-	lacksLayout := make([]bool, len(configured.Servers))
-	_ = sched.RunParallel(s.endpoint.Runtime, len(configured.Servers), len(configured.Servers), func(index int) error {
-		lacksLayout[index] = configured.Servers[index].Name == s.self.Name || s.requestFirstLayout(configured.Servers[index].GetPeer())
-		return nil
-	})
-	var awaitedNames []string
-	for index, server := range configured.Servers {
-		if !lacksLayout[index] {
-			awaitedNames = append(awaitedNames, server.Name)
-		}
-	}
-	if s.awaitedServers.Store(&awaitedNames); len(awaitedNames) == 0 {
-		s.directory.AdoptLayout(configured.Layout)
-	}
-}
-
-// requestFirstLayout adopts the layout of other, or reports that it has answered and has none.
-func (s *Server) requestFirstLayout(other rpc.Peer) (lacksLayout bool) {
-	reply, err := backendrpc.GetLayout.Call(s.endpoint, other, s.options.PeerTimeout, &backendrpc.LayoutRequest{})
-	if err != nil || reply.Layout == nil {
-		return errors.Is(err, backendrpc.ErrNoLayout)
-	}
-	if reply.Layout.Model != string(s.topology.Model) {
-		s.stop(fmt.Errorf("%w: %s has the model %s, and the configuration has %s", backendrpc.ErrTopologyMismatch, other.Name, reply.Layout.Model, s.topology.Model))
-	}
-	s.directory.AdoptLayout(reply.Layout)
-	return false
 }

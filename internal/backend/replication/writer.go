@@ -225,7 +225,7 @@ func (w *writer) prepareRecord(request *write, record backendrpc.Record, now tim
 // readHeldValue waits for the disk without blocking the event loop.
 func (w *writer) readHeldValue(replica *group, entry backendrpc.Entry) (value *buffer.Buffer, err error) {
 	err = sched.RunInGoroutine(w.server.endpoint.Runtime, func() (err error) {
-		value, err = w.server.readValue(replica, entry)
+		value, err = readValue(replica, entry, w.server.store.Read)
 		return err
 	})
 	return value, err

@@ -90,20 +90,28 @@ func (l *Log) recordCheckpoint(header checkpointHeader, size int) {
 	l.checkpointSegment, l.checkpointBytes = header.Segment, int64(size)
 }
 
-// decodeCheckpoint fills the index.
-func (l *Log) decodeCheckpoint(encoded []byte) (header checkpointHeader, err error) {
+// unwrapCheckpoint verifies the checksum, and returns the header and the encoded entries.
+func unwrapCheckpoint(encoded []byte) (header checkpointHeader, entries []byte, err error) {
 	payload, err := envelope.Unwrap(formatVersion, encoded)
 	if errors.Is(err, envelope.ErrUnsupportedVersion) {
-		return header, err
+		return header, nil, err
 	}
 	headerBytes := 0
 	if err == nil {
 		headerBytes, err = binary.Decode(payload, binary.LittleEndian, &header)
 	}
 	if err != nil {
-		return header, fmt.Errorf("%w: %w", backendrpc.ErrCorrupt, err)
+		return header, nil, fmt.Errorf("%w: %w", backendrpc.ErrCorrupt, err)
 	}
-	payload = payload[headerBytes:]
+	return header, payload[headerBytes:], nil
+}
+
+// decodeCheckpoint fills the index.
+func (l *Log) decodeCheckpoint(encoded []byte) (checkpointHeader, error) {
+	header, payload, err := unwrapCheckpoint(encoded)
+	if err != nil {
+		return header, err
+	}
 	for index := range header.EntryCount {
 		current, rest, isValid := decodeEntry(payload)
 		if !isValid || len(rest) < locationBytes {

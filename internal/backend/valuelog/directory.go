@@ -23,6 +23,9 @@ type Directory interface {
 	// OpenWriter creates the file if it is absent, and waits for the end of any earlier writer's writes.
 	OpenWriter(name string) (Writer, error)
 	OpenReader(name string) (reader Reader, size int64, err error)
+	// ReadUncached fills data from the device. Unless offset and data are aligned to blocks, it fails.
+	// It returns the number of bytes read, which is below len(data) only at the end of the file.
+	ReadUncached(name string, data []byte, offset int64) (int, error)
 	Rename(oldName, newName string) error
 	Remove(name string) error
 	Sync() error
@@ -99,6 +102,15 @@ func (d systemDirectory) OpenReader(name string) (Reader, int64, error) {
 	reader := &systemReader{File: file, descriptor: file.Fd()}
 	_ = unix.Fadvise(int(reader.descriptor), 0, 0, unix.FADV_RANDOM)
 	return reader, info.Size(), nil
+}
+
+func (d systemDirectory) ReadUncached(name string, data []byte, offset int64) (int, error) {
+	file, err := d.queue.OpenFile(filepath.Join(d.path, name), 0)
+	if err != nil {
+		return 0, err
+	}
+	count, err := file.Read(offset, data)
+	return count, errors.Join(err, file.Close())
 }
 
 // Rename drops the file from the page cache, since a reused segment's direct writes would otherwise have to.

@@ -26,6 +26,8 @@ type simulatedDisk struct {
 type simulatedFile struct {
 	disk *simulatedDisk
 	data []byte
+	// cachedData, if set, is what a Reader returns in place of data.
+	cachedData []byte
 }
 
 type nameChange struct {
@@ -175,7 +177,31 @@ func (f *simulatedFile) ReadAt(data []byte, offset int64) (int, error) {
 	if len(data) == 0 { // As os.File does.
 		return 0, nil
 	}
+	if f.cachedData != nil {
+		return bytes.NewReader(f.cachedData).ReadAt(data, offset)
+	}
 	return bytes.NewReader(f.data).ReadAt(data, offset)
+}
+
+func (d *simulatedDisk) ReadUncached(name string, data []byte, offset int64) (int, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if offset%blockBytes != 0 || len(data)%blockBytes != 0 {
+		return 0, fs.ErrInvalid
+	} else if d.files[name] == nil {
+		return 0, fs.ErrNotExist
+	}
+	stored := d.files[name].data
+	return copy(data, stored[min(int(offset), len(stored)):]), nil
+}
+
+// damageDevice inverts a byte below the page cache.
+func (d *simulatedDisk) damageDevice(name string, offset int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	file := d.files[name]
+	file.cachedData = bytes.Clone(file.data)
+	file.data[offset] ^= 0xff
 }
 
 func (f *simulatedFile) ReadCached(data []byte, offset int64) bool {

@@ -68,6 +68,8 @@ type Log struct {
 	users sync.WaitGroup
 	// spares passes the next segment to a commit.
 	spares chan spare
+	// scrubRequests passes a channel to maintenance, which closes it after repairMetadata.
+	scrubRequests chan chan struct{}
 
 	// commitLock is held during a commit, and guards the next three fields.
 	commitLock *sched.Semaphore
@@ -99,7 +101,7 @@ type Log struct {
 func Open(directory Directory, runtime sched.Runtime, monitor Monitor, options Options) (*Log, error) {
 	l := &Log{
 		directory: directory, runtime: runtime, monitor: monitor, options: options,
-		closing: make(chan struct{}), spares: make(chan spare), commitLock: sched.NewSemaphore(runtime, 1),
+		closing: make(chan struct{}), spares: make(chan spare), scrubRequests: make(chan chan struct{}), commitLock: sched.NewSemaphore(runtime, 1),
 		index: map[string]location{}, segments: map[uint64]*segment{},
 	}
 	if err := l.recoverState(); err != nil {

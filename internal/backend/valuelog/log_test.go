@@ -76,6 +76,9 @@ func recoverContents(disk *simulatedDisk) (map[string]string, error) {
 		return nil, err
 	}
 	contents, err := readContents(log)
+	if err == nil {
+		err = log.verifyMetadata() // The scrub must accept whatever a start accepts.
+	}
 	return contents, errors.Join(err, log.Close())
 }
 
@@ -333,7 +336,7 @@ func TestRelocationDoesNotUndoALaterCommit(t *testing.T) {
 	var batch []relocation
 	for _, key := range []string{"removed", "replaced"} {
 		putValue(t, log, key, "old")
-		value, source, err := log.readValue([]byte(key), false)
+		value, source, err := log.readValue([]byte(key), readAnywhere)
 		require.NoError(t, err)
 		batch = append(batch, relocation{key: []byte(key), value: value, source: source})
 	}

@@ -30,6 +30,12 @@ func (l *Log) runMaintenance() {
 		select {
 		case <-l.closing:
 			return
+		case done := <-l.scrubRequests:
+			if err := l.repairMetadata(); err != nil && !l.isClosing() {
+				l.monitor.ReportError(err)
+			}
+			close(done)
+			continue
 		case <-ticker.C:
 		}
 		for hasMore := true; hasMore && !l.isClosing(); {
@@ -177,7 +183,7 @@ func (l *Log) relocateValues(source *segment) error {
 		}
 		moved := relocation{key: []byte(key)}
 		var err error
-		if moved.value, moved.source, err = l.readValue(moved.key, false); err != nil {
+		if moved.value, moved.source, err = l.readValue(moved.key, readAnywhere); err != nil {
 			if !errors.Is(err, localstore.ErrNotFound) {
 				readErr = fmt.Errorf("relocate key %q: %w", key, err)
 			}

@@ -13,19 +13,34 @@ import (
 // maxCachedReadBytes limits the time that ReadCached spends on copying.
 const maxCachedReadBytes = 256 << 10
 
+// readMode selects where a read may find its bytes.
+type readMode uint8
+
+const (
+	readAnywhere readMode = iota
+	readPageCache
+	readDevice
+)
+
 // Read returns the verified value of key, or localstore.ErrNotFound. It blocks its thread.
 func (l *Log) Read(key []byte) (*buffer.Buffer, error) {
-	value, _, err := l.readValue(key, false)
+	value, _, err := l.readValue(key, readAnywhere)
 	return value, err
 }
 
 // ReadCached is Read for a small value in the page cache. In any other case it returns nil without blocking.
 func (l *Log) ReadCached(key []byte) *buffer.Buffer {
-	value, _, _ := l.readValue(key, true)
+	value, _, _ := l.readValue(key, readPageCache)
 	return value
 }
 
-func (l *Log) readValue(key []byte, isCachedOnly bool) (*buffer.Buffer, location, error) {
+// ReadUncached is Read from the device, even if the page cache has the value.
+func (l *Log) ReadUncached(key []byte) (*buffer.Buffer, error) {
+	value, _, err := l.readValue(key, readDevice)
+	return value, err
+}
+
+func (l *Log) readValue(key []byte, mode readMode) (*buffer.Buffer, location, error) {
 	source, holder, err := l.pinValue(key)
 	if err != nil {
 		return nil, source, err
@@ -34,20 +49,11 @@ func (l *Log) readValue(key []byte, isCachedOnly bool) (*buffer.Buffer, location
 	}
 	defer l.users.Done()
 	defer holder.readerCount.Add(-1)
-	if isCachedOnly && source.length > maxCachedReadBytes {
+	if mode == readPageCache && source.length > maxCachedReadBytes {
 		return nil, source, errNotCached
 	}
-	reader, err := l.getReader(holder, isCachedOnly)
-	if err != nil {
-		return nil, source, err
-	}
 	value := buffer.Allocate(int(source.length))
-	if !isCachedOnly {
-		err = readFully(reader, value.Bytes, int64(source.offset))
-	} else if !reader.ReadCached(value.Bytes, int64(source.offset)) {
-		err = errNotCached
-	}
-	if err == nil && xxh3.Hash(value.Bytes) != source.checksum {
+	if err = l.readSegment(holder, value.Bytes, int64(source.offset), mode); err == nil && xxh3.Hash(value.Bytes) != source.checksum {
 		err = fmt.Errorf("%w: the value at offset %d of %s fails its checksum", backendrpc.ErrCorrupt, source.offset, getSegmentName(source.segment))
 	}
 	if err != nil {
@@ -55,6 +61,22 @@ func (l *Log) readValue(key []byte, isCachedOnly bool) (*buffer.Buffer, location
 		return nil, source, err
 	}
 	return value, source, nil
+}
+
+// readSegment fills data from offset of a pinned segment.
+func (l *Log) readSegment(holder *segment, data []byte, offset int64, mode readMode) error {
+	if mode == readDevice {
+		return l.readDevice(getSegmentName(holder.number), data, offset)
+	}
+	switch reader, err := l.getReader(holder, mode == readPageCache); {
+	case err != nil:
+		return err
+	case mode == readAnywhere:
+		return readFully(reader, data, offset)
+	case !reader.ReadCached(data, offset):
+		return errNotCached
+	}
+	return nil
 }
 
 // pinValue keeps the segment of a value that is not empty from being reused or closed.

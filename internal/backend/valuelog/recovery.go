@@ -35,10 +35,14 @@ func (l *Log) recoverState() error {
 		return fmt.Errorf("load the file %s: %w", checkpointName, err)
 	}
 	l.salt, l.nextSequence = header.Salt, header.Sequence
-	nextNumber, state := header.Segment, replay{log: l}
+	nextNumber, state := header.Segment, replay{salt: l.salt, nextSequence: header.Sequence, applyFrame: l.applyFrame}
 	for _, number := range slices.Sorted(maps.Keys(l.segments)) {
 		if number >= header.Segment {
-			if err := state.replaySegment(l.segments[number]); err != nil {
+			data, err := l.readFile(getSegmentName(number))
+			if err == nil {
+				err = state.replaySegment(number, data)
+			}
+			if err != nil {
 				return fmt.Errorf("replay the file %s: %w", getSegmentName(number), err)
 			}
 			nextNumber = number + 1
@@ -98,31 +102,29 @@ func (l *Log) loadCheckpoint() (checkpointHeader, error) {
 // successor was complete: damage to its values fails their reads, and damage to its table fails the start.
 // Only the last frame may be torn. The process after a torn frame uses its sequence number again.
 type replay struct {
-	log *Log
+	salt, nextSequence uint64
+	applyFrame         func(applied frame, segmentNumber uint64, offset int64)
 	// last is not applied yet. lastSegment is 0 before the first frame.
 	last        frame
 	lastSegment uint64
 	lastOffset  int64
 }
 
-func (r *replay) replaySegment(replayed *segment) error {
-	data, err := r.log.readFile(getSegmentName(replayed.number))
-	if err != nil {
-		return err
-	}
+func (r *replay) replaySegment(number uint64, data []byte) error {
 	for offset := 0; offset < len(data); {
-		parsed, size := parseFrame(data[offset:], r.log.salt^replayed.number)
+		parsed, size := parseFrame(data[offset:], r.salt^number)
 		if size == 0 { // The search continues, because a later frame would show that this one is damaged.
 			offset += blockBytes
 			continue
 		}
 		if r.lastSegment != 0 && parsed.previousChecksum == r.last.checksum {
-			r.log.applyFrame(r.last, r.lastSegment, r.lastOffset)
+			r.applyFrame(r.last, r.lastSegment, r.lastOffset)
+			r.nextSequence = r.last.sequence + 1
 		}
-		if parsed.sequence != r.log.nextSequence {
-			return fmt.Errorf("%w: commit %d is missing or damaged, and commit %d is at offset %d", backendrpc.ErrCorrupt, r.log.nextSequence, parsed.sequence, offset)
+		if parsed.sequence != r.nextSequence {
+			return fmt.Errorf("%w: commit %d is missing or damaged, and commit %d is at offset %d", backendrpc.ErrCorrupt, r.nextSequence, parsed.sequence, offset)
 		}
-		r.last, r.lastSegment, r.lastOffset = parsed, replayed.number, int64(offset)
+		r.last, r.lastSegment, r.lastOffset = parsed, number, int64(offset)
 		offset += size
 	}
 	return nil

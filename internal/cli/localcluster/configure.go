@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"tenure/internal/node/config"
+	"tenure/internal/node/datadir"
 )
 
 // The defaults of Options.
@@ -25,9 +26,11 @@ const (
 
 // prepareConfig writes the configuration at path. It keeps an existing file's
 // secrets and settings, and generates its nodes anew apart from their zones and quotas.
+// Only a new file comes with the permit to create the cluster (R24).
 func prepareConfig(path string, options Options) (*config.Config, error) {
 	settings, err := config.Load(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
 		settings = config.Generate()
 		settings.Cluster.Backend = cmp.Or(options.Backend, settings.Cluster.Backend)
 		settings.Cluster.ShardCount = max(defaultShardCount, min(shardsPerServer*options.MetadataServers, 1024))
@@ -56,7 +59,10 @@ func prepareConfig(path string, options Options) (*config.Config, error) {
 	if err := settings.Save(path); err != nil {
 		return nil, err
 	}
-	return config.Load(path)
+	if settings, err = config.Load(path); err == nil && isNew {
+		err = datadir.WriteCreationPermit(settings.GetNodes(config.RoleBackend)[0].DataDirectory)
+	}
+	return settings, err
 }
 
 func getBasePort(settings *config.Config) int {

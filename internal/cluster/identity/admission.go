@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	pollTimeout     = 500 * time.Millisecond
+	pollTimeout = 500 * time.Millisecond
+	// creationTimeout covers three polls and a synced write.
+	creationTimeout = 10 * time.Second
 	minPollInterval = 10 * time.Millisecond
 	maxPollInterval = 250 * time.Millisecond
 	// quorumSize is the number of backend disks that together hold every acknowledged write.
@@ -25,6 +27,11 @@ const (
 
 // ErrOtherCreation means that a disk holds the data of another creation of the cluster.
 var ErrOtherCreation = errors.New("the disk belongs to another creation of the cluster")
+
+// ErrExists means that a request for a creation found a node with the state of an earlier one.
+var ErrExists = rpc.NewError("identity.exists", "the cluster already exists")
+
+var errJoinFailed = errors.New("record the creation on the disk")
 
 // Admission decides whether a backend server may serve from its disk (R24). Empty
 // backend disks would answer that no key exists, and a new map would form on them.
@@ -37,25 +44,52 @@ type Admission struct {
 	BackendServers, StorageServers, StatelessNodes []rpc.Peer
 	// AcceptLoss lets an empty disk join when only one backend disk of the cluster remains.
 	AcceptLoss bool
+	// MayCreate has the effect of a standing RequestCreation. The caller keeps it on the disk, so a failed mount hides it.
+	MayCreate bool
 	// ReportDelay receives the reason after each attempt that does not admit the server.
 	ReportDelay func(reason error)
 }
 
-// Wait returns nil once the server may start. An empty disk has joined a creation by then.
+// RequestCreation makes one attempt to begin a creation on the empty disks of backendServers.
+func RequestCreation(endpoint rpc.Endpoint, backendServers []rpc.Peer) error {
+	first := slices.MinFunc(backendServers, func(left, right rpc.Peer) int { return strings.Compare(left.Name, right.Name) })
+	if _, err := create.Call(endpoint, first, creationTimeout, &rpc.Empty{}); err != nil {
+		return fmt.Errorf("%s: %w", first.Name, err)
+	}
+	return nil
+}
+
+// Wait returns nil once the server may start. An empty disk has joined a creation by then. Call it once.
 func (a *Admission) Wait(ctx context.Context) error {
 	runtime := a.Endpoint.Runtime
+	joinLock := sched.NewSemaphore(runtime, 1)
+	joinCreation := func(mayCreate bool) error {
+		creation, isNew, err := a.chooseCreation(mayCreate)
+		joinLock.Acquire(1, sched.Forever)
+		defer joinLock.Release(1)
+		if a.Store.GetDisk().Joined {
+			return ErrExists
+		} else if err != nil {
+			return err
+		} else if err := Join(a.Store, creation, runtime.Random()); err != nil {
+			return fmt.Errorf("%w: %w", errJoinFailed, err)
+		} else if !isNew {
+			return ErrExists
+		}
+		return nil
+	}
+	create.Handle(a.Endpoint, func(*rpc.Empty) (*rpc.Empty, error) { return &rpc.Empty{}, joinCreation(true) })
+	wasEmpty := !a.Store.GetDisk().Joined
 	for interval := minPollInterval; ctx.Err() == nil; interval = min(2*interval, maxPollInterval) {
-		disk, backends := a.Store.GetDisk(), pollNodes(a.Endpoint, a.BackendServers)
 		var err error
-		if disk.Joined {
-			if err = checkCreation(disk.CreationID, backends); err == nil || errors.Is(err, ErrOtherCreation) {
+		if !wasEmpty {
+			if err = checkCreation(a.Store.GetDisk().CreationID, pollNodes(a.Endpoint, a.BackendServers)); err == nil || errors.Is(err, ErrOtherCreation) {
 				return err
 			}
-		} else {
-			var creation clustermap.CreationID
-			if creation, err = a.chooseCreation(backends); err == nil {
-				return Join(a.Store, creation, runtime.Random())
-			}
+		} else if err = joinCreation(a.MayCreate); a.Store.GetDisk().Joined {
+			return nil
+		} else if errors.Is(err, errJoinFailed) {
+			return err
 		}
 		a.ReportDelay(err)
 		runtime.Sleep(interval)
@@ -123,32 +157,36 @@ func checkCreation(own clustermap.CreationID, backends pollResult) error {
 	return nil
 }
 
-// chooseCreation returns the creation that an empty disk may join: one that has
-// kept a quorum of its backend disks, or a new one while no node holds any state.
-func (a *Admission) chooseCreation(backends pollResult) (clustermap.CreationID, error) {
+// chooseCreation returns the creation that an empty disk may join: one that has kept two backend disks, or with mayCreate
+// a new one while no node holds any state. Package replication then requires two used disks in each replica set.
+func (a *Admission) chooseCreation(mayCreate bool) (creation clustermap.CreationID, isNew bool, err error) {
+	backends := pollNodes(a.Endpoint, a.BackendServers)
 	creation, memberCount := backends.findLargestCreation()
 	if memberCount >= quorumSize || memberCount > 0 && a.AcceptLoss {
-		return creation, nil
+		return creation, false, nil
 	}
 	storage, stateless := pollNodes(a.Endpoint, a.StorageServers), pollNodes(a.Endpoint, a.StatelessNodes)
 	used := slices.Concat(storage.joined, stateless.joined)
 	switch {
 	case len(used) > 0 && memberCount == 0 && len(backends.silent) == 0:
-		return 0, fmt.Errorf("the data_dir of every backend server is empty, but the cluster already exists on %s; mount the backend disks and restart the backend servers. "+
-			"To discard the cluster instead, stop every node and empty the data_dir of every storage server", formatNames(used))
+		err = fmt.Errorf("the data_dir of every backend server is empty, but %w on %s; mount the backend disks and restart the backend servers. "+
+			"To discard the cluster instead, stop every node and empty the data_dir of every storage server", ErrExists, formatNames(used))
 	case len(used) > 0:
-		return 0, fmt.Errorf("data_dir is empty, and only %d of the %d backend servers that are needed to refill it have their data (empty data_dir: %s; no answer: %s); "+
-			"start the others with their disks. If only one backend disk is left, start the empty servers with --accept-loss", memberCount, quorumSize, formatNames(backends.empty), formatNames(backends.silent))
+		err = fmt.Errorf("%w, but data_dir is empty, and only %d of the %d backend servers that are needed to refill it have their data (empty data_dir: %s; no answer: %s); "+
+			"start the others with their disks. If only one backend disk is left, start the empty servers with --accept-loss", ErrExists, memberCount, quorumSize, formatNames(backends.empty), formatNames(backends.silent))
+	case memberCount == 0 && !mayCreate:
+		err = errors.New("data_dir is empty, and no node that answers has data; if the cluster is new, run 'tenure create', and otherwise mount the disks and restart the nodes")
 	case 2*len(storage.empty) <= len(a.StorageServers):
-		return 0, fmt.Errorf("data_dir is empty, so most storage servers must confirm that the cluster is new (no answer: %s)", formatNames(storage.silent))
+		err = fmt.Errorf("data_dir is empty, so most storage servers must confirm that the cluster is new (no answer: %s)", formatNames(storage.silent))
 	case memberCount > 0:
-		return creation, nil
-	}
+		return creation, false, nil
 	// Only the server with the lowest name draws the ID, so that all agree on it.
-	if slices.ContainsFunc(a.BackendServers, func(peer rpc.Peer) bool { return peer.Name < a.Name }) || len(backends.empty) < quorumSize {
-		return 0, fmt.Errorf("the cluster is new, and waits for its backend servers (no answer: %s)", formatNames(backends.silent))
+	case slices.ContainsFunc(a.BackendServers, func(peer rpc.Peer) bool { return peer.Name < a.Name }) || len(backends.silent) > 0:
+		err = fmt.Errorf("the cluster is new, and waits for its backend servers (no answer: %s)", formatNames(backends.silent))
+	default:
+		return clustermap.CreationID(max(1, a.Endpoint.Runtime.Random())), true, nil
 	}
-	return clustermap.CreationID(max(1, a.Endpoint.Runtime.Random())), nil
+	return 0, false, err
 }
 
 func formatNames(names []string) string {

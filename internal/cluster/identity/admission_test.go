@@ -23,12 +23,14 @@ type server struct {
 	process *simulator.Process
 	// result is "admitted", the final error, or the reason of the latest delay.
 	result string
+	// mayCreate is Admission.MayCreate.
+	mayCreate bool
 }
 
 // newServers returns a server for each character of disks: a digit is a disk of that creation, and any other an empty disk.
 func newServers(t *testing.T, prefix, disks string) (servers []*server) {
 	for index, state := range disks {
-		added := &server{name: fmt.Sprint(prefix, index), disk: storagetest.NewDevice(0)}
+		added := &server{name: fmt.Sprint(prefix, index), disk: storagetest.NewDevice(0), mayCreate: true}
 		if '0' <= state && state <= '9' {
 			require.NoError(t, identity.Join(added.disk, clustermap.CreationID(state-'0'), 1))
 		}
@@ -53,7 +55,7 @@ func (v *server) start(t *testing.T, s *simulator.Simulator, backends, storage [
 		return
 	}
 	admission := &identity.Admission{
-		Endpoint: v.process.GetEndpoint(), Store: v.disk, Name: v.name, AcceptLoss: acceptLoss,
+		Endpoint: v.process.GetEndpoint(), Store: v.disk, Name: v.name, AcceptLoss: acceptLoss, MayCreate: v.mayCreate,
 		BackendServers: listPeers(backends, v), StorageServers: listPeers(storage, nil),
 		ReportDelay: func(reason error) { v.result = reason.Error() },
 	}
@@ -101,6 +103,27 @@ func TestBackendServerStartsOnlyWithinItsCreation(t *testing.T) {
 			s.Sleep(5 * time.Second)
 			require.Contains(t, backends[0].result, test.expected, "%+v", test)
 			require.Equal(t, test.backends[0] != 'e' || test.expected == "admitted", backends[0].disk.GetDisk().Joined, "%+v", test)
+		}))
+	}
+}
+
+func TestEmptyDisksFormClusterOnlyOnRequest(t *testing.T) {
+	for storageDisks, expected := range map[string]error{"eee": nil, "ee1": identity.ErrExists} {
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			backends, storage := newServers(t, "backend-", "eee"), newServers(t, "storage-", storageDisks)
+			for _, started := range slices.Concat(backends, storage) {
+				started.mayCreate = false
+				started.start(t, s, backends, storage, false)
+			}
+			s.Sleep(time.Minute)
+			require.False(t, slices.ContainsFunc(backends, func(backend *server) bool { return backend.disk.GetDisk().Joined }))
+			operator := s.StartProcess("operator").GetEndpoint()
+			require.ErrorIs(t, identity.RequestCreation(operator, listPeers(backends, nil)), expected)
+			s.Sleep(time.Second)
+			for _, backend := range backends {
+				require.Equal(t, expected == nil, backend.result == "admitted", backend.result)
+			}
+			require.ErrorIs(t, identity.RequestCreation(operator, listPeers(backends, nil)), identity.ErrExists)
 		}))
 	}
 }

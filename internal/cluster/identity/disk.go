@@ -1,8 +1,7 @@
 // Package identity binds each disk to one creation of the cluster (R24).
 //
-// A creation begins when backend servers first start on empty disks. The
-// configuration cannot tell creations apart, because an operator may empty every
-// directory and start again with the same file, and a failed mount looks the same.
+// A creation begins only at an operator's request, because failed mounts look like empty disks. The
+// configuration cannot tell creations apart: an operator may empty every directory and create again with the same file.
 package identity
 
 import "tenure/internal/cluster/clustermap"

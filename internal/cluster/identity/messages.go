@@ -9,7 +9,11 @@ import (
 //msgp:replace clustermap.CreationID with:uint64
 //msgp:replace clustermap.Version with:uint64
 
-var getMembership = rpc.NewMethod[rpc.Empty, membership]("identity.get_membership", rpc.LaneInteractive)
+var (
+	getMembership = rpc.NewMethod[rpc.Empty, membership]("identity.get_membership", rpc.LaneInteractive)
+	// create goes to the backend server with the lowest name.
+	create = rpc.NewMethod[rpc.Empty, rpc.Empty]("identity.create", rpc.LaneInteractive)
+)
 
 // membership states whether a node holds state of some creation: on its disk, or as a map in its memory.
 type membership struct {

@@ -19,10 +19,8 @@ func listReaders(key string) []Role {
 		return nil
 	case key == "cluster.backend":
 		return GetRoles()
-	case key == "cluster.repair_rate":
+	case key == "cluster.repair_rate" || key == "cluster.scrub_period":
 		return []Role{RoleStorage, RoleBackend}
-	case key == "cluster.scrub_period":
-		return []Role{RoleStorage}
 	case strings.HasPrefix(key, "s3."):
 		return []Role{RoleGateway}
 	case key == "collection.interval" || key == "collection.grace_period":

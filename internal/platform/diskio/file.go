@@ -18,6 +18,8 @@ type File struct {
 	queue      *Queue
 	file       *os.File
 	descriptor int
+	// isDirect is false on a file system without direct I/O.
+	isDirect bool
 }
 
 // OpenFile opens path for reading and writing, with extraFlags such as os.O_CREATE. It bypasses the page cache
@@ -39,7 +41,7 @@ func (q *Queue) OpenFile(path string, extraFlags int) (*File, error) {
 	}
 	// ext4 reads a missing block of a file's extent tree during submission, which would block the loop. Other file systems refuse the request.
 	_, _ = unix.IoctlRetInt(int(file.Fd()), precacheExtentsRequest)
-	return &File{queue: q, file: file, descriptor: int(file.Fd())}, nil
+	return &File{queue: q, file: file, descriptor: int(file.Fd()), isDirect: flags&unix.O_DIRECT != 0}, nil
 }
 
 // Write stores the concatenation of buffers at offset, and returns once it is durable, as after fdatasync.
@@ -51,8 +53,11 @@ func (f *File) Write(offset int64, buffers ...[]byte) error {
 	return nil
 }
 
-// Read fills data from offset, and returns the number of bytes read. That is below len(data) only at the end of the file, which is no error.
+// Read fills data from offset of the device, and not of the page cache, and returns the number of bytes read. That is below len(data) only at the end of the file, which is no error.
 func (f *File) Read(offset int64, data []byte) (int, error) {
+	if !f.isDirect {
+		_ = unix.Fadvise(f.descriptor, offset, int64(len(data)), unix.FADV_DONTNEED) // Writes are synced, so no page is dirty.
+	}
 	count, err := f.queue.transferBytes(false, f.descriptor, offset, [][]byte{data})
 	if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return count, &fs.PathError{Op: "read", Path: f.file.Name(), Err: err}

@@ -1,0 +1,95 @@
+package backend_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/client"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/placement"
+)
+
+// findLogReplicas returns the indexes of the servers that hold logPartition.
+func (c *testCluster) findLogReplicas() backendrpc.ReplicaSet {
+	layout, err := placement.New(c.topology)
+	require.NoError(c.t, err)
+	return layout.GetReplicas(layout.LocateGroup(encodeKey(c.t, logPartition, "key")))
+}
+
+// restartWithEmptyDisks restarts every server, and gives those at indexes an empty disk. It returns the previous disks.
+func (c *testCluster) restartWithEmptyDisks(indexes []int) map[int]*localstore.MemoryDisk {
+	for index := range c.servers {
+		c.crashServer(index)
+	}
+	hidden := map[int]*localstore.MemoryDisk{}
+	for _, index := range indexes {
+		hidden[index], c.servers[index].disk = c.servers[index].disk, localstore.NewMemoryDisk()
+	}
+	for index := range c.servers {
+		c.startServer(index)
+	}
+	return hidden
+}
+
+// The key is only on the hidden disks, and the servers of other replica sets have theirs (R24).
+func TestReplicaSetWithTwoEmptyDisksAnswersNothing(t *testing.T) {
+	for _, test := range []struct{ serverCount, emptyCount int }{{3, 2}, {4, 2}, {4, 3}, {6, 2}, {6, 3}} {
+		for _, model := range models {
+			t.Run(fmt.Sprintf("%s/%+v", model, test), func(t *testing.T) {
+				t.Parallel()
+				runCluster(t, model, test.serverCount, 1, func(c *testCluster) {
+					replicas := c.findLogReplicas()
+					c.crashServer(replicas[2])
+					putKeys(t, c.client, logPartition, "key")
+					hidden := c.restartWithEmptyDisks(replicas[:test.emptyCount])
+					c.Sleep(3 * c.options.ExclusionDelay)
+					c.requireNoQuorum()
+					require.ErrorIs(t, c.client.Put(logPartition, "later", nil), client.ErrNoQuorum)
+					for _, index := range replicas {
+						require.Contains(t, c.getStatus(index).DescribeCatchUp(), "mount their disks")
+					}
+					for _, index := range replicas[:test.emptyCount] {
+						c.restartServer(index, hidden[index])
+					}
+					c.waitForCatchUp(3 * time.Second)
+					requireValue(t, c.client, logPartition, "key", "key")
+				})
+			})
+		}
+	}
+}
+
+func TestAcceptLossNeedsOneDiskOfEachReplicaSet(t *testing.T) {
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		replicas := c.findLogReplicas()
+		putKeys(t, c.client, logPartition, "key")
+		c.Sleep(time.Second)
+		c.options.AcceptsLoss = true
+		c.restartWithEmptyDisks(replicas[:2])
+		c.waitForCatchUp(3 * time.Second)
+		requireValue(t, c.client, logPartition, "key", "key")
+		c.restartWithEmptyDisks(replicas[:])
+		c.requireNoQuorum()
+	})
+}
+
+// No disk is lost, so no order of starts and crashes may make a new disk look like an emptied one.
+func TestNewBackendFormsDespiteRestarts(t *testing.T) {
+	for seed := range uint64(30) {
+		runCluster(t, backend.ModelOrdered, 3+int(seed%4), seed, func(c *testCluster) {
+			indexes := c.GetRandom().Perm(len(c.servers))
+			c.restartWithEmptyDisks(indexes)
+			for range 20 {
+				c.Sleep(c.DrawSkewedDuration(100 * time.Millisecond))
+				index := c.GetRandom().IntN(len(c.servers))
+				c.restartServer(index, c.servers[index].disk)
+			}
+			c.waitForCatchUp(5 * time.Second)
+		})
+	}
+}

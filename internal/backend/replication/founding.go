@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+// waitForFirstLayout has its own goroutine, so that a layout is installed while other calls still wait for a dead server.
+func (s *Server) waitForFirstLayout() {
+	for s.ctx.Err() == nil {
+		configured, isCommitted := s.directory.GetPlacement()
+		if isCommitted {
+			return
+		}
+		s.findFirstLayout(configured)
+		s.endpoint.Runtime.Sleep(s.options.RetryInterval * time.Duration(len(configured.Servers)) / backendrpc.ReplicaCount)
+	}
+}
+
+// findFirstLayout adopts the layout of any configured server. If none has one, this disk becomes a founder, and once all are
+// founders it creates the backend. So a disk that finds a layout without being a founder is an addition or a replacement (R24).
+func (s *Server) findFirstLayout(configured *placement.Placement) {
+	errs := make([]error, len(configured.Servers))
+	_ = sched.RunParallel(s.endpoint.Runtime, len(errs), len(errs), func(index int) error {
+		if errs[index] = backendrpc.ErrNoLayout; configured.Servers[index].Name != s.self.Name {
+			errs[index] = s.requestFirstLayout(configured.Servers[index].GetPeer())
+		}
+		return nil
+	})
+	var awaitedNames []string
+	areAllFounders := true
+	for index, err := range errs {
+		if errors.Is(err, backendrpc.ErrNotFounder) {
+			areAllFounders = false
+		} else if !errors.Is(err, backendrpc.ErrNoLayout) {
+			awaitedNames = append(awaitedNames, configured.Servers[index].Name)
+		}
+	}
+	if s.awaitedServers.Store(&awaitedNames); len(awaitedNames) > 0 {
+		return
+	}
+	if !s.isFounder.Load() && s.storeRecord(founderKey, &backendrpc.Membership{HasCaughtUp: true}) != nil {
+		return // The failed write stops the server.
+	}
+	if s.isFounder.Store(true); areAllFounders {
+		s.directory.AdoptLayout(configured.Layout)
+	}
+}
+
+// requestFirstLayout adopts the layout of other, if it has one.
+func (s *Server) requestFirstLayout(other rpc.Peer) error {
+	reply, err := backendrpc.GetLayout.Call(s.endpoint, other, s.options.PeerTimeout, &backendrpc.LayoutRequest{})
+	if err != nil || reply.Layout == nil {
+		return err
+	}
+	if reply.Layout.Model != string(s.topology.Model) {
+		s.stop(fmt.Errorf("%w: %s has the model %s, and the configuration has %s", backendrpc.ErrTopologyMismatch, other.Name, reply.Layout.Model, s.topology.Model))
+	}
+	s.directory.AdoptLayout(reply.Layout)
+	return nil
+}
+
+// isFirstSet reports whether members has served some slot of layout since the first version.
+func isFirstSet(layout *backendrpc.Layout, members backendrpc.ReplicaSet) bool {
+	return slices.ContainsFunc(layout.Slots[:], func(slot backendrpc.Slot) bool { return slot.Epoch == 1 && slot.Replicas == members })
+}
