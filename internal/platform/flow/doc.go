@@ -14,7 +14,7 @@ import (
 const (
 	// TargetLatency is how long admitted work takes while its destination is saturated.
 	TargetLatency = 250 * time.Millisecond
-	// MaxWait is how long a request waits for capacity. With TargetLatency it stays below one second.
+	// MaxWait is how long a request waits for capacity in an overload. With TargetLatency it stays below one second.
 	MaxWait = 600 * time.Millisecond
 )
 

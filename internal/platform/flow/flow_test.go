@@ -154,6 +154,17 @@ func TestStallIsNotOverload(t *testing.T) {
 	})
 }
 
+func TestBurstIsNotOverload(t *testing.T) {
+	runModel(t, 2, func(m *model) {
+		send := m.newSender(flow.Tenant{}, 1)
+		burst := m.offerLoad(100, 11*time.Millisecond, send)
+		after := m.offerLoad(0.8, 8*time.Second, send)
+		m.Sleep(time.Second)
+		require.Greater(t, burst.getP99(), time.Second)
+		require.Zero(t, burst.refusalCount+after.refusalCount)
+	})
+}
+
 func TestWaiterGivesUpAtItsDeadline(t *testing.T) {
 	runModel(t, 1, func(m *model) {
 		gate := m.gates[0]

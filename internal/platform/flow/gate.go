@@ -30,6 +30,7 @@ type Gate struct {
 	refusable list.List
 	// progressTime advances only while work completes. A stall is no overload, so it does not count toward MaxWait.
 	progressTime, lastCompletionAt time.Duration
+	trend                          trend
 }
 
 // NewGate returns an idle Gate.
@@ -154,6 +155,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 		elapsed := min(max(now-g.lastCompletionAt, 0), TargetLatency)
 		g.progressTime, g.lastCompletionAt = g.progressTime+elapsed, max(now, g.lastCompletionAt)
 		g.window.addSample(float64(permit.Cost), now-permit.grantedAt, elapsed)
+		g.trend.addSample(g.progressTime, g.waitingCost+g.inFlightCost, g.window.size)
 	case exitOverloaded:
 		g.window.shrink(float64(permit.Cost))
 	}
@@ -166,7 +168,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 func (g *Gate) refuseExpiredWaiters() {
 	for g.refusable.Len() > 0 {
 		oldest := g.refusable.Front().Value.(*waiter)
-		if g.progressTime-oldest.arrivedAt < MaxWait {
+		if !g.trend.shouldRefuse(g.progressTime, oldest.arrivedAt) {
 			return
 		}
 		oldest.share.isOverloaded = true

@@ -22,7 +22,7 @@ type Permit struct {
 	isResumed bool
 }
 
-// Acquire admits a new request. It returns ErrRefused if the destination completes work, but has had no room for MaxWait.
+// Acquire admits a new request. It returns ErrRefused if the destination completes work, but has no room for it in time.
 func (p *Permit) Acquire(deadline time.Duration) error {
 	return p.Destination.FindGate().acquire(p, entryStarting, deadline)
 }
