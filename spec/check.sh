@@ -143,6 +143,8 @@ check_retention() {
 	check_case retention pointer_valid MUTANT_PRUNE_BY_PUBLISHED_CUTOFF
 	check_case retention pointer_valid MUTANT_CUTOFF_COVERS_PARTS
 	check_case retention pointer_valid MUTANT_REPORT_WITH_OLDER_MAP
+	check_case retention pointer_valid MUTANT_CONFIRMATION_OUTLIVES_CONDEMNATION
+	check_case retention pointer_valid MUTANT_SUCCESSOR_BEFORE_CONDEMNATION
 	check_case retention no_return MUTANT_SUCCESSOR_WITH_OLDER_MAP
 	check_case retention no_return MUTANT_REFRESH_AFTER_CUTOFF
 	check_case retention absence_observable MUTANT_CUTOFF_AFTER_ENTRY

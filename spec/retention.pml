@@ -18,6 +18,8 @@
 /* The published map, and the owner's. */
 byte time, cutoff, owner_time, owner_cutoff;
 bool condemned, owner_condemned, deleted;
+/* The controller holds the shard's confirmation for any time, while it waits for those of other shards. */
+bool confirmed;
 
 /* The key's entry and the shard's one open part. */
 bool has_entry, entry_in_volume, has_part;
@@ -65,6 +67,11 @@ active proctype run_controller() {
 	:: time < MAX_TIME -> time++
 	:: d_step { cutoff < time -> cutoff++ }
 	:: condemned = true
+#ifdef MUTANT_CONFIRMATION_OUTLIVES_CONDEMNATION
+	/* As for a bucket, whose condemnation can be undone. */
+	:: d_step { !deleted -> condemned = false }
+#endif
+	:: d_step { condemned && confirmed -> deleted = true }
 	od
 }
 
@@ -74,6 +81,9 @@ active proctype run_owner() {
 	:: d_step { owner_time = time; owner_cutoff = cutoff; owner_condemned = condemned; observe() }
 #ifdef MUTANT_SUCCESSOR_WITH_OLDER_MAP
 	:: d_step { owner_cutoff > 0 -> owner_cutoff-- }
+#endif
+#ifdef MUTANT_SUCCESSOR_BEFORE_CONDEMNATION
+	:: d_step { !deleted -> owner_condemned = false }
 #endif
 	/* A put, into volume 0 or another. */
 	:: d_step { write_count < WRITE_COUNT && !owner_condemned -> store_version(true); count_write() }
@@ -101,11 +111,11 @@ active proctype run_owner() {
 #else
 	:: d_step { owner_condemned && !has_part -> has_part_row = false }
 #endif
-	/* The report that lets the controller delete the volume. */
+	/* The shard's confirmation. */
 #ifdef MUTANT_REPORT_WITH_OLDER_MAP
-	:: d_step { condemned && !has_row && !has_part_row -> deleted = true }
+	:: d_step { condemned && !has_row && !has_part_row -> confirmed = true }
 #else
-	:: d_step { owner_condemned && !has_row && !has_part_row -> deleted = true }
+	:: d_step { owner_condemned && !has_row && !has_part_row -> confirmed = true }
 #endif
 	/* A read within a decision. */
 	:: d_step {

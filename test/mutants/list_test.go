@@ -154,10 +154,14 @@ func listDataMutants() []mutant {
 		newMutant(19, "an owner accepts pointers into a condemned volume", "metadata/write.go",
 			"volume == nil || volume.State == clustermap.VolumeCondemned", "volume == nil").
 			setTest("internal/gateway", "TestBodyInCondemnedVolumeIsUploadedAgain"),
-		newMutant(19, "a count from before the condemnation deletes a volume", "metadata/collector/counts.go", "volume.ChangedAt <= c.mapVersion && ", "").
+		newMutant(19, "a count from before the condemnation deletes a volume", "metadata/collector/confirmations.go", "volume.ChangedAt <= shard.MapVersion && ", "").
 			setTest("internal/metadata/collector", "TestRemovalWaitsForOwnerWithStaleMap"),
-		newMutant(19, "a count need not cover every shard", "metadata/collector/counts.go", "if slices.Contains(isCovered, false) {", "if !slices.Contains(isCovered, true) {").
+		newMutant(19, "one shard's confirmation deletes a volume", "metadata/collector/confirmations.go", "} else if !slices.Contains(c.isConfirmed[id], false) {", "} else if slices.Contains(c.isConfirmed[id], true) {").
 			setTest("internal/metadata/collector", "TestRemovalWaitsForEveryShard"),
+		newMutant(19, "a shard with a row of a volume confirms it", "metadata/collector/confirmations.go", " || report.hasVolume(volume.ID)", "").
+			setTest("internal/metadata/collector", "TestUnreadablePieceKeepsOnlyItsVolume"),
+		newMutant(19, "a report discards the confirmations of other shards", "metadata/collector/confirmations.go", "if c.isConfirmed[volume.ID] == nil {", "if true {").
+			setTest("internal/metadata/collector", "TestVolumeIsCollectedAlthoughSomeShardIsAlwaysMoving"),
 		newMutant(19, "a relocation replaces any version's pointer", "metadata/maintenance.go",
 			"position := slices.Index(current.Object.Pieces, old)", "position := 0").
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),

@@ -179,6 +179,8 @@ type Volume struct {
 	Disks [2]DiskID
 	// Lost is set once a server was declared lost that may have held the only copy of some records (R2). The volume is then condemned.
 	Lost bool
+	// StateSince is when State last changed, or 0 if that was in a map of format 2 or earlier.
+	StateSince ClusterTime
 }
 
 // Bucket is one bucket and its settings.

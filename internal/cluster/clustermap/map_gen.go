@@ -3848,8 +3848,8 @@ func (z Version) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Volume) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint8(o, uint8(z.Class))
@@ -3865,6 +3865,7 @@ func (z *Volume) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.Disks[za0002]))
 	}
 	o = msgp.AppendBool(o, z.Lost)
+	o = msgp.AppendInt64(o, int64(z.StateSince))
 	return
 }
 
@@ -3993,6 +3994,18 @@ func (z *Volume) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0009 int64
+			zb0009, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StateSince")
+				return
+			}
+			z.StateSince = ClusterTime(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4011,7 +4024,7 @@ func (z *Volume) Msgsize() (s int) {
 	for za0001 := range z.Servers {
 		s += msgp.StringPrefixSize + len(z.Servers[za0001])
 	}
-	s += msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerServer) + msgp.ArrayHeaderSize + (2 * (msgp.Uint32Size)) + msgp.BoolSize
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerServer) + msgp.ArrayHeaderSize + (2 * (msgp.Uint32Size)) + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

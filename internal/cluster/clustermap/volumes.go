@@ -78,6 +78,9 @@ func (d *Draft) AddVolume(class VolumeClass, servers [2]string, capacityBytes in
 }
 
 func (d *Draft) putVolume(volume Volume) {
+	if previous := d.FindVolume(volume.ID); previous == nil || previous.State != volume.State {
+		volume.StateSince = d.ClusterTime
+	}
 	volume.ChangedAt = d.Version
 	putSorted(&d.Volumes, d.base.Volumes, volume, getVolumeKey)
 }

@@ -55,28 +55,15 @@ func deferScan(candidates []candidate, counts *volumeCounts, options *Options) [
 	return candidates[:selectedCount]
 }
 
-// lagTracker measures how far reclamation is behind. Its zero value is ready to use.
-type lagTracker struct {
-	// countedAt is the time of the last round that had the counts of every shard, or of the first round.
-	countedAt   clustermap.ClusterTime
-	condemnedAt map[clustermap.VolumeID]clustermap.ClusterTime
-}
-
-// measureLag returns the longest time for which a volume has been seen condemned, or counts have been missing.
-func (l *lagTracker) measureLag(current *clustermap.Map, hasCounts bool) time.Duration {
-	if hasCounts || l.condemnedAt == nil {
-		l.countedAt = current.ClusterTime
-	}
-	oldest, condemnedAt := l.countedAt, map[clustermap.VolumeID]clustermap.ClusterTime{}
+// measureLag returns the longest time for which a volume has been condemned, or the counts
+// for a new plan have been overdue. Both outlast a controller. startedAt stands in for a time that is not known.
+func (o *Options) measureLag(current *clustermap.Map, plannedAt, startedAt clustermap.ClusterTime) time.Duration {
+	oldest := cmp.Or(plannedAt, startedAt).Add(2*o.Interval + o.CallTimeout)
 	for index := range current.Volumes {
-		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned {
-			since, isKnown := l.condemnedAt[volume.ID]
-			if !isKnown {
-				since = current.ClusterTime
-			}
-			condemnedAt[volume.ID], oldest = since, min(oldest, since)
+		// A lost volume waits for an operator, and has an alert of its own.
+		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned && !volume.Lost {
+			oldest = min(oldest, cmp.Or(volume.StateSince, startedAt))
 		}
 	}
-	l.condemnedAt = condemnedAt
-	return time.Duration(current.ClusterTime-oldest) * time.Millisecond
+	return time.Duration(max(current.ClusterTime-oldest, 0)) * time.Millisecond
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -19,7 +20,7 @@ var errNoController = errors.New("the map names no controller")
 func StartUploadReports(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Watcher,
 	getVolumes func() []clustermap.VolumeID, options Options, logger *slog.Logger,
 ) {
-	sched.RunPeriodically(ctx, endpoint.Runtime, options.Interval, func() {
+	wake := sched.RunPeriodically(ctx, endpoint.Runtime, options.Interval, func() {
 		report := &uploadReport{Volumes: getVolumes()}
 		if len(report.Volumes) == 0 {
 			return
@@ -28,6 +29,31 @@ func StartUploadReports(ctx context.Context, endpoint rpc.Endpoint, watcher clus
 			logger.Debug("reporting the volumes of unfinished uploads failed", "error", err)
 		}
 	})
+	notifyOnChange(watcher, getControllerID, wake)
+}
+
+// notifyOnChange notifies signals whenever a map has another result of getValue than the previous one, other than 0.
+func notifyOnChange(watcher clustermap.Watcher, getValue func(*clustermap.Map) uint64, signals ...sched.Signal) {
+	var previous atomic.Uint64
+	watcher.Subscribe(func() {
+		if value := getValue(watcher.GetMap()); previous.Swap(value) != value && value != 0 {
+			for _, signal := range signals {
+				signal.Notify()
+			}
+		}
+	})
+}
+
+func getControllerID(current *clustermap.Map) uint64 { return uint64(current.Controller) }
+
+// getLastCondemnation returns the version that last changed a condemned volume, or 0.
+func getLastCondemnation(current *clustermap.Map) (version uint64) {
+	for index := range current.Volumes {
+		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned {
+			version = max(version, uint64(volume.ChangedAt))
+		}
+	}
+	return version
 }
 
 // callPlanner calls the server that runs the controller.

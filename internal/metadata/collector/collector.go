@@ -150,7 +150,7 @@ type Statistics struct {
 	// Gauges over all volumes, for one copy. They are 0 except on the controller's server.
 	StoredBytes int64
 	LiveBytes   int64
-	// RemovalLag is how long the oldest condemned volume has waited, or the planner has lacked the counts of some shard.
+	// RemovalLag is how long the oldest condemned volume has waited, or the counts of some shard have been overdue.
 	RemovalLag time.Duration
 }
 
@@ -182,23 +182,23 @@ type Collector struct {
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Collector {
 	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options}
 	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
-	volumes, buckets := newVolumePlanner(shared), &bucketPlanner{environment: shared, reports: map[string]receivedReport{}}
-	reportUsage.Handle(endpoint, volumes.handleUsageReport)
-	reportUploads.Handle(endpoint, volumes.handleUploadReport)
+	startVolumePlanner(shared)
+	buckets := &bucketPlanner{environment: shared, reports: map[string]receivedReport{}}
 	reportBuckets.Handle(endpoint, buckets.handleReport)
 	deleteLost.Handle(endpoint, shared.handleDeleteLost)
 	getUsage.Handle(endpoint, func(*rpc.Empty) (*Usage, error) { return buckets.getUsage(), nil })
-	sched.RunPeriodically(ctx, runtime, options.Interval, volumes.runRound)
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), buckets.runRound)
 
 	// Each of these has its own goroutine, so that a long scan delays no report.
 	scans := newScanner(shared)
 	remover := newEntryRemover(shared, scans)
-	reports := &reporter{shared, remover.isCleared}
+	reports := &reporter{environment: shared, isCleared: remover.isCleared}
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.countShards)
 	dependencies.Owner.SetQuotaListener(sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), reports.reportBuckets).Notify)
 	wakeReporter := sched.RunPeriodically(ctx, runtime, options.Interval, reports.reportVolumes)
-	sched.RunPeriodically(ctx, runtime, options.Interval, newRelocator(shared, scans, wakeReporter).evacuateVolumes)
+	wakeRelocator := sched.RunPeriodically(ctx, runtime, options.Interval, newRelocator(shared, scans, wakeReporter).evacuateVolumes)
+	notifyOnChange(dependencies.Watcher, getControllerID, wakeReporter)
+	notifyOnChange(dependencies.Watcher, getLastCondemnation, wakeReporter, wakeRelocator)
 	sched.RunPeriodically(ctx, runtime, options.Interval, remover.removeEntries)
 	startRefresher(shared)
 	return &Collector{shared, buckets}

@@ -99,6 +99,75 @@ func TestCollectionResumesUnderNewController(t *testing.T) {
 	})
 }
 
+// alternateController moves the controller to the other server every interval.
+func (c *fakeCluster) alternateController(interval time.Duration) {
+	c.Go(func() {
+		for {
+			c.Sleep(interval)
+			c.changeMap(func(draft *clustermap.Map) { draft.Controller = 3 - draft.Controller })
+		}
+	})
+}
+
+func TestGracePeriodContinuesUnderEachNewController(t *testing.T) {
+	options := GetDefaultOptions()
+	runFakeCluster(t, options, func(c *fakeCluster) {
+		c.alternateController(options.GracePeriod / 2)
+		c.Sleep(time.Minute)
+		id, sealedAt := c.fillSealedVolume(10), c.Now()
+		c.waitForState(id, clustermap.VolumeCondemned)
+		require.GreaterOrEqual(t, c.Now()-sealedAt, options.GracePeriod)
+		c.waitForRemoval(id)
+		require.Less(t, c.Now()-sealedAt, 2*options.GracePeriod)
+	})
+}
+
+func TestUnfinishedUploadIsProtectedUnderEachNewController(t *testing.T) {
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		id := c.fillSealedVolume(0)
+		StartUploadReports(t.Context(), c.StartProcess("gateway").GetEndpoint(), c.owners[0].watcher,
+			func() []clustermap.VolumeID { return []clustermap.VolumeID{id} }, GetDefaultOptions(), slog.New(slog.DiscardHandler))
+		c.alternateController(13 * time.Second)
+		c.requireLastingState(id, clustermap.VolumeSealed)
+	})
+}
+
+func TestVolumeIsCollectedAlthoughSomeShardIsAlwaysMoving(t *testing.T) {
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		c.Go(func() {
+			for index := 0; ; index = 1 - index {
+				moving, opened := c.owners[index], c.owners[1-index]
+				c.changeMap(func(draft *clustermap.Map) { draft.Shards[index].Epoch = draft.Version })
+				moving.afterSnapshot = func() error { return errors.New("the shard is moving") }
+				opened.afterSnapshot, opened.status.Epoch = nil, c.current.Shards[1-index].Epoch
+				c.Sleep(12 * time.Second)
+			}
+		})
+		c.waitForRemoval(c.fillSealedVolume(10))
+	})
+}
+
+func TestLagOutlastsTheController(t *testing.T) {
+	for name, stallCollection := range map[string]func(*fakeCluster){
+		"a shard is not reported": func(c *fakeCluster) {
+			c.changeMap(func(draft *clustermap.Map) { draft.Shards = append(draft.Shards, clustermap.Shard{}) })
+		},
+		"a piece is unreadable": func(c *fakeCluster) { c.unreadable = object.Piece{Volume: c.fillSealedVolume(10), Length: objectBytes} },
+	} {
+		runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+			getLag := func() time.Duration {
+				return max(c.owners[0].collector.GetStatistics().RemovalLag, c.owners[1].collector.GetStatistics().RemovalLag)
+			}
+			c.alternateController(25 * time.Second)
+			c.Sleep(time.Minute)
+			require.Zero(t, getLag(), name)
+			stallCollection(c)
+			c.Sleep(5 * time.Minute)
+			require.Greater(t, getLag(), 4*time.Minute, name)
+		})
+	}
+}
+
 func TestUnreadablePieceKeepsOnlyItsVolume(t *testing.T) {
 	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
 		damaged, intact := c.fillSealedVolume(10), c.fillSealedVolume(10)
@@ -131,7 +200,7 @@ func TestRelocationIsThrottledAndDeadestVolumeIsFirst(t *testing.T) {
 		condemnedAt := c.current.ClusterTime
 		require.Equal(t, clustermap.VolumeSealed, c.current.FindVolume(second).State)
 		c.waitForRemoval(first)
-		require.GreaterOrEqual(t, c.current.ClusterTime, condemnedAt.Add(20*4*time.Second))
+		require.GreaterOrEqual(t, c.current.ClusterTime, condemnedAt.Add((20-1)*4*time.Second), "each owner's 20 pieces are 4 s apart")
 		c.waitForRemoval(second)
 	})
 }

@@ -1,52 +1,56 @@
 package collector
 
 import (
-	"math"
 	"slices"
 
 	"tenure/internal/cluster/clustermap"
 )
 
-// volumeCounts is the sum of usage reports that together cover every shard.
+// volumeCounts is the sum of usage reports that together cover every shard. It only steers: see confirmationTable.
 type volumeCounts struct {
 	volumes map[clustermap.VolumeID]volumeUsage
-	// countedAt and mapVersion are the lowest of any shard.
-	countedAt  clustermap.ClusterTime
-	mapVersion clustermap.Version
+	// countedAt is the lowest of any report.
+	countedAt clustermap.ClusterTime
+	// isExact is clear if a shard that has moved is counted in the reports of two owners.
+	isExact bool
 }
 
-// sumVolumeCounts sums the reports whose shards all have their epochs in current. It
-// returns nil unless those cover every shard.
-func sumVolumeCounts(current *clustermap.Map, reports []*usageReport) *volumeCounts {
-	sum := &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}, countedAt: math.MaxInt64, mapVersion: math.MaxUint64}
-	isCovered := make([]bool, len(current.Shards))
-	for _, report := range reports {
-		if !hasCurrentEpochs(current, report.Shards) {
+// latestReports holds, for each shard, the most recent report that includes it. A report
+// outlasts the handoffs of its shards, so the counts do not need a moment without any.
+type latestReports []*usageReport
+
+func (l *latestReports) recordReport(report *usageReport) {
+	for _, shard := range report.Shards {
+		*l = append(*l, make(latestReports, max(0, int(shard.ID)+1-len(*l)))...)
+		if previous := (*l)[shard.ID]; previous == nil || previous.CountedAt <= report.CountedAt {
+			(*l)[shard.ID] = report
+		}
+	}
+}
+
+// sumCounts returns nil unless each of shardCount shards has been reported.
+func (l latestReports) sumCounts(shardCount int) *volumeCounts {
+	if len(l) != shardCount || slices.Contains(l, nil) {
+		return nil
+	}
+	sum, isAdded, countedShardCount := &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}, countedAt: clustermap.EndOfTime}, map[*usageReport]bool{}, 0
+	for _, report := range l {
+		if isAdded[report] {
 			continue
 		}
-		for _, scanned := range report.Shards {
-			isCovered[scanned.ID], sum.mapVersion = true, min(sum.mapVersion, scanned.MapVersion)
-		}
-		sum.countedAt = min(sum.countedAt, report.CountedAt)
+		isAdded[report], sum.countedAt, countedShardCount = true, min(sum.countedAt, report.CountedAt), countedShardCount+len(report.Shards)
 		for _, volume := range report.Volumes {
 			sum.volumes[volume.ID] = sum.volumes[volume.ID].addUsage(volume)
 		}
 	}
-	if slices.Contains(isCovered, false) {
-		return nil
-	}
+	sum.isExact = countedShardCount == shardCount
 	return sum
 }
 
-func hasCurrentEpochs(current *clustermap.Map, shards []reportedShard) bool {
-	return !slices.ContainsFunc(shards, func(scanned reportedShard) bool {
-		return int(scanned.ID) >= len(current.Shards) || current.Shards[scanned.ID].Epoch != scanned.Epoch
-	})
+func hasCurrentEpoch(current *clustermap.Map, shard reportedShard) bool {
+	return int(shard.ID) < len(current.Shards) && current.Shards[shard.ID].Epoch == shard.Epoch
 }
 
-// isRemovable is the condition of R19: every shard had no row of volume in
-// a state after which its owner knew of the condemnation. Later owners know of
-// it too, since their epochs are higher versions, so a true result stays true.
-func (c *volumeCounts) isRemovable(volume clustermap.Volume) bool {
-	return volume.State == clustermap.VolumeCondemned && volume.ChangedAt <= c.mapVersion && c.volumes[volume.ID].LiveBytes == 0
+func hasCurrentEpochs(current *clustermap.Map, shards []reportedShard) bool {
+	return !slices.ContainsFunc(shards, func(shard reportedShard) bool { return !hasCurrentEpoch(current, shard) })
 }

@@ -43,6 +43,8 @@ type fakeCluster struct {
 	unreadable object.Piece
 	// beforeOpen, if set, is called by each Open.
 	beforeOpen func()
+	// isDeliveryHeld, if set, keeps the current map from the owners while it returns true.
+	isDeliveryHeld func() bool
 }
 
 // fakeOwner is the Owner of one shard.
@@ -131,11 +133,11 @@ func (c *fakeCluster) changeMap(change func(draft *clustermap.Map)) {
 	draft.Volumes, draft.Buckets, draft.Shards = slices.Clone(draft.Volumes), slices.Clone(draft.Buckets), slices.Clone(draft.Shards)
 	change(&draft)
 	if len(draft.Volumes) == 0 || draft.Volumes[len(draft.Volumes)-1].State != clustermap.VolumeOpen {
-		draft.Volumes, draft.NextVolumeID = append(draft.Volumes, clustermap.Volume{ID: draft.NextVolumeID}), draft.NextVolumeID+1
+		draft.Volumes, draft.NextVolumeID = append(draft.Volumes, clustermap.Volume{ID: draft.NextVolumeID, StateSince: draft.ClusterTime}), draft.NextVolumeID+1
 	}
 	c.current = &draft
 	for _, owner := range c.owners {
-		if !owner.isMapStale {
+		if !owner.isMapStale && (c.isDeliveryHeld == nil || !c.isDeliveryHeld()) {
 			owner.watcher.SetMap(c.current)
 		}
 		for _, entry := range owner.entries {
@@ -154,7 +156,7 @@ func (c *fakeCluster) sealOpenVolume() clustermap.VolumeID {
 	id := c.getOpenVolume()
 	c.changeMap(func(draft *clustermap.Map) {
 		volume := draft.FindVolume(id)
-		volume.State, volume.ChangedAt = clustermap.VolumeSealed, draft.Version
+		volume.State, volume.ChangedAt, volume.StateSince = clustermap.VolumeSealed, draft.Version, draft.ClusterTime
 	})
 	return id
 }
@@ -211,8 +213,11 @@ func (c *fakeCluster) verifyObjects() {
 	}
 }
 
+// waitForState returns before any owner has a map with the expected state.
 func (c *fakeCluster) waitForState(id clustermap.VolumeID, expected clustermap.VolumeState) {
-	require.True(c.t, c.WaitUntil(5*time.Minute, func() bool { return c.current.FindVolume(id).State == expected }))
+	c.isDeliveryHeld = func() bool { return c.current.FindVolume(id).State == expected }
+	require.True(c.t, c.WaitUntil(5*time.Minute, c.isDeliveryHeld))
+	c.isDeliveryHeld = nil
 }
 
 func (c *fakeCluster) waitForRemoval(id clustermap.VolumeID) {

@@ -43,18 +43,21 @@ type lostReply struct {
 
 // usageReport is the sum of the volume rows of one metadata server's shards.
 type usageReport struct {
-	Server string
 	Shards []reportedShard
 	// CountedAt is a cluster time at or after which each shard had the reported contents.
 	CountedAt clustermap.ClusterTime
-	// Volumes has every volume that one of the shards may point into (R22).
+	// Volumes has every volume that one of the shards may point into (R22). It is sorted by ID.
 	Volumes []volumeUsage
+	// PlannedAt repeats the latest usageReply, which may be from an earlier controller.
+	PlannedAt clustermap.ClusterTime
 }
 
 // usageReply answers a usageReport.
 type usageReply struct {
 	// IsUrgent is set while space is so short that relocation must not yield to clients.
 	IsUrgent bool
+	// PlannedAt is the time of the counts from which volumes were last selected for collection.
+	PlannedAt clustermap.ClusterTime
 }
 
 // reportedShard identifies one state of a shard.

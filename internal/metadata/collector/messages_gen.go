@@ -1016,10 +1016,13 @@ func (z *uploadReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z usageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "IsUrgent"
-	o = append(o, 0x81, 0xa8, 0x49, 0x73, 0x55, 0x72, 0x67, 0x65, 0x6e, 0x74)
+	o = append(o, 0x82, 0xa8, 0x49, 0x73, 0x55, 0x72, 0x67, 0x65, 0x6e, 0x74)
 	o = msgp.AppendBool(o, z.IsUrgent)
+	// string "PlannedAt"
+	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendInt64(o, int64(z.PlannedAt))
 	return
 }
 
@@ -1047,6 +1050,16 @@ func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsUrgent")
 				return
 			}
+		case "PlannedAt":
+			{
+				var zb0002 int64
+				zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PlannedAt")
+					return
+				}
+				z.PlannedAt = clustermap.ClusterTime(zb0002)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1061,7 +1074,7 @@ func (z *usageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z usageReply) Msgsize() (s int) {
-	s = 1 + 9 + msgp.BoolSize
+	s = 1 + 9 + msgp.BoolSize + 10 + msgp.Int64Size
 	return
 }
 
@@ -1069,11 +1082,8 @@ func (z usageReply) Msgsize() (s int) {
 func (z *usageReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
-	// string "Server"
-	o = append(o, 0x84, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-	o = msgp.AppendString(o, z.Server)
 	// string "Shards"
-	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = append(o, 0x84, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
 		// array header, size 3
@@ -1095,6 +1105,9 @@ func (z *usageReport) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "PlannedAt"
+	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x6e, 0x6e, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendInt64(o, int64(z.PlannedAt))
 	return
 }
 
@@ -1116,12 +1129,6 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Server":
-			z.Server, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Server")
-				return
-			}
 		case "Shards":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1224,6 +1231,16 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "PlannedAt":
+			{
+				var zb0009 int64
+				zb0009, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PlannedAt")
+					return
+				}
+				z.PlannedAt = clustermap.ClusterTime(zb0009)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1238,10 +1255,11 @@ func (z *usageReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usageReport) Msgsize() (s int) {
-	s = 1 + 7 + msgp.StringPrefixSize + len(z.Server) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
+	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 10 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.Volumes {
 		s += z.Volumes[za0002].Msgsize()
 	}
+	s += 10 + msgp.Int64Size
 	return
 }
 

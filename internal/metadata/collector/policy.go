@@ -40,9 +40,9 @@ type volumeActivity struct {
 	storedBytes int64
 	// isMeasured is set once a replica has reported its size.
 	isMeasured bool
-	// firstActive is when the volume was first seen, or last seen empty.
+	// firstActive is when the volume was allocated, or last seen empty.
 	firstActive clustermap.ClusterTime
-	// lastActive is when the volume was first seen, last grew, or was last in an upload report.
+	// lastActive is when the volume entered the state in which it was first seen, last grew, or was last in an upload report.
 	lastActive clustermap.ClusterTime
 	// peakLiveBytes is the highest count of live bytes that this planner has seen.
 	peakLiveBytes int64
@@ -50,7 +50,7 @@ type volumeActivity struct {
 
 // plan is the change that one round of the planner makes to the map.
 type plan struct {
-	sealed, condemned, removed []clustermap.VolumeID
+	sealed, condemned []clustermap.VolumeID
 	// The totals over all volumes.
 	storedBytes, liveBytes int64
 }
@@ -91,9 +91,6 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 		case volume.State == clustermap.VolumeCondemned:
 			if !volume.Lost { // Its live bytes may wait for an operator, and must not keep other volumes from being collected.
 				backlogBytes += usage.liveBytes
-			}
-			if counts.isRemovable(*volume) {
-				result.removed = append(result.removed, volume.ID)
 			}
 		case !observed.isMeasured || counts.countedAt < observed.lastActive.Add(options.GracePeriod):
 		case usage.hasEnoughGarbage(observed.peakLiveBytes, space.isShort(current), options):
@@ -138,5 +135,4 @@ func (p *plan) applyPlan(draft *clustermap.Draft) {
 	for _, id := range p.condemned {
 		draft.CondemnVolume(id)
 	}
-	draft.RemoveVolumes(p.removed...)
 }

@@ -23,11 +23,13 @@ type reporter struct {
 	*environment
 	// isCleared reports whether a shard holds no entry that a group covers.
 	isCleared func(groupReference, clustermap.ShardID) bool
+	// plannedAt is from the latest usageReply. Only reportVolumes uses it.
+	plannedAt clustermap.ClusterTime
 }
 
 // reportVolumes sends the planner the volumes that the server's shards may point into.
 func (r *reporter) reportVolumes() {
-	report, volumes := &usageReport{Server: r.Name, CountedAt: clustermap.EndOfTime}, map[clustermap.VolumeID]volumeUsage{}
+	report, volumes := &usageReport{PlannedAt: r.plannedAt, CountedAt: clustermap.EndOfTime}, map[clustermap.VolumeID]volumeUsage{}
 	err := r.Owner.ReadVolumeUsage(func(shard *metadata.ShardUsage) {
 		now := shard.Map.ClusterTime
 		report.Shards = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.Map.Version})
@@ -59,6 +61,7 @@ func (r *reporter) reportVolumes() {
 		return
 	}
 	r.isUrgent.Store(reply.IsUrgent)
+	r.plannedAt = max(r.plannedAt, reply.PlannedAt)
 }
 
 func (u volumeUsage) addUsage(other volumeUsage) volumeUsage {

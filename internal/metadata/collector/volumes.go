@@ -19,27 +19,40 @@ const statusConcurrency = 32
 // volumePlanner seals, condemns and removes volumes while its server runs the controller.
 type volumePlanner struct {
 	*environment
-	// activity is used only by runRound's goroutine.
-	activity     map[clustermap.VolumeID]volumeActivity
-	lag          lagTracker
-	isSpaceShort atomic.Bool
+	confirmations confirmationTable
+	wakeRemoval   sched.Signal
+	isSpaceShort  atomic.Bool
+	// Only runRound's goroutine uses these. activity is nil until the first round of a term, which was at startedAt.
+	activity  map[clustermap.VolumeID]volumeActivity
+	startedAt clustermap.ClusterTime
 
-	mutex sync.Mutex
-	// reports has the latest report of each server.
-	reports map[string]*usageReport
+	mutex   sync.Mutex
+	reports latestReports
 	// uploadVolumes has the volumes in the upload reports since the previous round.
 	uploadVolumes map[clustermap.VolumeID]bool
+	// plannedAt is the time of the counts of the latest plan, under this controller or an earlier one.
+	plannedAt clustermap.ClusterTime
 }
 
-func newVolumePlanner(shared *environment) *volumePlanner {
-	return &volumePlanner{environment: shared, reports: map[string]*usageReport{}, uploadVolumes: map[clustermap.VolumeID]bool{}}
+// startVolumePlanner registers the planner's methods, and runs its rounds.
+func startVolumePlanner(shared *environment) {
+	p := &volumePlanner{environment: shared, uploadVolumes: map[clustermap.VolumeID]bool{}}
+	p.confirmations.isConfirmed = map[clustermap.VolumeID][]bool{}
+	p.wakeRemoval = sched.RunPeriodically(p.ctx, p.Endpoint.Runtime, p.options.Interval, p.removeVolumes)
+	reportUsage.Handle(p.Endpoint, p.handleUsageReport)
+	reportUploads.Handle(p.Endpoint, p.handleUploadReport)
+	sched.RunPeriodically(p.ctx, p.Endpoint.Runtime, p.options.Interval, p.runRound)
 }
 
 func (p *volumePlanner) handleUsageReport(report *usageReport) (*usageReply, error) {
+	if current := p.Watcher.GetMap(); current != nil && p.confirmations.recordReport(current, report) {
+		p.wakeRemoval.Notify()
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.reports[report.Server] = report
-	return &usageReply{IsUrgent: p.isSpaceShort.Load()}, nil
+	p.reports.recordReport(report)
+	p.plannedAt = max(p.plannedAt, report.PlannedAt)
+	return &usageReply{IsUrgent: p.isSpaceShort.Load(), PlannedAt: p.plannedAt}, nil
 }
 
 func (p *volumePlanner) handleUploadReport(report *uploadReport) (*rpc.Empty, error) {
@@ -51,59 +64,77 @@ func (p *volumePlanner) handleUploadReport(report *uploadReport) (*rpc.Empty, er
 	return &rpc.Empty{}, nil
 }
 
-// takeReports returns the reports of members, and discards those of all other servers.
-func (p *volumePlanner) takeReports(members []clustermap.Member) (reports []*usageReport, uploadVolumes map[clustermap.VolumeID]bool) {
+// takeReports returns the latest reports of the shards, and the volumes in the upload reports since its previous call.
+func (p *volumePlanner) takeReports() (reports latestReports, uploadVolumes map[clustermap.VolumeID]bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	retained := make(map[string]*usageReport, len(members))
-	for _, member := range members {
-		if report := p.reports[member.Name]; report != nil && retained[member.Name] == nil {
-			retained[member.Name], reports = report, append(reports, report)
-		}
+	uploadVolumes, p.uploadVolumes = p.uploadVolumes, map[clustermap.VolumeID]bool{}
+	return slices.Clone(p.reports), uploadVolumes
+}
+
+// endTerm discards what is stale by the server's next term.
+func (p *volumePlanner) endTerm() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.activity != nil {
+		p.activity, p.reports = nil, nil
 	}
-	uploadVolumes = p.uploadVolumes
-	p.reports, p.uploadVolumes = retained, map[clustermap.VolumeID]bool{}
-	return reports, uploadVolumes
+	p.counters.removalLag.Store(0)
+	p.counters.storedBytes.Store(0)
+	p.counters.liveBytes.Store(0)
 }
 
 func (p *volumePlanner) runRound() {
 	current := p.Watcher.GetMap()
 	if !p.isLeading(current) {
-		p.takeReports(nil)
-		p.activity, p.lag = nil, lagTracker{}
-		p.counters.removalLag.Store(0)
-		p.counters.storedBytes.Store(0)
-		p.counters.liveBytes.Store(0)
+		p.endTerm()
 		return
 	}
 	sizes, space := p.fetchVolumeSizes(current)
 	current = p.Watcher.GetMap()
-	reports, uploadVolumes := p.takeReports(current.Members)
-	p.updateActivity(current, sizes, uploadVolumes)
-	counts := sumVolumeCounts(current, reports)
-	p.counters.removalLag.Store(int64(p.lag.measureLag(current, counts != nil)))
-	if counts == nil {
-		return
+	p.isSpaceShort.Store(space.isShort(current))
+	reports, uploadVolumes := p.takeReports()
+	isFirstRound := p.activity == nil
+	if isFirstRound {
+		p.startedAt = current.ClusterTime
 	}
-	for id, observed := range p.activity {
-		observed.peakLiveBytes = max(observed.peakLiveBytes, counts.volumes[id].LiveBytes)
-		p.activity[id] = observed
+	p.updateActivity(current, sizes, uploadVolumes)
+	// The first round of a term may precede the reports of unfinished uploads.
+	counts := reports.sumCounts(len(current.Shards))
+	isPlanned := counts != nil && !isFirstRound && p.publishPlan(current, counts, space)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isPlanned {
+		p.plannedAt = max(p.plannedAt, counts.countedAt)
+	} else if p.plannedAt == 0 && !isFirstRound {
+		p.plannedAt = p.startedAt
+	}
+	p.counters.removalLag.Store(int64(p.options.measureLag(current, p.plannedAt, p.startedAt)))
+}
+
+// publishPlan seals and condemns volumes, and returns false if that failed.
+func (p *volumePlanner) publishPlan(current *clustermap.Map, counts *volumeCounts, space storageSpace) bool {
+	if counts.isExact {
+		for id, observed := range p.activity {
+			observed.peakLiveBytes = max(observed.peakLiveBytes, counts.volumes[id].LiveBytes)
+			p.activity[id] = observed
+		}
 	}
 	next := buildPlan(current, counts, p.activity, space, &p.options)
-	p.isSpaceShort.Store(space.isShort(current))
-	p.counters.storedBytes.Store(next.storedBytes)
-	p.counters.liveBytes.Store(next.liveBytes)
-	if len(next.sealed)+len(next.condemned)+len(next.removed) == 0 {
-		return
+	if counts.isExact {
+		p.counters.liveBytes.Store(next.liveBytes)
+	}
+	if p.counters.storedBytes.Store(next.storedBytes); len(next.sealed)+len(next.condemned) == 0 {
+		return true
 	}
 	if _, err := p.Controller.Submit(next.applyPlan); err != nil {
-		p.recordFailure(slog.LevelInfo, "publishing collected volumes failed", err)
-		return
+		p.recordFailure(slog.LevelInfo, "publishing condemned volumes failed", err)
+		return false
 	}
 	p.counters.condemnedVolumeCount.Add(int64(len(next.condemned)))
-	p.counters.removedVolumeCount.Add(int64(len(next.removed)))
-	p.Logger.Info("collected volumes", "sealed_count", len(next.sealed), "condemned_count", len(next.condemned),
-		"removed_count", len(next.removed), "stored_bytes", next.storedBytes, "live_bytes", next.liveBytes)
+	p.Logger.Info("collecting volumes", "sealed_count", len(next.sealed), "condemned_count", len(next.condemned),
+		"stored_bytes", next.storedBytes, "live_bytes", next.liveBytes)
+	return true
 }
 
 // fetchVolumeSizes returns the size of the larger replica of each volume that a reachable storage server lists,
@@ -151,23 +182,24 @@ func computeRelocatableBytes(hostBytes []int64) int64 {
 	return usableBytes / 2
 }
 
+// updateActivity dates each volume's last write. It takes that from the map for a volume that it has not seen
+// before, so a new controller continues its predecessor's grace periods.
 func (p *volumePlanner) updateActivity(current *clustermap.Map, sizes map[clustermap.VolumeID]int64, uploadVolumes map[clustermap.VolumeID]bool) {
 	updated := make(map[clustermap.VolumeID]volumeActivity, len(current.Volumes))
 	for _, volume := range current.Volumes {
-		observed := p.activity[volume.ID]
-		if observed.storedBytes == 0 {
-			observed.firstActive = current.ClusterTime
+		observed, isKnown := p.activity[volume.ID]
+		if !isKnown {
+			observed.firstActive, observed.lastActive = volume.StateSince, volume.StateSince
 		}
 		storedBytes, isListed := sizes[volume.ID]
-		if !observed.isMeasured || storedBytes > observed.storedBytes || uploadVolumes[volume.ID] {
-			observed = volumeActivity{
-				firstActive:   observed.firstActive,
-				storedBytes:   max(observed.storedBytes, storedBytes),
-				isMeasured:    observed.isMeasured || isListed,
-				lastActive:    current.ClusterTime,
-				peakLiveBytes: observed.peakLiveBytes,
-			}
+		if isListed && storedBytes == 0 {
+			observed.firstActive = current.ClusterTime
 		}
+		hasGrown := storedBytes > observed.storedBytes && (observed.isMeasured || volume.State == clustermap.VolumeOpen && volume.StateSince >= p.startedAt)
+		if hasGrown || uploadVolumes[volume.ID] {
+			observed.lastActive = current.ClusterTime
+		}
+		observed.storedBytes, observed.isMeasured = max(observed.storedBytes, storedBytes), observed.isMeasured || isListed
 		updated[volume.ID] = observed
 	}
 	p.activity = updated
