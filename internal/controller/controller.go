@@ -25,8 +25,8 @@ type Owner interface {
 	SetReportListener(listener func())
 	// VisitShardLoads passes visit the number of requests of each shard at its epoch. It does not block.
 	VisitShardLoads(visit func(shard clustermap.ShardID, epoch clustermap.Version, requestCount uint64))
-	// PrefetchLog starts reading the log of another incarnation, whose shards may be assigned soon. It does not block.
-	PrefetchLog(incarnation clustermap.IncarnationID)
+	// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors. It does not block.
+	PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID)
 }
 
 // Dependencies holds what a Controller uses.
@@ -37,6 +37,8 @@ type Dependencies struct {
 	Node     clustermap.Node
 	Owner    Owner
 	Logger   *slog.Logger
+	// GetBusyTime returns the total time for which the owner's event loop has not been waiting. It is nil without a loop.
+	GetBusyTime func() time.Duration
 	// Exit ends the process. It does not block.
 	Exit func(reason error)
 }
@@ -70,7 +72,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 	controllerrpc.HandleAnnouncements(endpoint, dependencies.Watcher)
 	controllerrpc.Execute.Handle(endpoint, c.handleRequest)
 	controllerrpc.Probe.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*controllerrpc.ProbeReply, error)) {
-		respond(&controllerrpc.ProbeReply{Incarnation: c.detector.getSelf(), Leading: c.IsLeading(), ReachesBackend: c.detector.reachesBackend()}, nil)
+		respond(c.detector.buildProbeReply(c.IsLeading()), nil)
 	})
 	dependencies.Owner.SetReportListener(c.wakeReporter.Notify)
 	dependencies.Watcher.Subscribe(func() {
@@ -100,7 +102,7 @@ func serveOwner(endpoint rpc.Endpoint, owner Owner) {
 		respond(&loads, nil)
 	})
 	controllerrpc.PrepareTakeover.HandleInline(endpoint, func(suspicion *controllerrpc.Suspicion, respond func(*rpc.Empty, error)) {
-		owner.PrefetchLog(suspicion.Member)
+		owner.PrefetchLog(suspicion.Member, suspicion.Successors)
 		respond(&rpc.Empty{}, nil)
 	})
 }

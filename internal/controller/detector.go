@@ -44,6 +44,8 @@ type health struct {
 	expired bool
 	// leadingAt is when the member last answered that it leads.
 	leadingAt time.Duration
+	// utilization is from the member's latest answer.
+	utilization float64
 }
 
 func (h health) isFailed() bool { return h.exited || h.expired }
@@ -74,6 +76,8 @@ type detector struct {
 	watcher  clustermap.Watcher
 	options  *Options
 	name     string
+	// getBusyTime may be nil.
+	getBusyTime func() time.Duration
 	// findTermMap returns nil unless this process leads.
 	findTermMap func() *clustermap.Map
 	// notifyChange is called, possibly under mutex, when a member fails or is suspected, or self changes. It must not block.
@@ -85,13 +89,17 @@ type detector struct {
 	observations map[clustermap.IncarnationID]*observation
 	// renewedAt is when any log was last seen to grow, which shows that the backend accepts writes.
 	renewedAt time.Duration
+	// firstAnswerAt is when any member last answered for the first time.
+	firstAnswerAt time.Duration
+	meter         utilizationMeter
+	utilization   float64
 }
 
 func newDetector(dependencies Dependencies, options *Options, findTermMap func() *clustermap.Map, notifyChange func()) *detector {
 	runtime := dependencies.Endpoint.Runtime
 	d := &detector{
 		endpoint: dependencies.Endpoint, runtime: runtime, backend: dependencies.Backend, watcher: dependencies.Watcher, options: options,
-		name: dependencies.Node.Name, findTermMap: findTermMap, notifyChange: notifyChange, wake: runtime.NewSignal(),
+		name: dependencies.Node.Name, getBusyTime: dependencies.GetBusyTime, findTermMap: findTermMap, notifyChange: notifyChange, wake: runtime.NewSignal(),
 		observations: map[clustermap.IncarnationID]*observation{},
 	}
 	d.self.Store(uint64(dependencies.Owner.GetReport().Incarnation))
@@ -120,12 +128,14 @@ func (d *detector) isRecent(instant time.Duration) bool {
 	return d.runtime.Now()-instant < 2*d.options.getTickInterval()
 }
 
-// reachesBackend reports whether this process has recently listed its own log.
-func (d *detector) reachesBackend() bool {
+// buildProbeReply describes this process. It reaches the backend if it has recently listed its own log.
+func (d *detector) buildProbeReply(isLeading bool) *controllerrpc.ProbeReply {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	own := d.observations[d.getSelf()]
-	return own == nil || own.listed && d.isRecent(own.listedAt)
+	return &controllerrpc.ProbeReply{
+		Incarnation: d.getSelf(), Leading: isLeading, ReachesBackend: own == nil || own.listed && d.isRecent(own.listedAt), Utilization: d.utilization,
+	}
 }
 
 func (d *detector) runObservations(ctx context.Context) {
@@ -157,6 +167,9 @@ func (d *detector) runObservations(ctx context.Context) {
 func (d *detector) startObservations(members []clustermap.Member) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.getBusyTime != nil {
+		d.utilization = d.meter.recordSample(d.runtime.Now(), d.getBusyTime())
+	}
 	previous := maps.Clone(d.observations)
 	clear(d.observations)
 	for _, member := range members {
@@ -173,7 +186,7 @@ func (d *detector) startObservations(members []clustermap.Member) {
 			})
 		}
 		if member.Incarnation == d.getSelf() {
-			observed.activeAt = d.runtime.Now()
+			observed.activeAt, observed.utilization = d.runtime.Now(), d.utilization
 		} else if !observed.probing {
 			observed.probing = true
 			controllerrpc.Probe.Send(d.endpoint, member.GetPeer(), d.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
@@ -240,8 +253,14 @@ func (d *detector) recordSequence(observed *observation, sequence uint64, err er
 func (d *detector) recordProbe(observed *observation, incarnation clustermap.IncarnationID, reply *controllerrpc.ProbeReply, err error) {
 	observed.probing, observed.refused = false, errors.Is(err, rpc.ErrRefused)
 	if err != nil {
-		observed.failedProbeCount++
+		// The first connections of a large cluster take seconds. While others still complete, a timeout proves nothing.
+		if observed.answered || observed.refused || d.runtime.Now()-d.firstAnswerAt > d.options.getCallTimeout()/2 {
+			observed.failedProbeCount++
+		}
 		return
+	}
+	if observed.utilization = reply.Utilization; !observed.answered {
+		d.firstAnswerAt = d.runtime.Now()
 	}
 	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
 	if reply.ReachesBackend {

@@ -40,6 +40,9 @@ type ownershipManager struct {
 	lastSealedAt clustermap.Version
 	// preparedAt has the time of each recent call of prepareTakeover.
 	preparedAt map[clustermap.IncarnationID]time.Duration
+	// isRoleSuspect is set if the term began while a member was slow, until this process has answered pings in time.
+	// The controller's own work may then be what makes a member late, so a handover would not help.
+	isRoleSuspect bool
 }
 
 // checkAdmission refuses an incarnation whose fence exists: it may have been
@@ -198,9 +201,7 @@ func (o *ownershipManager) classifyMembers(current *clustermap.Map) (sets member
 func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
 	o.updateIsolation(draft)
 	now := o.runtime.Now()
-	slowMemberPolicy{
-		summaries: o.gateways.latencies.summarizeWindow(now), hasFullWindow: now-o.startedAt >= latencyWindowSeconds*time.Second, logger: o.logger,
-	}.updateMembers(draft, o.classifyMembers(&draft.Map).usable)
+	o.updateSlowMembers(draft, now)
 	maps.DeleteFunc(o.preparedAt, func(_ clustermap.IncarnationID, preparedAt time.Duration) bool {
 		return now-preparedAt > takeoverPreparationInterval
 	})
@@ -232,6 +233,19 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
 	}
 }
 
+func (o *ownershipManager) updateSlowMembers(draft *clustermap.Draft, now time.Duration) {
+	policy := slowMemberPolicy{
+		candidates: o.classifyMembers(&draft.Map).usable, summaries: o.gateways.latencies.summarizeWindow(now),
+		getUtilization: func(member clustermap.IncarnationID) float64 { return o.detector.getHealth(member).utilization },
+		hasFullWindow:  now-o.startedAt >= latencyWindowSeconds*time.Second, logger: o.logger,
+	}
+	policy.updateMembers(draft)
+	// The first heartbeats of a term count the pings from before it.
+	if o.isRoleSuspect && 2*(now-o.startedAt) >= latencyWindowSeconds*time.Second && policy.isTimely(o.self) {
+		o.isRoleSuspect = false
+	}
+}
+
 // omitUnprobedMembers removes the members that have no shard and have not answered a probe. One that
 // joined through a relay, from behind a cut link, would otherwise receive shards and be sealed, repeatedly.
 func (o *ownershipManager) omitUnprobedMembers(current *clustermap.Map, members []clustermap.IncarnationID) []clustermap.IncarnationID {
@@ -250,12 +264,14 @@ func (o *ownershipManager) prepareTakeover(current *clustermap.Map, suspect clus
 	predicted := clustermap.NewDraft(current)
 	predicted.SealMember(suspect, 0, nil)
 	predicted.AssignShards(slices.DeleteFunc(slices.Clone(targets), func(target clustermap.IncarnationID) bool { return o.detector.getHealth(target).suspected }))
-	isNotified := map[clustermap.IncarnationID]bool{}
+	suspicion := &controllerrpc.Suspicion{Member: suspect}
 	for id, shard := range predicted.Shards {
-		if successor := predicted.FindMember(shard.Owner); successor != nil && current.Shards[id].Owner == suspect && !isNotified[shard.Owner] {
-			isNotified[shard.Owner] = true
-			controllerrpc.PrepareTakeover.Send(o.endpoint, successor.GetPeer(), o.options.getCallTimeout(), &controllerrpc.Suspicion{Member: suspect}, func(*rpc.Empty, error) {})
+		if shard.Owner != 0 && current.Shards[id].Owner == suspect && !slices.Contains(suspicion.Successors, shard.Owner) {
+			suspicion.Successors = append(suspicion.Successors, shard.Owner)
 		}
+	}
+	for _, successor := range suspicion.Successors {
+		controllerrpc.PrepareTakeover.Send(o.endpoint, predicted.FindMember(successor).GetPeer(), o.options.getCallTimeout(), suspicion, func(*rpc.Empty, error) {})
 	}
 }
 
@@ -277,9 +293,20 @@ func (o *ownershipManager) updateIsolation(draft *clustermap.Draft) {
 			unreachableReportCounts[incarnation]++
 		}
 	}
+	// What holds for every owner, as while the gateways open their first connections, is no reason to move shards.
+	shardCounts, sharedCount := draft.CountShards(), 0
+	if len(shardCounts) > 1 {
+		sharedCount = len(gateways)
+		for owner := range shardCounts {
+			sharedCount = min(sharedCount, unreachableReportCounts[owner])
+		}
+	}
 	for _, member := range draft.Members {
-		// Only a gateway with requests for the member reports it, so one report suffices if this process's probes fail too.
 		count := unreachableReportCounts[member.Incarnation]
+		if !member.Isolated {
+			count -= sharedCount
+		}
+		// Only a gateway with requests for the member reports it, so one report suffices if this process's probes fail too.
 		draft.SetIsolated(member.Incarnation, 2*count > len(gateways) || count > 0 && !o.detector.getHealth(member.Incarnation).isReachable())
 	}
 }

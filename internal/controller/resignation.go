@@ -11,8 +11,8 @@ import (
 func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffFromStorage func() bool) error {
 	sets := o.classifyMembers(&draft.Map)
 	unreachableCount := len(sets.live) - sets.reachableCount
-	switch {
-	case !draft.FindMember(o.self).IsEligible() && len(o.sealing) == 0 && slices.ContainsFunc(sets.preferred, o.hasAnswered):
+	switch self := draft.FindMember(o.self); {
+	case (!self.CanOwnShards() || self.Slow && !o.isRoleSuspect) && len(o.sealing) == 0 && slices.ContainsFunc(sets.preferred, o.hasAnswered):
 		// A member that was never probed may be dead. Then this process would be elected again, and never seal it.
 		return errHandedOver
 	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && o.isCutOffFromGateways():

@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller"
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
 )
@@ -82,6 +85,56 @@ func TestIdleCostIsLinearInClusterSize(t *testing.T) {
 	require.Less(t, large.controlReadRate, limit*small.controlReadRate)
 	require.Less(t, large.logListRate, limit*small.logListRate)
 	require.Less(t, float64(large.connectionCount), limit*float64(small.connectionCount))
+}
+
+// The first packet between two machines of a large cluster can take seconds. Here the controller
+// and both standbys fail, and each other metadata server's links to its peers open over 4 s.
+func TestNewControllerKeepsItsRoleAndTheVolumesWhileItsConnectionsOpen(t *testing.T) {
+	t.Parallel()
+	runCluster(t, shape{metadataCount: 12, storageCount: 16, gatewayCount: 1}, func(c *cluster) {
+		countElections := func() int {
+			return c.sumStatistics(func(statistics controller.Statistics) uint64 { return statistics.ElectionCount })
+		}
+		before, electionCount, leader := c.getMap(), countElections(), c.findMember(true)
+		others := slices.DeleteFunc(c.listAddresses("metadata"), func(name string) bool { return name == leader })
+		survivors := others[2:]
+		for _, name := range []string{leader, others[0], others[1]} {
+			c.metadata[name].Crash()
+		}
+		for _, source := range survivors {
+			for _, destinations := range [][]string{survivors, c.listAddresses("storage")} {
+				for index, destination := range destinations {
+					c.BlockLink(source, destination)
+					c.Schedule(4*time.Second*time.Duration(index+1)/time.Duration(len(destinations)), func() { c.UnblockLink(source, destination) })
+				}
+			}
+		}
+		c.waitUntilBalanced(partitionLimit, len(survivors))
+		c.Sleep(partitionLimit)
+		require.Equal(t, electionCount+1, countElections())
+		require.Len(t, c.getMap().Members, len(survivors))
+		require.Equal(t, before.Volumes, c.getMap().Volumes)
+	})
+}
+
+func TestGatewaysThatReachNoOwnerMoveNoShard(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		before := c.getMap()
+		var unreachable []clustermap.IncarnationID
+		for _, member := range before.Members {
+			unreachable = append(unreachable, member.Incarnation)
+		}
+		for range 20 {
+			for _, name := range []string{"first", "second", "third"} {
+				heartbeat := &controllerrpc.GatewayHeartbeat{Node: clustermap.Node{Name: name, Address: name, Host: name}, Unreachable: unreachable}
+				_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), simulator.GetDefaultPeer(c.findMember(true)), time.Second, &controllerrpc.Request{Gateway: heartbeat})
+				require.NoError(t, err)
+			}
+			c.Sleep(250 * time.Millisecond)
+		}
+		require.Equal(t, before.Members, c.getMap().Members)
+	})
 }
 
 // BenchmarkClusterSize reports the controller's load and the map's size in simulated clusters.

@@ -85,16 +85,24 @@ func (h *shardHistory) recordLoad(load controllerrpc.ShardLoad, now time.Duratio
 // planWeights counts the current rates as one sample, and returns the changes of weight that are due.
 func (w *weightManager) planWeights(current *clustermap.Map) (changes []transition) {
 	rates, ownerCount := make([]float64, len(w.shards)), 0
-	for id := range w.shards {
+	// lowestRates has the lowest rate among each owner's shards that have no extra weight.
+	lowestRates := map[clustermap.IncarnationID]float64{}
+	for id, shard := range current.Shards {
 		rates[id] = w.shards[id].rate
+		if lowest, found := lowestRates[shard.Owner]; shard.ExtraWeight == 0 && (!found || rates[id] < lowest) {
+			lowestRates[shard.Owner] = rates[id]
+		}
 	}
 	for _, member := range current.Members {
 		ownerCount += countIf(member.IsEligible())
 	}
 	slices.Sort(rates)
-	typicalRate, shardsPerOwner := rates[(len(rates)-1)/2], len(rates)/max(1, ownerCount)
+	medianRate, shardsPerOwner := rates[(len(rates)-1)/2], len(rates)/max(1, ownerCount)
 	// The limit of shardsPerOwner bounds the imbalance of shard counts, which determine the owners' memory.
-	computeExtraWeight := func(rate, marginFactor float64) int {
+	computeExtraWeight := func(id int, marginFactor float64) int {
+		rate := w.shards[id].rate
+		// Under overload, all shards of a faster owner have a higher rate. That makes none of them hot.
+		typicalRate := max(medianRate, lowestRates[current.Shards[id].Owner])
 		if ownerCount < 2 || rate*marginFactor < w.options.MinHotShardRate || rate > marginFactor*maxHotToMovableRatio*typicalRate*float64(shardsPerOwner) {
 			return 0
 		}
@@ -102,7 +110,7 @@ func (w *weightManager) planWeights(current *clustermap.Map) (changes []transiti
 	}
 	for id := range w.shards {
 		history := &w.shards[id]
-		if history.recordSample(int(current.Shards[id].ExtraWeight), computeExtraWeight(history.rate, 1), computeExtraWeight(history.rate, lowerMarginFactor)) {
+		if history.recordSample(int(current.Shards[id].ExtraWeight), computeExtraWeight(id, 1), computeExtraWeight(id, lowerMarginFactor)) {
 			extraWeight := uint16(history.streakWeight)
 			changes = append(changes, func(draft *clustermap.Draft) { draft.SetExtraWeight(clustermap.ShardID(id), extraWeight) })
 		}

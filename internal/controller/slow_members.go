@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -10,8 +12,8 @@ import (
 // A member becomes slow and recovers at different thresholds, so one that is near either does not flap.
 // journal/slow-owners.md has the measurements behind them.
 const (
-	// A member is slow if it has late pings in slowSecondCount seconds of the window,
-	// and their ratio is at least slowPeerFactor times the members' median plus slowMinLateRatio.
+	// A member is slow if it has late pings in slowSecondCount seconds of the window, and their
+	// ratio is at least its utilization, plus slowPeerFactor times the members' median, plus slowMinLateRatio.
 	slowSecondCount  = 5
 	slowPeerFactor   = 4
 	slowMinLateRatio = 0.015
@@ -20,70 +22,76 @@ const (
 	recoveredSecondCount = 1
 	recoveredPeerFactor  = 2
 
-	// minSlowPeriod is the shortest time for which a member stays slow. It doubles, up to
-	// maxSlowPeriodDoublings times, whenever the member is slow again within relapseWindow.
+	// minSlowPeriod is the shortest time for which a member stays slow. It doubles,
+	// up to maxSlowPeriodDoublings times, whenever the same incarnation is slow again.
 	minSlowPeriod          = 10 * time.Second
 	maxSlowPeriodDoublings = 6
-	relapseWindow          = 15 * time.Minute
-	// membersPerSlowMember bounds the load that the other members take over. One slow member is always allowed.
-	membersPerSlowMember = 3
-	// Most of a busy member's late pings come from its own load, which a move only passes to the others.
-	// So a lower limit applies unless at least severeLateRatio of the pings are late.
-	membersPerMildlySlowMember = 16
-	severeLateRatio            = 0.5
-	// maxServersOfJudgedController is the count of metadata and storage servers above which the controller is never slow.
-	maxServersOfJudgedController = 256
+
+	// A member is emptied only if the mean utilization of the others would stay below
+	// maxReceiverUtilization. It gets its shards back, slow or not, once that reaches saturatedUtilization.
+	maxReceiverUtilization = 0.85
+	saturatedUtilization   = 0.95
 )
 
 // slowMemberPolicy decides from one summary of the pings which members are slow.
 type slowMemberPolicy struct {
-	summaries map[clustermap.IncarnationID]latencySummary
+	// candidates lists the reachable members that can own shards.
+	candidates []clustermap.IncarnationID
+	summaries  map[clustermap.IncarnationID]latencySummary
+	// getUtilization returns the share of the window for which a member was busy.
+	getUtilization func(clustermap.IncarnationID) float64
 	// hasFullWindow is false early in a term, when the absence of late pings is no evidence of recovery.
 	hasFullWindow bool
 	logger        *slog.Logger
 }
 
-// updateMembers sets and clears Member.Slow. candidates lists the reachable members that can own shards.
-func (p slowMemberPolicy) updateMembers(draft *clustermap.Draft, candidates []clustermap.IncarnationID) {
-	medianRatio, slowCount := getMedianLateRatio(candidates, p.summaries), 0
+// updateMembers sets and clears Member.Slow.
+func (p slowMemberPolicy) updateMembers(draft *clustermap.Draft) {
+	// The latest member comes first, since the others may have room for only one.
+	candidates := slices.SortedStableFunc(slices.Values(p.candidates), func(left, right clustermap.IncarnationID) int {
+		return cmp.Compare(p.summaries[right].total.getLateRatio(), p.summaries[left].total.getLateRatio())
+	})
+	medianRatio, ownerCount, totalUtilization := getMedianLateRatio(candidates, p.summaries), 0, 0.0
 	for _, incarnation := range candidates {
-		slowCount += countIf(draft.FindMember(incarnation).Slow)
+		// A member that was just emptied still has most of its load in the window, and the receivers do not yet.
+		ownerCount, totalUtilization = ownerCount+countIf(!draft.FindMember(incarnation).Slow), totalUtilization+p.getUtilization(incarnation)
 	}
-	// A slow owner is better than none, so the limit is 0 for the last candidate.
-	slowLimit := min(len(candidates)-1, max(1, len(candidates)/membersPerSlowMember))
-	mildlySlowLimit := min(slowLimit, max(1, len(candidates)/membersPerMildlySlowMember))
-	for _, incarnation := range candidates {
-		member, summary := *draft.FindMember(incarnation), p.summaries[incarnation]
-		limit := mildlySlowLimit
-		if summary.total.getLateRatio() >= severeLateRatio {
-			limit = slowLimit
-		}
-		switch {
-		case member.Slow && (slowCount == len(candidates) || p.hasRecovered(draft.ClusterTime, member, medianRatio)):
-			slowCount--
+	// With no receiver, this is false for every limit.
+	hasRoom := func(receiverCount int, limit float64) bool { return totalUtilization < limit*float64(receiverCount) }
+	for _, incarnation := range slices.Backward(candidates) {
+		member := *draft.FindMember(incarnation)
+		if member.Slow && (!hasRoom(ownerCount, saturatedUtilization) || p.hasRecovered(draft.ClusterTime, member, medianRatio)) {
+			ownerCount++
 			draft.SetSlow(incarnation, false, member.SlowCount)
-			p.logger.Info("a slow metadata server gets shards again", "name", member.Name, "late_ping_ratio", summary.total.getLateRatio())
-		case !member.Slow && slowCount < limit && isSlow(summary, medianRatio) && !isBusyController(draft, incarnation):
-			slowCount++
-			if draft.ClusterTime > member.SlowChangedAt.Add(relapseWindow) {
-				member.SlowCount = 0
-			}
+			p.logger.Info("a slow metadata server gets shards again", "name", member.Name, "late_ping_ratio", p.summaries[incarnation].total.getLateRatio())
+		}
+	}
+	for _, incarnation := range candidates {
+		if member := *draft.FindMember(incarnation); !member.Slow && p.isSlow(incarnation, medianRatio) && hasRoom(ownerCount-1, maxReceiverUtilization) {
+			ownerCount--
 			draft.SetSlow(incarnation, true, min(member.SlowCount, maxSlowPeriodDoublings)+1)
-			p.logger.Warn("moving the shards off a slow metadata server", "name", member.Name,
-				"late_ping_ratio", summary.total.getLateRatio(), "median_late_ping_ratio", medianRatio)
+			p.logger.Warn("moving the shards off a slow metadata server", "name", member.Name, "late_ping_ratio", p.summaries[incarnation].total.getLateRatio(),
+				"median_late_ping_ratio", medianRatio, "utilization", p.getUtilization(incarnation))
 		}
 	}
 }
 
-// isBusyController reports whether the controller's role, whose work grows with the cluster, can itself
-// make the member's pings late. Any successor would then be as slow, and the role would move for ever.
-func isBusyController(draft *clustermap.Draft, member clustermap.IncarnationID) bool {
-	return member == draft.Controller && len(draft.Members)+len(draft.StorageServers) > maxServersOfJudgedController
+// isSlow reports whether member has more late pings than its own load explains. A ping finds it busy with a
+// probability that equals its utilization. That much lateness would move to the receivers with the load.
+func (p slowMemberPolicy) isSlow(member clustermap.IncarnationID, medianRatio float64) bool {
+	summary := p.summaries[member]
+	return summary.countLateSeconds() >= slowSecondCount && summary.isLateForMajority() &&
+		summary.total.getLateRatio() >= p.getUtilization(member)+getTimelyLimit(medianRatio)
 }
 
-func isSlow(summary latencySummary, medianRatio float64) bool {
-	return summary.countLateSeconds() >= slowSecondCount && summary.isLateForMajority() &&
-		summary.total.getLateRatio() >= slowPeerFactor*medianRatio+slowMinLateRatio
+// isTimely reports whether member has pings, and would not be slow at any utilization.
+func (p slowMemberPolicy) isTimely(member clustermap.IncarnationID) bool {
+	summary, found := p.summaries[member]
+	return found && summary.total.getLateRatio() < getTimelyLimit(getMedianLateRatio(p.candidates, p.summaries))
+}
+
+func getTimelyLimit(medianRatio float64) float64 {
+	return slowPeerFactor*medianRatio + slowMinLateRatio
 }
 
 func (p slowMemberPolicy) hasRecovered(now clustermap.ClusterTime, member clustermap.Member, medianRatio float64) bool {
@@ -93,4 +101,20 @@ func (p slowMemberPolicy) hasRecovered(now clustermap.ClusterTime, member cluste
 	summary := p.summaries[member.Incarnation]
 	return summary.countLateSeconds() <= recoveredSecondCount || summary.total.getLateRatio() <= recoveredPeerFactor*medianRatio ||
 		summary.isLateForOneLink()
+}
+
+// utilizationMeter averages a process's busy time over the last latencyWindowSeconds. It is not safe for concurrent use.
+type utilizationMeter struct {
+	samples []busyTimeSample
+}
+
+type busyTimeSample struct{ takenAt, busyTime time.Duration }
+
+// recordSample takes the total time for which the process has been busy, and returns its utilization.
+func (m *utilizationMeter) recordSample(now, busyTime time.Duration) float64 {
+	m.samples = append(m.samples, busyTimeSample{now, busyTime})
+	for len(m.samples) > 2 && now-m.samples[1].takenAt >= latencyWindowSeconds*time.Second {
+		m.samples = m.samples[1:]
+	}
+	return float64(busyTime-m.samples[0].busyTime) / float64(max(now-m.samples[0].takenAt, 1))
 }

@@ -4,36 +4,72 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
 )
 
-func TestOnlySevereLatenessEmptiesManyOwners(t *testing.T) {
-	const memberCount, lateMemberCount = 24, 10
-	for latePercent, expectedCount := range map[int]int{10: 1, 90: memberCount / membersPerSlowMember} {
-		draft := clustermap.NewDraft(&clustermap.Map{})
-		policy := slowMemberPolicy{summaries: map[clustermap.IncarnationID]latencySummary{}, logger: slog.New(slog.DiscardHandler)}
-		var candidates []clustermap.IncarnationID
-		for index := range memberCount {
-			incarnation := clustermap.IncarnationID(index + 1)
-			draft.AddMember(clustermap.Node{Name: fmt.Sprint("metadata-", index)}, incarnation)
-			var summary latencySummary
-			for ping := range 100 {
-				if summary.total.answeredCount++; index < lateMemberCount && ping < latePercent {
-					summary.total.lateCount++
-					summary.hasLatePing[ping%latencyWindowSeconds] = true
-				}
+// memberLoad describes count members with the same pings and utilization.
+type memberLoad struct {
+	count, latePercent int
+	utilization        float64
+	isSlow             bool
+}
+
+// countSlowMembers returns how many members of each of loads are slow after one decision.
+func countSlowMembers(loads []memberLoad) []int {
+	draft, loadIndexes := clustermap.NewDraft(&clustermap.Map{}), map[clustermap.IncarnationID]int{}
+	policy := slowMemberPolicy{
+		summaries: map[clustermap.IncarnationID]latencySummary{}, logger: slog.New(slog.DiscardHandler),
+		getUtilization: func(member clustermap.IncarnationID) float64 { return loads[loadIndexes[member]].utilization },
+	}
+	for loadIndex, load := range loads {
+		for range load.count {
+			incarnation := clustermap.IncarnationID(len(draft.Members) + 1)
+			draft.AddMember(clustermap.Node{Name: fmt.Sprint("metadata-", incarnation)}, incarnation)
+			draft.SetSlow(incarnation, load.isSlow, 0)
+			summary := latencySummary{total: pingBucket{answeredCount: 100, lateCount: load.latePercent}}
+			for second := range min(load.latePercent, latencyWindowSeconds) {
+				summary.hasLatePing[second] = true
 			}
 			summary.observers = []pingBucket{summary.total}
-			policy.summaries[incarnation], candidates = summary, append(candidates, incarnation)
+			policy.summaries[incarnation], policy.candidates, loadIndexes[incarnation] = summary, append(policy.candidates, incarnation), loadIndex
 		}
-		policy.updateMembers(draft, candidates)
-		slowCount := 0
-		for _, member := range draft.Members {
-			slowCount += countIf(member.Slow)
-		}
-		require.Equal(t, expectedCount, slowCount, "late_percent=%d", latePercent)
 	}
+	policy.updateMembers(draft)
+	counts := make([]int, len(loads))
+	for _, member := range draft.Members {
+		counts[loadIndexes[member.Incarnation]] += countIf(member.Slow)
+	}
+	return counts
+}
+
+func TestMemberIsSlowOnlyIfTheMoveHelpsAndTheOthersHaveRoom(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		loads    []memberLoad
+		expected []int
+	}{
+		"late because of uniform load":      {[]memberLoad{{14, 0, 0.5, false}, {10, 10, 0.5, false}}, []int{0, 0}},
+		"saturated beside idle members":     {[]memberLoad{{5, 0, 0.1, false}, {1, 100, 1, false}}, []int{0, 0}},
+		"packet loss without load":          {[]memberLoad{{5, 0, 0.01, false}, {1, 5, 0.01, false}}, []int{0, 1}},
+		"delayed under load":                {[]memberLoad{{23, 2, 0.75, false}, {1, 100, 0.75, false}}, []int{0, 1}},
+		"delayed, and no room":              {[]memberLoad{{2, 0, 0.6, false}, {1, 100, 0.6, false}}, []int{0, 0}},
+		"room for some of the delayed":      {[]memberLoad{{14, 0, 0.7, false}, {7, 90, 0.7, false}, {3, 100, 0.7, false}}, []int{0, 1, 3}},
+		"an emptied member's load counts":   {[]memberLoad{{3, 0, 0.55, false}, {1, 100, 0.55, true}, {1, 100, 0.55, false}}, []int{0, 1, 0}},
+		"the receivers are busy":            {[]memberLoad{{5, 0, 0.9, false}, {1, 100, 0, true}}, []int{0, 1}},
+		"the receivers have been saturated": {[]memberLoad{{5, 0, 0.99, false}, {1, 100, 0, true}}, []int{0, 0}},
+		"the last member":                   {[]memberLoad{{1, 100, 0, true}}, []int{0}},
+	} {
+		require.Equal(t, testCase.expected, countSlowMembers(testCase.loads), name)
+	}
+}
+
+func TestUtilizationCoversTheWindowOfThePings(t *testing.T) {
+	var meter utilizationMeter
+	for second := range time.Duration(20) {
+		require.InDelta(t, min(second, 1), meter.recordSample(second*time.Second, second*time.Second), 1e-9)
+	}
+	require.InDelta(t, 0.75, meter.recordSample(21*time.Second, 19*time.Second), 1e-9)
 }

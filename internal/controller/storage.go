@@ -20,7 +20,8 @@ import (
 const (
 	// pollIntervalPerServer caps the controller's status calls at 500 per second.
 	pollIntervalPerServer = 2 * time.Millisecond
-	// roundIntervalPerVolume limits the rate of changes of the volume list, which every process copies.
+	// Every process reads each change of the volume list, and copies the list. These pauses limit the rate of both.
+	roundIntervalPerServer = time.Millisecond
 	roundIntervalPerVolume = 5 * time.Microsecond
 	minRoundInterval       = 20 * time.Millisecond
 	// downPollCount is the number of failed status calls in sequence that mark a server as down.
@@ -42,6 +43,8 @@ type storageManager struct {
 
 	stateMutex sync.Mutex
 	servers    map[string]*serverState
+	// firstAnswerAt is when any server last answered for the first time.
+	firstAnswerAt time.Duration
 }
 
 func newStorageManager(publisher mapPublisher, dependencies Dependencies, options *Options, moveCount *atomic.Uint64) *storageManager {
@@ -85,7 +88,7 @@ func (s *storageManager) runRounds(ctx context.Context) {
 					transition(draft)
 				}
 			})
-			pause += time.Duration(len(current.Volumes)) * roundIntervalPerVolume
+			pause += time.Duration(len(current.Volumes))*roundIntervalPerVolume + time.Duration(len(current.StorageServers))*roundIntervalPerServer
 		}
 		s.runtime.Sleep(pause)
 		s.wakeRound.Wait(s.options.StoragePollInterval/2 - minRoundInterval)
@@ -99,7 +102,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 	maps.DeleteFunc(s.servers, func(name string, _ *serverState) bool { return current.FindStorageServer(name) == nil })
 	now := s.runtime.Now()
 	interval := max(s.options.StoragePollInterval, time.Duration(len(current.StorageServers))*pollIntervalPerServer)
-	for _, server := range current.StorageServers {
+	for index, server := range current.StorageServers {
 		state := s.servers[server.Name]
 		if state == nil || state.BootID != server.BootID {
 			state = &serverState{}
@@ -109,7 +112,9 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 		if state.polling || now < state.nextPollAt {
 			continue
 		}
-		state.polling, state.nextPollAt = true, now+interval-minRoundInterval
+		// Each server has its own phase, since a burst of calls would delay the requests of this process's shards.
+		phase := interval * time.Duration(index) / time.Duration(len(current.StorageServers))
+		state.polling, state.nextPollAt = true, now+interval-(now+interval-phase)%interval
 		s.sendPoll(current, state)
 	}
 }
@@ -164,11 +169,17 @@ func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Statu
 	if err == nil && status.BootID != state.BootID {
 		err = fmt.Errorf("%w: the process at %s has not registered", rpc.ErrRefused, state.Address)
 	}
-	if err == nil {
-		state.recordStatus(status, s.runtime.Now())
-	} else {
+	switch now := s.runtime.Now(); {
+	case err == nil:
+		if state.status == nil {
+			s.firstAnswerAt = now
+		}
+		state.recordStatus(status, now)
+	case state.status == nil && errors.Is(err, rpc.ErrTimeout) && now-s.firstAnswerAt < s.options.StorageTimeout/2:
+		// The first connections of a large cluster take seconds. While others still complete, a timeout proves nothing.
+	default:
 		if state.failedPollCount++; state.failedPollCount == 1 {
-			state.failingSince = s.runtime.Now()
+			state.failingSince = now
 		}
 		if errors.Is(err, rpc.ErrRefused) {
 			state.failedPollCount = max(state.failedPollCount, downPollCount)

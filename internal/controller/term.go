@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
-	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
@@ -61,6 +61,7 @@ type term struct {
 	committed    sched.Condition
 
 	gateways  *gatewayTable
+	announcer announcer
 	refusals  refusalTable
 	ownership *ownershipManager
 	changes   *changeExecutor
@@ -80,6 +81,7 @@ func newTerm(dependencies Dependencies, options *Options, detector *detector, co
 		dependencies: dependencies, runtime: runtime, options: options, detector: detector, counters: counters, writer: writer, self: self,
 		clusterTimeAt: runtime.Now(), wake: runtime.NewSignal(), gateways: newGatewayTable(endpoint, options),
 	}
+	t.announcer = announcer{endpoint: endpoint, options: options, gateways: t.gateways}
 	t.ownership = &ownershipManager{
 		maps: t, endpoint: endpoint, runtime: runtime, backend: dependencies.Backend, options: options, logger: dependencies.Logger,
 		detector: detector, gateways: t.gateways, sealCount: &counters.sealCount, self: self, startedAt: runtime.Now(),
@@ -111,6 +113,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 	if known == nil || known.FindMember(t.self) == nil {
 		t.ownership.assignAt = t.ownership.startedAt + t.options.StartupDelay
 	}
+	t.ownership.isRoleSuspect = slices.ContainsFunc(draft.Members, func(member clustermap.Member) bool { return member.Slow })
 	draft.Controller = t.self
 	return t.commitDraft(draft)
 }
@@ -236,25 +239,10 @@ func (t *term) commitDraft(draft *clustermap.Draft) error {
 	t.counters.commitCount.Add(1)
 	t.committed.Broadcast()
 	if draft.IsChanged() {
-		t.announceMap(next)
+		t.announcer.announceMap(next)
 		t.storage.wakeRound.Notify()
 	}
 	return nil
-}
-
-// announceMap prompts members and gateways to read published. Storage servers learn of it from status calls.
-func (t *term) announceMap(published *clustermap.Map) {
-	var peers []rpc.Peer
-	for _, member := range published.Members {
-		peers = append(peers, member.GetPeer())
-	}
-	for _, gateway := range t.gateways.listGateways() {
-		peers = append(peers, gateway.Heartbeat.Node.GetPeer())
-	}
-	announcement := &controllerrpc.Announcement{MapVersion: published.Version}
-	for _, peer := range peers {
-		controllerrpc.Announce.Send(t.dependencies.Endpoint, peer, t.options.getCallTimeout(), announcement, func(*rpc.Empty, error) {})
-	}
 }
 
 func (t *term) submitTransition(transition func(*clustermap.Draft)) (*clustermap.Map, error) {

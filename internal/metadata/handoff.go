@@ -13,7 +13,7 @@ import (
 const openConcurrency = 64
 
 // PrefetchLog starts reading the log of another incarnation, whose shards may be assigned soon. It does not block.
-func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID) {
+func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID, _ []clustermap.IncarnationID) {
 	s.prefetcher.StartPrefetch(s.Endpoint.Runtime, s.Backend, incarnation)
 }
 

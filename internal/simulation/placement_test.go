@@ -74,6 +74,15 @@ func TestLoadThatMovesCannotEvenOutMovesNothing(t *testing.T) {
 		"even load": func(f *placementFixture) {
 			f.startReads(time.Millisecond, func() string { return f.generateName("absent-") })
 		},
+		"one owner serves more of every shard": func(f *placementFixture) {
+			f.startReads(4*time.Millisecond, func() string { return f.generateName("absent-") })
+			f.startReads(2*time.Millisecond, func() (key string) {
+				for key == "" || f.maps.latest.Shards[f.getShardID(key)].Owner != f.maps.latest.Controller {
+					key = f.generateName("absent-")
+				}
+				return key
+			})
+		},
 		"only one key": func(f *placementFixture) { f.startReads(5*time.Millisecond, func() string { return "manifest" }) },
 		"brief burst": func(f *placementFixture) {
 			f.startReads(4*time.Millisecond, func() string { return f.generateName("absent-") })

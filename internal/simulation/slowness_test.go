@@ -101,6 +101,25 @@ func TestOwnerThatIsSlowOnlyWithShardsGetsThemBackEverMoreRarely(t *testing.T) {
 	})
 }
 
+// In a large cluster, the controller's own work can make its answers late.
+func TestRoleThatMakesEveryControllerSlowMovesOnlyOnce(t *testing.T) {
+	runPlacementTest(t, newPlacementScenario(5, 2, 10), func(f *placementFixture) {
+		var leaders []*node
+		restore := func() {}
+		for start := f.Now(); f.Now()-start < 2*time.Minute; f.Sleep(100 * time.Millisecond) {
+			for _, n := range f.listNodes(roleMetadata) {
+				if n.metadata.Controller.IsLeading() && (len(leaders) == 0 || n != leaders[len(leaders)-1]) {
+					restore()
+					leaders, restore = append(leaders, n), f.DegradeLinks(simulator.Degradation{Source: n.name, Delay: slowOwnerDelay})
+				}
+			}
+		}
+		require.Len(t, leaders, 2)
+		require.Zero(t, f.countShards(leaders[1]))
+		require.Positive(t, f.countShards(leaders[0]))
+	})
+}
+
 func TestSlowOwnerTakesTheShardsOfItsLastPeer(t *testing.T) {
 	for name, removePeer := range map[string]func(*cluster, *node) func(){
 		"drain": (*cluster).drainNode, "graceful stop": (*cluster).stopGracefully, "crash": (*cluster).crashNode,

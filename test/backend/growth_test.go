@@ -15,7 +15,6 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
-	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/tools/s3client"
@@ -59,14 +58,6 @@ func (f *fixture) requireSlotCount(expected int, servers []*localcluster.Process
 	})
 }
 
-// listIncarnations returns the incarnation of each metadata server, which changes when the server loses its lease.
-func listIncarnations(current *clustermap.Map) (incarnations []clustermap.IncarnationID) {
-	for _, member := range current.Members {
-		incarnations = append(incarnations, member.Incarnation)
-	}
-	return incarnations
-}
-
 // The running nodes never see a configuration with the new servers, and in the end none of the servers that they know is left.
 func TestServersAreAddedAndDrainedUnderLoad(t *testing.T) {
 	for _, model := range []string{config.BackendOrdered, config.BackendWideColumn} {
@@ -78,7 +69,7 @@ func TestServersAreAddedAndDrainedUnderLoad(t *testing.T) {
 			require.NoError(t, firstSettings.Save(cluster.ConfigPath))
 			cluster.StartAll()
 			f := newFixture(t, cluster)
-			incarnations := listIncarnations(f.WaitForBalance())
+			members := f.WaitForBalance().Members
 			verifier, err := verify.Start(t.Context(), f.NewClient("verified"), verify.GetDefaultOptions())
 			require.NoError(t, err)
 			stopCreates := f.startCreates()
@@ -105,7 +96,7 @@ func TestServersAreAddedAndDrainedUnderLoad(t *testing.T) {
 			report := verifier.Finish(t.Context())
 			require.NoError(t, report.History.GetError())
 			require.Empty(t, report.Failures)
-			require.Equal(t, incarnations, listIncarnations(f.WaitForBalance()), "a move has cost a metadata server its lease")
+			require.Equal(t, members, f.WaitForBalance().Members, "a move has cost a metadata server its lease, or has made it count as slow")
 			// The takeover reads logs and indexes that have only ever been copied to these servers.
 			servers[3].Kill()
 			f.FindProcess("metadata-1").Kill()

@@ -20,17 +20,17 @@ import (
 // The methods.
 var (
 	// Execute is answered by the controller. Other metadata servers relay or refuse it.
-	Execute = rpc.NewMethod[Request, Reply]("controller.execute", rpc.LaneInteractive)
+	Execute = rpc.NewMethod[Request, Reply]("controller.execute", rpc.LaneLiveness)
 	// Probe is answered by every metadata server.
-	Probe = rpc.NewMethod[rpc.Empty, ProbeReply]("controller.probe", rpc.LaneInteractive)
-	// Ping is answered by every metadata server, on its event loop and on the connection that carries requests.
-	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("controller.ping", rpc.LaneInteractive)
+	Probe = rpc.NewMethod[rpc.Empty, ProbeReply]("controller.probe", rpc.LaneLiveness)
+	// Ping is answered by every metadata server, on its event loop. Its lane keeps requests from delaying it.
+	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("controller.ping", rpc.LaneLiveness)
 	// GetShardLoads is answered by every metadata server.
 	GetShardLoads = rpc.NewMethod[rpc.Empty, ShardLoads]("controller.get_shard_loads", rpc.LaneInteractive)
 	// PrepareTakeover asks a metadata server to read the log of a suspected member. Losing it only costs time.
-	PrepareTakeover = rpc.NewMethod[Suspicion, rpc.Empty]("controller.prepare_takeover", rpc.LaneInteractive)
+	PrepareTakeover = rpc.NewMethod[Suspicion, rpc.Empty]("controller.prepare_takeover", rpc.LaneLiveness)
 	// Announce tells a metadata server or gateway that a map is published. Losing it only costs time.
-	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneInteractive)
+	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneLiveness)
 )
 
 // Request holds exactly one of Member, Gateway, Storage, Change and Status.
@@ -91,9 +91,10 @@ type ShardLoad struct {
 	RequestCount uint64
 }
 
-// Suspicion names a member whose lease is about to expire.
+// Suspicion names a member whose lease is about to expire, and the members that would receive its shards.
 type Suspicion struct {
-	Member clustermap.IncarnationID
+	Member     clustermap.IncarnationID
+	Successors []clustermap.IncarnationID
 }
 
 // ChangeKind selects what a Change does. Request IDs and fingerprints in stored outcomes depend on its values.
@@ -171,6 +172,8 @@ type ProbeReply struct {
 	Incarnation    clustermap.IncarnationID
 	Leading        bool
 	ReachesBackend bool
+	// Utilization is the share of the last seconds for which the server's event loop was busy.
+	Utilization float64
 }
 
 // Announcement names a published map.

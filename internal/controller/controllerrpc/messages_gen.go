@@ -1600,11 +1600,11 @@ func (z PingCounts) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Incarnation"
-	o = append(o, 0x83, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x84, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "Leading"
 	o = append(o, 0xa7, 0x4c, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67)
@@ -1612,6 +1612,9 @@ func (z ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "ReachesBackend"
 	o = append(o, 0xae, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x73, 0x42, 0x61, 0x63, 0x6b, 0x65, 0x6e, 0x64)
 	o = msgp.AppendBool(o, z.ReachesBackend)
+	// string "Utilization"
+	o = append(o, 0xab, 0x55, 0x74, 0x69, 0x6c, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendFloat64(o, z.Utilization)
 	return
 }
 
@@ -1655,6 +1658,12 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ReachesBackend")
 				return
 			}
+		case "Utilization":
+			z.Utilization, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Utilization")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1668,8 +1677,8 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ProbeReply) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize + 15 + msgp.BoolSize
+func (z *ProbeReply) Msgsize() (s int) {
+	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize + 15 + msgp.BoolSize + 12 + msgp.Float64Size
 	return
 }
 
@@ -2964,12 +2973,18 @@ func (z *StorageStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Suspicion) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Suspicion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Member"
-	o = append(o, 0x81, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+	o = append(o, 0x82, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 	o = msgp.AppendUint64(o, uint64(z.Member))
+	// string "Successors"
+	o = append(o, 0xaa, 0x53, 0x75, 0x63, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Successors)))
+	for za0001 := range z.Successors {
+		o = msgp.AppendUint64(o, uint64(z.Successors[za0001]))
+	}
 	return
 }
 
@@ -3001,6 +3016,33 @@ func (z *Suspicion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Member = clustermap.IncarnationID(zb0002)
 			}
+		case "Successors":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successors")
+				return
+			}
+			if zb0003 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Successors) >= int(zb0003) {
+				z.Successors = (z.Successors)[:zb0003]
+			} else {
+				z.Successors = make([]clustermap.IncarnationID, zb0003)
+			}
+			for za0001 := range z.Successors {
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Successors", za0001)
+						return
+					}
+					z.Successors[za0001] = clustermap.IncarnationID(zb0004)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3014,8 +3056,8 @@ func (z *Suspicion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Suspicion) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size
+func (z *Suspicion) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.Successors) * (msgp.Uint64Size))
 	return
 }
 
