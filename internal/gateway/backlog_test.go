@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/backend/backendtest"
 	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/platform/sched"
@@ -38,18 +39,42 @@ func TestBacklogResendsAtABoundedRate(t *testing.T) {
 	})
 }
 
-func TestBacklogRelaysFewRequestsAtOnce(t *testing.T) {
+func TestPausedOwnerGetsNoCopyOfARequest(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		const requestCount = 1000
 		owner, other := f.findOwner("key")
 		owner.process.Pause()
-		f.Go(func() {
-			f.Sleep(1500 * time.Millisecond)
-			owner.process.Resume()
-		})
-		_, err := f.sendBacklog(requestCount, 10*time.Second)
+		f.Schedule(1500*time.Millisecond, owner.process.Resume)
+		resendCount, err := f.sendBacklog(1000, 10*time.Second)
 		require.NoError(t, err)
-		require.Positive(t, other.GetStatistics().RelayedCount)
-		require.Less(t, int(other.GetStatistics().RelayedCount), requestCount/4)
+		require.Zero(t, resendCount)
+		require.Zero(t, other.process.GetRelayedCount())
+	})
+}
+
+func TestSlowOwnerGetsOneResendAndItsLateReplyIsTheAnswer(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]uint64{4 * time.Second: 0, 5800 * time.Millisecond: 1} {
+		runFixture(t, func(f *fixture) {
+			owner, _ := f.findOwner("key")
+			start := f.Simulator.Now()
+			owner.store.Intercept = func(_ backendtest.Call, execute func() error) error {
+				owner.process.Sleep(max(0, start+delay-f.Simulator.Now()))
+				return execute()
+			}
+			resendCount, err := f.sendBacklog(1, 10*time.Second)
+			require.NoError(t, err)
+			require.Equal(t, expectedCount, resendCount)
+			require.InDelta(t, delay, f.Simulator.Now()-start, float64(100*time.Millisecond))
+		})
+	}
+}
+
+func TestShardThatIsNotServedGetsFewResends(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const requestCount = 1000
+		move := f.releaseShard("key")
+		f.Schedule(5*time.Second, func() { f.Go(func() { f.publishMap(move) }) })
+		resendCount, err := f.sendBacklog(requestCount, 6*time.Second)
+		require.NoError(t, err)
+		require.Less(t, resendCount, uint64(4*requestCount))
 	})
 }

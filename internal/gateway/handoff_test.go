@@ -101,7 +101,7 @@ func TestGatewayRelaysAroundBlockedLink(t *testing.T) {
 		f.requirePut(newPut("key", "A", "", ifAbsent))
 		f.Sleep(3 * time.Second)
 		f.requireContent("key", "A")
-		require.Positive(t, other.GetStatistics().RelayedCount)
+		require.Positive(t, other.process.GetRelayedCount())
 		require.Equal(t, []clustermap.IncarnationID{owner.GetReport().Incarnation}, f.GetUnreachableOwners())
 	})
 }

@@ -132,7 +132,7 @@ func TestReportsOfAGatewayThatWaitsForItsOwner(t *testing.T) {
 	f.pause(owner.Name)
 	countStatuses := f.startRequests(7, s3client.Request{Method: http.MethodHead, Key: "absent"})
 	f.requireValues("gateway", bounds{"tenure_s3_requests_in_flight": expectExactly(7), "tenure_gateway_held_requests": expectExactly(7)})
-	f.requireIncrease("gateway", gateway, bounds{`tenure_rpc_failed_calls_total{cause="timeout"}`: expectAtLeast(7), "tenure_gateway_owner_retries_total": expectAtLeast(7)})
+	f.requireIncrease("gateway", gateway, bounds{`tenure_rpc_failed_calls_total{cause="timeout"}`: expectAtLeast(1), "tenure_gateway_owner_retries_total": expectExactly(0)})
 
 	// Each listing reserves memory for its page, so these exceed the gateway's budget.
 	countListings := f.startRequests(600, s3client.Request{Method: http.MethodGet, Query: url.Values{"list-type": {"2"}}})

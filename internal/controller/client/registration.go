@@ -63,8 +63,7 @@ type heartbeatSource struct {
 // startHeartbeats sends a request every interval, and sooner after a failure.
 func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 	c.runtime.Go(func() {
-		// Heartbeats have their own Router. The timeout of a slow operation would otherwise divert them to a relay.
-		router, retryDelay, loggedRefusal := controllerrpc.NewRouter(c.endpoint, c.watcher), minRetryDelay, ""
+		retryDelay, loggedRefusal := minRetryDelay, ""
 		for ctx.Err() == nil {
 			current := c.watcher.GetMap()
 			if current == nil {
@@ -74,7 +73,7 @@ func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 			request, err := source.buildRequest(current)
 			if err == nil {
 				var reply *controllerrpc.Reply
-				if reply, err = router.Call(request, c.options.AttemptTimeout); err == nil && source.receiveReply != nil {
+				if reply, err = c.router.Call(request, c.options.AttemptTimeout); err == nil && source.receiveReply != nil {
 					source.receiveReply(reply)
 				}
 			}

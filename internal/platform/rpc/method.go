@@ -8,7 +8,6 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/platform/buffer"
-	"tenure/internal/platform/sched"
 )
 
 // Attachment carries bulk bytes beside a message without encoding or copying
@@ -83,16 +82,6 @@ func (m Method[Request, Reply]) decodeReply(peer Peer, message []byte, attachmen
 		return nil, fmt.Errorf("call %s on %s: %w", m.name, peer, err)
 	}
 	return decodeMessage[Reply](message, attachment)
-}
-
-// Call sends request and waits for the reply.
-func (m Method[Request, Reply]) Call(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request) (*Reply, error) {
-	waiter := acquireWaiter(endpoint.Runtime)
-	m.startCall(endpoint, peer, timeout, request, waiter.receive)
-	waiter.done.Wait(sched.Forever)
-	reply, err := m.decodeReply(peer, waiter.message, waiter.attachment, waiter.err)
-	waiter.release()
-	return reply, err
 }
 
 // HandleInline registers a handler that runs on the event loop and must

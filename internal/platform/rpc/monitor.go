@@ -33,8 +33,9 @@ type HealthTable struct {
 	runtime   sched.Runtime
 	transport Transport
 	// peers is replaced for each new peer, so that a lookup takes no lock.
-	peers    atomic.Pointer[map[Peer]*Health]
-	isClosed atomic.Bool
+	peers        atomic.Pointer[map[Peer]*Health]
+	isClosed     atomic.Bool
+	relayedCount atomic.Uint64
 
 	mutex sync.Mutex
 	// added holds the peers that the monitor takes over at its next tick.
@@ -57,6 +58,9 @@ func (t *HealthTable) getEndpoint() Endpoint {
 
 // Close ends the probes.
 func (t *HealthTable) Close() { t.isClosed.Store(true) }
+
+// GetRelayedCount returns the number of calls, other than probes, that this process has passed on for others.
+func (t *HealthTable) GetRelayedCount() uint64 { return t.relayedCount.Load() }
 
 // GetHealth implements Transport.GetHealth.
 func (t *HealthTable) GetHealth(peer Peer) *Health {

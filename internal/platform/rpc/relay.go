@@ -173,6 +173,9 @@ func (t *HealthTable) forwardCall(message []byte, attachment *buffer.Buffer, res
 		responder.Respond(nil, nil, err)
 		return
 	}
+	if call.Method != probeMethod.id {
+		t.relayedCount.Add(1)
+	}
 	call.Timeout, call.Attachment = responder.GetDeadline()-t.runtime.Now(), attachment
 	call.Done = func(reply []byte, attachment *buffer.Buffer, err error) {
 		responder.Respond((*encodedMessage)(&reply), attachment, err)
