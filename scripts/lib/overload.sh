@@ -60,6 +60,8 @@ start_deployment() {
   mapfile -t all_nodes < <(list_nodes)
   trap 'stop_deployment; clean_up' EXIT
   control_nodes start "${all_nodes[@]}"
+  # Earlier releases create the cluster without this command.
+  if run_admin create --help &>/dev/null; then run_admin create >/dev/null; fi
   control_nodes wait "${all_nodes[@]}"
   run_admin key create --write '*' --json >"$work_directory/flood-key.json"
   describe_deployment
