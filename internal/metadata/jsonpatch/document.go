@@ -27,6 +27,9 @@ type Document struct {
 
 // ParseDocument takes over text.
 func ParseDocument(text []byte) (*Document, *Refusal) {
+	if defect := findEncodingDefect(text); defect != "" {
+		return nil, newRefusal(object.ErrNotJSON, "the object %s", defect)
+	}
 	compact := jsontext.Value(text)
 	if err := compact.Compact(jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false)); err != nil {
 		return nil, newRefusal(object.ErrNotJSON, "the object is not JSON: %s", describeJSONError(err))
@@ -97,6 +100,11 @@ func (d *Document) applyOperation(o *operation) *Refusal {
 		return d.replaceValue(o.path, o.text)
 	case kindTest:
 		return d.testValue(o.path, o.text)
+	case kindTestAbsent:
+		if d.findValue(o.path) != nil {
+			return newRefusal(object.ErrPreconditionFailed, `the document has a value at "path"`)
+		}
+		return nil
 	default:
 		return d.transferValue(o)
 	}

@@ -42,6 +42,8 @@ func TestOperations(t *testing.T) {
 		{`[1,2]`, `[{"op":"add","path":"/-","value":3},{"op":"add","path":"/0","value":0},{"op":"add","path":"/4","value":4}]`, `[0,1,2,3,4]`},
 		{`{"a":1,"b":2}`, `[{"op":"remove","path":"/a"},{"op":"add","path":"/a","value":3},{"op":"remove","path":"/b"}]`, `{"a":3}`},
 		{`{"a/b":{"m~n":1},"":2}`, `[{"op":"replace","path":"/a~1b/m~0n","value":"x"},{"op":"remove","path":"/"}]`, `{"a/b":{"m~n":"x"}}`},
+		{`{"a":{"b":1},"c":[0]}`, `[{"op":"test-absent","path":"/a/c"},{"op":"test-absent","path":"/x/y"},{"op":"test-absent","path":"/c/1"},{"op":"add","path":"/a/c","value":2}]`, `{"a":{"b":1,"c":2},"c":[0]}`},
+		{`{"a":1}`, `[{"op":"remove","path":"/a"},{"op":"test-absent","path":"/a"}]`, `{}`},
 		{`[1,2,3,4]`, `[{"op":"move","from":"/1","path":"/3"}]`, `[1,3,4,2]`},
 		{`{"a":1,"b":2}`, `[{"op":"move","from":"/a","path":"/a"}]`, `{"a":1,"b":2}`},
 		{`{"a":{"b":1}}`, `[{"op":"move","from":"/a","path":""}]`, `{"b":1}`},
@@ -73,6 +75,13 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		message string
 	}{
 		{``, object.ErrMalformedPatch, "array"},
+		{"\ufeff[]", object.ErrMalformedPatch, "byte order mark"},
+		{"\xff\xfe[\x00]\x00", object.ErrMalformedPatch, "UTF-16"},
+		{"[\x00]\x00", object.ErrMalformedPatch, "UTF-16"},
+		{"\x1f\x8b\x08", object.ErrMalformedPatch, "gzip"},
+		{`[{"op":"test-absent","path":"/list/-","value":1}]`, object.ErrMalformedPatch, `takes no member "value"`},
+		{`[{"op":"test-absent","path":"/list/1"}]`, object.ErrPreconditionFailed, `operation 0 (test-absent "/list/1"): the document has a value`},
+		{`[{"op":"add","path":"/new","value":null},{"op":"test-absent","path":"/new"}]`, object.ErrPreconditionFailed, "operation 1"},
 		{`null`, object.ErrMalformedPatch, "array"},
 		{`[{"op":"add"`, object.ErrMalformedPatch, "at byte 12"},
 		{`[] []`, object.ErrMalformedPatch, "at byte 3"},

@@ -30,6 +30,8 @@ const (
 	kindMove    operationKind = "move"
 	kindCopy    operationKind = "copy"
 	kindTest    operationKind = "test"
+	// kindTestAbsent is an extension: RFC 6902 cannot test that a path has no value.
+	kindTestAbsent operationKind = "test-absent"
 )
 
 // Refusal says why a patch or a document is refused.
@@ -61,7 +63,9 @@ type encodedOperation struct {
 
 // ParsePatch does not keep text.
 func ParsePatch(text []byte) (*Patch, *Refusal) {
-	if jsontext.Value(text).Kind() != '[' {
+	if defect := findEncodingDefect(text); defect != "" {
+		return nil, newRefusal(object.ErrMalformedPatch, "the patch %s", defect)
+	} else if jsontext.Value(text).Kind() != '[' {
 		return nil, newRefusal(object.ErrMalformedPatch, "the patch must be a JSON array of operations")
 	}
 	var encoded []encodedOperation
@@ -91,9 +95,14 @@ func (o *operation) decode(encoded *encodedOperation) (err error) {
 		o.text = encoded.Value
 	case kindMove, kindCopy:
 		_, o.from, err = decodePointer("from", encoded.From)
+	case kindTestAbsent:
+		// Ignoring the member would make a test for the absence of an array element always pass.
+		if len(encoded.Value) > 0 {
+			return fmt.Errorf(`%s tests a path, and takes no member "value"`, o.kind)
+		}
 	case kindRemove:
 	default:
-		return fmt.Errorf(`"op" is %.40q; it must be add, remove, replace, move, copy or test`, o.kind)
+		return fmt.Errorf(`"op" is %.40q; it must be add, remove, replace, move, copy, test or test-absent`, o.kind)
 	}
 	if err == nil {
 		o.pointer, o.path, err = decodePointer("path", encoded.Path)
@@ -128,6 +137,19 @@ func unquote(quoted []byte) string {
 	}
 	decoded, _ := jsontext.AppendUnquote(nil, quoted)
 	return string(decoded)
+}
+
+// findEncodingDefect returns "" unless text starts like one of the encodings that tools apply to JSON without being asked.
+func findEncodingDefect(text []byte) string {
+	switch start := string(text[:min(len(text), 2)]); {
+	case bytes.HasPrefix(text, []byte("\ufeff")):
+		return "starts with a byte order mark, which JSON does not allow"
+	case start == "\x1f\x8b":
+		return "is compressed with gzip, and must be plain UTF-8"
+	case start == "\xff\xfe" || start == "\xfe\xff" || len(start) == 2 && (start[0] == 0) != (start[1] == 0):
+		return "is encoded as UTF-16 or UTF-32, and must be UTF-8"
+	}
+	return ""
 }
 
 // describeJSONError omits the Go types that the library's messages name.
