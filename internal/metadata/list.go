@@ -110,6 +110,7 @@ func (l *listing) appendEntry(lowest *index.Iterator) error {
 	l.keyCount++
 	l.page.ListEntries = append(l.page.ListEntries, object.ListEntry{
 		Key: entry.Key, UploadID: entry.UploadID, Size: entry.Object.Size, ETag: entry.Object.ETag, ModifiedAt: entry.Object.ModifiedAt,
+		ChecksumAlgorithm: entry.Object.Attributes.Checksum.Algorithm, IsChecksumComposite: entry.Object.Attributes.Checksum.Composite,
 	})
 	return l.shards.advanceLowest()
 }

@@ -133,6 +133,9 @@ type ListEntry struct {
 	Size       int64
 	ETag       ETag
 	ModifiedAt int64
+	// ChecksumAlgorithm and IsChecksumComposite are those of Attributes.Checksum.
+	ChecksumAlgorithm   string
+	IsChecksumComposite bool
 }
 
 // ReadConditions holds the conditions of a read. A time is in Unix seconds, and 0 means no condition.

@@ -529,8 +529,8 @@ func (z Header) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendBool(o, z.IsPrefix)
 	o = msgp.AppendString(o, z.UploadID)
@@ -540,6 +540,8 @@ func (z *ListEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, (z.ETag.Digest)[:])
 	o = msgp.AppendUint16(o, z.ETag.Suffix)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
+	o = msgp.AppendString(o, z.ChecksumAlgorithm)
+	o = msgp.AppendBool(o, z.IsChecksumComposite)
 	return
 }
 
@@ -626,6 +628,22 @@ func (z *ListEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ChecksumAlgorithm, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChecksumAlgorithm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsChecksumComposite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsChecksumComposite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -640,7 +658,7 @@ func (z *ListEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListEntry) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint16Size + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint16Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ChecksumAlgorithm) + msgp.BoolSize
 	return
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base64"
+	"errors"
 	"net"
 	"slices"
 	"time"
@@ -18,6 +19,7 @@ import (
 const (
 	methodAnonymous = "anonymous"
 	methodBasic     = "basic"
+	methodBearer    = "bearer"
 	methodPresigned = "presigned"
 	methodSignature = "signature"
 )
@@ -26,8 +28,9 @@ var (
 	errAnonymous     = newError(403, "AccessDenied", "The request has no credentials. Only GET and HEAD of an object under a public prefix need none.")
 	errChallenge     = newChallenge(errAnonymous.message)
 	errBasicMismatch = newChallenge("The user name and password are not an access key's ID and secret.")
+	errTokenMismatch = newChallenge("The token is not an access key's ID and secret, joined by a colon.")
 	errUnknownKey    = newError(403, "InvalidAccessKeyId", "The access key ID does not exist.")
-	errBasicInClear  = newError(403, "AccessDenied", "Basic authentication from another machine needs HTTPS, because it transmits the secret. "+
+	errBasicInClear  = newError(403, "AccessDenied", "Basic or Bearer authentication from another machine needs HTTPS, because it transmits the secret. "+
 		"Set s3.certificate_file, or s3.proxy_terminates_tls if clients connect through an HTTPS proxy.")
 	errBasicFromPage = newError(403, "AccessDenied", "A web page cannot write with Basic authentication, because a browser adds those credentials by itself.")
 )
@@ -94,6 +97,9 @@ func (a *authenticator) authenticate(r *request) error {
 	case isBasic:
 		r.identity.method = methodBasic
 		return a.authenticatePassword(r, encoded)
+	case findToken(r.fields[fieldAuthorization]) != nil:
+		r.identity.method = methodBearer
+		return a.authenticateSecret(r, findToken(r.fields[fieldAuthorization]), errTokenMismatch)
 	case r.hasField(fieldAuthorization):
 		r.identity.method = methodSignature
 		return a.authenticateSignature(r, parseAuthorizationHeader)
@@ -124,7 +130,7 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 	if err := collectSignedHeaders(&r.message, claim.signedHeaders); err != nil {
 		return err
 	}
-	return a.verifyKey(r, id, errUnknownKey, errSignatureMismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error) {
+	err = a.verifyKey(r, id, errUnknownKey, errSignatureMismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error) {
 		// The salt is in the cache identity, so that each secret of an ID has its own entry.
 		start := len(r.arena)
 		r.arena = append(append(append(r.arena, id...), '/'), secret.Salt...)
@@ -135,22 +141,44 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 		r.identity.signer = chunkSigner{key: signingKey, timestamp: claim.timestamp, previous: sigv4.Signature(claim.signature)}
 		return true, nil
 	})
+	if errors.Is(err, errSignatureMismatch) {
+		return explainMismatch(&r.message, &claim)
+	}
+	return err
 }
 
 // authenticatePassword verifies Basic credentials (RFC 7617), whose user name is an access key's ID and whose password is its secret.
 func (a *authenticator) authenticatePassword(r *request, encoded []byte) error {
-	if !a.isConfidential(r) {
-		return errBasicInClear
-	}
 	if r.hasField(fieldOrigin) && !r.operation.isRead() {
 		return errBasicFromPage
 	}
 	decoded, err := base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(encoded))
-	id, password, hasColon := bytes.Cut(decoded, []byte(":"))
-	if err != nil || !hasColon {
-		return errBasicMismatch
+	if err != nil {
+		decoded = nil
 	}
-	return a.verifyKey(r, id, errBasicMismatch, errBasicMismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error) {
+	return a.authenticateSecret(r, decoded, errBasicMismatch)
+}
+
+// findToken returns the bearer token (RFC 6750) in an Authorization header, or nil. Cargo sends its token without a scheme.
+func findToken(header []byte) []byte {
+	if token, isBearer := cutPrefixFold(header, "Bearer "); isBearer {
+		return bytes.TrimSpace(token)
+	} else if bytes.IndexByte(header, ' ') < 0 && bytes.IndexByte(header, ':') > 0 {
+		return header
+	}
+	return nil
+}
+
+// authenticateSecret verifies credentials of the form <access key ID>:<secret>.
+func (a *authenticator) authenticateSecret(r *request, credentials []byte, mismatch error) error {
+	if !a.isConfidential(r) {
+		return errBasicInClear
+	}
+	id, password, hasColon := bytes.Cut(credentials, []byte(":"))
+	if !hasColon {
+		return mismatch
+	}
+	return a.verifyKey(r, id, mismatch, mismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error) {
 		text, err := a.resolveSecret(key, secret)
 		// Digests have equal lengths, so the comparison's duration reveals nothing.
 		actual, expected := sha256.Sum256(password), sha256.Sum256([]byte(text))

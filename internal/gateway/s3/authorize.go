@@ -1,6 +1,9 @@
 package s3
 
 import (
+	"errors"
+	"fmt"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 )
@@ -45,7 +48,22 @@ func (i *identity) findAuthorization(required permission, name object.Name, stor
 	if i.accessKey == nil {
 		return i.authorization, i.anonymousRefusal
 	}
-	return i.authorization, errAccessDenied
+	return i.authorization, newGrantError(i.accessKey, required, name)
+}
+
+// newGrantError names the permission that key lacks.
+func newGrantError(key *clustermap.AccessKey, required permission, name object.Name) error {
+	missing := fmt.Sprintf("a read or write grant that covers %.200q", name.Bucket+"/"+name.Key)
+	switch required {
+	case permitAdministrator:
+		missing = "an administrator's key"
+	case permitBucket:
+		missing = fmt.Sprintf("a grant on the bucket %.100q", name.Bucket)
+	case permitWrite:
+		missing = fmt.Sprintf("a write grant that covers %.200q", name.Bucket+"/"+name.Key)
+	case permitAnyKey, permitList, permitRead, permitDownload:
+	}
+	return newError(403, "AccessDenied", "The access key %q is not permitted to do this. The operation needs %s.", key.ID, missing)
 }
 
 // serveAuthorized serves r. The answer to a read of buckets comes from the gateway's map and not from an
@@ -55,6 +73,11 @@ func (r *request) serveAuthorized() error {
 	if required := r.operation.permission; r.operation.scope != scopeObject && r.operation.isRead() &&
 		r.server.authenticator.store.IsRevoked(r.identity.authorization, required, getResource(required, &r.message)) {
 		return object.ErrAccessRevoked
+	}
+	// A wrong addressing style, or a proxy that changes the Host or the path, makes a request name another bucket than its sender meant.
+	if errors.Is(err, object.ErrNoSuchBucket) && !r.hasField(fieldCopySource) {
+		return newError(404, "NoSuchBucket", "The bucket %.100q, which the Host %.100q and the path select, does not exist.", r.name.Bucket, r.fields[fieldHost]).
+			addDetail("BucketName", r.name.Bucket)
 	}
 	return err
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"encoding/xml"
 	"errors"
-	"math"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,7 +12,14 @@ import (
 	"tenure/internal/object"
 )
 
-var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+// maxListedBuckets is the highest value of max-buckets.
+const maxListedBuckets = 10_000
+
+var (
+	bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+	// reservedBucketNamePattern finds what is no host name, an IP address, and the affixes from which SDKs infer another kind of endpoint.
+	reservedBucketNamePattern = regexp.MustCompile(`\.[.-]|-\.|^\d+(\.\d+){3}$|^(xn--|sthree-|amzn-s3-demo-)|(-s3alias|--ol-s3|\.mrap|--x-s3|--xa-s3|--table-s3)$`)
+)
 
 // bucketHandler serves the operations on buckets and their settings.
 type bucketHandler struct {
@@ -31,16 +36,23 @@ type createBucketDocument struct {
 }
 
 func validateBucketName(name string) error {
-	if _, err := netip.ParseAddr(name); err == nil || !bucketNamePattern.MatchString(name) || strings.Contains(name, "..") {
-		return newError(400, "InvalidBucketName",
-			"The bucket name %.100q must be 3 to 63 lower-case letters, digits, hyphens and single dots, and not an IP address.", name)
+	if !bucketNamePattern.MatchString(name) {
+		return newError(400, "InvalidBucketName", "The bucket name %.100q must be 3 to 63 lower-case letters, digits, hyphens and dots, and start and end with a letter or digit.", name)
+	}
+	if part := reservedBucketNamePattern.FindString(name); part != "" {
+		return newError(400, "InvalidBucketName", "The bucket name %q cannot have %q in that position, which S3 forbids or reserves.", name, part)
 	}
 	return nil
 }
 
 func (h bucketHandler) createBucket(r *request) error {
-	if err := validateBucketName(r.name.Bucket); err != nil {
-		return err
+	if refusal := validateBucketName(r.name.Bucket); refusal != nil {
+		// An earlier release accepted more names, and some clients create their bucket at every start.
+		buckets, _ := h.store.ListBuckets()
+		if slices.ContainsFunc(buckets, func(bucket clustermap.Bucket) bool { return bucket.Name == r.name.Bucket }) {
+			return object.ErrBucketExists
+		}
+		return refusal
 	}
 	text, err := readDocument(r, true)
 	var configuration createBucketDocument
@@ -56,7 +68,7 @@ func (h bucketHandler) createBucket(r *request) error {
 	}
 	// rclone creates its bucket before every upload, and accepts only this refusal.
 	if _, err = h.store.GetBucket(r.name.Bucket); errors.Is(err, object.ErrNoSuchBucket) {
-		return errAccessDenied
+		return newGrantError(r.identity.accessKey, permitAdministrator, r.name)
 	}
 	return cmp.Or[error](err, object.ErrBucketExists)
 }
@@ -107,9 +119,11 @@ func (h bucketHandler) newProbe(name, selector, code string) operation {
 }
 
 func (h bucketHandler) listBuckets(r *request) error {
-	limit, err := r.query.parseCountParameter("max-buckets", math.MaxInt32, math.MaxInt32)
+	limit, err := r.query.parseCountParameter("max-buckets", maxListedBuckets, maxListedBuckets+1)
 	if err != nil {
 		return err
+	} else if limit < 1 || limit > maxListedBuckets {
+		return newArgumentError("max-buckets must be from 1 to %d.", maxListedBuckets)
 	}
 	buckets, err := h.store.ListBuckets()
 	if err != nil {
@@ -127,7 +141,7 @@ func (h bucketHandler) listBuckets(r *request) error {
 	body := r.response.startDocument("ListAllMyBucketsResult")
 	body.addOwner("Owner")
 	body.addOptionalText("Prefix", prefix)
-	if limit = max(limit, 1); len(buckets) > limit {
+	if len(buckets) > limit {
 		buckets = buckets[:limit]
 		body.addText("ContinuationToken", buckets[limit-1].Name)
 	}

@@ -90,7 +90,7 @@ func TestUnknownParameters(t *testing.T) {
 		"GET /bucket?notification":              501,
 		"GET /bucket?events":                    501,
 		"GET /bucket/key?retention=true":        501,
-		"GET /bucket?start-after=a":             501,
+		"GET /bucket?start-after=a":             400,
 		"GET /bucket/key?If-Match=a":            501,
 		"PUT /bucket/key?metadata=true":         501,
 		"DELETE /bucket/key?force=true":         501,

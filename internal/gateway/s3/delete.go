@@ -104,7 +104,7 @@ func (h deleteHandler) deleteEntry(r *request, caller object.Caller, entry *dele
 		return err
 	}
 	if !r.identity.accessKey.Permits(permitWrite, write.Bucket, write.Key) {
-		return errAccessDenied
+		return newGrantError(r.identity.accessKey, permitWrite, write.Name)
 	}
 	if entry.ETag != nil {
 		if *entry.ETag == "" || len(*entry.ETag) > maxKeyBytes {

@@ -14,7 +14,8 @@ import (
 
 const (
 	xmlDeclaration    = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
-	ownerElements     = "<ID>tenure</ID><DisplayName>tenure</DisplayName>"
+	ownerID           = "tenure"
+	ownerElements     = "<ID>" + ownerID + "</ID><DisplayName>" + ownerID + "</DisplayName>"
 	documentStepBytes = 16 << 10
 )
 
@@ -89,6 +90,14 @@ func (d *document) addChecksum(value object.Checksum, partCount uint16) {
 func (d *document) addChecksumWithType(value object.Checksum, partCount uint16) {
 	if value.Algorithm != "" {
 		d.addChecksum(value, partCount)
+		d.addText("ChecksumType", getChecksumType(value))
+	}
+}
+
+// addChecksumKind describes a checksum without its value.
+func (d *document) addChecksumKind(value object.Checksum) {
+	if value.Algorithm != "" {
+		d.addText("ChecksumAlgorithm", value.Algorithm)
 		d.addText("ChecksumType", getChecksumType(value))
 	}
 }

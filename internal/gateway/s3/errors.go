@@ -55,7 +55,6 @@ func (e apiError) setHeader(name, value string) *apiError {
 }
 
 var (
-	errAccessDenied      = newError(403, "AccessDenied", "The access key has no grant for this operation on this resource.")
 	errSignatureMismatch = newError(403, "SignatureDoesNotMatch", "The signature does not match the request. Check the secret key.")
 	errUnavailable       = newError(503, "SlowDown", "The resource is temporarily unavailable. Retry with the same request ID.")
 	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections or memory. Retry later.")
@@ -85,7 +84,7 @@ var storeErrors = []struct {
 	{object.ErrBucketNotEmpty, newError(409, "BucketNotEmpty", "The bucket holds objects.")},
 	{object.ErrTooManyBuckets, newError(400, "TooManyBuckets", "The cluster has reached its bucket limit.")},
 	{object.ErrRequestMismatch, newError(400, "IdempotencyParameterMismatch", "The request ID was already used with other parameters.")},
-	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids overwriting or deleting the key.")},
+	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids changing or deleting the object. It admits only a PUT without a condition whose bytes and stored headers equal the object's.")},
 	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.")},
 	{object.ErrAccessRevoked, newError(403, "AccessDenied", "The access key, its grant or the public prefix has been revoked.")},
 	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. Delete objects, or ask an administrator to raise it.")},

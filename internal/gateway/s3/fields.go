@@ -2,6 +2,8 @@ package s3
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 
 	"tenure/internal/object/checksum"
 )
@@ -166,25 +168,45 @@ func findChecksumKind(algorithm string) *checksumKind {
 	return nil
 }
 
-func isAmzHeader(name []byte) bool { return bytes.HasPrefix(name, []byte("x-amz-")) }
+// unimplementedAlgorithms lists the other checksum algorithms of S3.
+var unimplementedAlgorithms = []string{"MD5", "SHA512", "XXHASH3", "XXHASH64", "XXHASH128"}
+
+// newAlgorithmError refuses an algorithm that findChecksumKind does not know.
+func newAlgorithmError(algorithm string) error {
+	if slices.Contains(unimplementedAlgorithms, strings.ToUpper(algorithm)) {
+		return newUnimplementedError("The checksum algorithm %s is not implemented. Use CRC32, CRC32C, CRC64NVME, SHA1 or SHA256.", algorithm)
+	}
+	return newRequestError("S3 has no checksum algorithm %.100q. Use CRC32, CRC32C, CRC64NVME, SHA1 or SHA256.", algorithm)
+}
+
+// isAmzHeader reports whether name belongs to the S3 request, and so must be signed. CloudFront adds its own headers after the client has signed.
+func isAmzHeader(name []byte) bool {
+	return bytes.HasPrefix(name, []byte("x-amz-")) && !bytes.HasPrefix(name, []byte("x-amz-cf-"))
+}
 
 // isIgnorable reports whether an x-amz header that is not a field leaves the
 // request's meaning unchanged. Any other gets 501, so that a feature which this
 // server does not know is never silently dropped.
 func isIgnorable(name, value []byte) bool {
+	if len(value) == 0 {
+		// Clients send empty headers for options that are not set. An empty condition is more likely a mistake.
+		return !isConditionName(name)
+	}
 	switch string(name) {
 	case "x-amz-sdk-checksum-algorithm", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-security-token",
 		"x-amz-request-payer", "x-amz-optional-object-attributes", "x-amz-object-ownership", "x-amz-tagging-directive",
-		"x-amz-bypass-governance-retention", "x-amz-object-annotation-directive":
+		"x-amz-bypass-governance-retention", "x-amz-object-annotation-directive", "x-amz-request-id", "x-amz-id-2", "x-amz-source-account", "x-amz-source-arn":
 		return true
 	case "x-amz-acl":
-		return len(value) == 0 || string(value) == "private" || string(value) == "bucket-owner-full-control"
-	case "x-amz-bucket-object-lock-enabled":
+		return string(value) == "private" || string(value) == "bucket-owner-full-control" || string(value) == "bucket-owner-read"
+	case "x-amz-bucket-object-lock-enabled", "x-amz-server-side-encryption-bucket-key-enabled":
 		return bytes.EqualFold(value, []byte("false"))
+	case "x-amz-object-lock-legal-hold":
+		return bytes.EqualFold(value, []byte("OFF"))
 	case "x-amz-bucket-namespace":
 		return string(value) == "global"
-	case "x-amz-tagging":
-		return len(value) == 0
+	case "x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner":
+		return string(value) == ownerID
 	}
 	return false
 }

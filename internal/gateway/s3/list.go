@@ -2,6 +2,7 @@ package s3
 
 import (
 	"encoding/base64"
+	"math"
 	"strings"
 
 	"tenure/internal/gateway/sigv4"
@@ -28,9 +29,11 @@ type listing struct {
 // startListing fetches the page after input's markers, and writes the elements that all listings share.
 func (h listHandler) startListing(r *request, root, limitParameter string, input object.ListInput) (page *listing, err error) {
 	input.Bucket, input.Prefix, input.Delimiter = r.name.Bucket, r.query.getParameter("prefix"), r.query.getParameter("delimiter")
-	if input.Limit, err = r.query.parseCountParameter(limitParameter, maxPageSize, maxPageSize); err != nil {
+	requestedLimit, err := r.query.parseCountParameter(limitParameter, maxPageSize, math.MaxInt32)
+	if err != nil {
 		return nil, err
 	}
+	input.Limit = min(requestedLimit, maxPageSize)
 	encoding := r.query.getParameter("encoding-type")
 	if encoding != "" && !strings.EqualFold(encoding, "url") {
 		return nil, newArgumentError(`encoding-type must be "url", not %.100q.`, encoding)
@@ -51,10 +54,10 @@ func (h listHandler) startListing(r *request, root, limitParameter string, input
 	page.document = r.response.startDocument(root)
 	if input.Uploads {
 		page.addText("Bucket", input.Bucket)
-		page.addInteger("MaxUploads", int64(input.Limit))
+		page.addInteger("MaxUploads", int64(requestedLimit))
 	} else {
 		page.addText("Name", input.Bucket)
-		page.addInteger("MaxKeys", int64(input.Limit))
+		page.addInteger("MaxKeys", int64(requestedLimit))
 	}
 	page.addKey("Prefix", input.Prefix)
 	if input.Delimiter != "" {
@@ -75,7 +78,7 @@ func (l *listing) addKey(name, key string) {
 	l.closeElement(name)
 }
 
-// getLastEntry is valid if the page is truncated and has no skipped key.
+// getLastEntry is valid if the page has an entry, as a truncated page without a skipped key does.
 func (l *listing) getLastEntry() *object.ListEntry { return &l.result.Entries[len(l.result.Entries)-1] }
 
 // encodeToken is valid if the page is truncated.
@@ -96,6 +99,7 @@ func (l *listing) finishListing(root, element string, addDetails func(*object.Li
 			l.openElement(element)
 			l.addKey("Key", entry.Key)
 			addDetails(entry)
+			l.addChecksumKind(object.Checksum{Algorithm: entry.ChecksumAlgorithm, Composite: entry.IsChecksumComposite})
 			l.addText("StorageClass", storageClass)
 			l.closeElement(element)
 		}
@@ -153,7 +157,9 @@ func (h listHandler) listObjectsV2(r *request) error {
 		return err
 	}
 	page.addInteger("KeyCount", int64(len(page.result.Entries)))
-	page.addOptionalText("ContinuationToken", token)
+	if r.query.hasParameter("continuation-token") {
+		page.addText("ContinuationToken", token)
+	}
 	if startAfter != "" {
 		page.addKey("StartAfter", startAfter)
 	}
@@ -168,12 +174,18 @@ func (h listHandler) listObjectsV2(r *request) error {
 // listVersions presents each object as the only version, "null", of its key.
 func (h listHandler) listVersions(r *request) error {
 	const root = "ListVersionsResult"
-	page, err := h.startListing(r, root, "max-keys", object.ListInput{After: r.query.getParameter("key-marker")})
+	keyMarker, versionMarker := r.query.getParameter("key-marker"), r.query.getParameter("version-id-marker")
+	if keyMarker == "" && versionMarker != "" {
+		return newArgumentError("version-id-marker needs a key-marker.")
+	} else if err := checkVersionID(versionMarker); err != nil {
+		return err
+	}
+	page, err := h.startListing(r, root, "max-keys", object.ListInput{After: keyMarker})
 	if err != nil {
 		return err
 	}
 	page.addKey("KeyMarker", page.input.After)
-	page.addText("VersionIdMarker", r.query.getParameter("version-id-marker"))
+	page.addText("VersionIdMarker", versionMarker)
 	if page.result.IsTruncated {
 		page.addKey("NextKeyMarker", page.getLastEntry().Key)
 		page.addText("NextVersionIdMarker", "null")
@@ -198,7 +210,7 @@ func (h listHandler) listUploads(r *request) error {
 	}
 	page.addKey("KeyMarker", input.After)
 	page.addText("UploadIdMarker", input.AfterUploadID)
-	if page.result.IsTruncated {
+	if len(page.result.Entries) > 0 {
 		page.addKey("NextKeyMarker", page.getLastEntry().Key)
 		page.addText("NextUploadIdMarker", page.getLastEntry().UploadID)
 	}

@@ -12,6 +12,17 @@ import (
 
 const defaultContentType = "binary/octet-stream"
 
+// storageClasses lists the values of x-amz-storage-class that S3 has. All are stored alike.
+var storageClasses = strings.Fields(`STANDARD REDUCED_REDUNDANCY STANDARD_IA ONEZONE_IA INTELLIGENT_TIERING GLACIER DEEP_ARCHIVE OUTPOSTS GLACIER_IR SNOW
+	EXPRESS_ONEZONE FSX_OPENZFS FSX_ONTAP`)
+
+func checkStorageClass(class []byte) error {
+	if len(class) > 0 && !slices.ContainsFunc(storageClasses, func(known string) bool { return strings.EqualFold(known, string(class)) }) {
+		return newError(400, "InvalidStorageClass", "S3 has no storage class %.100q.", class)
+	}
+	return nil
+}
+
 func isValidHeader(name, value []byte) bool {
 	return httpguts.ValidHeaderFieldName(string(name)) && httpguts.ValidHeaderFieldValue(string(value))
 }
@@ -85,7 +96,7 @@ func addStoredHeaders(r *request, headers []object.Header) error {
 func parseChecksumAlgorithm(m *message) (string, error) {
 	algorithm := strings.ToUpper(string(m.fields[fieldChecksumAlgorithm]))
 	if algorithm != "" && findChecksumKind(algorithm) == nil {
-		return "", newHeaderError(fieldNames[fieldChecksumAlgorithm])
+		return "", newAlgorithmError(algorithm)
 	}
 	return algorithm, nil
 }

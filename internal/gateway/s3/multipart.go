@@ -88,8 +88,9 @@ func (h uploadHandler) createUpload(r *request) error {
 	}
 	if requested.Algorithm != "" {
 		r.response.addHeader(fieldNames[fieldChecksumAlgorithm], requested.Algorithm)
-		r.response.addHeader(fieldNames[fieldChecksumType], getChecksumType(requested))
+		r.response.addChecksumType(requested)
 	}
+	addAbortDate(r, h.store, r.startedAt.UnixMilli())
 	body := r.response.startDocument("InitiateMultipartUploadResult")
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)
@@ -133,9 +134,10 @@ func (h uploadHandler) uploadPart(r *request) error {
 	} else if !errors.Is(err, object.ErrNoSuchUpload) && !errors.Is(err, object.ErrNoSuchBucket) {
 		return err
 	}
-	return storeBody(r, algorithm, func(body object.Body, size int64) (object.WriteResult, error) {
+	_, err = storeBody(r, algorithm, func(body object.Body, size int64) (object.WriteResult, error) {
 		return h.store.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: size})
 	})
+	return err
 }
 
 func (h uploadHandler) copyPart(r *request) error {
@@ -194,6 +196,7 @@ func (h uploadHandler) completeUpload(r *request) (err error) {
 	if err != nil {
 		return err
 	}
+	addExpiration(r, h.store, result.ModifiedAt)
 	body := r.response.startDocument("CompleteMultipartUploadResult")
 	body.addText("Location", formatLocation(r))
 	body.addText("Bucket", r.name.Bucket)
@@ -259,7 +262,7 @@ func convertParts(m *message, listed []completedPart) (parts []object.CompletedP
 			}
 			kind := findChecksumKind(algorithm)
 			if kind == nil {
-				return nil, newUnimplementedError("The checksum algorithm %.100q is not implemented.", algorithm)
+				return nil, newAlgorithmError(algorithm)
 			}
 			if parts[index].Checksum, err = parseChecksum(m, kind, []byte(element.Text)); err != nil {
 				return nil, err
@@ -289,6 +292,7 @@ func (h uploadHandler) listParts(r *request) error {
 	if limit == 0 {
 		parts, isTruncated = nil, false
 	}
+	addAbortDate(r, h.store, upload.InitiatedAt)
 	body := r.response.startDocument("ListPartsResult")
 	body.addText("Bucket", r.name.Bucket)
 	body.addText("Key", r.name.Key)
@@ -296,10 +300,7 @@ func (h uploadHandler) listParts(r *request) error {
 	body.addOwner("Initiator")
 	body.addOwner("Owner")
 	body.addText("StorageClass", storageClass)
-	if requested := upload.Attributes.Checksum; requested.Algorithm != "" {
-		body.addText("ChecksumAlgorithm", requested.Algorithm)
-		body.addText("ChecksumType", getChecksumType(requested))
-	}
+	body.addChecksumKind(upload.Attributes.Checksum)
 	body.addInteger("PartNumberMarker", int64(marker))
 	body.addInteger("MaxParts", int64(limit))
 	body.addBoolean("IsTruncated", isTruncated)

@@ -17,7 +17,8 @@ func selectPart(r *request, version *object.Object) (byteRange, error) {
 	case r.hasField(fieldRange):
 		return byteRange{}, newRequestError("A request cannot have both Range and partNumber.")
 	case int(number) > partCount:
-		return byteRange{}, newError(416, "InvalidPartNumber", "partNumber is %d, but the object's part count is %d.", number, partCount)
+		return byteRange{}, newError(416, "InvalidPartNumber", "partNumber is %d, but the object's part count is %d.", number, partCount).
+			addDetail("PartNumberRequested", strconv.Itoa(int(number))).addDetail("ActualPartCount", strconv.Itoa(partCount))
 	}
 	selected := byteRange{length: version.Size, partNumber: number}
 	if len(version.Parts) > 0 {
@@ -34,11 +35,14 @@ func selectPart(r *request, version *object.Object) (byteRange, error) {
 
 // addSelectedChecksum adds the stored checksum, if any, that covers exactly the selected bytes.
 func (r *response) addSelectedChecksum(version *object.Object, selected byteRange) {
+	stored := version.Attributes.Checksum
 	switch {
-	case selected.partNumber == 0 && selected.isPartial:
-	case selected.partNumber == 0 || len(version.Parts) == 0:
-		r.addChecksum(version.Attributes.Checksum, version.ETag.Suffix)
-	default:
+	case selected.partNumber > 0 && stored.Composite && len(version.Parts) > 0:
 		r.addChecksum(version.GetPartChecksum(int(selected.partNumber-1)), 0)
+	case selected.length == version.Size:
+		r.addChecksum(stored, version.ETag.Suffix)
+	case selected.partNumber == 0:
+		return
 	}
+	r.addChecksumType(stored)
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"strings"
 
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/object"
@@ -84,7 +85,7 @@ func (p *payload) selectFormat(m *message, seed *chunkSigner) (err error) {
 	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
 		signer, p.hasTrailer = seed, true
 	default:
-		if bytes.HasPrefix(format, []byte("STREAMING-")) {
+		if bytes.HasPrefix(format, []byte("STREAMING-AWS4-ECDSA-")) {
 			return newHeaderError(fieldNames[fieldPayloadHash])
 		}
 		start := len(m.arena)
@@ -120,7 +121,7 @@ func (p *payload) selectChecksum(m *message) (err error) {
 			}
 		}
 		if p.checksumKind == nil {
-			return newHeaderError(fieldNames[fieldTrailer])
+			return newAlgorithmError(strings.TrimPrefix(strings.ToLower(string(m.fields[fieldTrailer])), "x-amz-checksum-"))
 		}
 		p.chunks.trailerName = fieldNames[p.checksumKind.field]
 	} else if p.checksumKind == nil {

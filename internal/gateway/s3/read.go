@@ -77,6 +77,7 @@ func (h readHandler) readCurrentVersion(r *request) error {
 	if err := addStoredHeaders(r, version.Attributes.Headers); err != nil {
 		return err
 	}
+	addExpiration(r, h.store, version.ModifiedAt)
 	output.addHeader("Accept-Ranges", "bytes")
 	if !r.identity.isSigned() {
 		// A browser resends Basic credentials by itself, so a stored page must not run scripts with the gateway's origin.

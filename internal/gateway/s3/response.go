@@ -92,6 +92,12 @@ func (r *response) addLastModified(unixMilliseconds int64) {
 func (r *response) addChecksum(value object.Checksum, partCount uint16) {
 	if kind := findChecksumKind(value.Algorithm); kind != nil {
 		r.addAppended(fieldNames[kind.field], appendChecksum(r.values, value, partCount))
+	}
+}
+
+// addChecksumType describes the checksum of a whole object, even in the response for one of its parts.
+func (r *response) addChecksumType(value object.Checksum) {
+	if value.Algorithm != "" {
 		r.addHeader(fieldNames[fieldChecksumType], getChecksumType(value))
 	}
 }

@@ -33,14 +33,19 @@ type operation struct {
 
 func (o *operation) isRead() bool { return o.method == "GET" || o.method == "HEAD" }
 
+func (m *message) getScope() scope {
+	switch {
+	case m.name.Bucket == "":
+		return scopeService
+	case m.name.Key == "":
+		return scopeBucket
+	}
+	return scopeObject
+}
+
 // findOperation returns operations[0] if no other entry matches m.
 func findOperation(operations []operation, m *message) *operation {
-	requestScope := scopeObject
-	if m.name.Bucket == "" {
-		requestScope = scopeService
-	} else if m.name.Key == "" {
-		requestScope = scopeBucket
-	}
+	requestScope := m.getScope()
 	for index := range operations {
 		candidate := &operations[index]
 		if candidate.scope == requestScope && candidate.method == string(m.method) &&
@@ -55,7 +60,7 @@ func findOperation(operations []operation, m *message) *operation {
 // checkMessage refuses the parameters and headers that would change the request's meaning, and that o does not implement.
 func (o *operation) checkMessage(m *message) error {
 	if o.serve == nil {
-		return newUnimplementedError("The method %.20q is not implemented for this resource and query.", m.method)
+		return newMethodError(m)
 	}
 	for _, parameter := range m.query {
 		if err := o.checkParameter(parameter); err != nil {
@@ -65,24 +70,41 @@ func (o *operation) checkMessage(m *message) error {
 	return o.checkHeaders(m)
 }
 
-// reservedParameters holds the parameters of S3 that select an operation or a part of its result.
-var reservedParameters = strings.Fields(`abac accelerate acl analytics annotation attributes bucket-region continuation-token cors delete
-	delimiter encryption intelligent-tiering inventory key-marker lambdaArn legal-hold lifecycle list-type location logging marker
-	metadataAnnotationTable metadataConfiguration metadataInventoryTable metadataJournalTable metadataTable metrics notification object-lock
-	ownershipControls partNumber policy policyStatus prefix publicAccessBlock renameObject replication requestPayment restore retention select
-	session start-after tagging torrent uploadId uploads versionId versioning versions website`)
+// allowedMethods lists, for each scope, the methods that need no sub-resource.
+var allowedMethods = [...]string{scopeService: "GET", scopeBucket: "GET, HEAD, PUT, DELETE", scopeObject: "GET, HEAD, PUT, PATCH, DELETE"}
+
+// newMethodError refuses a request that matches no operation. It gets 501 only if it may be an operation of S3.
+func newMethodError(m *message) error {
+	isFormUpload := string(m.method) == "POST" && m.getScope() == scopeBucket
+	if isFormUpload || slices.ContainsFunc(m.query, func(parameter pair) bool { return slices.Contains(subresources, string(parameter.Name)) }) {
+		return newUnimplementedError("The method %.20q is not implemented for this resource and query.", m.method)
+	}
+	return newError(405, "MethodNotAllowed", "The method %.20q is not allowed on this resource.", m.method).setHeader("Allow", allowedMethods[m.getScope()])
+}
+
+var (
+	// subresources holds the parameters of S3 that select an operation.
+	subresources = strings.Fields(`abac accelerate acl analytics annotation attributes cors delete encryption intelligent-tiering inventory lambdaArn
+		legal-hold lifecycle location logging metadataAnnotationTable metadataConfiguration metadataInventoryTable metadataJournalTable metadataTable
+		metrics notification object-lock ownershipControls policy policyStatus publicAccessBlock renameObject replication requestPayment restore
+		retention select session tagging torrent versioning versions website`)
+	// operandParameters holds the parameters of implemented operations that select a part of a resource. On another operation they are a mistake.
+	operandParameters = strings.Fields(`bucket-region continuation-token delimiter key-marker list-type marker partNumber prefix start-after uploadId uploads versionId`)
+)
 
 // checkParameter ignores an unknown parameter of a read, where it can only ask for more output, as
-// MinIO's metadata=true does. One without a value is taken for a sub-resource, which selects another operation.
+// MinIO's metadata=true does. A word without a value is taken for a sub-resource, which selects another operation.
 func (o *operation) checkParameter(parameter pair) error {
 	name := string(parameter.Name)
 	switch isKnown := name == o.selector || slices.Contains(o.parameters, name); {
 	case isKnown && name == "versionId":
 		return checkVersionID(string(parameter.Value))
-	case isKnown, strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"):
+	case isKnown, strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"), name == "teamId", name == "slug": // Turborepo sends the last two.
 		return nil
-	case o.isRead() && len(parameter.Value) > 0 &&
-		!slices.Contains(reservedParameters, name) && !isConditionName(bytes.ToLower(parameter.Name)):
+	case slices.Contains(operandParameters, name):
+		return newArgumentError("%s does not take the query parameter %s.", o.name, name)
+	case o.isRead() && (len(parameter.Value) > 0 || name == "" || name[0]|0x20-'a' >= 26) &&
+		!slices.Contains(subresources, name) && !isConditionName(bytes.ToLower(parameter.Name)):
 		return nil
 	}
 	return newUnimplementedError("The query parameter %.100q is not implemented for %s on this resource.", parameter.Name, o.method)
@@ -90,19 +112,35 @@ func (o *operation) checkParameter(parameter pair) error {
 
 func checkVersionID(id string) error {
 	if id != "" && id != "null" {
-		return newUnimplementedError(`Versioning is not implemented. The only version ID is "null".`)
+		return newArgumentError(`The version ID %.100q is invalid. No bucket has versioning, so the only version ID is "null".`, id)
 	}
 	return nil
+}
+
+// checkUndeclaredField returns nil if o can ignore a guarded field that it does not implement.
+func (o *operation) checkUndeclaredField(id field) error {
+	switch {
+	case o.isRead() && o.scope != scopeObject && (id == fieldIfNoneMatch || id == fieldIfModifiedSince):
+		return nil // A cache revalidates a listing with these, and the full response is always correct.
+	case readConditionFields.contains(id):
+		return newHeaderError(fieldNames[id])
+	}
+	return newRequestError("%s does not take the header %s.", o.name, fieldNames[id])
 }
 
 func (o *operation) checkHeaders(m *message) error {
 	if m.unsupportedHeader != nil {
 		return newHeaderError(string(m.unsupportedHeader))
 	}
+	if err := checkStorageClass(m.fields[fieldStorageClass]); err != nil {
+		return err
+	}
 	for remaining := m.presentFields & guardedFields; remaining != 0; remaining &= remaining - 1 {
 		id := bits.TrailingZeros64(uint64(remaining))
 		if o.fields&(1<<id) == 0 {
-			return newHeaderError(fieldNames[id])
+			if err := o.checkUndeclaredField(field(id)); err != nil {
+				return err
+			}
 		}
 		// An empty condition is usually an unset variable. Ignoring it would make the request unconditional.
 		if len(m.fields[id]) == 0 && (o.permission == permitWrite || field(id) == fieldIfMatch) {

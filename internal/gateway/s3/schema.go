@@ -130,6 +130,9 @@ func decodeDocument(runtime sched.Runtime, text []byte, target any) error {
 	decoder := xml.NewTokenDecoder(&validatingTokenReader{
 		decoder: xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte(byteOrderMark)))), stack: []openElement{{name: "The XML body", schema: root}},
 	})
+	if len(bytes.TrimSpace(text)) == 0 {
+		return newDocumentError("The request needs an XML body, and has none.")
+	}
 	err := sched.RunInGoroutine(runtime, func() (err error) {
 		if err = decoder.Decode(target); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/subtle"
+	"fmt"
 	"slices"
 	"time"
 
@@ -45,14 +46,28 @@ func verifySignature(m *message, claim *authorization, key *sigv4.Key) bool {
 	return false
 }
 
+// explainMismatch returns the response to a wrong signature. It quotes what the gateway received, since a proxy may have changed that.
+func explainMismatch(m *message, claim *authorization) error {
+	cause := "Check the secret key, and that no proxy changes the path or a signed header."
+	index := slices.IndexFunc(m.headers, func(header pair) bool { return string(header.Name) == "x-forwarded-host" })
+	if index >= 0 && !bytes.Equal(m.headers[index].Value, m.fields[fieldHost]) {
+		cause = fmt.Sprintf("A proxy has changed the Host header, which is signed, from %.100q. Configure it to keep that header.", m.headers[index].Value)
+	}
+	return newError(403, errSignatureMismatch.code, "The signature does not match the request, which arrived with the Host %.100q, the path %.200q and the signed headers %.200q. %s",
+		m.fields[fieldHost], m.rawPath, claim.signedHeaders, cause)
+}
+
 func checkAlgorithm(algorithm []byte) error {
 	switch string(algorithm) {
 	case sigv4.Algorithm:
 		return nil
 	case "AWS":
 		return errSignatureV2
+	case "AWS4-ECDSA-P256-SHA256":
+		return newUnimplementedError("The only implemented signing algorithm is %s.", sigv4.Algorithm)
 	}
-	return newUnimplementedError("The only implemented signing algorithm is %s.", sigv4.Algorithm)
+	// The message omits algorithm, which may be a secret that was sent without a scheme.
+	return newArgumentError("The authentication scheme is unknown. Use %s, Basic, or Bearer with the token <access key ID>:<secret>.", sigv4.Algorithm)
 }
 
 func parseAuthorizationHeader(m *message) (claim authorization, err error) {
@@ -118,7 +133,8 @@ func (a *authorization) checkTime(now time.Time) error {
 		return newError(403, "RequestTimeTooSkewed", "The request time %s differs from the server time %s by more than %v.",
 			a.timestamp, now.UTC().Format(sigv4.TimeFormat), maxClockSkew)
 	case a.lifetime > 0 && age > a.lifetime:
-		return newError(403, "AccessDenied", "Request has expired.")
+		return newError(403, "AccessDenied", "Request has expired. It was valid until %s, and the server time is %s.",
+			signedAt.Add(a.lifetime).Format(sigv4.TimeFormat), now.UTC().Format(sigv4.TimeFormat))
 	}
 	return nil
 }

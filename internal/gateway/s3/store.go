@@ -56,6 +56,7 @@ type bucketStore interface {
 }
 
 type writeStore interface {
+	lifetimeFinder
 	PutObject(input *object.PutInput) (object.WriteResult, error)
 	CopyObject(input *object.CopyInput) (object.WriteResult, error)
 }
@@ -66,6 +67,7 @@ type deleteStore interface {
 }
 
 type readStore interface {
+	lifetimeFinder
 	publicPrefixStore
 	LookUpObject(input object.LookupInput) (*object.Object, error)
 	// DownloadObject returns length bytes of version from offset. It reads the first
@@ -80,6 +82,7 @@ type listStore interface {
 }
 
 type uploadStore interface {
+	lifetimeFinder
 	CreateUpload(input *object.Write, attributes object.Attributes) (uploadID string, err error)
 	UploadPart(input *object.PartInput) (object.WriteResult, error)
 	UploadPartCopy(input *object.PartCopyInput) (object.WriteResult, error)

@@ -25,38 +25,43 @@ func (h writeHandler) putObject(r *request) (err error) {
 	if err != nil {
 		return err
 	}
-	return storeBody(r, algorithm, func(body object.Body, size int64) (object.WriteResult, error) {
+	result, err := storeBody(r, algorithm, func(body object.Body, size int64) (object.WriteResult, error) {
 		r.putInput.Body, r.putInput.Size = body, size
 		return h.store.PutObject(&r.putInput)
 	})
+	if err == nil {
+		r.response.addChecksumType(result.Checksum)
+		addExpiration(r, h.store, result.ModifiedAt)
+	}
+	return err
 }
 
 // storeBody passes the request's body to store, which writes it as an object or a part.
 // If algorithm is set, the body gets that checksum even if the request declares no value.
-func storeBody(r *request, algorithm string, store func(body object.Body, size int64) (object.WriteResult, error)) error {
+func storeBody(r *request, algorithm string, store func(body object.Body, size int64) (object.WriteResult, error)) (result object.WriteResult, err error) {
 	body, err := openPayload(r, true)
 	switch {
 	case err != nil:
-		return err
+		return result, err
 	case algorithm != "" && body.checksumKind == nil:
 		body.startChecksum(findChecksumKind(algorithm))
 	case algorithm != "" && body.checksumKind.algorithm != algorithm:
-		return newRequestError("The request has a %s checksum, but its x-amz-checksum-algorithm, or that of its upload, is %s.", body.checksumKind.algorithm, algorithm)
+		return result, newRequestError("The request has a %s checksum, but its x-amz-checksum-algorithm, or that of its upload, is %s.", body.checksumKind.algorithm, algorithm)
 	}
 	if err := r.receiveBody(body, object.MaxPutBytes, errTooLarge); err != nil {
-		return err
+		return result, err
 	}
-	result, err := store(body, body.size)
+	result, err = store(body, body.size)
 	r.server.counters.receivedBytes.Add(uint64(body.readCount))
 	if body.err != nil && !errors.Is(body.err, io.EOF) {
-		return body.err
+		return result, body.err
 	}
 	if err != nil {
-		return err
+		return result, err
 	}
 	r.response.addETag(result.ETag)
 	r.response.addChecksum(result.Checksum, result.ETag.Suffix)
-	return nil
+	return result, nil
 }
 
 func (h writeHandler) copyObject(r *request) (err error) {
@@ -89,6 +94,7 @@ func (h writeHandler) copyObject(r *request) (err error) {
 	}
 	result, err := h.store.CopyObject(input)
 	if err == nil {
+		addExpiration(r, h.store, result.ModifiedAt)
 		r.response.addCopyResult("CopyObjectResult", result)
 	}
 	return err
