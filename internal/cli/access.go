@@ -64,11 +64,12 @@ func listBuckets(header string, printRows func(c adminContext, bucket clustermap
 
 func newRuleCommand() *cobra.Command {
 	set := &cobra.Command{
-		Use: "set BUCKET[/PREFIX] create-only|conditional-only", Short: "Restrict writes to the keys with a prefix", Args: requireArguments(2),
+		Use: "set BUCKET[/PREFIX] create-only|conditional-only|patch-or-conditional", Short: "Restrict writes to the keys with a prefix", Args: requireArguments(2),
 		Long: `Restrict writes to the keys with a prefix. Every owner enforces the rule when the command returns.
 
-create-only       no overwrite; only an administrator, expiry or eviction deletes
-conditional-only  every write and delete needs If-Match or If-None-Match`,
+create-only           an object never changes; only an administrator, expiry or eviction deletes it
+conditional-only      every write and delete needs If-Match or If-None-Match
+patch-or-conditional  the same, but a patch needs no condition`,
 	}
 	return newCommandGroup("rule", "Manage write rules", bindAdminAction(set, setWriteRule),
 		bindAdminAction(&cobra.Command{Use: "delete BUCKET[/PREFIX]", Short: "Remove the rule of a prefix", Args: requireArguments(1)},
@@ -82,14 +83,13 @@ conditional-only  every write and delete needs If-Match or If-None-Match`,
 }
 
 func setWriteRule(c adminContext) error {
-	for _, kind := range []clustermap.WriteRuleKind{clustermap.RuleCreateOnly, clustermap.RuleConditionalOnly} {
-		if kind.String() == c.arguments[1] {
-			return changeScope(c, "rule", "rule", func(bucket, prefix string) error {
-				return c.ControllerClient.SetWriteRule(object.Caller{}, bucket, clustermap.WriteRule{Prefix: prefix, Kind: kind})
-			})
-		}
+	kind := clustermap.ParseWriteRuleKind(c.arguments[1])
+	if !kind.IsValid() {
+		return fmt.Errorf("rule %q is invalid; use create-only, conditional-only or patch-or-conditional", c.arguments[1])
 	}
-	return fmt.Errorf("rule %q is invalid; use create-only or conditional-only", c.arguments[1])
+	return changeScope(c, "rule", "rule", func(bucket, prefix string) error {
+		return c.ControllerClient.SetWriteRule(object.Caller{}, bucket, clustermap.WriteRule{Prefix: prefix, Kind: kind})
+	})
 }
 
 func newPublicCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -162,11 +163,9 @@ func (s *scenario) holdLog(c command) {
 
 func (s *scenario) setRule(c command) {
 	var rules []clustermap.WriteRule
-	if c.hasFlag("create-only") {
-		rules = append(rules, clustermap.WriteRule{Kind: clustermap.RuleCreateOnly})
-	}
-	if c.hasFlag("conditional-only") {
-		rules = append(rules, clustermap.WriteRule{Kind: clustermap.RuleConditionalOnly})
+	for _, name := range slices.Sorted(maps.Keys(c.arguments)) {
+		rules = append(rules, clustermap.WriteRule{Kind: clustermap.ParseWriteRuleKind(name)})
+		require.True(s.t, rules[len(rules)-1].Kind.IsValid(), name)
 	}
 	s.publishMap(func(next *clustermap.Map) { next.Buckets[0].WriteRules = rules })
 }

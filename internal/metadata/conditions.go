@@ -17,16 +17,21 @@ func (w *clientWrite) checkConditions() metadatarpc.Status {
 	}
 	administrativeDelete := w.Administrator && w.Operation == metadatarpc.OperationDelete &&
 		!w.clusterMap.IsRevoked(w.authorization, clustermap.PermitAdministrator, w.bucket.Name, w.key)
+	isBlind := !isGuarded(w.Conditions) && !isGuarded(w.uploadConditions)
+	// StatusCreateOnly means that no other rule refuses the write, which decidePut relies on.
+	status := metadatarpc.StatusOK
 	for _, rule := range w.bucket.WriteRules {
 		switch {
 		case !strings.HasPrefix(w.key, rule.Prefix):
-		case rule.Kind == clustermap.RuleCreateOnly && w.current != nil && !administrativeDelete:
-			return metadatarpc.StatusCreateOnly
-		case rule.Kind == clustermap.RuleConditionalOnly && !isGuarded(w.Conditions) && !isGuarded(w.uploadConditions):
+		case rule.Kind == clustermap.RuleCreateOnly:
+			if w.current != nil && !administrativeDelete {
+				status = metadatarpc.StatusCreateOnly
+			}
+		case isBlind && (rule.Kind != clustermap.RulePatchOrConditional || w.Operation != metadatarpc.OperationPatch):
 			return metadatarpc.StatusConditionRequired
 		}
 	}
-	return metadatarpc.StatusOK
+	return status
 }
 
 // isGuarded reports whether conditions name the state that a write expects.

@@ -3,6 +3,7 @@ package s3_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 func TestResponsesHaveTheFieldsOfAWS(t *testing.T) {
-	runScenarios(t, map[string]func(*testing.T, *fixture){"expiration": testExpirationHeaders, "checksum types": testChecksumTypes})
+	runScenarios(t, map[string]func(*testing.T, *fixture){"expiration": testExpirationHeaders, "checksum types": testChecksumTypes, "lifecycle": testLifecycleRoundTrip})
 }
 
 func testExpirationHeaders(t *testing.T, f *fixture) {
@@ -59,4 +60,21 @@ func testChecksumTypes(t *testing.T, f *fixture) {
 			require.Equal(t, completion.MultipartUpload.Parts[0].ChecksumCRC32, part.ChecksumCRC32)
 		}
 	}
+}
+
+func testLifecycleRoundTrip(t *testing.T, f *fixture) {
+	rules := []types.LifecycleRule{newExpirationRule(""), newExpirationRule("a\r<é"), newExpirationRule(""), newExpirationRule(""), newExpirationRule(""), newExpirationRule("")}
+	rules[2].Filter.Prefix = nil
+	rules[3].Filter, rules[3].Prefix = nil, new("legacy/") //nolint:staticcheck // s3cmd still sends the deprecated form.
+	rules[4].Filter, rules[4].Prefix = nil, new("")        //nolint:staticcheck // As above.
+	rules[5].Expiration = &types.LifecycleExpiration{ExpiredObjectDeleteMarker: new(false)}
+	rules[5].AbortIncompleteMultipartUpload = &types.AbortIncompleteMultipartUpload{DaysAfterInitiation: aws.Int32(1)}
+	for index, id := range []string{"rule-1", strings.Repeat("é", 255), " a ", "b", "c"} {
+		rules[index+1].ID = &id
+	}
+	mustSucceed(f.writer.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: f.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: rules},
+	}))(t)
+	rules[0].ID = new("rule-2")
+	require.Equal(t, rules, mustSucceed(f.reader.GetBucketLifecycleConfiguration(t.Context(), &s3.GetBucketLifecycleConfigurationInput{Bucket: f.bucket}))(t).Rules)
 }

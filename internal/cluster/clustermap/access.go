@@ -29,12 +29,19 @@ func (b *Bucket) IsPublic(key string) bool {
 	return slices.ContainsFunc(b.PublicPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
+var writeRuleNames = [...]string{RuleCreateOnly: "create-only", RuleConditionalOnly: "conditional-only", RulePatchOrConditional: "patch-or-conditional"}
+
+// ParseWriteRuleKind is the inverse of String. Its result is not valid for an unknown name.
+func ParseWriteRuleKind(name string) WriteRuleKind {
+	return WriteRuleKind(max(slices.Index(writeRuleNames[:], name), 0))
+}
+
+// IsValid reports whether k is one of the kinds.
+func (k WriteRuleKind) IsValid() bool { return k > 0 && int(k) < len(writeRuleNames) }
+
 func (k WriteRuleKind) String() string {
-	switch k {
-	case RuleCreateOnly:
-		return "create-only"
-	case RuleConditionalOnly:
-		return "conditional-only"
+	if !k.IsValid() {
+		return "unknown"
 	}
-	return "unknown"
+	return writeRuleNames[k]
 }

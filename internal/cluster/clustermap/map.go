@@ -228,8 +228,9 @@ type WriteRuleKind uint8
 
 // The write rule kinds.
 const (
-	RuleCreateOnly      WriteRuleKind = iota + 1 // No overwrite; only an administrator, expiry or eviction deletes.
-	RuleConditionalOnly                          // Every write and delete carries a condition.
+	RuleCreateOnly         WriteRuleKind = iota + 1 // No overwrite; only an administrator, expiry or eviction deletes.
+	RuleConditionalOnly                             // Every write and delete carries a condition.
+	RulePatchOrConditional                          // RuleConditionalOnly, but a patch needs no condition.
 )
 
 // WriteRule restricts writes to the keys that start with Prefix.
@@ -247,6 +248,11 @@ type LifecycleRule struct {
 	AbortUploadDays int32
 	// HasVariableTransitionSize records a setting of S3 that has no effect here, and that clients read back.
 	HasVariableTransitionSize bool `msg:",omitempty"`
+	// These record how the rule was written, for the same clients: with Prefix in place of Filter,
+	// with a Filter that has no element, and with ExpiredObjectDeleteMarker set to false.
+	HasLegacyPrefix        bool `msg:",omitempty"`
+	HasEmptyFilter         bool `msg:",omitempty"`
+	HasDeleteMarkerSetting bool `msg:",omitempty"`
 }
 
 // AccessKey is an S3 credential.

@@ -2089,12 +2089,24 @@ func (z IncarnationID) Msgsize() (s int) {
 func (z *LifecycleRule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.HasVariableTransitionSize == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.HasLegacyPrefix == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.HasEmptyFilter == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.HasDeleteMarkerSetting == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2120,6 +2132,21 @@ func (z *LifecycleRule) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "HasVariableTransitionSize"
 			o = append(o, 0xb9, 0x48, 0x61, 0x73, 0x56, 0x61, 0x72, 0x69, 0x61, 0x62, 0x6c, 0x65, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x69, 0x7a, 0x65)
 			o = msgp.AppendBool(o, z.HasVariableTransitionSize)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "HasLegacyPrefix"
+			o = append(o, 0xaf, 0x48, 0x61, 0x73, 0x4c, 0x65, 0x67, 0x61, 0x63, 0x79, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+			o = msgp.AppendBool(o, z.HasLegacyPrefix)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "HasEmptyFilter"
+			o = append(o, 0xae, 0x48, 0x61, 0x73, 0x45, 0x6d, 0x70, 0x74, 0x79, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.HasEmptyFilter)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "HasDeleteMarkerSetting"
+			o = append(o, 0xb6, 0x48, 0x61, 0x73, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.HasDeleteMarkerSetting)
 		}
 	}
 	return
@@ -2183,6 +2210,24 @@ func (z *LifecycleRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasVariableTransitionSize")
 				return
 			}
+		case "HasLegacyPrefix":
+			z.HasLegacyPrefix, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasLegacyPrefix")
+				return
+			}
+		case "HasEmptyFilter":
+			z.HasEmptyFilter, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasEmptyFilter")
+				return
+			}
+		case "HasDeleteMarkerSetting":
+			z.HasDeleteMarkerSetting, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasDeleteMarkerSetting")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2197,7 +2242,7 @@ func (z *LifecycleRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LifecycleRule) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 8 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Prefix) + 15 + msgp.Int32Size + 16 + msgp.Int32Size + 26 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 8 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Prefix) + 15 + msgp.Int32Size + 16 + msgp.Int32Size + 26 + msgp.BoolSize + 16 + msgp.BoolSize + 15 + msgp.BoolSize + 23 + msgp.BoolSize
 	return
 }
 

@@ -32,7 +32,7 @@ func (c *Change) findDefect() string {
 		return "limits must accompany exactly the change that sets them"
 	case c.Limits != nil:
 		return c.Limits.findDefect()
-	case c.Kind == SetWriteRule && c.RuleKind != clustermap.RuleCreateOnly && c.RuleKind != clustermap.RuleConditionalOnly:
+	case c.Kind == SetWriteRule && !c.RuleKind.IsValid():
 		return fmt.Sprintf("the write rule has unknown kind=%d", c.RuleKind)
 	case slices.ContainsFunc(c.LifecycleRules, func(rule clustermap.LifecycleRule) bool { return rule.ExpirationDays < 0 || rule.AbortUploadDays < 0 }):
 		return "a lifecycle rule has a negative number of days"

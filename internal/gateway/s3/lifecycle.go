@@ -5,12 +5,13 @@ import (
 	"encoding/xml"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"tenure/internal/cluster/clustermap"
 )
 
 const (
-	maxRuleIDBytes = 255
+	maxRuleIDLength = 255
 	// The values of x-amz-transition-default-minimum-object-size, which has no effect without transitions.
 	defaultTransitionSize  = "all_storage_classes_128K"
 	variableTransitionSize = "varies_by_storage_class"
@@ -46,14 +47,16 @@ func getValue[Value any](element *Value) Value { return *cmp.Or(element, new(Val
 func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, err error) {
 	days, abortDays, filterPrefix := l.Expiration.Days, l.AbortIncompleteMultipartUpload.DaysAfterInitiation, getValue(getValue(l.Filter).Prefix)
 	rule = clustermap.LifecycleRule{
-		ID: cmp.Or(l.ID, "rule-"+strconv.Itoa(index+1)), Enabled: l.Status == "Enabled", Prefix: getValue(l.Prefix) + filterPrefix,
-		ExpirationDays: getValue(days), AbortUploadDays: getValue(abortDays),
+		ID: l.ID, Enabled: l.Status == "Enabled", Prefix: getValue(l.Prefix) + filterPrefix,
+		ExpirationDays: getValue(days), AbortUploadDays: getValue(abortDays), HasDeleteMarkerSetting: l.Expiration.ExpiredObjectDeleteMarker != nil,
+		HasLegacyPrefix: l.Filter == nil || getValue(l.Prefix) != "",
 	}
+	rule.HasEmptyFilter = !rule.HasLegacyPrefix && l.Filter.Prefix == nil
 	switch {
 	case getValue(l.Expiration.ExpiredObjectDeleteMarker):
 		return rule, newUnimplementedError("ExpiredObjectDeleteMarker needs versioning, which is not implemented.")
-	case len(rule.ID) > maxRuleIDBytes || len(rule.Prefix) > maxKeyBytes:
-		return rule, newArgumentError("Rule %d exceeds %d bytes of ID or %d bytes of Prefix.", index+1, maxRuleIDBytes, maxKeyBytes)
+	case utf8.RuneCountInString(rule.ID) > maxRuleIDLength || len(rule.Prefix) > maxKeyBytes:
+		return rule, newArgumentError("Rule %d exceeds %d characters of ID or %d bytes of Prefix.", index+1, maxRuleIDLength, maxKeyBytes)
 	case !rule.Enabled && l.Status != "Disabled":
 		return rule, newDocumentError("The Status of rule %q must be Enabled or Disabled.", rule.ID)
 	case l.Prefix == nil && l.Filter == nil:
@@ -68,11 +71,23 @@ func (l *lifecycleRule) convertRule(index int) (rule clustermap.LifecycleRule, e
 	return rule, nil
 }
 
+// generateRuleID returns an ID that no rule has.
+func (l *lifecycleDocument) generateRuleID(index int) string {
+	for ; ; index++ {
+		if id := "rule-" + strconv.Itoa(index+1); !slices.ContainsFunc(l.Rules, func(rule lifecycleRule) bool { return rule.ID == id }) {
+			return id
+		}
+	}
+}
+
 func (l *lifecycleDocument) convertRules() (rules []clustermap.LifecycleRule, err error) {
 	if len(l.Rules) == 0 || len(l.Rules) > clustermap.MaxRuleCount {
 		return nil, newDocumentError("The configuration has %d rules; it must have from 1 to %d.", len(l.Rules), clustermap.MaxRuleCount)
 	}
 	for index := range l.Rules {
+		if l.Rules[index].ID == "" {
+			l.Rules[index].ID = l.generateRuleID(index)
+		}
 		rule, err := l.Rules[index].convertRule(index)
 		if err != nil {
 			return nil, err
@@ -125,28 +140,46 @@ func (h bucketHandler) getLifecycle(r *request) error {
 	}
 	r.response.addHeader(fieldNames[fieldTransitionMinimumSize], transitionSize)
 	body := r.response.startDocument("LifecycleConfiguration")
-	addDays := func(parent, name string, days int32) {
-		if days > 0 {
-			body.openElement(parent)
-			body.addInteger(name, int64(days))
-			body.closeElement(parent)
-		}
-	}
-	for _, rule := range bucket.LifecycleRules {
-		status := "Disabled"
-		if rule.Enabled {
-			status = "Enabled"
-		}
-		body.openElement("Rule")
-		body.addText("ID", rule.ID)
-		body.addText("Status", status)
-		body.openElement("Filter")
-		body.addText("Prefix", rule.Prefix)
-		body.closeElement("Filter")
-		addDays("Expiration", "Days", rule.ExpirationDays)
-		addDays("AbortIncompleteMultipartUpload", "DaysAfterInitiation", rule.AbortUploadDays)
-		body.closeElement("Rule")
+	for index := range bucket.LifecycleRules {
+		body.addLifecycleRule(&bucket.LifecycleRules[index])
 	}
 	body.closeElement("LifecycleConfiguration")
 	return nil
+}
+
+// addLifecycleRule writes rule in the form in which it was received, since configuration tools compare the two.
+func (d *document) addLifecycleRule(rule *clustermap.LifecycleRule) {
+	status := "Disabled"
+	if rule.Enabled {
+		status = "Enabled"
+	}
+	d.openElement("Rule")
+	d.addText("ID", rule.ID)
+	d.addText("Status", status)
+	switch {
+	case rule.HasLegacyPrefix:
+		d.addText("Prefix", rule.Prefix)
+	case rule.HasEmptyFilter:
+		d.addText("Filter", "")
+	default:
+		d.openElement("Filter")
+		d.addText("Prefix", rule.Prefix)
+		d.closeElement("Filter")
+	}
+	if rule.ExpirationDays > 0 || rule.HasDeleteMarkerSetting {
+		d.openElement("Expiration")
+		if rule.ExpirationDays > 0 {
+			d.addInteger("Days", int64(rule.ExpirationDays))
+		}
+		if rule.HasDeleteMarkerSetting {
+			d.addBoolean("ExpiredObjectDeleteMarker", false)
+		}
+		d.closeElement("Expiration")
+	}
+	if rule.AbortUploadDays > 0 {
+		d.openElement("AbortIncompleteMultipartUpload")
+		d.addInteger("DaysAfterInitiation", int64(rule.AbortUploadDays))
+		d.closeElement("AbortIncompleteMultipartUpload")
+	}
+	d.closeElement("Rule")
 }
