@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tenure/internal/node"
 	"tenure/internal/node/config"
 )
 
@@ -55,7 +56,7 @@ func Run(version string, arguments []string, stdout, stderr io.Writer) int {
 	root.SetErr(stderr)
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(stderr, "tenure:", err)
-		return 1
+		return node.GetExitStatus(err)
 	}
 	return 0
 }

@@ -1,12 +1,12 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"math/bits"
 	"sync"
-	"syscall"
 	"time"
+
+	"tenure/internal/platform/diskio"
 )
 
 const (
@@ -26,9 +26,7 @@ type diskHealth struct {
 	probeStartedAt           time.Duration
 }
 
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
+func isOutOfSpace(err error) bool { return diskio.ClassifyError(err) == diskio.ClassOutOfSpace }
 
 func (h *diskHealth) startRound(now time.Duration) {
 	h.mutex.Lock()
@@ -47,10 +45,12 @@ func (h *diskHealth) finishProbe(err error) {
 func (h *diskHealth) recordError(err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if isOutOfSpace(err) {
+	switch diskio.ClassifyError(err) {
+	case diskio.ClassOutOfSpace:
 		h.fullRounds |= 1
-	} else if err != nil {
+	case diskio.ClassFailure:
 		h.failedRounds, h.lastErr = h.failedRounds|1, err
+	case diskio.ClassNone, diskio.ClassTransient:
 	}
 }
 

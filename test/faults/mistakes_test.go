@@ -88,6 +88,7 @@ func runReturnOfReplacedProcess(f *fixture, victim *process) {
 	victim.Resume()
 	f.holdLoad()
 	f.requireRefusal(victim, "superseded|has replaced|belongs to the process")
+	require.Equal(f.t, 3, victim.GetExitStatus(), "expected RestartPreventExitStatus of the systemd units")
 	f.writeSampleObjects()
 	require.Zero(f.t, f.countDegradedPieces())
 

@@ -28,6 +28,10 @@ const (
 	// below the share of free space at which a server refuses deletes.
 	importGarbageRatio     = 0.01
 	compactionPollInterval = 10 * time.Millisecond
+	// An import needs 1/importSpaceDivisor of the databases' size as free space, and importSlackBytes for its first segments.
+	// With less, the number of times that it rewrites the remaining values grows without bound.
+	importSpaceDivisor = 2
+	importSlackBytes   = 64 << 20
 )
 
 // importer moves the contents of one Pebble database into a value log. After a crash it copies
@@ -41,6 +45,26 @@ type importer struct {
 	measureAvailableBytes func() (int64, error)
 }
 
+// CheckImportSpace fails if directory has Pebble databases whose import has not begun, and too little free space for it. It changes nothing.
+func CheckImportSpace(directory string, options Options) error {
+	if _, err := os.Stat(filepath.Join(directory, valuesDirectoryName)); err == nil {
+		return nil
+	}
+	var databaseBytes int64
+	for _, settings := range settingsByClass {
+		databaseBytes += measureFileBytes(filepath.Join(directory, settings.directoryName), nil)
+	}
+	if databaseBytes == 0 {
+		return nil
+	}
+	_, availableBytes, err := options.MeasureDisk(directory)
+	if requiredBytes := databaseBytes/importSpaceDivisor + importSlackBytes; err == nil && availableBytes < requiredBytes {
+		return fmt.Errorf("%w: converting the %d MiB that the first release stored in %s needs %d MiB of free space, and %d MiB are free; enlarge the disk. Nothing was changed",
+			backendrpc.ErrDiskFull, databaseBytes>>20, directory, requiredBytes>>20, availableBytes>>20)
+	}
+	return err
+}
+
 // importDatabase imports the Pebble database of class, if there is one, and removes it.
 func (s *Store) importDatabase(class int) error {
 	path := filepath.Join(s.space.directory, settingsByClass[class].directoryName)
@@ -50,8 +74,8 @@ func (s *Store) importDatabase(class int) error {
 		mover := importer{
 			fileSystem: vfs.OnDiskFull(vfs.Default, func() { waitForSpace(s.space) }), logger: s.space.logger, commit: s.logs[class].Commit,
 			measureAvailableBytes: func() (int64, error) {
-				err := s.measureUsage()
-				return s.space.availableBytes.Load(), err
+				_, availableBytes, err := s.space.options.MeasureDisk(s.space.directory) // Options.MaxUsedBytes would only add rewrites.
+				return availableBytes, err
 			},
 		}
 		if err := mover.moveKeys(path); err != nil {

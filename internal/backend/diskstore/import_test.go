@@ -77,6 +77,17 @@ func TestImportFitsOnNearlyFullDisk(t *testing.T) {
 	require.NoError(t, store.Close())
 }
 
+func TestImportThatLacksSpaceIsRefusedBeforeItBegins(t *testing.T) {
+	directory := t.TempDir()
+	options, availableBytes := getSizedOptions()
+	availableBytes.Store(importSlackBytes)
+	require.NoError(t, CheckImportSpace(directory, options))
+	writeInterleavedDatabase(t, vfs.Default, filepath.Join(directory, "index"), 4, 48<<10)
+	require.ErrorContains(t, CheckImportSpace(directory, options), "MiB of free space, and 64 MiB are free")
+	availableBytes.Store(importSlackBytes + measureFileBytes(directory, nil)/importSpaceDivisor)
+	require.NoError(t, CheckImportSpace(directory, options))
+}
+
 // crashableMemory is a MemFS that can be cloned while it is in use. MemFS.Lock and MemFS.ReuseForWrite
 // take a read lock twice, and so deadlock if CrashClone requests the write lock in between.
 type crashableMemory struct {

@@ -5,10 +5,10 @@ package diskstore
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tenure/internal/backend"
@@ -26,6 +26,8 @@ const valuesDirectoryName = "values"
 type Options struct {
 	// MeasureDisk returns the capacity and the free space of the file system at path.
 	MeasureDisk func(path string) (capacityBytes, availableBytes int64, err error)
+	// MeasureAllocatableBytes returns how many of maxBytes a new file at path can get. A user's or a group's quota shows only in this way.
+	MeasureAllocatableBytes func(path string, maxBytes int64) int64
 	// ReservedBytes, or a quarter of a smaller capacity, is the free space that is kept for deletes, flushes and
 	// takeovers. A tenth of the used space is added for merges. Below their sum, the level is backend.SpaceLow.
 	ReservedBytes int64
@@ -40,7 +42,7 @@ type Options struct {
 // GetDefaultOptions returns the production Options. A log batch is deleted within RelocationAge, and so is never moved.
 func GetDefaultOptions() Options {
 	return Options{
-		MeasureDisk: measureDisk, ReservedBytes: 1 << 30, UsageInterval: 250 * time.Millisecond,
+		MeasureDisk: measureDisk, MeasureAllocatableBytes: measureAllocatableBytes, ReservedBytes: 1 << 30, UsageInterval: 250 * time.Millisecond,
 		MaintenanceInterval: time.Second, RelocationAge: time.Minute,
 	}
 }
@@ -124,21 +126,27 @@ func (s *Store) Close() (err error) {
 
 // measureUsage counts every file in the directory but the ballast. The logs know the sizes of theirs.
 func (s *Store) measureUsage() error {
-	var usedBytes int64
-	err := filepath.WalkDir(s.space.directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && path == filepath.Join(s.space.directory, valuesDirectoryName) {
-			return fs.SkipDir
-		} else if err == nil && !entry.IsDir() && entry.Name() != ballastName {
-			if info, err := entry.Info(); err == nil {
-				usedBytes += info.Size()
-			}
-		}
-		return nil // A file of another program may vanish or be unreadable.
-	})
+	usedBytes := measureFileBytes(s.space.directory, []string{valuesDirectoryName, ballastName})
 	for _, log := range s.logs {
 		usedBytes += log.GetUsedBytes()
 	}
-	return errors.Join(err, s.space.measureUsage(usedBytes))
+	return s.space.measureUsage(usedBytes)
+}
+
+// measureFileBytes sums the sizes of the files below directory, apart from its entries with skippedNames.
+// It ignores errors, since a file of another program may vanish or be unreadable.
+func measureFileBytes(directory string, skippedNames []string) (totalBytes int64) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if slices.Contains(skippedNames, entry.Name()) {
+			continue
+		} else if entry.IsDir() {
+			totalBytes += measureFileBytes(filepath.Join(directory, entry.Name()), nil)
+		} else if info, err := entry.Info(); err == nil {
+			totalBytes += info.Size()
+		}
+	}
+	return totalBytes
 }
 
 func (s *Store) monitorUsage() {

@@ -1,9 +1,11 @@
 package diskstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
+	"tenure/internal/platform/diskio"
 )
 
 const (
@@ -29,6 +32,8 @@ const (
 	// backgroundErrorLifetime is how long Usage shows a failure of maintenance.
 	backgroundErrorLifetime = 30 * time.Second
 	logInterval             = 10 * time.Second
+	// usageIntervalsPerQuotaCheck is high, because a check takes the remaining space for a moment.
+	usageIntervalsPerQuotaCheck = 40
 )
 
 // spaceMonitor measures the space that is left for a Store. It implements valuelog.Monitor.
@@ -42,8 +47,15 @@ type spaceMonitor struct {
 	// noSpaceLogTime is in Unix nanoseconds.
 	noSpaceLogTime atomic.Int64
 
-	// hasBallast belongs to measureUsage.
+	// hasFailedWrite is set from ReportNoSpace until the next measurement.
+	hasFailedWrite atomic.Bool
+
+	// These fields belong to measureUsage.
 	hasBallast bool
+	// quotaBytes is the used space that a quota of the file system permitted at quotaTime, if hasQuota is set.
+	hasQuota   bool
+	quotaBytes int64
+	quotaTime  time.Time
 }
 
 type backgroundError struct {
@@ -57,10 +69,30 @@ func measureDisk(path string) (capacityBytes, availableBytes int64, err error) {
 	return int64(statistics.Blocks) * statistics.Frsize, int64(statistics.Bavail) * statistics.Frsize, err
 }
 
+func measureAllocatableBytes(path string, maxBytes int64) (allocatedBytes int64) {
+	const minStepBytes = 1 << 20
+	file, err := os.Create(path)
+	if err != nil {
+		return 0
+	}
+	defer func() { _, _ = file.Close(), os.Remove(path) }()
+	for stepBytes := maxBytes; stepBytes >= minStepBytes && allocatedBytes < maxBytes; stepBytes /= 2 {
+		switch diskio.ClassifyError(unix.Fallocate(int(file.Fd()), 0, allocatedBytes, stepBytes)) {
+		case diskio.ClassNone:
+			allocatedBytes += stepBytes
+		case diskio.ClassFailure: // The file system cannot preallocate, so only writes can tell.
+			return maxBytes
+		case diskio.ClassOutOfSpace, diskio.ClassTransient:
+		}
+	}
+	return allocatedBytes
+}
+
 func (m *spaceMonitor) IsSpaceLow() bool { return m.getLevel() != backend.SpaceSufficient }
 
 func (m *spaceMonitor) ReportNoSpace() {
 	m.availableBytes.Store(0)
+	m.hasFailedWrite.Store(true)
 	if now := time.Now().UnixNano(); time.Duration(now-m.noSpaceLogTime.Load()) > logInterval {
 		m.noSpaceLogTime.Store(now)
 		m.logger.Error("backend disk is full; writes resume when space is available", "directory", m.directory)
@@ -108,15 +140,30 @@ func (m *spaceMonitor) measureUsage(usedBytes int64) error {
 	if err != nil {
 		return fmt.Errorf("measure free space of %s: %w", m.directory, err)
 	}
-	availableBytes := diskAvailableBytes
-	if limit := m.options.MaxUsedBytes; limit > 0 {
-		capacityBytes, availableBytes = min(capacityBytes, limit), min(availableBytes, max(0, limit-usedBytes))
-	}
-	reservedBytes := min(m.options.ReservedBytes, capacityBytes/capacityDivisor)
+	limitBytes := cmp.Or(max(0, m.options.MaxUsedBytes), math.MaxInt64)
+	reservedBytes := min(m.options.ReservedBytes, min(capacityBytes, limitBytes)/capacityDivisor)
+	diskAvailableBytes = m.applyQuota(usedBytes, diskAvailableBytes, reservedBytes)
+	availableBytes := min(diskAvailableBytes, max(0, limitBytes-usedBytes))
 	m.usedBytes.Store(usedBytes)
 	m.availableBytes.Store(availableBytes)
 	m.reservedBytes.Store(reservedBytes)
 	return m.updateBallast(diskAvailableBytes, reservedBytes)
+}
+
+// applyQuota returns the space that can really be allocated. It measures that after a write has failed
+// although the file system reports free space, and from then on until the quota leaves the whole reserve free.
+func (m *spaceMonitor) applyQuota(usedBytes, diskAvailableBytes, reservedBytes int64) int64 {
+	isSuspected := m.hasFailedWrite.Swap(false) && diskAvailableBytes >= reservedBytes
+	if isSuspected || m.hasQuota && time.Since(m.quotaTime) >= usageIntervalsPerQuotaCheck*m.options.UsageInterval {
+		m.releaseBallast()
+		maxBytes := min(diskAvailableBytes, reservedBytes+reservedBytes/ballastDivisor+usedBytes/mergeDivisor)
+		allocatableBytes := m.options.MeasureAllocatableBytes(filepath.Join(m.directory, ballastName), maxBytes)
+		m.hasQuota, m.quotaBytes, m.quotaTime = allocatableBytes < maxBytes, usedBytes+allocatableBytes, time.Now()
+	}
+	if m.hasQuota {
+		return min(diskAvailableBytes, max(0, m.quotaBytes-usedBytes))
+	}
+	return diskAvailableBytes
 }
 
 // releaseBallast reports whether there was a ballast file. It must not run concurrently with measureUsage.

@@ -99,3 +99,17 @@ func TestFailedMaintenanceIsReported(t *testing.T) {
 	require.Contains(t, store.GetUsage().BackgroundError, syscall.EIO.Error())
 	require.NoError(t, store.Close())
 }
+
+func TestQuotaThatOnlyWritesRevealLowersTheSpaceLevelUntilItIsRaised(t *testing.T) {
+	options, _ := getSizedOptions()
+	var quotaBytes atomic.Int64
+	quotaBytes.Store(options.ReservedBytes / ballastDivisor)
+	options.MeasureAllocatableBytes = func(_ string, maxBytes int64) int64 { return min(maxBytes, quotaBytes.Load()) }
+	store := openStore(t, t.TempDir(), options)
+	store.space.ReportNoSpace()
+	require.Eventually(t, func() bool { return store.GetUsage().Level == backend.SpaceLow }, time.Minute, time.Millisecond)
+	require.NoFileExists(t, filepath.Join(store.space.directory, ballastName))
+	quotaBytes.Store(1 << 40)
+	require.Eventually(t, func() bool { return store.GetUsage().Level == backend.SpaceSufficient }, time.Minute, time.Millisecond)
+	require.NoError(t, store.Close())
+}

@@ -14,10 +14,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"tenure/internal/backend/localstore"
+	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/sched"
 )
 
@@ -29,7 +29,7 @@ type Options struct {
 	IsPrewritten bool
 	// MaxFreeSegments limits the unused segments that are kept for reuse.
 	MaxFreeSegments int
-	// MaintenanceInterval is the period between attempts to reclaim space, and between retries after ENOSPC.
+	// MaintenanceInterval is the period between attempts to reclaim space, and between retries of a write.
 	MaintenanceInterval time.Duration
 	// RelocationAge is how long a full segment's values get to be removed before they are moved.
 	RelocationAge time.Duration
@@ -39,7 +39,7 @@ type Options struct {
 type Monitor interface {
 	// IsSpaceLow makes the Log reclaim space at once.
 	IsSpaceLow() bool
-	// ReportNoSpace is called after ENOSPC. The Log retries the write.
+	// ReportNoSpace is called after an error of diskio.ClassOutOfSpace. The Log retries the write.
 	ReportNoSpace()
 	// ReportError is called after maintenance has failed. The Log retries it.
 	ReportError(err error)
@@ -97,7 +97,7 @@ type Log struct {
 	checkpointBytes   int64
 }
 
-// Open recovers or creates the Log in directory. It writes only to create one.
+// Open recovers or creates the Log in directory. It needs free space only to create one.
 func Open(directory Directory, runtime sched.Runtime, monitor Monitor, options Options) (*Log, error) {
 	l := &Log{
 		directory: directory, runtime: runtime, monitor: monitor, options: options,
@@ -106,6 +106,10 @@ func Open(directory Directory, runtime sched.Runtime, monitor Monitor, options O
 	}
 	if err := l.recoverState(); err != nil {
 		return nil, errors.Join(err, l.Close())
+	}
+	// A process that is restarted again and again may never reach its first maintenance, and each start takes new segments.
+	if err := errors.Join(l.writeCheckpointIfDue(), l.retireSegments()); err != nil {
+		monitor.ReportError(err)
 	}
 	firstNumber := l.tail.segment
 	l.users.Go(func() { l.supplySpares(firstNumber) })
@@ -163,7 +167,7 @@ func (l *Log) commitLocked(mutations []localstore.Mutation) error {
 		}
 	}
 	written := sealFrame(encoded.Bytes, l.salt^l.active.number, l.nextSequence, l.lastChecksum)
-	if l.commitErr = l.retryWithoutSpace(func() error { return l.active.writer.Write(l.activeOffset, encoded.Bytes) }); l.commitErr != nil {
+	if l.commitErr = l.retryWrite(func() error { return l.active.writer.Write(l.activeOffset, encoded.Bytes) }); l.commitErr != nil {
 		return l.commitErr
 	}
 	l.mutex.Lock()
@@ -175,16 +179,20 @@ func (l *Log) commitLocked(mutations []localstore.Mutation) error {
 	return nil
 }
 
-// retryWithoutSpace repeats write until it returns anything but ENOSPC, or the Log closes.
-func (l *Log) retryWithoutSpace(write func() error) error {
+// retryWrite repeats write until it succeeds, the disk has failed, or the Log closes.
+func (l *Log) retryWrite(write func() error) error {
 	for {
-		if err := write(); !errors.Is(err, syscall.ENOSPC) {
+		switch err := write(); diskio.ClassifyError(err) {
+		case diskio.ClassNone, diskio.ClassFailure:
 			return err
-		}
-		l.monitor.ReportNoSpace()
-		// Maintenance cannot do this while it makes the write itself, or waits for commitLock.
-		if err := sched.RunInGoroutine(l.runtime, func() error { return l.removeFreeSegments(0) }); err != nil {
+		case diskio.ClassTransient:
 			l.monitor.ReportError(err)
+		case diskio.ClassOutOfSpace:
+			l.monitor.ReportNoSpace()
+			// Maintenance cannot do this while it makes the write itself, or waits for commitLock.
+			if err := sched.RunInGoroutine(l.runtime, func() error { return l.removeFreeSegments(0) }); err != nil {
+				l.monitor.ReportError(err)
+			}
 		}
 		l.runtime.Sleep(l.options.MaintenanceInterval)
 		if l.isClosing() {

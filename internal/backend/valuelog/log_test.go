@@ -285,7 +285,7 @@ func TestRelocationThatLacksSpaceRemovesFreeSegments(t *testing.T) {
 		putValue(t, log, "replaced", "value")
 	}
 	require.NoError(t, log.writeCheckpoint())
-	require.NoError(t, log.retireSegments(false))
+	require.NoError(t, log.retireSegments())
 	isFull := true
 	disk.setHook(func(write *pendingWrite) error {
 		if isFull = isFull && len(disk.files) > 4; write != nil && isFull {
@@ -430,4 +430,34 @@ func FuzzRecovery(f *testing.F) {
 			require.ErrorIs(t, err, backendrpc.ErrCorrupt)
 		}
 	})
+}
+
+func TestRestartsDoNotAccumulateSegments(t *testing.T) {
+	for _, commitsAtStart := range []bool{false, true} {
+		disk := newSimulatedDisk()
+		for range 100 {
+			log := openLog(t, disk, getManualOptions())
+			if commitsAtStart {
+				putValue(t, log, "key", "value")
+			}
+			require.NoError(t, log.Close())
+		}
+		require.LessOrEqual(t, len(disk.files), 5, "commitsAtStart=%t", commitsAtStart)
+	}
+}
+
+func TestCommitOutlastsQuotaAndShortageOfDescriptors(t *testing.T) {
+	for _, number := range []syscall.Errno{syscall.EDQUOT, syscall.EMFILE} {
+		disk, options, changeCount := newSimulatedDisk(), getManualOptions(), 0
+		options.MaintenanceInterval = time.Millisecond
+		log := openLog(t, disk, options)
+		disk.setHook(func(*pendingWrite) error {
+			if changeCount++; changeCount <= 10 {
+				return number
+			}
+			return nil
+		})
+		putValue(t, log, "key", "value")
+		require.NoError(t, log.Close())
+	}
 }

@@ -50,18 +50,26 @@ func (l *Log) runMaintenance() {
 // reclaimSpace relocates at most one segment, and reports whether it did. A failed checkpoint
 // does not stop the other steps, which may free the space that it needs.
 func (l *Log) reclaimSpace() (hasMore bool, err error) {
-	if l.isCheckpointDue() {
-		if err = l.writeCheckpoint(); err != nil {
-			err = fmt.Errorf("write a checkpoint: %w", err)
-		}
+	err = errors.Join(l.writeCheckpointIfDue(), l.retireSegments())
+	isSpaceLow, keptCount := l.monitor.IsSpaceLow(), l.options.MaxFreeSegments
+	if isSpaceLow {
+		keptCount = 0
 	}
-	isSpaceLow := l.monitor.IsSpaceLow()
-	err = errors.Join(err, l.retireSegments(isSpaceLow))
+	err = errors.Join(err, l.removeFreeSegments(keptCount))
 	source := l.selectSparseSegment(isSpaceLow)
 	if source != nil {
 		err = errors.Join(err, l.relocateValues(source))
 	}
 	return source != nil && err == nil, err
+}
+
+func (l *Log) writeCheckpointIfDue() error {
+	if !l.isCheckpointDue() {
+		return nil
+	} else if err := l.writeCheckpoint(); err != nil {
+		return fmt.Errorf("write a checkpoint: %w", err)
+	}
+	return nil
 }
 
 func (l *Log) isCheckpointDue() bool {
@@ -77,7 +85,7 @@ func (l *Log) isCheckpointDue() bool {
 }
 
 // retireSegments frees the segments that neither the index, a read nor the next start needs, and closes idle files.
-func (l *Log) retireSegments(isSpaceLow bool) (err error) {
+func (l *Log) retireSegments() (err error) {
 	var retired []*segment
 	var idleFiles []io.Closer
 	openReaderCount := 0
@@ -109,11 +117,7 @@ func (l *Log) retireSegments(isSpaceLow bool) (err error) {
 		l.free = append(l.free, unused)
 		l.mutex.Unlock()
 	}
-	keptCount := l.options.MaxFreeSegments
-	if isSpaceLow {
-		keptCount = 0
-	}
-	return errors.Join(err, l.removeFreeSegments(keptCount))
+	return err
 }
 
 // removeFreeSegments leaves keptCount. Removal is paced, so Close does not wait for all of it: the next start frees the rest.

@@ -28,7 +28,7 @@ func (l *Log) recoverState() error {
 			return fmt.Errorf("%w: there are %d segments, but the file %s is missing", backendrpc.ErrCorrupt, len(l.segments), checkpointName)
 		}
 		l.salt, l.tail = l.runtime.Random(), position{segment: 1}
-		return l.retryWithoutSpace(l.writeCheckpoint)
+		return l.retryWrite(l.writeCheckpoint)
 	}
 	header, err := l.loadCheckpoint()
 	if err != nil {
@@ -45,7 +45,11 @@ func (l *Log) recoverState() error {
 			if err != nil {
 				return fmt.Errorf("replay the file %s: %w", getSegmentName(number), err)
 			}
-			nextNumber = number + 1
+			// A spare that its process never used is free at once.
+			if nextNumber = number + 1; state.lastSegment != number && l.segments[number].liveBytes == 0 {
+				l.free = append(l.free, l.segments[number])
+				delete(l.segments, number)
+			}
 		}
 	}
 	// A frame that was durable before the checkpoint is not torn, so damage to its values fails only their reads.

@@ -118,12 +118,12 @@ func (l *Log) supplySpares(number uint64) {
 func (l *Log) prepareSegment(prepared *segment) error {
 	name := getSegmentName(prepared.number)
 	if reused := l.takeFreeSegment(0); reused != nil {
-		if err := l.retryWithoutSpace(func() error { return l.directory.Rename(getSegmentName(reused.number), name) }); err != nil {
+		if err := l.retryWrite(func() error { return l.directory.Rename(getSegmentName(reused.number), name) }); err != nil {
 			return err
 		}
 		prepared.fileBytes = reused.fileBytes
 	}
-	return l.retryWithoutSpace(func() (err error) {
+	return l.retryWrite(func() (err error) {
 		_ = prepared.closeFiles()
 		if prepared.writer, err = l.directory.OpenWriter(name); err != nil {
 			return err

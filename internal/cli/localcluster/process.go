@@ -3,6 +3,7 @@ package localcluster
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -92,6 +93,21 @@ func (p *Process) getRun() *run {
 
 // IsRunning reports whether the process has been started and has not exited. A paused process is running.
 func (p *Process) IsRunning() bool { return p.getRun() != nil }
+
+// GetExitStatus returns that of the latest run, or -1 if there is none, it has not ended, or a signal has ended it.
+func (p *Process) GetExitStatus() int {
+	if p.IsRunning() {
+		return -1
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current == nil {
+		return -1
+	} else if exit, ok := errors.AsType[*exec.ExitError](p.current.exitErr); ok {
+		return exit.ExitCode()
+	}
+	return 0
+}
 
 // GetPID returns the process ID, or 0 if the process is not running.
 func (p *Process) GetPID() int {

@@ -47,6 +47,20 @@ func (c *Client) probeLayout(s *snapshot) {
 	})
 }
 
+// listSwitchingSources returns the replica sets that have stopped serving a slot. The slot is unavailable until its new set has read two of them (R26).
+func (s *Status) listSwitchingSources(layout *placement.Placement) (sets [][]*NodeStatus) {
+	for _, slot := range layout.Slots {
+		if slot.Phase == backendrpc.PhaseSwitching {
+			var set []*NodeStatus
+			for _, server := range slot.Others {
+				set = append(set, s.FindNode(layout.Servers[server].Name))
+			}
+			sets = append(sets, set)
+		}
+	}
+	return sets
+}
+
 // markBackendStates must follow markDrains.
 func (s *Status) markBackendStates(layout *placement.Placement) {
 	for index, server := range layout.Servers {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 )
@@ -128,6 +129,16 @@ func TestStatusNamesEachFaultAndRefusesTheStopsThatItMakesUnsafe(t *testing.T) {
 
 func TestOnlyPeersOfAFailedBackendServerAreUnsafeToStop(t *testing.T) {
 	f := newFixture(t, shape{3, 3, 6, 6, 6})
+	f.stopNodes("backend-1")
+	require.Equal(t, []string{"backend-2", "backend-3", "host-2", "host-3"}, listUnsafeNames(f.buildStatus()))
+}
+
+func TestSourcesOfASwitchingSlotAreUnsafeToStopBesideADeadOne(t *testing.T) {
+	f := newFixture(t, shape{3, 3, 6, 6, 6})
+	for index := range f.placement.Slots {
+		f.placement.Slots[index].Replicas = backendrpc.ReplicaSet{3, 4, 5}
+	}
+	f.placement.Slots[0].Phase, f.placement.Slots[0].Others = backendrpc.PhaseSwitching, backendrpc.ReplicaSet{0, 1, 2}
 	f.stopNodes("backend-1")
 	require.Equal(t, []string{"backend-2", "backend-3", "host-2", "host-3"}, listUnsafeNames(f.buildStatus()))
 }

@@ -34,6 +34,7 @@ func (s stopSet) hasRole(role config.Role) bool {
 func (s *Status) addStopAdvice(source *snapshot) {
 	advisor := stopAdvisor{status: s, failedLinks: s.listFailedLinks(), partners: map[string][]*NodeStatus{}, storage: map[string]*controllerrpc.StorageStatus{}}
 	advisor.replicaSets, _ = s.listReplicaSets(source.placement)
+	advisor.replicaSets = append(advisor.replicaSets, s.listSwitchingSources(source.placement)...)
 	isKnownPair := map[[2]*NodeStatus]bool{}
 	s.selectVolumes(source.current, func(first, second *NodeStatus) bool {
 		if pair := [2]*NodeStatus{first, second}; !isKnownPair[pair] {

@@ -54,6 +54,9 @@ type Directory struct {
 	recorded     atomic.Pointer[Identity]
 }
 
+// GetContentPath returns the Directory.ContentPath of the data directory at path.
+func GetContentPath(path string) string { return filepath.Join(path, contentName) }
+
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Close() }
 
@@ -64,7 +67,7 @@ func Open(path string, expected Identity) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{ContentPath: filepath.Join(path, contentName), identityPath: filepath.Join(path, identityFileName), lock: lock}
+	directory := &Directory{ContentPath: GetContentPath(path), identityPath: filepath.Join(path, identityFileName), lock: lock}
 	err = directory.verifyIdentity(path, expected)
 	if err == nil {
 		err = os.MkdirAll(directory.ContentPath, 0o700)

@@ -20,7 +20,7 @@ func WriteCreationPermit(path string) error {
 
 // IsBlank reports whether the directory at path, which may be missing, has neither data nor a creation permit.
 func IsBlank(path string) bool {
-	entries, _ := os.ReadDir(filepath.Join(path, contentName))
+	entries, _ := os.ReadDir(GetContentPath(path))
 	return len(entries) == 0 && !hasPermit(path)
 }
 

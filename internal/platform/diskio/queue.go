@@ -10,6 +10,7 @@ import (
 	"io"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,8 @@ const (
 	maxOperationCount = 256
 	// maxVectorCount is the kernel's limit on the buffers of one system call.
 	maxVectorCount = 1024
+	// maxRetryDelay limits the wait after a transient error. One that persists looks like a stalled disk to the caller.
+	maxRetryDelay = 100 * time.Millisecond
 )
 
 // operation is one preadv or pwritev. The engine owns it from startOperation until finish.
@@ -51,6 +54,7 @@ type engine interface {
 
 // Queue executes the disk operations of a process.
 type Queue struct {
+	runtime    sched.Runtime
 	engine     engine
 	ringErr    error
 	slots      *sched.Semaphore
@@ -72,7 +76,7 @@ func NewQueue(pool *eventloop.Pool) *Queue {
 
 // NewThreadQueue returns a Queue that needs neither an event loop nor io_uring.
 func NewThreadQueue(runtime sched.Runtime) *Queue {
-	q := &Queue{engine: threadEngine{}, slots: sched.NewSemaphore(runtime, maxOperationCount)}
+	q := &Queue{runtime: runtime, engine: threadEngine{}, slots: sched.NewSemaphore(runtime, maxOperationCount)}
 	for index := range q.operations {
 		q.operations[index] = operation{index: index, done: runtime.NewSignal()}
 		q.freeOperations = append(q.freeOperations, &q.operations[index])
@@ -108,12 +112,13 @@ func (q *Queue) releaseOperation(released *operation) {
 	q.slots.Release(1)
 }
 
-// transferBytes repeats a partial transfer, so that the kernel reports its cause. It returns io.ErrUnexpectedEOF if a transfer makes no progress.
+// transferBytes repeats a partial transfer, so that the kernel reports its cause, and one that fails with a transient error.
+// It returns io.ErrUnexpectedEOF if a transfer makes no progress.
 func (q *Queue) transferBytes(isWrite bool, descriptor int, offset int64, buffers [][]byte) (byteCount int, err error) {
 	current := q.acquireOperation()
 	defer q.releaseOperation(current)
 	current.isWrite, current.descriptor = isWrite, descriptor
-	for {
+	for retryDelay := time.Duration(0); ; {
 		if current.vectors = appendVectors(current.vectors[:0], buffers, byteCount); len(current.vectors) == 0 {
 			return byteCount, nil
 		}
@@ -126,8 +131,11 @@ func (q *Queue) transferBytes(isWrite bool, descriptor int, offset int64, buffer
 			byteCount += result
 		case result == 0:
 			return byteCount, io.ErrUnexpectedEOF
-		case syscall.Errno(-result) != unix.EINTR:
+		case ClassifyError(syscall.Errno(-result)) != ClassTransient:
 			return byteCount, syscall.Errno(-result)
+		default:
+			q.runtime.Sleep(retryDelay)
+			retryDelay = min(2*retryDelay+time.Millisecond, maxRetryDelay)
 		}
 	}
 }
