@@ -52,29 +52,20 @@ func TestPatchesApplyOnceThroughLostMessagesAndATakeover(t *testing.T) {
 }
 
 func TestFullPatchQueueRefusesAtOnce(t *testing.T) {
-	limits := map[string]func(*metadata.Options){
-		"key length": func(options *metadata.Options) { options.Patch.MaxKeyQueueLength = 3 },
-		"key bytes":  func(options *metadata.Options) { options.Patch.MaxKeyQueueBytes = 3500 },
-		"all bytes":  func(options *metadata.Options) { options.Patch.MaxQueueBytes = 3500 },
-	}
-	for name, setLimit := range limits {
-		t.Run(name, func(t *testing.T) {
-			runFixture(t, func(f *fixture) {
-				f.requirePut(newPut("key", "[]", "", ifAbsent))
-				f.data.afterWrite = func() { f.Sleep(100 * time.Millisecond) }
-				for index := range 4 {
-					f.process.Go(func() { f.requireResult(f.appendElement("key", index)) })
-					f.Sleep(10 * time.Millisecond)
-				}
-				start := f.Now()
-				require.ErrorIs(t, getError(f.appendElement("key", 4)), object.ErrUnavailable)
-				require.Less(t, f.Now()-start, 10*time.Millisecond)
-				f.Sleep(time.Second)
-				f.requireResult(f.appendElement("key", 4))
-				f.requireContent("key", "[0,1,2,3,4]")
-			}, setLimit)
-		})
-	}
+	runFixture(t, func(f *fixture) {
+		f.requirePut(newPut("key", "[]", "", ifAbsent))
+		f.data.afterWrite = func() { f.Sleep(100 * time.Millisecond) }
+		for index := range 4 {
+			f.process.Go(func() { f.requireResult(f.appendElement("key", index)) })
+			f.Sleep(10 * time.Millisecond)
+		}
+		start := f.Now()
+		require.ErrorIs(t, getError(f.appendElement("key", 4)), object.ErrUnavailable)
+		require.Less(t, f.Now()-start, 10*time.Millisecond)
+		f.Sleep(time.Second)
+		f.requireResult(f.appendElement("key", 4))
+		f.requireContent("key", "[0,1,2,3,4]")
+	}, func(options *metadata.Options) { options.QueueBytes = 96 << 10 }) // A key's third holds four patches.
 }
 
 func TestIdleDocumentsMakeRoomForOthers(t *testing.T) {
@@ -85,8 +76,8 @@ func TestIdleDocumentsMakeRoomForOthers(t *testing.T) {
 			f.requirePut(newPut(key, "[]", "", ifAbsent))
 			f.requireResult(f.appendElement(key, index))
 		}
-		require.Less(t, f.Now()-start, metadata.GetDefaultOptions().Patch.IdleTimeout)
-	}, func(options *metadata.Options) { options.Patch.MaxKeyCount, options.Patch.MaxDocumentBytes = 6, 1000 })
+		require.Less(t, f.Now()-start, time.Second)
+	}, func(options *metadata.Options) { options.DocumentBytes = 10 << 10 })
 }
 
 func TestObjectAboveTheDocumentLimitIsNotRead(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
 	"tenure/internal/object"
 )
@@ -28,8 +29,7 @@ func isCountedKey(indexKey []byte) bool {
 func readFootprint(footprint *usage.Footprint, indexKey, value []byte) error {
 	if footprint.IsUpload = !isObjectKey(indexKey); footprint.IsUpload {
 		entry, err := decodeEntry(indexKey, value)
-		footprint.Bucket, footprint.WrittenAt, footprint.Size = entry.Bucket, entry.Object.WrittenAt, entry.Object.Size
-		footprint.Pieces = append(footprint.Pieces[:0], entry.Object.Pieces...)
+		*footprint = getEntryFootprint(&entry)
 		return err
 	}
 	footprint.Bucket, _ = splitObjectKey(indexKey)
@@ -37,6 +37,11 @@ func readFootprint(footprint *usage.Footprint, indexKey, value []byte) error {
 		return fmt.Errorf("decode index entry %q: %w", indexKey, err)
 	}
 	return nil
+}
+
+// getEntryFootprint returns the footprint of a part or an upload. It shares the entry's pieces.
+func getEntryFootprint(entry *metadatarpc.Entry) usage.Footprint {
+	return usage.Footprint{IsUpload: true, Bucket: entry.Bucket, WrittenAt: entry.Object.WrittenAt, Size: entry.Object.Size, Pieces: entry.Object.Pieces}
 }
 
 // getCountedKey returns the object key that selects the group of an entry. Uploads have no groups.
@@ -71,7 +76,7 @@ func (t *transaction) visitDisplaced(visit func(indexKey, value []byte, isCovere
 // stageDisplaced completes the staged record. It adds what a replay needs to subtract each
 // displaced entry from the counts, and the outcome of a displaced entry that is covered (R21).
 func (t *transaction) stageDisplaced() error {
-	return t.visitDisplaced(func(indexKey, value []byte, isCovered bool) (err error) {
+	err := t.visitDisplaced(func(indexKey, value []byte, isCovered bool) (err error) {
 		if !isCovered {
 			t.valueScratch, err = t.footprint.AppendBinary(t.valueScratch[:0])
 			t.record = appendMutation(t.record, kindDisplaced, getCountedKey(indexKey), t.valueScratch)
@@ -83,10 +88,17 @@ func (t *transaction) stageDisplaced() error {
 		}
 		return err
 	})
+	if t.removedParts != nil {
+		t.record = append(t.record, t.removedParts.removal...)
+	}
+	return err
 }
 
 // measureGrowth returns the change of the bucket's size that the staged changes make.
 func (t *transaction) measureGrowth() (byteCount int64, err error) {
+	if t.removedParts != nil {
+		byteCount = -t.removedParts.byteCount
+	}
 	err = t.visitDisplaced(func(_, _ []byte, isCovered bool) error {
 		if !isCovered {
 			byteCount -= t.footprint.Size

@@ -1,7 +1,7 @@
 package metadata
 
 import (
-	"sync/atomic"
+	"math"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -15,6 +15,8 @@ const (
 	// A round of flushes writes at flushRateFactor times the rate at which the log grew, and at least minFlushBytesPerSecond.
 	flushRateFactor        = 2
 	minFlushBytesPerSecond = 4 << 20
+	// unflushedLimitFactor is the multiple of FlushBytes above which writes are admitted only as fast as flushes proceed.
+	unflushedLimitFactor = 8
 	// garbageIntervalFactor is the multiple of MaintenanceInterval between collections of index garbage.
 	garbageIntervalFactor = 30
 )
@@ -23,12 +25,13 @@ const (
 // caller holds checkpointLock, or the shard is not yet serving. throttle may be nil.
 func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle func(byteCount int)) error {
 	log := s.owner.log
+	flushedBytes := log.GetAppendedBytes()
 	replayStart, hasChanges, err := s.freezeIndex(shardIndex)
 	if err != nil {
 		return err
 	}
 	if final {
-		replayStart = commitlog.NoReplay
+		replayStart, flushedBytes = commitlog.NoReplay, math.MaxUint64
 	}
 	if hasChanges {
 		// Outcomes are dated by a map that was read after their decisions (R16).
@@ -49,6 +52,8 @@ func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle f
 		return err
 	}
 	shardIndex.MarkCommitted(manifest)
+	s.flushedBytes.Store(flushedBytes)
+	s.owner.updateFlushedBytes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.manifest = manifest
@@ -76,7 +81,7 @@ func (o *owner) startMaintenance() {
 	runtime, interval := o.Endpoint.Runtime, o.options.MaintenanceInterval
 	flushes := &flushSchedule{owner: o, startedAt: runtime.Now()}
 	sched.RunPeriodically(o.ctx, runtime, interval, flushes.flushIfDue)
-	sched.RunPeriodically(o.ctx, runtime, interval, func() { o.unflushedBytes.Store(flushes.getUnflushedBytes()) })
+	sched.RunPeriodically(o.ctx, runtime, garbageIntervalFactor*interval, o.documents.evictExpired)
 	o.startShardTask(interval, (*shard).preloadIndex)
 	o.startShardTask(interval, (*shard).startMerge)
 	o.startShardTask(garbageIntervalFactor*interval, func(target *shard) {
@@ -123,39 +128,53 @@ func (s *shard) logTaskFailure(message string, err error) {
 	}
 }
 
-// flushSchedule tracks the log since the start of the last complete flush of all shards.
-type flushSchedule struct {
-	owner        *owner
-	startedAt    time.Duration
-	sequence     uint64
-	flushedBytes atomic.Uint64
+func (o *owner) updateFlushedBytes() {
+	flushedBytes := o.log.GetAppendedBytes()
+	for id := range o.shards {
+		if held := o.shards[id].Load(); held != nil {
+			flushedBytes = min(flushedBytes, held.flushedBytes.Load())
+		}
+	}
+	o.flushedBytes.Store(flushedBytes)
 }
 
-func (f *flushSchedule) getUnflushedBytes() uint64 {
-	flushedBytes := f.flushedBytes.Load()
-	return f.owner.log.GetStatistics().AppendedBytes - flushedBytes
+// getUnflushedBytes returns the size of the log that a takeover would replay. It falls with each shard's flush.
+func (o *owner) getUnflushedBytes() uint64 {
+	flushedBytes := o.flushedBytes.Load()
+	return o.log.GetAppendedBytes() - flushedBytes
+}
+
+func (o *owner) isBehindOnFlushes() bool {
+	return o.getUnflushedBytes() > unflushedLimitFactor*o.options.FlushBytes
+}
+
+// flushSchedule holds the start of the last complete flush of all shards.
+type flushSchedule struct {
+	owner     *owner
+	startedAt time.Duration
+	sequence  uint64
 }
 
 func (f *flushSchedule) flushIfDue() {
 	o := f.owner
+	o.updateFlushedBytes()
 	now, statistics := o.Endpoint.Runtime.Now(), o.log.GetStatistics()
-	if f.getUnflushedBytes() < o.options.FlushBytes && statistics.CommittedSequence-f.sequence < o.options.FlushBatches &&
+	if o.getUnflushedBytes() < o.options.FlushBytes && statistics.CommittedSequence-f.sequence < o.options.FlushBatches &&
 		now-f.startedAt < o.options.FlushInterval {
 		return
 	}
 	shards := o.listServingShards()
 	// A burst of flushes fills the backend's disk queue, and delays commits. See journal/tail-latency.md.
-	logBytesPerSecond := float64(f.getUnflushedBytes()) / max(now-f.startedAt, o.options.MaintenanceInterval).Seconds()
+	logBytesPerSecond := float64(o.getUnflushedBytes()) / max(now-f.startedAt, o.options.MaintenanceInterval).Seconds()
 	throttle := sched.NewThrottle(o.Endpoint.Runtime, max(minFlushBytesPerSecond, int64(flushRateFactor*logBytesPerSecond)))
 	err := sched.RunParallel(o.Endpoint.Runtime, len(shards), 1+len(shards)/shardsPerFlushWorker, func(position int) error {
-		if f.getUnflushedBytes() >= 2*o.options.FlushBytes {
+		if o.getUnflushedBytes() >= 2*o.options.FlushBytes {
 			return shards[position].checkpointIfServing(nil)
 		}
 		return shards[position].checkpointIfServing(throttle)
 	})
 	if err == nil {
 		f.startedAt, f.sequence = now, statistics.CommittedSequence
-		f.flushedBytes.Store(statistics.AppendedBytes)
 	} else if o.ctx.Err() == nil {
 		o.logFailure("flushing a shard failed", err)
 	}

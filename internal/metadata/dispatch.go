@@ -2,20 +2,23 @@ package metadata
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
+	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
-	"tenure/internal/platform/rpc"
 )
 
 const mapWaitTimeout = time.Second
 
-var errMalformedRequest = errors.New("request names no valid operation or shard")
+var (
+	errMalformedRequest = errors.New("request names no valid operation or shard")
+	// errOverloaded means that a request would exceed a bound on the owner's memory or on its log. Nothing was decided.
+	errOverloaded = errors.New("the owner's queues are full")
+)
 
 // expectedErrors make the sender retry a request, and are not failures of the server.
 var expectedErrors = []error{errNotServing, commitlog.ErrFenced, errPatchBaseChanged, errAttemptTimedOut, errBucketSizeUnknown}
@@ -25,6 +28,9 @@ type inboundCall struct {
 	owner   *owner
 	request *metadatarpc.Request
 	respond func(*metadatarpc.Reply, error)
+	// keyHash selects the shard, except for a page read.
+	keyHash  uint64
+	reserved reservation
 	// mapVersion is no newer than the map that the answer was computed from.
 	mapVersion clustermap.Version
 	// waitedForMap is set once the owner has tried to reach the sender's map version.
@@ -33,7 +39,7 @@ type inboundCall struct {
 	reply        metadatarpc.Reply
 }
 
-// handleRequest runs on the event loop, and never blocks.
+// handleRequest runs on an event loop, and never blocks.
 func (s *Server) handleRequest(request *metadatarpc.Request, respond func(*metadatarpc.Reply, error)) {
 	current := s.owner.Load()
 	if current == nil {
@@ -41,57 +47,56 @@ func (s *Server) handleRequest(request *metadatarpc.Request, respond func(*metad
 		respond(newStatusReply(metadatarpc.StatusRetry), nil)
 		return
 	}
-	(&inboundCall{owner: current, request: request, respond: respond}).dispatch()
-}
-
-// handleRelay passes a request on for a gateway that cannot reach its owner.
-func (s *Server) handleRelay(relay *metadatarpc.RelayRequest, respond func(*metadatarpc.Reply, error)) {
-	var target *clustermap.Member
-	if current := s.Watcher.GetMap(); current != nil {
-		target = current.FindMember(relay.Owner)
-	}
-	if target == nil {
-		respond(nil, fmt.Errorf("relay to incarnation %s: %w", relay.Owner, rpc.ErrDisconnected))
-		return
-	}
-	s.counters.relayed.Add(1)
-	metadatarpc.Execute.WithLane(rpc.LaneData).Send(s.Endpoint, target.GetPeer(), metadatarpc.LaterAttemptTimeout, &relay.Request, respond)
+	(&inboundCall{owner: current, request: request, respond: respond, keyHash: clustermap.HashKey(request.Bucket, request.Key)}).dispatch()
 }
 
 func (c *inboundCall) dispatch() {
 	request := c.request
 	c.mapVersion = c.owner.Watcher.GetMap().Version
 	switch {
-	case c.owner.isOverloaded(request.Write != nil):
-		c.owner.counters.overloaded.Add(1)
-		c.finishWithOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOverloaded}, nil)
+	case c.owner.log.IsOverloaded():
+		c.finish(errOverloaded)
 	case request.Write != nil:
 		c.dispatchWrite()
 	case request.Lookup != nil:
 		c.dispatchLookup()
-	case request.List != nil || request.PartList != nil || request.Scan != nil:
+	case request.PartList != nil || (request.List != nil || request.Scan != nil) && len(request.Shards) > 0:
 		timer := startAttemptTimer(c.owner.Endpoint.Runtime, request.Timeout)
-		c.runCounted(c.owner.Endpoint.Runtime.Go, func() { c.executePageRead(timer) })
+		c.startWaiting(c.owner.Endpoint.Runtime.Go, func() { c.executePageRead(timer) })
 	default:
 		c.respond(nil, errMalformedRequest)
 	}
 }
 
 // runBlocking continues the call in a task that may wait for the backend or for a map.
-func (c *inboundCall) runBlocking(task func()) { c.runCounted(c.owner.Endpoint.Runtime.GoOnLoop, task) }
-
-func (c *inboundCall) runCounted(start func(func()), task func()) {
-	c.owner.blockedCount.Add(1)
-	start(func() {
-		defer c.owner.blockedCount.Add(-1)
-		task()
-	})
+func (c *inboundCall) runBlocking(task func()) {
+	c.startWaiting(c.owner.Endpoint.Runtime.GoOnLoop, task)
 }
 
-// findKeyShard returns nil if the key's shard is not assigned to the owner.
-func (c *inboundCall) findKeyShard() (*shard, uint64) {
-	keyHash := clustermap.HashKey(c.request.Bucket, c.request.Key)
-	return c.owner.findShardByHash(keyHash), keyHash
+func (c *inboundCall) startWaiting(start func(func()), task func()) {
+	if !c.reserveMemory() {
+		c.finish(errOverloaded)
+		return
+	}
+	start(task)
+}
+
+func (c *inboundCall) hasExpired() bool { return c.request.HasExpired(c.owner.Endpoint.Runtime.Now()) }
+
+// dropIfExpired finishes a call for which its sender no longer waits. Every wait ends with this check.
+func (c *inboundCall) dropIfExpired() bool {
+	hasExpired := c.hasExpired()
+	if hasExpired {
+		c.finish(errAttemptTimedOut)
+	}
+	return hasExpired
+}
+
+// dispatchAgain follows a wait for a map or a handoff.
+func (c *inboundCall) dispatchAgain() {
+	if !c.dropIfExpired() {
+		c.dispatch()
+	}
 }
 
 func (c *inboundCall) dispatchWrite() {
@@ -99,7 +104,7 @@ func (c *inboundCall) dispatchWrite() {
 		c.respond(nil, errMalformedRequest)
 		return
 	}
-	target, keyHash := c.findKeyShard()
+	target := c.owner.findShardByHash(c.keyHash)
 	if target == nil {
 		c.finish(errNotServing)
 		return
@@ -109,15 +114,25 @@ func (c *inboundCall) dispatchWrite() {
 		c.dispatchPatch(target)
 		return
 	}
-	target.submit(keyHash, submission{decide: c.decideWrite, finish: c.finishWithOutcome})
+	target.submit(c.keyHash, c)
 }
 
-func (c *inboundCall) decideWrite(t *transaction) (metadatarpc.Outcome, error) {
-	return decideWrite(t, c.request)
+// decide implements submission.
+func (c *inboundCall) decide(t *transaction) (err error) {
+	// The operations that are admitted while the backend is low on space add little, and do not wait for flushes either.
+	addsData := operationHandlers[c.request.Write.Operation].maxSpaceLevel == backend.SpaceSufficient
+	switch {
+	case t.prefetched != nil && c.hasExpired():
+		return errAttemptTimedOut
+	case c.owner.log.IsOverloaded() || addsData && c.owner.isBehindOnFlushes():
+		return errOverloaded
+	}
+	c.reply.Outcome, err = decideWrite(t, c.request)
+	return err
 }
 
 func (c *inboundCall) dispatchLookup() {
-	target, keyHash := c.findKeyShard()
+	target := c.owner.findShardByHash(c.keyHash)
 	// The cutoffs are read before the entry: later ones may cover a version that was replaced in time (R20).
 	var current *clustermap.Map
 	if target != nil {
@@ -130,7 +145,7 @@ func (c *inboundCall) dispatchLookup() {
 	target.countRequest(&c.owner.counters.reads, c.request)
 	indexKey := appendObjectKey(make([]byte, 0, bucketPrefixBytes+len(c.request.Key)), c.request.Bucket, c.request.Key)
 	if value, found, ready := target.index.TryGet(indexKey); ready {
-		c.confirmLookup(target, keyHash, current, value, found)
+		c.confirmLookup(target, current, value, found)
 		return
 	}
 	c.runBlocking(func() {
@@ -139,30 +154,30 @@ func (c *inboundCall) dispatchLookup() {
 			c.finish(err)
 			return
 		}
-		c.confirmLookup(target, keyHash, current, value, found)
+		c.confirmLookup(target, current, value, found)
 	})
 }
 
-func (c *inboundCall) confirmLookup(target *shard, keyHash uint64, current *clustermap.Map, value []byte, found bool) {
+func (c *inboundCall) confirmLookup(target *shard, current *clustermap.Map, value []byte, found bool) {
 	// The bucket is checked after the read, since collection deletes the entries of a deleted bucket.
 	switch {
 	case findServableBucket(c.owner.Watcher.GetMap(), c.request.Bucket) == nil:
 		c.reply.Status = metadatarpc.StatusBucketUnavailable
 	case found && c.owner.retention.checkHit(current, c.request.Bucket, c.request.Key, value):
 		c.reply.Status, c.reply.Object = metadatarpc.StatusOK, value
-		c.reply.HotBody = c.owner.hotBodies.takeBody(keyHash, c.request.Lookup.Reader)
+		c.reply.HotBody = c.owner.hotBodies.takeBody(c.keyHash, c.request.Lookup.Reader)
 	default:
 		c.reply.Status = metadatarpc.StatusNoSuchKey
 	}
 	if c.request.Lookup.IncludeWriter && c.reply.Status == metadatarpc.StatusOK {
-		c.confirmWithWriter(target, keyHash)
+		c.confirmWithWriter(target)
 		return
 	}
-	target.confirmRead(keyHash, c.finish)
+	target.confirmRead(c.keyHash, c.finish)
 }
 
 // confirmWithWriter adds the access key ID that wrote c.reply.Object.
-func (c *inboundCall) confirmWithWriter(target *shard, keyHash uint64) {
+func (c *inboundCall) confirmWithWriter(target *shard) {
 	var version object.Object
 	_, err := version.UnmarshalMsg(c.reply.Object)
 	if err != nil {
@@ -172,7 +187,7 @@ func (c *inboundCall) confirmWithWriter(target *shard, keyHash uint64) {
 	var isCached bool
 	number := version.WriterNumber
 	if c.reply.Writer, isCached = target.findCachedWriter(number); isCached {
-		target.confirmRead(keyHash, c.finish)
+		target.confirmRead(c.keyHash, c.finish)
 		return
 	}
 	c.runBlocking(func() {
@@ -180,44 +195,8 @@ func (c *inboundCall) confirmWithWriter(target *shard, keyHash uint64) {
 			c.finish(err)
 			return
 		}
-		target.confirmRead(keyHash, c.finish)
+		target.confirmRead(c.keyHash, c.finish)
 	})
-}
-
-func (c *inboundCall) executePageRead(timer attemptTimer) {
-	c.owner.counters.reads.Add(1)
-	shards := c.request.Shards
-	if c.request.PartList != nil {
-		shards = []clustermap.ShardID{c.owner.Watcher.GetMap().GetShardID(c.request.Bucket, c.request.Key)}
-	}
-	if len(shards) == 0 {
-		c.respond(nil, errMalformedRequest)
-		return
-	}
-	c.finish(c.owner.readViews(shards, func(views []shardView) error {
-		reply, err := c.readPage(views, timer)
-		if err == nil {
-			c.reply = *reply
-		}
-		return err
-	}))
-}
-
-func (c *inboundCall) readPage(views []shardView, timer attemptTimer) (*metadatarpc.Reply, error) {
-	request := c.request
-	administrative := request.List != nil && request.List.Administrative
-	switch {
-	case request.Scan != nil:
-		return readScanPage(views[0], request.Scan, timer)
-	case administrative && views[0].clusterMap.Version < request.MapVersion:
-		return nil, errNotServing
-	case !administrative && findServableBucket(views[len(views)-1].clusterMap, request.Bucket) == nil:
-		return newStatusReply(metadatarpc.StatusBucketUnavailable), nil
-	case request.PartList != nil:
-		return readPartPage(views[0], request)
-	default:
-		return readListPage(views, request, timer)
-	}
 }
 
 func (c *inboundCall) finishWithOutcome(outcome metadatarpc.Outcome, err error) {
@@ -225,14 +204,11 @@ func (c *inboundCall) finishWithOutcome(outcome metadatarpc.Outcome, err error) 
 	c.finish(err)
 }
 
-// finish sends the reply, or StatusRetry if err is set. If the sender has a
+// finish sends the reply, or a status that asks for a resend if err is set. If the sender has a
 // newer map that might change the answer, it waits for that map and starts again.
 func (c *inboundCall) finish(err error) {
 	if err != nil {
-		if !slices.ContainsFunc(expectedErrors, func(expected error) bool { return errors.Is(err, expected) }) {
-			c.owner.logFailure("request failed", err)
-		}
-		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusRetry}}
+		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: c.owner.recordRequestError(err)}}
 	} else if c.request.Write == nil && isRevoked(c.owner.Watcher.GetMap(), c.request) {
 		c.reply = metadatarpc.Reply{Outcome: metadatarpc.Outcome{Status: metadatarpc.StatusAccessRevoked}}
 	}
@@ -242,13 +218,26 @@ func (c *inboundCall) finish(err error) {
 		c.waitedForMap = true
 		c.runBlocking(func() {
 			c.owner.Watcher.WaitForVersion(c.request.MapVersion, mapWaitTimeout)
-			c.dispatch()
+			c.dispatchAgain()
 		})
 		return
 	}
 	if errors.Is(err, errNotServing) && c.parkDuringHandoff() {
 		return
 	}
+	c.owner.queues.releaseMemory(c.reserved)
 	c.reply.MapVersion = c.mapVersion
 	c.respond(&c.reply, nil)
+}
+
+// recordRequestError counts or logs err, and returns the status of the undecided request.
+func (o *owner) recordRequestError(err error) metadatarpc.Status {
+	if errors.Is(err, errOverloaded) {
+		o.counters.overloaded.Add(1)
+		return metadatarpc.StatusOverloaded
+	}
+	if !slices.ContainsFunc(expectedErrors, func(expected error) bool { return errors.Is(err, expected) }) {
+		o.logFailure("request failed", err)
+	}
+	return metadatarpc.StatusRetry
 }

@@ -27,6 +27,14 @@
 // key's slot is committed and a later fence get has returned absent (R5). Lookups
 // that arrive together share that get. A listing reads snapshots in a goroutine.
 //
+// # Overload
+//
+// Gateways limit the load, so an owner keeps only bounds. A request that must wait takes
+// memory from the queueBudget, of which no shard or key gets all, and is dropped if its
+// sender's timeout passes meanwhile. documentCache bounds patched documents. The log bounds
+// the records before the next renewal of the lease. Writes that add data also stop while
+// too much of the log is unflushed. At each bound the answer is StatusOverloaded.
+//
 // # Threads
 //
 //   - The event loop owns the connections, and runs decisions, point reads and commits.
@@ -48,6 +56,7 @@
 //
 // A decision holds shard.mutex on the loop, so it returns errNeedsRead instead of
 // reading. A commitlog.Waiter and the respond function of a request run on the loop
-// too. Work that computes for more than about a millisecond, such as a flush, a merge
-// or the parsing of a document, belongs in a goroutine: the lease is renewed through the loop.
+// too. Work that computes for more than about a millisecond, such as a flush, a merge or the
+// parsing of a document, belongs in a goroutine: the lease is renewed through the loop. Only a few
+// such goroutines may be runnable at once, since Go gives a preempted loop no priority over them.
 package metadata

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -17,7 +18,6 @@ var (
 	ErrEntryChanged = errors.New("entry changed since it was scanned")
 	// ErrVolumeRejected means that a replacement piece is in a volume that the map lacks or has condemned.
 	ErrVolumeRejected = errors.New("replacement piece is in an unknown or condemned volume")
-	errOverloaded     = errors.New("the owner's queues are full")
 )
 
 // ShardStatus describes a shard that is being served.
@@ -61,6 +61,9 @@ func (s *Server) Refresh(entry *metadatarpc.Entry, replacement []object.Piece) e
 		}
 		if !t.acceptsPieces(replacement) {
 			return ErrVolumeRejected
+		}
+		if o := t.shard.owner; o.log.IsOverloaded() || o.isBehindOnFlushes() {
+			return errOverloaded
 		}
 		current.Object.Pieces, current.Object.WrittenAt = replacement, t.getWriteTime(bucket, current.Object.WrittenAt)
 		t.stageValue(index.KindSet, indexKey, &current.Object)
@@ -112,44 +115,48 @@ func (s *Server) Expire(entry *metadatarpc.Entry) error {
 	})
 }
 
+// entryChange is the submission of a maintenance call. Those free space, and their callers bound their number, so overload refuses none.
+type entryChange struct {
+	indexKey []byte
+	modify   func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error
+	done     sched.Signal
+	err      error
+}
+
+func (e *entryChange) decide(t *transaction) error {
+	value, err := t.getValue(e.indexKey)
+	if value == nil {
+		return cmp.Or(err, ErrEntryChanged)
+	}
+	current, err := decodeEntry(e.indexKey, value)
+	if err != nil {
+		return err
+	}
+	return e.modify(t, e.indexKey, &current)
+}
+
+func (e *entryChange) finish(err error) {
+	e.err = err
+	e.done.Notify()
+}
+
+func (*entryChange) reserveMemory() bool { return true }
+
 // modifyEntry runs modify on the current state of entry, in its key's order.
-func (s *Server) modifyEntry(entry *metadatarpc.Entry, modify func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error) (result error) {
+func (s *Server) modifyEntry(entry *metadatarpc.Entry, modify func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error) error {
 	active := s.owner.Load()
 	if active == nil {
 		return errNotServing
-	}
-	if active.isOverloaded(true) {
-		return errOverloaded
 	}
 	keyHash := clustermap.HashKey(entry.Bucket, entry.Key)
 	target := active.findShardByHash(keyHash)
 	if target == nil {
 		return errNotServing
 	}
-	indexKey := getEntryKey(entry)
-	done := s.Endpoint.Runtime.NewSignal()
-	target.submit(keyHash, submission{
-		decide: func(t *transaction) (metadatarpc.Outcome, error) {
-			value, err := t.getValue(indexKey)
-			if err == nil && value == nil {
-				err = ErrEntryChanged
-			}
-			if err != nil {
-				return metadatarpc.Outcome{}, err
-			}
-			current, err := decodeEntry(indexKey, value)
-			if err != nil {
-				return metadatarpc.Outcome{}, err
-			}
-			return metadatarpc.Outcome{}, modify(t, indexKey, &current)
-		},
-		finish: func(_ metadatarpc.Outcome, err error) {
-			result = err
-			done.Notify()
-		},
-	})
-	done.Wait(sched.Forever)
-	return result
+	change := &entryChange{indexKey: getEntryKey(entry), modify: modify, done: s.Endpoint.Runtime.NewSignal()}
+	target.submit(keyHash, change)
+	change.done.Wait(sched.Forever)
+	return change.err
 }
 
 func getEntryKey(entry *metadatarpc.Entry) []byte {

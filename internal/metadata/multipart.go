@@ -65,7 +65,7 @@ func (w *clientWrite) decidePutPart() (metadatarpc.Outcome, error) {
 }
 
 // loadUploadWithParts returns a nil upload if the key has none with the request's upload ID.
-func (w *clientWrite) loadUploadWithParts() (upload *metadatarpc.Entry, parts []metadatarpc.Entry, err error) {
+func (w *clientWrite) loadUploadWithParts() (upload *metadatarpc.Entry, parts *uploadParts, err error) {
 	if upload, err = w.loadUpload(w.Details.UploadID); upload != nil {
 		parts, err = w.loadParts(upload.UploadID)
 	}
@@ -94,11 +94,15 @@ func (w *clientWrite) decideCompleteUpload() (metadatarpc.Outcome, error) {
 		return w.decideRepeatedCompletion()
 	}
 	w.uploadConditions = upload.Conditions
-	parts, status := selectParts(stored, w.Details.Parts)
-	var version object.Object
-	if status == metadatarpc.StatusOK {
-		version, status = assembleVersion(upload.Object.Attributes, parts, &w.Object)
+	if w.prefetched.assembly == nil {
+		// The task runs without the mutex, while other decisions reuse w.
+		values, request := w.prefetched, w.Write
+		return metadatarpc.Outcome{}, w.runBlocking(func() error {
+			values.assembly = assembleParts(upload, stored.entries, request)
+			return nil
+		})
 	}
+	version, status := w.prefetched.assembly.version, w.prefetched.assembly.status
 	if status == metadatarpc.StatusOK {
 		status = w.checkConditions()
 	}
@@ -124,11 +128,65 @@ func (w *clientWrite) decideRepeatedCompletion() (metadatarpc.Outcome, error) {
 	return w.recordOutcome(recorded.Outcome), nil
 }
 
-func (t *transaction) stageUploadRemoval(upload *metadatarpc.Entry, parts []metadatarpc.Entry) {
+func (t *transaction) stageUploadRemoval(upload *metadatarpc.Entry, parts *uploadParts) {
 	t.stageDelete(getUploadKey(upload.Bucket, upload.Key, upload.UploadID))
-	for index := range parts {
-		t.stageDelete(getPartKey(upload.UploadID, parts[index].PartNumber))
+	t.removedParts = parts
+}
+
+// uploadParts is all parts of an upload. It stays current while the request that read it holds its key's queue.
+type uploadParts struct {
+	// entries is in ascending order of part number.
+	entries   []metadatarpc.Entry
+	byteCount int64
+	// removal is the part of a log record that deletes entries, and subtracts them from the counts.
+	removal []byte
+}
+
+// loadParts has a goroutine read the parts of an upload, of which there may be 10,000.
+func (t *transaction) loadParts(uploadID string) (*uploadParts, error) {
+	values, target := t.prefetched, t.shard
+	if values != nil && values.parts != nil {
+		return values.parts, nil
 	}
+	return nil, t.runBlocking(func() (err error) {
+		values.parts, err = target.readUploadParts(uploadID)
+		return err
+	})
+}
+
+func (s *shard) readUploadParts(uploadID string) (*uploadParts, error) {
+	view, err := s.takeView()
+	if err != nil {
+		return nil, err
+	}
+	defer view.snapshot.Close()
+	parts := &uploadParts{}
+	var encoded []byte
+	parts.entries, _, err = readParts(view.snapshot, uploadID, 0, -1)
+	for position := 0; err == nil && position < len(parts.entries); position++ {
+		part := &parts.entries[position]
+		footprint := getEntryFootprint(part)
+		encoded, err = footprint.AppendBinary(encoded[:0])
+		parts.removal = appendMutation(parts.removal, index.KindDelete, getPartKey(uploadID, part.PartNumber), nil)
+		parts.removal = appendMutation(parts.removal, kindDisplaced, nil, encoded)
+		parts.byteCount += part.Object.Size
+	}
+	return parts, err
+}
+
+// assembly is the version that a completion's parts form, if status is StatusOK.
+type assembly struct {
+	version object.Object
+	status  metadatarpc.Status
+}
+
+func assembleParts(upload *metadatarpc.Entry, stored []metadatarpc.Entry, request *metadatarpc.Write) *assembly {
+	parts, status := selectParts(stored, request.Details.Parts)
+	result := &assembly{status: status}
+	if status == metadatarpc.StatusOK {
+		result.version, result.status = assembleVersion(upload.Object.Attributes, parts, &request.Object)
+	}
+	return result
 }
 
 // selectParts returns the stored parts that the client listed.

@@ -7,10 +7,15 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/commitlog"
+	"tenure/internal/platform/sched"
 )
 
-// unflushedLimitFactor is the multiple of FlushBytes at which writes are refused until a flush succeeds.
-const unflushedLimitFactor = 8
+// These bound the goroutines that requests make runnable. A loop that has lost its processor queues behind all of them.
+const (
+	computationConcurrency = 4
+	// pageReadConcurrency is higher, since a page read spends most of its time waiting for the backend.
+	pageReadConcurrency = 8
+)
 
 // owner is one incarnation: a commit log and the shards that maps have assigned to it.
 type owner struct {
@@ -22,20 +27,24 @@ type owner struct {
 	ctx context.Context
 	// shards is indexed by ShardID. Only applyMap stores to it.
 	shards    []atomic.Pointer[shard]
-	patches   *patchQueues
+	queues    *queueBudget
+	patches   patchQueues
+	documents *documentCache
 	hotBodies hotBodies
-	// blockedCount counts the requests that wait for backend reads or for a map.
-	blockedCount atomic.Int64
-	// unflushedBytes is the size of the log that a takeover would replay.
-	unflushedBytes atomic.Uint64
+	// computationSlots is held while patches are applied, and pageSlots while a page is read.
+	computationSlots, pageSlots *sched.Semaphore
+	// flushedBytes is the size that the log had before the oldest decision that a takeover would replay.
+	flushedBytes atomic.Uint64
 }
 
 func startOwner(ctx context.Context, dependencies Dependencies, state *serverState, incarnation clustermap.IncarnationID) *owner {
-	log := commitlog.Start(ctx, dependencies.Endpoint.Runtime, dependencies.Backend, incarnation, state.options.Log, dependencies.Logger)
+	runtime, shardCount := dependencies.Endpoint.Runtime, len(dependencies.Watcher.GetMap().Shards)
+	log := commitlog.Start(ctx, runtime, dependencies.Backend, incarnation, state.options.Log, dependencies.Logger)
 	started := &owner{
 		Dependencies: dependencies, serverState: state, incarnation: incarnation, log: log, ctx: log.GetContext(),
-		shards:  make([]atomic.Pointer[shard], len(dependencies.Watcher.GetMap().Shards)),
-		patches: newPatchQueues(dependencies.Endpoint.Runtime, state.options.Patch),
+		shards: make([]atomic.Pointer[shard], shardCount), queues: newQueueBudget(state.options.QueueBytes, shardCount),
+		patches: patchQueues{waiting: map[patchTarget][]*inboundCall{}}, documents: newDocumentCache(runtime, state.options.DocumentBytes),
+		computationSlots: sched.NewSemaphore(runtime, computationConcurrency), pageSlots: sched.NewSemaphore(runtime, pageReadConcurrency),
 	}
 	started.startMaintenance()
 	dependencies.Logger.Info("joined the cluster", "incarnation", incarnation)
@@ -124,33 +133,6 @@ func (o *owner) listServingShards() []*shard {
 		}
 	}
 	return serving
-}
-
-func (o *owner) isOverloaded(isWrite bool) bool {
-	return o.blockedCount.Load() > o.options.MaxBlockedRequests || o.log.IsOverloaded() ||
-		isWrite && o.unflushedBytes.Load() > unflushedLimitFactor*o.options.FlushBytes
-}
-
-// readViews passes read one snapshot of each shard, and returns nil once what it saw may be reported (R5).
-func (o *owner) readViews(shards []clustermap.ShardID, read func([]shardView) error) error {
-	views := make([]shardView, len(shards))
-	var sequence uint64
-	for position, id := range shards {
-		target := o.findShard(id)
-		if target == nil {
-			return errNotServing
-		}
-		view, err := target.takeView()
-		if err != nil {
-			return err
-		}
-		defer view.snapshot.Close()
-		views[position], sequence = view, max(sequence, view.sequence)
-	}
-	if err := read(views); err != nil {
-		return err
-	}
-	return o.log.WaitForCommit(sequence)
 }
 
 func (o *owner) getReport() clustermap.OwnerReport {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// maxParkingTime plus reconcileInterval is below the timeout of a gateway's first attempt.
+// maxParkingTime is short, because a parked call keeps its permit at the gateway, and one that is answered does not.
 const maxParkingTime = 100 * time.Millisecond
 
 // parkedCalls holds the calls that arrive while their shard is being opened or released. Answering them
@@ -22,8 +22,8 @@ func (c *inboundCall) parkDuringHandoff() bool {
 	if c.wasParked || c.request.Write == nil && c.request.Lookup == nil {
 		return false
 	}
-	target, _ := c.findKeyShard()
-	if target == nil {
+	target := c.owner.findShardByHash(c.keyHash)
+	if target == nil || !c.reserveMemory() {
 		return false
 	}
 	parked := &target.parked
@@ -37,7 +37,6 @@ func (c *inboundCall) parkDuringHandoff() bool {
 		parked.oldestAt = c.owner.Endpoint.Runtime.Now()
 	}
 	c.wasParked, parked.calls = true, append(parked.calls, c)
-	c.owner.blockedCount.Add(1)
 	return true
 }
 
@@ -49,8 +48,7 @@ func (s *shard) resumeParkedCalls(minimumAge time.Duration) {
 		calls, s.parked.calls = s.parked.calls, nil
 	}
 	s.parked.mutex.Unlock()
-	s.owner.blockedCount.Add(-int64(len(calls)))
 	for _, call := range calls {
-		call.dispatch()
+		call.dispatchAgain()
 	}
 }

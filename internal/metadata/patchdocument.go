@@ -2,37 +2,42 @@ package metadata
 
 import (
 	"fmt"
-	"sync/atomic"
+	"time"
 
 	"tenure/internal/metadata/jsonpatch"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/platform/sched"
 )
+
+// documentOverheadBytes estimates the memory of a cachedDocument besides its values.
+const documentOverheadBytes = 2 << 10
 
 // cachedDocument is the parsed body of one version of a key.
 type cachedDocument struct {
+	cache  *documentCache
+	target patchTarget
+	// memoryBytes is the document's part of cache.parsed.
+	memoryBytes int64
+	usedAt      time.Duration
+
 	// version is zero while parsed holds patches that no record has staged.
 	version metadatarpc.VersionID
+	// text is the body from load until the first patch parses it.
+	text []byte
 	// parsed is nil if the body cannot be patched, and refusal then says why.
 	parsed  *jsonpatch.Document
 	refusal *jsonpatch.Refusal
-	// memoryBytes is this document's share of *totalBytes.
-	memoryBytes int64
-	totalBytes  *atomic.Int64
-}
-
-func (d *cachedDocument) setMemoryBytes(memoryBytes int64) {
-	d.totalBytes.Add(memoryBytes - d.memoryBytes)
-	d.memoryBytes = memoryBytes
 }
 
 func (d *cachedDocument) drop() {
-	d.setMemoryBytes(0)
-	*d = cachedDocument{totalBytes: d.totalBytes}
+	d.cache.releaseMemory(&d.cache.parsed, d.memoryBytes)
+	*d = cachedDocument{cache: d.cache, target: d.target}
 }
 
-// load makes d the body of version, unless it is that already. It fails if all documents together exceed maxTotalBytes.
-func (d *cachedDocument) load(version *object.Object, readBody func(*object.Object) ([]byte, error), maxTotalBytes int64) error {
+// load makes d the body of version, unless it is that already. The caller holds
+// one of o.computationSlots, which load gives up while it waits for memory and for storage.
+func (d *cachedDocument) load(version *object.Object, o *owner) error {
 	id := metadatarpc.GetVersionID(version)
 	if d.version == id {
 		return nil
@@ -43,27 +48,35 @@ func (d *cachedDocument) load(version *object.Object, readBody func(*object.Obje
 		d.version, d.refusal = id, &jsonpatch.Refusal{Cause: object.ErrPatchLimit, Message: message}
 		return nil
 	}
-	if d.totalBytes.Load() > maxTotalBytes {
-		return errOverloaded
+	o.computationSlots.Release(1)
+	defer o.computationSlots.Acquire(1, sched.Forever)
+	if err := d.cache.waitForMemory(&d.cache.loading, version.Size); err != nil {
+		return err
 	}
-	d.setMemoryBytes(version.Size)
-	text, err := readBody(version)
+	defer d.cache.releaseMemory(&d.cache.loading, version.Size)
+	text, err := o.readBody(version)
 	if err != nil {
 		return err
 	}
-	d.setMemoryBytes(jsonpatch.EstimateMemory(text))
-	d.version = id
-	d.parsed, d.refusal = jsonpatch.ParseDocument(text)
+	memoryBytes := documentOverheadBytes + jsonpatch.EstimateMemory(text)
+	if err := d.cache.waitForMemory(&d.cache.parsed, memoryBytes); err != nil {
+		return err
+	}
+	d.version, d.text, d.memoryBytes = id, text, memoryBytes
 	return nil
 }
 
 // applyPatch returns nil if d now holds the result of text, and so no longer the body of a version.
 func (d *cachedDocument) applyPatch(text []byte, quotaBytes int64) *jsonpatch.Refusal {
 	patch, refusal := jsonpatch.ParsePatch(text)
-	switch {
-	case refusal != nil:
+	if refusal != nil {
 		return refusal
-	case d.refusal != nil:
+	}
+	if d.parsed == nil && d.refusal == nil {
+		d.parsed, d.refusal = jsonpatch.ParseDocument(d.text)
+		d.text = nil
+	}
+	if d.refusal != nil {
 		return d.refusal
 	}
 	if refusal = d.parsed.Apply(patch, int(quotaBytes)); refusal == nil {
@@ -72,10 +85,13 @@ func (d *cachedDocument) applyPatch(text []byte, quotaBytes int64) *jsonpatch.Re
 	return refusal
 }
 
-// encode returns the document's text in a new slice.
-func (d *cachedDocument) encode() []byte {
+// encode returns the document's text in a new slice. It drops a document that has outgrown the free memory.
+func (d *cachedDocument) encode() ([]byte, error) {
 	text := d.parsed.AppendText(nil)
 	// The parsed values refer to the text that was loaded, however much the document has shrunk since.
-	d.setMemoryBytes(max(d.memoryBytes, jsonpatch.EstimateMemory(text)))
-	return text
+	if err := d.cache.growDocument(d, documentOverheadBytes+jsonpatch.EstimateMemory(text)); err != nil {
+		d.drop()
+		return nil, err
+	}
+	return text, nil
 }

@@ -45,6 +45,8 @@ type patchGroup struct {
 	version      object.Object
 	appliedCount uint64
 	storedBytes  int64
+	// isBucketUnavailable is set if that status answers every member.
+	isBucketUnavailable bool
 }
 
 // patchMember is one attempt of a patch request.
@@ -70,20 +72,25 @@ func newPatchGroup(target patchTarget, document *cachedDocument, calls []*inboun
 	return group
 }
 
-// decide implements decision. It returns StatusOK if each member has its own outcome.
-func (g *patchGroup) decide(t *transaction) (outcome metadatarpc.Outcome, err error) {
-	switch bucket := findServableBucket(t.clusterMap, g.bucket); {
+// reserveMemory implements submission. Each member has its own reservation.
+func (*patchGroup) reserveMemory() bool { return true }
+
+// decide implements submission.
+func (g *patchGroup) decide(t *transaction) (err error) {
+	switch bucket, o := findServableBucket(t.clusterMap, g.bucket), t.shard.owner; {
 	case bucket == nil:
-		outcome.Status = metadatarpc.StatusBucketUnavailable
-	case !g.isPrepared:
-		err = g.captureBase(t, bucket)
+		g.isBucketUnavailable = true
+	case g.isPrepared:
+		err = g.stage(t, bucket)
+	case o.log.IsOverloaded() || o.isBehindOnFlushes():
+		err = errOverloaded
 	default:
-		outcome.Status, err = metadatarpc.StatusOK, g.stage(t, bucket)
+		err = g.captureBase(t, bucket)
 	}
 	if !errors.Is(err, errNeedsRead) {
 		g.decided.Notify()
 	}
-	return outcome, err
+	return err
 }
 
 func (g *patchGroup) captureBase(t *transaction, bucket *clustermap.Bucket) (err error) {
@@ -106,10 +113,12 @@ func (g *patchGroup) prepare() error {
 	g.answerRetries()
 	var err error = object.ErrInsufficientStorage
 	if g.shard.owner.getBackendSpaceLevel() == backend.SpaceSufficient {
-		err = g.applyPatches()
+		err = g.computeVersion()
 	}
 	if err == nil && g.last != nil {
-		err = g.storeBody()
+		// The body has two synced copies before a record points to it (P1).
+		g.storedBytes = g.version.Size
+		g.version.Pieces, err = g.shard.owner.writeBody(g.last.HotBody)
 	}
 	if err != nil {
 		g.abandonNewRequests(err)
@@ -147,8 +156,7 @@ func (m *patchMember) leaveUndecided(status metadatarpc.Status) {
 func (g *patchGroup) abandonNewRequests(cause error) {
 	status := metadatarpc.StatusStorageFull
 	if !errors.Is(cause, object.ErrInsufficientStorage) {
-		status = metadatarpc.StatusRetry
-		g.shard.owner.logFailure("applying patches failed", cause)
+		status = g.shard.owner.recordRequestError(cause)
 	}
 	g.last, g.version = nil, object.Object{}
 	followsAppliedPatch := false
@@ -217,6 +225,17 @@ func (g *patchGroup) replayOutcome(member *patchMember, recorded storedOutcome) 
 	g.shard.owner.counters.replayed.Add(1)
 }
 
+// computeVersion applies the patches and encodes the result.
+func (g *patchGroup) computeVersion() error {
+	slots := g.shard.owner.computationSlots
+	slots.Acquire(1, sched.Forever)
+	defer slots.Release(1)
+	if err := g.applyPatches(); err != nil || g.last == nil {
+		return err
+	}
+	return g.encodeBody()
+}
+
 // applyPatches decides each new request in order. The version after a patch has an opaque ETag, since it has no body.
 func (g *patchGroup) applyPatches() error {
 	owner := g.shard.owner
@@ -241,7 +260,7 @@ func (g *patchGroup) applyPatches() error {
 			continue
 		}
 		if g.last == nil {
-			if err := g.document.load(g.base, owner.readBody, owner.options.Patch.MaxDocumentBytes); err != nil {
+			if err := g.document.load(g.base, owner); err != nil {
 				return err
 			}
 		}
@@ -263,15 +282,14 @@ func (g *patchGroup) applyPatches() error {
 	return nil
 }
 
-// storeBody returns once the patched document has two synced copies (P1).
-func (g *patchGroup) storeBody() (err error) {
-	text := g.document.encode()
-	g.storedBytes = int64(len(text))
-	if g.version.Pieces, err = g.shard.owner.writeBody(text); err != nil {
+// encodeBody sets the body of the last applied patch, and all of version but its pieces.
+func (g *patchGroup) encodeBody() error {
+	text, err := g.document.encode()
+	if err != nil {
 		return err
 	}
 	g.last.HotBody = text
-	g.version.Size, g.version.Attributes.Headers = g.storedBytes, g.base.Attributes.Headers
+	g.version.Size, g.version.Attributes.Headers = int64(len(text)), g.base.Attributes.Headers
 	algorithm := g.base.Attributes.Checksum.Algorithm
 	if hash, isSupported := checksum.New(algorithm); isSupported {
 		hash.Write(text)
@@ -332,15 +350,15 @@ func (g *patchGroup) isStillValid(t *transaction, bucket *clustermap.Bucket, cur
 }
 
 // finish answers in a goroutine of its own, so that a large group does not delay the other waiters of its batch.
-func (g *patchGroup) finish(shared metadatarpc.Outcome, err error) {
+func (g *patchGroup) finish(err error) {
 	g.decided.Notify()
 	g.shard.owner.Endpoint.Runtime.Go(func() {
 		for index := range g.members {
 			member := &g.members[index]
 			switch {
 			case member.isAnswered:
-			case err != nil || shared.Status != metadatarpc.StatusOK:
-				member.call.finishWithOutcome(shared, err)
+			case err != nil || g.isBucketUnavailable:
+				member.call.finishWithOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusBucketUnavailable}, err)
 			case member.original != nil:
 				g.replayDuplicate(member, member.original)
 				fallthrough

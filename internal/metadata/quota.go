@@ -90,7 +90,7 @@ func (w *clientWrite) admitGrowth() (bool, error) {
 		isAdmitted, err = w.shard.owner.retention.quotas.admitGrowth(w.bucket, growth, max(len(w.clusterMap.Members), 1))
 	}
 	if !isAdmitted {
-		w.record = w.record[:0]
+		w.record, w.removedParts = w.record[:0], nil
 	}
 	return isAdmitted, err
 }

@@ -34,11 +34,10 @@ type Options struct {
 	FlushInterval time.Duration
 	// MaintenanceInterval is the time between checks for due flushes and merges.
 	MaintenanceInterval time.Duration
-	// MaxBlockedRequests limits the requests that wait for backend reads or for a map.
-	MaxBlockedRequests int64
-	Log                commitlog.Options
-	Index              index.Options
-	Patch              PatchOptions
+	// QueueBytes limits the memory of the requests that wait, and DocumentBytes that of patched documents.
+	QueueBytes, DocumentBytes int64
+	Log                       commitlog.Options
+	Index                     index.Options
 }
 
 // GetDefaultOptions returns the production options.
@@ -46,9 +45,17 @@ func GetDefaultOptions() Options {
 	return Options{
 		RetryWindow: time.Hour, RequestAgeLimit: time.Hour,
 		FlushBytes: 16 << 20, FlushBatches: 4000, FlushInterval: 30 * time.Second,
-		MaintenanceInterval: 100 * time.Millisecond, MaxBlockedRequests: 2048,
-		Log: commitlog.GetDefaultOptions(), Index: index.GetDefaultOptions(), Patch: getDefaultPatchOptions(),
+		MaintenanceInterval: 100 * time.Millisecond, QueueBytes: 256 << 20, DocumentBytes: 512 << 20,
+		Log: commitlog.GetDefaultOptions(), Index: index.GetDefaultOptions(),
 	}
+}
+
+// FitMemoryLimit lowers the options that bound memory to their shares of limitBytes. Three eighths remain for the rest of the process and for garbage.
+func (o *Options) FitMemoryLimit(limitBytes int64) {
+	o.Index.CacheBytes = min(o.Index.CacheBytes, int(limitBytes/4))
+	o.DocumentBytes = min(o.DocumentBytes, limitBytes/16*3)
+	o.QueueBytes = min(o.QueueBytes, limitBytes/16)
+	o.FlushBytes = min(o.FlushBytes, uint64(limitBytes/8/unflushedLimitFactor))
 }
 
 // Dependencies is a Server's access to the outside.
@@ -96,7 +103,6 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	server.chooseIncarnation()
 	metadatarpc.TransferBody.Handle(endpoint, server.bodies.transferDirectly)
 	metadatarpc.Execute.HandleInline(endpoint, server.handleRequest)
-	metadatarpc.Relay.HandleInline(endpoint, server.handleRelay)
 	metadatarpc.GetStatistics.Handle(endpoint, func(*rpc.Empty) (*metadatarpc.Statistics, error) {
 		statistics := server.GetStatistics()
 		return &statistics, nil

@@ -2,14 +2,13 @@ package metadata
 
 import (
 	"errors"
-	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/index"
-	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
 )
@@ -29,10 +28,14 @@ const (
 )
 
 // submission is a decision that waits for its turn on a key.
-type submission struct {
-	decide decision
+type submission interface {
+	// decide computes and keeps the outcome, and stages its changes in the transaction.
+	// It runs under the shard's mutex, must not block, and may run several times.
+	decide(*transaction) error
 	// finish runs once. Without an error, the outcome is confirmed under R4 and R5.
-	finish func(metadatarpc.Outcome, error)
+	finish(error)
+	// reserveMemory reports whether the submission may wait in its key's queue.
+	reserveMemory() bool
 }
 
 // shard is one shard at one epoch. It orders the decisions on each key.
@@ -50,6 +53,8 @@ type shard struct {
 	requestCount atomic.Uint64
 	// parked.mutex is acquired before mutex.
 	parked parkedCalls
+	// flushedBytes is the size of the log before the first decision that the committed checkpoint may lack, or math.MaxUint64.
+	flushedBytes atomic.Uint64
 	// merging is set while a merge is running.
 	merging atomic.Bool
 	// preloaded belongs to the goroutine that loads filters.
@@ -80,6 +85,7 @@ func newShard(owner *owner, id clustermap.ShardID, epoch clustermap.Version) *sh
 		checkpointLock: sched.NewSemaphore(owner.Endpoint.Runtime, 1), keyQueues: map[uint64][]submission{},
 	}
 	created.transaction.shard = created
+	created.flushedBytes.Store(math.MaxUint64)
 	created.writers = writerTable{numbers: map[string]object.WriterNumber{}, ids: map[object.WriterNumber]string{}}
 	return created
 }
@@ -110,142 +116,6 @@ func (s *shard) setState(state shardState) {
 // getSequenceSlot uses the hash's high bits, since its low bits select the shard.
 func (s *shard) getSequenceSlot(keyHash uint64) *uint64 {
 	return &s.sequenceSlots[(keyHash>>32)%sequenceSlotCount]
-}
-
-// submit decides request in its key's order. It never blocks: a decision that
-// needs a backend read continues in a goroutine, and delays only its own key.
-func (s *shard) submit(keyHash uint64, request submission) {
-	s.mutex.Lock()
-	if queue, busy := s.keyQueues[keyHash]; busy {
-		s.keyQueues[keyHash] = append(queue, request)
-		s.owner.blockedCount.Add(1)
-		s.mutex.Unlock()
-		return
-	}
-	continuation, err := s.tryDecision(keyHash, request, nil)
-	if errors.Is(err, errNeedsRead) {
-		s.keyQueues[keyHash] = []submission{request}
-		s.owner.blockedCount.Add(1)
-		continuation = func() { s.owner.Endpoint.Runtime.GoOnLoop(func() { s.drainKeyQueue(keyHash) }) }
-	}
-	s.mutex.Unlock()
-	if continuation != nil {
-		continuation()
-	}
-}
-
-// tryDecision runs under the mutex. Unless it returns errNeedsRead, request is
-// finished by the log or by the continuation, which must run without the mutex.
-func (s *shard) tryDecision(keyHash uint64, request submission, values *prefetched) (continuation func(), err error) {
-	var outcome metadatarpc.Outcome
-	err = errNotServing
-	if s.state == stateServing {
-		// The map is read under the mutex, so that a snapshot orders decisions against map versions (R19).
-		s.transaction.reset(s.owner.Watcher.GetMap(), values)
-		if outcome, err = request.decide(&s.transaction); err == nil {
-			err = s.transaction.stageDisplaced()
-		}
-	}
-	if errors.Is(err, errNeedsRead) {
-		return nil, err
-	}
-	waiter := bindOutcome(request.finish, outcome)
-	if err == nil && len(s.transaction.record) == 0 {
-		sequence := *s.getSequenceSlot(keyHash)
-		return func() { s.owner.log.Confirm(sequence, waiter) }, nil
-	}
-	if err == nil {
-		err = s.appendRecord(keyHash, s.transaction.record, waiter)
-	}
-	if failure := err; failure != nil {
-		return func() { waiter(failure) }, nil
-	}
-	return nil, nil
-}
-
-func bindOutcome(finish func(metadatarpc.Outcome, error), outcome metadatarpc.Outcome) commitlog.Waiter {
-	return func(err error) { finish(outcome, err) }
-}
-
-func (s *shard) appendRecord(keyHash uint64, record []byte, waiter commitlog.Waiter) error {
-	sequence, err := s.owner.log.Append(s.id, record, waiter)
-	if err != nil {
-		return err
-	}
-	if err := s.applier.applyRecord(s.index, s.transaction.clusterMap, record, 1); err != nil {
-		panic(fmt.Sprintf("apply a record that shard %d staged: %v", s.id, err))
-	}
-	s.lastSequence, *s.getSequenceSlot(keyHash) = sequence, sequence
-	return nil
-}
-
-// drainKeyQueue decides a key's submissions in order, reading what each needs.
-func (s *shard) drainKeyQueue(keyHash uint64) {
-	values := s.newPrefetched()
-	for {
-		s.mutex.Lock()
-		request := s.keyQueues[keyHash][0]
-		continuation, err := s.tryDecision(keyHash, request, values)
-		missingKey, missingParts, missingTask := s.transaction.missingKey, s.transaction.missingParts, s.transaction.missingTask
-		s.mutex.Unlock()
-		if err != nil {
-			if err = s.prefetch(values, missingKey, missingParts, missingTask); err == nil {
-				continue
-			}
-			request.finish(metadatarpc.Outcome{}, err)
-		}
-		if continuation != nil {
-			continuation()
-		}
-		if !s.advanceKeyQueue(keyHash) {
-			return
-		}
-		values = s.newPrefetched()
-	}
-}
-
-func (s *shard) newPrefetched() *prefetched {
-	return &prefetched{values: map[string][]byte{}, mapVersion: s.owner.Watcher.GetMap().Version}
-}
-
-// advanceKeyQueue removes the first submission, and reports whether another waits.
-func (s *shard) advanceKeyQueue(keyHash uint64) bool {
-	s.owner.blockedCount.Add(-1)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if queue := s.keyQueues[keyHash]; len(queue) > 1 {
-		s.keyQueues[keyHash] = queue[1:]
-		return true
-	}
-	delete(s.keyQueues, keyHash)
-	return false
-}
-
-func (s *shard) prefetch(values *prefetched, indexKey []byte, uploadID string, task func() error) error {
-	if task != nil {
-		// The caller runs on the event loop, which task's computation would stall for every other key.
-		return sched.RunInGoroutine(s.owner.Endpoint.Runtime, task)
-	}
-	if indexKey != nil {
-		value, found, err := s.index.Get(indexKey)
-		if !found {
-			value = nil
-		}
-		values.values[string(indexKey)] = value
-		return err
-	}
-	view, err := s.takeView()
-	if err != nil {
-		return err
-	}
-	defer view.snapshot.Close()
-	values.parts, _, err = readParts(view.snapshot, uploadID, 0, -1)
-	values.partsLoaded = true
-	for position := 0; err == nil && position < len(values.parts); position++ {
-		part := &values.parts[position]
-		values.values[string(getEntryKey(part))], err = part.MarshalMsg(nil)
-	}
-	return err
 }
 
 // confirmRead passes nil to waiter once a value of the key that was just read may be sent (R5).

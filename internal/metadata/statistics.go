@@ -24,8 +24,8 @@ const (
 )
 
 type counters struct {
-	fences, writes, reads, refused, overloaded, replayed, relayed, patches, patchGroups atomic.Uint64
-	latestFailure                                                                       atomic.Pointer[failure]
+	fences, writes, reads, refused, overloaded, replayed, patches, patchGroups atomic.Uint64
+	latestFailure                                                              atomic.Pointer[failure]
 }
 
 type failure struct {
@@ -106,7 +106,7 @@ func (s *Server) GetStatistics() metadatarpc.Statistics {
 	statistics := metadatarpc.Statistics{
 		Incarnation: report.Incarnation, MapVersion: report.MapVersion,
 		FenceCount: s.counters.fences.Load(), WriteCount: s.counters.writes.Load(), ReadCount: s.counters.reads.Load(),
-		RefusedCount: s.counters.refused.Load(), ReplayedCount: s.counters.replayed.Load(), RelayedCount: s.counters.relayed.Load(),
+		RefusedCount: s.counters.refused.Load(), ReplayedCount: s.counters.replayed.Load(),
 		PatchCount: s.counters.patches.Load(), PatchGroupCount: s.counters.patchGroups.Load(),
 		OverloadCount: s.counters.overloaded.Load(), HotKeys: s.hotKeys.listHotKeys(s.Endpoint.Runtime.Now()),
 	}
@@ -119,8 +119,8 @@ func (s *Server) GetStatistics() metadatarpc.Statistics {
 	}
 	log := current.log.GetStatistics()
 	statistics.BatchCount, statistics.LogBytes, statistics.FenceCheckCount = log.CommittedSequence, log.AppendedBytes, log.FenceCheckCount
-	statistics.WaitingRequests = log.WaiterCount
-	statistics.UnflushedBytes = current.unflushedBytes.Load()
+	statistics.WaitingRequests, statistics.CommitLatency = log.WaiterCount, log.CommitLatency
+	statistics.UnflushedBytes = current.getUnflushedBytes()
 	for _, serving := range current.listServingShards() {
 		indexStatistics := serving.index.GetStatistics()
 		statistics.ServingShards++

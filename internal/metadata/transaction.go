@@ -8,26 +8,20 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
-	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
 )
 
 // errNeedsRead aborts a decision that needs a backend read. It runs again after the read.
 var errNeedsRead = errors.New("decision needs a backend read")
 
-// decision computes a request's outcome, and stages its changes in the
-// transaction. It runs under the shard's mutex, must not block, and may run
-// several times.
-type decision func(*transaction) (metadatarpc.Outcome, error)
-
 // prefetched holds what was read from the backend for one request. It stays
 // current, because the request holds its key's queue.
 type prefetched struct {
 	// values maps an index key to its value, or to nil if it is absent.
 	values map[string][]byte
-	// parts holds all parts of the request's upload, once partsLoaded is set.
-	parts       []metadatarpc.Entry
-	partsLoaded bool
+	// parts is set once the parts of the request's upload are read, and assembly once a completion has joined them.
+	parts    *uploadParts
+	assembly *assembly
 	// mapVersion is that of the first decision that needed a read.
 	mapVersion clustermap.Version
 }
@@ -37,12 +31,13 @@ type transaction struct {
 	shard      *shard
 	clusterMap *clustermap.Map
 	prefetched *prefetched
-	// missingKey, missingParts or missingTask names what errNeedsRead asks for.
-	missingKey   []byte
-	missingParts string
-	missingTask  func() error
+	// missingKey or missingTask names what errNeedsRead asks for.
+	missingKey  []byte
+	missingTask func() error
 	// record holds the staged changes.
 	record []byte
+	// removedParts, if set, holds further changes that a goroutine has prepared. stageDisplaced adds them to record.
+	removedParts *uploadParts
 	// keyScratch and valueScratch are valid until the next call that builds a key or value.
 	keyScratch, valueScratch []byte
 	// objectKey and objectValue are the last object entry that getValue returned.
@@ -54,7 +49,7 @@ type transaction struct {
 
 func (t *transaction) reset(clusterMap *clustermap.Map, values *prefetched) {
 	t.clusterMap, t.prefetched = clusterMap, values
-	t.missingKey, t.missingParts, t.missingTask = nil, "", nil
+	t.missingKey, t.missingTask, t.removedParts = nil, nil, nil
 	t.record, t.objectKey, t.objectValue = t.record[:0], t.objectKey[:0], nil
 	if cap(t.record) > 1<<16 {
 		t.record, t.valueScratch = nil, nil
@@ -120,15 +115,6 @@ func decodeValue(indexKey, value []byte, target msgp.Unmarshaler) error {
 		return fmt.Errorf("decode index entry %q: %w", indexKey, err)
 	}
 	return nil
-}
-
-// loadParts returns all parts of an upload, in ascending order of number.
-func (t *transaction) loadParts(uploadID string) ([]metadatarpc.Entry, error) {
-	if t.prefetched == nil || !t.prefetched.partsLoaded {
-		t.missingParts = uploadID
-		return nil, errNeedsRead
-	}
-	return t.prefetched.parts, nil
 }
 
 func (t *transaction) stageValue(kind index.Kind, indexKey []byte, value msgp.Marshaler) {

@@ -86,6 +86,7 @@ func buildOptions(settings *config.Config, self config.Node) role.Options {
 	options.SetRetryWindow(settings.Cluster.RetryWindow.GetValue())
 	options.Metadata.RequestAgeLimit = settings.Cluster.RequestAgeLimit.GetValue()
 	options.Metadata.Index.CacheBytes = int(settings.Cluster.IndexCacheSize.GetValue())
+	options.Metadata.FitMemoryLimit(readMemoryLimit())
 	options.Controller.ShardCount = settings.Cluster.ShardCount
 	options.Controller.RepairDelay = settings.Cluster.RepairDelay.GetValue()
 	options.Controller.VolumeCapacityBytes = settings.Cluster.VolumeSize.GetValue()

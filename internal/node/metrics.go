@@ -70,6 +70,7 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	owner := m.Server.GetStatistics()
 	sample.AddGauge("metadata_shards", "Shards that the server serves.", float64(owner.ServingShards))
 	sample.AddGauge("metadata_waiting_requests", "Requests that wait for a commit or a fence check.", float64(owner.WaitingRequests))
+	sample.AddGauge("metadata_commit_latency_seconds", "Recent mean time of a log put plus a fence get.", owner.CommitLatency.Seconds())
 	sample.AddCounter("metadata_writes_total", "Writes received as an owner, including refused ones, retries and relocations.", float64(owner.WriteCount))
 	sample.AddCounter("metadata_reads_total", "Reads of one key received as an owner.", float64(owner.ReadCount))
 	sample.AddCounter("metadata_refused_writes_total", "Writes refused by a precondition or a rule.", float64(owner.RefusedCount))

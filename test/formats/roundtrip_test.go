@@ -54,7 +54,7 @@ var lengthLimits = map[string]int{
 func listMessages() []codec {
 	return []codec{
 		&object.Object{}, &object.Upload{}, &object.Part{}, &object.WriteResult{},
-		&metadatarpc.Request{}, &metadatarpc.Reply{}, &metadatarpc.Entry{}, &metadatarpc.RelayRequest{}, &metadatarpc.Statistics{},
+		&metadatarpc.Request{}, &metadatarpc.Reply{}, &metadatarpc.Entry{}, &metadatarpc.Statistics{},
 		&clustermap.Map{}, &clustermap.Delta{}, &clustermap.OwnerReport{},
 		&controllerrpc.Request{}, &controllerrpc.Reply{}, &controllerrpc.Status{}, &controllerrpc.Announcement{},
 		&storagerpc.AppendRequest{}, &storagerpc.ReadRequest{}, &storagerpc.Status{}, &storagerpc.SealRequest{}, &storagerpc.SealReply{}, &storagerpc.CopyRequest{},

@@ -155,7 +155,8 @@ func TestReportsOfAnOwnerThatWaitsForTheBackend(t *testing.T) {
 	}
 	// A gateway admits too few listings to fill the owner's queue.
 	request := &metadatarpc.Request{Bucket: current.Buckets[0].ID, Shards: []clustermap.ShardID{0}, List: &metadatarpc.List{Limit: 1, KeyLimit: 1}}
-	limit := int(metadataserver.GetDefaultOptions().MaxBlockedRequests)
+	// The listings of one bucket get a third of the queue's memory, at 136 KiB each.
+	limit := int(metadataserver.GetDefaultOptions().QueueBytes / 3 / (137 << 10))
 	for range limit + limit/4 {
 		metadatarpc.Execute.Send(f.GetAdminClient().Endpoint, current.Members[0].GetPeer(), time.Minute, request, func(*metadatarpc.Reply, error) {})
 	}

@@ -10,6 +10,8 @@ const (
 	// maxUncommittedBatches bounds the walk of Seal, and stops lease renewal while fence gets fail.
 	maxUncommittedBatches = 16
 	retryDelay            = 20 * time.Millisecond
+	// latencySampleCount is the number of calls over which their mean time is smoothed.
+	latencySampleCount = 8
 )
 
 func (l *Log) requireOpenBatch() {
@@ -37,8 +39,9 @@ func (l *Log) startWriter() {
 func (l *Log) writeBatch() {
 	closed, batchHeader := l.closeOpenBatch()
 	key, value := getBatchKey(batchHeader.Sequence), encodeBatch(batchHeader, closed.records)
+	startTime := l.runtime.Now()
 	if l.retryUntilStopped("put log batch", func() error { return l.store.Put(l.partition, key, value) }) &&
-		l.markWritten(closed) {
+		l.markWritten(closed, l.runtime.Now()-startTime) {
 		l.runFenceChecks()
 	}
 }
@@ -71,9 +74,10 @@ func (l *Log) closeOpenBatch() (*pendingBatch, *header) {
 }
 
 // markWritten records a successful put, and reports whether the caller must run the fence checks.
-func (l *Log) markWritten(written *pendingBatch) bool {
+func (l *Log) markWritten(written *pendingBatch, latency time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.putLatency += (latency - l.putLatency) / latencySampleCount
 	written.written = true
 	l.putCount--
 	for l.pending[0].written {
@@ -107,6 +111,7 @@ func (l *Log) runFenceChecks() {
 		coveredPrefix, coveredReplayStart := l.writtenPrefix, l.writtenReplayStart
 		l.mutex.Unlock()
 
+		startTime := l.runtime.Now()
 		if !l.checkFenceAbsent() {
 			l.Stop()
 			notifyWaiters(waiters, ErrFenced)
@@ -116,7 +121,8 @@ func (l *Log) runFenceChecks() {
 		l.mutex.Lock()
 		l.committed, l.committedReplayStart = coveredPrefix, coveredReplayStart
 		l.statistics.FenceCheckCount++
-		l.statistics.WaiterCount -= len(waiters)
+		l.checkLatency += (l.runtime.Now() - startTime - l.checkLatency) / latencySampleCount
+		l.addWaiters(-len(waiters))
 		l.startWriter()
 		l.mutex.Unlock()
 		notifyWaiters(waiters, nil)

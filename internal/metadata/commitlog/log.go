@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/backend"
@@ -20,8 +21,14 @@ var ErrFenced = errors.New("incarnation is fenced")
 // ErrBatchFull means that the open batch has no room for a record. Nothing was appended.
 var ErrBatchFull = errors.New("the open log batch is full")
 
-// maxBatchRecordBytes leaves room in one backend value for a header with the checkpoints of 16,384 shards.
-const maxBatchRecordBytes = backend.MaxValueBytes - 2<<20
+const (
+	// maxBatchRecordBytes leaves room in one backend value for a header with the checkpoints of 16,384 shards.
+	maxBatchRecordBytes = backend.MaxValueBytes - 2<<20
+	// maxPendingBytes bounds the records that the next renewal of the lease waits for (R4).
+	maxPendingBytes = 4 << 20
+	// maxWaiterCount bounds the memory of the requests that wait for a commit or a fence get.
+	maxWaiterCount = 1 << 16
+)
 
 // Options tunes a Log.
 type Options struct {
@@ -31,9 +38,6 @@ type Options struct {
 	MaxConcurrentPuts int
 	// OverlapDelay is the age from which an uncommitted batch no longer holds back the next. No timer enforces it.
 	OverlapDelay time.Duration
-	// MaxPendingBytes and MaxWaiters are the limits of IsOverloaded.
-	MaxPendingBytes int
-	MaxWaiters      int
 }
 
 // GetDefaultOptions returns the options for a lease of 2 s.
@@ -42,8 +46,6 @@ func GetDefaultOptions() Options {
 		RenewalInterval:   250 * time.Millisecond,
 		MaxConcurrentPuts: 2,
 		OverlapDelay:      4 * time.Millisecond,
-		MaxPendingBytes:   8 << 20,
-		MaxWaiters:        1 << 16,
 	}
 }
 
@@ -54,6 +56,8 @@ type Statistics struct {
 	AppendedBytes     uint64
 	FenceCheckCount   uint64
 	WaiterCount       int
+	// CommitLatency is the recent mean time of a put plus a fence get.
+	CommitLatency time.Duration
 }
 
 // Waiter receives nil once its answer may be sent, or ErrFenced. It must not block.
@@ -79,6 +83,9 @@ type Log struct {
 	// ctx ends when the incarnation is fenced.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// These change under the mutex, and are read for every request without it.
+	appendedBytes atomic.Uint64
+	isOverloaded  atomic.Bool
 
 	mutex sync.Mutex
 	// writtenPrefix is the highest n such that batches 1..n have all been put.
@@ -94,7 +101,7 @@ type Log struct {
 	tableSequence                            uint64
 	pendingBytes, putCount                   int
 	writerStarting, checkerRunning           bool
-	lastPutTime                              time.Duration
+	lastPutTime, putLatency, checkLatency    time.Duration
 	statistics                               Statistics
 }
 
@@ -130,9 +137,9 @@ func (l *Log) Append(shard clustermap.ShardID, payload []byte, waiter Waiter) (u
 	open.records = appendRecord(open.records, shard, payload)
 	open.waiters = append(open.waiters, waiter)
 	l.pendingBytes += len(open.records) - previousSize
-	l.statistics.AppendedBytes += uint64(len(open.records) - previousSize)
+	l.appendedBytes.Add(uint64(len(open.records) - previousSize))
 	l.statistics.RecordCount++
-	l.statistics.WaiterCount++
+	l.addWaiters(1)
 	l.requireOpenBatch()
 	return l.getOpenSequence(), nil
 }
@@ -148,7 +155,7 @@ func (l *Log) Confirm(sequence uint64, waiter Waiter) {
 		return
 	}
 	defer l.mutex.Unlock()
-	l.statistics.WaiterCount++
+	l.addWaiters(1)
 	if sequence > l.writtenPrefix {
 		target := l.pending[sequence-l.writtenPrefix-1]
 		target.waiters = append(target.waiters, waiter)
@@ -206,19 +213,25 @@ func (l *Log) RemoveCheckpoint(shard clustermap.ShardID) {
 	}
 }
 
-// IsOverloaded reports whether new requests should be refused to bound memory.
-func (l *Log) IsOverloaded() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.pendingBytes > l.options.MaxPendingBytes || l.statistics.WaiterCount > l.options.MaxWaiters
+// IsOverloaded reports whether the caller must refuse new requests. Append and Confirm do not.
+func (l *Log) IsOverloaded() bool { return l.isOverloaded.Load() }
+
+func (l *Log) addWaiters(count int) {
+	l.statistics.WaiterCount += count
+	if isOverloaded := l.pendingBytes > maxPendingBytes || l.statistics.WaiterCount > maxWaiterCount; isOverloaded != l.isOverloaded.Load() {
+		l.isOverloaded.Store(isOverloaded)
+	}
 }
+
+// GetAppendedBytes returns the size of all records so far.
+func (l *Log) GetAppendedBytes() uint64 { return l.appendedBytes.Load() }
 
 // GetStatistics returns the log's counters.
 func (l *Log) GetStatistics() Statistics {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	statistics := l.statistics
-	statistics.CommittedSequence = l.committed
+	statistics.CommittedSequence, statistics.AppendedBytes, statistics.CommitLatency = l.committed, l.appendedBytes.Load(), l.putLatency+l.checkLatency
 	return statistics
 }
 

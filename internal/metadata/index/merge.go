@@ -71,6 +71,8 @@ func (x *Index) NeedsMerge(expireBefore clustermap.ClusterTime) bool {
 func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) error {
 	x.mergeMutex.Acquire(1, sched.Forever)
 	defer x.mergeMutex.Release(1)
+	x.store.setMerging(x, true)
+	defer x.store.setMerging(x, false)
 	x.store.mergeSlots.Acquire(1, sched.Forever)
 	defer x.store.mergeSlots.Release(1)
 	// Only a merge removes runs, so these stay referenced without a pin.
@@ -83,7 +85,7 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 		olderRuns:   runs[end:],
 		updateEntry: func(item *entry) { x.expireEntry(item, cutoffs, expireBefore) },
 		beforePut: func(byteCount int) error {
-			x.store.mergeThrottle.WaitForBytes(int64(float64(byteCount) * x.getMergeSlowdown()))
+			x.store.mergeThrottle.WaitForBytes(int64(float64(byteCount) * x.store.getMergeSlowdown()))
 			if err := ctx.Err(); err != nil {
 				return err
 			}
@@ -112,9 +114,26 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 	return nil
 }
 
-// getMergeSlowdown falls from 16 to 1 as the run count rises from a quarter of MaxRunCount to MaxRunCount.
-func (x *Index) getMergeSlowdown() float64 {
-	ratio := min(4, max(1, float64(x.store.options.MaxRunCount)/float64(len(x.getState().runs))))
+func (s *Store) setMerging(target *Index, isMerging bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isMerging {
+		s.merging[target] = struct{}{}
+	} else {
+		delete(s.merging, target)
+	}
+}
+
+// getMergeSlowdown falls from 16 to 1 as the highest run count rises from a quarter of MaxRunCount to MaxRunCount.
+// All merges share the slots and the throttle, so one that ran at its own index's pace would hold back the most urgent.
+func (s *Store) getMergeSlowdown() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	runCount := 1
+	for target := range s.merging {
+		runCount = max(runCount, len(target.getState().runs))
+	}
+	ratio := min(4, max(1, float64(s.options.MaxRunCount)/float64(runCount)))
 	return ratio * ratio
 }
 

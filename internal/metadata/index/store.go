@@ -14,6 +14,7 @@ package index
 import (
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,8 +59,8 @@ type Options struct {
 	MaxGarbagePercent int64
 	// MergeConcurrency limits the merges in progress over all indexes.
 	MergeConcurrency int
-	// MergeBytesPerSecond limits the output of all merges together. A merge gets the whole rate only
-	// if its index has MaxRunCount runs, since a burst of writes delays commits. See journal/pacing.md.
+	// MergeBytesPerSecond limits the output of all merges together. They get the whole rate only
+	// if an index has MaxRunCount runs, since a burst of writes delays commits. See journal/pacing.md.
 	MergeBytesPerSecond int64
 	// OrphanScanInterval is the time between listings of a shard's partition, which
 	// find late puts and deleted keys that returned.
@@ -110,6 +111,10 @@ type Store struct {
 	mergeSlots    *sched.Semaphore
 	mergeThrottle *sched.Throttle
 
+	mutex sync.Mutex
+	// merging holds the indexes whose merge is running or waits for a slot.
+	merging map[*Index]struct{}
+
 	counters struct {
 		flushCount, flushedBytes, mergeCount, mergedBytes    atomic.Int64
 		cacheHitCount, readCount, readBytes, deletedKeyCount atomic.Int64
@@ -124,6 +129,7 @@ func NewStore(runtime sched.Runtime, store backend.Backend, options Options, log
 		options:       options,
 		logger:        logger,
 		cache:         newCache(options.CacheBytes),
+		merging:       map[*Index]struct{}{},
 		mergeSlots:    sched.NewSemaphore(runtime, int64(options.MergeConcurrency)),
 		mergeThrottle: sched.NewThrottle(runtime, options.MergeBytesPerSecond),
 	}

@@ -7,10 +7,11 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/platform/flow"
+	"tenure/internal/platform/rpc"
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page RelayRequest Body HotBody
+//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page Body HotBody
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.ShardID with:uint16
@@ -36,6 +37,8 @@ type Request struct {
 	Timeout time.Duration
 	// Authorization is checked against the owner's map (R30).
 	Authorization clustermap.Authorization
+	// Deadline is set by the receiver's transport.
+	rpc.Deadline `msg:"-"`
 	// Client, if set, lets the sender stop resending. It is not transmitted.
 	Client object.Client `msg:"-"`
 	// Permit, if set, is held whenever the request is at an owner that serves it. It is not transmitted.
@@ -209,12 +212,6 @@ type Entry struct {
 	Conditions object.Conditions
 }
 
-// RelayRequest asks a metadata server to pass Request to Owner.
-type RelayRequest struct {
-	Owner   clustermap.IncarnationID
-	Request Request
-}
-
 // Body asks a metadata server to read Pieces or, if there are none, to store Bytes. The reply has the other field.
 type Body struct {
 	Pieces []object.Piece
@@ -236,16 +233,17 @@ type Statistics struct {
 	// PatchCount counts applied patches, and PatchGroupCount the bodies that were stored for them.
 	PatchCount      uint64
 	PatchGroupCount uint64
-	RelayedCount    uint64
 	// BatchCount, LogBytes and FenceCheckCount start with the incarnation.
 	BatchCount      uint64
 	LogBytes        uint64
 	FenceCheckCount uint64
 	WaitingRequests int
-	UnflushedBytes  uint64
-	IndexEntries    int64
-	IndexRuns       int64
-	IndexBytes      int64
+	// CommitLatency is the recent mean time of a log put plus a fence get.
+	CommitLatency  time.Duration
+	UnflushedBytes uint64
+	IndexEntries   int64
+	IndexRuns      int64
+	IndexBytes     int64
 	// RecentFailure describes the latest failed request or background task of the last few seconds, or is empty.
 	RecentFailure string
 	// HotKeys is in descending order of rate.

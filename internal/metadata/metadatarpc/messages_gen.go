@@ -965,67 +965,6 @@ func (z ReaderID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *RelayRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.Owner))
-	o, err = z.Request.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Request")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RelayRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Owner")
-				return
-			}
-			z.Owner = clustermap.IncarnationID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Request.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Request")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RelayRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Request.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -1733,9 +1672,6 @@ func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "PatchGroupCount"
 	o = append(o, 0xaf, 0x50, 0x61, 0x74, 0x63, 0x68, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.PatchGroupCount)
-	// string "RelayedCount"
-	o = append(o, 0xac, 0x52, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendUint64(o, z.RelayedCount)
 	// string "BatchCount"
 	o = append(o, 0xaa, 0x42, 0x61, 0x74, 0x63, 0x68, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.BatchCount)
@@ -1748,6 +1684,9 @@ func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "WaitingRequests"
 	o = append(o, 0xaf, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x73)
 	o = msgp.AppendInt(o, z.WaitingRequests)
+	// string "CommitLatency"
+	o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x4c, 0x61, 0x74, 0x65, 0x6e, 0x63, 0x79)
+	o = msgp.AppendDuration(o, z.CommitLatency)
 	// string "UnflushedBytes"
 	o = append(o, 0xae, 0x55, 0x6e, 0x66, 0x6c, 0x75, 0x73, 0x68, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendUint64(o, z.UnflushedBytes)
@@ -1873,12 +1812,6 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PatchGroupCount")
 				return
 			}
-		case "RelayedCount":
-			z.RelayedCount, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RelayedCount")
-				return
-			}
 		case "BatchCount":
 			z.BatchCount, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1901,6 +1834,12 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.WaitingRequests, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WaitingRequests")
+				return
+			}
+		case "CommitLatency":
+			z.CommitLatency, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CommitLatency")
 				return
 			}
 		case "UnflushedBytes":
@@ -2009,7 +1948,7 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Statistics) Msgsize() (s int) {
-	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Uint64Size + 16 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 14 + msgp.StringPrefixSize + len(z.RecentFailure) + 8 + msgp.ArrayHeaderSize
+	s = 3 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.IntSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Uint64Size + 16 + msgp.Uint64Size + 11 + msgp.Uint64Size + 9 + msgp.Uint64Size + 16 + msgp.Uint64Size + 16 + msgp.IntSize + 14 + msgp.DurationSize + 15 + msgp.Uint64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 14 + msgp.StringPrefixSize + len(z.RecentFailure) + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.HotKeys {
 		s += 1 + 7 + msgp.Uint32Size + 4 + msgp.StringPrefixSize + len(z.HotKeys[za0001].Key) + 18 + msgp.Float64Size
 	}

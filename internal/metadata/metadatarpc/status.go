@@ -3,19 +3,14 @@ package metadatarpc
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
 )
 
-// LaterAttemptTimeout limits a relayed call, and each attempt of a request after the first.
-const LaterAttemptTimeout = 2 * time.Second
-
 // The methods of a metadata server.
 var (
 	Execute       = rpc.NewMethod[Request, Reply]("metadata.execute", rpc.LaneInteractive)
-	Relay         = rpc.NewMethod[RelayRequest, Reply]("metadata.relay", rpc.LaneInteractive)
 	TransferBody  = rpc.NewMethod[Body, Body]("metadata.transfer_body", rpc.LaneData)
 	GetStatistics = rpc.NewMethod[rpc.Empty, Statistics]("metadata.get_statistics", rpc.LaneInteractive)
 )
