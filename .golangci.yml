@@ -66,7 +66,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [depguard, forbidigo]
-        path-except: ^internal/(backend/(client|replication|localstore|backendrpc)/|cluster/|controller/|gateway/[a-z_]+\.go|metadata/|node/role/|storage/)
+        path-except: ^internal/(backend/(client|coordinator|replication|localstore|backendrpc)/|cluster/|controller/|gateway/[a-z_]+\.go|metadata/|node/role/|storage/)
       - linters: [depguard, forbidigo, funlen]
         path: _test\.go$
 

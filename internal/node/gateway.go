@@ -54,7 +54,6 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 	if err := p.fitOpenFileLimit(&options); err != nil {
 		return nil, err
 	}
-	p.fitMemoryLimit(&options)
 	gateway := &gatewayService{process: p}
 	if settings.CertificateFile != "" {
 		if gateway.keyPair, err = certificate.LoadKeyPair(settings.CertificateFile, settings.KeyFile); err != nil {
@@ -62,6 +61,7 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 		}
 		options.TLS = &tls.Config{GetCertificate: gateway.keyPair.GetCertificate, MinVersion: tls.VersionTLS12}
 	}
+	p.fitMemoryLimit(&options)
 	options.RootAccessKeyID, options.RootSecretKey, options.ClusterSecret = settings.AccessKey, settings.SecretKey, []byte(p.settings.Cluster.Secret)
 	if gateway.accessLog, err = p.openAccessLog(); err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (p *process) fitOpenFileLimit(options *s3.Options) error {
 		return fmt.Errorf("the limit of %d open files is too low for a gateway; raise it with `ulimit -n` or LimitNOFILE", fileLimit)
 	}
 	defaultCount := options.MaxConnections
-	if options.FitDescriptors(fileLimit - reservedCount); options.MaxConnections < defaultCount {
+	if options.FitConnections(fileLimit - reservedCount); options.MaxConnections < defaultCount {
 		p.Logger.Info("the limit of open files lowers the limit of S3 connections", "open_file_limit", fileLimit, "max_connections", options.MaxConnections)
 	}
 	return nil
@@ -135,9 +135,13 @@ func (g *gatewayService) checkReadiness() error {
 	return g.Watcher.CheckFreshness()
 }
 
-func (g *gatewayService) stop(bool) error {
+// stop, with handOver, first keeps serving until load balancers have noticed that the gateway is not ready.
+func (g *gatewayService) stop(handOver bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
+	if g.server.Drain(); handOver {
+		g.pollers.waitUntilNotified()
+	}
 	err := g.server.Shutdown(ctx)
 	if g.accessLog != nil {
 		err = errors.Join(err, g.accessLog.Close(ctx))

@@ -9,12 +9,16 @@ import (
 	"tenure/internal/gateway/s3"
 )
 
+// A gateway divides its memory limit by these. The remaining quarter is for the garbage collector's slack and the process itself.
 const (
-	// budgetShareDivisor leaves half of the memory limit for connections and the garbage collector's slack.
-	budgetShareDivisor = 2
-	// minBudgetBytes admits a few transfers of the largest unit, 1 MiB, whatever the limit.
-	minBudgetBytes = 4 << 20
+	cacheShareDivisor      = 4
+	connectionShareDivisor = 8
+	// budgetEighthCount is the share of the requests' budgets, in eighths.
+	budgetEighthCount = 3
 )
+
+// minBudgetBytes admits a few transfers of the largest unit, 1 MiB, whatever the limit.
+const minBudgetBytes = 4 << 20
 
 // readMemoryLimit returns the lowest of the cgroup's limit, the machine's memory and GOMEMLIMIT.
 func readMemoryLimit() int64 {
@@ -28,22 +32,25 @@ func readMemoryLimit() int64 {
 	return limit
 }
 
-// fitMemoryLimit lowers the gateway's memory budgets in proportion, until they fit into half of the memory that the body cache leaves.
+// fitMemoryLimit lowers the gateway's body cache, connections and budgets to their shares of the memory limit.
 func (p *process) fitMemoryLimit(options *s3.Options) {
-	limit, data := readMemoryLimit(), &p.Options.Extent
+	limit, data := p.memoryLimit, &p.Options.Extent
+	data.CacheBytes = min(data.CacheBytes, limit/cacheShareDivisor)
+	options.FitConnections(int(limit / connectionShareDivisor / options.GetConnectionBytes()))
 	budgets := []*int64{
-		&options.MaxBufferedBytes, &data.MaxArrivingBytes, &data.MaxSlowBytes, &data.MaxBatchedBytes, &data.MaxStreamedBytes, &data.MaxReadAheadBytes,
+		&options.MaxBufferedBytes, &p.Options.Gateway.MaxReplaceBytes, &data.MaxArrivingBytes, &data.MaxSlowBytes, &data.MaxBatchedBytes, &data.MaxStreamedBytes, &data.MaxReadAheadBytes,
 	}
 	var totalBytes int64
 	for _, budget := range budgets {
 		totalBytes += *budget
 	}
-	availableBytes := max(0, limit-data.CacheBytes) / budgetShareDivisor
+	availableBytes := limit / 8 * budgetEighthCount
 	if availableBytes >= totalBytes {
 		return
 	}
 	for _, budget := range budgets {
 		*budget = max(minBudgetBytes, int64(float64(*budget)*float64(availableBytes)/float64(totalBytes)))
 	}
-	p.Logger.Info("the memory limit lowers the budgets of requests", "memory_limit_bytes", limit, "budget_bytes", availableBytes, "default_budget_bytes", totalBytes)
+	p.Logger.Info("the memory limit lowers the budgets of requests", "memory_limit_bytes", limit, "budget_bytes", availableBytes, "default_budget_bytes", totalBytes,
+		"cache_bytes", data.CacheBytes, "max_connections", options.MaxConnections)
 }

@@ -53,8 +53,10 @@ type process struct {
 	// releases its lock, which must outlast every goroutine that writes.
 	directory *datadir.Directory
 	// statusPage is set by the roles that serve it.
-	statusPage http.Handler
-	stopping   atomic.Bool
+	statusPage  http.Handler
+	stopping    atomic.Bool
+	pollers     readinessPollers
+	memoryLimit int64
 	// failures receives an error that must end the process.
 	failures chan error
 }
@@ -63,17 +65,19 @@ type process struct {
 // its work over first, any other signal skips that, and a second signal ends the wait.
 func Run(settings *config.Config, self config.Node, arguments Arguments, signals <-chan os.Signal, logger *slog.Logger) error {
 	go descriptors.GrowTable()
-	ballast := tuneRuntime(self)
+	memoryLimit := readMemoryLimit()
+	ballast := tuneRuntime(self, memoryLimit)
 	defer runtime.KeepAlive(ballast)
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
-	p := &process{self: self, arguments: arguments, failures: make(chan error, 1)}
+	p := &process{self: self, arguments: arguments, memoryLimit: memoryLimit, failures: make(chan error, 1)}
 	var err error
 	if p.Connection, err = Connect(settings, self, logger); err != nil {
 		return err
 	}
 	defer p.Close()
 	p.Exit = p.reportFailure
+	p.watchLoops()
 	if err := p.openDataDirectory(); err != nil {
 		return err
 	}
@@ -179,8 +183,10 @@ func (p *process) serveMonitoring(running service) error {
 	endpoints := telemetry.Endpoints{
 		Pprof: p.settings.Monitoring.Pprof, Password: p.settings.Monitoring.Password, StatusPage: p.statusPage,
 		CheckReadiness: func() error { return p.checkReadiness(running) },
+		RecordPoll:     p.pollers.recordPoll,
 		Collect: func(sample *telemetry.Sample) {
 			p.collectCommonMetrics(sample)
+			p.collectLoopMetrics(sample)
 			running.collectMetrics(sample)
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"tenure/internal/node/config"
 	"tenure/internal/platform/diskio"
@@ -20,15 +21,18 @@ const (
 // alive. Live heaps are small and allocation is fast, so without it the
 // collector would run many times a second. Its pages are never touched, so it
 // takes no physical memory. GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
-func tuneRuntime(self config.Node) (ballast []byte) {
+func tuneRuntime(self config.Node, memoryLimit int64) (ballast []byte) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		// On one core, the kernel shares the time between the event loop and background work better than Go does.
 		runtime.GOMAXPROCS(cmp.Or(self.MaxProcs, max(runtime.GOMAXPROCS(0), 2)))
 	}
+	if os.Getenv("GOMEMLIMIT") == "" { // Go does not know the cgroup's limit, and would let garbage grow beyond it.
+		debug.SetMemoryLimit(memoryLimit - memoryLimit/10)
+	}
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
-	return make([]byte, min(heapFloorPerProcessor*runtime.GOMAXPROCS(0), maxHeapFloor))
+	return make([]byte, min(heapFloorPerProcessor*int64(runtime.GOMAXPROCS(0)), maxHeapFloor, memoryLimit/16))
 }
 
 // startDiskQueue returns the queue of a storage or backend server. It lasts as long as the process.

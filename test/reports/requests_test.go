@@ -92,6 +92,7 @@ func TestMetricsDescribeTheClusterAndItsConnections(t *testing.T) {
 	for _, node := range status.Nodes {
 		f.requireValues(node.Name, bounds{
 			"tenure_ready": expectExactly(1), "tenure_rpc_connections": expectAtLeast(2),
+			"tenure_loops": expectAtLeast(1), "tenure_loop_turn_duration_seconds_count": expectAtLeast(1),
 			fmt.Sprintf(`tenure_node_info{cluster="%s",node="%s",role="%s",version="%s"}`, status.ClusterID, node.Name, node.Role, node.Version): expectExactly(1),
 		})
 	}

@@ -42,7 +42,7 @@ func TestMemoryLimitLowersTheBudgets(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{WrapCommand: func(_ config.Node, command []string) []string {
 		return append([]string{"env", "GOMEMLIMIT=512MiB"}, command...)
 	}})
-	require.Contains(t, cluster.GetProcesses(config.RoleGateway)[0].ReadLogTail(100), `"budget_bytes":134217728`)
+	require.Contains(t, cluster.GetProcesses(config.RoleGateway)[0].ReadLogTail(100), `"budget_bytes":201326592`)
 	f := newFixture(t, cluster)
 	f.requirePut("key", generateContent(1, 20<<20))
 	f.requireContent("key", generateContent(1, 20<<20))

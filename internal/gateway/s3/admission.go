@@ -4,6 +4,8 @@ import "sync/atomic"
 
 // Estimates of the memory that a request holds, here and in the Store.
 const (
+	// requestBytes covers the stack and the state of any request in progress.
+	requestBytes = 24 << 10
 	// maxReadBufferBytes is what the read of a large object holds, apart from the Store's bounded read-ahead.
 	maxReadBufferBytes = 1 << 20
 	// documentExpansionFactor is the ratio of an XML body's parsed size to its length.
@@ -14,7 +16,7 @@ const (
 	deletionBytes = 16 << 10
 	// smallRequestBytes is the largest reservation that may use the last quarter of
 	// MaxBufferedBytes, so that large transfers cannot starve small requests.
-	smallRequestBytes = 256 << 10
+	smallRequestBytes = smallBodyBytes + readBufferBytes + requestBytes
 )
 
 // memoryBudget bounds the estimated memory of the requests in flight.

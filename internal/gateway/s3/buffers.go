@@ -21,36 +21,9 @@ var (
 	writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 )
 
-// waitableReader can wait for input without a buffer.
-type waitableReader interface {
-	io.Reader
-	WaitForInput() error
-}
-
-// lookaheadReader waits by reading one byte. It suits TLS, which keeps the rest of the record.
-type lookaheadReader struct {
-	source   io.Reader
-	next     [1]byte
-	hasInput bool
-}
-
-func (r *lookaheadReader) WaitForInput() error {
-	count, err := io.ReadFull(r.source, r.next[:])
-	r.hasInput = count > 0
-	return err
-}
-
-func (r *lookaheadReader) Read(data []byte) (int, error) {
-	if r.hasInput && len(data) > 0 {
-		data[0], r.hasInput = r.next[0], false
-		return 1, nil
-	}
-	return r.source.Read(data)
-}
-
 // connectionInput reads from a client.
 type connectionInput struct {
-	source waitableReader
+	source io.Reader
 	// reader is nil while no byte is buffered.
 	reader *bufio.Reader
 }

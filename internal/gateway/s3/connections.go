@@ -2,23 +2,28 @@ package s3
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"io"
+	"math"
 	"net"
-	"sync"
 	"time"
 
 	"tenure/internal/platform/eventloop"
-	"tenure/internal/platform/sched"
 )
 
-// pollInterval is the time between the checks of Shutdown, and between attempts to accept after a failure or at the limit.
-const pollInterval = 20 * time.Millisecond
+const (
+	// pollInterval is the time between the checks of Shutdown, and between attempts to accept or to make room after one has failed.
+	pollInterval = 20 * time.Millisecond
+	// minIdleTime is the least time for which a connection is idle before it is closed. A busy
+	// client would send its next request meanwhile, so it gets "Connection: close" instead.
+	minIdleTime = time.Second
+	// evictionDivisor is the ratio of MaxConnections to the idle connections that are closed at a time to make room.
+	evictionDivisor = 64
 
-// halfCloseGrace is the age below which a request continues although its client has hung up. TCP
-// does not distinguish a client that has left from one that has only closed its sending side.
-const halfCloseGrace = 2 * time.Second
+	// TCP does not distinguish a client that has left from one that has only closed its sending side. So after a hang-up,
+	// a request still starts unless its input waited for halfCloseStartGrace, and then continues for halfCloseGrace.
+	halfCloseStartGrace = 100 * time.Millisecond
+	halfCloseGrace      = 2 * time.Second
+)
 
 // requestClient implements object.Client for one request. Its zero value is never gone.
 type requestClient struct {
@@ -30,6 +35,11 @@ func (c *requestClient) IsGone() bool {
 	return c.socket != nil && c.socket.IsHungUp() && time.Since(c.startedAt) >= halfCloseGrace
 }
 
+// isAbandoned reports whether the client has hung up while its request waited to start.
+func (c *requestClient) isAbandoned() bool {
+	return c.socket.IsHungUp() && c.socket.GetInputDelay() >= halfCloseStartGrace
+}
+
 func (c *requestClient) GetInputDelay() time.Duration {
 	if c.socket == nil {
 		return 0
@@ -37,92 +47,65 @@ func (c *requestClient) GetInputDelay() time.Duration {
 	return c.socket.GetInputDelay()
 }
 
-// connectionSet holds what Shutdown must close.
-type connectionSet struct {
-	mutex       sync.Mutex
-	listeners   []*eventloop.Listener
-	connections map[*clientConnection]struct{}
-}
-
-// Serve takes over listener, a *net.TCPListener. It accepts connections until Shutdown, and then returns nil.
+// Serve takes over listener, a *net.TCPListener. It accepts connections until Shutdown, and then returns nil. Call it once.
 func (s *Server) Serve(listener net.Listener) error {
 	adopted, err := s.loops.Listen(listener.(*net.TCPListener))
 	if err != nil {
 		return err
 	}
-	s.open.mutex.Lock()
-	s.open.listeners = append(s.open.listeners, adopted)
-	s.open.mutex.Unlock()
+	s.isAccepting.Store(true)
+	defer s.isAccepting.Store(false)
+	if s.listener.Store(adopted); s.isStopping.Load() {
+		_ = adopted.Close()
+	}
 	stopped := s.loops.NewSignal()
 	adopted.Start(func() {
 		defer stopped.Notify()
-		for !s.stopping.Load() {
-			if !s.acceptConnection(adopted) {
-				s.loops.Sleep(pollInterval)
-			}
-		}
+		s.acceptConnections(adopted)
 	})
-	stopped.Wait(sched.Forever)
+	for !stopped.Wait(s.options.IdleTimeout / 8) {
+		s.loops.CloseIdleClients(s.options.IdleTimeout, math.MaxInt)
+	}
 	return nil
 }
 
-// acceptConnection returns false at the limit of connections, and after a failure.
-func (s *Server) acceptConnection(listener *eventloop.Listener) bool {
-	if s.connectionCount.Load() >= int64(s.options.MaxConnections+s.options.SpareConnections) {
-		return false
-	}
-	accepted, err := listener.Accept()
-	if err != nil {
-		if !s.stopping.Load() { // Such as the limit of open files.
+func (s *Server) acceptConnections(listener *eventloop.Listener) {
+	var nextEvictionTime time.Duration
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // Such as the limit of open files.
 			s.logFailure("accepting an S3 connection failed", "error", err)
+			s.loops.Sleep(pollInterval)
+			continue
 		}
-		return s.stopping.Load()
+		for s.connectionCount.Load() >= int64(s.options.MaxConnections) {
+			if now := s.loops.Now(); now >= nextEvictionTime && s.loops.CloseIdleClients(minIdleTime, 1+s.options.MaxConnections/evictionDivisor) == 0 {
+				nextEvictionTime = now + pollInterval
+			}
+			if s.connectionCount.Load() < int64(s.options.MaxConnections+s.options.SpareConnections) || s.isStopping.Load() {
+				break
+			}
+			s.loops.Sleep(pollInterval)
+		}
+		socket.Serve(s.newConnection(socket))
 	}
-	s.connectionCount.Add(1)
-	accepted.Start(func() { s.serveConnection(accepted) }, nil)
-	return true
 }
 
-func (s *Server) serveConnection(socket *eventloop.Connection) {
-	defer s.connectionCount.Add(-1)
-	tracked := &clientConnection{Conn: socket, socket: socket, server: s, peer: describePeer(socket, s.options.TLS != nil), input: connectionInput{source: socket}}
-	if s.options.TLS != nil {
-		tracked.Conn = tls.Server(socket, s.options.TLS)
-		tracked.input.source = &lookaheadReader{source: tracked.Conn}
-	}
-	defer tracked.Close()
-	s.open.mutex.Lock()
-	s.open.connections[tracked] = struct{}{}
-	s.open.mutex.Unlock()
-	if err := tracked.serveRequests(); err != nil && !errors.Is(err, io.EOF) {
-		s.logger.Debug("S3 connection failed", "error", err)
-	}
-	s.open.mutex.Lock()
-	delete(s.open.connections, tracked)
-	s.open.mutex.Unlock()
-}
+// Drain makes every later response close its connection, so that clients move to other gateways. New connections are still served.
+func (s *Server) Drain() { s.isDraining.Store(true) }
 
-// Shutdown closes the listeners and idle connections, and waits for the requests in flight or for ctx.
+// Shutdown closes the listener, and waits until every connection has finished its request or has
+// become idle, or for ctx. Call it in a goroutine, never on a loop.
 func (s *Server) Shutdown(ctx context.Context) (err error) {
-	s.stopping.Store(true)
-	s.open.mutex.Lock()
-	for _, listener := range s.open.listeners {
-		err = errors.Join(err, listener.Close())
+	s.Drain()
+	s.isStopping.Store(true)
+	if listener := s.listener.Load(); listener != nil {
+		err = listener.Close()
 	}
-	s.open.listeners = nil
-	s.open.mutex.Unlock()
-	for ; s.connectionCount.Load() > 0 && ctx.Err() == nil; time.Sleep(pollInterval) {
-		s.expireIdleConnections()
+	for ; (s.isAccepting.Load() || s.connectionCount.Load() > 0) && ctx.Err() == nil; time.Sleep(pollInterval) {
+		s.loops.CloseIdleClients(minIdleTime, math.MaxInt)
 	}
 	return errors.Join(err, ctx.Err())
-}
-
-func (s *Server) expireIdleConnections() {
-	s.open.mutex.Lock()
-	defer s.open.mutex.Unlock()
-	for connection := range s.open.connections {
-		if !connection.isActive.Load() {
-			_ = connection.SetReadDeadline(time.Now()) // A connection that fails this is closing already.
-		}
-	}
 }

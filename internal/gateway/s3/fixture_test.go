@@ -22,7 +22,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
-	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/eventloop/eventlooptest"
 )
 
 const testRegion = "eu-west-3"
@@ -198,10 +198,7 @@ func startFixture(t testing.TB, edits ...func(*Options)) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, store: newMemoryStore(), address: listener.Addr().String(), credentials: rootCredentials}
 	f.client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
-	loops, err := eventloop.Start(2)
-	require.NoError(t, err)
-	t.Cleanup(loops.Close)
-	f.server = NewServer(f.store, loops, options, slog.New(slog.DiscardHandler))
+	f.server = NewServer(f.store, eventlooptest.StartLoops(t, 2), options, slog.New(slog.DiscardHandler))
 	served := make(chan error, 1)
 	go func() { served <- f.server.Serve(listener) }()
 	t.Cleanup(func() {

@@ -22,8 +22,8 @@ type framing struct {
 }
 
 // peekHead returns the request line and the headers, with their line ends, and without consuming them.
-// It calls beforeWait before it waits for the rest of a head that has begun.
-func peekHead(reader *bufio.Reader, beforeWait func()) ([]byte, error) {
+// It calls beforeWait before it waits for the rest of a head that has begun. It returns nil if reader has buffered only empty lines.
+func peekHead(reader *bufio.Reader, beforeWait func() error) ([]byte, error) {
 	for lineStart, skippedCount := 0, 0; ; {
 		buffered, _ := reader.Peek(min(reader.Buffered(), maxHeaderBytes))
 		length := bytes.IndexByte(buffered[lineStart:], '\n') + 1
@@ -41,8 +41,11 @@ func peekHead(reader *bufio.Reader, beforeWait func()) ([]byte, error) {
 		case len(buffered) == maxHeaderBytes:
 			return nil, errHeadTooLarge
 		default:
-			if len(buffered) > 0 {
-				beforeWait()
+			if len(buffered) == 0 {
+				return nil, nil
+			}
+			if err := beforeWait(); err != nil {
+				return nil, err
 			}
 			if _, err := reader.Peek(len(buffered) + 1); err != nil {
 				return nil, err

@@ -131,9 +131,10 @@ func FuzzFraming(f *testing.F) {
 	f.Add("GET /bucket/key HTTP/1.0\nConnection: keep-alive\n\nnext")
 	f.Add("PUT /bucket/key HTTP/1.1\r\nHost: h\r\nContent-Length : 4\r\n\r\nbody")
 	f.Fuzz(func(t *testing.T, text string) {
-		input := connectionInput{source: &lookaheadReader{source: iotest.HalfReader(strings.NewReader(text))}}
-		head, err := peekHead(input.acquireReader(), func() {})
-		if err != nil {
+		input := connectionInput{source: iotest.HalfReader(strings.NewReader(text))}
+		_, _ = input.acquireReader().Peek(1)
+		head, err := peekHead(input.reader, func() error { return nil })
+		if head == nil {
 			return
 		}
 		var parsed message

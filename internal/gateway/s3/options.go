@@ -40,7 +40,7 @@ type Options struct {
 	// AccessLog, if set, receives a line for each request.
 	AccessLog *accesslog.Log
 
-	// MaxConnections is the count of open connections above which a new one gets 503 and is closed.
+	// MaxConnections is the count of open connections at which idle ones are closed. If there are none, a new one gets 503 and is closed.
 	MaxConnections int
 	// SpareConnections is how many connections above MaxConnections are accepted for that answer. Others wait in the backlog.
 	SpareConnections int
@@ -52,7 +52,8 @@ type Options struct {
 
 	// HeaderTimeout bounds the TLS handshake and the transmission of a request's headers.
 	HeaderTimeout time.Duration
-	// IdleTimeout closes a connection that has no request.
+	// IdleTimeout closes a connection that has no request. It exceeds the timeouts of load
+	// balancers, which answer 502 if the gateway closes a connection while they reuse it.
 	IdleTimeout time.Duration
 	// StallTimeout bounds how far the client's side of a body transfer may fall behind MinBytesPerSecond.
 	StallTimeout      time.Duration
@@ -70,17 +71,25 @@ func GetDefaultOptions() Options {
 		MaxBufferedBytes:  2 << 30,
 		DeleteConcurrency: 1000,
 		HeaderTimeout:     20 * time.Second,
-		IdleTimeout:       2 * time.Minute,
+		IdleTimeout:       2 * time.Hour,
 		StallTimeout:      30 * time.Second,
 		MinBytesPerSecond: 4 << 10,
 		RequestTimeout:    time.Hour,
 	}
 }
 
-// FitDescriptors lowers the connection limits in proportion, until their sum is at most descriptorCount.
-func (o *Options) FitDescriptors(descriptorCount int) {
-	if total := o.MaxConnections + o.SpareConnections; descriptorCount < total {
-		o.SpareConnections = max(1, o.SpareConnections*descriptorCount/total)
-		o.MaxConnections = descriptorCount - o.SpareConnections
+// FitConnections lowers the connection limits in proportion, until their sum is at most maxCount.
+func (o *Options) FitConnections(maxCount int) {
+	if total := o.MaxConnections + o.SpareConnections; maxCount < total {
+		o.SpareConnections = max(1, o.SpareConnections*maxCount/total)
+		o.MaxConnections = maxCount - o.SpareConnections
 	}
+}
+
+// GetConnectionBytes estimates the memory of an idle connection. TLS keeps the buffer of its largest input.
+func (o *Options) GetConnectionBytes() int64 {
+	if o.TLS != nil {
+		return 48 << 10
+	}
+	return 1 << 10
 }

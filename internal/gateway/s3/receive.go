@@ -101,7 +101,7 @@ func (r *request) readConnection(data []byte) (int, error) {
 	}
 	count, err := r.body.Read(data)
 	r.timer.endTransfer(count)
-	switch {
+	switch r.isBodyBroken = err != nil && !errors.Is(err, io.EOF); {
 	case err == nil:
 		return count, nil
 	case errors.Is(err, io.EOF):

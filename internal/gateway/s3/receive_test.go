@@ -25,7 +25,8 @@ func TestStoreIsCalledOnlyAfterASmallBodyHasArrived(t *testing.T) {
 	for _, text := range []string{f.encodeSigned("PUT", "/bucket/key", content), streaming.String()} {
 		callCount.Store(0)
 		connection := f.openConnection().sendText(text[:2000])
-		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() == initialReceiveBytes })
+		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() >= initialReceiveBytes })
+		require.Less(t, f.server.memory.usedBytes.Load(), int64(smallBodyBytes/2))
 		connection.sendText(text[2000 : len(text)-1])
 		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() >= smallBodyBytes })
 		require.Zero(t, callCount.Load())
@@ -45,6 +46,9 @@ func TestRefusalOfTheStoreKeepsTheConnection(t *testing.T) {
 		expected.setError(errRefused, []byte(refusal.header.Get("x-amz-request-id")))
 		require.Equal(t, []string{string(expected.document.text), "1"}, []string{refusal.body, refusal.header.Get("Retry-After")})
 	}
+	line, err := f.openConnection().sendText(f.encodeSigned("HEAD", "/bucket/key", "")).reader.ReadString('\n')
+	require.NoError(t, err)
+	require.Equal(t, "HTTP/1.1 503 Slow Down\r\n", line)
 	f.store.setIntercept(nil)
 	connection.sendText(f.encodeSigned("PUT", "/bucket/key", "body")).readReply().requireStatus(t, 200, "")
 }

@@ -26,12 +26,14 @@ type request struct {
 // requestState is zeroed between requests.
 type requestState struct {
 	// Set by the transport.
-	peer      *peer
-	client    requestClient
-	body      io.Reader
-	output    io.Writer
-	timer     transferTimer
-	startedAt time.Time
+	peer   *peer
+	client requestClient
+	body   io.Reader
+	// isBodyBroken is set once a read of body has failed.
+	isBodyBroken bool
+	output       io.Writer
+	timer        transferTimer
+	startedAt    time.Time
 
 	// id is the value of x-amz-request-id.
 	id         [16]byte
@@ -57,13 +59,9 @@ func (s *Server) acquireRequest(connection deadlineSetter, client *peer) *reques
 	return r
 }
 
-func (r *request) releaseMemory() {
+func (r *request) release() {
 	r.releaseReceived()
 	r.memory.release()
-}
-
-func (r *request) release() {
-	r.releaseMemory()
 	if r.isAdmitted {
 		r.server.requestCount.Add(-1)
 	}

@@ -27,24 +27,23 @@ type Server struct {
 	authenticator *authenticator
 	memory        memoryBudget
 	loops         *eventloop.Pool
-	open          connectionSet
-	stopping      atomic.Bool
+	listener      atomic.Pointer[eventloop.Listener]
 	options       Options
 	logger        *slog.Logger
 	dates         dateCache
 	requestPool   sync.Pool
 
-	connectionCount, requestCount atomic.Int64
-	counters                      counters
-	startedAt                     time.Time
-	failureLog                    logging.Limiter
+	isAccepting, isDraining, isStopping atomic.Bool
+	connectionCount, requestCount       atomic.Int64
+	counters                            counters
+	startedAt                           time.Time
+	failureLog                          logging.Limiter
 }
 
 // NewServer returns a Server that is ready for Serve. options starts from GetDefaultOptions.
 // Requests run on loops, so store must block only through loops as its sched.Runtime.
 func NewServer(store Store, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
 	server := &Server{loops: loops, options: options, logger: logger, startedAt: time.Now()}
-	server.open.connections = map[*clientConnection]struct{}{}
 	server.memory.limitBytes = options.MaxBufferedBytes
 	server.authenticator = newAuthenticator(store, &options)
 	server.operations = newOperations(store, loops, &options)

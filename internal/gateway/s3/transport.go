@@ -12,64 +12,127 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/object"
 	"tenure/internal/platform/eventloop"
 )
 
 const (
-	// An unread body within these limits is discarded before the response. Closing
-	// the connection instead would reset it, and the client could miss the response.
+	// maxDrainBytes is the largest unread body that is discarded so that its connection can be reused.
 	maxDrainBytes = 32 << 20
-	drainTimeout  = 2 * time.Second
 	// lingerTimeout limits the wait for a client to close its side after the last response.
 	lingerTimeout = 500 * time.Millisecond
 )
 
-// clientConnection serves the HTTP/1.1 requests of one connection, one at a time.
+// clientConnection serves the HTTP/1.1 requests of one connection, one at a time. It implements eventloop.ClientHandler.
 // Errors from its deadline calls are ignored, since they recur in the next transfer.
 type clientConnection struct {
 	net.Conn
 	socket *eventloop.Connection
 	server *Server
 	peer   peer
-	// isActive is set while the connection has a request, so that Shutdown does not close it.
-	isActive atomic.Bool
-	input    connectionInput
-	body     framedBody
+	// isSurplus is set if the connection is beyond MaxConnections.
+	isSurplus bool
+	// needsHandshake is set until the TLS handshake.
+	needsHandshake bool
+	input          connectionInput
+	body           framedBody
 }
 
-// serveRequests returns when the connection must close.
-func (c *clientConnection) serveRequests() error {
-	// This also bounds the TLS handshake.
-	_ = c.SetDeadline(time.Now().Add(c.server.options.HeaderTimeout))
-	for isFirst := true; ; isFirst = false {
-		head, err := c.receiveHead(isFirst)
+func (s *Server) newConnection(socket *eventloop.Connection) *clientConnection {
+	usesTLS := s.options.TLS != nil
+	c := &clientConnection{Conn: socket, socket: socket, server: s, peer: describePeer(socket, usesTLS), needsHandshake: usesTLS}
+	if c.isSurplus = s.connectionCount.Add(1) > int64(s.options.MaxConnections); usesTLS {
+		c.Conn = tls.Server(socket, s.options.TLS)
+	}
+	c.input.source = c.Conn
+	return c
+}
+
+func (c *clientConnection) HandleClose() { c.server.connectionCount.Add(-1) }
+
+func (c *clientConnection) ServeInput() (keepsOpen bool) {
+	keepsOpen, err := c.serveRequests()
+	if err != nil && !errors.Is(err, io.EOF) {
+		c.server.logger.Debug("S3 connection failed", "error", err)
+	}
+	if !keepsOpen {
+		_ = c.Close()
+	}
+	return keepsOpen
+}
+
+// serveRequests returns when the connection has no more input, or must close.
+func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
+	if c.needsHandshake {
+		if err := c.completeHandshake(); err != nil {
+			return false, err
+		}
+	}
+	for {
+		if hasInput, err := c.pollInput(); !hasInput {
+			return err == nil, err
+		}
+		head, err := c.receiveHead()
 		if _, isRefusal := errors.AsType[*apiError](err); err != nil && !isRefusal {
 			// No response follows a timeout. The connection may be idle in a client's pool, which could take it for that of its next request.
-			return err
+			return false, err
+		} else if head == nil && err == nil {
+			continue
 		}
-		c.isActive.Store(true)
-		if keepsAlive, err := c.serveRequest(head, err, isFirst); err != nil {
-			return err
-		} else if !keepsAlive {
-			c.closeGracefully()
-			return nil
+		if keepsAlive, err := c.serveRequest(head, err); !keepsAlive || err != nil {
+			return false, err
 		}
 		c.input.releaseIfEmpty()
 		c.socket.ResetInputDelay()
-		_ = c.SetReadDeadline(time.Now().Add(c.server.options.IdleTimeout))
-		c.isActive.Store(false)
 	}
+}
+
+func (c *clientConnection) completeHandshake() error {
+	memory := reservation{budget: &c.server.memory}
+	defer memory.release()
+	if err := memory.grow(requestBytes + readBufferBytes); err != nil {
+		return err
+	}
+	c.needsHandshake = false
+	_ = c.SetDeadline(time.Now().Add(c.server.options.HeaderTimeout))
+	return c.Conn.(*tls.Conn).Handshake()
+}
+
+// pollInput reads without waiting, and reports whether c.input has buffered bytes.
+func (c *clientConnection) pollInput() (bool, error) {
+	c.socket.SetPolling(true)
+	_, err := c.input.acquireReader().Peek(1)
+	if c.socket.SetPolling(false); err == nil {
+		return true, nil
+	}
+	if c.input.releaseIfEmpty(); errors.Is(err, eventloop.ErrNoInput) {
+		return false, nil
+	}
+	return false, err
+}
+
+func (c *clientConnection) receiveHead() ([]byte, error) {
+	memory := reservation{budget: &c.server.memory}
+	defer memory.release()
+	return peekHead(c.input.reader, func() error {
+		if memory.byteCount > 0 {
+			return nil
+		}
+		_ = c.SetReadDeadline(time.Now().Add(c.server.options.HeaderTimeout))
+		return memory.grow(requestBytes + readBufferBytes)
+	})
 }
 
 // closeGracefully ends the output, and discards input until the client closes (RFC 9112, section 9.6). Closing
 // a socket with unread input would reset it, and discard the part of the response that the kernel has not sent yet.
-func (c *clientConnection) closeGracefully() {
+func (c *clientConnection) closeGracefully(r *request) {
 	if encrypted, isTLS := c.Conn.(*tls.Conn); isTLS {
 		_ = encrypted.CloseWrite()
 	}
 	if c.socket.CloseWrite() != nil {
 		return
 	}
+	r.drainBody()
 	deadline := time.Now().Add(lingerTimeout)
 	_ = c.socket.SetReadDeadline(deadline)
 	// A read checks the deadline only if it must wait.
@@ -78,23 +141,8 @@ func (c *clientConnection) closeGracefully() {
 	}
 }
 
-func (c *clientConnection) receiveHead(hasHeaderDeadline bool) ([]byte, error) {
-	if c.input.reader == nil {
-		if err := c.input.source.WaitForInput(); err != nil {
-			return nil, err
-		}
-	}
-	return peekHead(c.input.acquireReader(), func() {
-		if !hasHeaderDeadline {
-			hasHeaderDeadline = true
-			c.isActive.Store(true)
-			_ = c.SetReadDeadline(time.Now().Add(c.server.options.HeaderTimeout))
-		}
-	})
-}
-
 // serveRequest answers the request that head begins, or else answers with refusal.
-func (c *clientConnection) serveRequest(head []byte, refusal error, isFirst bool) (keepsAlive bool, err error) {
+func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive bool, err error) {
 	s := c.server
 	r := s.acquireRequest(c, &c.peer)
 	defer r.release()
@@ -109,26 +157,50 @@ func (c *clientConnection) serveRequest(head []byte, refusal error, isFirst bool
 		c.body.reset(&c.input, r.contentLength)
 		r.body = &c.body
 	}
-	if err == nil && isFirst && s.connectionCount.Load() > int64(s.options.MaxConnections) {
-		frame.keepsAlive, err = false, errOverloaded
+	if err == nil {
+		err = c.admitRequest(r, &frame)
 	}
 	if err == nil {
 		err = r.prepare()
 	}
 	if frame.expectsContinue {
 		if err = c.inviteBody(r, err); err != nil { // The client may or may not send the body now.
-			frame.keepsAlive, r.body = false, nil
+			frame.keepsAlive = false
 		}
 	}
 	if err == nil {
 		err = r.execute()
 	}
 	r.finishResponse(err)
+	r.releaseReceived()
+	// An error is sent before the rest of the body is discarded, so that a client which reads meanwhile stops its upload.
 	mayHaveUnframedBody := err != nil && !r.hasFraming() && (string(r.method) == http.MethodPut || string(r.method) == http.MethodPost)
-	if mayHaveUnframedBody || r.body != nil && !r.drainBody() || s.stopping.Load() {
+	if mayHaveUnframedBody || r.body != nil && (r.contentLength > maxDrainBytes || r.isBodyBroken || err == nil && !r.drainBody()) || s.isDraining.Load() {
 		frame.keepsAlive = false
 	}
-	return frame.keepsAlive, c.sendResponse(r, frame)
+	if err = c.sendResponse(r, frame); err != nil {
+		return false, err
+	}
+	if r.memory.shrink(max(0, r.memory.byteCount-requestBytes)); frame.keepsAlive && r.drainBody() {
+		return true, nil
+	}
+	c.closeGracefully(r)
+	return false, nil
+}
+
+// admitRequest makes the decisions that need nothing of the request but its framing.
+func (c *clientConnection) admitRequest(r *request, frame *framing) error {
+	if r.client.isAbandoned() {
+		return object.ErrClientGone
+	}
+	if c.isSurplus = c.isSurplus && c.server.connectionCount.Load() > int64(c.server.options.MaxConnections); c.isSurplus {
+		frame.keepsAlive = false
+		return errOverloaded
+	}
+	if r.contentLength < 0 || r.contentLength > smallBodyBytes { // Such a request keeps the read buffer while it waits.
+		return r.memory.grow(requestBytes + readBufferBytes)
+	}
+	return r.memory.grow(requestBytes)
 }
 
 // inviteBody sends "100 Continue", unless the request can be refused without its body.
@@ -146,15 +218,13 @@ func (c *clientConnection) inviteBody(r *request, refusal error) error {
 	return nil
 }
 
-// drainBody reports whether it reached the end of the body, so that the connection can be reused.
+// drainBody discards the rest of the body, and reports whether it reached the end. It allows as much time as for an upload,
+// since many clients read no response before they have sent everything, and would see a broken pipe instead of the refusal.
 func (r *request) drainBody() bool {
-	r.releaseMemory()
-	if r.contentLength > maxDrainBytes || errors.Is(r.payload.err, errRequestTimeout) ||
-		r.timer.connection.SetReadDeadline(time.Now().Add(drainTimeout)) != nil {
-		return false
+	for remaining := int64(maxFramedBytes); r.body != nil && !r.isBodyBroken && remaining > 0 && !r.server.isStopping.Load(); remaining -= readBufferBytes {
+		_, _ = io.CopyN(io.Discard, (*wireReader)(r), readBufferBytes) // The reader sets r.body and r.isBodyBroken.
 	}
-	_, err := io.CopyN(io.Discard, r.body, maxDrainBytes+1)
-	return errors.Is(err, io.EOF)
+	return r.body == nil
 }
 
 // sendResponse returns an error if the response is incomplete. The client learns of that when the connection closes.
@@ -183,7 +253,11 @@ func (c *clientConnection) sendResponse(r *request, frame framing) (err error) {
 // appendHead keeps the case of header names, which botocore uses as the keys of user metadata.
 func (r *response) appendHead(head, date []byte, contentLength int64, frame framing) []byte {
 	head = strconv.AppendInt(append(head, "HTTP/1.1 "...), int64(r.status), 10)
-	head = append(append(append(head, ' '), http.StatusText(r.status)...), "\r\nServer: Tenure\r\nDate: "...)
+	reason := http.StatusText(r.status)
+	if r.status == http.StatusServiceUnavailable { // The response to a HEAD has no body, so SDKs recognize throttling by this phrase.
+		reason = "Slow Down"
+	}
+	head = append(append(append(head, ' '), reason...), "\r\nServer: Tenure\r\nDate: "...)
 	head = append(head, date...)
 	for _, header := range r.headers {
 		head = append(append(append(head, "\r\n"...), header.name...), ": "...)

@@ -88,19 +88,27 @@ func TestLargeReadsLeaveMemoryForSmallOnes(t *testing.T) {
 	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = 2 * maxReadBufferBytes })
 	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 32<<20), "x-amz-content-sha256: UNSIGNED-PAYLOAD")
 	f.openConnection().sendText(f.encodeSigned("GET", "/bucket/large", ""))
-	waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() > 0 })
+	waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() > maxReadBufferBytes })
 	f.sendSigned("GET", "/bucket/large", "").requireStatus(t, 503, "SlowDown")
 	f.sendSigned("GET", "/bucket/large", "", "Range: bytes=0-9").requireStatus(t, 206, "")
 }
 
 func TestConnectionLimit(t *testing.T) {
 	f := startFixture(t, func(options *Options) { options.MaxConnections = 1 })
+	release := f.holdKey()
 	text := f.encodeSigned("GET", "/", "")
-	first := f.openConnection()
-	first.sendText(text).readReply().requireStatus(t, 200, "")
+	first := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/held", "body"))
+	waitUntil(t, func() bool { return f.store.getLastWrite().Key == "held" })
 	f.openConnection().sendText(text).readReply().requireStatus(t, 503, "SlowDown")
-	first.sendText(text).readReply().requireStatus(t, 200, "")
+	release()
+	first.readReply().requireStatus(t, 200, "")
 	waitUntil(t, func() bool { return f.server.GetStatistics().OpenConnections == 1 })
+
+	// An idle connection makes room.
+	time.Sleep(minIdleTime)
+	waitUntil(t, func() bool { return f.openConnection().sendText(text).readReply().status == 200 })
+	_, err := first.reader.ReadByte()
+	require.ErrorIs(t, err, io.EOF)
 }
 
 func TestShutdownFinishesRequestsInFlight(t *testing.T) {

@@ -4,6 +4,7 @@ package telemetry
 import (
 	"crypto/subtle"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"os"
@@ -20,6 +21,8 @@ const UserName = "admin"
 type Endpoints struct {
 	// CheckReadiness returns nil if the node can do its job, or else the reason. It must not block.
 	CheckReadiness func() error
+	// RecordPoll, if set, is told the IP address and the answer of each request for /readyz.
+	RecordPoll func(clientIP string, isReady bool)
 	// Collect adds the node's current metrics to its argument.
 	Collect func(*Sample)
 	// StatusPage, if set, is served at / behind Password.
@@ -42,8 +45,12 @@ func NewHandler(endpoints Endpoints) http.Handler {
 		}
 	})
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "alive") })
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if err := endpoints.CheckReadiness(); err != nil {
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
+		err := endpoints.CheckReadiness()
+		if clientIP, _, _ := net.SplitHostPort(request.RemoteAddr); endpoints.RecordPoll != nil {
+			endpoints.RecordPoll(clientIP, err == nil)
+		}
+		if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}

@@ -33,7 +33,9 @@ type direction struct {
 	deadline atomic.Int64
 	waiter   atomic.Pointer[task]
 	// isReady is cleared once the kernel's buffer is known to be empty, or full.
-	isReady   bool
+	isReady bool
+	// isPolling is set while a transfer fails instead of waiting.
+	isPolling bool
 	turnBytes int
 }
 
@@ -43,19 +45,17 @@ func (d *direction) wakeWaiter() {
 	}
 }
 
-// Connection is a TCP socket of a loop. Only the tasks that Start runs may read
+// Connection is a TCP socket of a loop. Only the tasks that Start or Serve runs may read
 // and write it. Any goroutine may call Close and the deadline methods.
 type Connection struct {
 	pool          *Pool
 	descriptor    int
 	local, remote net.Addr
 	isClosed      atomic.Bool
-	// isClient is set for a connection of Listener.Accept, which has one task and may move between loops.
-	isClient     bool
-	clientNumber uint32
+	loop          *Loop
 
 	// The remaining fields, apart from those that are atomic, belong to the loop.
-	loop             *Loop
+	clientState
 	reading, writing direction
 	vectors          []unix.Iovec
 	// isHungUp is set once no further event will report the end of the stream.
@@ -100,36 +100,32 @@ func (c *Connection) Start(reader, writer func()) {
 		c.taskCount++
 		owner.startTask(func() { c.runTask(writer) }, priorityWriter, priorityWriter)
 	}
-	initial := priorityRunning
-	if c.isClient {
-		initial = priorityClientInput
-	}
-	owner.startTask(func() { c.runTask(reader) }, initial, priorityRunning)
+	owner.startTask(func() { c.runTask(reader) }, priorityRunning, priorityRunning)
 }
 
 func (c *Connection) runTask(function func()) {
-	if c.isClient {
-		c.loop.current.Load().client = c
-		c.inputDelay.Store(int64(c.loop.inputDelay))
+	// A task that cannot get events still runs, and finds the connection closed.
+	if !c.isWatched && !c.watchEvents() {
+		c.isClosed.Store(true)
 	}
-	c.watchEvents()
 	function()
 	if c.taskCount--; c.taskCount == 0 {
-		c.isClosed.Store(true)
-		c.loop.removeWatcher(c.descriptor)
-		_ = unix.Close(c.descriptor)
+		c.closeDescriptor()
 	}
+}
+
+func (c *Connection) closeDescriptor() {
+	c.isClosed.Store(true)
+	c.loop.removeWatcher(c.descriptor)
+	_ = unix.Close(c.descriptor)
 }
 
 // SetUrgent makes the calling task of c run before the loop's other tasks after each wait.
 func (c *Connection) SetUrgent() { c.loop.current.Load().wakePriority.Store(uint32(priorityUrgent)) }
 
-func (c *Connection) watchEvents() {
-	// A task that cannot get events still runs, and finds the connection closed.
-	if !c.isWatched && c.loop.addWatcher(c.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP, c) != nil {
-		c.isClosed.Store(true)
-	}
+func (c *Connection) watchEvents() (isSuccessful bool) {
 	c.isWatched = true
+	return c.loop.addWatcher(c.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP, c) == nil
 }
 
 func (c *Connection) handleEvents(events uint32) {
@@ -142,8 +138,8 @@ func (c *Connection) handleEvents(events uint32) {
 	}
 	if c.isHungUp.Load() || events&unix.EPOLLIN != 0 {
 		c.reading.isReady = true
-		if waiter := c.reading.waiter.Load(); waiter != nil && c.isClient {
-			waiter.wakeWithPriority(priorityClientInput)
+		if c.handler != nil && (c.task == nil || c.reading.waiter.Load() != nil) {
+			c.queueInput(c.loop.turnStart)
 		} else {
 			c.reading.wakeWaiter()
 		}
@@ -152,23 +148,6 @@ func (c *Connection) handleEvents(events uint32) {
 
 // IsHungUp reports whether the peer has closed its side. Any goroutine may call it.
 func (c *Connection) IsHungUp() bool { return c.isHungUp.Load() }
-
-// GetInputDelay returns the total time since ResetInputDelay for which a client's input waited for its loop. Any goroutine may call it.
-func (c *Connection) GetInputDelay() time.Duration { return time.Duration(c.inputDelay.Load()) }
-
-// ResetInputDelay is called between two requests.
-func (c *Connection) ResetInputDelay() { c.inputDelay.Store(0) }
-
-// followScaler moves a client to the loop that the current number of loops assigns to it.
-func (c *Connection) followScaler() {
-	if assigned := c.pool.selectClientLoop(c.clientNumber); assigned != c.loop {
-		current := c.loop.current.Load()
-		c.loop.removeWatcher(c.descriptor)
-		c.loop, c.isWatched = assigned, false
-		current.moveTo(assigned)
-		c.watchEvents()
-	}
-}
 
 // waitUntilReady also ends a long turn. It checks the deadline only if the transfer would block.
 func (c *Connection) waitUntilReady(transfer *direction) error {
@@ -207,7 +186,9 @@ func (c *Connection) transferBytes(operation string, trap uintptr, transfer *dir
 				transfer.turnBytes += max(int(count), minTransferCost)
 				return int(count), nil
 			case unix.EAGAIN:
-				transfer.isReady = false
+				if transfer.isReady = false; transfer.isPolling {
+					return 0, ErrNoInput
+				}
 				continue
 			case unix.EINTR:
 				continue
@@ -229,19 +210,22 @@ func (c *Connection) CountRequest() {
 
 // WaitForInput returns once a Read is unlikely to wait, so that an idle connection needs no buffer.
 func (c *Connection) WaitForInput() error {
-	if c.isClient {
-		c.followScaler()
-	}
 	return c.waitUntilReady(&c.reading)
 }
+
+// ErrNoInput is the result of a Read that would have to wait after SetPolling(true). It is a timeout, so TLS can continue after it.
+var ErrNoInput = os.ErrDeadlineExceeded
+
+// SetPolling selects whether Read returns ErrNoInput instead of waiting. Only the reading task may call it.
+func (c *Connection) SetPolling(isPolling bool) { c.reading.isPolling = isPolling }
 
 // Read implements net.Conn.
 func (c *Connection) Read(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
-	if c.isClient {
-		c.followScaler()
+	if c.reading.isPolling && !c.reading.isReady {
+		return 0, ErrNoInput
 	}
 	data = data[:min(len(data), maxBytesPerTurn)]
 	count, err := c.transferBytes("read", unix.SYS_READ, &c.reading, unsafe.Pointer(&data[0]), len(data))

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,8 +30,7 @@ func (l *Listener) Start(acceptor func()) { l.socket.Start(acceptor, nil) }
 // Close makes Accept return net.ErrClosed. Any goroutine may call it.
 func (l *Listener) Close() error { return l.socket.Close() }
 
-// Accept returns a client's Connection, whose task moves between loops as the load changes.
-// The caller must call its Start, without a writer.
+// Accept returns a client's Connection. The caller must call its Serve.
 func (l *Listener) Accept() (*Connection, error) {
 	for pool, input := l.socket.pool, &l.socket.reading; ; {
 		if err := l.socket.waitUntilReady(input); err != nil {
@@ -49,9 +49,12 @@ func (l *Listener) Accept() (*Connection, error) {
 		// Neither call fails for a TCP socket.
 		local, _ := unix.Getsockname(descriptor)
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
-		number := pool.clientCount.Add(1)
-		accepted := pool.selectClientLoop(number).newConnection(descriptor, convertAddress(local), convertAddress(remote))
-		accepted.clientNumber, accepted.isClient = number, true
+		accepted := pool.selectClientLoop().newConnection(descriptor, convertAddress(local), convertAddress(remote))
+		accepted.reading.isReady = false // The first event also tells whether the client has hung up.
+		// The first request may have waited in the listener's backlog.
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_received > 0 {
+			accepted.inputDelay.Store(int64(time.Duration(info.Last_data_recv) * time.Millisecond))
+		}
 		return accepted, nil
 	}
 }

@@ -11,9 +11,6 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// maxClientInputTime limits the time that one turn spends on new input from clients.
-const maxClientInputTime = 2 * time.Millisecond
-
 // watcher receives the events of one descriptor, on its loop. It must not block.
 type watcher interface{ handleEvents(events uint32) }
 
@@ -24,24 +21,27 @@ type Loop struct {
 	poller *poller
 	// current is the task that is running, if any.
 	current atomic.Pointer[task]
-	// clientTime is the total time for which the tasks of clients have run.
-	clientTime atomic.Int64
+	// runCount counts the resumptions of tasks.
+	runCount    atomic.Uint64
+	clientCount atomic.Int32
+	turns       turnHistogram
 
 	mutex  sync.Mutex
-	queues [priorityCount + 1][]*task
+	queues [priorityCount][]*task
 	// isWaiting is set while the loop needs an interrupt to notice a queued task.
 	isWaiting  bool
 	isStopping bool
 	idleTasks  []*task
 
 	// The remaining fields belong to the loop and its tasks.
-	watchers map[int32]watcher
+	watchers []watcher
 	timers   timerHeap
 	running  []*task
 	// postponed holds the tasks that continue after the next poll.
 	postponed []*task
-	// inputDelay is the time for which the latest task of priorityClientInput was queued.
-	inputDelay time.Duration
+	// clientInput holds the clients whose input has arrived, and idleClients those without a request. Both are in order of time.
+	clientInput, idleClients clientList
+	turnStart                time.Duration
 }
 
 // GetIndex returns the position of the loop in its Pool.
@@ -65,29 +65,43 @@ type watcherFunc func()
 func (f watcherFunc) handleEvents(uint32) { f() }
 
 func (l *Loop) addWatcher(descriptor int, events uint32, added watcher) error {
-	l.watchers[int32(descriptor)] = added
+	l.watchers = append(l.watchers, make([]watcher, max(0, descriptor+1-len(l.watchers)))...)
+	l.watchers[descriptor] = added
 	return l.poller.addDescriptor(descriptor, events)
 }
 
 func (l *Loop) removeWatcher(descriptor int) {
-	delete(l.watchers, int32(descriptor))
+	l.watchers[descriptor] = nil
 	l.poller.removeDescriptor(descriptor)
 }
 
 // startTask runs function as a task. Any goroutine may call it.
 func (l *Loop) startTask(function func(), initial, afterWaits priority) {
-	l.pool.taskCount.Add(1)
-	var started *task
+	l.retain()
+	l.assignTask(function, afterWaits).wakeWithPriority(initial)
+}
+
+// assignTask returns a task that calls function when it is next resumed. It prefers the latest idle task, whose stack is in the cache.
+func (l *Loop) assignTask(function func(), afterWaits priority) (assigned *task) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if last := len(l.idleTasks) - 1; last >= 0 {
-		started, l.idleTasks = l.idleTasks[last], l.idleTasks[:last]
+		assigned, l.idleTasks = l.idleTasks[last], l.idleTasks[:last]
 	} else {
-		started = newTask(l)
+		assigned = &task{loop: l, timerIndex: -1}
 	}
-	started.assignment = function
-	started.wakePriority.Store(uint32(afterWaits))
-	l.mutex.Unlock()
-	started.wakeWithPriority(initial)
+	assigned.assignment = function
+	assigned.wakePriority.Store(uint32(afterWaits))
+	return assigned
+}
+
+// retain keeps the pool's loops running until release.
+func (l *Loop) retain() { l.pool.referenceCount.Add(1) }
+
+func (l *Loop) release() {
+	if l.pool.referenceCount.Add(-1) == 0 && l.pool.isClosed.Load() {
+		l.pool.Close()
+	}
 }
 
 func (l *Loop) takeAssignment(idle *task) (function func()) {
@@ -99,13 +113,14 @@ func (l *Loop) takeAssignment(idle *task) (function func()) {
 
 // finishTask reports whether the loop keeps finished for another function.
 func (l *Loop) finishTask(finished *task) (isKept bool) {
+	if finished.client == nil { // A client holds a reference for all of its tasks.
+		defer l.release()
+	}
+	finished.client = nil
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if isKept = len(l.idleTasks) < maxIdleTaskCount; isKept {
 		l.idleTasks = append(l.idleTasks, finished)
-	}
-	l.mutex.Unlock()
-	if l.pool.taskCount.Add(-1) == 0 && l.pool.isClosed.Load() {
-		l.pool.Close()
 	}
 	return isKept
 }
@@ -114,9 +129,6 @@ func (l *Loop) enqueueTask(runnable *task, level priority) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.queues[level] = append(l.queues[level], runnable)
-	if level == priorityClientInput {
-		runnable.queuedTime = l.pool.Now()
-	}
 	l.interruptLocked()
 }
 
@@ -135,7 +147,7 @@ func (l *Loop) stop() {
 }
 
 func (l *Loop) run() {
-	for l.pollEvents() {
+	for l.turnStart = l.pool.Now(); l.pollEvents(); {
 		l.runQueuedTasks(priorityRunning)
 		l.runClientInput()
 		l.runQueuedTasks(priorityWriter)
@@ -153,6 +165,7 @@ func (l *Loop) run() {
 // pollEvents waits until a task is runnable. It returns false if the loop must end.
 func (l *Loop) pollEvents() bool {
 	now, timeout := l.pool.Now(), sched.Forever
+	l.turns.recordTurn(now - l.turnStart)
 	if len(l.timers) > 0 {
 		timeout = max(0, l.timers[0].wakeTime-now)
 	}
@@ -161,7 +174,7 @@ func (l *Loop) pollEvents() bool {
 		l.mutex.Unlock()
 		return false
 	}
-	if len(l.postponed) > 0 || l.findRunnablePriority() <= priorityClientInput {
+	if len(l.postponed) > 0 || l.clientInput.first != nil || l.findRunnablePriority() < priorityCount {
 		timeout = 0
 	}
 	l.isWaiting = timeout > 0
@@ -170,30 +183,29 @@ func (l *Loop) pollEvents() bool {
 	l.mutex.Lock()
 	l.isWaiting = false
 	l.mutex.Unlock()
+	l.turnStart = l.pool.Now()
 	for _, event := range events {
-		if target := l.watchers[event.Fd]; target != nil {
-			target.handleEvents(event.Events)
+		if int(event.Fd) < len(l.watchers) && l.watchers[event.Fd] != nil {
+			l.watchers[event.Fd].handleEvents(event.Events)
 		}
 	}
-	now = l.pool.Now()
-	for len(l.timers) > 0 && l.timers[0].wakeTime <= now {
+	for len(l.timers) > 0 && l.timers[0].wakeTime <= l.turnStart {
 		heap.Pop(&l.timers).(*task).wake()
 	}
 	for _, resumed := range l.postponed {
 		if resumed.client != nil {
-			resumed.wakeWithPriority(priorityClientInput)
+			resumed.client.queueInput(l.turnStart)
 		} else {
 			resumed.wake()
 		}
 	}
 	clear(l.postponed)
 	l.postponed = l.postponed[:0]
-	l.pool.scaler.adjustLoopCount(l.pool.loops, now)
 	return true
 }
 
 func (l *Loop) findRunnablePriority() (level priority) {
-	for level <= priorityClientInput && len(l.queues[level]) == 0 {
+	for level < priorityCount && len(l.queues[level]) == 0 {
 		level++
 	}
 	return level
@@ -211,50 +223,16 @@ func (l *Loop) runQueuedTasks(lastPriority priority) {
 		l.running, l.queues[level] = l.queues[level], l.running[:0]
 		l.mutex.Unlock()
 		for _, runnable := range l.running {
+			runnable.isQueued.Store(false)
 			l.runTask(runnable)
 		}
 		clear(l.running)
 	}
 }
 
-func (l *Loop) runClientInput() {
-	now := l.pool.Now()
-	for endTime := now + maxClientInputTime; now < endTime; now = l.pool.Now() {
-		l.mutex.Lock()
-		queue := &l.queues[priorityClientInput]
-		if len(*queue) == 0 {
-			l.mutex.Unlock()
-			return
-		}
-		runnable := (*queue)[0]
-		(*queue)[0], *queue = nil, (*queue)[1:]
-		l.inputDelay = max(0, now-runnable.queuedTime)
-		l.mutex.Unlock()
-		if runnable.client != nil {
-			runnable.client.inputDelay.Add(int64(l.inputDelay))
-		}
-		l.runTask(runnable)
-	}
-}
-
 func (l *Loop) runTask(runnable *task) {
-	if owner := runnable.loop.Load(); owner != l { // It moved after it was queued here.
-		owner.enqueueTask(runnable, priorityRunning)
-		return
-	}
-	runnable.isQueued.Store(false)
+	l.runCount.Add(1)
 	l.current.Store(runnable)
-	if runnable.client != nil && len(l.pool.loops) > 1 {
-		startTime := l.pool.Now()
-		runnable.continueRunning()
-		l.clientTime.Add(int64(l.pool.Now() - startTime))
-	} else {
-		runnable.continueRunning()
-	}
+	runnable.continueRunning()
 	l.current.Store(nil)
-	if destination := runnable.destination; destination != nil {
-		runnable.destination = nil
-		runnable.loop.Store(destination)
-		runnable.wakeWithPriority(priorityClientInput)
-	}
 }

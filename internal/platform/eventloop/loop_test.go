@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"runtime"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,63 +81,6 @@ func TestParkedLoopWakesForADescriptor(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, handled.Wait(time.Minute))
 	}
-}
-
-func TestClientsFollowTheLoopCountWithoutLosingBytes(t *testing.T) {
-	pool, err := Start(3)
-	require.NoError(t, err)
-	t.Cleanup(pool.Close)
-	pool.scaler.nextTime.Store(int64(sched.Forever)) // The test sets the count.
-	var usedLoops atomic.Uint32
-	var clients []*net.TCPConn
-	for range 6 {
-		clients = append(clients, connectHandler(t, pool, func(connection net.Conn) {
-			for data := make([]byte, 1); ; {
-				if _, err := connection.Read(data); err != nil {
-					return
-				}
-				usedLoops.Or(1 << pool.GetLoopIndex())
-				pool.Sleep(time.Microsecond)
-				_, _ = connection.Write(data)
-			}
-		}))
-	}
-	for round, count := range []uint32{1, 3, 2, 1, 3} {
-		pool.scaler.activeCount.Store(count)
-		// A client that already waits for input moves only at its next read.
-		for _, isMeasured := range []bool{false, true} {
-			usedLoops.Store(0)
-			for _, client := range clients {
-				data := []byte{byte(round)}
-				_, err := client.Write(data)
-				require.NoError(t, err)
-				_, err = io.ReadFull(client, data)
-				require.NoError(t, err)
-				require.EqualValues(t, round, data[0])
-			}
-			if isMeasured {
-				require.EqualValues(t, 1<<count-1, usedLoops.Load())
-			}
-		}
-	}
-}
-
-func TestScalerAddsLoopsAtOnceAndRemovesThemSlowly(t *testing.T) {
-	var s scaler
-	s.activeCount.Store(1)
-	applyLoad := func(load float64, windowCount int) int {
-		for range windowCount {
-			s.applyLoad(load, 4)
-		}
-		return int(s.activeCount.Load())
-	}
-	require.Equal(t, 1, applyLoad(maxClientShare, 100))
-	require.Equal(t, 3, applyLoad(2.5*maxClientShare, 1))
-	require.Equal(t, 4, applyLoad(10, 1))
-	require.Equal(t, 4, applyLoad(0, underloadedLimit-1))
-	require.Equal(t, 4, applyLoad(3*minClientShare+0.01, 100))
-	require.Equal(t, 3, applyLoad(0, underloadedLimit))
-	require.Equal(t, 1, applyLoad(0, 100))
 }
 
 func TestInputDelayIsTheWaitForOtherClients(t *testing.T) {

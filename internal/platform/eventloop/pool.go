@@ -19,6 +19,7 @@ package eventloop
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,20 +33,17 @@ import (
 type Pool struct {
 	*sched.System
 	loops []*Loop
-	// clientCount numbers the connections of Listener.Accept.
-	clientCount atomic.Uint32
-	scaler      scaler
-	// taskCount counts the tasks that have not returned.
-	taskCount atomic.Int64
-	isClosed  atomic.Bool
+	// tasksByGoroutine caches findCurrentTask, by goroutine ID. So a loop does not read the fields that other loops keep changing.
+	tasksByGoroutine [4 * maxIdleTaskCount]atomic.Pointer[task]
+	// referenceCount counts the open clients, and the other tasks that have not returned.
+	referenceCount atomic.Int64
+	isClosed       atomic.Bool
 }
 
-// Start returns a Pool of maxLoopCount loops. Everything runs on the first,
-// until the connections of clients need more. An idle loop has no thread.
-func Start(maxLoopCount int) (*Pool, error) {
+// Start returns a Pool of loopCount loops. An idle loop has no thread.
+func Start(loopCount int) (*Pool, error) {
 	pool := &Pool{System: sched.NewSystem()}
-	pool.scaler.activeCount.Store(1)
-	for index := range min(max(maxLoopCount, 1), sched.MaxLoopCount) {
+	for index := range min(max(loopCount, 1), sched.MaxLoopCount) {
 		poller, err := newPoller()
 		if err != nil {
 			for _, created := range pool.loops {
@@ -53,7 +51,7 @@ func Start(maxLoopCount int) (*Pool, error) {
 			}
 			return nil, fmt.Errorf("start an event loop: %w", err)
 		}
-		pool.loops = append(pool.loops, &Loop{pool: pool, index: index, poller: poller, watchers: map[int32]watcher{}})
+		pool.loops = append(pool.loops, &Loop{pool: pool, index: index, poller: poller})
 	}
 	for _, created := range pool.loops {
 		go created.run()
@@ -61,9 +59,9 @@ func Start(maxLoopCount int) (*Pool, error) {
 	return pool, nil
 }
 
-// Close makes the loops end once every task has returned. A task that is started after that never runs.
+// Close makes the loops end once every task has returned and every client is closed. A task that is started after that never runs.
 func (p *Pool) Close() {
-	if p.isClosed.Store(true); p.taskCount.Load() > 0 {
+	if p.isClosed.Store(true); p.referenceCount.Load() > 0 {
 		return
 	}
 	for _, running := range p.loops {
@@ -75,7 +73,7 @@ func (p *Pool) Close() {
 func (p *Pool) GetLoop() *Loop {
 	if len(p.loops) > 1 {
 		if current := p.findCurrentTask(); current != nil {
-			return current.loop.Load()
+			return current.loop
 		}
 	}
 	return p.loops[0]
@@ -84,15 +82,23 @@ func (p *Pool) GetLoop() *Loop {
 // GetLoopAt returns the loop with index, modulo the number of loops.
 func (p *Pool) GetLoopAt(index int) *Loop { return p.loops[index%len(p.loops)] }
 
-func (p *Pool) selectClientLoop(clientNumber uint32) *Loop {
-	return p.loops[clientNumber%p.scaler.activeCount.Load()]
+// selectClientLoop returns the first of the loops that have the fewest clients, and counts one more for it.
+func (p *Pool) selectClientLoop() *Loop {
+	selected := slices.MinFunc(p.loops, func(left, right *Loop) int { return int(left.clientCount.Load() - right.clientCount.Load()) })
+	selected.clientCount.Add(1)
+	return selected
 }
 
 // findCurrentTask returns the task that is the caller, or nil.
 func (p *Pool) findCurrentTask() *task {
 	goroutineID := goid.Get()
+	cached := &p.tasksByGoroutine[goroutineID%int64(len(p.tasksByGoroutine))]
+	if current := cached.Load(); current != nil && current.goroutineID.Load() == goroutineID {
+		return current
+	}
 	for _, candidate := range p.loops {
 		if current := candidate.current.Load(); current != nil && current.goroutineID.Load() == goroutineID {
+			cached.Store(current)
 			return current
 		}
 	}

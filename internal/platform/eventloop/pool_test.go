@@ -24,8 +24,27 @@ func startPool(t *testing.T) *Pool {
 	return pool
 }
 
-// connectHandler returns the client's side of a connection that handler serves.
+type handlerFunc func() (keepsOpen bool)
+
+func (f handlerFunc) ServeInput() bool { return f() }
+func (handlerFunc) HandleClose()       {}
+
+// connectHandler returns the client's side of a connection that handler serves from its start.
 func connectHandler(t *testing.T, pool *Pool, handler func(net.Conn)) *net.TCPConn {
+	t.Helper()
+	client := connectClient(t, pool, func(accepted *Connection) bool {
+		if _, err := accepted.Read(make([]byte, 1)); err == nil {
+			handler(accepted)
+		}
+		return false
+	})
+	_, err := client.Write([]byte{0})
+	require.NoError(t, err)
+	return client
+}
+
+// connectClient returns the client's side of a connection whose input serveInput serves.
+func connectClient(t *testing.T, pool *Pool, serveInput func(*Connection) bool) *net.TCPConn {
 	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
@@ -38,7 +57,7 @@ func connectHandler(t *testing.T, pool *Pool, handler func(net.Conn)) *net.TCPCo
 	require.NoError(t, err)
 	adopted.Start(func() {
 		if accepted, err := adopted.Accept(); err == nil {
-			accepted.Start(func() { handler(accepted) }, nil)
+			accepted.Serve(handlerFunc(func() bool { return serveInput(accepted) }))
 		}
 	})
 	return client

@@ -20,17 +20,14 @@ const (
 	priorityStarting
 	priorityWriter
 	priorityCount
-	// priorityClientInput has a queue of its own, of which a turn runs only a part.
-	priorityClientInput = priorityCount
 )
 
 // maxIdleTaskCount limits the coroutines that a loop keeps for reuse.
-const maxIdleTaskCount = 256
+const maxIdleTaskCount = 1024
 
 // task is a coroutine that runs one function after another. It may be resumed spuriously.
 type task struct {
-	// loop changes only while the task is suspended, and only by the loop that it leaves.
-	loop        atomic.Pointer[Loop]
+	loop        *Loop
 	goroutineID atomic.Int64
 	// isQueued is set while the task is in one of a loop's queues.
 	isQueued atomic.Bool
@@ -39,26 +36,16 @@ type task struct {
 
 	// assignment is the next function of an idle task. Loop.mutex guards it.
 	assignment func()
-	// queuedTime is when the task last entered the queue of priorityClientInput. Loop.mutex guards it.
-	queuedTime time.Duration
 
 	// The remaining fields belong to the task and its loop.
 	resume func() (struct{}, bool)
 	stop   func()
 	yield  func(struct{}) bool
-	// destination is the loop to which the task moves when it next suspends, or nil.
-	destination *Loop
 	// client is the connection of Listener.Accept that the task serves, or nil.
 	client *Connection
 	// wakeTime is valid while timerIndex, the position in Loop.timers, is not negative.
 	wakeTime   time.Duration
 	timerIndex int
-}
-
-func newTask(owner *Loop) *task {
-	created := &task{timerIndex: -1}
-	created.loop.Store(owner)
-	return created
 }
 
 // continueRunning runs the task until it suspends. Only its loop calls it.
@@ -73,10 +60,9 @@ func (t *task) runFunctions(yield func(struct{}) bool) {
 	t.yield = yield
 	t.goroutineID.Store(goid.Get())
 	for {
-		if function := t.loop.Load().takeAssignment(t); function != nil {
+		if function := t.loop.takeAssignment(t); function != nil {
 			function()
-			t.client = nil
-			if !t.loop.Load().finishTask(t) {
+			if !t.loop.finishTask(t) {
 				return
 			}
 		}
@@ -91,7 +77,7 @@ func (t *task) wake() { t.wakeWithPriority(priority(t.wakePriority.Load())) }
 
 func (t *task) wakeWithPriority(level priority) {
 	if !t.isQueued.Swap(true) {
-		t.loop.Load().enqueueTask(t, level)
+		t.loop.enqueueTask(t, level)
 	}
 }
 
@@ -101,7 +87,7 @@ func (t *task) suspend(deadline time.Duration) {
 		t.yield(struct{}{})
 		return
 	}
-	timers := &t.loop.Load().timers
+	timers := &t.loop.timers
 	t.wakeTime = deadline
 	heap.Push(timers, t)
 	t.yield(struct{}{})
@@ -112,14 +98,7 @@ func (t *task) suspend(deadline time.Duration) {
 
 // endTurn suspends the task until its loop has polled its sockets again.
 func (t *task) endTurn() {
-	owner := t.loop.Load()
-	owner.postponed = append(owner.postponed, t)
-	t.suspend(sched.Forever)
-}
-
-// moveTo continues the task on destination.
-func (t *task) moveTo(destination *Loop) {
-	t.destination = destination
+	t.loop.postponed = append(t.loop.postponed, t)
 	t.suspend(sched.Forever)
 }
 

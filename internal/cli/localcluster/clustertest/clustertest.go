@@ -5,7 +5,9 @@
 package clustertest
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,6 +27,7 @@ import (
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
+	"tenure/internal/platform/eventloop"
 )
 
 const (
@@ -69,10 +72,16 @@ func Create(t testing.TB, options localcluster.Options) *Cluster {
 			t.Errorf("%s exited unexpectedly: %v\n%s", process.Name, err, process.ReadLogTail(100))
 		}
 	}
+	if _, isBenchmark := t.(*testing.B); !isBenchmark {
+		require.NoError(t, os.Setenv(eventloop.WatchdogVariable, "1")) // Parallel tests cannot use t.Setenv.
+	}
 	opened, err := localcluster.Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		opened.KillAll()
+		for _, process := range opened.Processes {
+			checkLoopStalls(t, process)
+		}
 		if t.Failed() {
 			for _, process := range opened.Processes {
 				t.Logf("log of %s:\n%s", process.Name, process.ReadLogTail(30))
@@ -81,6 +90,18 @@ func Create(t testing.TB, options localcluster.Options) *Cluster {
 		require.NoError(t, opened.Close())
 	})
 	return &Cluster{Cluster: opened, t: t}
+}
+
+// checkLoopStalls fails the test if a task has stalled an event loop of process.
+func checkLoopStalls(t testing.TB, process *localcluster.Process) {
+	log, _ := os.ReadFile(process.LogPath) // A process that never started has none.
+	for line := range bytes.Lines(log) {
+		var record struct{ Msg, Cause, Stack string }
+		if bytes.Contains(line, []byte(eventloop.StallMessage)) && json.Unmarshal(line, &record) == nil {
+			t.Errorf("%s: %s: %s\n%s", process.Name, record.Msg, record.Cause, record.Stack)
+			return
+		}
+	}
 }
 
 // ReserveSubnet returns the first three components of a loopback subnet, such as "127.12.34". Until

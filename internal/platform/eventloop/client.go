@@ -1,0 +1,157 @@
+package eventloop
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tenure/internal/platform/sched"
+)
+
+// maxClientInputTime limits the time that one turn spends on new input from clients.
+const maxClientInputTime = 2 * time.Millisecond
+
+// ClientHandler serves a connection of Listener.Accept.
+type ClientHandler interface {
+	// ServeInput runs as a task when the idle connection may have input. It returns true once it has
+	// consumed all input, and false to close the connection.
+	ServeInput() (keepsOpen bool)
+	// HandleClose runs on the loop after the socket has been closed. It must not wait.
+	HandleClose()
+}
+
+// clientState is the part of a Connection that only clients use. An idle client has no task, and neither has one whose
+// input is queued. So the number of stacks, which the garbage collector scans, follows the requests in progress.
+type clientState struct {
+	handler ClientHandler
+	// serve is Connection.serveInput, bound once.
+	serve func()
+	// task is nil while the client is idle.
+	task *task
+	// The client is in at most one of its loop's lists, which it entered at listedTime.
+	list           *clientList
+	previous, next *Connection
+	listedTime     time.Duration
+}
+
+// clientList is a queue of clients that can remove any of them.
+type clientList struct{ first, last *Connection }
+
+// moveToList appends c to list, unless that is nil, and removes it from its current one.
+func (c *Connection) moveToList(list *clientList, now time.Duration) {
+	if current := c.list; current != nil {
+		if c.previous == nil {
+			current.first = c.next
+		} else {
+			c.previous.next = c.next
+		}
+		if c.next == nil {
+			current.last = c.previous
+		} else {
+			c.next.previous = c.previous
+		}
+	}
+	if c.list, c.previous, c.next, c.listedTime = list, nil, nil, now; list == nil {
+		return
+	}
+	if c.previous, list.last = list.last, c; c.previous == nil {
+		list.first = c
+	} else {
+		c.previous.next = c
+	}
+}
+
+// Serve makes handler serve a connection of Listener.Accept.
+func (c *Connection) Serve(handler ClientHandler) {
+	c.handler, c.serve = handler, c.serveInput
+	c.loop.retain()
+	c.loop.startTask(func() {
+		if c.moveToList(&c.loop.idleClients, c.pool.Now()); !c.watchEvents() {
+			c.closeClient()
+		}
+	}, priorityRunning, priorityRunning)
+}
+
+// queueInput makes the loop continue the client after those whose input arrived earlier.
+func (c *Connection) queueInput(now time.Duration) {
+	if c.list != &c.loop.clientInput {
+		c.moveToList(&c.loop.clientInput, now)
+	}
+}
+
+func (l *Loop) runClientInput() {
+	if l.clientInput.first == nil {
+		return
+	}
+	now := l.pool.Now()
+	for endTime := now + maxClientInputTime; l.clientInput.first != nil && now < endTime; now = l.pool.Now() {
+		client := l.clientInput.first
+		client.inputDelay.Add(int64(now - client.listedTime))
+		if client.moveToList(nil, 0); client.task == nil {
+			client.task = l.assignTask(client.serve, priorityRunning)
+			client.task.client = client
+		}
+		l.runTask(client.task)
+	}
+}
+
+func (c *Connection) serveInput() {
+	keepsOpen := c.handler.ServeInput()
+	c.task = nil
+	switch {
+	case !keepsOpen || c.isClosed.Load():
+		c.closeClient()
+	case c.reading.isReady:
+		c.queueInput(c.pool.Now())
+	default:
+		c.reading.turnBytes, c.writing.turnBytes = 0, 0
+		c.moveToList(&c.loop.idleClients, c.loop.turnStart)
+	}
+}
+
+func (c *Connection) closeClient() {
+	c.moveToList(nil, 0)
+	c.closeDescriptor()
+	c.loop.clientCount.Add(-1)
+	c.handler.HandleClose()
+	c.loop.release()
+}
+
+// GetInputDelay returns the total time since ResetInputDelay for which a client's input waited for its loop. Any goroutine may call it.
+func (c *Connection) GetInputDelay() time.Duration { return time.Duration(c.inputDelay.Load()) }
+
+// ResetInputDelay is called between two requests.
+func (c *Connection) ResetInputDelay() { c.inputDelay.Store(0) }
+
+// CloseIdleClients closes up to maxCount clients that have been idle for at least minIdleTime, on
+// each loop the longest idle first. It waits for the loops, and returns how many it has closed.
+func (p *Pool) CloseIdleClients(minIdleTime time.Duration, maxCount int) (closedCount int) {
+	done := p.NewSignal()
+	for _, owner := range p.loops {
+		if closedCount == maxCount || owner.clientCount.Load() == 0 {
+			continue
+		}
+		owner.startTask(func() {
+			defer done.Notify()
+			for closedCount < maxCount && owner.closeOldestClient(minIdleTime) {
+				if closedCount++; closedCount%maxEventsPerPoll == 0 {
+					owner.current.Load().endTurn()
+				}
+			}
+		}, priorityRunning, priorityRunning)
+		done.Wait(sched.Forever)
+	}
+	return closedCount
+}
+
+func (l *Loop) closeOldestClient(minIdleTime time.Duration) bool {
+	for oldest := l.idleClients.first; oldest != nil && l.pool.Now()-oldest.listedTime >= minIdleTime; oldest = l.idleClients.first {
+		// A request may have arrived since the last poll.
+		if byteCount, _ := unix.IoctlGetInt(oldest.descriptor, unix.SIOCINQ); byteCount == 0 {
+			oldest.closeClient()
+			return true
+		}
+		oldest.handleEvents(unix.EPOLLIN)
+	}
+	return false
+}
