@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,11 +27,12 @@ import (
 
 var (
 	processCounts = flag.String("processes", "100 300 1000", "the cluster sizes, in ascending order and separated by spaces; each is at least 100")
+	holdDuration  = flag.Duration("hold", 5*time.Second, "how long the controller must keep its role while idle, and again under load")
 	plotPath      = flag.String("plot", "", "an absolute path that receives an SVG plot")
 )
 
 const (
-	idleDuration = 5 * time.Second
+	settleDuration = 5 * time.Second
 	// The load starts after loadStartDelay. The fault comes faultDelay after the warm-up.
 	loadStartDelay = time.Second
 	warmupDuration = 2 * time.Second
@@ -39,7 +41,8 @@ const (
 	createRate     = 1000
 )
 
-// BenchmarkManyProcesses forms a cluster, lets it idle, and kills its controller and a tenth of its metadata servers under load.
+// BenchmarkManyProcesses forms a cluster, requires that its controller keeps the role and moves
+// no shard while idle and under load, and then kills the controller and a tenth of the metadata servers under load.
 func BenchmarkManyProcesses(b *testing.B) {
 	var sizes []float64
 	series := map[string][]float64{}
@@ -55,7 +58,7 @@ func BenchmarkManyProcesses(b *testing.B) {
 			sizes = append(sizes, float64(processCount))
 			for unit, label := range map[string]string{
 				"idle-connections": "connections, idle", "loaded-connections": "connections, after the load",
-				"controller-frames/s": "controller's messages/s", "map-kB": "map size (kB)", "idle-cores": "idle cores",
+				"idle-controller-frames/s": "controller's messages/s", "map-kB": "map size (kB)", "idle-cores": "idle cores",
 			} {
 				series[label] = append(series[label], figures[unit])
 			}
@@ -71,7 +74,7 @@ func BenchmarkManyProcesses(b *testing.B) {
 // measureCluster returns figures by unit.
 func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	options := localcluster.Options{
-		Gateways: processCount * 15 / 100, MetadataServers: processCount / 10, BackendServers: processCount * 3 / 100,
+		Gateways: processCount * 40 / 100, MetadataServers: processCount / 10, BackendServers: processCount * 3 / 100,
 		Configure: func(settings *config.Config) { settings.Cluster.ShardCount = 256 },
 	}
 	options.StorageServers = processCount - options.Gateways - options.MetadataServers - options.BackendServers
@@ -80,13 +83,21 @@ func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	cluster.StartAll()
 	cluster.WaitForBalance()
 	figures := map[string]float64{"formation-s": time.Since(start).Seconds()}
-	time.Sleep(idleDuration)
+	time.Sleep(settleDuration)
+	before := cluster.WaitForBalance()
 	measureIdleCost(b, cluster, figures)
+	measureCost(b, cluster, figures, "loaded", func() { runLoad(b, cluster, *holdDuration) })
+	after := cluster.WaitForBalance()
+	b.Logf("before the fault: %v", figures)
+	require.Equal(b, before.Controller, after.Controller)
+	require.Equal(b, before.Members, after.Members)
+	require.Equal(b, before.Shards, after.Shards)
 	measureOutage(b, cluster, figures)
 	return figures
 }
 
-func measureIdleCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64) {
+// measureCost adds the figures of the time for which action runs, which is at least holdDuration.
+func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64, phase string, action func()) {
 	const controllerRole, frameMetric = "controller", "tenure_rpc_sent_frames_total"
 	controller := cluster.FindController()
 	var processes []bench.Process
@@ -94,13 +105,41 @@ func measureIdleCost(b *testing.B, cluster *clustertest.Cluster, figures map[str
 		processes = append(processes, bench.Process{Role: string(process.Role), PID: process.GetPID()})
 	}
 	processes[slices.Index(cluster.Processes, controller)].Role = controllerRole
-	initialFrameCount, start := readMetric(b, controller, frameMetric), time.Now()
-	usage := bench.SampleUsage(b.Context(), processes, start, start.Add(idleDuration)).Usage
-	figures["controller-frames/s"] = (readMetric(b, controller, frameMetric) - initialFrameCount) / time.Since(start).Seconds()
-	for role, used := range usage {
-		figures["idle-cores"] += used.Cores
-		figures[role+"-cores"] = used.Cores
+	countBackendFrames := func() (frameCount float64) {
+		for _, process := range cluster.GetProcesses(config.RoleBackend) {
+			frameCount += readMetric(b, process, frameMetric)
+		}
+		return frameCount
 	}
+	initialCount, initialBackendCount, start := readMetric(b, controller, frameMetric), countBackendFrames(), time.Now()
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		for role, used := range bench.SampleUsage(b.Context(), processes, start, start.Add(*holdDuration)).Usage {
+			figures[phase+"-cores"] += used.Cores
+			figures[phase+"-"+role+"-cores"] = used.Cores
+		}
+	})
+	action()
+	sampler.Wait()
+	figures[phase+"-controller-frames/s"] = (readMetric(b, controller, frameMetric) - initialCount) / time.Since(start).Seconds()
+	figures[phase+"-backend-frames/s"] = (countBackendFrames() - initialBackendCount) / time.Since(start).Seconds()
+}
+
+// runLoad requires that no create fails, and that every acknowledged one is stored. It returns the output of tenure bench.
+func runLoad(b *testing.B, cluster *clustertest.Cluster, duration time.Duration) string {
+	reportPath := filepath.Join(b.TempDir(), "report.json")
+	output, err := cluster.RunCommand("bench", "--config", cluster.ConfigPath, "--output", reportPath, "--quiet", "--manifest-ratio", "0",
+		"--rate", strconv.Itoa(createRate), "--warmup", warmupDuration.String(), "--duration", duration.String(),
+		"--start-time", time.Now().Add(loadStartDelay).Format(time.RFC3339Nano))
+	require.NoError(b, err, output)
+	require.Zero(b, findFigure(b, output, `\bunsent=`))
+	checkOutput, err := cluster.RunCommand("bench", "check", "--config", cluster.ConfigPath, "--samples", "1000", reportPath)
+	require.NoError(b, err, checkOutput)
+	return output
+}
+
+func measureIdleCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64) {
+	measureCost(b, cluster, figures, "idle", func() {})
 	figures["idle-connections"], figures["idle-max-connections"] = countConnections(b, cluster)
 	figures["idle-GB"] = sumMemory(b, cluster) / 1e9
 	current, err := cluster.GetAdminClient().ReadMap()
@@ -110,7 +149,6 @@ func measureIdleCost(b *testing.B, cluster *clustertest.Cluster, figures map[str
 	figures["map-kB"] = float64(len(encoded)) / 1e3
 }
 
-// measureOutage requires that no create fails, and that every acknowledged one is stored.
 func measureOutage(b *testing.B, cluster *clustertest.Cluster, figures map[string]float64) {
 	controller, servers := cluster.FindController(), cluster.GetProcesses(config.RoleMetadata)
 	victimCount := len(servers) / 10
@@ -120,18 +158,11 @@ func measureOutage(b *testing.B, cluster *clustertest.Cluster, figures map[strin
 	victims := &localcluster.Cluster{Processes: append(servers[:victimCount], controller)}
 	defer time.AfterFunc(loadStartDelay+warmupDuration+faultDelay, victims.KillAll).Stop()
 
-	reportPath := filepath.Join(b.TempDir(), "report.json")
-	output, err := cluster.RunCommand("bench", "--config", cluster.ConfigPath, "--output", reportPath, "--quiet", "--manifest-ratio", "0",
-		"--rate", strconv.Itoa(createRate), "--warmup", warmupDuration.String(), "--duration", loadDuration.String(),
-		"--start-time", time.Now().Add(loadStartDelay).Format(time.RFC3339Nano))
-	require.NoError(b, err, output)
+	output := runLoad(b, cluster, loadDuration)
 	require.False(b, controller.IsRunning())
-	require.Zero(b, findFigure(b, output, `\bunsent=`))
 	figures["outage-ms"] = findFigure(b, output, `\blongest_outage_ms=`)
 	figures["loaded-connections"], figures["loaded-max-connections"] = countConnections(b, cluster)
 	figures["loaded-GB"] = sumMemory(b, cluster) / 1e9
-	output, err = cluster.RunCommand("bench", "check", "--config", cluster.ConfigPath, "--samples", "1000", reportPath)
-	require.NoError(b, err, output)
 }
 
 // findFigure returns the number that follows the regular expression prefix in text.
