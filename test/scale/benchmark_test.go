@@ -158,7 +158,9 @@ func measureOutage(b *testing.B, cluster *clustertest.Cluster, figures map[strin
 	victims := &localcluster.Cluster{Processes: append(servers[:victimCount], controller)}
 	defer time.AfterFunc(loadStartDelay+warmupDuration+faultDelay, victims.KillAll).Stop()
 
+	faultTime := time.Now().Add(loadStartDelay + warmupDuration + faultDelay)
 	output := runLoad(b, cluster, loadDuration)
+	b.Logf("the fault came at %s; the next controller logged:\n%s", faultTime.UTC().Format(time.StampMilli), cluster.FindController().ReadLogTail(2*victimCount+5))
 	require.False(b, controller.IsRunning())
 	figures["outage-ms"] = findFigure(b, output, `\blongest_outage_ms=`)
 	figures["loaded-connections"], figures["loaded-max-connections"] = countConnections(b, cluster)
