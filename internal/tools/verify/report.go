@@ -39,6 +39,8 @@ type Report struct {
 	AreCopiesChecked    bool          `json:"are_copies_checked"`
 	// TakeoverCount is the number of takeovers that were observed while the clients ran.
 	TakeoverCount int `json:"takeover_count"`
+	// ThrottledCount is the number of attempts that got 503 Slow Down. Each has an unknown outcome, and is retried.
+	ThrottledCount int `json:"throttled_count"`
 	// UntestedWrites names the kinds of write that the run did not test.
 	UntestedWrites []string        `json:"untested_writes"`
 	History        *history.Report `json:"history"`
@@ -86,7 +88,7 @@ func (r *Report) FormatText() string {
 func (r *Report) getSummary() bench.Summary {
 	counts := r.History.Counts
 	return bench.Summary{
-		"attempts": float64(r.History.OperationCount), "keys": float64(r.History.KeyCount),
+		"attempts": float64(r.History.OperationCount), "keys": float64(r.History.KeyCount), "throttled_attempts": float64(r.ThrottledCount),
 		"acknowledged_writes": float64(counts.AcknowledgedWrites), "refused_writes": float64(counts.RefusedWrites),
 		"unknown_writes": float64(counts.UnknownWrites), "replayed_writes": float64(counts.ReplayedWrites),
 		"reads": float64(counts.Reads), "listings": float64(counts.Listings), "events": float64(len(r.Events)), "takeovers": float64(r.TakeoverCount),

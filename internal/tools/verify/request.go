@@ -93,6 +93,9 @@ func (v *Verifier) sendRequest(ctx context.Context, clientIndex, endpointIndex i
 		for _, operation := range operations {
 			v.recorder.Record(operation)
 		}
+		if errors.Is(err, s3client.ErrThrottled) {
+			v.throttledCount.Add(1)
+		}
 		if err == nil {
 			v.answerCount.Add(1)
 		} else if !errors.Is(err, s3client.ErrNoAnswer) {

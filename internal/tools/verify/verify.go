@@ -73,9 +73,11 @@ type Verifier struct {
 	recorder  history.Recorder
 	// answerCount counts the requests with a definite outcome.
 	answerCount atomic.Int64
-	clients     []*client
-	stopClients context.CancelFunc
-	running     sync.WaitGroup
+	// throttledCount counts the attempts that got 503 Slow Down.
+	throttledCount atomic.Int64
+	clients        []*client
+	stopClients    context.CancelFunc
+	running        sync.WaitGroup
 	// takeoverCount is set once running is done.
 	takeoverCount int
 
@@ -149,7 +151,7 @@ func (v *Verifier) Finish(ctx context.Context) *Report {
 		Bucket: v.store.GetBucket(), Prefix: v.prefix, StartTime: v.startTime, Duration: loadDuration,
 		History: history.Check(operations, v.options.History), operations: operations,
 		AreRequestIDsTested: !v.options.IgnoresRequestIDs, AreCopiesChecked: v.options.CheckCopies != nil,
-		TakeoverCount: v.takeoverCount, UntestedWrites: listUntestedWrites(operations),
+		TakeoverCount: v.takeoverCount, ThrottledCount: int(v.throttledCount.Load()), UntestedWrites: listUntestedWrites(operations),
 	}
 	if finalError != nil {
 		report.History.Violations = append(report.History.Violations, history.Violation{Promise: history.PromiseDurability, Description: finalError.Error()})
