@@ -84,6 +84,15 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
 func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) {
+	outcome, err := g.commitPointer(write)
+	if outcome.Status == metadatarpc.StatusNeedsComparison {
+		return g.commitComparedPut(write)
+	}
+	return outcome, err
+}
+
+// commitPointer sends write to its owner, and moves its body while the owner rejects the volume.
+func (g *Gateway) commitPointer(write *pendingWrite) (metadatarpc.Outcome, error) {
 	for attempt := 1; ; attempt++ {
 		reply, err := g.sendWrite(write)
 		if err != nil {

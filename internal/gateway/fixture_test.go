@@ -38,6 +38,8 @@ type memoryData struct {
 	cached []string
 	// afterWrite, if set, runs before Write returns.
 	afterWrite func()
+	// beforeOpen, if set, runs at the start of the next Open.
+	beforeOpen func()
 	// writeErr, if set, fails each Write.
 	writeErr error
 }
@@ -62,6 +64,10 @@ func (d *memoryData) Write(body io.Reader, size int64, _ clustermap.VolumeClass)
 }
 
 func (d *memoryData) Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error) {
+	if beforeOpen := d.beforeOpen; beforeOpen != nil {
+		d.beforeOpen = nil
+		beforeOpen()
+	}
 	var content []byte
 	for _, piece := range pieces {
 		if d.watcher.GetMap().FindVolume(piece.Volume) == nil {

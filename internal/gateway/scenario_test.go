@@ -87,6 +87,7 @@ var scenarioEvents = map[string]func(*scenario, command){
 	"delete-bucket":  func(s *scenario, _ command) { s.removeBucket(fmt.Sprint(s.Now())) },
 	"create-bucket":  func(s *scenario, _ command) { s.addBucket() },
 	"hold-body":      func(s *scenario, _ command) { s.isHolding, s.data.afterWrite = true, s.waitForRelease },
+	"hold-read":      func(s *scenario, _ command) { s.isHolding, s.data.beforeOpen = true, s.waitForRelease },
 	"hold-log":       (*scenario).holdLog,
 	"release":        func(s *scenario, _ command) { s.isHolding = false },
 	"fail-storage":   func(s *scenario, _ command) { s.data.writeErr = object.ErrUnavailable },
@@ -116,6 +117,10 @@ func (s *scenario) runCommand(t *testing.T, data *datadriven.TestData) string {
 		return ""
 	case data.Cmd == "wait":
 		return s.reportBackgroundRequests(c)
+	case data.Cmd == "locate":
+		version, err := s.HeadObject(getName(c.getKey()))
+		require.NoError(t, err)
+		return fmt.Sprintf("body %d, written at %d", version.Pieces[0].Extent+1, version.WrittenAt)
 	case data.Cmd == "count-bodies":
 		return strconv.Itoa(len(s.data.bodies))
 	}
@@ -231,6 +236,12 @@ func formatResult(result object.WriteResult, err error) string {
 func (s *scenario) sendPut(c command) string {
 	input := newPut("", c.input, "", unconditional)
 	input.Write = *s.parseWrite(c)
+	if c.hasFlag("collides-with") {
+		input.Body = stringBody{strings.NewReader(c.input), c.arguments["collides-with"]}
+	}
+	if c.hasFlag("content-type") {
+		input.Headers = []object.Header{{Name: "content-type", Value: c.arguments["content-type"]}}
+	}
 	return formatResult(s.PutObject(input))
 }
 

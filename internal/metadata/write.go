@@ -204,7 +204,9 @@ func (w *clientWrite) recordStatus(status metadatarpc.Status) metadatarpc.Outcom
 }
 
 func (w *clientWrite) decidePut() (metadatarpc.Outcome, error) {
-	if status := w.checkConditions(); status != metadatarpc.StatusOK {
+	if status := w.checkConditions(); status == metadatarpc.StatusCreateOnly && w.mayBeIdentical() {
+		return w.decideIdenticalPut(), nil
+	} else if status != metadatarpc.StatusOK {
 		return w.recordStatus(status), nil
 	}
 	if !w.acceptsPieces(w.Object.Pieces) {

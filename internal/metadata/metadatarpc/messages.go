@@ -128,6 +128,9 @@ type WriteDetails struct {
 	Format1RequestID object.RequestID
 	// Patch is an RFC 6902 JSON Patch of at most object.MaxPatchBytes.
 	Patch []byte `msg:",limit=262144"`
+	// ComparedVersion and HasEqualBytes answer StatusNeedsComparison.
+	ComparedVersion VersionID
+	HasEqualBytes   bool
 }
 
 // VersionID distinguishes a version from the other versions of its key. A relocation keeps it.

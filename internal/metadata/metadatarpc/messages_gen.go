@@ -2224,8 +2224,8 @@ func (z *Write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.PartNumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -2261,6 +2261,19 @@ func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, z.Patch)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.ComparedVersion.Creator.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ComparedVersion", "Creator")
+		return
+	}
+	o, err = z.ComparedVersion.ETag.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ComparedVersion", "ETag")
+		return
+	}
+	o = msgp.AppendBool(o, z.HasEqualBytes)
 	return
 }
 
@@ -2408,6 +2421,48 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ComparedVersion")
+			return
+		}
+		for zb0006 > 0 {
+			bts, err = z.ComparedVersion.Creator.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ComparedVersion", "Creator")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			bts, err = z.ComparedVersion.ETag.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ComparedVersion", "ETag")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			for ; zb0006 > 0; zb0006-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasEqualBytes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasEqualBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2426,6 +2481,6 @@ func (z *WriteDetails) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch)
+	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize
 	return
 }

@@ -61,6 +61,8 @@ const (
 	// StatusStorageFull means that the storage servers have no space for a patched body, or that
 	// the backend has only the space that deletes, flushes and takeovers need.
 	StatusStorageFull
+	// StatusNeedsComparison means that a put succeeds only if its bytes equal those of the current version, which the gateway must check.
+	StatusNeedsComparison
 )
 
 var refusalErrors = [...]error{

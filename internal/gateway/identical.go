@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+	"tenure/internal/platform/buffer"
+)
+
+// maxComparisonAttempts limits how often a put is compared again, because the version changed or moved meanwhile.
+const maxComparisonAttempts = 4
+
+// commitComparedPut commits a put that a create-only rule admits only if its bytes equal the current version's.
+func (g *Gateway) commitComparedPut(write *pendingWrite) (metadatarpc.Outcome, error) {
+	cause := "it keeps changing"
+	for range maxComparisonAttempts {
+		// Even after a failure the owner may decide the put, as it does if the key is now absent.
+		if err := g.compareWithCurrent(write); err != nil {
+			cause = err.Error()
+		}
+		if outcome, err := g.commitPointer(write); outcome.Status != metadatarpc.StatusNeedsComparison {
+			return outcome, err
+		}
+	}
+	return metadatarpc.Outcome{}, fmt.Errorf("%w: compare the body with the key's current version: %s", object.ErrUnavailable, cause)
+}
+
+// compareWithCurrent sets write.Details to the key's current version and the result of the comparison, unless it fails.
+func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
+	if write.Object.Size > pacedBytes {
+		write.permit.Suspend()
+	}
+	current, err := g.HeadObject(write.name)
+	if err != nil {
+		return err
+	}
+	isEqual, err := g.hasEqualBytes(&write.Object, current)
+	if err == nil {
+		write.Details = &metadatarpc.WriteDetails{ComparedVersion: metadatarpc.GetVersionID(current), HasEqualBytes: isEqual}
+	}
+	return err
+}
+
+// hasEqualBytes reads both bodies from the storage servers. Unlike OpenObject, it follows neither to other pieces.
+func (g *Gateway) hasEqualBytes(left, right *object.Object) (bool, error) {
+	if left.Size != right.Size || left.Size == 0 {
+		return left.Size == right.Size, nil
+	}
+	var readers [2]io.Reader
+	for index, version := range [...]*object.Object{left, right} {
+		reader, err := g.data.Open(version.Pieces, 0, version.Size)
+		if err != nil {
+			return false, err
+		}
+		defer reader.Close()
+		readers[index] = reader
+	}
+	stepBytes := min(left.Size, pacedBytes)
+	scratch := buffer.Allocate(2 * int(stepBytes))
+	defer scratch.Release()
+	for remainingBytes := left.Size; remainingBytes > 0; remainingBytes -= stepBytes {
+		length := min(remainingBytes, stepBytes)
+		leftBytes, rightBytes := scratch.Bytes[:length], scratch.Bytes[length:2*length]
+		_, leftErr := io.ReadFull(readers[0], leftBytes)
+		_, rightErr := io.ReadFull(readers[1], rightBytes)
+		if err := errors.Join(leftErr, rightErr); err != nil || !bytes.Equal(leftBytes, rightBytes) {
+			return false, err
+		}
+	}
+	return true, nil
+}
