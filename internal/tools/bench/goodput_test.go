@@ -42,14 +42,14 @@ func TestPhasesCountRequestsByScheduledTime(t *testing.T) {
 		report.Options.ClientIndex, report.Options.Phases = clientIndex, []Phase{{Duration: time.Second}, {Duration: time.Second}}
 		report.StartTime, report.EndTime = time.Unix(1000, 0), time.Unix(1002, 0)
 		for _, request := range []struct {
-			scheduledMilliseconds, latencyMilliseconds time.Duration
-			outcome                                    outcome
+			offset, latency time.Duration
+			outcome         outcome
 		}{
 			{-1, 10, outcomeSucceeded}, {999, 1000, outcomeSucceeded}, {0, 10, outcomeRefused},
 			{1000, 1001, outcomeSucceeded}, {1000, 2001, outcomeSucceeded}, {1000, 700, outcomeThrottled}, {1000, 10, outcomeFailed}, {1000, 10, outcomeUnsent},
 		} {
-			s := sample{operation: operationCreate, outcome: request.outcome, scheduledTime: report.StartTime.Add(request.scheduledMilliseconds * time.Millisecond)}
-			s.sendTime, s.endTime = s.scheduledTime, s.scheduledTime.Add(request.latencyMilliseconds*time.Millisecond)
+			s := sample{operation: operationCreate, outcome: request.outcome, scheduledTime: report.StartTime.Add(request.offset * time.Millisecond)}
+			s.sendTime, s.endTime = s.scheduledTime, s.scheduledTime.Add(request.latency*time.Millisecond)
 			report.addSample(&s)
 		}
 		reports[clientIndex] = reloadReport(t, report)
