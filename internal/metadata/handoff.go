@@ -12,9 +12,11 @@ import (
 
 const openConcurrency = 64
 
-// PrefetchLog starts reading the log of another incarnation, whose shards may be assigned soon. It does not block.
-func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID, _ []clustermap.IncarnationID) {
-	s.prefetcher.StartPrefetch(s.Endpoint.Runtime, s.Backend, incarnation)
+// PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors. It does not block.
+func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID) {
+	if active := s.owner.Load(); active != nil {
+		s.logReader.StartPrefetch(incarnation, commitlog.ListSuccessors(s.Watcher.GetMap(), successors, active.incarnation))
+	}
 }
 
 // openShards opens shards in the background (R10). Shards with the same sealed log share one read of it.
@@ -29,11 +31,11 @@ func (o *owner) openShards(current *clustermap.Map, shards []*shard) {
 			}
 			return sameSource
 		})
-		o.Endpoint.Runtime.Go(func() { o.openFromSource(source, group) })
+		o.Endpoint.Runtime.Go(func() { o.openFromSource(current, source, group) })
 	}
 }
 
-func (o *owner) openFromSource(source clustermap.Source, group []*shard) {
+func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source, group []*shard) {
 	runtime := o.Endpoint.Runtime
 	var states map[clustermap.ShardID]*commitlog.ShardState
 	var sourceErr error
@@ -43,7 +45,13 @@ func (o *owner) openFromSource(source clustermap.Source, group []*shard) {
 		for position, target := range group {
 			ids[position] = target.id
 		}
-		states, sourceErr = commitlog.ReadSealedLog(runtime, o.Backend, source.Incarnation, source.End, ids, o.prefetcher.TakeLog(source.Incarnation))
+		var successors []clustermap.IncarnationID
+		for _, assignment := range current.Shards {
+			if assignment.Source == source {
+				successors = append(successors, assignment.Owner)
+			}
+		}
+		states, sourceErr = o.logReader.ReadSealedLog(source.Incarnation, source.End, ids, commitlog.ListSuccessors(current, successors, o.incarnation))
 	case clustermap.SourceEmpty, clustermap.SourceManifest:
 	default:
 		sourceErr = fmt.Errorf("shard %d is not open here, and the map gives it source kind %d", group[0].id, source.Kind)

@@ -74,7 +74,7 @@ type serverState struct {
 	options        Options
 	indexStore     *index.Store
 	bodies         *patchBodies
-	prefetcher     commitlog.Prefetcher
+	logReader      *commitlog.SharedReader
 	counters       counters
 	hotKeys        hotKeySampler
 	retention      retentionState
@@ -100,6 +100,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	indexStore := index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger)
 	server := &Server{Dependencies: dependencies, serverState: &serverState{options: options, indexStore: indexStore}, ctx: ctx}
 	server.bodies = &patchBodies{endpoint: endpoint, watcher: dependencies.Watcher, data: dependencies.Data}
+	server.logReader = commitlog.NewSharedReader(endpoint, dependencies.Backend)
 	server.chooseIncarnation()
 	metadatarpc.TransferBody.Handle(endpoint, server.bodies.transferDirectly)
 	metadatarpc.Execute.HandleInline(endpoint, server.handleRequest)

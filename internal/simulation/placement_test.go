@@ -125,9 +125,17 @@ func TestReleasePausesAShardBriefly(t *testing.T) {
 	})
 }
 
-// TestTakeoverAfterAPauseDoesNotWaitForTheLog pauses an owner with a long log and 11 successors. Each backend
-// server sends at most 40,000 messages per second, so their reads of that log take over a second.
 func TestTakeoverAfterAPauseDoesNotWaitForTheLog(t *testing.T) {
+	runTakeoverOfALongLog(t, (*cluster).pauseNode, 1500*time.Millisecond, 2600*time.Millisecond)
+}
+
+func TestTakeoverAfterACrashReadsTheLogOnce(t *testing.T) {
+	runTakeoverOfALongLog(t, (*cluster).crashNode, 0, 700*time.Millisecond)
+}
+
+// runTakeoverOfALongLog stops an owner with a long log and 11 successors, and bounds the longest request. Each backend
+// server sends at most 40,000 messages per second, so it would take over a second for each successor to read that log.
+func runTakeoverOfALongLog(t *testing.T, stopNode func(*cluster, *node) func(), minimum, maximum time.Duration) {
 	runPlacementTest(t, newNetworkedScenario(12, 132), func(f *placementFixture) {
 		f.useNetworkLatency()
 		for _, n := range f.listNodes(roleBackend) {
@@ -148,17 +156,17 @@ func TestTakeoverAfterAPauseDoesNotWaitForTheLog(t *testing.T) {
 		f.waitForCondition("the log is short", time.Minute, func() bool { return victim.metadata.Server.GetStatistics().BatchCount > 3500 })
 		stop()
 		f.startLoad(10*time.Millisecond, func(sender *client) { f.sendTimed(sender, sender.newHead(chooseOne(f.GetRandom(), f.keys...))) })
-		pausedAt, fencedAt := f.Now(), time.Duration(0)
+		stoppedAt, fencedAt := f.Now(), time.Duration(0)
 		f.ledger.SetCallObserver(func(call backendmodel.Call) {
 			if call.Operation == backendmodel.OperationPut && call.Key == "fence" {
 				fencedAt = f.Now()
 			}
 		})
-		f.pauseNode(victim)
+		stopNode(f.cluster, victim)
 		_, longest := f.measureLatencies(func() { f.Sleep(5 * time.Second) })
-		t.Logf("fence after %v, longest request: %v", fencedAt-pausedAt, longest)
-		require.Greater(t, longest, 1500*time.Millisecond)
-		require.Less(t, longest, 2600*time.Millisecond)
+		t.Logf("fence after %v, longest request: %v", fencedAt-stoppedAt, longest)
+		require.Greater(t, longest, minimum)
+		require.Less(t, longest, maximum)
 	})
 }
 

@@ -35,7 +35,7 @@ func (c *cluster) checkRecoverability(n *node) error {
 		return err
 	}
 	shard := chooseOne(c.GetRandom(), report.Opened...).Shard
-	states, err := commitlog.ReadSealedLog(runtime, view, report.Incarnation, committed, []clustermap.ShardID{shard}, commitlog.PrefetchedLog{})
+	states, err := commitlog.ReadSealedLog(runtime, view, report.Incarnation, committed, []clustermap.ShardID{shard})
 	if err != nil {
 		return err
 	}

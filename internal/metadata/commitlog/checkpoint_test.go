@@ -20,7 +20,7 @@ func TestFirstCheckpointNeedsNoTruncatedBatch(t *testing.T) {
 		require.NoError(t, f.log.WaitForCommit(f.log.SetCheckpoint(Checkpoint{clustermap.Checkpoint{Shard: 1, Epoch: 2, Manifest: "opened"}, staleSequence})))
 		sealed, err := Seal(f.process, f.memory, testIncarnation)
 		require.NoError(t, err)
-		states, err := ReadSealedLog(f.process, f.memory, testIncarnation, sealed.End, []clustermap.ShardID{1}, PrefetchedLog{})
+		states, err := ReadSealedLog(f.process, f.memory, testIncarnation, sealed.End, []clustermap.ShardID{1})
 		require.NoError(t, err)
 		require.Equal(t, "opened", states[1].Manifest)
 	})

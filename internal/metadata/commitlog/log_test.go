@@ -54,7 +54,7 @@ func (f *fixture) appendPayload(payload string) *[]error {
 func (f *fixture) sealAndReplay(store backend.Backend) (manifest string, payloads []string) {
 	sealed, err := Seal(f.process, store, testIncarnation)
 	require.NoError(f.t, err)
-	states, err := ReadSealedLog(f.process, store, testIncarnation, sealed.End, []clustermap.ShardID{0}, PrefetchedLog{})
+	states, err := ReadSealedLog(f.process, store, testIncarnation, sealed.End, []clustermap.ShardID{0})
 	require.NoError(f.t, err)
 	for _, payload := range states[0].Payloads {
 		payloads = append(payloads, string(payload))
@@ -209,7 +209,7 @@ func TestMissingBatchIsAnError(t *testing.T) {
 		sealed, err := Seal(f.process, f.memory, testIncarnation)
 		require.NoError(t, err)
 		require.NoError(t, f.memory.Delete(getPartition(testIncarnation), lostKey))
-		_, err = ReadSealedLog(f.process, f.memory, testIncarnation, sealed.End, []clustermap.ShardID{0}, PrefetchedLog{})
+		_, err = ReadSealedLog(f.process, f.memory, testIncarnation, sealed.End, []clustermap.ShardID{0})
 		require.ErrorIs(t, err, backend.ErrMissing)
 	})
 }

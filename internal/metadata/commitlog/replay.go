@@ -9,7 +9,8 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-const replayConcurrency = 128
+// replayConcurrency is the number of stripes that one replay reads at a time, from the backend or from other successors.
+const replayConcurrency = 8
 
 // ShardState is a shard's last checkpoint in a sealed log, and the decisions to apply to it, in order.
 type ShardState struct {
@@ -18,9 +19,16 @@ type ShardState struct {
 }
 
 // ReadSealedLog returns the state of each of shards in the log of incarnation through end (R10).
-func ReadSealedLog(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID, prefetched PrefetchedLog) (map[clustermap.ShardID]*ShardState, error) {
-	partition := getPartition(incarnation)
-	table, err := readTable(store, partition, end)
+func ReadSealedLog(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID) (map[clustermap.ShardID]*ShardState, error) {
+	return replayLog(runtime, store, incarnation, end, shards, func(request *stripeRequest) (*stripeReply, error) {
+		return newCachedStripe(runtime).readRecords(runtime, store, request)
+	})
+}
+
+func replayLog(runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID,
+	readRecords func(*stripeRequest) (*stripeReply, error),
+) (map[clustermap.ShardID]*ShardState, error) {
+	table, err := readTable(store, getPartition(incarnation), end)
 	if err != nil {
 		return nil, err
 	}
@@ -34,20 +42,19 @@ func ReadSealedLog(runtime sched.Runtime, store backend.Backend, incarnation clu
 		states[shard] = &ShardState{Checkpoint: table[index]}
 		first = min(first, table[index].ReplayStart)
 	}
-	batches := make([]*batch, end+1-first)
-	err = sched.RunParallel(runtime, len(batches), replayConcurrency, func(index int) (err error) {
-		if batches[index] = prefetched.batches[first+uint64(index)]; batches[index] == nil {
-			batches[index], err = readBatch(store, partition, first+uint64(index))
-		}
+	requests := listStripes(incarnation, first, end, slices.Sorted(slices.Values(shards)))
+	replies := make([]*stripeReply, len(requests))
+	err = sched.RunParallel(runtime, len(requests), replayConcurrency, func(index int) (err error) {
+		replies[index], err = readRecords(&requests[index])
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, replayed := range batches {
-		for _, decision := range replayed.records {
-			if state := states[decision.shard]; state != nil && replayed.Sequence >= state.ReplayStart {
-				state.Payloads = append(state.Payloads, decision.payload)
+	for _, reply := range replies {
+		for _, decision := range reply.Records {
+			if state := states[decision.Shard]; state != nil && decision.Sequence >= state.ReplayStart {
+				state.Payloads = append(state.Payloads, decision.Payload)
 			}
 		}
 	}

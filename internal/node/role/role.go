@@ -37,8 +37,9 @@ type Environment struct {
 	Logger   *slog.Logger
 	// Exit ends a process that has lost its name, or was refused it (R23). It does not block.
 	Exit func(reason error)
-	// BackendHints is used by a metadata server.
+	// BackendHints and GetBusyTime are used by a metadata server. See controller.Dependencies for the second.
 	BackendHints backend.Hints
+	GetBusyTime  func() time.Duration
 }
 
 // Options holds the tunables of every component.
@@ -117,7 +118,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	options.Controller.RequestAgeLimit = options.Metadata.RequestAgeLimit
 	started.Controller = controller.Start(ctx, controller.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
-		Node: environment.Node, Owner: started.Server, Logger: environment.Logger, Exit: environment.Exit,
+		Node: environment.Node, Owner: started.Server, Logger: environment.Logger, Exit: environment.Exit, GetBusyTime: environment.GetBusyTime,
 	}, options.Controller)
 	// The collector reads each body once.
 	options.Extent.CacheBytes = 0
