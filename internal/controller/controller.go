@@ -237,10 +237,5 @@ func (c *Controller) handleRequest(request *controllerrpc.Request) (*controllerr
 		}
 		return reply, err
 	}
-	current := c.dependencies.Watcher.GetMap()
-	if !request.Relay || current == nil || current.FindMember(current.Controller) == nil {
-		return nil, controllerrpc.ErrNotController
-	}
-	request.Relay = false
-	return controllerrpc.Execute.Call(c.dependencies.Endpoint, current.FindMember(current.Controller).GetPeer(), request.Timeout, request)
+	return nil, controllerrpc.ErrNotController
 }

@@ -36,8 +36,8 @@ type storageManager struct {
 	runtime  sched.Runtime
 	options  *Options
 	logger   *slog.Logger
-	// host is that of the controller.
-	host      string
+	// relaying is endpoint with the storage servers as relays.
+	relaying  rpc.Endpoint
 	wakeRound sched.Signal
 	repairs   *repairer
 
@@ -50,9 +50,10 @@ type storageManager struct {
 func newStorageManager(publisher mapPublisher, dependencies Dependencies, options *Options, moveCount *atomic.Uint64) *storageManager {
 	runtime := dependencies.Endpoint.Runtime
 	s := &storageManager{
-		maps: publisher, endpoint: dependencies.Endpoint, runtime: runtime, options: options, logger: dependencies.Logger, host: dependencies.Node.Host,
+		maps: publisher, endpoint: dependencies.Endpoint, runtime: runtime, options: options, logger: dependencies.Logger,
 		wakeRound: runtime.NewSignal(), servers: map[string]*serverState{},
 	}
+	s.relaying = s.endpoint.WithRelays(s.listRelays)
 	s.repairs = &repairer{
 		endpoint: s.endpoint, options: s.options, logger: s.logger, jobEnded: s.wakeRound,
 		moveCount: moveCount, jobs: map[clustermap.VolumeID]*copyJob{},
@@ -60,19 +61,24 @@ func newStorageManager(publisher mapPublisher, dependencies Dependencies, option
 	return s
 }
 
-// isCutOff reports whether more storage servers run without answering this process than answer it.
+// isCutOff reports whether more storage servers run without answering this process than answer it,
+// or whether all that answer have long needed a relay. Repair makes direct calls.
 func (s *storageManager) isCutOff() bool {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	balance, now := 0, s.runtime.Now()
+	balance, directCount, relayedCount, now := 0, 0, 0, s.runtime.Now()
 	for _, state := range s.servers {
 		if !state.isDown() {
-			balance--
+			if balance--; s.endpoint.GetHealth(state.GetPeer()).GetFailureDuration() > 2*downPollCount*s.options.StorageTimeout {
+				relayedCount++
+			} else {
+				directCount++
+			}
 		} else if state.heardAt > state.failingSince+2*downPollCount*s.options.StorageTimeout && now-state.heardAt < 2*s.options.LeaseDuration && state.failedPollCount > 2*downPollCount {
 			balance++
 		}
 	}
-	return balance > 0
+	return balance > 0 || directCount == 0 && relayedCount > 0
 }
 
 func (s *storageManager) runRounds(ctx context.Context) {
@@ -119,47 +125,23 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 	}
 }
 
-// sendPoll requires s.stateMutex. After a direct call has failed, it also asks through a relay, and uses the first
-// reply. So a cut link does not close the server's volumes, which may be the only ones that some gateway reaches.
+// sendPoll asks through another storage server if the link to this one is cut. So a cut
+// link does not close the server's volumes, which may be the only ones that some gateway reaches.
 func (s *storageManager) sendPoll(current *clustermap.Map, state *serverState) {
-	endpoint, timeout := s.endpoint, s.options.StorageTimeout
-	pendingCount, isRecorded := 1, false
-	receiveReply := func(status *storagerpc.Status, err error, isDirect bool) {
+	request, peer := &storagerpc.StatusRequest{MapVersion: current.Version}, state.GetPeer()
+	storagerpc.GetStatus.Send(s.relaying, peer, s.options.StorageTimeout, request, func(status *storagerpc.Status, err error) {
 		s.stateMutex.Lock()
 		defer s.stateMutex.Unlock()
-		if isDirect {
-			state.directCallFailed = err != nil
-		}
-		if pendingCount--; !isRecorded && (err == nil || pendingCount == 0) {
-			isRecorded = true
-			s.recordPoll(state, status, err)
-		}
-	}
-	if relay := s.selectRelay(current, state); relay != nil {
-		pendingCount++
-		request := &storagerpc.StatusRequest{MapVersion: current.Version, RelayTo: state.Name}
-		storagerpc.GetStatus.Send(endpoint, relay.GetPeer(), timeout, request, func(status *storagerpc.Status, err error) { receiveReply(status, err, false) })
-	}
-	request := &storagerpc.StatusRequest{MapVersion: current.Version}
-	storagerpc.GetStatus.Send(endpoint, state.GetPeer(), timeout, request, func(status *storagerpc.Status, err error) { receiveReply(status, err, true) })
+		state.directCallFailed = err != nil || !s.endpoint.GetHealth(peer).IsResponsive()
+		s.recordPoll(state, status, err)
+	})
 }
 
-// selectRelay returns a random server that answers direct calls, preferably on a third host, or nil if state needs or has none.
-func (s *storageManager) selectRelay(current *clustermap.Map, state *serverState) *serverState {
-	if !state.directCallFailed {
-		return nil
+func (s *storageManager) listRelays() (relays []rpc.Peer) {
+	for _, server := range s.maps.getMap().StorageServers {
+		relays = append(relays, server.GetPeer())
 	}
-	var relays []*serverState
-	for _, server := range current.StorageServers {
-		if relay := s.servers[server.Name]; relay != nil && relay.isReady() && !relay.directCallFailed {
-			relays = append(relays, relay)
-		}
-	}
-	if len(relays) == 0 {
-		return nil
-	}
-	relays = preferServers(relays, func(relay *serverState) bool { return relay.Host != s.host })
-	return relays[s.runtime.Random()%uint64(len(relays))]
+	return relays
 }
 
 // recordPoll requires s.stateMutex.

@@ -20,7 +20,7 @@ type serverState struct {
 	diskFailingSince time.Duration
 	// incompleteSince has the time from which each replica has been damaged or not caught up. A poll replaces it, and never changes it.
 	incompleteSince map[clustermap.VolumeID]time.Duration
-	// directCallFailed is set if the last status call without a relay failed.
+	// directCallFailed is set if the last status call failed, or needed a relay.
 	directCallFailed bool
 	polling          bool
 	nextPollAt       time.Duration

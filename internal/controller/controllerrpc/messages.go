@@ -19,7 +19,7 @@ import (
 
 // The methods.
 var (
-	// Execute is answered by the controller. Other metadata servers relay or refuse it.
+	// Execute is answered by the controller. Other metadata servers refuse it.
 	Execute = rpc.NewMethod[Request, Reply]("controller.execute", rpc.LaneLiveness)
 	// Probe is answered by every metadata server.
 	Probe = rpc.NewMethod[rpc.Empty, ProbeReply]("controller.probe", rpc.LaneLiveness)
@@ -35,9 +35,6 @@ var (
 
 // Request holds exactly one of Member, Gateway, Storage, Change and Status.
 type Request struct {
-	// Relay asks a metadata server that is not the controller to forward the request, within Timeout.
-	Relay   bool
-	Timeout time.Duration
 	Member  *MemberReport        `msg:",omitempty"`
 	Gateway *GatewayHeartbeat    `msg:",omitempty"`
 	Storage *StorageRegistration `msg:",omitempty"`

@@ -37,7 +37,7 @@ type Health struct {
 	state atomic.Uint32
 	// relay is set while state is PeerRelayed.
 	relay atomic.Pointer[Peer]
-	// listRelays is set once an Endpoint with relays has used the peer.
+	// listRelays is that of the latest Endpoint with relays that has used the peer.
 	listRelays atomic.Pointer[func() []Peer]
 	// startedCount and endedCount count the calls other than probes.
 	startedCount, endedCount atomic.Uint64

@@ -31,7 +31,7 @@ type relayingTransport struct {
 // GetHealth implements Transport.
 func (t *relayingTransport) GetHealth(peer Peer) *Health {
 	health := t.Transport.GetHealth(peer)
-	if health.listRelays.Load() == nil {
+	if health.listRelays.Load() != &t.listRelays {
 		health.listRelays.Store(&t.listRelays)
 	}
 	return health
