@@ -7,6 +7,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"tenure/internal/gateway/s3"
+	"tenure/internal/node/config"
 )
 
 // A gateway divides its memory limit by these. The remaining quarter is for the garbage collector's slack and the process itself.
@@ -32,14 +33,21 @@ func readMemoryLimit() int64 {
 	return limit
 }
 
+// fitDataMemory lowers the memory of a storage server's two queues, and of each of a metadata server's three extent clients.
+func (p *process) fitDataMemory() {
+	const queueShareDivisor, clientShareDivisor = 4, 32
+	p.Options.Storage.MaxQueuedBytes = min(p.Options.Storage.MaxQueuedBytes, p.memoryLimit/queueShareDivisor)
+	if p.self.Role == config.RoleMetadata {
+		p.Options.Extent.MemoryBytes = min(p.Options.Extent.MemoryBytes, p.memoryLimit/clientShareDivisor)
+	}
+}
+
 // fitMemoryLimit lowers the gateway's body cache, connections and budgets to their shares of the memory limit.
 func (p *process) fitMemoryLimit(options *s3.Options) {
 	limit, data := p.memoryLimit, &p.Options.Extent
 	data.CacheBytes = min(data.CacheBytes, limit/cacheShareDivisor)
 	options.FitConnections(int(limit / connectionShareDivisor / options.GetConnectionBytes()))
-	budgets := []*int64{
-		&options.MaxBufferedBytes, &p.Options.Gateway.MaxReplaceBytes, &data.MaxArrivingBytes, &data.MaxSlowBytes, &data.MaxBatchedBytes, &data.MaxStreamedBytes, &data.MaxReadAheadBytes,
-	}
+	budgets := []*int64{&options.MaxBufferedBytes, &p.Options.Gateway.MaxReplaceBytes, &data.MemoryBytes}
 	var totalBytes int64
 	for _, budget := range budgets {
 		totalBytes += *budget

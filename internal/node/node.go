@@ -160,6 +160,7 @@ func (p *process) handleProbes(running service) {
 }
 
 func (p *process) startService(ctx context.Context) (service, error) {
+	p.fitDataMemory()
 	switch p.self.Role {
 	case config.RoleGateway:
 		return p.startGateway(ctx)

@@ -11,7 +11,9 @@ import (
 func TestPartialCopiesUnderStorageFaults(t *testing.T) {
 	t.Parallel()
 	var summary Summary
-	for seed, runCount := *firstSeed, max(*seedCount/8, 25); summary.RunCount < runCount; seed++ {
+	// Few runs release a former server, so the search goes on past runCount until one has.
+	const rarePath, maxRunFactor = "reached: former server released", 5
+	for seed, runCount := *firstSeed, max(*seedCount/8, 25); summary.RunCount < runCount || summary.Counts[rarePath] == 0 && summary.RunCount < maxRunFactor*runCount; seed++ {
 		scenario := NewScenario(seed)
 		if scenario.Mode != ModeOverlapping || scenario.FocusRole != "" || scenario.StorageCount < 3 {
 			continue
@@ -21,7 +23,7 @@ func TestPartialCopiesUnderStorageFaults(t *testing.T) {
 		summary.AddResult(scenario, Run(scenario, getLogOutput()))
 	}
 	require.NoError(t, summary.GetError())
-	for _, path := range []string{"reached: partial copy", "reached: former server released"} {
+	for _, path := range []string{"reached: partial copy", rarePath} {
 		t.Logf("%s: %d times in %d runs", path, summary.Counts[path], summary.RunCount)
 		require.Positive(t, summary.Counts[path], path)
 	}

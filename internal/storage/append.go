@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -37,14 +38,14 @@ func (w *recordWriter) handleAppend(request *storagerpc.AppendRequest, respond f
 		respond(nil, fmt.Errorf("%w: append of %d bytes at %v has a bad address, length or checksum", storagerpc.ErrBadRequest, size, request.Address))
 		return
 	}
-	appended := write{address: request.Address, records: records, attachment: request.Data, mayUseHeadroom: request.MayUseHeadroom, respond: respond}
+	appended := write{address: request.Address, records: records, attachment: request.Data, deadline: request.Deadline, mayUseHeadroom: request.MayUseHeadroom, respond: respond}
 
 	w.table.mutex.Lock()
 	var err error
-	switch w.queuedAppendBytes += size; {
-	case w.queuedAppendBytes > w.options.MaxQueuedAppendBytes:
+	switch w.queuedAppendBytes += appended.getMemoryBytes(); {
+	case w.queuedAppendBytes > w.options.MaxQueuedBytes:
 		w.table.statistics.OverloadCount++
-		err = fmt.Errorf("%w: MaxQueuedAppendBytes=%d", rpc.ErrOverloaded, w.options.MaxQueuedAppendBytes)
+		err = fmt.Errorf("%w: the appends exceed MaxQueuedBytes=%d", rpc.ErrOverloaded, w.options.MaxQueuedBytes)
 	case w.table.findVolume(request.Address.Volume) == nil && w.table.getMapVersion() < request.MapVersion:
 		w.startAppendAfterMap(request.MapVersion, appended)
 	default:
@@ -76,7 +77,7 @@ func (w *recordWriter) startAppendAfterMap(version clustermap.Version, appended 
 
 func (w *recordWriter) rejectAppend(appended write, err error) {
 	w.table.mutex.Lock()
-	w.queuedAppendBytes -= int64(len(appended.records))
+	w.queuedAppendBytes -= appended.getMemoryBytes()
 	w.table.mutex.Unlock()
 	appended.finish(nil, err)
 }
@@ -140,6 +141,10 @@ func (w *recordWriter) drainWriteQueue(v *volume, extent uint64, queue *writeQue
 			return
 		}
 		w.table.mutex.Unlock()
+		if queue.hasGroupExpired(w.runtime.Now()) {
+			w.finishWrites(v, queue.group, rpc.ErrTimeout)
+			continue
+		}
 		if err == nil { // After an error, the writes that were queued behind it fail too.
 			err = w.files.useFile(fileKey{v.id, extent}, true, func(file File) error { return queue.writeGroup(file, w.options.PrewriteBytes) })
 		}
@@ -151,7 +156,7 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 	w.table.mutex.Lock()
 	if err == nil {
 		w.table.statistics.SyncCount++
-	} else {
+	} else if !errors.Is(err, rpc.ErrTimeout) { // An expired group was not written.
 		w.table.statistics.DiskErrorCount++
 		w.logger.Error("write failed; the replica is sealed", "volume", v.id, "error", err)
 		v.sealed = true
@@ -162,7 +167,7 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 	for _, finished := range writes {
 		if finished.isAppend() {
 			v.pendingAppendCount--
-			w.queuedAppendBytes -= int64(len(finished.records))
+			w.queuedAppendBytes -= finished.getMemoryBytes()
 		}
 		if err == nil {
 			v.usedBytes += v.stored.Add(finished.address.GetRange(int64(len(finished.records)/record.Size))) * record.Size

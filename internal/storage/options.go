@@ -10,9 +10,8 @@ type Options struct {
 	MaxUsedBytes int64
 	// MaxHeadroomBytes limits the last eighth of the space, which only relocation may use.
 	MaxHeadroomBytes int64
-	// MaxQueuedAppendBytes and MaxQueuedReadBytes limit the requests that wait for the disk.
-	MaxQueuedAppendBytes int64
-	MaxQueuedReadBytes   int64
+	// MaxQueuedBytes limits the memory of the appends that wait for the disk, and separately that of the reads.
+	MaxQueuedBytes int64
 	// MaxConcurrentReads limits the reads that are issued to the disk at once.
 	MaxConcurrentReads int
 	// MaxOpenFiles limits the extents that stay open.
@@ -41,8 +40,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		MaxHeadroomBytes:       1 << 30,
 		ReserveBytes:           256 << 20,
-		MaxQueuedAppendBytes:   256 << 20,
-		MaxQueuedReadBytes:     256 << 20,
+		MaxQueuedBytes:         256 << 20,
 		MaxConcurrentReads:     64,
 		MaxOpenFiles:           4096,
 		PrewriteBytes:          256 << 10,

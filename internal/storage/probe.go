@@ -2,9 +2,11 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
+	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
@@ -24,13 +26,15 @@ type diskProber struct {
 	health  *diskHealth
 	table   *replicaTable
 	reader  *recordReader
+	// probeFileLock serializes Disk.Probe between the rounds and the calls.
+	probeFileLock *sched.Semaphore
 }
 
 // probeDisk runs one round: a write, a sync and a read of the probe file, and a read of a stored record.
 func (p *diskProber) probeDisk() {
 	wasFailed := p.health.getFailure(p.runtime.Now()) != nil
 	p.health.startRound(p.runtime.Now())
-	err := p.disk.Probe()
+	err := p.probeFile(sched.Forever)
 	p.health.recordError(err)
 	p.health.finishProbe(errors.Join(p.readSamples(), p.updateSpace()))
 	failure := p.health.getFailure(p.runtime.Now())
@@ -44,6 +48,19 @@ func (p *diskProber) probeDisk() {
 		defer p.table.mutex.Unlock()
 		p.table.statistics.DiskErrorCount++
 	}
+}
+
+func (p *diskProber) handleProbeDisk(request *rpc.Empty) (*rpc.Empty, error) {
+	return request, p.probeFile(probeInterval)
+}
+
+// probeFile waits up to timeout for the probe in progress, and then runs another.
+func (p *diskProber) probeFile(timeout time.Duration) error {
+	if !p.probeFileLock.Acquire(1, timeout) {
+		return fmt.Errorf("the disk has not answered a probe within %v", timeout)
+	}
+	defer p.probeFileLock.Release(1)
+	return p.disk.Probe()
 }
 
 // readSamples verifies one random record of consecutive volumes until a read succeeds.

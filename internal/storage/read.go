@@ -33,7 +33,7 @@ func (r *recordReader) handleRead(request *storagerpc.ReadRequest, respond func(
 	r.runtime.GoOnLoop(func() {
 		records, err := r.serveRead(v, request)
 		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil}
-		if request.Unverified {
+		if request.Unverified && records != nil {
 			err = nil
 		}
 		respond(reply, err)
@@ -56,9 +56,9 @@ func (r *recordReader) admitRead(request *storagerpc.ReadRequest) (*volume, erro
 	if v == nil {
 		return nil, fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, request.Address.Volume)
 	}
-	if r.queuedReadBytes+size > r.options.MaxQueuedReadBytes {
+	if r.queuedReadBytes+size > r.options.MaxQueuedBytes {
 		r.table.statistics.OverloadCount++
-		return nil, fmt.Errorf("%w: MaxQueuedReadBytes=%d", rpc.ErrOverloaded, r.options.MaxQueuedReadBytes)
+		return nil, fmt.Errorf("%w: the reads exceed MaxQueuedBytes=%d", rpc.ErrOverloaded, r.options.MaxQueuedBytes)
 	}
 	r.queuedReadBytes += size
 	r.table.statistics.ReadCount++
@@ -70,6 +70,9 @@ func (r *recordReader) admitRead(request *storagerpc.ReadRequest) (*volume, erro
 func (r *recordReader) serveRead(v *volume, request *storagerpc.ReadRequest) (*buffer.Buffer, error) {
 	r.readSlots.Acquire(1, sched.Forever)
 	defer r.readSlots.Release(1)
+	if request.HasExpired(r.runtime.Now()) {
+		return nil, rpc.ErrTimeout
+	}
 	read := (*recordReader).readRecords
 	if request.Unverified {
 		read = (*recordReader).salvageRecords

@@ -59,14 +59,14 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 		runtime: runtime, options: &options, disk: disk, files: files, table: table, loader: loader, tasks: tasks, replicator: replication,
 	}
 	scrub := &scrubber{ctx: ctx, runtime: runtime, options: &options, table: table, reader: reader}
-	prober := &diskProber{runtime: runtime, logger: logger, options: &options, disk: disk, health: health, table: table, reader: reader}
+	prober := &diskProber{runtime: runtime, logger: logger, options: &options, disk: disk, health: health, table: table, reader: reader, probeFileLock: sched.NewSemaphore(runtime, 1)}
 	s := &Server{dependencies: dependencies, options: &options, ctx: ctx, runtime: runtime, table: table, health: health, prober: prober}
 
 	storagerpc.Append.HandleInline(endpoint, writer.handleAppend)
 	storagerpc.Read.HandleInline(endpoint, reader.handleRead)
-	storagerpc.Ping.HandleInline(endpoint, s.handlePing)
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)
 	storagerpc.Hold.HandleInline(endpoint, table.handleHold)
+	storagerpc.ProbeDisk.Handle(endpoint, prober.handleProbeDisk)
 	storagerpc.Seal.Handle(endpoint, replication.handleSeal)
 	storagerpc.Restore.Handle(endpoint, replication.handleRestore)
 	storagerpc.Copy.Handle(endpoint, replication.handleCopy)

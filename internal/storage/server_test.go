@@ -126,7 +126,7 @@ func TestFullDiskRefusesAppendsUntilSpaceIsFreed(t *testing.T) {
 func TestAppendQueueIsBounded(t *testing.T) {
 	extenttest.Run(t, 6, 2, func(c *extenttest.Cluster) {
 		server := c.Servers[0]
-		c.ServerOptions.MaxQueuedAppendBytes = record.Size
+		c.ServerOptions.MaxQueuedBytes = record.Size
 		c.StartServer(server)
 		volume := c.AddVolume(0, 1)
 		setSyncHook(server, func() error { server.Process.Sleep(time.Second); return nil })
@@ -135,6 +135,28 @@ func TestAppendQueueIsBounded(t *testing.T) {
 		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 1)), rpc.ErrOverloaded)
 		c.Sleep(time.Second)
 		require.NoError(t, sendAppend(c, server, createAppend(c, volume, 1)))
+	})
+}
+
+func TestExpiredRequestsDoNotReachTheDisk(t *testing.T) {
+	extenttest.Run(t, 6, 2, func(c *extenttest.Cluster) {
+		server := c.Servers[0]
+		c.ServerOptions.MaxConcurrentReads = 1
+		c.StartServer(server)
+		volume := c.AddVolume(0, 1)
+		require.NoError(t, sendAppend(c, server, createAppend(c, volume, 0)))
+		server.Hook = func(storagetest.Operation) error { server.Process.Sleep(200 * time.Millisecond); return nil }
+		endpoint, peer := c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(server.Name)
+		for index := range int64(2) { // The second of each kind waits for the first beyond its timeout.
+			request := createAppend(c, volume, 1+index)
+			storagerpc.Append.Send(endpoint, peer, 100*time.Millisecond, request, func(*storagerpc.AppendReply, error) {})
+			storagerpc.Read.Send(endpoint, peer, 100*time.Millisecond, &storagerpc.ReadRequest{Address: request.Address.Add(-1 - index), RecordCount: 1}, func(*storagerpc.ReadReply, error) {})
+			c.Sleep(10 * time.Millisecond)
+		}
+		c.Sleep(time.Second)
+		require.True(t, server.Device.HasRecord(createAppend(c, volume, 1).Address))
+		require.False(t, server.Device.HasRecord(createAppend(c, volume, 2).Address))
+		require.NoError(t, sendAppend(c, server, createAppend(c, volume, 3)), "a dropped append must not seal the replica")
 	})
 }
 

@@ -4,20 +4,8 @@ import (
 	"fmt"
 
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/platform/rpc"
 	"tenure/internal/storage/storagerpc"
 )
-
-func (s *Server) handlePing(_ *rpc.Empty, respond func(*rpc.Empty, error)) {
-	s.table.mutex.Lock()
-	ready := s.table.clusterMap != nil
-	s.table.mutex.Unlock()
-	if !ready {
-		respond(nil, storagerpc.ErrNotReady)
-		return
-	}
-	respond(&rpc.Empty{}, s.health.getFailure(s.runtime.Now()))
-}
 
 func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
 	if request.RelayTo != "" {

@@ -2,8 +2,10 @@ package storage
 
 import (
 	"slices"
+	"time"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
@@ -17,6 +19,7 @@ type write struct {
 	records []byte
 	// attachment holds the records of a gateway's append, and is nil for a transfer.
 	attachment     *buffer.Buffer
+	deadline       rpc.Deadline
 	mayUseHeadroom bool
 	// respond is called without replicaTable.mutex, after the records are durable or have failed.
 	respond func(*storagerpc.AppendReply, error)
@@ -24,6 +27,8 @@ type write struct {
 
 // isAppend reports whether the write is a gateway's, which a seal must wait for.
 func (w *write) isAppend() bool { return w.attachment != nil }
+
+func (w *write) getMemoryBytes() int64 { return int64(buffer.GetCapacity(len(w.records))) }
 
 func (w *write) getOffset() int64 { return w.address.Index * record.Size }
 
@@ -71,6 +76,11 @@ func (q *writeQueue) takeGroup() bool {
 		return true
 	})
 	return len(q.group) > 0
+}
+
+// hasGroupExpired reports whether no caller waits for q.group any longer.
+func (q *writeQueue) hasGroupExpired(now time.Duration) bool {
+	return !slices.ContainsFunc(q.group, func(next write) bool { return !next.deadline.HasExpired(now) })
 }
 
 // writeGroup stores q.group with one disk operation.

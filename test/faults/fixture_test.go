@@ -58,13 +58,16 @@ type fixture struct {
 	skipReason error
 }
 
-func startFixture(t *testing.T, seed uint64, directory string) *fixture {
+func startFixture(t *testing.T, seed uint64, directory string, edits ...func(*config.Config)) *fixture {
 	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	f.Cluster = clustertest.Create(t, localcluster.Options{
 		Directory: directory, Backend: getBackend(seed), Gateways: 3, StorageServers: 4, BackendServers: getBackendCount(seed),
 		Configure: func(settings *config.Config) {
 			configureCluster(settings)
 			assignHosts(settings, getHostCount(seed))
+			for _, edit := range edits {
+				edit(settings)
+			}
 		},
 		OnExit: func(exited *process, err error) {
 			if _, mayExit := f.mayExit.Load(exited); !mayExit {

@@ -20,6 +20,11 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // ComputeChecksum returns the CRC-32C of data.
 func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
+// ExtendChecksum returns the CRC-32C of the bytes whose CRC-32C is checksum, followed by data.
+func ExtendChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoliTable, data)
+}
+
 // Wrap returns the concatenation of parts in an envelope.
 func Wrap(version byte, parts ...[]byte) []byte {
 	size := 1 + crc32.Size

@@ -2,6 +2,7 @@ package extent
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -10,90 +11,123 @@ import (
 	"tenure/internal/storage/record"
 )
 
-// maxBatchBytes leaves room for one more small body in the largest append.
-const maxBatchBytes = chunkPayloadBytes - smallBodyBytes
+const (
+	// A batch of targetBatchBytes does not wait for the one in flight. maxBatchBytes leaves room for one more small body in the largest append.
+	targetBatchBytes = 512 << 10
+	maxBatchBytes    = chunkPayloadBytes - smallBodyBytes
+	// A batch in flight holds back the next for at most overlapFactor times the mean latency, or minOverlapDelay.
+	overlapFactor   = 2
+	minOverlapDelay = 4 * time.Millisecond
+)
 
 // batchedWrite is a small body that waits for its batch.
 type batchedWrite struct {
-	scratch [1]byte
-	done    sched.Signal
+	data      []byte
+	scratch   [1]byte
+	loopIndex int
+	// wake is notified after mustFlush or isDone is set, and may be notified spuriously.
+	wake              sched.Signal
+	mustFlush, isDone atomic.Bool
 	// offset counts payload bytes from address, the first record of the batch.
 	address record.Address
 	offset  int
 	err     error
 }
 
-// batcher packs the small bodies of one event loop and one class into appends. A batch is
-// sent when the loop has read all that is ready, unless it waits for the one in flight: see Options.OverlapDelay.
+// batcher packs the small bodies of one class into appends. It keeps one append in flight, so batches
+// grow with the delay of the storage servers. A batch is sent from the event loop of its first
+// body, once that loop has read all that is ready. See journal/extent-batching.md.
 type batcher struct {
 	appender *appender
 	class    clustermap.VolumeClass
+	// flushTask is flushBatch, bound once.
+	flushTask func()
 
 	mutex  sync.Mutex
 	writes []*batchedWrite
-	// records holds the payloads of writes. It is nil while there are none.
-	records       *buffer.Buffer
-	size          int
-	inFlightCount int
-	sentAt        time.Duration
-	isScheduled   bool
+	size   int
+	// sentCount numbers the batches. isInFlight and sentAt describe the last, so a batch that was overtaken holds nothing back.
+	sentCount   uint64
+	isInFlight  bool
+	sentAt      time.Duration
+	isScheduled bool
 }
 
-// addWrite copies data at once, while it is in the processor's cache.
-func (b *batcher) addWrite(write *batchedWrite, data []byte) {
+// storeWrite returns once write.data is stored, or write.err is set.
+func (b *batcher) storeWrite(write *batchedWrite) {
+	write.isDone.Store(false)
 	b.mutex.Lock()
-	if b.records == nil {
-		b.records = allocateRecords(chunkPayloadBytes)
-	}
-	record.PutPayload(b.records.Bytes, b.size, data)
 	write.offset = b.size
-	b.writes, b.size = append(b.writes, write), b.size+len(data)
+	b.writes, b.size = append(b.writes, write), b.size+len(write.data)
 	if b.size >= maxBatchBytes {
 		b.sendAndUnlock()
-		return
+	} else {
+		b.scheduleBatch(write.loopIndex, write)
+		b.mutex.Unlock()
 	}
-	b.scheduleBatch()
-	b.mutex.Unlock()
+	for isDone := false; !isDone; {
+		write.wake.Wait(sched.Forever)
+		if isDone = write.isDone.Load(); write.mustFlush.Swap(false) {
+			b.appender.runtime.GoOnLoop(b.flushTask)
+		}
+	}
 }
 
-// isSendable and scheduleBatch require b.mutex.
+// isSendable requires b.mutex.
 func (b *batcher) isSendable() bool {
-	options := b.appender.options
-	return b.size > 0 && (b.inFlightCount == 0 || b.size >= options.TargetBatchBytes || b.appender.runtime.Now()-b.sentAt >= options.OverlapDelay)
+	if b.size == 0 || !b.isInFlight || b.size >= targetBatchBytes {
+		return b.size > 0
+	}
+	if experimentFixedOverlap {
+		return b.appender.runtime.Now()-b.sentAt >= minOverlapDelay
+	}
+	return b.appender.runtime.Now()-b.sentAt >= max(minOverlapDelay, overlapFactor*b.appender.latency.getMean())
 }
 
-func (b *batcher) scheduleBatch() {
+// scheduleBatch has the event loop of sender send the batch, if that is due. It requires b.mutex, and runs on the loop loopIndex.
+func (b *batcher) scheduleBatch(loopIndex int, sender *batchedWrite) {
 	if b.isScheduled || !b.isSendable() {
 		return
 	}
-	b.isScheduled = true
-	b.appender.runtime.GoOnLoop(func() {
-		b.mutex.Lock()
-		if b.isScheduled = false; b.isSendable() {
-			b.sendAndUnlock()
-		} else {
-			b.mutex.Unlock()
-		}
-	})
+	if b.isScheduled = true; sender.loopIndex == loopIndex {
+		b.appender.runtime.GoOnLoop(b.flushTask)
+		return
+	}
+	sender.mustFlush.Store(true)
+	sender.wake.Notify()
+}
+
+func (b *batcher) flushBatch() {
+	b.mutex.Lock()
+	if b.isScheduled = false; b.isSendable() {
+		b.sendAndUnlock()
+	} else {
+		b.mutex.Unlock()
+	}
 }
 
 func (b *batcher) sendAndUnlock() {
-	writes, records, size := b.writes, b.records, b.size
-	b.writes, b.records, b.size = make([]*batchedWrite, 0, len(writes)), nil, 0
-	b.inFlightCount, b.sentAt = b.inFlightCount+1, b.appender.runtime.Now()
+	writes, size, number := b.writes, b.size, b.sentCount+1
+	b.writes, b.size = make([]*batchedWrite, 0, len(writes)), 0
+	b.sentCount, b.isInFlight, b.sentAt = number, true, b.appender.runtime.Now()
 	b.mutex.Unlock()
 
-	records.Bytes = records.Bytes[:record.GetCount(int64(size))*record.Size]
-	b.appender.startUpload(&upload{class: b.class, records: records, done: func(address record.Address, err error) {
+	records := allocateRecords(size)
+	for _, write := range writes {
+		record.PutPayload(records.Bytes, write.offset, write.data)
+	}
+	b.appender.startUpload(&upload{class: b.class, records: records, bodyCount: len(writes), done: func(address record.Address, err error) {
 		for _, write := range writes {
 			write.address, write.err = address, err
-			write.done.Notify()
+			write.isDone.Store(true)
+			write.wake.Notify()
 		}
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.inFlightCount--
-		b.scheduleBatch()
-	}}, len(writes), size)
+		if b.isInFlight = b.isInFlight && b.sentCount != number; len(b.writes) > 0 {
+			b.scheduleBatch(b.appender.runtime.GetLoopIndex(), b.writes[0])
+		}
+	}}, size)
 }
 
 func allocateRecords(payloadBytes int) *buffer.Buffer {

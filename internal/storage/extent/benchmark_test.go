@@ -121,15 +121,13 @@ func (c *benchmarkCluster) measureOperations(b *testing.B, concurrency int, oper
 
 func BenchmarkWrite(b *testing.B) {
 	for _, concurrency := range []int{1, 16, 128, 1024} {
-		for _, delay := range []time.Duration{0, 4 * time.Millisecond, time.Second} {
-			b.Run(fmt.Sprintf("writers=%d/overlap_delay=%v", concurrency, delay), func(b *testing.B) {
-				c := startBenchmarkCluster(b, func(options *extent.Options) { options.OverlapDelay = delay })
-				c.measureOperations(b, concurrency, func(index int) error { _, err := c.writeBody(index, 0); return err })
-				statistics := c.clients[0].GetStatistics()
-				b.ReportMetric(float64(statistics.WriteCount)/float64(statistics.AppendCount), "bodies/append")
-				b.ReportMetric(100*(float64(statistics.AppendBytes)/float64(statistics.WriteBytes)-1), "overhead-%")
-			})
-		}
+		b.Run(fmt.Sprintf("writers=%d", concurrency), func(b *testing.B) {
+			c := startBenchmarkCluster(b, func(*extent.Options) {})
+			c.measureOperations(b, concurrency, func(index int) error { _, err := c.writeBody(index, 0); return err })
+			statistics := c.clients[0].GetStatistics()
+			b.ReportMetric(float64(statistics.WriteCount)/float64(statistics.AppendCount), "bodies/append")
+			b.ReportMetric(100*(float64(statistics.AppendBytes)/float64(statistics.WriteBytes)-1), "overhead-%")
+		})
 	}
 }
 

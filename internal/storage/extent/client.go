@@ -10,7 +10,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
@@ -43,66 +42,57 @@ var (
 // to the appender, which asks the placer for addresses. Reads go through the cache and the replicaReader.
 type Client struct {
 	runtime sched.Runtime
+	watcher clustermap.Watcher
 	options Options
 	peers   *peerTable
+	memory  *memoryBudgets
 
-	staging     stagingArea
-	batchMemory *sched.Semaphore
-	batchers    [sched.MaxLoopCount][classCount]batcher
-	writePool   sync.Pool // Of *batchedWrite.
-	streams     *streamWriter
-	appender    *appender
+	batchers  [sched.MaxLoopCount][classCount]batcher
+	writePool sync.Pool // Of *batchedWrite.
+	streams   *streamWriter
+	appender  *appender
 
-	cache           *bodyCache
-	readAheadMemory *sched.Semaphore
-	reader          *replicaReader
+	cache  *bodyCache
+	reader *replicaReader
 }
 
-// NewClient returns a Client, whose background work ends after ctx is canceled.
+// NewClient returns a Client, whose background work ends after ctx is canceled. It reaches a server behind a cut link through a relay.
 func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Watcher, options Options, logger *slog.Logger) *Client {
+	endpoint = endpoint.WithRelays(clustermap.ListRelays(watcher))
 	runtime := endpoint.Runtime
 	c := &Client{
-		runtime: runtime, options: options,
-		peers:           &peerTable{endpoint: endpoint, watcher: watcher, logger: logger, peers: map[rpc.Peer]*peer{}},
-		staging:         newStagingArea(runtime, options),
-		batchMemory:     sched.NewSemaphore(runtime, options.MaxBatchedBytes),
-		readAheadMemory: sched.NewSemaphore(runtime, options.MaxReadAheadBytes),
-		cache:           newBodyCache(options.CacheBytes),
+		runtime: runtime, watcher: watcher, options: options, peers: newPeerTable(endpoint),
+		memory: newMemoryBudgets(runtime, options.MemoryBytes), cache: newBodyCache(options.CacheBytes),
 	}
 	c.appender = &appender{
-		endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, peers: c.peers, monitorWake: runtime.NewSignal(),
+		ctx: ctx, endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, logger: logger,
 		placer: placer{runtime: runtime, watcher: watcher, peers: c.peers, maxPieceBytes: options.MaxPieceBytes},
 	}
-	c.peers.onFailure = c.appender.wakeMonitor
 	c.streams = &streamWriter{
-		runtime: runtime, options: &c.options, appender: c.appender, staging: &c.staging,
-		memory: sched.NewSemaphore(runtime, options.MaxStreamedBytes), window: sched.NewSemaphore(runtime, options.StreamWindowBytes),
+		runtime: runtime, options: &c.options, appender: c.appender, window: c.memory.window,
+		staging: stagingArea{runtime: runtime, arrivingMemory: c.memory.arriving, slowMemory: c.memory.slow, timeout: options.OperationTimeout},
 	}
 	c.reader = &replicaReader{
 		endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, peers: c.peers,
 		holds: holdTable{endpoint: endpoint, watcher: watcher, volumes: map[clustermap.VolumeID]*heldVolume{}},
 	}
-	c.writePool.New = func() any { return &batchedWrite{done: runtime.NewSignal()} }
+	c.writePool.New = func() any { return &batchedWrite{wake: runtime.NewSignal()} }
 	for loopIndex := range c.batchers {
 		for class := range c.batchers[loopIndex] {
-			c.batchers[loopIndex][class] = batcher{appender: c.appender, class: clustermap.VolumeClass(class)}
+			added := &c.batchers[loopIndex][class]
+			added.appender, added.class, added.flushTask = c.appender, clustermap.VolumeClass(class), added.flushBatch
 		}
 	}
-	runtime.Go(func() { c.appender.runMonitor(ctx) })
 	return c
 }
 
 // GetStatistics returns a snapshot of the client's counters and gauges.
 func (c *Client) GetStatistics() Statistics {
-	c.peers.mutex.Lock()
-	statistics, now := c.appender.statistics, c.runtime.Now()
-	statistics.ReadCount, statistics.ReadRetryCount = c.reader.readCount, c.reader.retryCount
-	for _, server := range c.peers.peers {
-		if server.getHealth(now) != healthy {
-			statistics.AvoidedServers++
-		}
-	}
-	c.peers.mutex.Unlock()
+	c.appender.mutex.Lock()
+	statistics := c.appender.statistics
+	c.appender.mutex.Unlock()
+	statistics.ReadCount, statistics.ReadRetryCount = c.reader.readCount.Load(), c.reader.retryCount.Load()
+	statistics.AvoidedServers = c.peers.countAvoided(c.watcher.GetMap(), c.runtime.Now())
 	c.cache.addStatistics(&statistics)
 	return statistics
 }
@@ -113,14 +103,4 @@ func selectLane(recordCount int64) rpc.Lane {
 		return rpc.LaneInteractive
 	}
 	return rpc.LaneData
-}
-
-// meanLatency is an exponentially weighted mean.
-type meanLatency time.Duration
-
-func (m *meanLatency) addSample(sample time.Duration) { *m += (meanLatency(sample) - *m) / 32 }
-
-// getHedgeDelay returns the latency beyond which a call counts as slow.
-func (m *meanLatency) getHedgeDelay(minimum, maximum time.Duration) time.Duration {
-	return min(max(8*time.Duration(*m), minimum), maximum)
 }

@@ -3,6 +3,8 @@ package extent
 import (
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -16,38 +18,45 @@ import (
 
 // fetch reads one run of records from either replica. The caller that waits for it also sends its hedge.
 type fetch struct {
+	reader   *replicaReader
 	request  storagerpc.ReadRequest
 	answered sched.Signal
-	// servers holds the replicas in order of preference.
-	servers []*peer
-	sentAt  time.Duration
+	// receivers holds receiveReply for each index, bound once.
+	receivers [2]func(*storagerpc.ReadReply, error)
+	// servers holds serverCount replicas, in order of preference. The first sentCount have been called, at sentAt.
+	servers                [2]*peer
+	serverCount, sentCount int
+	sentAt                 [2]time.Duration
 
-	// peerTable.mutex guards these fields.
-	sentCount int
-	errs      []error
-	records   *buffer.Buffer
+	// mutex guards the remaining fields.
+	mutex        sync.Mutex
+	pendingCount int
+	errs         []error
+	records      *buffer.Buffer
 }
 
-// replicaReader runs fetches: it finds the replicas of a volume, and reads from the healthier one first.
+// replicaReader runs fetches: it finds the replicas of a volume, and reads from the better one first.
 type replicaReader struct {
-	endpoint rpc.Endpoint
-	runtime  sched.Runtime
-	watcher  clustermap.Watcher
-	options  *Options
-	peers    *peerTable
-	holds    holdTable
+	endpoint  rpc.Endpoint
+	runtime   sched.Runtime
+	watcher   clustermap.Watcher
+	options   *Options
+	peers     *peerTable
+	holds     holdTable
+	fetchPool sync.Pool // Of *fetch.
 
-	// peerTable.mutex guards these fields.
-	readLatency           meanLatency
-	readCount, retryCount uint64
+	latencies             [rpc.LaneCount]meanLatency
+	readCount, retryCount atomic.Uint64
 }
 
 // findReplicas returns the servers of a volume. It reads the latest map if the cached one lacks the volume, or if refresh is set.
 func (r *replicaReader) findReplicas(id clustermap.VolumeID, refresh bool) ([2]*clustermap.StorageServer, error) {
 	var replicas [2]*clustermap.StorageServer
 	current := r.watcher.GetMap()
-	if current != nil && id < current.NextVolumeID && current.FindVolume(id) == nil {
-		if held, found := r.holds.findReplicas(id); found {
+	if current != nil && id < current.NextVolumeID {
+		if volume := current.FindVolume(id); volume != nil && !refresh {
+			return findServers(current, volume), nil
+		} else if held, found := r.holds.findReplicas(id); found && volume == nil {
 			return held, nil
 		}
 	}
@@ -79,57 +88,65 @@ func (r *replicaReader) startFetch(request storagerpc.ReadRequest, refresh bool)
 	if err != nil {
 		return nil, err
 	}
-	f := &fetch{request: request, answered: r.runtime.NewSignal(), servers: make([]*peer, 0, len(replicas)), sentAt: r.runtime.Now()}
-	firstIndex := int(r.runtime.Random() & 1)
-	r.peers.mutex.Lock()
-	for index := range replicas {
-		if replica := replicas[index^firstIndex]; replica != nil {
-			f.servers = append(f.servers, r.peers.getPeer(replica.GetPeer()))
+	f, _ := r.fetchPool.Get().(*fetch)
+	if f == nil {
+		f = &fetch{reader: r, answered: r.runtime.NewSignal()}
+		for index := range f.receivers {
+			f.receivers[index] = func(reply *storagerpc.ReadReply, err error) { f.receiveReply(index, reply, err) }
 		}
 	}
-	if len(f.servers) == 2 && f.servers[1].getHealth(f.sentAt) < f.servers[0].getHealth(f.sentAt) {
+	f.request, f.serverCount, f.sentCount, f.records = request, 0, 0, nil
+	firstIndex, now := int(r.runtime.Random()&1), r.runtime.Now()
+	for index := range replicas {
+		if replica := replicas[index^firstIndex]; replica != nil {
+			f.servers[f.serverCount] = r.peers.getPeer(replica)
+			f.serverCount++
+		}
+	}
+	if f.serverCount == 2 && f.servers[1].getRank(now) < f.servers[0].getRank(now) {
 		f.servers[0], f.servers[1] = f.servers[1], f.servers[0]
 	}
-	r.peers.mutex.Unlock()
-	r.sendRead(f)
+	f.sendRead(now)
 	return f, nil
 }
 
-// sendRead sends f's request to the next replica, if there is one.
-func (r *replicaReader) sendRead(f *fetch) {
-	r.peers.mutex.Lock()
+func (f *fetch) getLane() rpc.Lane { return selectLane(f.request.RecordCount) }
+
+// sendRead sends the request to the next replica, if there is one.
+func (f *fetch) sendRead(now time.Duration) {
 	index := f.sentCount
-	if index == len(f.servers) {
-		r.peers.mutex.Unlock()
+	if index == f.serverCount {
 		return
 	}
-	f.sentCount++
-	r.readCount++
-	r.retryCount += uint64(index)
-	r.peers.mutex.Unlock()
-	server, sentAt := f.servers[index], r.runtime.Now()
-	storagerpc.Read.WithLane(selectLane(f.request.RecordCount)).Send(r.endpoint, server.destination, r.options.CallTimeout, &f.request, func(reply *storagerpc.ReadReply, err error) {
-		records, err := verifyReadReply(&f.request, reply, err)
-		r.peers.mutex.Lock()
-		defer r.peers.mutex.Unlock()
-		now := r.runtime.Now()
-		switch {
-		case err != nil:
-			f.errs = append(f.errs, err)
-			if errors.Is(err, rpc.ErrTimeout) || errors.Is(err, rpc.ErrRefused) || errors.Is(err, rpc.ErrDisconnected) {
-				r.peers.markFailed(server, err)
-			}
-		case f.records != nil:
-			records.Release()
-		default:
-			f.records = records
-			r.readLatency.addSample(min(now-sentAt, r.options.MaxHedgeDelay))
-			if index > 0 && len(f.errs) == 0 { // The hedge overtook the first call.
-				f.servers[0].addPenalty(now)
-			}
+	f.mutex.Lock()
+	f.sentCount, f.pendingCount, f.sentAt[index] = index+1, f.pendingCount+1, now
+	f.mutex.Unlock()
+	if f.reader.readCount.Add(1); index > 0 {
+		f.reader.retryCount.Add(1)
+	}
+	storagerpc.Read.WithLane(f.getLane()).Send(f.reader.endpoint, f.servers[index].destination, callTimeout, &f.request, f.receivers[index])
+}
+
+func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) {
+	records, err := verifyReadReply(&f.request, reply, err)
+	now := f.reader.runtime.Now()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch f.pendingCount--; {
+	case err != nil:
+		if f.errs = append(f.errs, err); errors.Is(err, rpc.ErrTimeout) {
+			f.servers[index].markFailing(now)
 		}
-		f.answered.Notify()
-	})
+	case f.records != nil:
+		records.Release()
+	default:
+		f.records = records
+		f.reader.latencies[f.getLane()].addSample(now - f.sentAt[index])
+		if index > 0 && len(f.errs) == 0 { // The hedge overtook the first call.
+			f.servers[0].markSlow(now)
+		}
+	}
+	f.answered.Notify()
 }
 
 func verifyReadReply(request *storagerpc.ReadRequest, reply *storagerpc.ReadReply, err error) (*buffer.Buffer, error) {
@@ -143,31 +160,49 @@ func verifyReadReply(request *storagerpc.ReadRequest, reply *storagerpc.ReadRepl
 	return reply.Data, nil
 }
 
-// waitForReplicas returns the records, or the error of each replica.
+// waitForReplicas returns the records, or the error of each replica. f must not be used afterwards.
 func (r *replicaReader) waitForReplicas(f *fetch) (*buffer.Buffer, []error) {
 	for {
-		r.peers.mutex.Lock()
-		records, errs, sentCount := f.records, f.errs, f.sentCount
-		hedgeAt := f.sentAt + r.readLatency.getHedgeDelay(r.options.MinReadHedgeDelay, r.options.MaxHedgeDelay)
-		r.peers.mutex.Unlock()
-		switch remaining := hedgeAt - r.runtime.Now(); {
+		f.mutex.Lock()
+		records, errs, pendingCount := f.records, f.errs, f.pendingCount
+		f.mutex.Unlock()
+		switch {
 		case records != nil:
+			if pendingCount == 0 && errs == nil {
+				r.fetchPool.Put(f)
+			}
 			return records, nil
-		case len(errs) == len(f.servers):
+		case len(errs) == f.serverCount:
 			return nil, errs
-		case sentCount == len(f.servers):
+		case f.sentCount == f.serverCount:
 			f.answered.Wait(sched.Forever)
-		case len(errs) == sentCount || remaining <= 0:
-			r.sendRead(f)
+		case pendingCount == 0:
+			f.sendRead(r.runtime.Now())
 		default:
-			f.answered.Wait(remaining)
+			f.waitForFirstReplica()
 		}
+	}
+}
+
+// waitForFirstReplica waits for a reply for a while, or calls the second replica: at once if the first
+// is unreachable or stalled, and within its budget of hedges if it is only slower than usual.
+func (f *fetch) waitForFirstReplica() {
+	now, latency, first := f.reader.runtime.Now(), &f.reader.latencies[f.getLane()], f.servers[0].health
+	waited := now - f.sentAt[0]
+	remaining := latency.getOverdueDelay(minReadHedgeDelay) - waited
+	switch {
+	case !first.IsReachable() || waited >= latency.getOverdueDelay(minStallDuration) || remaining <= 0 && first.TryHedge():
+		f.sendRead(now)
+	case remaining > 0:
+		f.answered.Wait(min(remaining, retryInterval))
+	default:
+		f.answered.Wait(retryInterval)
 	}
 }
 
 // finishFetch returns verified records. While both replicas fail it retries with the latest map, which may have moved the volume.
 func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
-	startedAt := r.runtime.Now()
+	request, startedAt := f.request, r.runtime.Now()
 	for retryCount := 0; ; retryCount++ {
 		records, errs := r.waitForReplicas(f)
 		if records != nil {
@@ -175,22 +210,22 @@ func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
 		}
 		lostCount, unknownCount := countErrors(errs, storagerpc.ErrLost), countErrors(errs, storagerpc.ErrUnknownVolume)
 		if lostCount == 2 {
-			return nil, fmt.Errorf("%w: on both replicas of %v", object.ErrDataLost, f.request.Address)
+			return nil, fmt.Errorf("%w: on both replicas of %v", object.ErrDataLost, request.Address)
 		}
-		if retryCount > 0 && unknownCount > 0 && r.watcher.GetMap().FindVolume(f.request.Address.Volume) == nil {
-			return nil, fmt.Errorf("%w: volume=%d was deleted although a download held it", ErrGone, f.request.Address.Volume)
+		if retryCount > 0 && unknownCount > 0 && r.watcher.GetMap().FindVolume(request.Address.Volume) == nil {
+			return nil, fmt.Errorf("%w: volume=%d was deleted although a download held it", ErrGone, request.Address.Volume)
 		}
 		if retryCount > 0 && lostCount+countErrors(errs, storagerpc.ErrDamaged) == len(errs) {
-			return nil, fmt.Errorf("%w: on every replica of %v", ErrCorrupt, f.request.Address)
+			return nil, fmt.Errorf("%w: on every replica of %v", ErrCorrupt, request.Address)
 		}
 		if r.runtime.Now()-startedAt > r.options.OperationTimeout {
-			return nil, fmt.Errorf("%w: no replica returned %v: %q", object.ErrUnavailable, f.request.Address, errs)
+			return nil, fmt.Errorf("%w: no replica returned %v: %q", object.ErrUnavailable, request.Address, errs)
 		}
 		if retryCount > 0 {
 			r.runtime.Sleep(time.Duration(min(retryCount, 4)) * retryInterval)
 		}
 		var err error
-		if f, err = r.startFetch(f.request, true); err != nil {
+		if f, err = r.startFetch(request, true); err != nil {
 			return nil, err
 		}
 	}

@@ -1,152 +1,140 @@
 package extent
 
 import (
-	"log/slog"
-	"slices"
+	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
-	"tenure/internal/platform/sched"
-	"tenure/internal/storage/storagerpc"
 )
 
 const (
-	minPenalty   = 250 * time.Millisecond
-	maxPenalty   = 8 * time.Second
-	pingInterval = 100 * time.Millisecond
-	minLag       = 10 * time.Millisecond
-	maxLagCount  = 3
-	pingTimeout  = time.Second
-	// fullDiskDelay is the minimum interval between appends to a full server. Each leaves garbage on its partner, which could fill that too.
-	fullDiskDelay = time.Second
-	// refusalDelay is the minimum interval between appends to a volume that a replica refuses while the map lists it as open.
-	refusalDelay = time.Second
+	// callTimeout is when a call that nothing else has replaced counts as lost.
+	callTimeout = 3 * time.Second
+	// avoidanceDuration is how long a server or a volume is avoided after it was slow, failed or refused an append.
+	avoidanceDuration = time.Second
+	// A call is overdue after overdueFactor times the mean latency, but no sooner than a minimum. So a
+	// call that is as slow as all others, as under overload, is never repeated.
+	overdueFactor       = 4
+	minAppendHedgeDelay = 50 * time.Millisecond
+	minReadHedgeDelay   = 10 * time.Millisecond
+	// minStallDuration is the minimum for failover from a server that answers probes, whose disk may have stalled.
+	minStallDuration = 400 * time.Millisecond
+	// A server lags if it takes overdueFactor times as long as its partner, and minLag longer, for maxLagCount batches in sequence.
+	minLag      = 10 * time.Millisecond
+	maxLagCount = 3
 )
 
-// health ranks storage servers. Lower is better. It affects only speed.
-type health uint8
+// rank orders storage servers and volumes by preference. Lower is better. It affects only speed.
+type rank uint8
 
 const (
-	healthy      health = iota
-	penalized           // Answers, but recently was slow or failed.
-	sharedZone          // Only of a volume: it has both replicas in one zone, and others do not.
-	unresponsive        // Has an overdue append, or has failed and not answered since.
+	rankHealthy    rank = iota
+	rankSlow            // Has recently been slower than others, or is reached through a relay.
+	rankSharedZone      // Only of a volume: it has both replicas in one zone, and others do not.
+	rankFailing         // Is unreachable, has an overdue append, or has recently failed.
 )
 
-// peer is what the client has observed of one storage server. peerTable.mutex guards it.
+// peer is a storage server. rpc.Health says whether its process answers, and the other fields what that cannot show: how its disk does.
 type peer struct {
-	destination  rpc.Peer
-	overdueCount int
-	// acknowledgedAt is when the server last acknowledged an append.
+	destination rpc.Peer
+	health      *rpc.Health
+	// slowUntil and failingUntil are values of Runtime.Now.
+	slowUntil, failingUntil atomic.Int64
+	overdueCount            atomic.Int32
+
+	// appender.mutex guards the remaining fields.
 	acknowledgedAt time.Duration
-	// lagCount is the number of batches in sequence that the server acknowledged long after its partner.
-	lagCount   int
-	failed     bool
-	pingAt     time.Duration
-	penalty    time.Duration
-	penaltyEnd time.Duration
-	// fullUntil excludes the server's volumes after it has refused an append for lack of space.
+	lagCount       int
+	// fullUntil excludes the server's volumes after it has refused an append for lack of space. Each leaves garbage on its partner, which could fill that too.
 	fullUntil time.Duration
 }
 
-func (p *peer) getHealth(now time.Duration) health {
-	switch {
-	case p.failed || p.overdueCount > 0:
-		return unresponsive
-	case now < p.penaltyEnd:
-		return penalized
+func (p *peer) getRank(now time.Duration) rank {
+	switch state := p.health.GetState(); {
+	case state > rpc.PeerRelayed || p.overdueCount.Load() > 0 || int64(now) < p.failingUntil.Load():
+		return rankFailing
+	case state == rpc.PeerRelayed || int64(now) < p.slowUntil.Load():
+		return rankSlow
 	}
-	return healthy
+	return rankHealthy
 }
 
-// addPenalty makes traffic avoid the server for a time that doubles while it keeps misbehaving.
-func (p *peer) addPenalty(now time.Duration) {
-	switch {
-	case now < p.penaltyEnd:
-		return
-	case now-p.penaltyEnd < maxPenalty/4:
-		p.penalty = min(max(2*p.penalty, minPenalty), maxPenalty)
-	default:
-		p.penalty = minPenalty
-	}
-	p.penaltyEnd = now + p.penalty
+// hasFailed reports whether the server is unreachable, or has recently returned an error.
+func (p *peer) hasFailed(now time.Duration) bool {
+	return !p.health.IsReachable() || int64(now) < p.failingUntil.Load()
 }
 
-// compareWithPartner penalizes a server that is consistently slow, although never
-// slow enough for a hedge. Both servers got the same request, so load on the gateway cancels out.
+func (p *peer) markSlow(now time.Duration) { p.slowUntil.Store(int64(now + avoidanceDuration)) }
+
+func (p *peer) markFailing(now time.Duration) { p.failingUntil.Store(int64(now + avoidanceDuration)) }
+
+// compareWithPartner marks a server that is consistently slow, although never slow enough
+// for a hedge. Both servers got the same request, so load on the gateway cancels out.
 func (p *peer) compareWithPartner(latency, partnerLatency, now time.Duration) {
-	if latency < 4*partnerLatency || latency < partnerLatency+minLag {
+	if latency < overdueFactor*partnerLatency || latency < partnerLatency+minLag {
 		p.lagCount = 0
 	} else if p.lagCount++; p.lagCount >= maxLagCount {
-		p.addPenalty(now)
+		p.markSlow(now)
 	}
 }
 
-// peerTable tracks the health of storage servers, for appends and reads alike.
+// peerTable holds the peers of one Client, for appends and reads alike.
 type peerTable struct {
 	endpoint rpc.Endpoint
-	watcher  clustermap.Watcher
-	logger   *slog.Logger
-	// onFailure is called with the mutex held, when a server starts to need pingFailedPeers.
-	onFailure func()
-
-	// mutex also guards the placer, the appender and the fetches, since each reply updates one of them together with a peer.
-	mutex       sync.Mutex
-	peers       map[rpc.Peer]*peer
-	failedPeers []*peer // Those that await a successful ping.
+	// peers is replaced under mutex for each new peer, so that a lookup takes no lock.
+	peers atomic.Pointer[map[rpc.Peer]*peer]
+	mutex sync.Mutex
 }
 
-// getPeer requires t.mutex.
-func (t *peerTable) getPeer(destination rpc.Peer) *peer {
-	server := t.peers[destination]
-	if server == nil {
-		server = &peer{destination: destination}
-		t.peers[destination] = server
-	}
-	return server
+func newPeerTable(endpoint rpc.Endpoint) *peerTable {
+	table := &peerTable{endpoint: endpoint}
+	table.peers.Store(&map[rpc.Peer]*peer{})
+	return table
 }
 
-// markFailed makes traffic avoid server until it answers a ping. It requires t.mutex.
-func (t *peerTable) markFailed(server *peer, err error) {
-	now := t.endpoint.Runtime.Now()
-	server.addPenalty(now)
-	if !server.failed {
-		t.logger.Debug("avoiding a storage server", "server", server.destination.String(), "error", err)
-		server.failed, server.pingAt = true, now
-		t.failedPeers = append(t.failedPeers, server)
-		t.onFailure()
+func (t *peerTable) getPeer(server *clustermap.StorageServer) *peer {
+	destination := server.GetPeer()
+	if known := (*t.peers.Load())[destination]; known != nil {
+		return known
 	}
-}
-
-// pingFailedPeers starts the pings that are due.
-func (t *peerTable) pingFailedPeers() {
-	var due []*peer
-	current := t.watcher.GetMap()
-	t.mutex.Lock()
-	now := t.endpoint.Runtime.Now()
-	for _, server := range t.failedPeers {
-		if now >= server.pingAt {
-			server.pingAt = sched.Forever
-			due = append(due, server)
-		}
-	}
-	t.mutex.Unlock()
-	for _, server := range due {
-		if !slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.GetPeer() == server.destination }) {
-			t.finishPing(server, nil) // The server has left the cluster, so nothing selects it.
-			continue
-		}
-		storagerpc.Ping.Send(t.endpoint, server.destination, pingTimeout, &rpc.Empty{}, func(_ *rpc.Empty, err error) { t.finishPing(server, err) })
-	}
-}
-
-func (t *peerTable) finishPing(server *peer, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if server.pingAt = t.endpoint.Runtime.Now() + pingInterval; err == nil {
-		server.failed = false
-		t.failedPeers = slices.DeleteFunc(t.failedPeers, func(other *peer) bool { return other == server })
+	peers := maps.Clone(*t.peers.Load())
+	if peers[destination] == nil {
+		peers[destination] = &peer{destination: destination, health: t.endpoint.GetHealth(destination)}
+		t.peers.Store(&peers)
 	}
+	return peers[destination]
+}
+
+// countAvoided returns the number of servers in current, which may be nil, that are not healthy.
+func (t *peerTable) countAvoided(current *clustermap.Map, now time.Duration) (count int64) {
+	if current == nil {
+		return 0
+	}
+	for index := range current.StorageServers {
+		if known := (*t.peers.Load())[current.StorageServers[index].GetPeer()]; known != nil && known.getRank(now) != rankHealthy {
+			count++
+		}
+	}
+	return count
+}
+
+// meanLatency is an exponentially weighted mean. Of two concurrent samples, one may be lost.
+type meanLatency struct{ nanoseconds atomic.Int64 }
+
+func (m *meanLatency) getMean() time.Duration { return time.Duration(m.nanoseconds.Load()) }
+
+func (m *meanLatency) addSample(sample time.Duration) {
+	const sampleWeightDivisor = 8
+	mean := m.getMean()
+	m.nanoseconds.Store(int64(mean + (sample-mean)/sampleWeightDivisor))
+}
+
+// getOverdueDelay returns the latency beyond which a call is an outlier.
+func (m *meanLatency) getOverdueDelay(minimum time.Duration) time.Duration {
+	return max(overdueFactor*m.getMean(), minimum)
 }

@@ -9,7 +9,7 @@ import (
 	"tenure/internal/storage/record"
 )
 
-// target is an open volume. peerTable.mutex guards it.
+// target is an open volume. appender.mutex guards it.
 type target struct {
 	volume  clustermap.VolumeID
 	servers [2]*peer
@@ -17,8 +17,10 @@ type target struct {
 	closed bool
 	// refusedUntil follows a replica's refusal. That is not final, since a replica with an older map refuses an open volume.
 	refusedUntil time.Duration
-	// bestHealth is healthy or sharedZone.
-	bestHealth health
+	// bestRank is rankHealthy or rankSharedZone.
+	bestRank rank
+	// batchCount is the number of batches that are in flight to the volume.
+	batchCount int
 	// Batches and large bodies use separate extents, so that a small append never queues behind a large one.
 	batchExtent, streamExtent record.Address
 }
@@ -38,15 +40,24 @@ func (t *target) acceptsAppends(now time.Duration) bool {
 	return !t.closed && now >= max(t.refusedUntil, t.servers[0].fullUntil, t.servers[1].fullUntil)
 }
 
-func (t *target) getHealth(now time.Duration) health {
-	return max(t.bestHealth, t.servers[0].getHealth(now), t.servers[1].getHealth(now))
+func (t *target) getRank(now time.Duration) rank {
+	return max(t.bestRank, t.servers[0].getRank(now), t.servers[1].getRank(now))
 }
 
 func spansZones(servers [2]*clustermap.StorageServer) bool {
 	return servers[0] != nil && servers[1] != nil && servers[0].Zone != servers[1].Zone
 }
 
-// placer chooses the volume and the address of each append. Its methods require peerTable.mutex.
+// affinityCount is the number of volumes of one class that a busy client keeps appending to.
+const affinityCount = 4
+
+// affinity is a volume that gets further batches until expiry.
+type affinity struct {
+	target *target
+	expiry time.Duration
+}
+
+// placer chooses the volume and the address of each append. Its methods require appender.mutex.
 type placer struct {
 	runtime       sched.Runtime
 	watcher       clustermap.Watcher
@@ -54,8 +65,9 @@ type placer struct {
 	maxPieceBytes int64
 
 	// routedMap is the map that targets was built from.
-	routedMap *clustermap.Map
-	targets   [classCount][]*target
+	routedMap  *clustermap.Map
+	targets    [classCount][]*target
+	affinities [classCount][affinityCount]affinity
 }
 
 // updateTargets follows the watcher's map.
@@ -73,11 +85,11 @@ func (p *placer) updateTargets() {
 			}
 		}
 	}
-	sharedZoneHealth := healthy
+	sharedZoneRank := rankHealthy
 	if slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
 		return volume.State == clustermap.VolumeOpen && spansZones(findServers(current, &volume))
 	}) {
-		sharedZoneHealth = sharedZone
+		sharedZoneRank = rankSharedZone
 	}
 	p.routedMap, p.targets = current, [classCount][]*target{}
 	for index := range current.Volumes {
@@ -93,45 +105,64 @@ func (p *placer) updateTargets() {
 		if open == nil {
 			open = &target{volume: volume.ID}
 		}
-		if open.bestHealth = healthy; !spansZones([2]*clustermap.StorageServer{first, second}) {
-			open.bestHealth = sharedZoneHealth
+		if open.bestRank = rankHealthy; !spansZones([2]*clustermap.StorageServer{first, second}) {
+			open.bestRank = sharedZoneRank
 		}
-		open.servers = [2]*peer{p.peers.getPeer(first.GetPeer()), p.peers.getPeer(second.GetPeer())}
+		open.servers = [2]*peer{p.peers.getPeer(first), p.peers.getPeer(second)}
 		p.targets[volume.Class] = append(p.targets[volume.Class], open)
 	}
 }
 
 // selectTarget returns a random one of the healthiest open volumes, preferring
 // class. It returns nil if none is at least as healthy as worst.
-func (p *placer) selectTarget(class clustermap.VolumeClass, worst health, now time.Duration) *target {
+func (p *placer) selectTarget(class clustermap.VolumeClass, worst rank, now time.Duration) *target {
 	const sampleCount = 4
 	if preferred := p.targets[class]; len(preferred) > 0 {
 		for range sampleCount {
-			if sample := preferred[p.runtime.Random()%uint64(len(preferred))]; sample.acceptsAppends(now) && sample.getHealth(now) == healthy {
+			if sample := preferred[p.runtime.Random()%uint64(len(preferred))]; sample.acceptsAppends(now) && sample.getRank(now) == rankHealthy {
 				return sample
 			}
 		}
 	}
 	var best *target
-	bestHealth := worst + 1
+	bestRank := worst + 1
 	for classOffset := range classCount {
 		targets := p.targets[(int(class)+classOffset)%classCount]
 		firstIndex := int(p.runtime.Random() >> 33)
 		for index := range targets {
-			if candidate := targets[(firstIndex+index)%len(targets)]; candidate.acceptsAppends(now) && candidate.getHealth(now) < bestHealth {
-				best, bestHealth = candidate, candidate.getHealth(now)
+			if candidate := targets[(firstIndex+index)%len(targets)]; candidate.acceptsAppends(now) && candidate.getRank(now) < bestRank {
+				best, bestRank = candidate, candidate.getRank(now)
 			}
 		}
 	}
 	return best
 }
 
+// selectBatchTarget is selectTarget for a batch. Once bodies share batches, it returns to the same few
+// volumes for a while, whose connections and files are then in use already. Each has one batch in flight.
+func (p *placer) selectBatchTarget(u *upload, worst rank, now time.Duration) *target {
+	for index := range p.affinities[u.class] {
+		current := &p.affinities[u.class][index]
+		if now >= current.expiry || !current.target.acceptsAppends(now) || current.target.getRank(now) != rankHealthy {
+			*current = affinity{target: p.selectTarget(u.class, worst, now)}
+			if current.target != nil && u.bodyCount > 1 {
+				current.expiry = now + experimentAffinity
+			}
+			return current.target
+		}
+		if current.target.batchCount == 0 {
+			return current.target
+		}
+	}
+	return p.selectTarget(u.class, worst, now)
+}
+
 // placeUpload returns a new address for u, or a nil target if no volume is at least as healthy as worst.
-func (p *placer) placeUpload(u *upload, worst health, now time.Duration) (*target, record.Address) {
+func (p *placer) placeUpload(u *upload, worst rank, now time.Duration) (*target, record.Address) {
 	p.updateTargets()
 	reserved := u.reservation
 	if reserved == nil {
-		selected := p.selectTarget(u.class, worst, now)
+		selected := p.selectBatchTarget(u, worst, now)
 		if selected == nil {
 			return nil, record.Address{}
 		}
@@ -165,10 +196,10 @@ func (p *placer) canContinuePiece(u *upload, now time.Duration) bool {
 	if reserved.target == nil || !reserved.target.acceptsAppends(now) || reserved.target == u.lastTarget || reserved.next.Index+u.recordCount > reserved.end {
 		return false
 	}
-	if reserved.target.servers[0].failed || reserved.target.servers[1].failed {
+	if reserved.target.servers[0].hasFailed(now) || reserved.target.servers[1].hasFailed(now) {
 		return false
 	}
-	return reserved.target.getHealth(now) != unresponsive || p.selectTarget(u.class, healthy, now) == nil
+	return reserved.target.getRank(now) != rankFailing || p.selectTarget(u.class, rankHealthy, now) == nil
 }
 
 // allocateAddresses returns the first of count addresses that were never returned before.

@@ -13,8 +13,8 @@ func TestRefusedVolumeIsTriedAgainWhileTheMapListsItAsOpen(t *testing.T) {
 	for _, refusal := range []error{storagerpc.ErrSealed, storagerpc.ErrUnknownVolume} {
 		sender, refused := &appender{runtime: sched.NewSystem()}, &target{servers: [2]*peer{{}, {}}}
 		start := sender.runtime.Now()
-		sender.recordAppendError(refused, refused.servers[0], refusal)
+		sender.recordAppendError(refused, refused.servers[0], refusal, start)
 		require.False(t, refused.acceptsAppends(start))
-		require.True(t, refused.acceptsAppends(sender.runtime.Now()+refusalDelay))
+		require.True(t, refused.acceptsAppends(start+avoidanceDuration))
 	}
 }

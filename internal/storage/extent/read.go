@@ -124,7 +124,7 @@ const minSegmentRecordCount = smallBodyBytes/record.PayloadSize + 2
 type pendingSegment struct {
 	segment
 	fetch *fetch
-	// memoryBytes is the share of Client.readAheadMemory that the segment holds.
+	// memoryBytes is the share of memoryBudgets.readAhead that the segment holds.
 	memoryBytes int64
 }
 
@@ -153,9 +153,9 @@ func (r *streamReader) requestSegments() error {
 			r.offset, r.pieces = r.offset-r.pieces[0].Length, r.pieces[1:]
 		}
 		next := pendingSegment{segment: getSegment(r.pieces[0], r.offset, r.unrequestedBytes, chunkRecordCount)}
-		switch {
-		case c.readAheadMemory.Acquire(next.length, 0):
-			next.memoryBytes = next.length
+		switch capacity := int64(buffer.GetCapacity(int(next.getRequest().RecordCount) * record.Size)); {
+		case c.memory.readAhead.Acquire(capacity, 0):
+			next.memoryBytes = capacity
 		case len(r.pending) > 0:
 			return nil
 		default:
@@ -163,7 +163,7 @@ func (r *streamReader) requestSegments() error {
 		}
 		var err error
 		if next.fetch, err = c.reader.startFetch(next.getRequest(), false); err != nil {
-			c.readAheadMemory.Release(next.memoryBytes)
+			c.memory.readAhead.Release(next.memoryBytes)
 			return err
 		}
 		r.pending = append(r.pending, next)
@@ -198,7 +198,7 @@ func (r *streamReader) loadSegment() error {
 
 func (r *streamReader) releaseCurrent() {
 	r.current.Release()
-	r.client.readAheadMemory.Release(r.currentMemoryBytes)
+	r.client.memory.readAhead.Release(r.currentMemoryBytes)
 	r.current, r.currentMemoryBytes, r.unread = nil, 0, nil
 }
 
@@ -235,7 +235,7 @@ func (r *streamReader) WriteTo(writer io.Writer) (int64, error) {
 func (r *streamReader) Close() error {
 	r.releaseCurrent()
 	for _, abandoned := range r.pending {
-		r.client.readAheadMemory.Release(abandoned.memoryBytes)
+		r.client.memory.readAhead.Release(abandoned.memoryBytes)
 	}
 	r.client.reader.holds.releaseVolumes(r.heldVolumes)
 	r.pending, r.heldVolumes, r.err = nil, nil, fs.ErrClosed

@@ -16,15 +16,19 @@ import (
 )
 
 func TestRangedReadsSpanPieces(t *testing.T) {
-	for _, readAheadBytes := range []int64{0, 1 << 20, 64 << 20} {
+	for _, memoryBytes := range []int64{0, 32 << 20, 1 << 30} {
 		extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 			c.AddVolume(0, 1)
-			c.ConfigureClient(func(options *extent.Options) { options.MaxReadAheadBytes = readAheadBytes })
+			c.ConfigureClient(func(options *extent.Options) { options.MemoryBytes = memoryBytes })
 			var whole extenttest.Body
 			for _, size := range []int{5, 2500 << 10, 9000, 300 << 10} {
 				part := c.Write(size)
 				whole.Data, whole.Pieces = append(whole.Data, part.Data...), append(whole.Pieces, part.Pieces...)
 			}
+			// With the least memory, this reader leaves no read-ahead to the others.
+			stalled, err := c.Client.Open(whole.Pieces, 5, 2500<<10)
+			require.NoError(t, err)
+			defer stalled.Close()
 			for range 30 {
 				offset := c.GetRandom().IntN(len(whole.Data))
 				length := c.GetRandom().IntN(len(whole.Data)-offset) >> c.GetRandom().IntN(12)
@@ -36,7 +40,7 @@ func TestRangedReadsSpanPieces(t *testing.T) {
 				require.NoError(t, reader.Close())
 				require.True(t, bytes.Equal(whole.Data[offset:offset+length], received.Bytes()), "offset=%d length=%d", offset, length)
 			}
-			_, err := c.Read(whole.Pieces, 1, len(whole.Data))
+			_, err = c.Read(whole.Pieces, 1, len(whole.Data))
 			require.ErrorContains(t, err, "outside")
 		})
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	// segmentBytes is the unit in which memory is allocated for arriving bytes.
 	segmentBytes = 32 << 10
-	// slowArrivalThreshold is how long a small body or a chunk may take to arrive before it counts as slow.
+	// slowArrivalThreshold is how long a chunk may take to arrive before it counts as slow.
 	slowArrivalThreshold = 250 * time.Millisecond
 )
 
@@ -29,24 +29,15 @@ type stagingArea struct {
 	runtime        sched.Runtime
 	arrivingMemory *sched.Semaphore
 	slowMemory     *sched.Semaphore
-	maxSlowBytes   int64
 	timeout        time.Duration
 }
 
-// stagedBytes is one transfer: a small body, or a chunk of a large one.
+// stagedBytes is one transfer: a chunk of a large body.
 type stagedBytes struct {
 	// segments hold segmentBytes each, except the last.
 	segments []*buffer.Buffer
 	// arrivingBytes and slowBytes are the transfer's shares of the two budgets.
 	arrivingBytes, slowBytes int64
-}
-
-func newStagingArea(runtime sched.Runtime, options Options) stagingArea {
-	return stagingArea{
-		runtime: runtime, maxSlowBytes: options.MaxSlowBytes, timeout: options.OperationTimeout,
-		arrivingMemory: sched.NewSemaphore(runtime, options.MaxArrivingBytes),
-		slowMemory:     sched.NewSemaphore(runtime, options.MaxSlowBytes),
-	}
 }
 
 // fill reads length bytes of body into staged. The caller releases staged, even after an error.
@@ -62,7 +53,7 @@ func (a *stagingArea) fill(staged *stagedBytes, body io.Reader, length int) erro
 			a.arrivingMemory.Release(staged.arrivingBytes)
 			staged.arrivingBytes, staged.slowBytes = 0, int64(length)
 		default:
-			return fmt.Errorf("%w: MaxSlowBytes=%d", rpc.ErrOverloaded, a.maxSlowBytes)
+			return fmt.Errorf("%w: slow uploads have filled their share of MemoryBytes for %v", rpc.ErrOverloaded, a.timeout)
 		}
 		segment := buffer.Allocate(min(length-offset, segmentBytes))
 		staged.segments = append(staged.segments, segment)
@@ -79,15 +70,4 @@ func (a *stagingArea) release(staged *stagedBytes) {
 	}
 	a.arrivingMemory.Release(staged.arrivingBytes)
 	a.slowMemory.Release(staged.slowBytes)
-}
-
-// joinSegments returns a copy of the first length bytes, and releases all segments.
-func (s *stagedBytes) joinSegments(length int) *buffer.Buffer {
-	joined := buffer.Allocate(length)
-	for index, segment := range s.segments {
-		copy(joined.Bytes[min(index*segmentBytes, length):], segment.Bytes)
-		segment.Release()
-	}
-	s.segments = nil
-	return joined
 }

@@ -32,16 +32,14 @@ func TestSlowBodiesDoNotDelayFastOnes(t *testing.T) {
 		size     int
 		interval time.Duration
 	}{
-		"small bodies": {256 << 10, time.Second},
+		"one chunk":    {257 << 10, time.Second},
 		"large bodies": {2 << 20, 250 * time.Millisecond},
 		"stalled":      {2 << 20, 20 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			extenttest.Run(t, 11, 3, func(c *extenttest.Cluster) {
 				addAllPairs(c)
-				c.ConfigureClient(func(options *extent.Options) {
-					options.MaxBatchedBytes, options.MaxStreamedBytes, options.MaxArrivingBytes, options.MaxSlowBytes = 1<<20, 2<<20, 1<<20, 4<<20
-				})
+				c.ConfigureClient(func(options *extent.Options) { options.MemoryBytes = 8 << 20 })
 				var storedCount, refusedCount int
 				for range 40 {
 					c.Gateway.Go(func() {
@@ -75,7 +73,7 @@ func TestSlowBodiesDoNotDelayFastOnes(t *testing.T) {
 func TestFastBodiesBeyondTheArrivalBudgetAllFinish(t *testing.T) {
 	extenttest.Run(t, 12, 3, func(c *extenttest.Cluster) {
 		addAllPairs(c)
-		c.ConfigureClient(func(options *extent.Options) { options.MaxArrivingBytes, options.MaxSlowBytes = 1<<20, 2<<20 })
+		c.ConfigureClient(func(options *extent.Options) { options.MemoryBytes = 4 << 20 })
 		require.NoError(t, sched.RunParallel(c.Gateway, 16, 16, func(int) error {
 			body := &throttledReader{bytes.NewReader(make([]byte, 2<<20)), c.Gateway, time.Millisecond}
 			_, err := c.Client.Write(body, 2<<20, clustermap.ClassStable)

@@ -1,7 +1,6 @@
 package extent
 
 import (
-	"fmt"
 	"io"
 	"slices"
 
@@ -9,7 +8,6 @@ import (
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/envelope"
-	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
@@ -26,10 +24,9 @@ type streamWriter struct {
 	runtime  sched.Runtime
 	options  *Options
 	appender *appender
-	staging  *stagingArea
-	// memory and window enforce Options.MaxStreamedBytes and Options.StreamWindowBytes.
-	memory, window *sched.Semaphore
-	// reservations has an element for each write that has not returned. peerTable.mutex guards it.
+	staging  stagingArea
+	window   *sched.Semaphore
+	// reservations has an element for each write that has not returned. appender.mutex guards it.
 	reservations []*reservation
 }
 
@@ -38,11 +35,11 @@ func (c *Client) GetStreamingVolumes() []clustermap.VolumeID { return c.streams.
 
 func (w *streamWriter) listVolumes() []clustermap.VolumeID {
 	var volumes []clustermap.VolumeID
-	w.appender.peers.mutex.Lock()
+	w.appender.mutex.Lock()
 	for _, reserved := range w.reservations {
 		volumes = append(volumes, reserved.volumes...)
 	}
-	w.appender.peers.mutex.Unlock()
+	w.appender.mutex.Unlock()
 	slices.Sort(volumes)
 	return slices.Compact(volumes)
 }
@@ -52,12 +49,12 @@ func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.
 	var pieces []object.Piece
 	var inFlight []*chunkWrite
 	reserved := &reservation{unplacedCount: record.GetCount(size)}
-	w.appender.peers.mutex.Lock()
+	w.appender.mutex.Lock()
 	w.reservations = append(w.reservations, reserved)
-	w.appender.peers.mutex.Unlock()
+	w.appender.mutex.Unlock()
 	defer func() {
-		w.appender.peers.mutex.Lock()
-		defer w.appender.peers.mutex.Unlock()
+		w.appender.mutex.Lock()
+		defer w.appender.mutex.Unlock()
 		w.reservations = slices.DeleteFunc(w.reservations, func(other *reservation) bool { return other == reserved })
 	}()
 	for remaining := size; remaining > 0 || len(inFlight) > 0; {
@@ -86,27 +83,22 @@ func (w *streamWriter) startChunk(body io.Reader, length int, isLast bool, class
 	if err != nil {
 		return nil, err
 	}
-	if !w.window.Acquire(int64(length), w.options.OperationTimeout) {
-		records.Release()
-		w.memory.Release(int64(length))
-		return nil, fmt.Errorf("%w: StreamWindowBytes=%d", rpc.ErrOverloaded, w.options.StreamWindowBytes)
-	}
+	capacity := int64(cap(records.Bytes))
 	bodyCount := 0
 	if isLast {
 		bodyCount = 1
 	}
 	chunk := &chunkWrite{done: w.runtime.NewSignal()}
-	w.appender.startUpload(&upload{class: class, records: records, reservation: reserved, done: func(address record.Address, err error) {
-		w.window.Release(int64(length))
-		w.memory.Release(int64(length))
+	w.appender.startUpload(&upload{class: class, records: records, bodyCount: bodyCount, reservation: reserved, done: func(address record.Address, err error) {
+		w.window.Release(capacity)
 		chunk.piece = object.Piece{Volume: address.Volume, Extent: address.Extent, Offset: address.Index * record.PayloadSize, Length: int64(length), Checksum: checksum}
 		chunk.err = err
 		chunk.done.Notify()
-	}}, bodyCount, length)
+	}}, length)
 	return chunk, nil
 }
 
-// receiveChunk reads length bytes of body, and then acquires as many from w.memory.
+// receiveChunk reads length bytes of body, and then acquires the capacity of their records from w.window.
 // It returns their records, and the checksum of a piece that starts with them.
 func (w *streamWriter) receiveChunk(body io.Reader, length int, isLast bool) (records *buffer.Buffer, checksum uint32, err error) {
 	var staged stagedBytes
@@ -117,16 +109,16 @@ func (w *streamWriter) receiveChunk(body io.Reader, length int, isLast bool) (re
 	if err != nil {
 		return nil, 0, err
 	}
-	if !w.memory.Acquire(int64(length), w.options.AdmissionTimeout) {
-		return nil, 0, fmt.Errorf("%w: MaxStreamedBytes=%d", rpc.ErrOverloaded, w.options.MaxStreamedBytes)
-	}
+	// Each chunk in the window ends within OperationTimeout, so the wait needs no limit.
+	w.window.Acquire(int64(buffer.GetCapacity(int(record.GetCount(int64(length)))*record.Size)), sched.Forever)
 	records = allocateRecords(length)
 	for index, segment := range staged.segments {
 		record.PutPayload(records.Bytes, index*segmentBytes, segment.Bytes)
+		if index < smallBodyBytes/segmentBytes {
+			checksum = envelope.ExtendChecksum(checksum, segment.Bytes)
+		}
 	}
-	prefix := staged.joinSegments(min(length, smallBodyBytes))
-	defer prefix.Release()
-	return records, envelope.ComputeChecksum(prefix.Bytes), nil
+	return records, checksum, nil
 }
 
 // appendPiece extends the last piece if next follows it. That piece ends with a

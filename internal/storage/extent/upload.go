@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -17,27 +19,23 @@ import (
 )
 
 const (
-	monitorInterval = 10 * time.Millisecond
-	// monitorLinger keeps the monitor polling after the last upload, so that a lone client need not wake it.
-	monitorLinger = time.Second
-	// retryInterval is the minimum interval between attempts that have no healthy server to go to.
+	// retryInterval is the minimum interval between attempts that have no healthy server to go to. It is below minAppendHedgeDelay.
 	retryInterval = 40 * time.Millisecond
-	// A hedge adds hedgeCost to a debt that each new upload reduces by 1. So after a
-	// burst, hedges are a tenth of the traffic, even if the gateway's own link is what is slow.
-	hedgeCost    = 10
-	maxHedgeDebt = 256 * hedgeCost
+	// monitorLinger keeps the monitor running after the last upload, so that a lone client need not start it.
+	monitorLinger = time.Second
 )
 
 // upload stores one run of records on both servers of some volume. It makes an
-// attempt at a new address after each error or slow reply, and the first
-// attempt that both servers acknowledge wins. peerTable.mutex guards it.
+// attempt at a new address after an error, for a server that is silent or stalled, and as a hedge. The first
+// attempt that both servers acknowledge wins. appender.mutex guards it.
 type upload struct {
 	class       clustermap.VolumeClass
 	records     *buffer.Buffer
 	recordCount int64
+	bodyCount   int
 	// reservation is nil for a batch.
 	reservation *reservation
-	// done is called once, without peerTable.mutex. It must not block.
+	// done is called once, without appender.mutex. It must not block.
 	done func(record.Address, error)
 
 	startedAt    time.Duration
@@ -64,21 +62,22 @@ type attempt struct {
 
 // appender runs uploads: it sends their attempts, and repeats those that fail or are slow.
 type appender struct {
-	endpoint    rpc.Endpoint
-	runtime     sched.Runtime
-	watcher     clustermap.Watcher
-	options     *Options
-	peers       *peerTable
-	monitorWake sched.Signal
+	ctx      context.Context
+	endpoint rpc.Endpoint
+	runtime  sched.Runtime
+	watcher  clustermap.Watcher
+	options  *Options
+	logger   *slog.Logger
+	// latency is that of batches.
+	latency meanLatency
 
-	// peerTable.mutex guards these fields.
-	placer         placer
-	uploads        []*upload
-	hedgeDebt      int
-	monitorIdle    bool
-	monitorStopped bool
-	appendLatency  meanLatency
-	statistics     Statistics
+	// mutex guards the remaining fields, the uploads, the targets and parts of each peer.
+	mutex            sync.Mutex
+	placer           placer
+	uploads          []*upload
+	lastStartTime    time.Duration
+	isMonitorRunning bool
+	statistics       Statistics
 }
 
 // isStorageFull reports whether the map leaves no space for this client's writes.
@@ -88,28 +87,25 @@ func (a *appender) isStorageFull() bool {
 }
 
 // startUpload takes over the caller's reference to u.records, whose payloads must be filled.
-func (a *appender) startUpload(u *upload, bodyCount, payloadBytes int) {
+func (a *appender) startUpload(u *upload, payloadBytes int) {
 	record.ClearPadding(u.records.Bytes, payloadBytes)
-	u.recordCount = int64(len(u.records.Bytes) / record.Size)
-	a.peers.mutex.Lock()
-	if a.monitorStopped {
-		a.peers.mutex.Unlock()
-		u.done(record.Address{}, fmt.Errorf("%w: the extent client has stopped", object.ErrUnavailable))
-		return
-	}
-	u.startedAt, a.hedgeDebt = a.runtime.Now(), max(0, a.hedgeDebt-1)
-	a.uploads = append(a.uploads, u)
-	a.statistics.WriteCount += uint64(bodyCount)
+	u.recordCount, u.startedAt = int64(len(u.records.Bytes)/record.Size), a.runtime.Now()
+	a.mutex.Lock()
+	a.uploads, a.lastStartTime = append(a.uploads, u), u.startedAt
+	a.statistics.WriteCount += uint64(u.bodyCount)
 	a.statistics.WriteBytes += uint64(payloadBytes)
-	a.wakeMonitor()
-	send := a.prepareAttempt(u, unresponsive, u.startedAt)
-	a.peers.mutex.Unlock()
+	if !a.isMonitorRunning {
+		a.isMonitorRunning = true
+		a.runtime.GoOnLoop(a.runMonitor)
+	}
+	send := a.prepareAttempt(u, rankFailing, u.startedAt)
+	a.mutex.Unlock()
 	send()
 }
 
-// prepareAttempt requires a.peers.mutex. It returns a function, to be called without
+// prepareAttempt requires a.mutex. It returns a function, to be called without
 // the mutex, that sends u to a volume that is at least as healthy as worst, if there is one.
-func (a *appender) prepareAttempt(u *upload, worst health, now time.Duration) (send func()) {
+func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (send func()) {
 	selected, address := a.placer.placeUpload(u, worst, now)
 	if selected == nil {
 		return a.watcher.RequestRefresh
@@ -118,6 +114,9 @@ func (a *appender) prepareAttempt(u *upload, worst health, now time.Duration) (s
 	isRetry, mapVersion := u.attemptCount > 0, a.placer.routedMap.Version
 	u.latest, u.lastTarget, u.attemptedAt = started, selected, now
 	u.attemptCount++
+	if u.reservation == nil {
+		selected.batchCount++
+	}
 	a.statistics.AppendCount++
 	a.statistics.AppendBytes += uint64(u.recordCount * record.Size)
 	if isRetry {
@@ -132,7 +131,7 @@ func (a *appender) prepareAttempt(u *upload, worst health, now time.Duration) (s
 		record.PutChecksums(records.Bytes, address)
 		request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion, MayUseHeadroom: a.options.MayUseHeadroom}
 		for index, server := range started.servers {
-			storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(a.endpoint, server.destination, a.options.CallTimeout, request, func(reply *storagerpc.AppendReply, err error) {
+			storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(a.endpoint, server.destination, callTimeout, request, func(reply *storagerpc.AppendReply, err error) {
 				if err == nil && reply.MapVersion > mapVersion && reply.MapVersion > a.watcher.GetMap().Version {
 					a.watcher.RequestRefresh()
 				}
@@ -155,22 +154,25 @@ func copyPayloads(source *buffer.Buffer) *buffer.Buffer {
 
 func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, err error) {
 	var next func()
-	a.peers.mutex.Lock()
+	a.mutex.Lock()
 	now, server := a.runtime.Now(), answered.servers[index]
 	answered.pending[index], answered.latencies[index] = false, now-answered.sentAt
 	if err == nil {
 		server.acknowledgedAt = now
 	}
 	if answered.overdue {
-		server.overdueCount--
-		server.addPenalty(now)
+		server.overdueCount.Add(-1)
+		server.markSlow(now)
+	}
+	if u.reservation == nil && !answered.pending[1-index] {
+		answered.target.batchCount--
 	}
 	if err != nil {
-		a.recordAppendError(answered.target, server, err)
+		a.recordAppendError(answered.target, server, err, now)
 		answered.failed, u.lastErr = true, err
 		if u.latest == answered && !u.finished {
 			u.latest = nil
-			next = a.prepareAttempt(u, healthy, now)
+			next = a.prepareAttempt(u, rankHealthy, now)
 		}
 	} else if !answered.failed && !answered.pending[1-index] {
 		a.recordLatencies(u, answered, now)
@@ -178,38 +180,40 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, er
 			next = a.finishUpload(u, answered.address, nil)
 		}
 	}
-	a.peers.mutex.Unlock()
+	a.mutex.Unlock()
 	if next != nil {
 		next()
 	}
 }
 
-// recordLatencies requires a.peers.mutex. It ignores chunks, whose latency depends on the queue of their own body.
+// recordLatencies requires a.mutex. It ignores chunks, whose latency depends on the queue of their own body.
 func (a *appender) recordLatencies(u *upload, succeeded *attempt, now time.Duration) {
 	if u.reservation != nil {
 		return
 	}
-	a.appendLatency.addSample(min(now-succeeded.sentAt, a.options.MaxHedgeDelay))
+	// One slow server must not raise the mean, which says what is normal.
+	a.latency.addSample(min(now-succeeded.sentAt, overdueFactor*min(succeeded.latencies[0], succeeded.latencies[1])))
 	for index, server := range succeeded.servers {
 		server.compareWithPartner(succeeded.latencies[index], succeeded.latencies[1-index], now)
 	}
 }
 
-// recordAppendError requires a.peers.mutex. Afterwards refused accepts no appends or is not healthy, so an immediate retry goes elsewhere.
-func (a *appender) recordAppendError(refused *target, server *peer, err error) {
+// recordAppendError requires a.mutex. Afterwards refused accepts no appends or is not healthy, so an immediate retry goes elsewhere.
+func (a *appender) recordAppendError(refused *target, server *peer, err error, now time.Duration) {
 	switch {
 	case errors.Is(err, storagerpc.ErrSealed), errors.Is(err, storagerpc.ErrUnknownVolume):
-		refused.refusedUntil = a.runtime.Now() + refusalDelay
+		refused.refusedUntil = now + avoidanceDuration
 	case errors.Is(err, storagerpc.ErrDiskFull):
-		server.fullUntil = a.runtime.Now() + fullDiskDelay
+		server.fullUntil = now + avoidanceDuration
 	case errors.Is(err, rpc.ErrOverloaded):
-		server.addPenalty(a.runtime.Now())
+		server.markSlow(now)
 	default:
-		a.peers.markFailed(server, err)
+		a.logger.Debug("avoiding a storage server", "server", server.destination.String(), "error", err)
+		server.markFailing(now)
 	}
 }
 
-// finishUpload requires a.peers.mutex, and returns a function to be called without it.
+// finishUpload requires a.mutex, and returns a function to be called without it.
 func (a *appender) finishUpload(u *upload, address record.Address, err error) func() {
 	u.finished = true
 	index := slices.Index(a.uploads, u)
@@ -220,50 +224,43 @@ func (a *appender) finishUpload(u *upload, address record.Address, err error) fu
 	}
 }
 
-// wakeMonitor requires a.peers.mutex.
-func (a *appender) wakeMonitor() {
-	if a.monitorIdle {
-		a.monitorIdle = false
-		a.monitorWake.Notify()
-	}
-}
-
-// runMonitor drives the retries that no reply triggers. One polling goroutine costs less than a timer for each append.
-func (a *appender) runMonitor(ctx context.Context) {
-	var activeAt time.Duration
-	var lastAppendCount uint64
-	for {
+// runMonitor drives the retries that no reply triggers. One polling task costs less than a timer for each append.
+// It runs on an event loop, so after a pause of this process it sees the replies that arrived meanwhile.
+func (a *appender) runMonitor() {
+	for timer, delay := a.runtime.NewSignal(), retryInterval; ; {
+		timer.Wait(delay)
 		var actions []func()
-		a.peers.mutex.Lock()
+		a.mutex.Lock()
 		now := a.runtime.Now()
+		if len(a.uploads) == 0 && (now-a.lastStartTime > monitorLinger || a.ctx.Err() != nil) {
+			a.isMonitorRunning = false
+			a.mutex.Unlock()
+			return
+		}
+		delay = retryInterval
 		for _, u := range slices.Clone(a.uploads) {
 			if action := a.checkUpload(u, now); action != nil {
 				actions = append(actions, action)
+			} else if remaining := u.attemptedAt + a.getOverdueDelay(u) - now; remaining > 0 {
+				delay = min(delay, remaining)
 			}
 		}
-		if len(a.uploads) > 0 || len(a.peers.failedPeers) > 0 || a.statistics.AppendCount != lastAppendCount {
-			activeAt, lastAppendCount = now, a.statistics.AppendCount
-		}
-		a.monitorIdle = now-activeAt > monitorLinger
-		idle, stopping := a.monitorIdle, ctx.Err() != nil && len(a.uploads) == 0
-		a.monitorStopped = stopping
-		a.peers.mutex.Unlock()
+		a.mutex.Unlock()
 		for _, action := range actions {
 			action()
-		}
-		if stopping {
-			return
-		}
-		a.peers.pingFailedPeers()
-		if idle {
-			a.monitorWake.Wait(monitorLinger)
-		} else {
-			a.monitorWake.Wait(monitorInterval)
 		}
 	}
 }
 
-// checkUpload requires a.peers.mutex, and returns nil or a function to be called without it.
+// getOverdueDelay is longer for a chunk, since a repeated one starts a new piece, which enlarges the index entry.
+func (a *appender) getOverdueDelay(u *upload) time.Duration {
+	if u.reservation != nil {
+		return a.latency.getOverdueDelay(minStallDuration)
+	}
+	return a.latency.getOverdueDelay(minAppendHedgeDelay)
+}
+
+// checkUpload requires a.mutex, and returns nil or a function to be called without it.
 func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 	if now-u.startedAt > a.options.OperationTimeout {
 		reason := "the map has no open volume"
@@ -280,38 +277,27 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		if waited < retryInterval && u.attemptCount > 0 {
 			return nil
 		}
-		return a.prepareAttempt(u, unresponsive, now)
+		return a.prepareAttempt(u, rankFailing, now)
 	}
-	minimum := a.options.MinAppendHedgeDelay
-	if u.reservation != nil { // A hedged chunk starts a new piece, which enlarges the index entry, so it waits longest.
-		minimum = a.options.MaxHedgeDelay
-	}
-	if waited < a.appendLatency.getHedgeDelay(minimum, a.options.MaxHedgeDelay) {
-		return nil
-	}
-	slow, stalled := u.latest, false
+	slow, isOverdue := u.latest, waited >= a.getOverdueDelay(u)
+	var slowServer *peer
+	isStalled := false
 	for index, server := range slow.servers {
-		if slow.pending[index] && !slow.overdue {
-			server.overdueCount++
+		if !slow.pending[index] {
+			continue
 		}
-		stalled = stalled || slow.pending[index] && now-server.acknowledgedAt >= a.options.MaxHedgeDelay
+		if slowServer = server; isOverdue && !slow.overdue {
+			server.overdueCount.Add(1)
+		}
+		// A server that acknowledges other appends is only busy.
+		isStalled = isStalled || !server.health.IsReachable() || now-max(slow.sentAt, server.acknowledgedAt) >= a.latency.getOverdueDelay(minStallDuration)
 	}
-	slow.overdue = true
-	// A chunk that is only queued behind others is not written twice, or overload would waste disk bandwidth.
-	if u.reservation != nil && !stalled {
-		return nil
+	slow.overdue = slow.overdue || isOverdue
+	switch {
+	case isStalled:
+		return a.prepareAttempt(u, rankSharedZone, now)
+	case isOverdue && u.reservation == nil && a.placer.selectTarget(u.class, rankHealthy, now) != nil && slowServer.health.TryHedge():
+		return a.prepareAttempt(u, rankHealthy, now)
 	}
-	if a.hedgeDebt+hedgeCost > maxHedgeDebt {
-		return nil
-	}
-	// When every server is slow, a hedge only adds load, so it first waits for the longest delay.
-	worst := sharedZone
-	if waited < a.options.MaxHedgeDelay {
-		worst = healthy
-	}
-	send := a.prepareAttempt(u, worst, now)
-	if u.latest != slow {
-		a.hedgeDebt += hedgeCost
-	}
-	return send
+	return nil
 }

@@ -59,7 +59,7 @@ func (r *replicaReader) verifyCopy(piece object.Piece, replica *clustermap.Stora
 
 func (r *replicaReader) verifySegment(selected segment, server rpc.Peer) error {
 	request := selected.getRequest()
-	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(r.endpoint, server, r.options.CallTimeout, &request)
+	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(r.endpoint, server, callTimeout, &request)
 	records, err := verifyReadReply(&request, reply, err)
 	if errors.Is(err, storagerpc.ErrLost) {
 		return fmt.Errorf("%w: %w", object.ErrDataLost, err)

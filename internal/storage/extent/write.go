@@ -11,7 +11,6 @@ import (
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/rpc"
-	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
 
@@ -29,54 +28,59 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 	case size > smallBodyBytes:
 		return c.streams.writeStream(body, size, class)
 	}
+	return c.writeSmallBody(body, int(size), class)
+}
+
+// bufferedBody is a body that may already be in memory.
+type bufferedBody interface {
+	// ReadBuffered returns all bytes, verified as at io.EOF and valid until Write returns. If it returns nil and no error, Read must be used.
+	ReadBuffered() ([]byte, error)
+}
+
+// writeSmallBody holds memory while it reads body, so its caller must not pass a client's connection.
+func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.VolumeClass) (pieces []object.Piece, err error) {
+	// The body's own buffer, and its share of the batch's, whose capacity is less than twice its size.
+	weight := int64(buffer.GetCapacity(size) + 2*(size+record.Size))
+	if !c.memory.batched.Acquire(weight, c.options.OperationTimeout) {
+		return nil, fmt.Errorf("%w: small bodies fill their share of MemoryBytes=%d", rpc.ErrOverloaded, c.options.MemoryBytes)
+	}
+	defer c.memory.batched.Release(weight)
 	write := c.writePool.Get().(*batchedWrite)
-	defer c.writePool.Put(write)
-	weight := max(size, record.Size)
-	data, err := c.receiveSmallBody(body, int(size), weight, write.scratch[:])
-	if err != nil {
-		return nil, err
+	defer func() {
+		write.data = nil
+		c.writePool.Put(write)
+	}()
+	if buffered, isBuffered := body.(bufferedBody); isBuffered {
+		if write.data, err = buffered.ReadBuffered(); err != nil {
+			return nil, fmt.Errorf("read the body: %w", err)
+		} else if write.data != nil && len(write.data) != size {
+			return nil, fmt.Errorf("read the body: it has %d bytes, and declares size=%d", len(write.data), size)
+		}
 	}
-	defer c.batchMemory.Release(weight)
-	piece := object.Piece{Length: size, Checksum: envelope.ComputeChecksum(data.Bytes)}
-	var cached []byte
-	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) { // The next writer of a replaced key reads it first.
-		cached = bytes.Clone(data.Bytes)
+	if write.data == nil {
+		received := buffer.Allocate(size)
+		defer received.Release()
+		if err = readFull(body, received.Bytes); err == nil {
+			err = readEnd(body, write.scratch[:])
+		}
+		if write.data = received.Bytes; err != nil {
+			return nil, err
+		}
 	}
-	c.batchers[c.runtime.GetLoopIndex()][class].addWrite(write, data.Bytes)
-	data.Release()
-	if write.done.Wait(sched.Forever); write.err != nil {
+	piece := object.Piece{Length: int64(size), Checksum: envelope.ComputeChecksum(write.data)}
+	write.loopIndex = c.runtime.GetLoopIndex()
+	batcher := &c.batchers[0][class]
+	if experimentBatchesPerLoop {
+		batcher = &c.batchers[write.loopIndex][class]
+	}
+	if batcher.storeWrite(write); write.err != nil {
 		return nil, write.err
 	}
 	piece.Volume, piece.Extent, piece.Offset = write.address.Volume, write.address.Extent, write.address.Index*record.PayloadSize+int64(write.offset)
-	if cached != nil {
-		c.cache.addBody(piece, cached)
+	if class == clustermap.ClassVolatile && c.cache.isCacheable(piece) { // The next writer of a replaced key reads it first.
+		c.cache.addBody(piece, bytes.Clone(write.data))
 	}
 	return []object.Piece{piece}, nil
-}
-
-// receiveSmallBody reads all of body, and then acquires weight from c.batchMemory.
-func (c *Client) receiveSmallBody(body io.Reader, size int, weight int64, scratch []byte) (data *buffer.Buffer, err error) {
-	if size <= segmentBytes {
-		data = buffer.Allocate(size)
-		err = readFull(body, data.Bytes)
-	} else {
-		var staged stagedBytes
-		defer c.staging.release(&staged)
-		if err = c.staging.fill(&staged, body, size); err == nil {
-			data = staged.joinSegments(size)
-		}
-	}
-	if err == nil {
-		err = readEnd(body, scratch)
-	}
-	if err == nil && !c.batchMemory.Acquire(weight, c.options.AdmissionTimeout) {
-		err = fmt.Errorf("%w: MaxBatchedBytes=%d", rpc.ErrOverloaded, c.options.MaxBatchedBytes)
-	}
-	if err != nil {
-		data.Release()
-		return nil, err
-	}
-	return data, nil
 }
 
 // readFull differs from io.ReadFull in keeping an error that arrives with the last bytes.

@@ -13,8 +13,8 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
-	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
+	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/record"
@@ -59,7 +59,7 @@ func TestConcurrentWritesShareAppends(t *testing.T) {
 func TestLargeBodyYieldsOnePiecePerMaxPieceBytes(t *testing.T) {
 	extenttest.Run(t, 3, 3, func(c *extenttest.Cluster) {
 		addAllPairs(c)
-		c.ConfigureClient(func(options *extent.Options) { options.MaxPieceBytes, options.MaxStreamedBytes = 4<<20, 2<<20 })
+		c.ConfigureClient(func(options *extent.Options) { options.MaxPieceBytes, options.MemoryBytes = 4<<20, 32<<20 })
 		require.LessOrEqual(t, len(c.Write(11<<20).Pieces), 3)
 		c.RequireReadable()
 	})
@@ -159,18 +159,65 @@ func TestWritesReturnToRecoveredServer(t *testing.T) {
 	})
 }
 
-func TestWriteMemoryIsBounded(t *testing.T) {
-	extenttest.Run(t, 9, 2, func(c *extenttest.Cluster) {
-		c.ConfigureClient(func(options *extent.Options) { options.MaxBatchedBytes, options.MaxStreamedBytes = 256<<10, 1<<20 })
-		for _, size := range []int{200 << 10, 1000 << 10} {
-			c.Gateway.Go(func() { _, _ = c.TryWrite(size) }) // It holds the memory while no volume is open.
-			c.Sleep(time.Millisecond)
-			_, err := c.TryWrite(size)
-			require.ErrorIs(t, err, rpc.ErrOverloaded)
-		}
+func TestWritesWaitForMemory(t *testing.T) {
+	const memoryBytes, writeCount = 16 << 20, 60
+	for _, size := range []int{80 << 10, 200 << 10, 1000 << 10} {
+		extenttest.Run(t, 9, 2, func(c *extenttest.Cluster) {
+			c.ConfigureClient(func(options *extent.Options) { options.MemoryBytes = memoryBytes })
+			c.Schedule(time.Second, func() { // No volume is open yet, so every body that was read is still held.
+				require.Positive(t, c.Client.GetStatistics().WriteBytes)
+				c.AddVolume(0, 1)
+			})
+			var heldBytes, peakBytes int
+			require.NoError(t, sched.RunParallel(c.Gateway, writeCount, writeCount, func(int) error {
+				body := &countingReader{source: bytes.NewReader(make([]byte, size)), count: func(byteCount int) {
+					heldBytes += byteCount
+					peakBytes = max(peakBytes, heldBytes)
+				}}
+				_, err := c.Client.Write(body, int64(size), clustermap.ClassStable)
+				heldBytes -= size
+				return err
+			}))
+			require.Less(t, peakBytes, min(memoryBytes, writeCount*size*3/4), "size=%d", size)
+		})
+	}
+}
+
+type countingReader struct {
+	source io.Reader
+	count  func(byteCount int)
+}
+
+func (r *countingReader) Read(data []byte) (int, error) {
+	byteCount, err := r.source.Read(data)
+	r.count(byteCount)
+	return byteCount, err
+}
+
+// bufferedReader offers its bytes only through ReadBuffered.
+type bufferedReader struct {
+	io.Reader
+	data []byte
+	err  error
+}
+
+func (r bufferedReader) ReadBuffered() ([]byte, error) { return r.data, r.err }
+
+func TestBufferedBodyIsStoredWithoutARead(t *testing.T) {
+	errDigest := errors.New("digest mismatch")
+	extenttest.Run(t, 14, 2, func(c *extenttest.Cluster) {
 		c.AddVolume(0, 1)
-		c.Write(200 << 10)
-		c.Write(1000 << 10)
+		data := c.GenerateData(9000)
+		for _, body := range []bufferedReader{{data: data}, {Reader: bytes.NewReader(data)}} {
+			pieces, err := c.Client.Write(body, 9000, clustermap.ClassStable)
+			require.NoError(t, err)
+			c.Bodies = append(c.Bodies, extenttest.Body{Data: data, Pieces: pieces})
+		}
+		c.RequireReadable()
+		_, err := c.Client.Write(bufferedReader{err: errDigest}, 9000, clustermap.ClassStable)
+		require.ErrorIs(t, err, errDigest)
+		_, err = c.Client.Write(bufferedReader{data: data}, 8999, clustermap.ClassStable)
+		require.ErrorContains(t, err, "declares size=8999")
 	})
 }
 
@@ -211,32 +258,104 @@ func TestOverloadedDisksWriteEachChunkOnce(t *testing.T) {
 	})
 }
 
-func TestHedgesStayWithinTheirBudget(t *testing.T) {
-	const writeCount, burstHedgeCount, writesPerHedge = 600, 256, 10
-	extenttest.Run(t, 13, 4, func(c *extenttest.Cluster) {
-		c.AddVolume(0, 1)
-		c.AddVolume(2, 3)
-		for _, server := range c.Servers {
-			server.Hook = func(operation storagetest.Operation) error {
-				if operation == storagetest.OperationSync { // It outlasts MaxHedgeDelay, so every write is due a hedge.
-					server.Process.Sleep(500 * time.Millisecond)
-				}
-				return nil
-			}
+// delayDisk makes operation take duration on server.
+func delayDisk(server *extenttest.Server, delayed storagetest.Operation, getDuration func() time.Duration) {
+	server.Hook = func(operation storagetest.Operation) error {
+		if operation == delayed {
+			server.Process.Sleep(getDuration())
 		}
-		for range writeCount {
-			c.Write(10)
-			c.Sleep(time.Second)
-		}
-		require.InDelta(t, burstHedgeCount+writeCount/writesPerHedge, c.Client.GetStatistics().AppendRetryCount, 1)
+		return nil
+	}
+}
 
-		// With the budget spent, a write still leaves a paused server, after CallTimeout.
-		c.Servers[0].Process.Pause()
-		for range writesPerHedge {
+func TestCallsToBusyServersAreNotRepeated(t *testing.T) {
+	const writerCount, writeCount = 20, 1000
+	for _, delay := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond} {
+		extenttest.Run(t, 13, 6, func(c *extenttest.Cluster) {
+			for index := range c.Servers {
+				c.AddVolume(index, (index+1)%len(c.Servers))
+			}
 			c.Write(10)
+			runLoad := func(delayed storagetest.Operation, operation func()) (before, after extent.Statistics) {
+				for _, server := range c.Servers {
+					delayDisk(server, delayed, func() time.Duration { return c.DrawDuration(delay*3/4, delay*5/4) })
+				}
+				for _, statistics := range []*extent.Statistics{&before, &after} { // The first round includes the change of the latency.
+					require.NoError(t, sched.RunParallel(c.Gateway, writeCount, writerCount, func(int) error {
+						c.Sleep(c.DrawDuration(0, delay))
+						operation()
+						return nil
+					}))
+					*statistics = c.Client.GetStatistics()
+				}
+				return before, after
+			}
+			before, after := runLoad(storagetest.OperationSync, func() { c.Write(10) })
+			require.Less(t, before.AppendRetryCount, uint64(writerCount), "delay=%v", delay)
+			require.Equal(t, before.AppendRetryCount, after.AppendRetryCount, "delay=%v", delay)
+			require.Less(t, after.AppendCount-before.AppendCount, uint64(writeCount/4), "batches must grow with delay=%v", delay)
+
+			before, after = runLoad(storagetest.OperationRead, func() {
+				_, err := c.Read(c.Bodies[c.GetRandom().IntN(len(c.Bodies))].Pieces, 0, 10)
+				require.NoError(t, err)
+			})
+			require.Less(t, before.ReadRetryCount, uint64(3*writerCount), "delay=%v", delay)
+			require.Equal(t, before.ReadRetryCount, after.ReadRetryCount, "delay=%v", delay)
+		})
+	}
+}
+
+func TestFailoverNeedsNoHedgeBudget(t *testing.T) {
+	for name, inject := range map[string]func(*extenttest.Server){
+		"silent server": func(server *extenttest.Server) { server.Process.Pause() },
+		"stalled disk": func(server *extenttest.Server) {
+			server.Hook = func(storagetest.Operation) error { server.Process.Sleep(time.Minute); return nil }
+		},
+	} {
+		for _, operation := range []string{"read", "write"} {
+			extenttest.Run(t, 15, 3, func(c *extenttest.Cluster) {
+				addAllPairs(c)
+				for range 10 {
+					c.Write(10)
+				}
+				health := c.Gateway.GetEndpoint().GetHealth(simulator.GetDefaultPeer(c.Servers[0].Name))
+				c.Gateway.Go(func() {
+					for ; ; c.Gateway.Sleep(time.Millisecond) {
+						for health.TryHedge() {
+							continue
+						}
+					}
+				})
+				c.Sleep(time.Millisecond)
+				inject(c.Servers[0])
+				var longest time.Duration
+				for index := range 10 {
+					startedAt := c.Now()
+					if operation == "write" {
+						c.Write(10)
+					} else {
+						_, err := c.Read(c.Bodies[index].Pieces, 0, 10)
+						require.NoError(t, err)
+					}
+					longest = max(longest, c.Now()-startedAt)
+				}
+				require.InDelta(t, 450*time.Millisecond, longest, float64(60*time.Millisecond), "%s, %s", name, operation)
+			})
 		}
-		require.Positive(t, c.Client.GetStatistics().AvoidedServers)
-		require.True(t, c.HasTwoCopies(c.Bodies...))
+	}
+}
+
+func TestAppendsAreRelayedAroundACutLink(t *testing.T) {
+	extenttest.Run(t, 16, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		c.Write(10)
+		c.BlockLink("gateway", c.Servers[1].Name)
+		for _, size := range []int{10, 100 << 10, 3 << 20} {
+			startedAt := c.Now()
+			require.True(t, c.HasTwoCopies(c.Write(size)))
+			require.Less(t, c.Now()-startedAt, time.Second)
+		}
+		c.RequireReadable()
 	})
 }
 

@@ -28,10 +28,10 @@ var (
 	Append = rpc.NewMethod[AppendRequest, AppendReply]("storage.append", rpc.LaneData)
 	// Read returns consecutive records.
 	Read = rpc.NewMethod[ReadRequest, ReadReply]("storage.read", rpc.LaneData)
-	// Ping succeeds if the server is ready, and its disk has not failed.
-	Ping = rpc.NewMethod[rpc.Empty, rpc.Empty]("storage.ping", rpc.LaneInteractive)
 	// GetStatus reports space and volume states from memory.
-	GetStatus = rpc.NewMethod[StatusRequest, Status]("storage.get_status", rpc.LaneInteractive)
+	GetStatus = rpc.NewMethod[StatusRequest, Status]("storage.get_status", rpc.LaneLiveness)
+	// ProbeDisk succeeds once a write that starts after the call has been synced and read back.
+	ProbeDisk = rpc.NewMethod[rpc.Empty, rpc.Empty]("storage.probe_disk", rpc.LaneInteractive)
 	// Hold keeps replicas readable for HoldDuration, even if a map drops their volumes.
 	Hold = rpc.NewMethod[HoldRequest, rpc.Empty]("storage.hold", rpc.LaneInteractive)
 	// Seal makes a replica refuse appends permanently, and returns its contents.
@@ -59,6 +59,7 @@ var (
 // AppendRequest carries whole records as its attachment.
 type AppendRequest struct {
 	rpc.Attachment `msg:"-"`
+	rpc.Deadline   `msg:"-"`
 	Address        record.Address
 	// MapVersion is the version of a map that lists the volume.
 	MapVersion clustermap.Version
@@ -73,8 +74,9 @@ type AppendReply struct {
 
 // ReadRequest selects RecordCount records, starting at Address.
 type ReadRequest struct {
-	Address     record.Address
-	RecordCount int64
+	rpc.Deadline `msg:"-"`
+	Address      record.Address
+	RecordCount  int64
 	// Unverified returns the bytes on disk, with zeros for missing and unreadable records, instead of an error.
 	Unverified bool
 }

@@ -1,0 +1,13 @@
+package extent
+
+import (
+	"os"
+	"time"
+)
+
+// These select the alternatives that journal/extent-batching.md compares.
+var (
+	experimentFixedOverlap   = os.Getenv("TENURE_FIXED_OVERLAP") != ""
+	experimentBatchesPerLoop = os.Getenv("TENURE_BATCHES_PER_LOOP") != ""
+	experimentAffinity, _    = time.ParseDuration(os.Getenv("TENURE_AFFINITY"))
+)
