@@ -64,7 +64,7 @@ rules. Reads of those keys then get 404, and creates succeed.`,
 	useJSON := addJSONFlag(command)
 	concurrency := command.Flags().Int("concurrency", 64, "pieces that are read at a time")
 	deletesLost := command.Flags().Bool("delete-lost", false, "delete the versions that are lost, after a confirmation")
-	confirm := addYesFlag(command)
+	confirm := addConfirmationFlag(command)
 	command.MarkFlagsMutuallyExclusive("json", "delete-lost")
 	return bindAdminAction(command, func(c adminContext) error {
 		if *concurrency < 1 || *concurrency > 4096 {
@@ -110,11 +110,11 @@ func printCheckReport(c adminContext, report admin.CheckReport) {
 		report.ObjectCount, report.PartCount, admin.FormatBytes(report.CheckedBytes), report.PieceCount-problemCount, report.PieceCount)
 }
 
-func deleteLost(c adminContext, lost []admin.PieceProblem, concurrency int, confirm confirmFunc) error {
+func deleteLost(c adminContext, lost []admin.PieceProblem, concurrency int, confirm func(adminContext, string) error) error {
 	if table, isBuffered := c.output.(*tabwriter.Writer); isBuffered { // The keys must precede the question.
 		_ = table.Flush()
 	}
-	if err := confirm(fmt.Sprintf("This deletes %d objects or parts whose copies are both lost.", len(lost))); err != nil {
+	if err := confirm(c, fmt.Sprintf("This deletes %d objects or parts whose copies are both lost.", len(lost))); err != nil {
 		return err
 	}
 	deletedCount, err := c.DeleteLost(lost, concurrency)

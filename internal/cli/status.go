@@ -32,7 +32,11 @@ The exit status is 1 if no controller answers, or if the condition of --wait or
 	stoppedName := flags.String("safe-to-stop", "", "only report whether the node `NAME`, or all nodes of the host NAME, can be stopped now")
 	timeout := flags.Duration("wait", 0, "show progress until the cluster is healthy, or NAME is safe to stop, for at most this long")
 	return bindAdminAction(command, func(c adminContext) error {
-		status, err := pollStatus(c, *timeout, func(status *admin.Status) (string, error) {
+		readStatus := c.ReadStatus
+		if *timeout > 0 && !flags.Changed("safe-to-stop") {
+			readStatus = c.ReadProgress
+		}
+		status, err := pollStatusFrom(c, readStatus, *timeout, func(status *admin.Status) (string, error) {
 			if flags.Changed("safe-to-stop") {
 				return findStopRisk(status, *stoppedName)
 			} else if *timeout > 0 && !status.IsSettled() {
@@ -77,10 +81,14 @@ func findStopRisk(status *admin.Status, name string) (string, error) {
 // pollStatus reads the status until describeRemaining returns "" or an error,
 // and prints its other results as progress. At timeout the last result becomes the error.
 func pollStatus(c adminContext, timeout time.Duration, describeRemaining func(*admin.Status) (string, error)) (*admin.Status, error) {
+	return pollStatusFrom(c, c.ReadProgress, timeout, describeRemaining)
+}
+
+func pollStatusFrom(c adminContext, readStatus func() *admin.Status, timeout time.Duration, describeRemaining func(*admin.Status) (string, error)) (*admin.Status, error) {
 	var printed string
 	var printedAt time.Time
 	for start := time.Now(); ; time.Sleep(statusPollInterval) {
-		status := c.ReadStatus()
+		status := readStatus()
 		remaining, err := describeRemaining(status)
 		if remaining == "" || err != nil {
 			return status, err

@@ -110,6 +110,20 @@ func TestReportsOfADiskThatFailsUnderARunningServer(t *testing.T) {
 	f.requireIncrease("gateway", gateway, bounds{"tenure_gateway_append_retries_total": expectAtLeast(1)})
 }
 
+func TestStopAdviceProbesTheDisks(t *testing.T) {
+	for failed, stopped := range map[string]string{"storage-1": "storage-2", "backend-1": "backend-2"} {
+		t.Run(failed, func(t *testing.T) {
+			// A backend server exits after a failed write.
+			f := createFixture(t, localcluster.Options{MetadataServers: 1, OnExit: func(*localcluster.Process, error) {}}).start()
+			_, err := f.RunCommand("status", "--safe-to-stop", stopped, "--wait", "1m")
+			require.NoError(t, err)
+			f.failWrites(failed)
+			_, err = f.RunCommand("status", "--safe-to-stop", stopped)
+			require.ErrorContains(t, err, failed, "the advice must not wait for the periodic probes")
+		})
+	}
+}
+
 func TestReportsOfDamagedRecords(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2, Configure: func(settings *config.Config) { settings.S3.CacheSize = "0" }}).start()
 	f.sendToKeys(http.StatusOK, http.MethodPut, 3)

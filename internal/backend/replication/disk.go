@@ -10,6 +10,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
@@ -70,7 +71,18 @@ func (m *monitoredStore) Commit(class backend.Class, mutations []localstore.Muta
 func (m *monitoredStore) probeDisk() {
 	m.probeTime.Store(1 + int64(m.runtime.Now()))
 	defer m.probeTime.Store(0)
-	_ = m.Commit(backend.ClassControl, []localstore.Mutation{{Key: []byte(probeKey)}}) // Commit reports the error.
+	_ = m.writeProbe() // Commit reports the error.
+}
+
+func (m *monitoredStore) handleProbeDisk(request *rpc.Empty) (*rpc.Empty, error) {
+	if m.isStalled() { // Otherwise each call would leave a goroutine waiting.
+		return nil, errDiskStalled
+	}
+	return request, m.writeProbe()
+}
+
+func (m *monitoredStore) writeProbe() error {
+	return m.Commit(backend.ClassControl, []localstore.Mutation{{Key: []byte(probeKey)}})
 }
 
 func (m *monitoredStore) isStalled() bool {

@@ -14,6 +14,7 @@ import (
 	"tenure/internal/node/config"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
+	"tenure/internal/storage/storagerpc"
 )
 
 const (
@@ -34,6 +35,7 @@ type snapshot struct {
 	controller    *controllerrpc.Status
 	controllerErr error
 	nodes         []nodeSnapshot
+	probesDisks   bool
 }
 
 type nodeSnapshot struct {
@@ -43,11 +45,19 @@ type nodeSnapshot struct {
 	err     error
 	backend *backendrpc.Status
 	owner   *metadatarpc.Statistics
+	// diskErr is the failure of a probe of the disk that this snapshot has requested.
+	diskErr error
 }
 
 // ReadStatus asks the controller and every node. It reports failures to answer as problems.
-func (c *Client) ReadStatus() *Status {
+func (c *Client) ReadStatus() *Status { return c.readStatus(true) }
+
+// ReadProgress is ReadStatus for a caller that polls for a long time. It makes no server probe its disk, so its advice on stops may be seconds old.
+func (c *Client) ReadProgress() *Status { return c.readStatus(false) }
+
+func (c *Client) readStatus(probesDisks bool) *Status {
 	s := c.newSnapshot()
+	s.probesDisks = probesDisks
 	options := controllerclient.GetDefaultOptions()
 	options.RequestTimeout = controllerTimeout
 	s.controller, s.controllerErr = controllerclient.New(c.Endpoint, c.Watcher, options, c.Logger).GetStatus()
@@ -70,7 +80,10 @@ func (c *Client) newSnapshot() *snapshot {
 
 func (c *Client) probeNodes(s *snapshot) {
 	_ = sched.RunParallel(c.Endpoint.Runtime, len(s.nodes), probeConcurrency, func(index int) error {
-		s.nodes[index].err = c.probeNode(&s.nodes[index], samplePeers(s.nodes, index))
+		node := &s.nodes[index]
+		if node.err = c.probeNode(node, samplePeers(s.nodes, index)); node.err == nil && s.probesDisks {
+			node.diskErr = c.probeDisk(node)
+		}
 		return nil
 	})
 	c.probeLayout(s)
@@ -119,4 +132,15 @@ func (c *Client) probeNode(node *nodeSnapshot, peers []Peer) error {
 	}
 	node.report = report
 	return nil
+}
+
+// probeDisk has a storage or backend server write to its disk now, since its periodic probes report a failure only after seconds.
+func (c *Client) probeDisk(node *nodeSnapshot) (err error) {
+	switch node.Role {
+	case config.RoleStorage:
+		_, err = storagerpc.ProbeDisk.Call(c.Endpoint, node.GetPeer(), probeTimeout, &rpc.Empty{})
+	case config.RoleBackend:
+		_, err = backendrpc.ProbeDisk.Call(c.Endpoint, node.GetPeer(), probeTimeout, &rpc.Empty{})
+	}
+	return err
 }

@@ -19,6 +19,8 @@ type stopAdvisor struct {
 	partners map[string][]*NodeStatus
 	// storage holds the controller's view, which knows the state of each replica.
 	storage map[string]*controllerrpc.StorageStatus
+	// diskErrors holds, by node name, the failures of the probes that this status has requested.
+	diskErrors map[string]error
 }
 
 // stopSet is the nodes that stop together.
@@ -35,6 +37,10 @@ func (s *Status) addStopAdvice(source *snapshot) {
 	advisor := stopAdvisor{status: s, failedLinks: s.listFailedLinks(), partners: map[string][]*NodeStatus{}, storage: map[string]*controllerrpc.StorageStatus{}}
 	advisor.replicaSets, _ = s.listReplicaSets(source.placement)
 	advisor.replicaSets = append(advisor.replicaSets, s.listSwitchingSources(source.placement)...)
+	advisor.diskErrors = map[string]error{}
+	for _, node := range source.nodes {
+		advisor.diskErrors[node.Name] = node.diskErr
+	}
 	isKnownPair := map[[2]*NodeStatus]bool{}
 	s.selectVolumes(source.current, func(first, second *NodeStatus) bool {
 		if pair := [2]*NodeStatus{first, second}; !isKnownPair[pair] {
@@ -86,6 +92,8 @@ func (a *stopAdvisor) findBackendRisk(stopped stopSet) string {
 				return fmt.Sprintf("its peer %s was excluded, and has not joined again", peer.Name)
 			case peer.Backend.IsSpaceLow:
 				return fmt.Sprintf("its peer %s is low on disk space", peer.Name)
+			case a.diskErrors[peer.Name] != nil:
+				return fmt.Sprintf("the disk of its peer %s has failed a probe: %v", peer.Name, a.diskErrors[peer.Name])
 			}
 		}
 	}
@@ -112,9 +120,14 @@ func (a *stopAdvisor) findStorageRisk(stopped stopSet) string {
 				return fmt.Sprintf("%s and %s hold both copies of some volumes", node.Name, partner.Name)
 			} else if !partner.isReady {
 				return fmt.Sprintf("the other copy of some volumes is on %s, which is not ready", partner.Name)
+			} else if err := a.diskErrors[partner.Name]; err != nil {
+				return fmt.Sprintf("the other copy of some volumes is on %s, whose disk has failed a probe: %v", partner.Name, err)
 			}
 		}
-		if node.isWritableStorage() && a.status.countHosts(2, func(other *NodeStatus) bool { return other.isWritableStorage() && !stopped.hasNode(other) }) < 2 {
+		remainsWritable := func(other *NodeStatus) bool {
+			return other.isWritableStorage() && !stopped.hasNode(other) && a.diskErrors[other.Name] == nil
+		}
+		if node.isWritableStorage() && a.status.countHosts(2, remainsWritable) < 2 {
 			return "writes need storage servers with free space on two other hosts"
 		}
 	}
