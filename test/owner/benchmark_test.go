@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 )
 
 var (
-	ownerCPUs   = flag.String("owner-cpus", "0-3", "the cores of the metadata server, as a list for taskset; run the benchmark itself on other cores")
+	ownerCPUs   = flag.String("owner-cpus", "0-3", "a list of cores for taskset, for each metadata server, separated by colons; run the benchmark itself on other cores")
 	objectCount = flag.Uint64("objects", 1_000_000, "the number of objects that are stored before the measurement")
 	depth       = flag.Int("depth", 16, "the number of requests in flight on each connection")
 	readPercent = flag.Int("read-percent", 20, "the share of requests that read a random stored object")
@@ -32,8 +33,9 @@ var (
 
 // BenchmarkOwner sends creates and lookups in a closed loop, each in a socket write of its own. The index is larger than its cache.
 func BenchmarkOwner(b *testing.B) {
+	cpuLists, startedCount := strings.Split(*ownerCPUs, ":"), 0
 	cluster := clustertest.Start(b, localcluster.Options{
-		Gateways: 1, MetadataServers: 1,
+		Gateways: 1, MetadataServers: len(cpuLists),
 		Configure: func(settings *config.Config) {
 			settings.Cluster.IndexCacheSize = "8MiB"
 			for index := range settings.Nodes {
@@ -46,7 +48,8 @@ func BenchmarkOwner(b *testing.B) {
 			if node.Role != config.RoleMetadata {
 				return command
 			}
-			return append([]string{"taskset", "-c", *ownerCPUs}, command...)
+			startedCount++
+			return append([]string{"taskset", "-c", cpuLists[startedCount-1]}, command...)
 		},
 	})
 	cluster.NewClient("bucket")
@@ -57,16 +60,16 @@ func BenchmarkOwner(b *testing.B) {
 		sender.readableCount = sender.createdCount
 	}
 
-	owner := cluster.GetProcesses(config.RoleMetadata)[0]
+	owners := cluster.GetProcesses(config.RoleMetadata)
 	profiled := make(chan error, 1)
-	go func() { profiled <- saveProfile(b, cluster, owner) }()
-	initial, startTime := readProcessStat(b, owner), time.Now()
+	go func() { profiled <- saveProfile(b, cluster, owners[0]) }()
+	initial, startTime := readUsage(b, owners), time.Now()
 	latencies, refusedCount := requests.runPhase(b, phase{depth: *depth, readPercent: *readPercent, isDone: func(*connection) bool { return time.Since(startTime) >= *duration }})
-	seconds, final := time.Since(startTime).Seconds(), readProcessStat(b, owner)
+	seconds, final := time.Since(startTime).Seconds(), readUsage(b, owners)
 	require.NoError(b, <-profiled)
 
 	slices.Sort(latencies)
-	cpuSeconds := final.CPUTime() - initial.CPUTime()
+	cpuSeconds := final.cpuSeconds - initial.cpuSeconds
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(len(latencies))/seconds, "requests/s")
 	b.ReportMetric(cpuSeconds*1e6/float64(len(latencies)), "cpu-us/request")
@@ -74,15 +77,23 @@ func BenchmarkOwner(b *testing.B) {
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
 	b.ReportMetric(float64(refusedCount), "refusals")
-	b.ReportMetric(float64(final.ResidentMemory())/(1<<20), "resident-MiB")
+	b.ReportMetric(float64(final.residentBytes)/(1<<20), "resident-MiB")
 }
 
-func readProcessStat(b *testing.B, process *localcluster.Process) procfs.ProcStat {
-	opened, err := procfs.NewProc(process.GetPID())
-	require.NoError(b, err)
-	stat, err := opened.Stat()
-	require.NoError(b, err)
-	return stat
+type usage struct {
+	cpuSeconds    float64
+	residentBytes int
+}
+
+func readUsage(b *testing.B, processes []*localcluster.Process) (sum usage) {
+	for _, process := range processes {
+		opened, err := procfs.NewProc(process.GetPID())
+		require.NoError(b, err)
+		stat, err := opened.Stat()
+		require.NoError(b, err)
+		sum.cpuSeconds, sum.residentBytes = sum.cpuSeconds+stat.CPUTime(), sum.residentBytes+stat.ResidentMemory()
+	}
+	return sum
 }
 
 // saveProfile profiles process for the length of the measurement, if profilePath is set.

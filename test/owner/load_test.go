@@ -56,7 +56,7 @@ type connection struct {
 	err          error
 }
 
-// load sends the requests of gateways to the only owner of a cluster.
+// load sends the requests of gateways to the owners of a cluster.
 type load struct {
 	connections []*connection
 	current     *clustermap.Map
@@ -148,7 +148,8 @@ func (l *load) sendRequest(sender *connection, number uint64, isRead bool) {
 }
 
 func (l *load) sendAttempt(sender *connection, request *metadatarpc.Request, digest [16]byte, startTime time.Duration) {
-	metadatarpc.Execute.Send(sender.endpoint, l.current.Members[0].GetPeer(), callTimeout, request, func(reply *metadatarpc.Reply, err error) {
+	owner := l.current.FindMember(l.current.Shards[l.current.GetShardID(l.bucket, request.Key)].Owner)
+	metadatarpc.Execute.Send(sender.endpoint, owner.GetPeer(), callTimeout, request, func(reply *metadatarpc.Reply, err error) {
 		if err == nil && (reply.Status == metadatarpc.StatusRetry || reply.Status == metadatarpc.StatusOverloaded) {
 			sender.refusedCount++
 			l.sendAttempt(sender, request, digest, startTime)
