@@ -59,6 +59,9 @@ type candidacy struct {
 	// version is that of the newest map, which was first seen at versionSeenAt.
 	version       clustermap.Version
 	versionSeenAt time.Duration
+	// lastController is the latest that a map has named. awaitedCounter is that of the last ballot whose election was waited for.
+	lastController clustermap.IncarnationID
+	awaitedCounter uint64
 	// campaignAt is when to campaign if the map of version is still the newest, or 0 if its controller works.
 	campaignAt time.Duration
 	// notBefore delays a campaign after a failed one, or after a repeated handover.
@@ -88,11 +91,29 @@ func (c *candidacy) runElections(ctx context.Context) {
 		if err == nil && current.Version != c.version {
 			continue
 		}
+		if err == nil && c.isElectionInProgress(current) {
+			c.notBefore = c.runtime.Now() + c.drawDelay(c.options.getCallTimeout())
+			continue
+		}
 		if err == nil || errors.Is(err, mapstore.ErrNoMap) {
 			c.recordCampaign(c.runCampaign(ctx, current))
 		}
 		c.notBefore = max(c.notBefore, c.runtime.Now()+c.drawDelay(c.options.getTickInterval()/2))
 	}
+}
+
+// isElectionInProgress reports, once for each ballot, that another candidate has begun. An election can outlast the stagger of the
+// candidates, and each further ballot would restart it. Standbys do not wait, since they know every lease.
+func (c *candidacy) isElectionInProgress(current *clustermap.Map) bool {
+	if rankCandidate(current, c.node.Name) < standbyCount || current.FindMember(c.detector.getSelf()) == nil {
+		return false
+	}
+	counter, candidate, err := mapstore.ReadHighestBallot(c.detector.backend)
+	if err != nil || counter <= c.awaitedCounter || candidate == c.lastController || candidate == c.detector.getSelf() {
+		return false
+	}
+	c.awaitedCounter = counter
+	return true
 }
 
 // drawDelay returns a random duration from minimum to twice minimum.
@@ -108,6 +129,7 @@ func (c *candidacy) getTimeUntilCampaign() time.Duration {
 	}
 	if current.Version != c.version {
 		c.version, c.versionSeenAt, c.campaignAt = current.Version, now, 0
+		c.lastController = cmp.Or(current.Controller, c.lastController)
 	}
 	if !c.isControllerFailed(current) {
 		c.campaignAt = 0

@@ -13,6 +13,10 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+// refreshIntervalPerServer paces RequestRefresh. When the controller or an owner fails, every process
+// calls that until the next map, and reads from the three backend servers that the election needs.
+const refreshIntervalPerServer = time.Millisecond
+
 // Options holds the tunables of a Watcher.
 type Options struct {
 	// PollInterval is the longest time between two reads of the newest version.
@@ -51,6 +55,7 @@ type Watcher struct {
 
 	current   atomic.Pointer[clustermap.Map]
 	requested atomic.Bool // A background read is requested.
+	awaited   atomic.Bool // A caller waits for a version that is known to exist.
 	// recentUntil is the start of the latest successful read, plus two poll intervals.
 	recentUntil atomic.Int64
 	wake        sched.Signal
@@ -103,6 +108,9 @@ func (w *Watcher) waitForNextRead() {
 		case w.requested.Load() || w.GetMap() == nil:
 			interval = w.options.StartupInterval
 		}
+		if current := w.GetMap(); current != nil && !required && !w.awaited.Load() {
+			interval = max(interval, min(time.Duration(len(current.Members)+len(current.StorageServers))*refreshIntervalPerServer, w.options.PollInterval))
+		}
 		remaining := interval - (w.runtime.Now() - start)
 		if remaining <= 0 {
 			return
@@ -113,6 +121,7 @@ func (w *Watcher) waitForNextRead() {
 
 func (w *Watcher) readNewestMap() {
 	w.requested.Store(false)
+	w.awaited.Store(false)
 	w.mutex.Lock()
 	w.startedCount++
 	w.mutex.Unlock()
@@ -187,7 +196,9 @@ func (w *Watcher) WaitForVersion(minimum clustermap.Version, timeout time.Durati
 		if current := w.GetMap(); current != nil && current.Version >= minimum {
 			return true
 		}
-		w.RequestRefresh()
+		if w.RequestRefresh(); !w.awaited.Swap(true) {
+			w.wake.Notify()
+		}
 		return false
 	})
 	return w.GetMap()

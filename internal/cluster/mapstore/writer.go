@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
@@ -37,7 +38,7 @@ type Writer struct {
 // Elect puts a ballot above all listed ones and adopts the highest proposal
 // (R12). known is a published map or nil. The caller leads only once Commit has succeeded.
 func Elect(store backend.Backend, candidate clustermap.IncarnationID, known *clustermap.Map) (*Writer, error) {
-	counter, err := listHighestCounter(store)
+	counter, _, err := ReadHighestBallot(store)
 	if err != nil {
 		return nil, err
 	}
@@ -55,12 +56,16 @@ func Elect(store backend.Backend, candidate clustermap.IncarnationID, known *clu
 	return writer, nil
 }
 
-func listHighestCounter(store backend.Backend) (uint64, error) {
+// ReadHighestBallot returns the counter of the highest ballot and its candidate, or zeros if there is none.
+func ReadHighestBallot(store backend.Backend) (counter uint64, candidate clustermap.IncarnationID, err error) {
 	ballot, err := listFirstKey(store, ballotPrefix)
 	if ballot == "" {
-		return 0, err
+		return 0, 0, err
 	}
-	return backend.DecodeDescending(ballot[:min(len(ballot), len(backend.EncodeDescending(0)))])
+	encodedCounter, encodedCandidate, _ := strings.Cut(ballot, "-")
+	counter, counterErr := backend.DecodeDescending(encodedCounter)
+	incarnation, err := backend.DecodeDescending(encodedCandidate)
+	return counter, clustermap.IncarnationID(incarnation), errors.Join(counterErr, err)
 }
 
 func (w *Writer) adoptHighestProposal() error {
