@@ -1,36 +1,13 @@
 package storage
 
-import (
-	"fmt"
-
-	"tenure/internal/cluster/clustermap"
-	"tenure/internal/storage/storagerpc"
-)
+import "tenure/internal/storage/storagerpc"
 
 func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
-	if request.RelayTo != "" {
-		s.relayStatusRequest(request, respond)
-		return
-	}
 	status := s.GetStatus(request.AllVolumes)
 	if status.MapVersion < request.MapVersion {
 		s.dependencies.Watcher.RequestRefresh()
 	}
 	respond(&status, nil)
-}
-
-// relayStatusRequest forwards request to the storage server that it names.
-func (s *Server) relayStatusRequest(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
-	var server *clustermap.StorageServer
-	if current := s.dependencies.Watcher.GetMap(); current != nil {
-		server = current.FindStorageServer(request.RelayTo)
-	}
-	if server == nil {
-		respond(nil, fmt.Errorf("%w: the map does not list RelayTo=%q", storagerpc.ErrNotReady, request.RelayTo))
-		return
-	}
-	request.RelayTo = ""
-	storagerpc.GetStatus.Send(s.dependencies.Endpoint, server.GetPeer(), s.options.PeerTimeout, request, respond)
 }
 
 // GetStatus returns what storagerpc.GetStatus reports.

@@ -99,8 +99,6 @@ type StatusRequest struct {
 	MapVersion clustermap.Version
 	// AllVolumes includes the volumes that are sealed in the map, caught up and undamaged.
 	AllVolumes bool
-	// RelayTo, unless empty, names the storage server to which the called one forwards the request.
-	RelayTo string
 }
 
 // Status is the state of one storage server.

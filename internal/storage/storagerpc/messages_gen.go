@@ -834,16 +834,13 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z StatusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 2
 	// string "MapVersion"
-	o = append(o, 0x83, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x82, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	// string "AllVolumes"
 	o = append(o, 0xaa, 0x41, 0x6c, 0x6c, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 	o = msgp.AppendBool(o, z.AllVolumes)
-	// string "RelayTo"
-	o = append(o, 0xa7, 0x52, 0x65, 0x6c, 0x61, 0x79, 0x54, 0x6f)
-	o = msgp.AppendString(o, z.RelayTo)
 	return
 }
 
@@ -881,12 +878,6 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AllVolumes")
 				return
 			}
-		case "RelayTo":
-			z.RelayTo, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RelayTo")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -901,7 +892,7 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z StatusRequest) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.RelayTo)
+	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.BoolSize
 	return
 }
 
