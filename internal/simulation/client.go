@@ -97,6 +97,10 @@ func (w *workload) newPayload() *payload {
 	if w.DrawChance(w.scenario.LargeBodyProbability) {
 		size += 1 << 20
 	}
+	return w.newPayloadOfSize(size)
+}
+
+func (w *workload) newPayloadOfSize(size int) *payload {
 	w.lastID++
 	created := &payload{data: bytes.Repeat(binary.LittleEndian.AppendUint64(nil, w.lastID), size/8+1)[:size]}
 	created.digest = md5.Sum(created.data)

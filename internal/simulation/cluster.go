@@ -53,6 +53,8 @@ type node struct {
 	diskDelay            time.Duration
 	diskErrorProbability float64
 	replicaDisk          *localstore.MemoryDisk
+	// busyTime is the CPU time that limitCPU has charged.
+	busyTime time.Duration
 	// restoreSnapshot rolls the node's disk back to an earlier state.
 	restoreSnapshot func()
 }
@@ -79,6 +81,9 @@ type cluster struct {
 	lossyBackendNode *node
 	// lostHost, if set, never runs again.
 	lostHost string
+	// clients is set once the workload has started, and isFlooded once the run has had its overload.
+	clients   *workload
+	isFlooded bool
 }
 
 func startCluster(s *simulator.Simulator, scenario Scenario, logger *slog.Logger) *cluster {
@@ -143,6 +148,7 @@ func (c *cluster) startRole(n *node) (err error) {
 	environment := role.Environment{
 		Endpoint: process.GetEndpoint(), Node: clustermap.Node{Name: n.name, Address: n.getPeer().Address, Host: n.getHost()}, Logger: c.logger.With("node", n.name),
 	}
+	environment.GetBusyTime = func() time.Duration { return n.busyTime }
 	environment.Exit = func(reason error) { c.exitProcess(n, process, reason) }
 	if n.role == roleBackend {
 		return c.startReplica(ctx, n, environment)

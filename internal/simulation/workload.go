@@ -24,6 +24,7 @@ const (
 
 func startWorkload(c *cluster) *workload {
 	w := &workload{cluster: c, etags: map[string]string{}}
+	c.clients = w
 	for range c.scenario.HotKeyCount {
 		w.keys = append(w.keys, w.generateKey(hotPrefix))
 	}

@@ -28,7 +28,7 @@ func (w *window) addSample(cost float64, latency, elapsed time.Duration) {
 	w.recentCost = w.recentCost*float64(TargetLatency)/float64(TargetLatency+elapsed) + cost
 	addedQueue := spareWindow * min(1, max(0, float64(maxLatency-latency)/float64(maxLatency-TargetLatency)))
 	step := min(1, windowGain*(float64(TargetLatency)/float64(max(latency, 1))-1+addedQueue/w.size))
-	if unused := w.size - spareWindow - w.recentCost; unused > 0 {
+	if unused := w.size - addedQueue - w.recentCost; unused > 0 {
 		w.size -= unused * float64(elapsed) / float64(unusedWindowLifetime)
 		step = min(step, 0)
 	}

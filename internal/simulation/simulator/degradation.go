@@ -15,8 +15,11 @@ type Degradation struct {
 	Delay, Jitter time.Duration
 	// PacketLossProbability is the share of the messages that arrive one retransmission timeout late.
 	PacketLossProbability float64
-	// MessageCost is the time for which each message occupies a queue that all matching messages share.
-	MessageCost time.Duration
+	// MessageCost is the time for which each message occupies a queue that all matching messages share, such as
+	// the CPU of Destination. A request also occupies it for ByteCost for each of its bytes.
+	MessageCost, ByteCost time.Duration
+	// BusyTime, if set, accumulates those costs.
+	BusyTime *time.Duration
 
 	queueEmptyAt time.Duration
 }
@@ -30,12 +33,19 @@ func (s *Simulator) DegradeLinks(degradation Degradation) (restore func()) {
 }
 
 // DrawLinkDelay returns the delay that degradations add to one message from source to destination.
-func (s *Simulator) DrawLinkDelay(source, destination string) (delay time.Duration) {
+func (s *Simulator) DrawLinkDelay(source, destination string) time.Duration {
+	return s.drawMessageDelay(source, destination, 0)
+}
+
+func (s *Simulator) drawMessageDelay(source, destination string, byteCount int) (delay time.Duration) {
 	for _, d := range s.network.degradations {
 		if source == destination || d.Source != "" && d.Source != source || d.Destination != "" && d.Destination != destination {
 			continue
 		}
-		d.queueEmptyAt = max(d.queueEmptyAt, s.Now()) + d.MessageCost
+		cost := d.MessageCost + time.Duration(byteCount)*d.ByteCost
+		if d.queueEmptyAt = max(d.queueEmptyAt, s.Now()) + cost; d.BusyTime != nil {
+			*d.BusyTime += cost
+		}
 		delay += d.queueEmptyAt - s.Now() + d.Delay + s.DrawDuration(0, d.Jitter)
 		if s.DrawChance(d.PacketLossProbability) {
 			delay += retransmissionTimeout

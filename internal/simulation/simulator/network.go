@@ -101,7 +101,11 @@ func (s *Simulator) transmit(c *callInFlight, route link, deliver func()) {
 		}
 		return
 	}
-	s.Schedule(s.drawLatency()+s.DrawLinkDelay(route.source, route.destination), deliver)
+	byteCount := 0
+	if route.source == c.caller.name {
+		byteCount = len(c.request) + len(c.call.Attachment.GetBytes())
+	}
+	s.Schedule(s.drawLatency()+s.drawMessageDelay(route.source, route.destination, byteCount), deliver)
 }
 
 // callInFlight is one call and its reply. It implements rpc.Responder.
