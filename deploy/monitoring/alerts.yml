@@ -99,6 +99,15 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Bucket {{ $labels.bucket }} uses {{ $value | humanizePercentage }} of its quota."}
+      - alert: TenureOverloaded
+        expr: sum by (bottleneck) (rate(tenure_gateway_refusals_total[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value | humanize }} requests/s are refused, and the {{ $labels.bottleneck }} role is the limit.
+            {{ with query "topk(1, sum by (access_key, bucket) (tenure_gateway_tenant_refusals_per_second))" }}Most are from
+            access key {{ . | first | label "access_key" }}, in bucket {{ . | first | label "bucket" }}.{{ end }}
       - alert: TenureServerErrors
         expr: sum(rate(tenure_s3_requests_total{status=~"500|503|507"}[5m])) / sum(rate(tenure_s3_requests_total[5m])) > 0.01
         for: 5m

@@ -53,6 +53,7 @@ func (g *gatewayService) collectMetrics(sample *telemetry.Sample) {
 	g.collectAccessLogMetrics(sample)
 
 	routing := g.Store.GetStatistics()
+	collectRefusalMetrics(sample, routing)
 	sample.AddGauge("gateway_held_requests", "Requests that are being repeated because no owner has served them yet.", float64(routing.HeldRequests))
 	sample.AddCounter("gateway_owner_retries_total", "Requests sent to an owner again.", float64(routing.RetryCount))
 	data := g.Data.GetStatistics()

@@ -90,7 +90,7 @@ func (s *Status) addNodes(probed []nodeSnapshot) {
 		}
 		s.Nodes, s.nodeIndexes[node.Name] = append(s.Nodes, node), index
 	}
-	s.Traffic = mergeTraffic(windows)
+	s.Traffic, s.Overloads = mergeTraffic(windows), mergeOverloads(probed)
 }
 
 func (s *Status) addOwnership(controller *controllerrpc.Status) {

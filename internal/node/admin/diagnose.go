@@ -27,6 +27,7 @@ const (
 func (s *Status) addProblems(source *snapshot) {
 	s.addBackendImpact(source.placement)
 	s.addGatewayImpact()
+	s.addOverloadProblem()
 	s.addShardProblems()
 	s.addStorageImpact(source.current)
 	s.addLossProblem()

@@ -43,6 +43,14 @@ type TrafficWindow struct {
 	// LatencyBounds holds the upper bounds, in seconds, of all but the last element of LatencyCounts.
 	LatencyBounds []float64
 	Operations    []OperationCounts
+	// Refusals lists the highest rates at which the flow control has recently refused requests.
+	Refusals []RefusalRate
+}
+
+// RefusalRate is the encodable form of gateway.RefusalRate.
+type RefusalRate struct {
+	Role, Owner, AccessKey, Bucket string
+	PerSecond                      float64
 }
 
 // OperationCounts counts the requests of one S3 operation.

@@ -522,11 +522,103 @@ func (z *ProbeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RefusalRate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Role"
+	o = append(o, 0x85, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Role)
+	// string "Owner"
+	o = append(o, 0xa5, 0x4f, 0x77, 0x6e, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Owner)
+	// string "AccessKey"
+	o = append(o, 0xa9, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
+	o = msgp.AppendString(o, z.AccessKey)
+	// string "Bucket"
+	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendString(o, z.Bucket)
+	// string "PerSecond"
+	o = append(o, 0xa9, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+	o = msgp.AppendFloat64(o, z.PerSecond)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RefusalRate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zbc86c05blimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Role":
+			z.Role, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Role")
+				return
+			}
+		case "Owner":
+			z.Owner, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+		case "AccessKey":
+			z.AccessKey, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessKey")
+				return
+			}
+		case "Bucket":
+			z.Bucket, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		case "PerSecond":
+			z.PerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PerSecond")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RefusalRate) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Role) + 6 + msgp.StringPrefixSize + len(z.Owner) + 10 + msgp.StringPrefixSize + len(z.AccessKey) + 7 + msgp.StringPrefixSize + len(z.Bucket) + 10 + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *TrafficWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "DurationSeconds"
-	o = append(o, 0x83, 0xaf, 0x44, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
+	o = append(o, 0x84, 0xaf, 0x44, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
 	o = msgp.AppendFloat64(o, z.DurationSeconds)
 	// string "LatencyBounds"
 	o = append(o, 0xad, 0x4c, 0x61, 0x74, 0x65, 0x6e, 0x63, 0x79, 0x42, 0x6f, 0x75, 0x6e, 0x64, 0x73)
@@ -541,6 +633,16 @@ func (z *TrafficWindow) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Operations[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Operations", za0002)
+			return
+		}
+	}
+	// string "Refusals"
+	o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
+	for za0003 := range z.Refusals {
+		o, err = z.Refusals[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals", za0003)
 			return
 		}
 	}
@@ -621,6 +723,29 @@ func (z *TrafficWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Refusals":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refusals")
+				return
+			}
+			if zb0004 > zbc86c05blimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Refusals) >= int(zb0004) {
+				z.Refusals = (z.Refusals)[:zb0004]
+			} else {
+				z.Refusals = make([]RefusalRate, zb0004)
+			}
+			for za0003 := range z.Refusals {
+				bts, err = z.Refusals[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refusals", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -638,6 +763,10 @@ func (z *TrafficWindow) Msgsize() (s int) {
 	s = 1 + 16 + msgp.Float64Size + 14 + msgp.ArrayHeaderSize + (len(z.LatencyBounds) * (msgp.Float64Size)) + 11 + msgp.ArrayHeaderSize
 	for za0002 := range z.Operations {
 		s += z.Operations[za0002].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Refusals {
+		s += z.Refusals[za0003].Msgsize()
 	}
 	return
 }

@@ -41,6 +41,7 @@ var (
 	KindVolumesUnavailable = newProblemKind(CategoryImpact, "volumes_unavailable")
 	KindVolumesLost        = newProblemKind(CategoryImpact, "volumes_lost")
 	KindWritesUnavailable  = newProblemKind(CategoryImpact, "writes_unavailable")
+	KindOverloaded         = newProblemKind(CategoryImpact, "overloaded")
 	KindServerErrors       = newProblemKind(CategoryImpact, "server_errors")
 
 	KindHostUnreachable       = newProblemKind(CategoryCause, "host_unreachable")

@@ -51,6 +51,7 @@ type Status struct {
 	Takeovers []Takeover `json:"takeovers"`
 	Handoffs  []Handoff  `json:"handoffs"`
 	Traffic   []Traffic  `json:"traffic"`
+	Overloads []Overload `json:"overloads"`
 	HotKeys   []HotKey   `json:"hot_keys"`
 
 	// nodeIndexes is set while the Status is built, which looks up every node several times.
