@@ -41,10 +41,11 @@ type Health struct {
 	listRelays atomic.Pointer[func() []Peer]
 	// startedCount and endedCount count the calls other than probes.
 	startedCount, endedCount atomic.Uint64
-	// hasReceived, hasRelayAnswered and isQueried report events to the next tick of the monitor.
-	hasReceived, hasRelayAnswered, isQueried atomic.Bool
-	isMonitored                              atomic.Bool
-	ticks                                    tickCounts
+	// hasReceived, isQueried and answeringRelay report events to the next tick of the monitor.
+	hasReceived, isQueried atomic.Bool
+	answeringRelay         atomic.Pointer[Peer]
+	isMonitored            atomic.Bool
+	ticks                  tickCounts
 
 	mutex         sync.Mutex
 	subscriptions *Subscription
@@ -143,7 +144,7 @@ func (h *Health) Unsubscribe(subscription *Subscription) {
 
 // RecordStart is called by a Transport for each call that it accepts. It notifies no subscriber.
 func (h *Health) RecordStart(method MethodID) {
-	if method != probeMethod.id {
+	if !isProbe(method) {
 		h.startedCount.Add(1)
 		h.table.startMonitoring(h)
 	}
@@ -163,7 +164,7 @@ func (h *Health) RecordFrame() {
 func (h *Health) RecordEnd(method MethodID, err error) {
 	if err != nil {
 		h.updateState(func() {
-			if method != probeMethod.id {
+			if !isProbe(method) {
 				h.hasReceived.Store(false)
 				h.hasFailed, h.lastFailureTime = true, h.table.runtime.Now()
 			}
@@ -172,7 +173,7 @@ func (h *Health) RecordEnd(method MethodID, err error) {
 			}
 		})
 	}
-	if method != probeMethod.id {
+	if !isProbe(method) {
 		h.endedCount.Add(1)
 	}
 }

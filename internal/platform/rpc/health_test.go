@@ -157,6 +157,22 @@ func TestCallsCrossCutLinkThroughWorkingRelay(t *testing.T) {
 	})
 }
 
+func TestSearchForRelayBacksOff(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.server.LosePower()
+		relayedProbeCount := 0
+		f.SetRequestObserver(func(message simulator.Message) {
+			if message.Source == f.client && message.Destination == "relay-0" {
+				relayedProbeCount++
+			}
+		})
+		_, err := f.startCall(f.relaying, 10*time.Second)()
+		require.ErrorIs(t, err, rpc.ErrTimeout)
+		f.Sleep(time.Minute)
+		require.InDelta(t, 9, relayedProbeCount, 1)
+	})
+}
+
 func TestRelayChecksDestination(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.BlockLink("client", "server")

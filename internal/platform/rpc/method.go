@@ -54,8 +54,10 @@ type Method[Request, Reply any] struct {
 // NewMethod declares a method. name is part of the wire format.
 func NewMethod[Request, Reply any](name string, lane Lane) Method[Request, Reply] {
 	_, _ = any(new(Request)).(codec), any(new(Reply)).(codec) // Panics at start-up if a codec is missing.
-	return Method[Request, Reply]{name: name, id: MethodID(crc32.ChecksumIEEE([]byte(name))), lane: lane}
+	return Method[Request, Reply]{name: name, id: computeMethodID(name), lane: lane}
 }
+
+func computeMethodID(name string) MethodID { return MethodID(crc32.ChecksumIEEE([]byte(name))) }
 
 // WithLane returns the same method, sent on lane.
 func (m Method[Request, Reply]) WithLane(lane Lane) Method[Request, Reply] {

@@ -19,11 +19,15 @@ const (
 	ticksPerProbe  = 4
 	// silentTick is the number of ticks without a frame after which a peer is silent, or a relay is given up.
 	silentTick = 10
+	// After idleTick ticks without a call or a query, a peer is probed only every idleTick ticks, and through no relay.
+	idleTick = 20
 	// expiryTick is the number of ticks without a call or a query after which the evidence against a peer is dropped.
 	expiryTick   = 200
 	probeTimeout = time.Second
-	// relayProbeCount is the number of relays that one round of probes tries.
+	// A search for a relay tries relayProbeCount of them in each round. Every process searches
+	// for a dead peer at once, so the ticks between two rounds double up to maxSearchTicks.
 	relayProbeCount = 3
+	maxSearchTicks  = 32
 )
 
 var probeMethod = NewMethod[Empty, Empty]("rpc.probe", LaneLiveness)
@@ -48,7 +52,8 @@ func NewHealthTable(runtime sched.Runtime, transport Transport) *HealthTable {
 	table := &HealthTable{runtime: runtime, transport: transport}
 	table.peers.Store(&map[Peer]*Health{})
 	probeMethod.HandleInline(table.getEndpoint(), func(request *Empty, respond func(*Empty, error)) { respond(request, nil) })
-	transport.Handle(relayMethodID, table.forwardCall)
+	transport.Handle(relayCallID, table.forwardCall)
+	transport.Handle(relayProbeID, table.forwardCall)
 	return table
 }
 
@@ -124,6 +129,8 @@ func (t *HealthTable) runMonitor() {
 type tickCounts struct {
 	// quiet counts the ticks since the last frame, relayQuiet since the last answer through the relay, and unused since the last call or query.
 	quiet, relayQuiet, unused int
+	// The next round of the search for a relay is when quiet reaches nextSearch, searchInterval after the previous one.
+	nextSearch, searchInterval int
 	// startedCount is Health.startedCount at the previous tick.
 	startedCount uint64
 }
@@ -139,27 +146,36 @@ func (h *Health) advanceTick() bool {
 	if ticks.unused >= expiryTick {
 		h.RecordFrame()
 	}
+	answeringRelay := h.answeringRelay.Swap(nil)
 	if h.hasReceived.Swap(false) {
-		ticks.quiet, ticks.unused = 0, 0
+		*ticks = tickCounts{startedCount: startedCount}
 		return isPending || h.stopMonitoring()
 	}
-	if ticks.relayQuiet++; h.hasRelayAnswered.Swap(false) {
-		ticks.relayQuiet = 0
-	}
-	if ticks.quiet++; ticks.quiet >= silentTick {
-		h.updateState(func() {
-			if h.directState == PeerResponsive && !h.hasReceived.Load() {
-				h.directState = PeerSilent
-			}
-			if ticks.relayQuiet >= silentTick {
-				h.relay.Store(nil)
-			}
-		})
-	}
-	if ticks.quiet%ticksPerProbe == firstProbeTick {
+	ticks.quiet++
+	h.updateRoute(answeringRelay)
+	if ticks.quiet%ticksPerProbe == firstProbeTick && (ticks.unused < idleTick || ticks.quiet%idleTick == firstProbeTick) {
 		h.sendProbes()
 	}
 	return true
+}
+
+// updateRoute adopts a relay only at a tick, so the direct answer of a peer that wakes from a pause usually comes first.
+func (h *Health) updateRoute(answeringRelay *Peer) {
+	ticks := &h.ticks
+	h.updateState(func() {
+		if ticks.quiet >= silentTick && h.directState == PeerResponsive && !h.hasReceived.Load() {
+			h.directState = PeerSilent
+		}
+		switch relay := h.relay.Load(); {
+		case answeringRelay != nil && (relay == nil || *relay == *answeringRelay):
+			ticks.relayQuiet, ticks.nextSearch, ticks.searchInterval = 0, 0, 0
+			h.relay.CompareAndSwap(nil, answeringRelay)
+		case ticks.unused < idleTick:
+			if ticks.relayQuiet++; ticks.relayQuiet >= silentTick {
+				h.relay.Store(nil)
+			}
+		}
+	})
 }
 
 // stopMonitoring reports whether a concurrent call or failure keeps the peer monitored after all.
@@ -173,13 +189,18 @@ func (h *Health) stopMonitoring() bool {
 func (h *Health) sendProbes() {
 	probeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &Empty{}, func(*Empty, error) {})
 	listRelays := h.listRelays.Load()
-	if listRelays == nil || PeerState(h.state.Load()) == PeerResponsive {
+	if listRelays == nil || h.ticks.unused >= idleTick || PeerState(h.state.Load()) == PeerResponsive {
 		return
 	}
 	if relay := h.relay.Load(); relay != nil {
 		h.probeThrough(*relay)
 		return
 	}
+	if h.ticks.quiet < h.ticks.nextSearch {
+		return
+	}
+	h.ticks.searchInterval = min(max(2*h.ticks.searchInterval, ticksPerProbe), maxSearchTicks)
+	h.ticks.nextSearch = h.ticks.quiet + h.ticks.searchInterval
 	relays := slices.DeleteFunc((*listRelays)(), func(relay Peer) bool {
 		known := (*h.table.peers.Load())[relay]
 		return known != nil && PeerState(known.state.Load()) != PeerResponsive

@@ -3,7 +3,6 @@ package rpc
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"sync"
 	"time"
 
@@ -12,7 +11,13 @@ import (
 	"tenure/internal/platform/buffer"
 )
 
-var relayMethodID = MethodID(crc32.ChecksumIEEE([]byte("rpc.relay")))
+// The two methods differ only in that a relay that owes the answer to a probe is not probed for it.
+var (
+	relayCallID  = computeMethodID("rpc.relay_call")
+	relayProbeID = computeMethodID("rpc.relay_probe")
+)
+
+func isProbe(method MethodID) bool { return method == probeMethod.id || method == relayProbeID }
 
 // WithRelays returns an Endpoint whose calls survive a cut link. While a peer is not responsive, it is probed through
 // some of the processes that listRelays returns. Once one of them reaches it, the pending calls are sent again through
@@ -134,28 +139,26 @@ func (c *routedCall) finishCopy(relay *Peer, message []byte, attachment *buffer.
 	}
 }
 
-// probeThrough makes relay the peer's relay if it has none, and if the peer answers through it.
+// probeThrough reports relay to the monitor if the peer answers through it.
 func (h *Health) probeThrough(relay Peer) {
 	h.sendThrough(relay, Call{
 		Peer: h.peer, Method: probeMethod.id, Lane: probeMethod.lane, Timeout: probeTimeout, Message: &Empty{},
 		Done: func(_ []byte, _ *buffer.Buffer, err error) {
-			if err != nil {
-				return
+			if err == nil && PeerState(h.state.Load()) != PeerResponsive {
+				h.answeringRelay.CompareAndSwap(nil, &relay)
 			}
-			h.updateState(func() {
-				if current := h.relay.Load(); current == nil || *current == relay {
-					h.hasRelayAnswered.Store(true)
-					h.relay.CompareAndSwap(nil, &relay)
-				}
-			})
 		},
 	})
 }
 
 // sendThrough has relay make call. The relay's own connection names call.Peer, so it checks the destination (R23).
 func (h *Health) sendThrough(relay Peer, call Call) {
+	method := relayCallID
+	if isProbe(call.Method) {
+		method = relayProbeID
+	}
 	h.table.transport.Send(Call{
-		Peer: relay, Method: relayMethodID, Lane: call.Lane, Timeout: call.Timeout, Message: (*relayRequest)(&call), Attachment: call.Attachment,
+		Peer: relay, Method: method, Lane: call.Lane, Timeout: call.Timeout, Message: (*relayRequest)(&call), Attachment: call.Attachment,
 		Done: func(message []byte, attachment *buffer.Buffer, err error) {
 			if errors.Is(err, ErrRefused) { // Callers take ErrRefused as proof that call.Peer is not running.
 				err = fmt.Errorf("%w: through %s: %s", ErrDisconnected, relay, err.Error())
@@ -165,7 +168,7 @@ func (h *Health) sendThrough(relay Peer, call Call) {
 	})
 }
 
-// forwardCall is the Handler of relayMethodID.
+// forwardCall is the Handler of relayCallID and relayProbeID.
 func (t *HealthTable) forwardCall(message []byte, attachment *buffer.Buffer, responder Responder) {
 	defer attachment.Release()
 	call, err := decodeRelayRequest(message)
@@ -173,7 +176,7 @@ func (t *HealthTable) forwardCall(message []byte, attachment *buffer.Buffer, res
 		responder.Respond(nil, nil, err)
 		return
 	}
-	if call.Method != probeMethod.id {
+	if !isProbe(call.Method) {
 		t.relayedCount.Add(1)
 	}
 	call.Timeout, call.Attachment = responder.GetDeadline()-t.runtime.Now(), attachment
@@ -205,7 +208,7 @@ func decodeRelayRequest(message []byte) (Call, error) {
 	if err := errors.Join(nameErr, addressErr, methodErr, laneErr); err != nil {
 		return Call{}, fmt.Errorf("decode a relayed call: %w", err)
 	}
-	if Lane(lane) >= LaneCount || MethodID(method) == relayMethodID {
+	if Lane(lane) >= LaneCount || MethodID(method) == relayCallID || MethodID(method) == relayProbeID {
 		return Call{}, fmt.Errorf("a relayed call has an invalid lane=%d or method=%#x", lane, method)
 	}
 	return Call{Peer: Peer{Name: name, Address: address}, Method: MethodID(method), Lane: Lane(lane), Message: (*encodedMessage)(&rest)}, nil

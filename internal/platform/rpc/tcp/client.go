@@ -21,7 +21,9 @@ const (
 	minScanInterval     = time.Millisecond
 	scanIntervalPerCall = time.Microsecond
 	// smallQueueBytes is the size below which a connection accepts calls beyond Options.MaxTotalQueuedBytes.
-	smallQueueBytes = 64 << 10
+	smallQueueBytes     = 64 << 10
+	dialBurstCount      = 64
+	maxDialAttemptCount = 3
 )
 
 // peer is the sequence of connections from one loop to one node on one lane.
@@ -155,12 +157,7 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 	transport := c.transport
 	stopWatching := context.AfterFunc(transport.ctx, func() { c.fail(net.ErrClosed) })
 	time.Sleep(dialTime - transport.getTime())
-	transport.counters.dials.Add(1)
-	dialer := net.Dialer{Timeout: transport.options.DialTimeout, KeepAlive: -1}
-	if transport.options.SourceIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
-	}
-	dialed, err := dialer.DialContext(transport.ctx, "tcp", c.peer.target.Address)
+	dialed, err := c.dialPeer()
 	var socket *eventloop.Connection
 	if err == nil {
 		socket, err = transport.adoptSocket(loop, dialed.(*net.TCPConn))
@@ -187,6 +184,28 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 			c.fail(err)
 		}
 	})
+}
+
+// dialPeer tolerates a first packet that takes seconds, as it does when many machines first contact each other at once.
+func (c *clientConnection) dialPeer() (net.Conn, error) {
+	transport := c.transport
+	dialer := net.Dialer{Timeout: transport.options.DialTimeout, KeepAlive: -1}
+	if transport.options.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
+	}
+	for attempt := 1; ; attempt, dialer.Timeout = attempt+1, 2*dialer.Timeout {
+		if !c.isUrgent {
+			_ = transport.dialLimiter.Wait(transport.ctx) // If ctx is canceled, the dial fails.
+		}
+		transport.counters.dials.Add(1)
+		dialed, err := dialer.DialContext(transport.ctx, "tcp", c.peer.target.Address)
+		c.mutex.Lock()
+		isNeeded := len(c.pending) > 0
+		c.mutex.Unlock()
+		if failure, ok := errors.AsType[net.Error](err); !ok || !failure.Timeout() || !isNeeded || attempt == maxDialAttemptCount {
+			return dialed, err
+		}
+	}
 }
 
 func (c *clientConnection) completeCall(reply frame) error {

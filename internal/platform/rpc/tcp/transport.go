@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
 	"tenure/internal/platform/rpc"
@@ -34,8 +36,11 @@ type Options struct {
 	TLS *tls.Config
 	// SourceIP, if set, is the local address of outgoing connections.
 	SourceIP net.IP
-	// DialTimeout limits the TCP handshake. It is short so that a new attempt replaces the kernel's exponential SYN back-off.
+	// DialTimeout limits the first attempt at a TCP handshake. It is short so that a new attempt replaces
+	// the kernel's exponential SYN back-off. While calls wait, two more attempts get twice and four times as long.
 	DialTimeout time.Duration
+	// DialInterval is the average time between two dials beyond a burst of dialBurstCount, other than those of rpc.LaneLiveness.
+	DialInterval time.Duration
 	// HandshakeTimeout limits the TLS and authentication handshakes.
 	HandshakeTimeout time.Duration
 	// RedialDelay is the minimum time between a connection's failure and the next dial. Calls queue meanwhile.
@@ -61,7 +66,8 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		DialTimeout:            time.Second,
-		HandshakeTimeout:       5 * time.Second,
+		DialInterval:           2 * time.Millisecond,
+		HandshakeTimeout:       10 * time.Second,
 		RedialDelay:            10 * time.Millisecond,
 		RejectedRedialDelay:    250 * time.Millisecond,
 		AcknowledgementTimeout: 2 * time.Second,
@@ -125,6 +131,7 @@ type Transport struct {
 	// acceptedCounts holds the number of accepted connections of each loop.
 	acceptedCounts [sched.MaxLoopCount]atomic.Int64
 	handshakeCount atomic.Int64
+	dialLimiter    *rate.Limiter
 	warnings       logging.Limiter
 	counters       counters
 }
@@ -138,6 +145,7 @@ func New(loops *eventloop.Pool, options Options, logger *slog.Logger) *Transport
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	transport := &Transport{options: options, loops: loops, logger: logger, ctx: ctx, cancel: cancel}
+	transport.dialLimiter = rate.NewLimiter(rate.Every(options.DialInterval), dialBurstCount)
 	transport.HealthTable = rpc.NewHealthTable(loops, transport)
 	return transport
 }
