@@ -73,7 +73,6 @@ type Dependencies struct {
 type serverState struct {
 	options        Options
 	indexStore     *index.Store
-	bodies         *patchBodies
 	logReader      *commitlog.SharedReader
 	counters       counters
 	hotKeys        hotKeySampler
@@ -99,10 +98,8 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	options.Index.ReadWriteTime, options.Index.DirectoryKeyPrefix = readWriteTime, []byte{rangeObject}
 	indexStore := index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger)
 	server := &Server{Dependencies: dependencies, serverState: &serverState{options: options, indexStore: indexStore}, ctx: ctx}
-	server.bodies = &patchBodies{endpoint: endpoint, watcher: dependencies.Watcher, data: dependencies.Data}
 	server.logReader = commitlog.NewSharedReader(endpoint, dependencies.Backend)
 	server.chooseIncarnation()
-	metadatarpc.TransferBody.Handle(endpoint, server.bodies.transferDirectly)
 	metadatarpc.Execute.HandleInline(endpoint, server.handleRequest)
 	metadatarpc.GetStatistics.Handle(endpoint, func(*rpc.Empty) (*metadatarpc.Statistics, error) {
 		statistics := server.GetStatistics()

@@ -21,7 +21,7 @@ func init() {
 			setTest(gatewayPackage, "TestDecisions"),
 		newMutant(29, "the document of an abandoned group is used again", "metadata/patchdocument.go", "d.version = metadatarpc.VersionID{}", "").
 			setTest(gatewayPackage, "TestDecisions"),
-		newMutant(29, "an owner that is cut off from storage uses no relay", "metadata/patchbodies.go", "if len(others) == 0 {", "if len(others) >= 0 {").
+		newMutant(29, "an owner that is cut off from storage uses no relay", "storage/extent/client.go", "endpoint = endpoint.WithRelays(clustermap.ListRelays(watcher))", "").
 			setTest(simulationPackage, "TestOwnerThatIsCutOffFromStorageAppliesPatches"),
 		newMutant(29, "a refused patch keeps its first operations", "metadata/jsonpatch/document.go", "			undo()\n", "			_ = undo\n").
 			setTest(gatewayPackage, "TestDecisions"),

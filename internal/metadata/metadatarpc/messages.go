@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page Body HotBody
+//msgp:vartuple Request Reply Write WriteDetails VersionID Outcome Lookup List PartList Scan Entry Page HotBody
 //msgp:replace clustermap.Version with:uint64
 //msgp:replace clustermap.ClusterTime with:int64
 //msgp:replace clustermap.ShardID with:uint16
@@ -213,12 +213,6 @@ type Entry struct {
 	Object object.Object
 	// Conditions holds those of an upload's creation, which apply to its completion.
 	Conditions object.Conditions
-}
-
-// Body asks a metadata server to read Pieces or, if there are none, to store Bytes. The reply has the other field.
-type Body struct {
-	Pieces []object.Piece
-	Bytes  []byte `msg:",limit=4194304"`
 }
 
 // Statistics describes a metadata server. Its counters start at process start.

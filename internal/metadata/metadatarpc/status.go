@@ -11,7 +11,6 @@ import (
 // The methods of a metadata server.
 var (
 	Execute       = rpc.NewMethod[Request, Reply]("metadata.execute", rpc.LaneInteractive)
-	TransferBody  = rpc.NewMethod[Body, Body]("metadata.transfer_body", rpc.LaneData)
 	GetStatistics = rpc.NewMethod[rpc.Empty, Statistics]("metadata.get_statistics", rpc.LaneInteractive)
 )
 

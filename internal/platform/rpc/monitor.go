@@ -40,6 +40,8 @@ type HealthTable struct {
 	peers        atomic.Pointer[map[Peer]*Health]
 	isClosed     atomic.Bool
 	relayedCount atomic.Uint64
+	// latestRelay is the relay that most recently answered for any peer. It belongs to the monitor.
+	latestRelay Peer
 
 	mutex sync.Mutex
 	// added holds the peers that the monitor takes over at its next tick.
@@ -170,6 +172,7 @@ func (h *Health) updateRoute(answeringRelay *Peer) {
 		case answeringRelay != nil && (relay == nil || *relay == *answeringRelay):
 			ticks.relayQuiet, ticks.nextSearch, ticks.searchInterval = 0, 0, 0
 			h.relay.CompareAndSwap(nil, answeringRelay)
+			h.table.latestRelay = *answeringRelay
 		case ticks.unused < idleTick:
 			if ticks.relayQuiet++; ticks.relayQuiet >= silentTick {
 				h.relay.Store(nil)
@@ -206,7 +209,10 @@ func (h *Health) sendProbes() {
 		return known != nil && PeerState(known.state.Load()) != PeerResponsive
 	})
 	for range min(relayProbeCount, len(relays)) {
-		index := h.table.runtime.Random() % uint64(len(relays))
+		index := slices.Index(relays, h.table.latestRelay) // One fault usually cuts off several peers.
+		if index < 0 {
+			index = int(h.table.runtime.Random() % uint64(len(relays)))
+		}
 		h.probeThrough(relays[index])
 		relays[index], relays = relays[len(relays)-1], relays[:len(relays)-1]
 	}
