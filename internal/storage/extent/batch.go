@@ -42,6 +42,7 @@ type batcher struct {
 	class    clustermap.VolumeClass
 	// flushTask is flushBatch, bound once.
 	flushTask func()
+	holdEnded sched.Signal
 
 	mutex  sync.Mutex
 	writes []*batchedWrite
@@ -51,6 +52,9 @@ type batcher struct {
 	isInFlight  bool
 	sentAt      time.Duration
 	isScheduled bool
+	// expectedCount is the number of bodies that were in progress when the last batch ended, up to maxExpectedCount. isHeld is set while flushBatch waits for as many.
+	expectedCount int
+	isHeld        bool
 }
 
 // storeWrite returns once write.data is stored, or write.err is set.
@@ -59,6 +63,10 @@ func (b *batcher) storeWrite(write *batchedWrite) {
 	b.mutex.Lock()
 	write.offset = b.size
 	b.writes, b.size = append(b.writes, write), b.size+len(write.data)
+	if b.isHeld && !b.expectsWrites() {
+		b.isHeld = false
+		b.holdEnded.Notify()
+	}
 	if b.size >= maxBatchBytes {
 		b.sendAndUnlock()
 	} else {
@@ -97,8 +105,20 @@ func (b *batcher) scheduleBatch(loopIndex int, sender *batchedWrite) {
 	sender.wake.Notify()
 }
 
+// expectsWrites requires b.mutex.
+func (b *batcher) expectsWrites() bool {
+	return len(b.writes) < b.expectedCount && b.size < smallBodyBytes
+}
+
 func (b *batcher) flushBatch() {
 	b.mutex.Lock()
+	if remaining := b.sentAt + experimentHold - b.appender.runtime.Now(); remaining > 0 && b.expectsWrites() {
+		b.isHeld = true
+		b.mutex.Unlock()
+		b.holdEnded.Wait(remaining)
+		b.mutex.Lock()
+		b.isHeld = false
+	}
 	if b.isScheduled = false; b.isSendable() {
 		b.sendAndUnlock()
 	} else {
@@ -124,6 +144,7 @@ func (b *batcher) sendAndUnlock() {
 		}
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
+		b.expectedCount = min(len(writes)+len(b.writes), experimentExpectedCount)
 		if b.isInFlight = b.isInFlight && b.sentCount != number; len(b.writes) > 0 {
 			b.scheduleBatch(b.appender.runtime.GetLoopIndex(), b.writes[0])
 		}

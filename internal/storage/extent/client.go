@@ -80,6 +80,7 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 	for loopIndex := range c.batchers {
 		for class := range c.batchers[loopIndex] {
 			added := &c.batchers[loopIndex][class]
+			added.holdEnded = runtime.NewSignal()
 			added.appender, added.class, added.flushTask = c.appender, clustermap.VolumeClass(class), added.flushBatch
 		}
 	}
