@@ -61,6 +61,7 @@ func (l *Log) encodeCheckpoint() (checkpointHeader, []byte) {
 }
 
 // writeCheckpoint replaces the checkpoint atomically.
+// It runs in a goroutine, never on a loop.
 func (l *Log) writeCheckpoint() error {
 	header, encoded := l.encodeCheckpoint()
 	if err := l.directory.Remove(temporaryCheckpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {

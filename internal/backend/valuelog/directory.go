@@ -65,6 +65,7 @@ func NewDirectory(path string, runtime sched.Runtime, queue *diskio.Queue) Direc
 	return systemDirectory{path, queue, diskio.NewRemover(runtime)}
 }
 
+// List runs in a goroutine, never on a loop.
 func (d systemDirectory) List() (names []string, err error) {
 	entries, err := os.ReadDir(d.path)
 	for _, listed := range entries {
@@ -85,6 +86,7 @@ func (d systemDirectory) OpenWriter(name string) (Writer, error) {
 }
 
 // OpenReader turns off reading ahead, which would put blocks into the page cache that commits are about to write.
+// It runs in a goroutine, never on a loop.
 func (d systemDirectory) OpenReader(name string) (Reader, int64, error) {
 	path := filepath.Join(d.path, name)
 	// An update of the access time could wait for the file system's journal. Only the file's owner may turn it off.
@@ -114,6 +116,7 @@ func (d systemDirectory) ReadUncached(name string, data []byte, offset int64) (i
 }
 
 // Rename drops the file from the page cache, since a reused segment's direct writes would otherwise have to.
+// It runs in a goroutine, never on a loop.
 func (d systemDirectory) Rename(oldName, newName string) error {
 	if file, err := os.Open(filepath.Join(d.path, oldName)); err == nil {
 		_, _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()

@@ -118,6 +118,7 @@ func Open(directory Directory, runtime sched.Runtime, monitor Monitor, options O
 }
 
 // Close waits for the calls in progress. Later calls return localstore.ErrClosed. Call it once.
+// It runs in a goroutine, never on a loop.
 func (l *Log) Close() (err error) {
 	l.mutex.Lock()
 	l.isClosed = true

@@ -23,6 +23,7 @@ const (
 	relocationRetryDelay = time.Minute
 )
 
+// runMaintenance runs in a goroutine, never on a loop.
 func (l *Log) runMaintenance() {
 	ticker := time.NewTicker(l.options.MaintenanceInterval)
 	defer ticker.Stop()

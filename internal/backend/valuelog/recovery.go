@@ -11,6 +11,7 @@ import (
 
 // recoverState fills the index from the checkpoint and the frames after it. The process
 // never writes to a segment that it finds, so a torn frame is the last one in its segment.
+// It runs in a goroutine, never on a loop.
 func (l *Log) recoverState() error {
 	// A process that was killed may have left changes that are visible, but not durable.
 	if err := l.directory.Sync(); err != nil {
@@ -85,6 +86,7 @@ func (l *Log) openSegments(names []string) error {
 }
 
 // readFile also syncs the file, since the last write of a killed process may be visible, but not durable.
+// It runs in a goroutine, never on a loop.
 func (l *Log) readFile(name string) ([]byte, error) {
 	reader, size, err := l.directory.OpenReader(name)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 // ScrubMetadata reads from the device what the next start needs: the checkpoint, and the tables of the later frames.
 // If one is damaged, it reports that to the Monitor, and writes a checkpoint that makes all of them unnecessary. It blocks its thread.
+// It runs in a goroutine, never on a loop.
 func (l *Log) ScrubMetadata() {
 	done := make(chan struct{})
 	select {

@@ -99,6 +99,7 @@ func (l *Log) switchSegment() error {
 }
 
 // supplySpares keeps one segment ready. It has its own goroutine, because maintenance commits and so may wait for a spare.
+// It runs in a goroutine, never on a loop.
 func (l *Log) supplySpares(number uint64) {
 	for ; ; number++ {
 		next := spare{segment: &segment{number: number}}
@@ -115,6 +116,7 @@ func (l *Log) supplySpares(number uint64) {
 }
 
 // prepareSegment makes the name durable before any frame is written, so that a start computes the frames' tag.
+// It runs in a goroutine, never on a loop.
 func (l *Log) prepareSegment(prepared *segment) error {
 	name := getSegmentName(prepared.number)
 	if reused := l.takeFreeSegment(0); reused != nil {

@@ -19,7 +19,7 @@ import (
 var protocolPath = regexp.MustCompile(`^\.\./\.\./(backend/(client|coordinator|replication|localstore|backendrpc)/|cluster/|controller/|gateway/[a-z_]+\.go|metadata/|node/role/|storage/)`)
 
 // loopPath matches the other packages whose code runs on event loops.
-var loopPath = regexp.MustCompile(`^\.\./\.\./(gateway/(s3|sigv4|accesskey))/`)
+var loopPath = regexp.MustCompile(`^\.\./\.\./(gateway/(s3|sigv4|accesskey)|backend/valuelog)/`)
 
 // blockingCall matches the calls that block a thread. The waits of this package take a timeout.
 var blockingCall = regexp.MustCompile(`^(time\.(Sleep|After|Tick)|os\.(Open|Create|Read|Write|Re|Mkdir|Stat)\w*|unix\.F(datasync|sync|allocate))\(|\.(Wait|Sync)\(\)$`)
@@ -79,7 +79,7 @@ func TestLoopCodeMakesNoBlockingCall(t *testing.T) {
 				}
 			case *ast.CallExpr:
 				isBlocking = blockingCall.MatchString(types.ExprString(typed))
-				if strings.HasSuffix(types.ExprString(typed.Fun), ".Go") { // Its argument runs in a goroutine.
+				if name := types.ExprString(typed.Fun); strings.HasSuffix(name, ".Go") || name == "sched.RunInGoroutine" { // Its argument runs in a goroutine.
 					return false
 				}
 			}
