@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -98,4 +100,34 @@ func BenchmarkIndexGet(b *testing.B) {
 			return err
 		})
 	})
+}
+
+// BenchmarkCommitBesideIndexReads makes a log put and a fence get while 1,000 reads of the index are pending.
+func BenchmarkCommitBesideIndexReads(b *testing.B) {
+	const valueCount, readerCount = 1 << 10, 1000
+	store, value := startBenchmarkCluster(b), make([]byte, 4<<10)
+	require.NoError(b, sched.RunParallel(sched.NewSystem(), valueCount, 16, newIndexWriter(store)))
+	var readers sync.WaitGroup
+	var readCount atomic.Int64
+	var isDone atomic.Bool
+	for range readerCount {
+		readers.Go(func() {
+			for !isDone.Load() {
+				partition, key := getIndexLocation(rand.IntN(valueCount))
+				if _, _, err := store.Get(partition, key, backend.GetOptions{KnownToExist: true, Length: 1 << 10}); err == nil {
+					readCount.Add(1)
+				}
+			}
+		})
+	}
+	measureCalls(b, 1, func(index int) error {
+		if err := store.Put(logPartition, "log/"+backend.EncodeDescending(uint64(index)), value); err != nil {
+			return err
+		}
+		_, _, err := store.Get(logPartition, "fence", backend.GetOptions{})
+		return err
+	})
+	b.ReportMetric(float64(readCount.Load())/b.Elapsed().Seconds(), "reads/s")
+	isDone.Store(true)
+	readers.Wait()
 }

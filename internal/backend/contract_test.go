@@ -60,7 +60,7 @@ func startDiskCluster(t testing.TB, model backend.Model) *client.Client {
 		require.NoError(t, err)
 	}
 	options := client.GetDefaultOptions()
-	options.Timeout = options.IndexTimeout
+	options.Timeout = options.BulkTimeout
 	store, err := client.New(rpc.Endpoint{Runtime: runtime, Transport: newTransport(t, eventlooptest.Start(t), "")}, topology, options)
 	require.NoError(t, err)
 	return store

@@ -23,15 +23,15 @@
 //
 // # The path of a get
 //
-// Every key's state is in memory, so the handler itself answers a fence get, or any other get of a key
-// without a value. It also reads a small value that is in the page cache. Only a read from
-// the disk starts a goroutine. A value that cannot be read is an error, never an absent key (R2).
+// Every key's state is in memory, so the handler itself answers a fence get, or any other get of a key without a
+// value. The others wait in the readQueue of their class, whose task copies a bounded number of bytes from the page cache
+// in each turn, and leaves the rest to a few goroutines. A value that cannot be read is an error, never an absent key (R2).
 //
 // # Threads
 //
-//   - The event loop runs the clients' handlers and the three writers. Only a writer changes a key's stamp.
+//   - The event loop runs the clients' handlers, most heartbeats, and the three writers and read queues. Only a writer changes a key's stamp.
 //   - Each value log has a goroutine that keeps the next segment ready, by renaming a free one if it can.
-//     Another writes checkpoints, frees segments and relocates values. Only it removes a segment from use.
+//     Another writes checkpoints, frees segments, relocates values and scrubs its metadata. Only it removes a segment from use.
 //   - One goroutine of diskstore measures the free space. The loop reads the result from atomic variables.
 //   - The goroutines of replication (heartbeats, merges, imports, purges and the scrub) pass their writes to
 //     the writers' queues. Only the server's own records in ClassControl are committed directly.

@@ -10,7 +10,6 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
-	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/simulation/simulator"
 )
@@ -20,7 +19,7 @@ func TestPausedReplicaCostsPutsNothingAndReadsOneHedge(t *testing.T) {
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		const latency = 200 * time.Microsecond
 		c.SetConditions(simulator.Conditions{MinLatency: latency, MaxLatency: latency})
-		hedgeDelay := client.GetDefaultOptions().HedgeDelays[0]
+		const hedgeDelay = 4 * time.Millisecond
 		for index, node := range c.servers {
 			node.Pause()
 			hedgeCount := c.client.GetStatistics().HedgeCount

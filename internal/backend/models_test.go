@@ -125,8 +125,8 @@ func TestCommitPathTakesOneRoundTrip(t *testing.T) {
 			require.Len(t, destinations, expected)
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(destinations))), expected)
 		}
-		c.Sleep(client.GetDefaultOptions().ProbeInterval)
-		requireRequestCount(3, func() { requireAbsent(t, c.client, logPartition, "fence") })
+		c.Sleep(time.Minute)
+		requireRequestCount(2, func() { requireAbsent(t, c.client, logPartition, "fence") })
 		requireRequestCount(2, func() { requireAbsent(t, c.client, logPartition, "fence") })
 		requireRequestCount(3, func() { putKeys(t, c.client, logPartition, "log/1") })
 		requireRequestCount(3, func() { putKeys(t, c.client, logPartition, "log/1") })

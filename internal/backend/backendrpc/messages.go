@@ -58,6 +58,7 @@ type PutRequest struct {
 	Route          Route
 	Entry          Entry
 	rpc.Attachment `msg:"-"`
+	rpc.Deadline   `msg:"-"`
 }
 
 // DeleteRequest stores tombstones for Keys, which belong to one group.
@@ -79,10 +80,11 @@ type WriteReply struct {
 
 // GetRequest asks for one key. Offset and Length are those of backend.GetOptions.
 type GetRequest struct {
-	Route  Route
-	Key    string
-	Offset uint32
-	Length uint32
+	Route        Route
+	Key          string
+	Offset       uint32
+	Length       uint32
+	rpc.Deadline `msg:"-"`
 }
 
 // GetReply carries the requested range of the value, if any, as the attachment. Stamp.Checksum covers that range.

@@ -30,7 +30,7 @@ var (
 
 // Calls between replicas. A replica answers them while it catches up.
 var (
-	ExchangeHeartbeats = rpc.NewMethod[Heartbeat, Heartbeat]("backend.exchange_heartbeats", rpc.LaneInteractive)
+	ExchangeHeartbeats = rpc.NewMethod[Heartbeat, Heartbeat]("backend.exchange_heartbeats", rpc.LaneLiveness)
 	// CheckBoot succeeds only on the boot that its request names.
 	CheckBoot   = rpc.NewMethod[PeerRoute, rpc.Empty]("backend.check_boot", rpc.LaneInteractive)
 	OfferLayout = rpc.NewMethod[Layout, rpc.Empty]("backend.offer_layout", rpc.LaneInteractive)

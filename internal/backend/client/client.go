@@ -1,8 +1,11 @@
 // Package client implements backend.Backend over the replicas of either model.
 //
-// A write goes to all three replicas and returns after two. A read goes to the
-// two that have recently been fastest, and to the third after a failure or a
-// short delay. Each call retries until its timeout.
+// A write goes to all three replicas and returns after two. A read goes to the two that have recently been
+// fastest, and to the third after a failure, or after a short delay on rpc's budget of hedges. A late
+// reply causes no resend, and a failed replica is asked again until the call's timeout.
+//
+// Leases depend on log puts, fence gets and maps, so those use rpc.LaneLiveness, or
+// rpc.LaneInteractive for a large put. Neither lane carries any call for the index.
 package client
 
 import (
@@ -19,19 +22,22 @@ import (
 	"tenure/internal/platform/rpc"
 )
 
+const (
+	// maxLivenessBytes is the size above which a put would delay the fence gets and probes behind it.
+	maxLivenessBytes = 32 << 10
+	// maxPacketBytes is the size up to which the copy of a log batch costs no more than a probe, so a lost renewal is sent again within its lease.
+	maxPacketBytes = 1 << 10
+	// refreshInterval is the shortest period between two requests for the layout, or for the space level, that have one cause.
+	refreshInterval = 250 * time.Millisecond
+)
+
 // Options tunes a Client.
 type Options struct {
-	// Timeout limits one quorum call with its retries. IndexTimeout replaces it for ClassIndex.
-	Timeout      time.Duration
-	IndexTimeout time.Duration
-	// RetryInterval is the delay before a call asks a failed replica again.
+	// Timeout limits one quorum call with its retries. BulkTimeout replaces it for the index and
+	// for larger log batches, unless the replicas have answered with errors.
+	Timeout, BulkTimeout time.Duration
+	// RetryInterval is the shortest delay before a call asks a failed replica again.
 	RetryInterval time.Duration
-	// HedgeDelays holds, by lane, the delay before a read asks one more replica.
-	HedgeDelays [rpc.LaneCount]time.Duration
-	// ProbeInterval is the period between reads that only measure a replica's latency.
-	ProbeInterval time.Duration
-	// MaxInteractiveBytes is the size above which a put leaves the lane of the fence gets.
-	MaxInteractiveBytes int
 	// SelfName is set in a backend server.
 	SelfName string
 	// OnLayoutChange, if set, runs after the Directory has adopted a layout. It must not block.
@@ -40,19 +46,7 @@ type Options struct {
 
 // GetDefaultOptions returns the production Options.
 func GetDefaultOptions() Options {
-	return Options{
-		Timeout:       2 * time.Second,
-		IndexTimeout:  10 * time.Second,
-		RetryInterval: 20 * time.Millisecond,
-		HedgeDelays: [...]time.Duration{
-			rpc.LaneInteractive: 4 * time.Millisecond,
-			rpc.LaneData:        20 * time.Millisecond,
-			rpc.LaneBackground:  250 * time.Millisecond,
-			rpc.LaneLiveness:    4 * time.Millisecond,
-		},
-		ProbeInterval:       250 * time.Millisecond,
-		MaxInteractiveBytes: 32 << 10,
-	}
+	return Options{Timeout: 2 * time.Second, BulkTimeout: 10 * time.Second, RetryInterval: 20 * time.Millisecond}
 }
 
 // Statistics holds totals since the Client was created.
@@ -75,9 +69,6 @@ type Client struct {
 	options   Options
 	// spaceReports is indexed by SpaceLevel - 1.
 	spaceReports [backend.SpaceExhausted]spaceReport
-
-	// pendingReadCounts is indexed by lane.
-	pendingReadCounts [rpc.LaneCount]atomic.Int64
 
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }
@@ -121,11 +112,11 @@ func (c *Client) Put(partition backend.Partition, key string, value []byte) erro
 	}
 	c.putCount.Add(1)
 	c.putBytes.Add(int64(len(value)))
-	lane := rpc.LaneInteractive
+	lane := rpc.LaneLiveness
 	if partition.Class == backend.ClassIndex {
 		lane = rpc.LaneBackground
-	} else if len(value) > c.options.MaxInteractiveBytes {
-		lane = rpc.LaneData
+	} else if len(value) > maxLivenessBytes {
+		lane = rpc.LaneInteractive
 	}
 	request := &backendrpc.PutRequest{
 		Entry:      backendrpc.Entry{Key: encodedKey, Stamp: backendrpc.Stamp{Checksum: backendrpc.ComputeChecksum(value)}},
@@ -134,6 +125,7 @@ func (c *Client) Put(partition backend.Partition, key string, value []byte) erro
 	return c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[backendrpc.PutRequest, backendrpc.WriteReply]{
 		method: backendrpc.Put, lane: lane, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
 		getBootIDs: getWriteBootIDs, initialCount: backendrpc.ReplicaCount,
+		isBulky: partition.Class == backend.ClassIndex || partition.Class == backend.ClassLog && len(value) > maxPacketBytes,
 	})
 }
 
@@ -149,7 +141,7 @@ func (c *Client) Delete(partition backend.Partition, keys ...string) error {
 		}
 		err := c.writeVersion(&request.Version, true, &quorumCall[backendrpc.DeleteRequest, backendrpc.WriteReply]{
 			method: backendrpc.Delete, lane: rpc.LaneBackground, group: c.placement.LocateGroup(request.Keys[0]), request: request, route: &request.Route,
-			getBootIDs: getWriteBootIDs, initialCount: backendrpc.ReplicaCount,
+			getBootIDs: getWriteBootIDs, initialCount: backendrpc.ReplicaCount, isBulky: true,
 		})
 		if err != nil {
 			return err
@@ -182,6 +174,17 @@ func (c *Client) writeVersion(version *uint64, deleted bool, call quorumWrite) e
 	return err
 }
 
+func selectReadLane(partition backend.Partition, options backend.GetOptions) rpc.Lane {
+	switch {
+	case options.Background:
+		return rpc.LaneBackground
+	case partition.Class == backend.ClassIndex, partition.Class == backend.ClassLog && options.KnownToExist:
+		return rpc.LaneData
+	default:
+		return rpc.LaneLiveness
+	}
+}
+
 // Get implements backend.Backend.
 func (c *Client) Get(partition backend.Partition, key string, options backend.GetOptions) ([]byte, bool, error) {
 	encodedKey, err := backendrpc.EncodeKey(partition, key)
@@ -196,15 +199,10 @@ func (c *Client) Get(partition backend.Partition, key string, options backend.Ge
 		Key: encodedKey, Offset: uint32(min(options.Offset, backend.MaxValueBytes)), Length: uint32(min(options.Length, backend.MaxValueBytes)),
 	}
 	call := quorumCall[backendrpc.GetRequest, backendrpc.GetReply]{
-		method: backendrpc.Get, lane: rpc.LaneInteractive, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
+		method: backendrpc.Get, lane: selectReadLane(partition, options), group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
 		getBootIDs: func(reply *backendrpc.GetReply) backendrpc.BootIDs { return reply.BootIDs }, initialCount: quorumSize,
 	}
-	if options.Background {
-		call.lane = rpc.LaneBackground
-	} else if partition.Class == backend.ClassIndex || options.KnownToExist && partition.Class == backend.ClassLog {
-		// A map stays on the interactive lane: requests wait for it, so it must not queue behind their index reads.
-		call.lane = rpc.LaneData
-	}
+	call.isBulky = call.lane == rpc.LaneData || call.lane == rpc.LaneBackground
 	if options.KnownToExist {
 		call.initialCount = 1
 		call.isSufficient = func(reply *backendrpc.GetReply) bool { return reply.Stamp.HasValue() }

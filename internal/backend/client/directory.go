@@ -41,10 +41,20 @@ type routing struct {
 type serverState struct {
 	// configuredAddress is empty for a server that the configuration lacks.
 	configuredAddress string
-	peer              atomic.Pointer[rpc.Peer]
+	destination       atomic.Pointer[destination]
 	// refreshTime is the Runtime.Now of the last refresh that a failure of this server caused.
 	refreshTime atomic.Int64
-	estimates   [rpc.LaneCount]latencyEstimate
+	backlogs    [rpc.LaneCount]backlog
+}
+
+// destination is the address at which a server has last answered.
+type destination struct {
+	peer   rpc.Peer
+	health *rpc.Health
+}
+
+func (d *Directory) setDestination(server *serverState, peer rpc.Peer) {
+	server.destination.Store(&destination{peer: peer, health: d.endpoint.GetHealth(peer)})
 }
 
 func newDirectory(endpoint rpc.Endpoint, topology backend.Topology, options Options) (*Directory, error) {
@@ -66,8 +76,8 @@ func (d *Directory) installPlacement(next *placement.Placement, isConfigured boo
 			if isConfigured {
 				state.configuredAddress = server.Address
 			}
-			state.peer.Store(new(server.GetPeer()))
-			state.refreshTime.Store(int64(d.endpoint.Runtime.Now() - d.options.ProbeInterval))
+			d.setDestination(state, server.GetPeer())
+			state.refreshTime.Store(int64(d.endpoint.Runtime.Now() - refreshInterval))
 			d.servers[server.Name] = state
 		}
 		installed.servers = append(installed.servers, state)
@@ -86,7 +96,7 @@ func (d *Directory) HasComparedLayout() bool { return d.hasReply.Load() }
 
 // GetPeer returns the destination of calls to a server of a committed layout that AdoptLayout has seen.
 func (d *Directory) GetPeer(serverIndex int) rpc.Peer {
-	return *d.routing.Load().servers[serverIndex].peer.Load()
+	return d.routing.Load().servers[serverIndex].destination.Load().peer
 }
 
 // AdoptLayout replaces the known layout by a committed one, unless that is older, invalid or of another backend.
@@ -130,7 +140,7 @@ func (d *Directory) RequestLayout(name string) {
 			if err != nil {
 				return
 			}
-			state.peer.Store(&peer)
+			d.setDestination(state, peer)
 			if reply.Layout != nil {
 				d.AdoptLayout(reply.Layout)
 			}
@@ -153,17 +163,22 @@ func (d *Directory) RequestLayoutFromNextServer() {
 
 // ReportFailure looks for a newer layout or address after a call to a server of a committed layout has failed.
 func (d *Directory) ReportFailure(serverIndex int, err error) {
-	d.handleFailure(d.routing.Load().servers[serverIndex], err)
+	d.handleFailure(d.routing.Load().servers[serverIndex], nil, err)
 }
 
-func (d *Directory) handleFailure(server *serverState, err error) {
-	interval := d.options.ProbeInterval
+// handleFailure asks server, and helper. Only if that is nil does it ask the other servers in
+// turn, since one dead server would otherwise make every process connect to all of them.
+func (d *Directory) handleFailure(server, helper *serverState, err error) {
+	interval := refreshInterval
 	if errors.Is(err, backendrpc.ErrTopologyMismatch) {
 		interval = d.options.RetryInterval / 2
 	}
 	now, previous := d.endpoint.Runtime.Now(), server.refreshTime.Load()
 	if now-time.Duration(previous) >= interval && server.refreshTime.CompareAndSwap(previous, int64(now)) {
-		d.RequestLayout(server.peer.Load().Name)
-		d.RequestLayoutFromNextServer()
+		if d.RequestLayout(server.destination.Load().peer.Name); helper == nil {
+			d.RequestLayoutFromNextServer()
+		} else {
+			d.RequestLayout(helper.destination.Load().peer.Name)
+		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"tenure/internal/platform/rpc"
 )
 
-// maxInteractiveListLimit is the limit above which a list leaves the lane of the fence gets.
-const maxInteractiveListLimit = 64
+// maxLivenessListLimit is the limit above which a list leaves the lane of the fence gets.
+const maxLivenessListLimit = 64
 
 // Location is a point in the key space, ordered by class, partition name and key.
 type Location struct {
@@ -72,8 +72,8 @@ func getPrefixEnd(prefix string) string {
 
 func (c *Client) listEncodedKeys(start, end string, limit int) ([]string, error) {
 	c.listCount.Add(1)
-	lane := rpc.LaneInteractive
-	if limit > maxInteractiveListLimit {
+	lane := rpc.LaneLiveness
+	if limit > maxLivenessListLimit || backend.Class(start[0]) == backend.ClassIndex {
 		lane = rpc.LaneData
 	}
 	var keys []string
@@ -85,7 +85,7 @@ func (c *Client) listEncodedKeys(start, end string, limit int) ([]string, error)
 		request := &backendrpc.ListRequest{Start: start, End: pageEnd, Limit: limit - len(keys)}
 		call := quorumCall[backendrpc.ListRequest, backendrpc.ListReply]{
 			method: backendrpc.List, lane: lane, group: c.placement.LocateGroup(start), request: request, route: &request.Route,
-			getBootIDs: func(reply *backendrpc.ListReply) backendrpc.BootIDs { return reply.BootIDs }, initialCount: quorumSize,
+			getBootIDs: func(reply *backendrpc.ListReply) backendrpc.BootIDs { return reply.BootIDs }, initialCount: quorumSize, isBulky: lane == rpc.LaneData,
 		}
 		first, second, err := call.waitForQuorum(c)
 		if err != nil {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
 	"tenure/internal/platform/rpc"
@@ -17,10 +16,11 @@ import (
 
 const (
 	quorumSize = 2
-	// Each readsPerHedgeDelay pending reads of a lane add one hedge delay, up to maxHedgeDelayFactor
-	// in all. Reads that are late because of their own queue gain nothing from a hedge, which triples it.
-	readsPerHedgeDelay  = 64
-	maxHedgeDelayFactor = 25
+	// maxCheckInterval limits the time between two looks of a waiting call at its replicas' health and at the layout.
+	maxCheckInterval = 100 * time.Millisecond
+	// A call waits for 1/backoffDivisor of its age before it asks a failed replica again, so
+	// that a replica set that is down does not get requests from every process at a high rate.
+	backoffDivisor = 4
 )
 
 // ErrNoQuorum reports that a call timed out. It is joined with each replica's last error.
@@ -42,15 +42,20 @@ type quorumCall[Request, Reply any] struct {
 	getBootIDs func(*Reply) backendrpc.BootIDs
 	// initialCount replicas are asked at once. It is backendrpc.ReplicaCount for a write.
 	initialCount int
+	// isBulky means that the request or the reply may be large, so a late reply may only be waiting for its bytes.
+	isBulky bool
 	// isSufficient, if set, reports whether a reply answers the call alone.
 	isSufficient func(*Reply) bool
 }
 
 // attempt is the state of one replica within a call.
 type attempt[Reply any] struct {
-	isStarted  bool
-	isInFlight bool
-	// retryTime is when the replica may be asked again.
+	isStarted bool
+	// pendingCount is the number of requests in flight.
+	pendingCount int
+	// wasSilent means that the replica has missed its probes while a request was in flight. isResent limits that request to one copy.
+	wasSilent, isResent bool
+	// retryTime is when the replica may be asked again after err.
 	retryTime time.Duration
 	reply     *Reply
 	err       error
@@ -63,6 +68,8 @@ type quorumState[Request, Reply any] struct {
 	routing  *routing
 	replicas backendrpc.ReplicaSet
 	wake     sched.Signal
+	// No request outlasts deadline.
+	startTime, deadline time.Duration
 
 	mutex         sync.Mutex
 	attempts      [backendrpc.ReplicaCount]attempt[Reply]
@@ -75,12 +82,12 @@ type quorumState[Request, Reply any] struct {
 // or one sufficient reply and nil.
 func (q *quorumCall[Request, Reply]) waitForQuorum(client *Client) (first, second *Reply, err error) {
 	timeout := client.options.Timeout
-	if q.group.GetClass() == backend.ClassIndex {
-		timeout = client.options.IndexTimeout
+	if q.isBulky {
+		timeout = client.options.BulkTimeout
 	}
 	now := client.endpoint.Runtime.Now()
 	for deadline := now + timeout; ; now = client.endpoint.Runtime.Now() {
-		if first, second, err = q.callReplicaSet(client, now, deadline, timeout); !errors.Is(err, errSlotMoved) {
+		if first, second, err = q.callReplicaSet(client, now, deadline); !errors.Is(err, errSlotMoved) {
 			return first, second, err
 		}
 	}
@@ -89,70 +96,76 @@ func (q *quorumCall[Request, Reply]) waitForQuorum(client *Client) (first, secon
 func (q *quorumCall[Request, Reply]) getGroup() placement.GroupID { return q.group }
 
 // callReplicaSet uses one epoch of the slot, so that replies from two epochs never pair (R26).
-func (q *quorumCall[Request, Reply]) callReplicaSet(client *Client, now, deadline, timeout time.Duration) (first, second *Reply, err error) {
-	runtime, current, attemptTimeout := client.endpoint.Runtime, client.directory.routing.Load(), timeout/2
-	s := &quorumState[Request, Reply]{quorumCall: *q, client: client, routing: current, replicas: current.GetReplicas(q.group), wake: runtime.NewSignal()}
-	*q.route = current.GetRoute(q.group)
-	s.sendInitialRequests(now, attemptTimeout)
-	wakeTime := deadline
-	if s.isRead() {
-		pendingCount := client.pendingReadCounts[q.lane].Add(1)
-		defer client.pendingReadCounts[q.lane].Add(-1)
-		wakeTime = now + client.options.HedgeDelays[q.lane]*time.Duration(min(1+pendingCount/readsPerHedgeDelay, maxHedgeDelayFactor))
+func (q *quorumCall[Request, Reply]) callReplicaSet(client *Client, now, deadline time.Duration) (first, second *Reply, err error) {
+	runtime, current := client.endpoint.Runtime, client.directory.routing.Load()
+	s := &quorumState[Request, Reply]{
+		quorumCall: *q, client: client, routing: current, replicas: current.GetReplicas(q.group), wake: runtime.NewSignal(), startTime: now, deadline: deadline,
 	}
+	*q.route = current.GetRoute(q.group)
+	wakeTime := now + s.sendInitialRequests(now)
 	for {
 		s.wake.Wait(min(wakeTime, deadline) - now)
 		if first, second = s.getResult(); first != nil {
 			return first, second, nil
 		}
-		if now = runtime.Now(); now >= deadline {
+		if now = runtime.Now(); now >= deadline || now-s.startTime >= client.options.Timeout && s.isRefused() {
 			client.failedCallCount.Add(1)
-			return nil, nil, s.describeFailure(timeout)
+			return nil, nil, s.describeFailure(now)
 		}
 		if client.directory.routing.Load().GetRoute(q.group) != *q.route {
 			return nil, nil, errSlotMoved
 		}
 		var positions []int
-		positions, wakeTime = s.planRetries(now)
+		positions, wakeTime = s.planRequests(now)
 		for _, position := range positions {
-			s.sendRequest(position, now, min(attemptTimeout, deadline-now))
+			s.sendRequest(position, now)
 		}
+		s.requestLayouts()
 	}
 }
 
-func (s *quorumState[Request, Reply]) isRead() bool { return s.initialCount < backendrpc.ReplicaCount }
-
-func (s *quorumState[Request, Reply]) getEstimate(position int) *latencyEstimate {
-	return &s.routing.servers[s.replicas[position]].estimates[s.lane]
+func (s *quorumState[Request, Reply]) getServer(position int) *serverState {
+	return s.routing.servers[s.replicas[position]]
 }
 
-// sendInitialRequests asks the fastest replicas, and any other whose estimate is stale.
-func (s *quorumState[Request, Reply]) sendInitialRequests(now, timeout time.Duration) {
-	positions := [...]int{0, 1, 2}
-	if s.isRead() {
-		var latencies [backendrpc.ReplicaCount]time.Duration
-		for position := range latencies {
-			latencies[position] = s.getEstimate(position).getLatency()
-		}
-		slices.SortStableFunc(positions[:], func(left, right int) int { return cmp.Compare(latencies[left], latencies[right]) })
-	}
-	selected := positions[:0]
-	for rank, position := range positions {
-		if rank < s.initialCount || s.getEstimate(position).isStale(now, s.client.options.ProbeInterval) {
-			selected = append(selected, position)
-			s.attempts[position] = attempt[Reply]{isStarted: true, isInFlight: true}
+// sendInitialRequests sends a read to the replicas that should answer first. It sends a write to all,
+// unless one lags behind the other two: its queue would grow for as long as they keep up. It returns the delay until the next step.
+func (s *quorumState[Request, Reply]) sendInitialRequests(now time.Duration) time.Duration {
+	delays, count := getLaneDelays(s.lane), s.initialCount
+	var ranks [backendrpc.ReplicaCount]time.Duration
+	for position := range ranks {
+		switch server := s.getServer(position); {
+		case count == backendrpc.ReplicaCount:
+			ranks[position] = server.backlogs[s.lane].getLag(now)
+		case server.destination.Load().health.IsResponsive():
+			ranks[position] = server.backlogs[s.lane].estimateLatency(now).Truncate(delays.rankStep)
+		default:
+			ranks[position] = sched.Forever
 		}
 	}
-	for _, position := range selected {
-		s.sendRequest(position, now, timeout)
+	// Among equals, each slot prefers another replica, so each server's page cache holds a third of the index.
+	first := s.group.GetSlot() % backendrpc.ReplicaCount
+	positions := [...]int{first, (first + 1) % backendrpc.ReplicaCount, (first + 2) % backendrpc.ReplicaCount}
+	slices.SortStableFunc(positions[:], func(left, right int) int { return cmp.Compare(ranks[left], ranks[right]) })
+	if count == backendrpc.ReplicaCount && ranks[positions[2]]-ranks[positions[1]] > delays.maxWriteLag {
+		count = quorumSize
 	}
+	for _, position := range positions[:count] {
+		s.attempts[position] = attempt[Reply]{isStarted: true, pendingCount: 1}
+	}
+	for _, position := range positions[:count] {
+		s.sendRequest(position, now)
+	}
+	if count == backendrpc.ReplicaCount {
+		return maxCheckInterval
+	}
+	return delays.hedgeDelay
 }
 
-func (s *quorumState[Request, Reply]) sendRequest(position int, now, timeout time.Duration) {
-	if s.isRead() {
-		s.getEstimate(position).requestTime.Store(int64(now))
-	}
-	s.method.WithLane(s.lane).Send(s.client.endpoint, *s.routing.servers[s.replicas[position]].peer.Load(), timeout, s.request, func(reply *Reply, err error) {
+func (s *quorumState[Request, Reply]) sendRequest(position int, now time.Duration) {
+	server := s.getServer(position)
+	server.backlogs[s.lane].recordStart(now)
+	s.method.WithLane(s.lane).Send(s.client.endpoint, server.destination.Load().peer, s.deadline-now, s.request, func(reply *Reply, err error) {
 		s.receiveReply(position, now, reply, err)
 	})
 }
@@ -160,11 +173,9 @@ func (s *quorumState[Request, Reply]) sendRequest(position int, now, timeout tim
 // receiveReply wakes the caller only if the call is decided or needs more requests.
 func (s *quorumState[Request, Reply]) receiveReply(position int, sendTime time.Duration, reply *Reply, err error) {
 	now := s.client.endpoint.Runtime.Now()
-	if s.isRead() {
-		s.getEstimate(position).recordReply(now-sendTime, err)
-	}
+	s.getServer(position).backlogs[s.lane].recordEnd(sendTime, now, err)
 	if err != nil {
-		s.client.directory.handleFailure(s.routing.servers[s.replicas[position]], err)
+		s.client.directory.handleFailure(s.getServer(position), s.findHelper(position), err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -172,13 +183,34 @@ func (s *quorumState[Request, Reply]) receiveReply(position int, sendTime time.D
 		return
 	}
 	current := &s.attempts[position]
-	current.isInFlight, current.retryTime, current.err = false, now+s.client.options.RetryInterval, err
+	current.pendingCount--
+	current.retryTime, current.err = now+max(s.client.options.RetryInterval, min((now-s.startTime)/backoffDivisor, maxCheckInterval)), err
 	if err == nil {
 		current.reply = reply
 		s.evaluateReply(position)
 	}
 	if s.first != nil || s.isDegraded || err != nil {
 		s.wake.Notify()
+	}
+}
+
+// findHelper returns another replica whose latest call has succeeded, or nil.
+func (s *quorumState[Request, Reply]) findHelper(failedPosition int) *serverState {
+	for position := range s.replicas {
+		server := s.getServer(position)
+		if position != failedPosition && server.destination.Load().health.IsResponsive() && !server.backlogs[s.lane].hasFailed() {
+			return server
+		}
+	}
+	return nil
+}
+
+// requestLayouts looks for the new address of each silent replica, whose requests fail only at the deadline.
+func (s *quorumState[Request, Reply]) requestLayouts() {
+	for position := range s.replicas {
+		if server := s.getServer(position); !server.destination.Load().health.IsResponsive() {
+			s.client.directory.handleFailure(server, s.findHelper(position), nil)
+		}
 	}
 }
 
@@ -211,44 +243,72 @@ func (s *quorumState[Request, Reply]) getResult() (first, second *Reply) {
 	return s.first, s.second
 }
 
-// planRetries marks as in flight, and returns, the replicas that were never
-// asked and the failed ones whose retry is due. It also returns when the next is due.
-func (s *quorumState[Request, Reply]) planRetries(now time.Duration) (positions []int, wakeTime time.Duration) {
+// isRefused reports whether so many replicas have answered with an error that waiting for the others cannot help.
+func (s *quorumState[Request, Reply]) isRefused() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isHedge := !s.isDegraded
-	hasUnstarted := false
+	failedCount := 0
 	for _, current := range s.attempts {
-		isHedge = isHedge && current.err == nil
-		hasUnstarted = hasUnstarted || !current.isStarted
+		if current.err != nil {
+			failedCount++
+		}
 	}
-	if isHedge = isHedge && hasUnstarted; isHedge {
+	return failedCount >= quorumSize
+}
+
+// planRequests returns the replicas to ask now, whose requests it counts as pending, and the time of the next step.
+//
+// A replica that was skipped is asked once another has failed or is silent, or else on the slow one's budget of hedges. A pending request is
+// sent again at most once: when its replica returns from silence, or after half of the timeout. The first copy's reply still counts.
+func (s *quorumState[Request, Reply]) planRequests(now time.Duration) (positions []int, wakeTime time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	age, isOverdue := now-s.startTime, now-s.startTime >= s.deadline-now
+	needsAll, hasSkipped := s.isDegraded || isOverdue, false
+	var slowHealth *rpc.Health
+	var isResponsive [backendrpc.ReplicaCount]bool
+	for position := range s.attempts {
+		current, health := &s.attempts[position], s.getServer(position).destination.Load().health
+		if isResponsive[position] = health.IsResponsive(); current.pendingCount > 0 {
+			slowHealth, current.wasSilent = health, current.wasSilent || !isResponsive[position]
+		}
+		needsAll, hasSkipped = needsAll || current.err != nil || current.wasSilent, hasSkipped || !current.isStarted
+	}
+	if !needsAll && hasSkipped && slowHealth != nil && slowHealth.TryHedge() {
+		needsAll = true
 		s.client.hedgeCount.Add(1)
 	}
-	wakeTime = sched.Forever
+	wakeTime = now + min(age, maxCheckInterval)
+	if needsAll {
+		wakeTime = now + maxCheckInterval
+	}
 	for position := range s.attempts {
 		switch current := &s.attempts[position]; {
-		case current.isInFlight:
-			if isHedge {
-				s.getEstimate(position).recordOverdueReply(s.client.options.HedgeDelays[s.lane])
+		case current.reply != nil && current.err == nil, !current.isStarted && !needsAll:
+		case current.pendingCount > 0:
+			if !current.isResent && isResponsive[position] && (current.wasSilent || isOverdue) {
+				current.pendingCount, current.isResent = current.pendingCount+1, true
+				positions = append(positions, position)
 			}
-		case !current.isStarted, current.err != nil && current.retryTime <= now:
-			current.isStarted, current.isInFlight = true, true
+		case current.retryTime <= now:
+			current.isStarted, current.pendingCount, current.wasSilent, current.isResent = true, 1, false, false
 			positions = append(positions, position)
-		case current.err != nil:
+		default:
 			wakeTime = min(wakeTime, current.retryTime)
 		}
 	}
 	return positions, wakeTime
 }
 
-func (s *quorumState[Request, Reply]) describeFailure(timeout time.Duration) error {
+func (s *quorumState[Request, Reply]) describeFailure(now time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := fmt.Errorf("%w for group %d within %s", ErrNoQuorum, s.group, timeout)
+	err := fmt.Errorf("%w for group %d within %s", ErrNoQuorum, s.group, (now - s.startTime).Round(time.Millisecond))
 	for position, current := range s.attempts {
 		if current.err != nil {
 			err = fmt.Errorf("%w; %s: %w", err, s.routing.Servers[s.replicas[position]].Name, current.err)
+		} else if current.pendingCount > 0 {
+			err = fmt.Errorf("%w; %s has not answered", err, s.routing.Servers[s.replicas[position]].Name)
 		}
 	}
 	return err

@@ -41,7 +41,7 @@ func (c *Client) GetSpaceLevel() (level backend.SpaceLevel) {
 			continue
 		}
 		now, previous := c.endpoint.Runtime.Now(), report.checkTime.Load()
-		if now-time.Duration(previous) >= c.options.ProbeInterval && report.checkTime.CompareAndSwap(previous, int64(now)) {
+		if now-time.Duration(previous) >= refreshInterval && report.checkTime.CompareAndSwap(previous, int64(now)) {
 			c.checkSpace(placement.GroupID(reported-1), report.checkCount.Add(1)%backendrpc.ReplicaCount)
 		}
 		if now-time.Duration(report.reportTime.Load()) < spaceReportLifetime {
@@ -55,9 +55,9 @@ func (c *Client) checkSpace(group placement.GroupID, position uint32) {
 	current := c.directory.routing.Load()
 	server := current.servers[current.GetReplicas(group)[position]]
 	request := &backendrpc.SpaceRequest{Group: uint16(group)}
-	backendrpc.CheckSpace.Send(c.endpoint, *server.peer.Load(), c.options.Timeout, request, func(reply *backendrpc.WriteReply, err error) {
+	backendrpc.CheckSpace.Send(c.endpoint, server.destination.Load().peer, c.options.Timeout, request, func(reply *backendrpc.WriteReply, err error) {
 		if err != nil {
-			c.directory.handleFailure(server, err)
+			c.directory.handleFailure(server, nil, err)
 		} else {
 			c.recordSpace(group, reply.SpaceLevel)
 		}

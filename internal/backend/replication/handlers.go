@@ -51,30 +51,33 @@ func (s *Server) validateRecords(records []backendrpc.Record) (*group, error) {
 
 // submitClientWrite stores records even while the group catches up, which
 // shortens the next merge, but it acknowledges them only if it had caught up.
-func (s *Server) submitClientWrite(route backendrpc.Route, records []backendrpc.Record, value *buffer.Buffer, respond func(*backendrpc.WriteReply, error)) {
-	replica, err := s.validateRecords(records)
+func (s *Server) submitClientWrite(route backendrpc.Route, request write, value *buffer.Buffer, respond func(*backendrpc.WriteReply, error)) {
+	replica, err := s.validateRecords(request.records)
 	var admitted admission
 	if err == nil {
 		admitted, err = s.admitRequest(route, replica)
 	}
 	if err != nil {
+		value.Release()
 		respond(nil, err)
 		return
 	}
-	s.submitWrite(write{group: replica, records: records, done: func(conflictVersion uint64, err error) {
+	request.group, request.done = replica, func(conflictVersion uint64, err error) {
 		value.Release()
 		reply := &backendrpc.WriteReply{ConflictVersion: conflictVersion, SpaceLevel: uint8(admitted.set.getSpaceLevel())}
 		if err == nil {
 			reply.BootIDs, err = s.confirmRequest(admitted)
 		}
 		respond(reply, err)
-	}})
+	}
+	s.submitWrite(request)
 }
 
 func (s *Server) handlePut(request *backendrpc.PutRequest, respond func(*backendrpc.WriteReply, error)) {
 	s.counters.putCount.Add(1)
 	s.counters.putBytes.Add(int64(len(request.Data.GetBytes())))
-	s.submitClientWrite(request.Route, []backendrpc.Record{{Entry: request.Entry, Value: request.Data.GetBytes()}}, request.Data, respond)
+	records := []backendrpc.Record{{Entry: request.Entry, Value: request.Data.GetBytes()}}
+	s.submitClientWrite(request.Route, write{records: records, deadline: request.Deadline}, request.Data, respond)
 }
 
 func (s *Server) handleDelete(request *backendrpc.DeleteRequest, respond func(*backendrpc.WriteReply, error)) {
@@ -83,7 +86,7 @@ func (s *Server) handleDelete(request *backendrpc.DeleteRequest, respond func(*b
 	for index, key := range request.Keys {
 		records[index].Entry = backendrpc.Entry{Key: key, Stamp: backendrpc.Stamp{Version: request.Version, Deleted: true}}
 	}
-	s.submitClientWrite(request.Route, records, nil, respond)
+	s.submitClientWrite(request.Route, write{records: records}, nil, respond)
 }
 
 func (s *Server) admitRead(route backendrpc.Route, key string) (admitted admission, err error) {
@@ -97,51 +100,27 @@ func (s *Server) admitRead(route backendrpc.Route, key string) (admitted admissi
 	return admitted, err
 }
 
-// handleGet leaves the event loop only for a value that is not in the page cache.
+// handleGet itself answers only for a key without a value, such as an absent fence.
 func (s *Server) handleGet(request *backendrpc.GetRequest, respond func(*backendrpc.GetReply, error)) {
 	s.counters.getCount.Add(1)
 	admitted, err := s.admitRead(request.Route, request.Key)
 	if err != nil {
 		respond(nil, err)
-		return
+	} else if stamp := admitted.group.getState(request.Key).stamp; !stamp.HasValue() {
+		s.answerGet(pendingGet{request, admitted, respond}, stamp, nil)
+	} else {
+		s.readQueues[admitted.group.id.GetClass()].enqueueGet(pendingGet{request, admitted, respond})
 	}
-	replica := admitted.group
-	stamp := replica.getState(request.Key).stamp
-	if !stamp.HasValue() {
-		s.answerGet(request, admitted, stamp, nil, respond)
-		return
-	}
-	if value := s.readCachedValue(replica, backendrpc.Entry{Key: request.Key, Stamp: stamp}); value != nil {
-		s.answerGet(request, admitted, stamp, value, respond)
-		return
-	}
-	s.startDiskRead(request, admitted, respond)
-}
-
-func (s *Server) startDiskRead(request *backendrpc.GetRequest, admitted admission, respond func(*backendrpc.GetReply, error)) {
-	slots := s.readSlots[admitted.group.id.GetClass()]
-	if !slots.Acquire(1, 0) {
-		respond(nil, fmt.Errorf("%w: %d reads are in progress", rpc.ErrOverloaded, s.options.MaxPendingReads))
-		return
-	}
-	s.endpoint.Runtime.Go(func() {
-		defer slots.Release(1)
-		if stamp, value, err := s.readRecord(admitted.group, request.Key, s.store.Read); err != nil {
-			respond(nil, err)
-		} else {
-			s.answerGet(request, admitted, stamp, value, respond)
-		}
-	})
 }
 
 // answerGet releases value, which may be nil.
-func (s *Server) answerGet(request *backendrpc.GetRequest, admitted admission, stamp backendrpc.Stamp, value *buffer.Buffer, respond func(*backendrpc.GetReply, error)) {
-	if value != nil && (request.Offset != 0 || request.Length != 0) {
+func (s *Server) answerGet(get pendingGet, stamp backendrpc.Stamp, value *buffer.Buffer) {
+	if request := get.request; value != nil && (request.Offset != 0 || request.Length != 0) {
 		value = extractRange(value, backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)})
 		stamp.Checksum = backendrpc.ComputeChecksum(value.Bytes)
 	}
-	bootIDs, err := s.confirmRequest(admitted)
-	respond(&backendrpc.GetReply{BootIDs: bootIDs, Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
+	bootIDs, err := s.confirmRequest(get.admitted)
+	get.respond(&backendrpc.GetReply{BootIDs: bootIDs, Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
 	value.Release()
 }
 

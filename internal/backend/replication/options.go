@@ -7,11 +7,7 @@ const shutdownPollInterval = time.Second
 
 // Options tunes a Server.
 type Options struct {
-	// MaxQueuedBytes limits the writes that wait for a commit, per class.
-	MaxQueuedBytes int
-	// MaxPendingReads limits the value reads in progress, per class.
-	MaxPendingReads int
-	// MaxFetchBytes is the size at which a reply to a peer's fetch is cut.
+	// MaxFetchBytes is the size at which a reply to a peer's fetch is cut. The event loop copies it.
 	MaxFetchBytes int
 	// FetchBytesPerSecond limits the index values that the server copies from all peers together.
 	// Control and log values are not limited: they are small, and every write needs their quorums.
@@ -37,16 +33,15 @@ type Options struct {
 	ScrubPeriod time.Duration
 	// MaxMovingSlots limits the slots that move at a time.
 	MaxMovingSlots int
-	// AcceptsLoss lets an emptied disk catch up in a replica set that has only one other disk left (R24).
+	// AcceptsLoss lets an emptied disk catch up in a replica set that has only one other disk left (R24),
+	// and a disk that is known to be old catch up without a peer that an operator excludes (R25).
 	AcceptsLoss bool
 }
 
 // GetDefaultOptions returns the production Options.
 func GetDefaultOptions() Options {
 	return Options{
-		MaxQueuedBytes:      64 << 20,
-		MaxPendingReads:     1024,
-		MaxFetchBytes:       4 << 20,
+		MaxFetchBytes:       1 << 20,
 		FetchBytesPerSecond: 64 << 20,
 		PeerTimeout:         time.Second,
 		FetchTimeout:        5 * time.Second,

@@ -10,7 +10,14 @@ import (
 )
 
 func (s *Server) registerPeerHandlers() {
-	backendrpc.ExchangeHeartbeats.Handle(s.endpoint, s.handleHeartbeat)
+	backendrpc.ExchangeHeartbeats.HandleInline(s.endpoint, func(request *backendrpc.Heartbeat, respond func(*backendrpc.Heartbeat, error)) {
+		// Only a new boot needs a write to the disk. Any other heartbeat does not wait for a thread that merges may occupy.
+		if set := s.view.Load().sets[request.Set]; set != nil && set.hasRecorded(request.Membership.Boots) {
+			respond(s.handleHeartbeat(request))
+		} else {
+			s.endpoint.Runtime.Go(func() { respond(s.handleHeartbeat(request)) })
+		}
+	})
 	backendrpc.CheckBoot.HandleInline(s.endpoint, func(route *backendrpc.PeerRoute, respond func(*rpc.Empty, error)) {
 		respond(&rpc.Empty{}, s.checkBoot(*route))
 	})

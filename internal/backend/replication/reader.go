@@ -29,6 +29,9 @@ func readValue(replica *group, entry backendrpc.Entry, read readFunction) (*buff
 
 // readCachedValue is readValue for the event loop. It returns nil if the value needs readRecord.
 func (s *Server) readCachedValue(replica *group, entry backendrpc.Entry) *buffer.Buffer {
+	if !entry.Stamp.HasValue() {
+		return nil
+	}
 	value := s.store.ReadCached(replica.id.GetClass(), appendStoredKey(make([]byte, 0, len(entry.Key)+stampBytes), entry))
 	if value != nil && backendrpc.ComputeChecksum(value.Bytes) != entry.Stamp.Checksum {
 		value.Release()

@@ -66,7 +66,7 @@ type Server struct {
 
 	groups        [placement.GroupCount]*group
 	writers       [backendrpc.ClassCount]*writer
-	readSlots     [backendrpc.ClassCount]*sched.Semaphore
+	readQueues    [backendrpc.ClassCount]*readQueue
 	fetchThrottle *sched.Throttle
 	counters      counters
 }
@@ -145,7 +145,7 @@ func (s *Server) loadStore() error {
 	if err == nil {
 		for class := range backendrpc.ClassCount {
 			s.writers[class] = newWriter(s, backend.Class(class))
-			s.readSlots[class] = sched.NewSemaphore(s.endpoint.Runtime, int64(s.options.MaxPendingReads))
+			s.readQueues[class] = newReadQueue(s)
 		}
 		err = s.installStoredLayout(&stored)
 	}

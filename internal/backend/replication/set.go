@@ -119,6 +119,16 @@ func (r *replicaSet) notifyLoops() {
 	}
 }
 
+// hasRecorded reports whether raiseBoot would ignore each of boots, now and later.
+func (r *replicaSet) hasRecorded(boots [backendrpc.ReplicaCount]backendrpc.Boot) bool {
+	for position, recorded := range &r.membership.Load().Boots {
+		if boots[position].ID > recorded.ID {
+			return false
+		}
+	}
+	return true
+}
+
 // raiseBoot records boot unless a later one is known. So a replaced process never regains its position (R25).
 func raiseBoot(membership *backendrpc.Membership, position int, boot backendrpc.Boot) {
 	if boot.ID > membership.Boots[position].ID {

@@ -18,6 +18,8 @@ import (
 const (
 	// maxCommitBytes is the size at which a commit takes no more writes. The event loop copies them, and the other classes share the device.
 	maxCommitBytes = 1 << 20
+	// maxQueuedBytes bounds the memory of the writes of one class that wait for a commit.
+	maxQueuedBytes = 4 * backend.MaxValueBytes
 	// recordOverheadBytes approximates the memory of a queued record without its key and value.
 	recordOverheadBytes = 128
 )
@@ -28,6 +30,8 @@ type write struct {
 	records []backendrpc.Record
 	// isPurge removes the records instead.
 	isPurge bool
+	// deadline is set for a client's put.
+	deadline rpc.Deadline
 	// done runs once, in the writer's task or inside submitWrite, and must not block.
 	done func(conflictVersion uint64, err error)
 
@@ -104,7 +108,7 @@ func (w *writer) enqueueWrite(request write) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.queue) > 0 && w.queuedBytes+request.size > w.server.options.MaxQueuedBytes {
+	if len(w.queue) > 0 && w.queuedBytes+request.size > maxQueuedBytes {
 		return fmt.Errorf("%w: %d bytes of class %d wait for a commit", rpc.ErrOverloaded, w.queuedBytes, w.class)
 	}
 	w.queue = append(w.queue, request)
@@ -152,6 +156,10 @@ func (w *writer) commitWrites(writes []write) error {
 	now := w.server.endpoint.Runtime.Now()
 	for index := range writes {
 		request := &writes[index]
+		if request.deadline.HasExpired(now) {
+			request.err = rpc.ErrTimeout
+			continue
+		}
 		for _, record := range request.records {
 			if request.err = w.prepareRecord(request, record, now); request.err != nil {
 				break

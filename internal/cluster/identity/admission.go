@@ -16,9 +16,10 @@ import (
 const (
 	pollTimeout = 500 * time.Millisecond
 	// creationTimeout covers three polls and a synced write.
-	creationTimeout = 10 * time.Second
-	minPollInterval = 10 * time.Millisecond
-	maxPollInterval = 250 * time.Millisecond
+	creationTimeout     = 10 * time.Second
+	minPollInterval     = 10 * time.Millisecond
+	maxPollInterval     = 250 * time.Millisecond
+	pollIntervalPerNode = 2 * time.Millisecond
 	// quorumSize is the number of backend disks that together hold every acknowledged write.
 	quorumSize = 2
 	// maxListedNames limits the node names in one message.
@@ -92,9 +93,14 @@ func (a *Admission) Wait(ctx context.Context) error {
 			return err
 		}
 		a.ReportDelay(err)
-		runtime.Sleep(interval)
+		waitForNextPoll(runtime, interval, len(a.BackendServers)+len(a.StorageServers)+len(a.StatelessNodes))
 	}
 	return ctx.Err()
+}
+
+// waitForNextPoll limits one waiting server to one call in each pollIntervalPerNode, so that the polls of all do not grow with the square of the cluster.
+func waitForNextPoll(runtime sched.Runtime, interval time.Duration, nodeCount int) {
+	runtime.Sleep(max(interval, time.Duration(nodeCount)*pollIntervalPerNode))
 }
 
 // pollResult groups the names of the polled nodes by their answers.

@@ -157,7 +157,7 @@ func TestNewClusterAgreesOnOneCreationDespiteRestarts(t *testing.T) {
 
 func TestMetadataServerWaitsForBackendThatCoversStorage(t *testing.T) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		storage, process := newServers(t, "storage-", "11"), s.StartProcess("metadata")
+		storage, process := newServers(t, "storage-", "e11"), s.StartProcess("metadata")
 		require.NoError(t, storage[1].disk.SaveDisk(identity.Disk{Joined: true, MapVersion: 10}))
 		proposed, result := clustermap.Version(9), ""
 		check := &identity.RollbackCheck{
@@ -166,6 +166,7 @@ func TestMetadataServerWaitsForBackendThatCoversStorage(t *testing.T) {
 			ReportDelay:         func(reason error) { result = reason.Error() },
 		}
 		process.Go(func() { result = fmt.Sprint("returned ", check.Wait(t.Context())) })
+		storage[0].start(t, s, nil, storage, false)
 		s.Sleep(time.Second)
 		require.Contains(t, result, "waiting for a storage server")
 		storage[1].start(t, s, nil, storage, false)

@@ -29,7 +29,7 @@ func (r *RollbackCheck) Wait(ctx context.Context) error {
 			return nil
 		}
 		r.ReportDelay(err)
-		r.Endpoint.Runtime.Sleep(interval)
+		waitForNextPoll(r.Endpoint.Runtime, interval, len(r.MetadataServers)+len(r.StorageServers))
 	}
 	return ctx.Err()
 }
@@ -39,7 +39,7 @@ func (r *RollbackCheck) compareVersions() error {
 		return nil // That server has passed the check.
 	}
 	storage := pollNodes(r.Endpoint, r.StorageServers)
-	if len(storage.silent) == len(r.StorageServers) {
+	if len(storage.joined) == 0 && 2*len(storage.empty) <= len(r.StorageServers) { // An empty disk has recorded no version.
 		return fmt.Errorf("waiting for a storage server to confirm that the backend disks are current (no answer: %s)", formatNames(storage.silent))
 	}
 	proposed, err := r.ReadProposedVersion()
