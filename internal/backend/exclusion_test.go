@@ -194,6 +194,20 @@ func TestOperatorCannotExcludeBesideEmptyDisk(t *testing.T) {
 	})
 }
 
+func TestOperatorCannotExcludeBesideDiskThatIsKnownToBeOld(t *testing.T) {
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		oldDisk := c.servers[0].disk.Clone()
+		c.restartServer(0, c.servers[0].disk)
+		c.waitForCatchUp(time.Second)
+		c.putWithoutServer(1, "key")
+		c.crashServer(2)
+		c.restartServer(0, oldDisk)
+		c.Sleep(time.Second)
+		require.ErrorContains(t, c.callExclude(0, 2), "the disk of backend-00 is older than its last start")
+		c.requireNoQuorum()
+	})
+}
+
 // startDuplicate starts another process with the name of server 0 at address, with a configuration that only it has.
 func (c *testCluster) startDuplicate(address string, disk *localstore.MemoryDisk) *testServer {
 	topology, node := c.topology, &testServer{disk: disk}

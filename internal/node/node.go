@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"tenure/internal/backend/diskstore"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
@@ -131,6 +132,10 @@ func (p *process) openDataDirectory() (err error) {
 	identity := datadir.Identity{ClusterID: p.settings.Cluster.ID, Node: p.self.Name, Role: string(p.self.Role)}
 	if p.self.Role == config.RoleBackend {
 		identity.Layout = p.settings.Cluster.Backend
+		// Open raises the format version, after which the earlier release refuses the directory.
+		if err := diskstore.CheckImportSpace(datadir.GetContentPath(p.self.DataDirectory), diskstore.GetDefaultOptions()); err != nil {
+			return err
+		}
 	}
 	p.directory, err = datadir.Open(p.self.DataDirectory, identity)
 	return err

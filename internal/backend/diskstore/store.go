@@ -5,10 +5,12 @@ package diskstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/backend"
@@ -74,6 +76,10 @@ type Store struct {
 	logs    [backendrpc.ClassCount]*valuelog.Log
 	space   *spaceMonitor
 	closing chan struct{}
+	// valuesDirectory identifies the directory of the logs, which an unmount or a deletion replaces.
+	valuesDirectory fs.FileInfo
+	// isDetached means that the open files are no longer where the next start would look for them.
+	isDetached atomic.Bool
 }
 
 // Open opens or creates the logs below directory, and imports any Pebble databases. On a full disk it waits for space.
@@ -102,6 +108,9 @@ func Open(directory string, dependencies Dependencies, options Options) (*Store,
 	}
 	for class := 0; class < len(s.logs) && err == nil; class++ {
 		err = s.importDatabase(class)
+	}
+	if err == nil {
+		s.valuesDirectory, err = os.Stat(filepath.Join(directory, valuesDirectoryName))
 	}
 	if err == nil {
 		err = s.measureUsage()
@@ -156,6 +165,10 @@ func (s *Store) monitorUsage() {
 			return
 		case <-time.After(s.space.options.UsageInterval):
 		}
+		if current, err := os.Stat(filepath.Join(s.space.directory, valuesDirectoryName)); errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(current, s.valuesDirectory) {
+			s.isDetached.Store(true)
+			return
+		}
 		if err := s.measureUsage(); err != nil {
 			s.space.logger.Warn("disk usage is unknown", "error", err)
 		}
@@ -198,6 +211,9 @@ func (s *Store) ScrubMetadata() {
 
 // Commit implements localstore.Store.
 func (s *Store) Commit(class backend.Class, mutations []localstore.Mutation) error {
+	if s.isDetached.Load() {
+		return fmt.Errorf("the directory %s was deleted, replaced or unmounted", s.space.directory)
+	}
 	return s.logs[class].Commit(mutations)
 }
 

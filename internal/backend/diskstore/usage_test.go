@@ -1,6 +1,7 @@
 package diskstore
 
 import (
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -111,5 +112,15 @@ func TestQuotaThatOnlyWritesRevealLowersTheSpaceLevelUntilItIsRaised(t *testing.
 	require.NoFileExists(t, filepath.Join(store.space.directory, ballastName))
 	quotaBytes.Store(1 << 40)
 	require.Eventually(t, func() bool { return store.GetUsage().Level == backend.SpaceSufficient }, time.Minute, time.Millisecond)
+	require.NoError(t, store.Close())
+}
+
+func TestCommitFailsOnceTheDirectoryIsReplaced(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "data")
+	store, mutations := openStore(t, directory, getTestOptions()), []localstore.Mutation{{Key: []byte("key")}}
+	require.NoError(t, store.Commit(backend.ClassControl, mutations))
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
+	require.Eventually(t, store.isDetached.Load, time.Minute, time.Millisecond)
+	require.ErrorContains(t, store.Commit(backend.ClassControl, mutations), "unmounted")
 	require.NoError(t, store.Close())
 }
