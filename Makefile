@@ -12,6 +12,8 @@ RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join|wipe)
 
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
 HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
+BUILD_TOOLS ?= $(CURDIR)/.tools/clients-build
+BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin
 
 .PHONY: test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
 
@@ -28,9 +30,9 @@ test-race: build-race ## Run the short unit tests, and clusters under faults, wi
 build-race:
 	CGO_ENABLED=1 go build -race -buildvcs=false -o bin/race/tenure ./cmd/tenure
 
-test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl and haproxy)
+test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed $(BUILD_TOOLS)/installed ## Run the tools of docs/clients.md (needs micromamba, cc, curl and haproxy)
 	$(CLIENT_TOOLS)/tools/bin/mypy --strict --ignore-missing-imports --cache-dir=/dev/null test/clients/testdata
-	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$$PATH:/usr/sbin" \
+	PATH="$(CLIENT_TOOLS)/tools/bin:$(CLIENT_TOOLS)/aws/bin:$(HTTP_CLIENT_TOOLS)/tools/bin:$(HTTP_CLIENT_TOOLS)/gradle/bin:$(BUILD_TOOL_PATH):$$PATH:/usr/sbin" \
 		go test $(TEST_PARALLELISM) ./test/clients -count=1 -clients
 
 test-faults: ## Run every fault scenario on each of 20 clusters of real processes, and print the count of each kind
@@ -87,6 +89,13 @@ $(CLIENT_TOOLS)/installed:
 $(HTTP_CLIENT_TOOLS)/installed:
 	micromamba create -y -q -p $(HTTP_CLIENT_TOOLS)/tools -c conda-forge s5cmd=2.3.0 minio-client=2025.08.13 s3cmd=2.4.0 ccache=4.14 pip=26.2.1
 	micromamba create -y -q -p $(HTTP_CLIENT_TOOLS)/gradle -c conda-forge gradle=9.3.1
+	touch $@
+
+# The tests build offline with a WORKSPACE file, which Bazel 9 no longer reads.
+$(BUILD_TOOLS)/installed:
+	micromamba create -y -q -p $(BUILD_TOOLS)/bazel -c conda-forge bazel=7.7.1
+	micromamba create -y -q -p $(BUILD_TOOLS)/npm -c conda-forge nodejs=24.16.0
+	micromamba create -y -q -p $(BUILD_TOOLS)/nix -c conda-forge nix=2.3.16
 	touch $@
 
 $(GOLANGCI_LINT):

@@ -81,7 +81,7 @@ func TestSccache(t *testing.T) {
 	f.runScript("exec >server.log 2>&1\n" + f.readSnippet("sccache"))
 	t.Cleanup(func() { f.runScript("sccache --stop-server") })
 	const compileAll = "for source in *.c; do sccache cc -c $source -o $source.o; touch started; done"
-	f.runThroughOwnerDeath(".sccache_check", compileAll)
+	f.runThroughOwnerDeath("sccache/.sccache_check", compileAll)
 	type statistics struct {
 		Hits   struct{ Counts map[string]int } `json:"cache_hits"`
 		Writes int                             `json:"cache_writes"`

@@ -51,7 +51,7 @@ func startFixture(t *testing.T, edits ...func(*config.Config)) *fixture {
 	f.endpoint = "http://" + f.GetEndpoints()[0]
 	f.environment = []string{
 		"PATH=" + filepath.Join(f.directory, "bin") + ":" + os.Getenv("PATH"), "TENURE_CONFIG=" + f.ConfigPath, "LANG=C.UTF-8", "HOME=" + f.directory, "AWS_EC2_METADATA_DISABLED=true", "CHECKPOINT_DISABLE=1",
-		"PIP_DISABLE_PIP_VERSION_CHECK=1", "MC_UPDATE=off",
+		"PIP_DISABLE_PIP_VERSION_CHECK=1", "MC_UPDATE=off", "npm_config_update_notifier=false",
 		"AWS_ENDPOINT_URL=" + f.endpoint, "AWS_REGION=us-east-1",
 		"AWS_ACCESS_KEY_ID=" + f.Config.S3.AccessKey, "AWS_SECRET_ACCESS_KEY=" + f.Config.S3.SecretKey,
 	}
