@@ -14,7 +14,7 @@ import (
 // maxComparisonAttempts limits how often a put is compared again, because the version changed or moved meanwhile.
 const maxComparisonAttempts = 4
 
-// commitComparedPut commits a put that a create-only rule admits only if its bytes equal the current version's.
+// commitComparedPut commits a put that a create-only rule admits only if its bytes equal the current version's (R31).
 func (g *Gateway) commitComparedPut(write *pendingWrite) (metadatarpc.Outcome, error) {
 	cause := "it keeps changing"
 	for range maxComparisonAttempts {

@@ -16,7 +16,7 @@ func (w *clientWrite) mayBeIdentical() bool {
 		(current.ETag.Suffix != 0 || put.ETag == current.ETag) && slices.Equal(put.Attributes.Headers, current.Attributes.Headers)
 }
 
-// decideIdenticalPut decides a put that mayBeIdentical, and that only a create-only rule refuses.
+// decideIdenticalPut decides a put that mayBeIdentical, and that only a create-only rule refuses (R31).
 // Two bodies can be made to share an MD5, so it needs the gateway's comparison of the bytes.
 func (w *clientWrite) decideIdenticalPut() metadatarpc.Outcome {
 	isCompared := w.Details != nil && w.Details.ComparedVersion == metadatarpc.GetVersionID(w.current)

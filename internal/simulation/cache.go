@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -94,20 +93,7 @@ func (c *cacheClient) createObject() {
 
 // checkObject reads cached once. It returns an error if the result is unknown.
 func (c *cacheClient) checkObject(cached *cachedObject) error {
-	var content []byte
-	err := c.sendAttempt(c.newRequest(history.Operation{}, func(gateway *role.Gateway, _ *history.Operation) error {
-		version, err := gateway.Store.HeadObject(cached.name)
-		if err != nil {
-			return err
-		}
-		reader, err := gateway.Store.OpenObject(cached.name, version, 0, version.Size)
-		if err != nil {
-			return err
-		}
-		defer reader.Close()
-		content, err = io.ReadAll(reader)
-		return err
-	}))
+	content, err := c.readUnrecorded(cached.name)
 	switch {
 	case errors.Is(err, object.ErrNoSuchKey):
 		if !cached.isGone && c.maps.highestCacheCutoff <= cached.notBefore {

@@ -35,6 +35,9 @@ func startWorkload(c *cluster) *workload {
 	if c.DrawChance(0.5) {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount}).runBucketRounds)
 	}
+	if c.DrawChance(0.3) {
+		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 3}).runPutRaces)
+	}
 	if c.scenario.Options.Controller.DayLength != 0 {
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 1}).runExpiration)
 		w.startTask((&client{workload: w, id: c.scenario.ClientCount + 2}).runCache)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -24,7 +26,7 @@ import (
 
 func TestAccessControl(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *fixture){
-		"access keys": testAccessKeys, "create-only rule": testCreateOnlyRule, "conditional-only rule": testConditionalOnlyRule,
+		"access keys": testAccessKeys, "create-only rule": testCreateOnlyRule, "identical puts": testIdenticalPuts, "conditional-only rule": testConditionalOnlyRule,
 	})
 }
 
@@ -94,6 +96,28 @@ func testCreateOnlyRule(t *testing.T, f *fixture) {
 	}
 	f.requireContent("cas/a", original)
 	mustSucceed(f.deleteObject("cas/a", ""))(t)
+}
+
+func testIdenticalPuts(t *testing.T, f *fixture) {
+	mustSucceed(f.RunCommand("rule", "set", *f.bucket, "create-only"))(t)
+	for _, suffixBytes := range []int{0, 3 << 20} {
+		// Marc Stevens published these two texts with one MD5. MD5's padding of them and a common suffix keep the collision.
+		key, suffix := fmt.Sprint(suffixBytes), append(binary.LittleEndian.AppendUint64(append([]byte{0x80}, make([]byte, 47)...), 72*8), generateContent(1, suffixBytes)...)
+		content := append([]byte("TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak"), suffix...)
+		colliding := append([]byte("TEXTCOLLBYfGiJUETHQ4hEcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak"), suffix...)
+		require.Equal(t, formatETag(content), formatETag(colliding))
+		require.Equal(t, map[string]int{formatETag(content): 16}, runConcurrently(16, func(index int) string {
+			output, err := f.putThrough(f.selectClient(index), key, content)
+			if err != nil {
+				return err.Error()
+			}
+			return *output.ETag
+		}))
+		require.Equal(t, "AccessDenied", getCode(f.putObject(key, colliding)))
+		require.Equal(t, "AccessDenied", getCode(f.putObject(key, content, func(input *s3.PutObjectInput) { input.Metadata = map[string]string{"a": "b"} })))
+		require.Equal(t, "PreconditionFailed", getCode(f.putObject(key, content, setIfAbsent)))
+		f.requireContent(key, content)
+	}
 }
 
 func testConditionalOnlyRule(t *testing.T, f *fixture) {
