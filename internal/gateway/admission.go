@@ -18,6 +18,8 @@ import (
 const (
 	bodyBytesPerCost   = 32 << 10
 	listEntriesPerCost = 250
+	// A gateway merges and formats this many entries in the time of one small write.
+	listEntriesPerCPUCost = 25
 )
 
 // computeBodyCost covers the part of a body that one permit transfers.
@@ -107,8 +109,9 @@ func (d *shardDestinations) findOwner() *ownerGates {
 }
 
 // admitRequest returns nil once permit is held. It is the first step of every request that reads or writes objects.
-func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client) error {
-	if client != nil && g.entrance.shedder.Admit(permit.Tenant.AccessKey, permit.Cost, client.GetInputDelay()) != nil {
+// cpuCost is the gateway's own work for the whole request.
+func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client, cpuCost int) error {
+	if client != nil && g.entrance.shedder.Admit(permit.Tenant.AccessKey, cpuCost, client.GetInputDelay()) != nil {
 		g.recordRefusal(permit.Tenant, Bottleneck{Role: RoleGateway})
 		return object.ErrOverloaded
 	}

@@ -178,7 +178,7 @@ func (g *Gateway) callOwner(name object.Name, request *metadatarpc.Request) (rep
 		request.Bucket, request.Key = bucket, name.Key
 		if permit := request.Permit; permit != nil {
 			permit.Destination = (*readDestination)(g.entrance.findShard(bucket, name.Key))
-			if err := g.admitRequest(permit, request.Client); err != nil {
+			if err := g.admitRequest(permit, request.Client, permit.Cost); err != nil {
 				return false, err
 			}
 			defer permit.Release()

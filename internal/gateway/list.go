@@ -16,7 +16,7 @@ const maxSkipsPerEntry = 256
 func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, err error) {
 	err = g.runInBucket(input.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
 		permit := &flow.Permit{Destination: g.entrance.listings, Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, Cost: computeListCost(input.Limit)}
-		if err := g.admitRequest(permit, input.Client); err != nil {
+		if err := g.admitRequest(permit, input.Client, 1+input.Limit/listEntriesPerCPUCost); err != nil {
 			return false, err
 		}
 		defer permit.Release()
