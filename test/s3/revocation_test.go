@@ -1,12 +1,10 @@
 package s3_test
 
 import (
-	"bufio"
 	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -32,7 +30,7 @@ func TestBodyThatArrivesAfterARevocationChangesNothing(t *testing.T) {
 		return func(t *testing.T, f *fixture) {
 			_, secret := f.createAccessKey("--admin")
 			connection := f.sendHeaders(*f.bucket+":"+secret, "PUT", path, fmt.Sprintf("Content-Length: %d\r\nExpect: 100-continue\r\n", len(lifecycle)))
-			require.Equal(t, 100, mustSucceed(http.ReadResponse(bufio.NewReader(connection), nil))(t).StatusCode)
+			require.Equal(t, 100, readRawStatus(t, connection))
 			mustSucceed(f.RunCommand("key", "delete", *f.bucket))(t)
 			mustSucceed(io.WriteString(connection, lifecycle))(t)
 			require.Equal(t, 403, readRawStatus(t, connection))
