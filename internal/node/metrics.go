@@ -79,7 +79,7 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("metadata_patches_total", "Patches applied.", float64(owner.PatchCount))
 	sample.AddCounter("metadata_patch_groups_total", "Bodies stored for patches; each holds all the patches that waited for its key.", float64(owner.PatchGroupCount))
 	sample.AddCounter("metadata_replayed_outcomes_total", "Retries answered with their original outcome.", float64(owner.ReplayedCount))
-	sample.AddCounter("metadata_relayed_requests_total", "Requests passed on for a gateway that cannot reach their owner.", float64(m.Transport.GetRelayedCount()))
+	sample.AddCounter("metadata_relayed_requests_total", "Calls passed on for a node that cannot reach their destination.", float64(m.Transport.GetRelayedCount()))
 	sample.AddCounter("metadata_fenced_total", "Times that the server was fenced and joined again.", float64(owner.FenceCount))
 	sample.AddCounter("metadata_log_batches_total", "Batches in the current incarnation's log.", float64(owner.BatchCount))
 	sample.AddCounter("metadata_log_bytes_total", "Bytes in the current incarnation's log.", float64(owner.LogBytes))

@@ -65,7 +65,7 @@ func listMessages() []codec {
 		&backendrpc.LayoutRequest{}, &backendrpc.ListRequest{}, &backendrpc.SpaceRequest{}, &backendrpc.WriteReply{},
 		&storagerpc.AppendReply{}, &storagerpc.CopyReply{}, &storagerpc.HoldRequest{}, &storagerpc.ReadReply{}, &storagerpc.StatusRequest{},
 		&clustermap.Deltas{}, &controllerrpc.ProbeReply{}, &controllerrpc.ShardLoads{}, &controllerrpc.Suspicion{},
-		&collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
+		&backendrpc.ScrubPosition{}, &collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
 		&admin.NodeReport{}, &admin.ProbeRequest{},
 	}
 }

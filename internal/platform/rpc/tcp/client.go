@@ -85,7 +85,6 @@ type clientConnection struct {
 func newClientConnection(target *peer) *clientConnection {
 	connection := &clientConnection{peer: target, pending: map[uint64]pendingCall{}}
 	connection.initialize(target.transport)
-	connection.isUrgent = target.lane == rpc.LaneLiveness
 	return connection
 }
 
@@ -106,7 +105,7 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		c.timer.Reset(wakeTime - now)
 	}
 	if c.queuedBytes >= options.MaxQueuedBytes ||
-		c.queuedBytes >= smallQueueBytes && !c.isUrgent && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
+		c.queuedBytes >= smallQueueBytes && c.peer.lane != rpc.LaneLiveness && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
 		return true, rpc.ErrOverloaded
 	}
 	c.lastCallID++
@@ -170,10 +169,10 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 	c.attachSocket(socket)
 	socket.Start(func() {
 		defer stopWatching()
-		if c.isUrgent {
-			socket.SetUrgent()
-		}
 		connection, err := transport.openStream(socket, sideClient, c.peer.target.Name)
+		if err == nil {
+			err = c.configureLane(c.peer.lane)
+		}
 		if err == nil {
 			err = c.exchangeFrames(connection, c.completeCall)
 		}
@@ -194,7 +193,7 @@ func (c *clientConnection) dialPeer() (net.Conn, error) {
 		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
 	}
 	for attempt := 1; ; attempt, dialer.Timeout = attempt+1, 2*dialer.Timeout {
-		if !c.isUrgent {
+		if c.peer.lane != rpc.LaneLiveness {
 			_ = transport.dialLimiter.Wait(transport.ctx) // If ctx is canceled, the dial fails.
 		}
 		transport.counters.dials.Add(1)

@@ -86,12 +86,9 @@ func (c *serverConnection) shutDown() {
 func (c *serverConnection) dispatchRequest(request frame) error {
 	now := c.transport.getTime()
 	if request.tag == tagClock {
-		c.clock.recordFrame(request.time, now)
-		if request.callID == uint64(rpc.LaneLiveness) {
-			c.socket.SetUrgent()
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.isUrgent = true
+		isFirst := !c.clock.isKnown
+		if c.clock.recordFrame(request.time, now); isFirst {
+			return c.configureLane(rpc.Lane(request.callID))
 		}
 		return nil
 	}

@@ -11,13 +11,16 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/rpc"
 )
 
 // keepAliveIdleTime lets the kernel close a connection whose peer's machine has vanished.
 const keepAliveIdleTime = 2 * time.Minute
+
+// bulkTimeoutFactor extends Options.AcknowledgementTimeout on the lanes of large transfers. The
+// kernel also applies it to a closed receive window, which a slow reader opens only in large steps.
+const bulkTimeoutFactor = 5
 
 // maxRecordBatchBytes limits the TLS records that are collected for one system call.
 const maxRecordBatchBytes = 256 << 10
@@ -32,7 +35,7 @@ type stream struct {
 
 // adoptSocket configures socket and moves it to loop. It closes socket in any case.
 func (t *Transport) adoptSocket(loop *eventloop.Loop, socket *net.TCPConn) (*eventloop.Connection, error) {
-	if err := configureSocket(socket, t.options.AcknowledgementTimeout); err != nil {
+	if err := socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
 	return loop.Adopt(socket)
@@ -61,16 +64,19 @@ func (t *Transport) openStream(socket *eventloop.Connection, local side, serverN
 	return connection, socket.SetDeadline(time.Time{})
 }
 
-func configureSocket(socket *net.TCPConn, acknowledgementTimeout time.Duration) error {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
+// configureLane runs in the connection's reader, after the handshakes.
+func (q *sendQueue) configureLane(lane rpc.Lane) error {
+	timeout := q.transport.options.AcknowledgementTimeout
+	switch lane {
+	case rpc.LaneLiveness:
+		q.socket.SetUrgent()
+	case rpc.LaneData, rpc.LaneBackground:
+		timeout *= bulkTimeoutFactor
 	}
-	var optionErr error
-	err = raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
-	})
-	return errors.Join(err, optionErr, socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}))
+	q.mutex.Lock()
+	q.isUrgent = lane == rpc.LaneLiveness
+	q.mutex.Unlock()
+	return q.socket.SetAcknowledgementTimeout(timeout)
 }
 
 func (s *stream) startTLS(config *tls.Config, local side) error {

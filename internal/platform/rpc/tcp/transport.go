@@ -47,7 +47,8 @@ type Options struct {
 	RedialDelay time.Duration
 	// RejectedRedialDelay replaces RedialDelay after a name, secret, certificate or version mismatch.
 	RejectedRedialDelay time.Duration
-	// AcknowledgementTimeout closes a connection whose data the peer's kernel has not accepted for this long.
+	// AcknowledgementTimeout closes a connection whose data the peer's kernel has not accepted for this long, so
+	// that a link that heals does not wait for the exponential back-off of retransmissions.
 	AcknowledgementTimeout time.Duration
 	// IdleTimeout closes a connection that has carried no call for this long.
 	IdleTimeout time.Duration

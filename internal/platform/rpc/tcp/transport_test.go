@@ -267,6 +267,22 @@ func TestUnacknowledgedConnectionIsClosed(t *testing.T) {
 	require.ErrorIs(t, err, rpc.ErrDisconnected)
 }
 
+func TestBulkTransferOutlastsClosedReceiveWindow(t *testing.T) {
+	client, server := startNode(t, func(options *Options) { options.AcknowledgementTimeout = 400 * time.Millisecond }), startNode(t)
+	method := echoMethod.WithLane(rpc.LaneBackground)
+	peer := listenRaw(t, func(socket net.Conn) {
+		_ = authenticate(socket, server.transport.options.Secret, sideServer, testDestination)
+		time.Sleep(time.Second)
+		_ = readFrames(socket, func(request frame) error {
+			reply, _ := appendFrame(nil, frameHeader{callID: request.callID}, &testMessage{}, nil)
+			_, err := socket.Write(reply)
+			return err
+		})
+	})
+	_, err := method.Call(client.Endpoint, peer, testTimeout, &testMessage{Attachment: rpc.Attachment{Data: buffer.Allocate(16 << 20)}})
+	require.NoError(t, err)
+}
+
 func TestPausedClientBoundsTheReplyQueue(t *testing.T) {
 	server := startNode(t, func(options *Options) { options.MaxQueuedBytes, options.AcknowledgementTimeout = 1<<20, time.Minute })
 	const requestCount, method = 200, 7
