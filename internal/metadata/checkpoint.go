@@ -81,12 +81,21 @@ func (o *owner) startMaintenance() {
 	runtime, interval := o.Endpoint.Runtime, o.options.MaintenanceInterval
 	flushes := &flushSchedule{owner: o, startedAt: runtime.Now()}
 	sched.RunPeriodically(o.ctx, runtime, interval, flushes.flushIfDue)
-	sched.RunPeriodically(o.ctx, runtime, garbageIntervalFactor*interval, o.documents.evictExpired)
+	sched.RunPeriodically(o.ctx, runtime, garbageIntervalFactor*interval, o.trimCaches)
 	o.startShardTask(interval, (*shard).preloadIndex)
 	o.startShardTask(interval, (*shard).startMerge)
 	o.startShardTask(garbageIntervalFactor*interval, func(target *shard) {
 		target.logTaskFailure("collecting index garbage failed", target.index.CollectGarbage())
 	})
+}
+
+func (o *owner) trimCaches() {
+	o.documents.evictExpired()
+	var summaryBytes int64
+	for _, target := range o.listServingShards() {
+		summaryBytes += target.index.GetStatistics().SummaryBytes
+	}
+	o.indexStore.SetSummaryBytes(summaryBytes)
 }
 
 // startShardTask periodically runs task on each serving shard in turn.

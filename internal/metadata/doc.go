@@ -4,7 +4,8 @@
 //
 // # The path of a write
 //
-// Everything below runs on the process's one event loop.
+// The gateways' connections are spread over the process's event loops. Any loop decides
+// requests of any shard, and all of them append to one log. See journal/owner-loops.md.
 //
 //  1. The task that reads a gateway's connection decodes each request, and decides
 //     it at once under the shard's mutex: recorded outcomes first (R15), then the
@@ -12,7 +13,7 @@
 //     new key reads nothing.
 //  2. The decision's record is appended to the log's open batch and applied to the
 //     memtable. Later requests see it, although it is not yet committed.
-//  3. Once the loop has read all that is ready, a task puts the batch, and then gets
+//  3. Once a loop has read all that is ready, a task puts the batch, and then gets
 //     the fence key (R4). If the fence is absent, it answers the batch's requests.
 //     The replies leave in one write for each gateway.
 //
@@ -37,7 +38,7 @@
 //
 // # Threads
 //
-//   - The event loop owns the connections, and runs decisions, point reads and commits.
+//   - Each event loop owns its connections, and runs decisions, point reads and commits.
 //   - One goroutine follows the map. It alone starts and ends incarnations, and
 //     starts the goroutines that open and release shards.
 //   - Periodic goroutines renew the lease, truncate the log, flush the memtables,

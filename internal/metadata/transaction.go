@@ -9,6 +9,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/index"
 	"tenure/internal/metadata/usage"
+	"tenure/internal/object"
 )
 
 // errNeedsRead aborts a decision that needs a backend read. It runs again after the read.
@@ -43,8 +44,10 @@ type transaction struct {
 	// objectKey and objectValue are the last object entry that getValue returned.
 	objectKey, objectValue []byte
 	footprint              usage.Footprint
-	// write is the storage of decideWrite.
-	write clientWrite
+	// These are the storage of decideWrite, stageVersion and stageOutcome, whose local values would escape to the heap.
+	write         clientWrite
+	stagedVersion object.Object
+	stagedOutcome storedOutcome
 }
 
 func (t *transaction) reset(clusterMap *clustermap.Map, values *prefetched) {

@@ -12,9 +12,11 @@ import (
 // displacedETagValue is the value of each entry in rangeDisplacedETag, whose key says everything.
 var displacedETagValue = msgp.AppendNil(nil)
 
-// stageVersion makes version the key's current version. version.ETag is the tag of its content.
-func (w *clientWrite) stageVersion(version object.Object) (metadatarpc.Outcome, error) {
-	w.stampVersion(&version)
+// stageVersion makes content the key's current version. content.ETag is the tag of its bytes.
+func (w *clientWrite) stageVersion(content object.Object) (metadatarpc.Outcome, error) {
+	version := &w.stagedVersion
+	*version = content
+	w.stampVersion(version)
 	var err error
 	if version.WriterNumber, err = w.internWriter(w.AccessKeyID); err != nil {
 		return metadatarpc.Outcome{}, err
@@ -27,11 +29,11 @@ func (w *clientWrite) stageVersion(version object.Object) (metadatarpc.Outcome, 
 		w.stageOutcome(w.current.Creator.ID, getCreatorOutcome(w.current))
 		w.stageDisplacedETag()
 	}
-	w.stageValue(index.KindSet, w.getObjectKey(w.bucket.ID, w.key), &version)
+	w.stageValue(index.KindSet, w.getObjectKey(w.bucket.ID, w.key), version)
 	if len(w.HotBody) > 0 {
 		w.shard.owner.hotBodies.addBody(clustermap.HashKey(w.bucket.ID, w.key), version.Pieces, w.HotBody, w.Reader)
 	}
-	return getCreatorOutcome(&version).Outcome, nil
+	return getCreatorOutcome(version).Outcome, nil
 }
 
 func (w *clientWrite) stampVersion(version *object.Object) {

@@ -65,7 +65,6 @@ func needsBucket(request *metadatarpc.Request) bool {
 
 // decideWrite applies R15 and R16 to request, and then its operation.
 func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
-	// The shard's mutex protects t.write. A local value would escape to the heap through the handler.
 	write := &t.write
 	if outcome, err := write.begin(t, request); outcome.Status != metadatarpc.StatusUndecided {
 		return outcome, err
@@ -153,7 +152,8 @@ func (t *transaction) loadOutcome(indexKey []byte) (*storedOutcome, error) {
 
 func (t *transaction) stageOutcome(id object.RequestID, recorded storedOutcome) {
 	t.keyScratch = appendOutcomeKey(t.keyScratch[:0], id)
-	t.stageValue(index.KindSetExpiring, t.keyScratch, &recorded)
+	t.stagedOutcome = recorded
+	t.stageValue(index.KindSetExpiring, t.keyScratch, &t.stagedOutcome)
 }
 
 // stageRemoval deletes version, and keeps the outcome of its creator (R16).

@@ -51,6 +51,9 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 	if ip := net.ParseIP(host).To4(); ip.IsLoopback() && host != "127.0.0.1" {
 		transportOptions.SourceIP = ip
 	}
+	if self.Role == config.RoleMetadata {
+		transportOptions.ServingLoopCount = getMaxLoopCount(self.Role)
+	}
 	loops, err := eventloop.Start(getMaxLoopCount(self.Role))
 	if err != nil {
 		return nil, err

@@ -17,6 +17,9 @@ const (
 	maxHeapFloor          = 512 << 20
 )
 
+// maxOwnerLoopCount limits the loops that share one commit log. See journal/owner-loops.md.
+const maxOwnerLoopCount = 7
+
 // tuneRuntime applies max_procs, and returns a ballast that the caller keeps
 // alive. Live heaps are small and allocation is fast, so without it the
 // collector would run many times a second. Its pages are never touched, so it
@@ -44,10 +47,14 @@ func (c *Connection) startDiskQueue() *diskio.Queue {
 	return queue
 }
 
-// getMaxLoopCount leaves one processor for background work. Only a gateway has enough work for several loops.
+// getMaxLoopCount leaves one processor for background work. Storage and backend servers are limited by their disks.
 func getMaxLoopCount(role config.Role) int {
-	if role == config.RoleGateway {
-		return min(max(1, runtime.GOMAXPROCS(0)-1), sched.MaxLoopCount)
+	switch loopCount := max(1, runtime.GOMAXPROCS(0)-1); role {
+	case config.RoleGateway:
+		return min(loopCount, sched.MaxLoopCount)
+	case config.RoleMetadata:
+		return min(loopCount, maxOwnerLoopCount)
+	default:
+		return 1
 	}
-	return 1
 }

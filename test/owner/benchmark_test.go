@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -25,10 +26,10 @@ import (
 var (
 	ownerCPUs   = flag.String("owner-cpus", "0-3", "a list of cores for taskset, for each metadata server, separated by colons; run the benchmark itself on other cores")
 	objectCount = flag.Uint64("objects", 1_000_000, "the number of objects that are stored before the measurement")
-	depth       = flag.Int("depth", 16, "the number of requests in flight on each connection")
+	depths      = flag.String("depths", "8 16 24 32 48 64", "the numbers of requests in flight on each connection, separated by spaces")
 	readPercent = flag.Int("read-percent", 20, "the share of requests that read a random stored object")
-	duration    = flag.Duration("duration", 10*time.Second, "the length of the measurement")
-	profilePath = flag.String("owner-profile", "", "an absolute path that receives a CPU profile of the metadata server")
+	duration    = flag.Duration("duration", 5*time.Second, "the length of the measurement of each depth")
+	profilePath = flag.String("owner-profile", "", "an absolute path that receives a CPU profile of the first metadata server at the last depth")
 )
 
 // BenchmarkOwner sends creates and lookups in a closed loop, each in a socket write of its own. The index is larger than its cache.
@@ -60,11 +61,19 @@ func BenchmarkOwner(b *testing.B) {
 		sender.readableCount = sender.createdCount
 	}
 
+	for text := range strings.FieldsSeq(*depths) {
+		depth, err := strconv.Atoi(text)
+		require.NoError(b, err)
+		b.Run("depth="+text, func(b *testing.B) { measureDepth(b, cluster, requests, depth) })
+	}
+}
+
+func measureDepth(b *testing.B, cluster *clustertest.Cluster, requests *load, depth int) {
 	owners := cluster.GetProcesses(config.RoleMetadata)
 	profiled := make(chan error, 1)
 	go func() { profiled <- saveProfile(b, cluster, owners[0]) }()
 	initial, startTime := readUsage(b, owners), time.Now()
-	latencies, refusedCount := requests.runPhase(b, phase{depth: *depth, readPercent: *readPercent, isDone: func(*connection) bool { return time.Since(startTime) >= *duration }})
+	latencies, refusedCount := requests.runPhase(b, phase{depth: depth, readPercent: *readPercent, isDone: func(*connection) bool { return time.Since(startTime) >= *duration }})
 	seconds, final := time.Since(startTime).Seconds(), readUsage(b, owners)
 	require.NoError(b, <-profiled)
 

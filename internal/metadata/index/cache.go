@@ -6,6 +6,8 @@ const (
 	cacheStripeCount = 16
 	// cachePageCount is the number of pages in a full stripe.
 	cachePageCount = 32
+	// minCachePageCount is the number of pages that a stripe keeps however large the summaries are.
+	minCachePageCount = cachePageCount / 4
 	// cacheItemOverheadBytes approximates the map slot and the cachePage.keys element of one item.
 	cacheItemOverheadBytes = 72
 )
@@ -33,6 +35,8 @@ type cacheStripe struct {
 	// pages is a ring in which page number n has the index n % cachePageCount.
 	pages            [cachePageCount]cachePage
 	newestPageNumber uint32
+	// pageLimit is the number of pages that may be in use, from minCachePageCount to cachePageCount.
+	pageLimit uint32
 }
 
 type cachePage struct {
@@ -46,6 +50,7 @@ func newCache(capacityBytes int) *cache {
 	created := &cache{}
 	for index := range created.stripes {
 		created.stripes[index].pageBytes = capacityBytes / cacheStripeCount / cachePageCount
+		created.stripes[index].pageLimit = cachePageCount
 		created.stripes[index].locations = map[cacheKey]cacheLocation{}
 	}
 	return created
@@ -65,7 +70,7 @@ func (c *cache) getItem(key cacheKey) []byte {
 		return nil
 	}
 	item := stripe.pages[location.pageNumber%cachePageCount].data[location.start:location.end:location.end]
-	if stripe.newestPageNumber-location.pageNumber >= cachePageCount/2 {
+	if stripe.newestPageNumber-location.pageNumber >= stripe.pageLimit/2 {
 		stripe.appendItem(key, item)
 	}
 	return item
@@ -82,19 +87,41 @@ func (c *cache) putItem(key cacheKey, item []byte) {
 	stripe.appendItem(key, item)
 }
 
+// yieldMemory lowers the cache's capacity by byteCount from its full size, down to a quarter of that.
+func (c *cache) yieldMemory(byteCount int64) {
+	for index := range c.stripes {
+		stripe := &c.stripes[index]
+		yieldedCount := byteCount / int64(max(1, stripe.pageBytes*cacheStripeCount))
+		stripe.mutex.Lock()
+		stripe.pageLimit = uint32(max(minCachePageCount, cachePageCount-yieldedCount))
+		for age := stripe.pageLimit; age < cachePageCount; age++ {
+			stripe.evictPage(stripe.newestPageNumber - age)
+		}
+		stripe.mutex.Unlock()
+	}
+}
+
+func (s *cacheStripe) evictPage(number uint32) {
+	page := &s.pages[number%cachePageCount]
+	for _, evicted := range page.keys {
+		if s.locations[evicted].pageNumber == number {
+			delete(s.locations, evicted)
+		}
+	}
+	*page = cachePage{}
+}
+
 func (s *cacheStripe) appendItem(key cacheKey, item []byte) {
 	page := &s.pages[s.newestPageNumber%cachePageCount]
 	if len(page.data)+len(page.keys)*cacheItemOverheadBytes+len(item) > s.pageBytes {
+		// The next page is expected to have the same proportions, and a little more room spares it a growth by a quarter.
+		next := cachePage{data: make([]byte, 0, len(page.data)*33/32), keys: make([]cacheKey, 0, len(page.keys)*33/32)}
 		s.newestPageNumber++
+		s.evictPage(s.newestPageNumber - s.pageLimit)
 		page = &s.pages[s.newestPageNumber%cachePageCount]
-		for _, evicted := range page.keys {
-			if s.locations[evicted].pageNumber == s.newestPageNumber-cachePageCount {
-				delete(s.locations, evicted)
-			}
-		}
-		*page = cachePage{}
+		*page = next
 	}
-	// Growth by append leaves earlier slices of the page valid, and avoids allocating the overhead's share.
+	// Growth by append leaves earlier slices of the page valid.
 	start := len(page.data)
 	page.data, page.keys = append(page.data, item...), append(page.keys, key)
 	s.locations[key] = cacheLocation{pageNumber: s.newestPageNumber, start: uint32(start), end: uint32(len(page.data))}

@@ -12,12 +12,8 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-const (
-	// preloadConcurrency limits the summary reads that one Preload has in flight.
-	preloadConcurrency = 2
-	// typicalRunCount is the number of runs that a lookup handles without allocating.
-	typicalRunCount = 32
-)
+// preloadConcurrency limits the summary reads that one Preload has in flight.
+const preloadConcurrency = 2
 
 // Index is the ordered key-value map of one shard at one epoch. It is safe for concurrent use.
 type Index struct {
@@ -44,6 +40,8 @@ type state struct {
 	active *memtable
 	frozen []*memtable
 	runs   []*run
+	// filters has an element for each run.
+	filters []runFilter
 }
 
 // Statistics describes the size of an Index.
@@ -53,6 +51,8 @@ type Statistics struct {
 	RunCount      int
 	RunBytes      int64
 	MemtableBytes int64
+	// SummaryBytes is the memory of the loaded summaries.
+	SummaryBytes int64
 }
 
 // Open returns the Index that manifest describes, or an empty one if manifest is
@@ -81,6 +81,7 @@ func (s *Store) Open(shard clustermap.ShardID, epoch clustermap.Version, manifes
 			x.inventory.valueCounts[description.Name] = description.getValueCount()
 		}
 	}
+	x.state.filters = collectFilters(x.state.runs)
 	x.inventory.manifests = []manifestReference{newManifestReference(manifest, x.state.runs)}
 	return x, nil
 }
@@ -147,12 +148,11 @@ func (s *state) findImmutableEntry(key []byte, hash uint64, mayBlock bool) ([]by
 			return value, kind, nil
 		}
 	}
-	// The filters are probed in a loop of their own, so that their cache misses overlap.
-	parts := make([]*segment, 0, typicalRunCount)
-	for _, source := range s.runs {
-		parts = append(parts, source.findSegment(key))
-	}
-	for index, part := range parts {
+	for index := range s.filters {
+		if s.filters[index].excludesKey(key, hash) {
+			continue
+		}
+		part := s.runs[index].findSegment(key)
 		if !part.mayContain(hash) {
 			continue
 		}
@@ -234,9 +234,10 @@ func (x *Index) Freeze() bool {
 	defer x.mutex.Unlock()
 	if current := x.state; current.active.newest.keyCount > 0 {
 		x.state = &state{
-			active: newMemtable(current.active.newest.keyCount),
-			frozen: slices.Concat([]*memtable{current.active}, current.frozen),
-			runs:   current.runs,
+			active:  newMemtable(current.active.newest.keyCount),
+			frozen:  slices.Concat([]*memtable{current.active}, current.frozen),
+			runs:    current.runs,
+			filters: collectFilters(current.runs),
 		}
 	}
 	return len(x.state.frozen) > 0
@@ -245,13 +246,9 @@ func (x *Index) Freeze() bool {
 // GetStatistics returns the current size. It never blocks.
 func (x *Index) GetStatistics() Statistics {
 	x.mutex.Lock()
-	defer x.mutex.Unlock()
 	current := x.state
-	statistics := Statistics{
-		EntryCount:    int64(current.active.newest.keyCount),
-		RunCount:      len(current.runs),
-		MemtableBytes: current.active.byteCount,
-	}
+	statistics := Statistics{EntryCount: int64(current.active.newest.keyCount), RunCount: len(current.runs), MemtableBytes: current.active.byteCount}
+	x.mutex.Unlock()
 	for _, table := range current.frozen {
 		statistics.EntryCount += int64(table.newest.keyCount)
 		statistics.MemtableBytes += table.byteCount
@@ -259,6 +256,9 @@ func (x *Index) GetStatistics() Statistics {
 	for _, source := range current.runs {
 		statistics.EntryCount += source.EntryCount
 		statistics.RunBytes += source.ByteCount
+		for index := range source.segments {
+			statistics.SummaryBytes += source.segments[index].summary.Load().getMemoryBytes()
+		}
 	}
 	return statistics
 }

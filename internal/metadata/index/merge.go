@@ -153,6 +153,7 @@ func (x *Index) executeRewrite(job *rewrite) (int64, error) {
 	x.inventory.finishWrite(writer.record.Name, writer.valueCount)
 	if err == nil {
 		x.state = job.replaceSources(*x.state, output)
+		x.state.filters = collectFilters(x.state.runs)
 	}
 	return writer.record.ByteCount, err
 }

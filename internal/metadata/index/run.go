@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/FastFilter/xorfilter"
+
 	"tenure/internal/backend"
 	"tenure/internal/platform/sched"
 )
@@ -129,6 +131,32 @@ func (r *run) findSegment(key []byte) *segment {
 		return &r.segments[segmentIndex]
 	}
 	return nil
+}
+
+// runFilter excludes most keys from a run without following a pointer into it. Each create probes every run of its shard
+// twice, and finds them cold. Most runs are small, and have one segment.
+type runFilter struct {
+	// filter has no fingerprints unless the run has one segment, whose summary was loaded.
+	filter xorfilter.BinaryFuse[uint16]
+	// lastRange is the first byte of the run's last key.
+	lastRange byte
+}
+
+func collectFilters(runs []*run) []runFilter {
+	filters := make([]runFilter, len(runs))
+	for index, source := range runs {
+		if len(source.LastKey) > 0 {
+			filters[index].lastRange = source.LastKey[0]
+		}
+		if loaded := source.segments[0].summary.Load(); loaded != nil && len(source.segments) == 1 {
+			filters[index].filter = loaded.filter
+		}
+	}
+	return filters
+}
+
+func (f *runFilter) excludesKey(key []byte, hash uint64) bool {
+	return len(key) > 0 && key[0] > f.lastRange || f.filter.Fingerprints != nil && !f.filter.Contains(hash)
 }
 
 // mayContain returns false only if s is nil, or its filter is loaded and excludes hash.

@@ -37,7 +37,7 @@ const transferConcurrency = 16
 
 // Options holds the tunables of a Store.
 type Options struct {
-	// CacheBytes bounds the cache of entries and blocks. Summaries are not counted.
+	// CacheBytes bounds the cache of entries and blocks together with the summaries. See SetSummaryBytes.
 	CacheBytes int
 	// BlockBytes is the target size of a block, the unit of reading.
 	BlockBytes int
@@ -134,6 +134,10 @@ func NewStore(runtime sched.Runtime, store backend.Backend, options Options, log
 		mergeThrottle: sched.NewThrottle(runtime, options.MergeBytesPerSecond),
 	}
 }
+
+// SetSummaryBytes makes the cache yield the memory of the summaries of all open indexes, up to three quarters of its size.
+// Summaries grow with every write for as long as outcomes last, even in a bucket that evicts as much as it takes (R21).
+func (s *Store) SetSummaryBytes(byteCount int64) { s.cache.yieldMemory(byteCount) }
 
 // GetStatistics returns the current counters.
 func (s *Store) GetStatistics() StoreStatistics {

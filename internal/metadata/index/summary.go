@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/FastFilter/xorfilter"
 
@@ -124,4 +125,21 @@ func (s *summary) findChunk(blockIndex int) (chunkIndex, firstBlock, endBlock in
 		firstBlock = int(s.chunkEnds[chunkIndex-1])
 	}
 	return chunkIndex, firstBlock, int(s.chunkEnds[chunkIndex])
+}
+
+// getMemoryBytes returns 0 for a nil summary.
+func (s *summary) getMemoryBytes() int64 {
+	if s == nil {
+		return 0
+	}
+	byteCount := int(unsafe.Sizeof(*s)) + 2*len(s.filter.Fingerprints) + 4*(len(s.blockOffsets)+len(s.chunkEnds)) + 8*len(s.blockWriteTimes)
+	for _, table := range [...]*separatorTable{&s.blocks, s.directories} {
+		if table != nil {
+			byteCount += len(table.Prefix) + cap(table.Suffixes) + 4*len(table.Ends)
+		}
+	}
+	for _, sample := range s.samples {
+		byteCount += int(unsafe.Sizeof(sample)) + len(sample.Key)
+	}
+	return int64(byteCount)
 }
