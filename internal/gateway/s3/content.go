@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 
@@ -11,7 +12,7 @@ import (
 const maxWriteBytes = 256 << 10
 
 // sendContent sends and closes the response's content, under the transferTimer's deadlines.
-func (r *request) sendContent(output io.Writer) error {
+func (r *request) sendContent(output *bufio.Writer) error {
 	content := r.response.content
 	defer content.Close()
 	r.output = output
@@ -32,6 +33,9 @@ func (r *request) sendContent(output io.Writer) error {
 type contentWriter request
 
 func (c *contentWriter) Write(data []byte) (total int, err error) {
+	if len(data) <= c.output.Available() {
+		return c.output.Write(data)
+	}
 	for total < len(data) && err == nil {
 		if err := c.timer.connection.SetWriteDeadline(c.timer.beginTransfer()); err != nil {
 			return total, err

@@ -18,6 +18,8 @@ type apiError struct {
 	details []object.Header
 	// header is added to the response, unless its name is empty.
 	header object.Header
+	// prepared is nil, or the result of appendDocumentStart.
+	prepared []byte
 }
 
 func (e *apiError) Error() string { return e.code + ": " + e.message }
@@ -45,7 +47,7 @@ func newHeaderError(name string) *apiError {
 }
 
 func (e apiError) addDetail(name, value string) *apiError {
-	e.details = append(slices.Clip(e.details), object.Header{Name: name, Value: value})
+	e.details, e.prepared = append(slices.Clip(e.details), object.Header{Name: name, Value: value}), nil
 	return &e
 }
 
@@ -58,17 +60,19 @@ var (
 	errSignatureMismatch = newError(403, "SignatureDoesNotMatch", "The signature does not match the request. Check the secret key.")
 	errUnavailable       = newError(503, "SlowDown", "The resource is temporarily unavailable. Retry with the same request ID.")
 	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections or memory. Retry later.")
-	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.")
+	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.").prepareDocument()
 	errRequestTimeout    = newError(400, "RequestTimeout", "The request was not received within the timeout.")
 	errIncompleteBody    = newError(400, "IncompleteBody", "The body's length differs from its declared length.")
 	errInvalidURI        = newError(400, "InvalidURI", "The request target is not a percent-encoded absolute path and query.")
-	errNoSuchKey         = newError(404, "NoSuchKey", "The specified key does not exist.")
+	errNoSuchKey         = newError(404, "NoSuchKey", "The specified key does not exist.").prepareDocument()
 	errTooLarge          = newError(400, "EntityTooLarge", "The size exceeds 5 GiB for one request, or 5 TiB for an object.")
 	errPrecondition      = newError(412, "PreconditionFailed", "At least one of the pre-conditions you specified did not hold.")
-	errIfMatch           = errPrecondition.addDetail("Condition", "If-Match")
-	errIfNoneMatch       = errPrecondition.addDetail("Condition", "If-None-Match")
+	errIfMatch           = errPrecondition.addDetail("Condition", "If-Match").prepareDocument()
+	errIfNoneMatch       = errPrecondition.addDetail("Condition", "If-None-Match").prepareDocument()
 	errIfUnmodifiedSince = errPrecondition.addDetail("Condition", "If-Unmodified-Since")
 )
+
+const frequentErrorCount = 3
 
 // storeErrors maps the Store's definite refusals, the most frequent first.
 var storeErrors = []struct {
@@ -105,6 +109,11 @@ var storeErrors = []struct {
 // convertError returns the response for err. An error that is not a definite
 // refusal becomes 503, because the request may have taken effect.
 func convertError(err error) *apiError {
+	for _, entry := range storeErrors[:frequentErrorCount] {
+		if err == entry.cause { //nolint:errorlint // It is a shortcut. errors.Is follows.
+			return entry.response
+		}
+	}
 	if response, ok := errors.AsType[*apiError](err); ok {
 		return response
 	}

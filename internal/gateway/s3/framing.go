@@ -3,9 +3,13 @@ package s3
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
+	"math/bits"
 	"net/http/httputil"
+	"slices"
+	"unicode"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -113,23 +117,40 @@ func (m *message) parseBodyLength(isHTTP10 bool) error {
 	return nil
 }
 
-func isToken(text []byte) bool {
-	for _, character := range text {
-		if !httpguts.IsTokenRune(rune(character)) {
-			return false
+// lowerTokenBytes maps each byte that a token may hold to its lower case, and every other byte to 0.
+var lowerTokenBytes = func() (table [256]byte) {
+	for character := range rune(unicode.MaxASCII) {
+		if httpguts.IsTokenRune(character) {
+			table[character] = byte(unicode.ToLower(character))
 		}
 	}
-	return len(text) > 0
+	return table
+}()
+
+func isToken(text []byte) bool {
+	return len(text) > 0 && !slices.ContainsFunc(text, func(character byte) bool { return lowerTokenBytes[character] == 0 })
 }
 
 // hasControlCharacter ignores tabs.
-func hasControlCharacter(text []byte) bool {
-	for _, character := range text {
-		if character < ' ' && character != '\t' || character == 0x7f {
-			return true
+func hasControlCharacter(text []byte) bool { return findControlCharacter(text) < len(text) }
+
+// findControlCharacter returns the index of the first control character other than a tab, or len(text).
+func findControlCharacter(text []byte) int {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	index := 0
+	for ; index+8 <= len(text); index += 8 { // It skips eight bytes at a time, unless one is below 0x20 or is 0x7f.
+		word := binary.LittleEndian.Uint64(text[index:])
+		if candidates := ((word - ones*' ') | ((word ^ ones*0x7f) - ones)) &^ word & highBits; candidates != 0 {
+			index += bits.TrailingZeros64(candidates) / 8
+			break
 		}
 	}
-	return false
+	for ; index < len(text); index++ {
+		if character := text[index]; character < ' ' && character != '\t' || character == 0x7f {
+			break
+		}
+	}
+	return index
 }
 
 // framedBody reads one request's body, and nothing that follows it.
@@ -147,6 +168,11 @@ func (b *framedBody) reset(input *connectionInput, contentLength int64) {
 	if contentLength < 0 {
 		b.chunks = httputil.NewChunkedReader(input.acquireReader())
 	}
+}
+
+// hasBufferedBytes reports whether the next Read is certain not to wait.
+func (b *framedBody) hasBufferedBytes() bool {
+	return b.chunks == nil && b.input.reader != nil && b.input.reader.Buffered() > 0
 }
 
 func (b *framedBody) Read(data []byte) (count int, err error) {

@@ -12,7 +12,10 @@ import (
 	"tenure/internal/object"
 )
 
-var errTooManyHeaders = newError(400, "RequestHeaderSectionTooLarge", "The request has more than %d headers.", maxHeaderCount)
+var (
+	errTooManyHeaders = newError(400, "RequestHeaderSectionTooLarge", "The request has more than %d headers.", maxHeaderCount)
+	errHeaderLine     = newRequestError("A header line is folded, has no valid name, or holds a control character.")
+)
 
 // pair is a header or a decoded query parameter.
 type pair = sigv4.Header
@@ -59,13 +62,24 @@ func (m *message) getIdempotencyKey() []byte {
 func (m *message) parseHeaderBlock(block []byte) error {
 	start := len(m.arena)
 	m.arena = append(m.arena, block...)
-	for line := range bytes.Lines(m.arena[start:]) {
-		if line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")); len(line) == 0 {
+	for remaining := m.arena[start:]; len(remaining) > 0; {
+		length := findControlCharacter(remaining)
+		line, ending := remaining[:length], remaining[length:]
+		if len(ending) > 0 && ending[0] == '\r' {
+			ending = ending[1:]
+		}
+		if len(ending) > 0 && ending[0] != '\n' {
+			return errHeaderLine
+		}
+		if remaining = ending[min(1, len(ending)):]; length == 0 {
 			continue
 		}
-		colon := bytes.IndexByte(line, ':')
-		if colon <= 0 || !isToken(line[:colon]) || hasControlCharacter(line) {
-			return newRequestError("A header line is folded, has no valid name, or holds a control character.")
+		colon := 0
+		for ; colon < length && lowerTokenBytes[line[colon]] != 0; colon++ {
+			line[colon] = lowerTokenBytes[line[colon]]
+		}
+		if colon == 0 || colon == length || line[colon] != ':' {
+			return errHeaderLine
 		}
 		if len(m.headers) == maxHeaderCount {
 			return errTooManyHeaders
@@ -73,11 +87,6 @@ func (m *message) parseHeaderBlock(block []byte) error {
 		name, value := line[:colon], trimTrailingSpace(line[colon+1:])
 		for len(value) > 0 && value[0] <= ' ' {
 			value = value[1:]
-		}
-		for index, character := range name {
-			if character-'A' < 26 {
-				name[index] = character + 'a' - 'A'
-			}
 		}
 		m.headers = append(m.headers, pair{Name: name, Value: value})
 		m.classifyHeader(name, value)

@@ -191,6 +191,23 @@ func (p *payload) Read(data []byte) (int, error) {
 	return count, nil
 }
 
+// ReadBuffered returns the whole body without a copy, once it is verified. The bytes are valid until the Store returns.
+// It returns nil and no error if the body has not been received whole or has aws-chunked framing. Read must then be used.
+func (p *payload) ReadBuffered() ([]byte, error) {
+	wire, isUnframed := p.source.(*wireReader)
+	if !isUnframed || p.readCount > 0 || wire.body != nil || int64(len(wire.received.data.GetBytes())) != p.size || p.size == 0 {
+		return nil, nil
+	}
+	data := wire.received.data.Bytes
+	wire.received.offset, p.readCount = len(data), p.size
+	p.updateHashes(data)
+	if p.err = p.verifyDigests(); p.err != nil {
+		return nil, p.err
+	}
+	p.err = io.EOF
+	return data, nil
+}
+
 func (p *payload) updateHashes(data []byte) {
 	p.md5Hash.Write(data)
 	if p.expectedSHA256 != nil {

@@ -96,11 +96,15 @@ func (r *request) readConnection(data []byte) (int, error) {
 	if r.body == nil {
 		return 0, io.EOF
 	}
-	if err := r.timer.connection.SetReadDeadline(r.timer.beginTransfer()); err != nil {
+	framed, isFramed := r.body.(*framedBody)
+	mayWait := !isFramed || !framed.hasBufferedBytes()
+	if mayWait && r.timer.connection.SetReadDeadline(r.timer.beginTransfer()) != nil {
 		return 0, errIncompleteBody
 	}
 	count, err := r.body.Read(data)
-	r.timer.endTransfer(count)
+	if mayWait {
+		r.timer.endTransfer(count)
+	}
 	switch r.isBodyBroken = err != nil && !errors.Is(err, io.EOF); {
 	case err == nil:
 		return count, nil

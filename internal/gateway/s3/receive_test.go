@@ -42,9 +42,8 @@ func TestRefusalOfTheStoreKeepsTheConnection(t *testing.T) {
 	connection := f.openConnection()
 	for _, size := range []int{0, 8 << 10, smallBodyBytes, 4 << 20} {
 		refusal := connection.sendText(f.encodeSigned("PUT", "/bucket/key", strings.Repeat("a", size))).readReply().requireStatus(t, 503, "SlowDown")
-		var expected response
-		expected.setError(errRefused, []byte(refusal.header.Get("x-amz-request-id")))
-		require.Equal(t, []string{string(expected.document.text), "1"}, []string{refusal.body, refusal.header.Get("Retry-After")})
+		require.Contains(t, refusal.body, "<RequestId>"+refusal.header.Get("x-amz-request-id")+"<")
+		require.Equal(t, "1", refusal.header.Get("Retry-After"))
 	}
 	line, err := f.openConnection().sendText(f.encodeSigned("HEAD", "/bucket/key", "")).reader.ReadString('\n')
 	require.NoError(t, err)

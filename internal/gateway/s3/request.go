@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -30,10 +31,10 @@ type requestState struct {
 	client requestClient
 	body   io.Reader
 	// isBodyBroken is set once a read of body has failed.
-	isBodyBroken bool
-	output       io.Writer
-	timer        transferTimer
-	startedAt    time.Time
+	isBodyBroken          bool
+	output                *bufio.Writer
+	timer                 transferTimer
+	startedAt, finishedAt time.Time
 
 	// id is the value of x-amz-request-id.
 	id         [16]byte
@@ -111,10 +112,7 @@ func (r *request) execute() error {
 // finishResponse turns err, if any, into the response, and records the request.
 func (r *request) finishResponse(err error) {
 	var failure *apiError
-	if errors.Is(err, object.ErrOverloaded) {
-		failure = errRefused
-		r.response.setRefusal(r.id[:])
-	} else if err != nil {
+	if err != nil {
 		switch failure = convertError(err); {
 		case failure == errPrecondition && r.hasField(fieldIfMatch):
 			failure = errIfMatch
@@ -130,6 +128,7 @@ func (r *request) finishResponse(err error) {
 	}
 	r.response.addAppended("x-amz-request-id", append(r.response.values, r.id[:]...))
 	duration := time.Since(r.startedAt)
+	r.finishedAt = r.startedAt.Add(duration)
 	r.operation.counters.recordRequest(r.response.status, duration)
 	if log := r.server.options.AccessLog; log != nil {
 		entry := describeRequest(r, failure, duration)

@@ -85,7 +85,7 @@ func (r *response) addACL(isPublic bool) {
 }
 
 func (r *response) addLastModified(unixMilliseconds int64) {
-	r.addAppended("Last-Modified", time.UnixMilli(unixMilliseconds).UTC().AppendFormat(r.values, http.TimeFormat))
+	r.addAppended("Last-Modified", appendHTTPDate(r.values, time.UnixMilli(unixMilliseconds).Unix()))
 }
 
 // addChecksum adds nothing for an empty value. partCount, unless it is 0, is the suffix of a composite checksum.
@@ -142,29 +142,26 @@ func (r *response) setError(failure *apiError, requestID []byte) {
 	if failure.header.Name != "" {
 		r.addHeader(failure.header.Name, failure.header.Value)
 	}
-	body := &r.document
-	body.text = append(body.text, xmlDeclaration+"<Error>"...)
-	body.addError(failure)
-	for _, detail := range failure.details {
+	text := append(r.document.text, failure.prepared...)
+	if failure.prepared == nil {
+		text = failure.appendDocumentStart(text)
+	}
+	r.document.text = append(append(text, requestID...), "</RequestId></Error>"...)
+}
+
+// appendDocumentStart appends the error document up to its request ID.
+func (e *apiError) appendDocumentStart(text []byte) []byte {
+	body := document{text: append(text, xmlDeclaration+"<Error>"...)}
+	body.addError(e)
+	for _, detail := range e.details {
 		body.addText(detail.Name, detail.Value)
 	}
 	body.openElement("RequestId")
-	body.text = append(body.text, requestID...)
-	body.closeElement("RequestId")
-	body.closeElement("Error")
+	return body.text
 }
 
-// refusalTemplate is the response to object.ErrOverloaded, with an empty request ID. An overloaded gateway sends more of it than of any other.
-var refusalTemplate = func() (prepared response) {
-	prepared.setError(errRefused, nil)
-	return prepared
-}()
-
-// setRefusal has the result of setError for errRefused.
-func (r *response) setRefusal(requestID []byte) {
-	r.reset()
-	r.status, r.headers = refusalTemplate.status, append(r.headers, refusalTemplate.headers...)
-	text := refusalTemplate.document.text
-	idOffset := len(text) - len("</RequestId></Error>")
-	r.document.text = append(append(append(r.document.text, text[:idOffset]...), requestID...), text[idOffset:]...)
+// prepareDocument is for the errors that are as frequent as successes.
+func (e *apiError) prepareDocument() *apiError {
+	e.prepared = e.appendDocumentStart(nil)
+	return e
 }

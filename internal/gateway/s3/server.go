@@ -30,7 +30,6 @@ type Server struct {
 	listener      atomic.Pointer[eventloop.Listener]
 	options       Options
 	logger        *slog.Logger
-	dates         dateCache
 	requestPool   sync.Pool
 
 	isAccepting, isDraining, isStopping atomic.Bool

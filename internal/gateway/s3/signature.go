@@ -124,8 +124,8 @@ func parsePresignedQuery(m *message) (claim authorization, err error) {
 }
 
 func (a *authorization) checkTime(now time.Time) error {
-	signedAt, err := time.Parse(sigv4.TimeFormat, string(a.timestamp))
-	if err != nil {
+	signedAt, isValid := parseTimestamp(a.timestamp)
+	if !isValid {
 		return newError(403, "AccessDenied", "The request needs an x-amz-date of the form YYYYMMDDTHHMMSSZ.")
 	}
 	switch age := now.Sub(signedAt); {

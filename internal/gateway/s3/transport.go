@@ -3,13 +3,13 @@ package s3
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"tenure/internal/object"
@@ -100,6 +100,9 @@ func (c *clientConnection) completeHandshake() error {
 
 // pollInput reads without waiting, and reports whether c.input has buffered bytes.
 func (c *clientConnection) pollInput() (bool, error) {
+	if c.input.reader == nil && !c.peer.usesTLS && !c.socket.MayHaveInput() {
+		return false, nil
+	}
 	c.socket.SetPolling(true)
 	_, err := c.input.acquireReader().Peek(1)
 	if c.socket.SetPolling(false); err == nil {
@@ -171,11 +174,13 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 	if err == nil {
 		err = r.execute()
 	}
-	r.finishResponse(err)
-	r.releaseReceived()
 	// An error is sent before the rest of the body is discarded, so that a client which reads meanwhile stops its upload.
+	if r.releaseReceived(); err == nil {
+		r.drainBody()
+	}
+	r.finishResponse(err)
 	mayHaveUnframedBody := err != nil && !r.hasFraming() && (string(r.method) == http.MethodPut || string(r.method) == http.MethodPost)
-	if mayHaveUnframedBody || r.body != nil && (r.contentLength > maxDrainBytes || r.isBodyBroken || err == nil && !r.drainBody()) || s.isDraining.Load() {
+	if mayHaveUnframedBody || r.body != nil && (r.contentLength > maxDrainBytes || r.isBodyBroken || err == nil) || s.isDraining.Load() {
 		frame.keepsAlive = false
 	}
 	if err = c.sendResponse(r, frame); err != nil {
@@ -235,30 +240,30 @@ func (c *clientConnection) sendResponse(r *request, frame framing) (err error) {
 		output.Reset(nil)
 		writerPool.Put(output)
 	}()
-	now, isHead, length := time.Now(), string(r.method) == http.MethodHead, r.response.contentLength
+	now, isHead, length := r.finishedAt, string(r.method) == http.MethodHead, r.response.contentLength
 	if r.response.content == nil && !isHead {
 		length = int64(len(r.response.document.text))
 	}
 	_ = c.SetWriteDeadline(now.Add(c.server.options.StallTimeout))
 	// An error of output is permanent, so Flush reports it.
-	_, _ = output.Write(r.response.appendHead(output.AvailableBuffer(), c.server.dates.formatDate(now), length, frame))
+	_, _ = output.Write(r.response.appendHead(output.AvailableBuffer(), now, length, frame))
 	if r.response.content != nil {
 		err = r.sendContent(output)
 	} else if !isHead {
 		_, _ = output.Write(r.response.document.text)
 	}
-	return errors.Join(err, output.Flush())
+	return cmp.Or(err, output.Flush())
 }
 
 // appendHead keeps the case of header names, which botocore uses as the keys of user metadata.
-func (r *response) appendHead(head, date []byte, contentLength int64, frame framing) []byte {
+func (r *response) appendHead(head []byte, now time.Time, contentLength int64, frame framing) []byte {
 	head = strconv.AppendInt(append(head, "HTTP/1.1 "...), int64(r.status), 10)
 	reason := http.StatusText(r.status)
 	if r.status == http.StatusServiceUnavailable { // The response to a HEAD has no body, so SDKs recognize throttling by this phrase.
 		reason = "Slow Down"
 	}
 	head = append(append(append(head, ' '), reason...), "\r\nServer: Tenure\r\nDate: "...)
-	head = append(head, date...)
+	head = appendHTTPDate(head, now.Unix())
 	for _, header := range r.headers {
 		head = append(append(append(head, "\r\n"...), header.name...), ": "...)
 		value := header.value
@@ -276,21 +281,4 @@ func (r *response) appendHead(head, date []byte, contentLength int64, frame fram
 		head = append(head, "\r\nConnection: keep-alive"...)
 	}
 	return append(head, "\r\n\r\n"...)
-}
-
-// dateCache formats the Date header once each second.
-type dateCache struct{ latest atomic.Pointer[formattedDate] }
-
-type formattedDate struct {
-	unixSeconds int64
-	text        []byte
-}
-
-func (d *dateCache) formatDate(now time.Time) []byte {
-	latest := d.latest.Load()
-	if latest == nil || latest.unixSeconds != now.Unix() {
-		latest = &formattedDate{unixSeconds: now.Unix(), text: now.UTC().AppendFormat(nil, http.TimeFormat)}
-		d.latest.Store(latest)
-	}
-	return latest.text
 }

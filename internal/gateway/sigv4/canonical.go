@@ -89,7 +89,9 @@ func (r *Request) isRepeated(index int) bool {
 
 // appendCollapsed trims value, and replaces each run of spaces with one space.
 func appendCollapsed(text, value []byte) []byte {
-	value = bytes.Trim(value, " \t")
+	if last := len(value) - 1; last >= 0 && min(value[0], value[last]) <= ' ' {
+		value = bytes.Trim(value, " \t")
+	}
 	for {
 		index := bytes.IndexByte(value, ' ')
 		if index < 0 {

@@ -175,12 +175,12 @@ func (c *Connection) waitUntilReady(transfer *direction) error {
 }
 
 // transferBytes makes one successful system call. The socket is non-blocking,
-// so the call need not be announced to Go's scheduler.
+// so the call need not be announced to Go's scheduler. The calls for sockets bypass the kernel's layer for files.
 func (c *Connection) transferBytes(operation string, trap uintptr, transfer *direction, data unsafe.Pointer, length int) (int, error) {
 	for {
 		err := c.waitUntilReady(transfer)
 		if err == nil {
-			count, _, errno := unix.RawSyscall(trap, uintptr(c.descriptor), uintptr(data), uintptr(length))
+			count, _, errno := unix.RawSyscall6(trap, uintptr(c.descriptor), uintptr(data), uintptr(length), 0, 0, 0)
 			switch errno {
 			case 0:
 				transfer.turnBytes += max(int(count), minTransferCost)
@@ -219,6 +219,9 @@ var ErrNoInput = os.ErrDeadlineExceeded
 // SetPolling selects whether Read returns ErrNoInput instead of waiting. Only the reading task may call it.
 func (c *Connection) SetPolling(isPolling bool) { c.reading.isPolling = isPolling }
 
+// MayHaveInput is false if a Read is certain to wait. Only the reading task may call it.
+func (c *Connection) MayHaveInput() bool { return c.reading.isReady }
+
 // Read implements net.Conn.
 func (c *Connection) Read(data []byte) (int, error) {
 	if len(data) == 0 {
@@ -228,7 +231,7 @@ func (c *Connection) Read(data []byte) (int, error) {
 		return 0, ErrNoInput
 	}
 	data = data[:min(len(data), maxBytesPerTurn)]
-	count, err := c.transferBytes("read", unix.SYS_READ, &c.reading, unsafe.Pointer(&data[0]), len(data))
+	count, err := c.transferBytes("read", unix.SYS_RECVFROM, &c.reading, unsafe.Pointer(&data[0]), len(data))
 	if err == nil && count == 0 {
 		return 0, io.EOF
 	}
@@ -243,7 +246,7 @@ func (c *Connection) Read(data []byte) (int, error) {
 func (c *Connection) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
 		var count int
-		count, err = c.transferBytes("write", unix.SYS_WRITE, &c.writing, unsafe.Pointer(&data[written]), min(len(data)-written, maxBytesPerTurn))
+		count, err = c.transferBytes("write", unix.SYS_SENDTO, &c.writing, unsafe.Pointer(&data[written]), min(len(data)-written, maxBytesPerTurn))
 		written += count
 	}
 	return written, err
