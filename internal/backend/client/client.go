@@ -118,17 +118,13 @@ func (c *Client) Put(partition backend.Partition, key string, value []byte) erro
 	} else if len(value) > maxLivenessBytes {
 		lane = rpc.LaneInteractive
 	}
-	initialCount := backendrpc.ReplicaCount
-	if partition.Class == backend.ClassLog {
-		initialCount = quorumSize // Anti-entropy makes the third copy.
-	}
 	request := &backendrpc.PutRequest{
 		Entry:      backendrpc.Entry{Key: encodedKey, Stamp: backendrpc.Stamp{Checksum: backendrpc.ComputeChecksum(value)}},
 		Attachment: rpc.Attachment{Data: buffer.Wrap(value)},
 	}
 	return c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[backendrpc.PutRequest, backendrpc.WriteReply]{
 		method: backendrpc.Put, lane: lane, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
-		getBootIDs: getWriteBootIDs, initialCount: initialCount,
+		getBootIDs: getWriteBootIDs, initialCount: backendrpc.ReplicaCount,
 		isBulky: partition.Class == backend.ClassIndex || partition.Class == backend.ClassLog && len(value) > maxPacketBytes,
 	})
 }
