@@ -226,9 +226,8 @@ func TestRefreshOutlivesTheCutoffOnlyIfItIsDecidedFirst(t *testing.T) {
 		f.setGroups("")
 		var hits []*metadatarpc.Entry
 		for _, server := range f.servers {
-			server.SetHitListener(func(bucket clustermap.BucketID, key string, version []byte) {
-				hits = append(hits, &metadatarpc.Entry{Bucket: bucket, Key: key})
-				require.NoError(t, getError(hits[len(hits)-1].Object.UnmarshalMsg(version)))
+			server.SetHitListener(func(_ *clustermap.Map, bucket *clustermap.Bucket, key string, _ clustermap.ClusterTime) {
+				hits = append(hits, &metadatarpc.Entry{Bucket: bucket.ID, Key: key})
 			})
 		}
 		for _, key := range []string{"early", "late", "replaced", "expiring"} {
@@ -238,7 +237,7 @@ func TestRefreshOutlivesTheCutoffOnlyIfItIsDecidedFirst(t *testing.T) {
 		f.requirePut(newPut("young", "A", "", ifAbsent))
 		f.publishMap(func(next *clustermap.Map) {
 			bucket := &next.Buckets[0]
-			bucket.Limits.CacheBytes, bucket.Retention.RefreshBefore = 1, cutoff
+			bucket.Limits.CacheBytes, bucket.Retention.MarkBefore = 1, cutoff
 			bucket.LifecycleRules = []clustermap.LifecycleRule{{Enabled: true, Prefix: "expiring", ExpirationDays: 1}}
 		})
 		before := f.requireContent("early", "A")
@@ -247,6 +246,12 @@ func TestRefreshOutlivesTheCutoffOnlyIfItIsDecidedFirst(t *testing.T) {
 			f.requireContent(key, "A")
 		}
 		require.Len(t, hits, 3, "a young object and one with a lifetime are not refreshed")
+		for index, hit := range hits {
+			owner, _ := f.findOwner(hit.Key)
+			entry, err := owner.ReadEntry(hit.Bucket, hit.Key)
+			require.NoError(t, err)
+			hits[index] = entry
+		}
 		refresh := func(entry *metadatarpc.Entry) error {
 			owner, _ := f.findOwner(entry.Key)
 			return owner.Refresh(entry, entry.Object.Pieces)

@@ -14,8 +14,8 @@ import (
 // maxClockExtrapolation is the usual time between two values of the cluster time.
 const maxClockExtrapolation = 2 * time.Second
 
-// HitListener receives the encoded version of an object that a cache should refresh. It must not block.
-type HitListener func(bucket clustermap.BucketID, key string, version []byte)
+// HitListener receives a hit on the version of key that was written at writtenAt. It must not block, or keep key.
+type HitListener func(current *clustermap.Map, bucket *clustermap.Bucket, key string, writtenAt clustermap.ClusterTime)
 
 // retentionState is the part of serverState that serves expiry, eviction and quotas.
 type retentionState struct {
@@ -37,7 +37,7 @@ type mapCutoffs struct {
 	cutoffs *index.Cutoffs
 }
 
-// SetHitListener makes the server call listener for each hit on an object in the oldest part of a cache.
+// SetHitListener makes the server call listener for each hit in a cache, below its Retention.MarkBefore.
 func (s *Server) SetHitListener(listener HitListener) { s.retention.hitListener.Store(&listener) }
 
 func (r *retentionState) observeTime(clusterTime clustermap.ClusterTime, now time.Duration) {
@@ -109,7 +109,7 @@ func (t *transaction) getWriteTime(bucket *clustermap.Bucket, stamp clustermap.C
 	return writtenAt
 }
 
-// checkHit reports whether the encoded version of key is uncovered in current, and then requests its refresh if that is due.
+// checkHit reports whether the encoded version of key is uncovered in current, and then passes the hit to the listener.
 func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketID, key string, version []byte) bool {
 	bucket := current.FindBucket(id)
 	if bucket == nil || len(bucket.Retention.Groups) == 0 {
@@ -122,10 +122,21 @@ func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketI
 	if _, highest := clustermap.FindGroups(&bucket.Retention, key); highest != nil && writtenAt < highest.Cutoff {
 		return false
 	}
-	if listener := r.hitListener.Load(); listener != nil && writtenAt < bucket.Retention.RefreshBefore && isRefreshable(bucket, key) {
-		(*listener)(id, key, version)
+	if listener := r.hitListener.Load(); listener != nil && writtenAt < bucket.Retention.MarkBefore && isRefreshable(bucket, key) {
+		(*listener)(current, bucket, key, writtenAt)
 	}
 	return true
+}
+
+// ReadEntry returns the current version of an object for its Refresh, or ErrEntryChanged if there is none.
+func (s *Server) ReadEntry(bucket clustermap.BucketID, key string) (*metadatarpc.Entry, error) {
+	entry := &metadatarpc.Entry{Bucket: bucket, Key: key}
+	return entry, s.modifyEntry(entry, func(t *transaction, _ []byte, current *metadatarpc.Entry) error {
+		if entry.Object = current.Object; t.hideCovered(bucket, key, &current.Object) == nil {
+			return ErrEntryChanged
+		}
+		return nil
+	})
 }
 
 // isRefreshable is false for a key with a fixed lifetime, which a refresh would extend.

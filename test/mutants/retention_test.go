@@ -39,7 +39,7 @@ func listCutoffMutants() []mutant {
 			setTest(collectorTests, "TestPlanForAnEarlierLimitEvictsNothing"),
 		newMutant(20, "an overcount evicts a whole cache at once", "metadata/collector/eviction.go", "max(limitBytes, totalBytes-totalBytes/evictionStepDivisor)", "limitBytes").
 			setTest(collectorTests, "TestEvictionProceedsInStepsAndKeepsTheMinimumAge"),
-		newMutant(20, "eviction ignores the minimum age", "metadata/collector/eviction.go", "return min(last+1, o.", "return max(last+1, 0*o.").
+		newMutant(20, "eviction ignores the minimum age", "metadata/collector/eviction.go", "return min(first, o.", "return max(first, 0*o.").
 			setTest(collectorTests, "TestEvictionProceedsInStepsAndKeepsTheMinimumAge"),
 	}
 }

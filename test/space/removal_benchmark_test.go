@@ -28,11 +28,12 @@ import (
 )
 
 var (
-	diskQuota    = flag.String("disk-quota", "1200MiB", "the quota of each of the four storage servers in BenchmarkSteady")
-	volumeSize   = flag.String("volume-size", "16MiB", "the volume size in benchmarks, which should scale with their rate")
-	runDuration  = flag.Duration("run-duration", 3*time.Minute, "the duration of BenchmarkSteady and BenchmarkHitRatio")
-	zipfExponent = flag.Float64("zipf", 0.9, "the exponent of key popularity in BenchmarkHitRatio")
-	lookupRate   = flag.Int("lookup-rate", 8000, "the lookups per second in BenchmarkHitRatio")
+	diskQuota         = flag.String("disk-quota", "1200MiB", "the quota of each of the four storage servers in BenchmarkSteady")
+	volumeSize        = flag.String("volume-size", "16MiB", "the volume size in benchmarks, which should scale with their rate")
+	runDuration       = flag.Duration("run-duration", 3*time.Minute, "the duration of BenchmarkSteady and BenchmarkHitRatio")
+	zipfExponent      = flag.Float64("zipf", 0.9, "the exponent of key popularity in BenchmarkHitRatio")
+	cachedObjectBytes = flag.Int("object-bytes", 8192, "the size of the objects in the benchmarks of a cache")
+	lookupRate        = flag.Int("lookup-rate", 8000, "the lookups per second in BenchmarkHitRatio")
 )
 
 // sumMetric returns the sum of a metric without labels over the metadata servers.
@@ -172,7 +173,8 @@ func generateZipfTrace(length, keyCount int, exponent float64) []int {
 // BenchmarkHitRatio looks up keys of Zipf popularity in a cache, creates each one that is missing, and compares the
 // second half of the run with exact LRU: at the cache's size, and at the mean size of all volumes, garbage included.
 func BenchmarkHitRatio(b *testing.B) {
-	const objectBytes, workerCount = 8000, 512
+	const workerCount = 512
+	objectBytes := *cachedObjectBytes
 	cacheObjectCount := *lookupRate * int(runDuration.Seconds()) / 12
 	cluster := startDelayedCluster(b, localcluster.Options{Configure: func(settings *config.Config) {
 		settings.Cluster.VolumeSize, settings.Collection.Interval, settings.Collection.GracePeriod = config.ByteSize(*volumeSize), "1s", "5s"
@@ -211,9 +213,9 @@ func BenchmarkHitRatio(b *testing.B) {
 	}
 	b.ReportMetric(100*statusCounts[http.StatusOK]/float64(half), "hit-percent")
 	b.ReportMetric(100*float64(countLRUHits(trace, half, cacheObjectCount))/float64(half), "lru-percent")
-	b.ReportMetric(100*float64(countLRUHits(trace, half, int(storedBytes/objectBytes)))/float64(half), "lru-on-all-volumes-percent")
+	b.ReportMetric(100*float64(countLRUHits(trace, half, int(storedBytes)/objectBytes))/float64(half), "lru-on-all-volumes-percent")
 	b.ReportMetric(storedBytes/float64(cacheObjectCount*objectBytes), "stored/size")
-	b.ReportMetric((getRewrittenBytes()-initialBytes)/(statusCounts[http.StatusNotFound]*objectBytes), "rewritten/created")
+	b.ReportMetric((getRewrittenBytes()-initialBytes)/(statusCounts[http.StatusNotFound]*float64(objectBytes)), "rewritten/created")
 	b.ReportMetric(sumMetric(b, cluster, "collector_dropped_hits_total"), "dropped-hits")
 	b.ReportMetric(float64(len(trace))/time.Since(start).Seconds(), "lookups/s")
 }

@@ -38,8 +38,9 @@ type Retention struct {
 	Groups []Group // Sorted by Prefix.
 	// GroupsChangedAt is the version of the map that last added or removed a group.
 	GroupsChangedAt Version
-	// RefreshBefore is the write time below which a hit moves an object of a cache to the present.
-	RefreshBefore ClusterTime
+	// MarkBefore is the write time below which a hit marks an object of a cache, and
+	// RefreshBefore that below which a marked object is moved to the present.
+	MarkBefore, RefreshBefore ClusterTime
 }
 
 // Group is the objects of one bucket whose keys start with Prefix, and that a rule or limit removes by age.
@@ -64,7 +65,8 @@ func (l *BucketLimits) GetCacheMinAge() time.Duration {
 
 // IsEqual reports whether r and other have the same contents.
 func (r *Retention) IsEqual(other *Retention) bool {
-	return r.GroupsChangedAt == other.GroupsChangedAt && r.RefreshBefore == other.RefreshBefore && slices.Equal(r.Groups, other.Groups)
+	return r.GroupsChangedAt == other.GroupsChangedAt && r.MarkBefore == other.MarkBefore && r.RefreshBefore == other.RefreshBefore &&
+		slices.Equal(r.Groups, other.Groups)
 }
 
 // findLongestGroup returns the index of the last of the sorted groups that key is in, or -1.

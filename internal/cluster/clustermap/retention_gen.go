@@ -163,9 +163,9 @@ func (z Group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Groups"
-	o = append(o, 0x83, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = append(o, 0x84, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
 		o, err = z.Groups[za0001].MarshalMsg(o)
@@ -177,6 +177,9 @@ func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "GroupsChangedAt"
 	o = append(o, 0xaf, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.GroupsChangedAt))
+	// string "MarkBefore"
+	o = append(o, 0xaa, 0x4d, 0x61, 0x72, 0x6b, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+	o = msgp.AppendInt64(o, int64(z.MarkBefore))
 	// string "RefreshBefore"
 	o = append(o, 0xad, 0x52, 0x65, 0x66, 0x72, 0x65, 0x73, 0x68, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
 	o = msgp.AppendInt64(o, int64(z.RefreshBefore))
@@ -234,15 +237,25 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.GroupsChangedAt = Version(zb0003)
 			}
-		case "RefreshBefore":
+		case "MarkBefore":
 			{
 				var zb0004 int64
 				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "MarkBefore")
+					return
+				}
+				z.MarkBefore = ClusterTime(zb0004)
+			}
+		case "RefreshBefore":
+			{
+				var zb0005 int64
+				zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "RefreshBefore")
 					return
 				}
-				z.RefreshBefore = ClusterTime(zb0004)
+				z.RefreshBefore = ClusterTime(zb0005)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -262,6 +275,6 @@ func (z *Retention) Msgsize() (s int) {
 	for za0001 := range z.Groups {
 		s += z.Groups[za0001].Msgsize()
 	}
-	s += 16 + msgp.Uint64Size + 14 + msgp.Int64Size
+	s += 16 + msgp.Uint64Size + 11 + msgp.Int64Size + 14 + msgp.Int64Size
 	return
 }

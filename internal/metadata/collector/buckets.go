@@ -129,11 +129,15 @@ func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports []*bucket
 		if bucket.Limits.CacheBytes == 0 {
 			continue
 		}
-		var slots usage.Histogram
+		counted := cacheUsage{refreshedBefore: clustermap.EndOfTime}
 		for _, report := range reports {
 			if share := report.findBucket(bucket.ID); share != nil {
-				slots.AddHistogram(share.Slots)
+				counted.slots.AddHistogram(share.Slots)
+				counted.refreshedBefore = min(counted.refreshedBefore, share.RefreshedBefore)
 			}
+		}
+		if current.StorageFull || p.isUrgent.Load() {
+			counted.refreshedBefore = clustermap.EndOfTime // There is no space to wait in.
 		}
 		history := p.histories[bucket.ID]
 		if history == nil {
@@ -142,7 +146,7 @@ func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports []*bucket
 		if histories[bucket.ID] = history; !isComplete {
 			history = nil
 		}
-		evictions[bucket.ID] = p.options.planEviction(current, bucket, slots, history)
+		evictions[bucket.ID] = p.options.planEviction(current, bucket, counted, history)
 	}
 	p.histories = histories
 	return evictions

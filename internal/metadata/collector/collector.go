@@ -1,5 +1,5 @@
 // Package collector removes expired and evicted objects, and reclaims the space of all
-// dead data. It runs on every metadata server, and stores nothing outside the cluster map.
+// dead data. It runs on every metadata server, and stores only the marks of cache hits outside the cluster map.
 //
 // On the server that runs the controller, the bucket planner raises the cutoffs that remove
 // objects (R20). The volume planner condemns mostly dead volumes, and removes a condemned
@@ -7,7 +7,7 @@
 //
 // On every server, the reporter sends the counts of its shards to both planners, the relocator
 // moves live pieces out of condemned volumes and deletes the lost objects of caches, the entry remover aborts old uploads, and the
-// refresher copies forward the objects of a cache that are still being read.
+// refresher marks the objects of a cache that are read, and copies them forward before their eviction.
 //
 // Start lists the goroutines. Each mutex guards one component's fields, and none is held across
 // a call into another component. An owner calls the refresher while it holds a shard's mutex.
@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
@@ -102,6 +103,7 @@ type Owner interface {
 	ScanCovered(id clustermap.ShardID, bucket clustermap.BucketID, group clustermap.Group, pause metadata.PauseFunc, visit metadata.VisitFunc) (isClear bool, err error)
 
 	Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error
+	ReadEntry(bucket clustermap.BucketID, key string) (*metadatarpc.Entry, error)
 	Refresh(entry *metadatarpc.Entry, replacement []object.Piece) error
 	Expire(entry *metadatarpc.Entry) error
 	DeleteLost(entry *metadatarpc.Entry, lost object.Piece) error
@@ -124,6 +126,8 @@ type Dependencies struct {
 	Endpoint rpc.Endpoint
 	Watcher  clustermap.Watcher
 	Owner    Owner
+	// Backend holds the marks of cache hits.
+	Backend backend.Backend
 	// Data may write to the space that full storage servers keep for relocation, and RefreshData may not.
 	Data, RefreshData DataStore
 	Controller        Controller
@@ -191,16 +195,17 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 
 	// Each of these has its own goroutine, so that a long scan delays no report.
 	scans := newScanner(shared)
-	remover := newEntryRemover(shared, scans)
-	reports := &reporter{environment: shared, isCleared: remover.isCleared}
+	remover, refreshes := newEntryRemover(shared, scans), newRefresher(shared)
+	reports := &reporter{environment: shared, isCleared: remover.isCleared, getRefreshedBefore: refreshes.getRefreshedBefore}
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.countShards)
-	dependencies.Owner.SetQuotaListener(sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), reports.reportBuckets).Notify)
+	wakeBucketReporter := sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), reports.reportBuckets)
+	dependencies.Owner.SetQuotaListener(wakeBucketReporter.Notify)
 	wakeReporter := sched.RunPeriodically(ctx, runtime, options.Interval, reports.reportVolumes)
 	wakeRelocator := sched.RunPeriodically(ctx, runtime, options.Interval, newRelocator(shared, scans, wakeReporter).evacuateVolumes)
 	notifyOnChange(dependencies.Watcher, getControllerID, wakeReporter)
 	notifyOnChange(dependencies.Watcher, getLastCondemnation, wakeReporter, wakeRelocator)
 	sched.RunPeriodically(ctx, runtime, options.Interval, remover.removeEntries)
-	startRefresher(shared)
+	refreshes.startRounds(wakeBucketReporter)
 	return &Collector{shared, buckets}
 }
 

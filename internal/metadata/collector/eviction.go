@@ -5,59 +5,123 @@ import (
 	"tenure/internal/metadata/usage"
 )
 
+// Each constant that ends in Divisor is the ratio of a cache's size to an amount of its bytes.
 const (
-	// A hit refreshes an object in the oldest 1/refreshDivisor of a full cache.
-	refreshDivisor = 4
 	// One round evicts at most about 1/evictionStepDivisor of a cache, since a cutoff is never lowered.
 	evictionStepDivisor = 4
-	// refreshCreditFactor limits the bytes that become due for a refresh, for each byte by which a
-	// cache grows. Otherwise reads alone would make a full cache copy its contents for ever.
-	refreshCreditFactor = 2
+	// A hit on an object in the newest 1/unmarkedDivisor of a cache leaves no mark. A build often reads what it has just
+	// written, which says little about later use. The boundary moves in steps of 1/markStepDivisor, since each is a new map.
+	unmarkedDivisor = 8
+	markStepDivisor = 64
+	// The refreshes stay ahead of eviction by two rounds of growth, within these bounds.
+	minLeadDivisor = 32
+	maxLeadDivisor = 16
+	// Eviction waits for the refreshes until the cache exceeds its size by four rounds of growth, within these bounds.
+	minOvershootDivisor = 32
+	maxOvershootDivisor = 10
+	// refreshCreditFactor limits the bytes that become due for a refresh, for each byte by which a cache
+	// grows. Otherwise reads alone would make a full cache copy its contents for ever.
+	refreshCreditFactor = 10
+	// A planner starts with a credit of 1/initialCreditDivisor, and one round spends at most 1/maxAdvanceDivisor.
+	initialCreditDivisor = 4
+	maxAdvanceDivisor    = 2
 )
 
 // eviction is one round's plan for one cache.
 type eviction struct {
 	// limits are those that the plan was made for.
-	limits                clustermap.BucketLimits
-	cutoff, refreshBefore clustermap.ClusterTime
+	limits                            clustermap.BucketLimits
+	cutoff, refreshBefore, markBefore clustermap.ClusterTime
+}
+
+// cacheUsage is the sum of the owners' reports of one cache.
+type cacheUsage struct {
+	slots usage.Histogram
+	// refreshedBefore is the write time below which eviction loses no marked object.
+	refreshedBefore clustermap.ClusterTime
 }
 
 // cacheHistory is what the planner remembers of one cache. Losing it costs at most one extra refresh of a quarter of the cache.
 type cacheHistory struct {
-	retainedBytes int64
-	// spentBytes is the part of the full credit, a quarter of the cache, that growth has not yet paid for.
-	spentBytes int64
+	isStarted                  bool
+	retainedBytes, creditBytes int64
+	// growthBytes is the growth in one round. It rises at once, and falls slowly, since reports arrive unevenly.
+	growthBytes int64
+	// The latest advance of Retention.RefreshBefore began at advancedFrom, and passed advancedBytes.
+	advancedFrom  clustermap.ClusterTime
+	advancedBytes int64
 }
 
-// limitEviction returns the end of the slot that cutoff falls in, or less if that would evict an object below the minimum age.
+// limitEviction returns the start of the slot that cutoff falls in, or less if that would evict an object below the minimum age.
 func (o *Options) limitEviction(cutoff clustermap.ClusterTime, current *clustermap.Map, limits *clustermap.BucketLimits) clustermap.ClusterTime {
-	if cutoff == 0 {
-		return 0
-	}
-	_, last := usage.GetSlotBounds(cutoff-1, current.ClusterTime)
-	return min(last+1, o.getHighestCutoff(current, clustermap.ClusterTime(limits.GetCacheMinAge().Milliseconds())))
+	first, _ := usage.GetSlotBounds(cutoff, current.ClusterTime)
+	return min(first, o.getHighestCutoff(current, clustermap.ClusterTime(limits.GetCacheMinAge().Milliseconds())))
 }
 
-// planEviction chooses the cutoff that brings bucket to its size. slots may lack some shards, which
-// only delays eviction. history is nil in that case, and the refresh boundary then stays.
-func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucket, slots usage.Histogram, history *cacheHistory) eviction {
+// planEviction chooses the cutoff that brings bucket to its size, and the boundaries that precede it. counted may
+// lack some shards, which only delays eviction. history is nil in that case, and the boundaries then stay.
+func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucket, counted cacheUsage, history *cacheHistory) eviction {
 	cutoff, _ := clustermap.GetCutoff(current, bucket.ID, "")
-	slots.Prune(cutoff, current.ClusterTime)
-	totalBytes, limitBytes := slots.GetBytesSince(0), bucket.Limits.CacheBytes
-	planned := eviction{limits: bucket.Limits, refreshBefore: bucket.Retention.RefreshBefore}
-	planned.cutoff = o.limitEviction(slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor)), current, &bucket.Limits)
+	counted.slots.Prune(cutoff, current.ClusterTime)
+	slots, limitBytes := counted.slots, bucket.Limits.CacheBytes
+	totalBytes := slots.GetBytesSince(0)
+	planned := eviction{limits: bucket.Limits, refreshBefore: bucket.Retention.RefreshBefore, markBefore: bucket.Retention.MarkBefore}
+	required := slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor))
+	overshootBytes := limitBytes / maxOvershootDivisor
+	if history != nil {
+		history.recordSize(totalBytes, limitBytes)
+		overshootBytes = min(max(4*history.growthBytes, limitBytes/minOvershootDivisor), overshootBytes)
+	}
+	required = min(required, max(counted.refreshedBefore, slots.FindCutoff(limitBytes+overshootBytes)))
+	planned.cutoff = o.limitEviction(required, current, &bucket.Limits)
 	if history == nil {
 		return planned
 	}
-	history.spentBytes = max(0, history.spentBytes-refreshCreditFactor*max(0, totalBytes-history.retainedBytes))
+	// The objects that are below the minimum age cannot be evicted, so they need no refresh.
+	highest := o.limitEviction(current.ClusterTime, current, &bucket.Limits)
+	planned.refreshBefore = history.advanceRefreshes(counted, limitBytes, planned.refreshBefore, planned.cutoff, highest)
 	history.retainedBytes = slots.GetBytesSince(planned.cutoff)
-	youngBytes, creditBytes := slots.GetBytesSince(max(planned.refreshBefore, planned.cutoff)), limitBytes/refreshDivisor-history.spentBytes
-	switch boundary := slots.FindCutoff(limitBytes - limitBytes/refreshDivisor); {
-	case boundary <= planned.refreshBefore:
-		planned.refreshBefore = boundary
-	case creditBytes > 0:
-		planned.refreshBefore = max(planned.refreshBefore, min(boundary, slots.FindCutoff(youngBytes-creditBytes)))
-		history.spentBytes += youngBytes - slots.GetBytesSince(max(planned.refreshBefore, planned.cutoff))
+	if slots.GetBytesSince(planned.markBefore) > limitBytes/unmarkedDivisor+limitBytes/markStepDivisor {
+		planned.markBefore = slots.FindCutoff(limitBytes / unmarkedDivisor)
 	}
+	planned.markBefore = max(planned.markBefore, planned.refreshBefore)
 	return planned
+}
+
+// recordSize takes the cache's size before one round's eviction.
+func (h *cacheHistory) recordSize(totalBytes, limitBytes int64) {
+	if !h.isStarted {
+		h.isStarted, h.retainedBytes, h.creditBytes = true, totalBytes, limitBytes/initialCreditDivisor
+	}
+	addedBytes := max(0, totalBytes-h.retainedBytes)
+	h.growthBytes, h.creditBytes = max(addedBytes, h.growthBytes*7/8), min(h.creditBytes+refreshCreditFactor*addedBytes, limitBytes)
+}
+
+// advanceRefreshes returns the next Retention.RefreshBefore after previous, which is the hand of the CLOCK. The marked
+// objects that it passes are copied forward. It passes so many that the others suffice for the next rounds of eviction.
+func (h *cacheHistory) advanceRefreshes(counted cacheUsage, limitBytes int64, previous, cutoff, highest clustermap.ClusterTime) clustermap.ClusterTime {
+	slots := counted.slots
+	totalBytes, aheadBytes := slots.GetBytesSince(0), slots.GetBytesSince(previous)
+	leadBytes := min(max(2*h.growthBytes, limitBytes/minLeadDivisor), limitBytes/maxLeadDivisor)
+	if totalBytes < limitBytes-2*leadBytes {
+		return 0
+	}
+	deficitBytes := aheadBytes + leadBytes - limitBytes
+	if deficitBytes <= 0 || h.creditBytes <= 0 {
+		return previous
+	}
+	// What the previous advance left behind shows the share of unmarked objects.
+	if h.advancedBytes > 0 {
+		unmarkedShare := float64(slots.GetBytesSince(h.advancedFrom)-aheadBytes) / float64(h.advancedBytes)
+		deficitBytes = int64(float64(deficitBytes) / min(max(unmarkedShare, 1.0/refreshCreditFactor), 1))
+	}
+	start := max(previous, cutoff)
+	startBytes := slots.GetBytesSince(start)
+	next := max(previous, min(highest, slots.FindCutoff(startBytes-min(deficitBytes, h.creditBytes, limitBytes/maxAdvanceDivisor))))
+	passedBytes := startBytes - slots.GetBytesSince(max(next, start))
+	if counted.refreshedBefore >= previous {
+		h.advancedFrom, h.advancedBytes = start, 0
+	}
+	h.advancedBytes, h.creditBytes = h.advancedBytes+passedBytes, h.creditBytes-passedBytes
+	return next
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/metadata"
@@ -94,7 +95,7 @@ func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) 
 				countWeight:     1,
 			}
 			c.owners[index], owner.collector = owner, Start(context.Background(), Dependencies{
-				Endpoint: process.GetEndpoint(), Watcher: owner.watcher, Owner: owner, Data: c, Controller: c,
+				Endpoint: process.GetEndpoint(), Watcher: owner.watcher, Owner: owner, Backend: backendtest.NewMemory(), Data: c, Controller: c,
 				Name: member.Name, Logger: slog.New(slog.DiscardHandler),
 			}, options)
 		}

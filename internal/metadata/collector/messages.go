@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple reportedShard volumeUsage bucketShare groupReference
+//msgp:vartuple reportedShard volumeUsage bucketShare groupReference hitMark
 //msgp:replace clustermap.VolumeID with:uint32
 //msgp:replace clustermap.ShardID with:uint16
 //msgp:replace clustermap.Version with:uint64
@@ -95,6 +95,19 @@ type bucketShare struct {
 	OldestWrite clustermap.ClusterTime
 	// Slots is set for a cache.
 	Slots usage.Histogram
+	// RefreshedBefore is the write time below which every marked object of a cache has been refreshed.
+	RefreshedBefore clustermap.ClusterTime
+}
+
+// hitMark records that the version of Key that was written or refreshed at WrittenAt has been read.
+type hitMark struct {
+	WrittenAt clustermap.ClusterTime
+	Key       string
+}
+
+// storedMarks is the content of a markFile.
+type storedMarks struct {
+	Marks []hitMark
 }
 
 // groupReference identifies a group at one value of its cutoff.

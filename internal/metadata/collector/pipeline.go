@@ -12,6 +12,8 @@ const (
 	pipelineSlotCount = 512
 	// bytesPerSlot limits the bytes that the tasks of a pipeline copy at a time.
 	bytesPerSlot = 64 << 10
+	// A large body is streamed, so no task takes more than maxTaskWeight slots.
+	maxTaskWeight = pipelineSlotCount / 8
 )
 
 // pipeline runs tasks concurrently, and makes their producers wait while it is full.
@@ -24,10 +26,11 @@ func newPipeline(runtime sched.Runtime) *pipeline {
 	return &pipeline{runtime, sched.NewSemaphore(runtime, pipelineSlotCount)}
 }
 
-// startTask runs task, which copies byteCount bytes, in a new goroutine.
-func (p *pipeline) startTask(byteCount int64, task func()) {
-	// A large body is streamed, so it takes no more than an eighth of the slots.
-	weight := min(1+byteCount/bytesPerSlot, pipelineSlotCount/8)
+// getTaskWeight returns the slots of a task that copies byteCount bytes.
+func getTaskWeight(byteCount int64) int64 { return min(1+byteCount/bytesPerSlot, maxTaskWeight) }
+
+// startWeightedTask runs task in a new goroutine, once weight slots are free.
+func (p *pipeline) startWeightedTask(weight int64, task func()) {
 	p.slots.Acquire(weight, sched.Forever)
 	p.runtime.Go(func() {
 		defer p.slots.Release(weight)
@@ -48,7 +51,7 @@ func (p *pipeline) newGroup() *taskGroup {
 
 func (g *taskGroup) startTask(byteCount int64, task func()) {
 	g.pendingCount.Add(1)
-	g.pipeline.startTask(byteCount, func() {
+	g.pipeline.startWeightedTask(getTaskWeight(byteCount), func() {
 		task()
 		if g.pendingCount.Add(-1) == 0 {
 			g.finished.Notify()

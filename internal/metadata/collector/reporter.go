@@ -23,6 +23,8 @@ type reporter struct {
 	*environment
 	// isCleared reports whether a shard holds no entry that a group covers.
 	isCleared func(groupReference, clustermap.ShardID) bool
+	// getRefreshedBefore is that of the refresher.
+	getRefreshedBefore func(clustermap.BucketID) clustermap.ClusterTime
 	// plannedAt is from the latest usageReply. Only reportVolumes uses it.
 	plannedAt clustermap.ClusterTime
 }
@@ -81,7 +83,7 @@ func (r *reporter) reportBuckets() {
 			group := &shard.Table.Groups[index]
 			if bucket := shard.Map.FindBucket(group.Key.Bucket); bucket != nil {
 				if buckets[bucket.ID] == nil {
-					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated}
+					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: r.getRefreshedBefore(bucket.ID)}
 				}
 				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix) != clustermap.ClassStable
 				buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)

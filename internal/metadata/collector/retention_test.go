@@ -82,7 +82,7 @@ func newCache(limits clustermap.BucketLimits) (current *clustermap.Map, slots us
 }
 
 func planRound(current *clustermap.Map, slots usage.Histogram, history *cacheHistory) retentionChange {
-	planned := new(GetDefaultOptions()).planEviction(current, &current.Buckets[0], append(usage.Histogram{}, slots...), history)
+	planned := new(GetDefaultOptions()).planEviction(current, &current.Buckets[0], cacheUsage{append(usage.Histogram{}, slots...), clustermap.EndOfTime}, history)
 	return retentionChange{evictions: map[clustermap.BucketID]eviction{1: planned}}
 }
 

@@ -126,7 +126,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	collector.StartUploadReports(ctx, environment.Endpoint, started.Watcher, refreshData.GetStreamingVolumes, options.Collector, environment.Logger)
 	options.Extent.MayUseHeadroom = true
 	started.Collector = collector.Start(ctx, collector.Dependencies{
-		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Controller: started.Controller,
+		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Backend: environment.Backend, Controller: started.Controller,
 		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger), RefreshData: refreshData,
 		Name: environment.Node.Name, Logger: environment.Logger,
 	}, options.Collector)

@@ -1,0 +1,178 @@
+package collector
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	// Marks are stored every minSpillInterval, or every 1/spillAgeDivisor of the age at which they become due. A crash loses that many.
+	minSpillInterval = 30 * time.Second
+	spillAgeDivisor  = 32
+	// A scope keeps at most marksPerObject stored marks for each of its objects, and at least minMarkLimit.
+	// Marks repeat and outlive their versions, so those of a cache that evicts nothing would grow for ever.
+	marksPerObject = 2
+	minMarkLimit   = 1024
+)
+
+// dueMark is the mark of an object that is about to be evicted.
+type dueMark struct {
+	hitMark
+	scope markScope
+}
+
+// markStore orders the marks of one server's shards by write time, in memory and in the backend. One goroutine uses it.
+type markStore struct {
+	*environment
+	buffer *markBuffer
+	shards map[clustermap.ShardID]*shardFiles
+	// spilledAt is when all recent marks were last stored.
+	spilledAt time.Duration
+}
+
+// runOnShards calls task for the shards that are served or have recent marks.
+func (m *markStore) runOnShards(description string, task func(id clustermap.ShardID, files *shardFiles) error) {
+	ids := slices.Sorted(maps.Keys(m.shards))
+	err := sched.RunParallel(m.Endpoint.Runtime, len(ids), scanConcurrency, func(index int) error { return task(ids[index], m.shards[ids[index]]) })
+	if err != nil {
+		m.recordFailure(slog.LevelInfo, description+" failed", err)
+	}
+}
+
+func listCaches(current *clustermap.Map) (caches []*clustermap.Bucket) {
+	for index := range current.Buckets {
+		if current.Buckets[index].Limits.CacheBytes > 0 {
+			caches = append(caches, &current.Buckets[index])
+		}
+	}
+	return caches
+}
+
+// followShards follows the shards that arrive, and stores the marks of those that leave, for their next owner.
+func (m *markStore) followShards(current *clustermap.Map) {
+	now, isServed := m.Endpoint.Runtime.Now(), map[clustermap.ShardID]bool{}
+	follow := func(id clustermap.ShardID) {
+		if m.shards[id] == nil {
+			m.shards[id] = newShardFiles(m.Backend, id, now)
+		}
+	}
+	for _, shard := range m.Owner.ListShards() {
+		isServed[shard.ID] = true
+		follow(shard.ID)
+	}
+	var leaving []markScope
+	for _, scope := range m.buffer.listScopes() {
+		if follow(scope.shard); !isServed[scope.shard] || current.Shards[scope.shard].Releasing {
+			leaving = append(leaving, scope)
+		}
+	}
+	m.spillScopes(current, leaving)
+	maps.DeleteFunc(m.shards, func(id clustermap.ShardID, _ *shardFiles) bool { return !isServed[id] })
+}
+
+// spillScopes stores the recent marks of scopes.
+func (m *markStore) spillScopes(current *clustermap.Map, scopes []markScope) {
+	if len(scopes) == 0 {
+		return
+	}
+	m.runOnShards("storing the marks of cache hits", func(id clustermap.ShardID, files *shardFiles) (err error) {
+		for _, scope := range scopes {
+			if scope.shard != id {
+				continue
+			}
+			if marks := m.buffer.takeMarks(scope, clustermap.EndOfTime); isCache(current, scope.bucket) {
+				unstored, storeErr := files.storeMarks(m.Endpoint.Runtime, scope.bucket, marks, current.ClusterTime)
+				m.buffer.addMarks(scope, unstored...)
+				err = cmp.Or(err, storeErr)
+			}
+		}
+		return err
+	})
+}
+
+// getSpillInterval returns the interval for the cache that turns over fastest. It is minSpillInterval while none is full.
+func getSpillInterval(current *clustermap.Map) time.Duration {
+	shortestAge := clustermap.EndOfTime
+	for _, cache := range listCaches(current) {
+		if cache.Retention.RefreshBefore > 0 {
+			shortestAge = min(shortestAge, current.ClusterTime-cache.Retention.RefreshBefore)
+		}
+	}
+	if shortestAge == clustermap.EndOfTime {
+		return minSpillInterval
+	}
+	return min(max(minSpillInterval, time.Duration(shortestAge/spillAgeDivisor)*time.Millisecond), maxListInterval)
+}
+
+// spillIfDue stores all recent marks, and then bounds the stored ones.
+func (m *markStore) spillIfDue(current *clustermap.Map) {
+	now := m.Endpoint.Runtime.Now()
+	if now-m.spilledAt < getSpillInterval(current) && m.buffer.byteCount.Load() < spillMarkBytes {
+		return
+	}
+	scopes := m.buffer.listScopes()
+	if m.spilledAt = now; len(scopes) == 0 {
+		return
+	}
+	m.spillScopes(current, scopes)
+	objectCounts, isCounted := map[markScope]int64{}, map[clustermap.ShardID]bool{}
+	m.Owner.ReadBucketUsage(func(shard *metadata.ShardUsage) {
+		isCounted[shard.ID] = true
+		for _, group := range shard.Table.Groups {
+			objectCount, _ := group.Slots.GetTotals()
+			objectCounts[markScope{shard.ID, group.Key.Bucket}] += objectCount
+		}
+	})
+	for _, scope := range scopes {
+		if files := m.shards[scope.shard]; files != nil && isCounted[scope.shard] && files.limitMarks(scope.bucket, minMarkLimit+marksPerObject*objectCounts[scope]) > 0 {
+			m.buffer.forgetRepeats()
+		}
+	}
+}
+
+// takeDueMarks removes and returns the marks below each cache's Retention.RefreshBefore, oldest first.
+// takenBefore has, for each cache, the write time below which no mark remains.
+func (m *markStore) takeDueMarks(current *clustermap.Map) (due []dueMark, takenBefore map[clustermap.BucketID]clustermap.ClusterTime) {
+	var mutex sync.Mutex
+	caches, takenBefore := listCaches(current), map[clustermap.BucketID]clustermap.ClusterTime{}
+	for _, cache := range caches {
+		takenBefore[cache.ID] = cache.Retention.RefreshBefore
+	}
+	m.runOnShards("reading the marks of cache hits", func(id clustermap.ShardID, files *shardFiles) error {
+		err := files.listIfDue(m.Endpoint.Runtime.Now(), len(caches) > 0)
+		// A file of a bucket that a newer map has made a cache is stored after current.
+		files.discardFiles(func(file *markFile) bool {
+			_, isOfCache := slices.BinarySearchFunc(caches, file.bucket, func(cache *clustermap.Bucket, id clustermap.BucketID) int { return cmp.Compare(cache.ID, id) })
+			return !isOfCache && file.storedAt < current.ClusterTime
+		})
+		for _, cache := range caches {
+			scope, end := markScope{id, cache.ID}, cache.Retention.RefreshBefore
+			cutoff, _ := clustermap.GetCutoff(current, cache.ID, "")
+			stored, storedBefore, takeErr := files.takeMarks(cache.ID, cutoff, end)
+			marks := append(stored, m.buffer.takeMarks(scope, end)...)
+			mutex.Lock()
+			for _, mark := range marks {
+				due = append(due, dueMark{mark, scope})
+			}
+			takenBefore[cache.ID], err = min(takenBefore[cache.ID], storedBefore), cmp.Or(err, takeErr)
+			mutex.Unlock()
+		}
+		return err
+	})
+	slices.SortFunc(due, func(left, right dueMark) int {
+		return cmp.Or(compareMarks(left.hitMark, right.hitMark), compareScopes(left.scope, right.scope))
+	})
+	return slices.Compact(due), takenBefore
+}
+
+func (m *markStore) deleteObsoleteFiles() {
+	m.runOnShards("deleting the marks of cache hits", func(_ clustermap.ShardID, files *shardFiles) error { return files.deleteObsoleteFiles() })
+}
