@@ -29,6 +29,8 @@ type operationHandler struct {
 	// decide runs if the request has no outcome yet.
 	decide       func(*clientWrite) (metadatarpc.Outcome, error)
 	needsDetails bool
+	// ignoresVersion is set if the operation neither depends on the key's version nor creates one, so that is not read.
+	ignoresVersion bool
 	// maxSpaceLevel is the highest level of the backend at which the operation is admitted.
 	maxSpaceLevel backend.SpaceLevel
 }
@@ -40,10 +42,10 @@ var operationHandlers = [...]operationHandler{
 	metadatarpc.OperationRewrite:        {decide: (*clientWrite).decideRewrite, needsDetails: true},
 	metadatarpc.OperationRecordStatus:   {decide: (*clientWrite).decideRecordStatus, needsDetails: true, maxSpaceLevel: backend.SpaceLow},
 	metadatarpc.OperationFindOutcome:    {decide: (*clientWrite).decideFindOutcome, maxSpaceLevel: backend.SpaceExhausted},
-	metadatarpc.OperationCreateUpload:   {decide: (*clientWrite).decideCreateUpload, needsDetails: true},
-	metadatarpc.OperationPutPart:        {decide: (*clientWrite).decidePutPart, needsDetails: true},
+	metadatarpc.OperationCreateUpload:   {decide: (*clientWrite).decideCreateUpload, needsDetails: true, ignoresVersion: true},
+	metadatarpc.OperationPutPart:        {decide: (*clientWrite).decidePutPart, needsDetails: true, ignoresVersion: true},
 	metadatarpc.OperationCompleteUpload: {decide: (*clientWrite).decideCompleteUpload, needsDetails: true},
-	metadatarpc.OperationAbortUpload:    {decide: (*clientWrite).decideAbortUpload, needsDetails: true, maxSpaceLevel: backend.SpaceLow},
+	metadatarpc.OperationAbortUpload:    {decide: (*clientWrite).decideAbortUpload, needsDetails: true, ignoresVersion: true, maxSpaceLevel: backend.SpaceLow},
 }
 
 func isValidWrite(write *metadatarpc.Write) bool {
@@ -91,8 +93,10 @@ func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metad
 		return metadatarpc.Outcome{Status: metadatarpc.StatusStampExpired}, nil
 	}
 	var err error
-	if w.current, err = t.loadObject(request.Bucket, request.Key); err != nil {
-		return metadatarpc.Outcome{}, err
+	if !operationHandlers[w.Operation].ignoresVersion {
+		if w.current, err = t.loadObject(request.Bucket, request.Key); err != nil {
+			return metadatarpc.Outcome{}, err
+		}
 	}
 	recorded, err := w.findRecordedOutcome()
 	switch {

@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"sync/atomic"
 )
@@ -106,17 +105,11 @@ func (m *memtable) sortKeys(view *arena) []address {
 	if base.recordCount > len(view.addresses) {
 		base = &keyOrder{}
 	}
-	added := slices.Clone(view.addresses[base.recordCount:])
-	compareKeys := func(left, right address) int { return view.compareKey(left, getRecordKey(view.getRecord(right))) }
-	slices.SortFunc(added, func(left, right address) int {
-		return cmp.Or(compareKeys(left, right), cmp.Compare(right, left))
-	})
-	added = slices.CompactFunc(added, func(left, right address) bool { return compareKeys(left, right) == 0 })
-
+	added := view.sortAddresses(view.addresses[base.recordCount:])
 	remaining := base.addresses
 	sorted := make([]address, 0, len(remaining)+len(added))
 	for _, location := range added {
-		position, replaced := slices.BinarySearchFunc(remaining, location, compareKeys)
+		position, replaced := view.findNearStart(remaining, getRecordKey(view.getRecord(location)))
 		sorted = append(append(sorted, remaining[:position]...), location)
 		if replaced {
 			position++
