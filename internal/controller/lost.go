@@ -20,9 +20,9 @@ func (v storageView) isUnread(volume *clustermap.Volume, holder *serverState) bo
 	if holder.Name == volume.FormerServer || !holder.isHealthy() {
 		return true
 	}
-	replica, former := holder.findReplica(volume.ID), v.byName[volume.FormerServer]
-	// The target of a partial copy may be listed with the disk of the former server, which answers for that disk itself.
-	hasAssignedDisk := volume.IsAssignedTo(holder.Name, holder.DiskID) || former != nil && volume.IsAssignedTo(holder.Name, former.DiskID)
+	replica := holder.findReplica(volume.ID)
+	// A replica that no disk was assigned has replaced none.
+	hasAssignedDisk := volume.IsAssignedTo(holder.Name, holder.DiskID) || volume.IsAssignedTo(holder.Name, clustermap.NoDisk)
 	return !hasAssignedDisk && replica != nil && !replica.CaughtUp
 }
 
@@ -42,7 +42,7 @@ func (v storageView) planLostVolume(volume *clustermap.Volume, drawRandom func()
 			unread = append(unread, holder.StorageServer)
 		}
 	}
-	if len(unread) == 0 || slices.ContainsFunc(unread, func(server clustermap.StorageServer) bool { return !server.Lost }) {
+	if len(unread) == 0 && !volume.Lost || slices.ContainsFunc(unread, func(server clustermap.StorageServer) bool { return !server.Lost }) {
 		return nil
 	}
 	replicas := [2]clustermap.StorageServer{first.StorageServer, second.StorageServer}

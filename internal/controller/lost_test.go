@@ -13,10 +13,11 @@ import (
 // restore starts the second server on the disk that it had.
 func runLossScenarios(t *testing.T, test func(c *cluster, first, second string, restore func())) {
 	for name, scenario := range map[string]struct{ isFirstEmptied, isSecondEmptied, waitsForRepair bool }{
-		"both are down":                  {},
-		"both were emptied":              {isFirstEmptied: true, isSecondEmptied: true},
-		"one is down, and one emptied":   {isSecondEmptied: true},
-		"the one that is down is former": {isSecondEmptied: true, waitsForRepair: true},
+		"both are down":                        {},
+		"both were emptied":                    {isFirstEmptied: true, isSecondEmptied: true},
+		"both were emptied, and one is former": {isFirstEmptied: true, isSecondEmptied: true, waitsForRepair: true},
+		"one is down, and one emptied":         {isSecondEmptied: true},
+		"the one that is down is former":       {isSecondEmptied: true, waitsForRepair: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,6 +1,12 @@
 package clustermap
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
+
+// NoDisk stands in Volume.Disks for a replica that began as a partial copy of a replacement disk, so that no disk counts as assigned.
+const NoDisk DiskID = math.MaxUint32
 
 // HasServer reports whether the storage server named name holds a replica of v.
 func (v *Volume) HasServer(name string) bool { return v.Servers[0] == name || v.Servers[1] == name }
@@ -142,7 +148,7 @@ func (d *Draft) ReplaceUnreadReplica(copied Volume, previous, next string) bool 
 	}
 	// A partial copy of a replacement disk is no better than that disk (R23).
 	if kept := d.FindStorageServer(copied.GetPartner(previous)); !copied.IsAssignedTo(kept.Name, kept.DiskID) {
-		replaced.Disks = copied.Disks
+		replaced.Disks[slices.Index(replaced.Servers[:], next)] = NoDisk
 	}
 	d.putVolume(replaced)
 	return true
