@@ -62,7 +62,7 @@ not check, to save at most one old disk's contents, so it was left out.
 
 Puts go to all three. Reads go to the two with the lowest smoothed latency on their lane, and to the third after 4 ms,
 an error, or once per 250 ms as a probe. In the simulator a paused replica costs puts nothing, and 2,000 serial fence
-gets at most one hedge in total.
+gets at most one hedge in total. [The backend under overload](backend-flow.md) has what later replaced the probes.
 
 ## Mistakes
 
