@@ -2,6 +2,7 @@ package controller
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -77,8 +78,7 @@ type latencySummary struct {
 	total pingBucket
 	// observers has one element for each gateway, in no defined order.
 	observers []pingBucket
-	// hasLatePing has one element for each second.
-	hasLatePing [latencyWindowSeconds]bool
+	seconds   [latencyWindowSeconds]pingBucket
 }
 
 func (b *pingBucket) addCounts(other pingBucket) {
@@ -89,12 +89,15 @@ func (b pingBucket) getLateRatio() float64 {
 	return float64(b.lateCount) / float64(max(1, b.answeredCount))
 }
 
-func (s latencySummary) countLateSeconds() (count int) {
-	for _, hasLatePing := range s.hasLatePing {
-		count += countIf(hasLatePing)
+// countSeconds returns the number of seconds with pings whose late ratio is at least minRatio.
+func (s latencySummary) countSeconds(minRatio float64) (count int) {
+	for _, second := range s.seconds {
+		count += countIf(second.answeredCount > 0 && second.getLateRatio() >= minRatio)
 	}
 	return count
 }
+
+func (s latencySummary) countLateSeconds() int { return s.countSeconds(math.SmallestNonzeroFloat64) }
 
 // isLateForMajority reports whether most gateways share the late pings, which one slow link does not cause.
 func (s latencySummary) isLateForMajority() bool {
@@ -121,7 +124,7 @@ func (l *latencyTable) summarizeWindow(now time.Duration) map[clustermap.Incarna
 		for index, bucket := range buckets {
 			if int64(now/time.Second)-bucket.second < latencyWindowSeconds {
 				observer.addCounts(bucket)
-				summary.hasLatePing[index] = summary.hasLatePing[index] || bucket.lateCount > 0
+				summary.seconds[index].addCounts(bucket)
 			}
 		}
 		if observer.answeredCount > 0 {
@@ -134,11 +137,11 @@ func (l *latencyTable) summarizeWindow(now time.Duration) map[clustermap.Incarna
 	return summaries
 }
 
-// getMedianLateRatio returns the lower median over the members that have pings, or 0 if none has.
+// getMedianLateRatio returns the lower median over the members that have pings in slowSecondCount seconds, or 0 if none has.
 func getMedianLateRatio(members []clustermap.IncarnationID, summaries map[clustermap.IncarnationID]latencySummary) float64 {
 	var ratios []float64
 	for _, member := range members {
-		if summary, found := summaries[member]; found {
+		if summary := summaries[member]; summary.countSeconds(0) >= slowSecondCount {
 			ratios = append(ratios, summary.total.getLateRatio())
 		}
 	}

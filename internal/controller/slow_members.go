@@ -12,8 +12,8 @@ import (
 // A member becomes slow and recovers at different thresholds, so one that is near either does not flap.
 // journal/slow-owners.md has the measurements behind them.
 const (
-	// A member is slow if it has late pings in slowSecondCount seconds of the window, and their
-	// ratio is at least its utilization, plus slowPeerFactor times the members' median, plus slowMinLateRatio.
+	// A member is slow if, in each of slowSecondCount seconds of the window, its ratio of late
+	// pings is at least its utilization, plus slowPeerFactor times the members' median, plus slowMinLateRatio.
 	slowSecondCount  = 5
 	slowPeerFactor   = 4
 	slowMinLateRatio = 0.015
@@ -80,8 +80,7 @@ func (p slowMemberPolicy) updateMembers(draft *clustermap.Draft) {
 // probability that equals its utilization. That much lateness would move to the receivers with the load.
 func (p slowMemberPolicy) isSlow(member clustermap.IncarnationID, medianRatio float64) bool {
 	summary := p.summaries[member]
-	return summary.countLateSeconds() >= slowSecondCount && summary.isLateForMajority() &&
-		summary.total.getLateRatio() >= p.getUtilization(member)+getTimelyLimit(medianRatio)
+	return summary.countSeconds(p.getUtilization(member)+getTimelyLimit(medianRatio)) >= slowSecondCount && summary.isLateForMajority()
 }
 
 // isTimely reports whether member has pings, and would not be slow at any utilization.

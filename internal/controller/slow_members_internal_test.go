@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
 )
 
 // memberLoad describes count members with the same pings and utilization.
@@ -31,8 +32,8 @@ func countSlowMembers(loads []memberLoad) []int {
 			draft.AddMember(clustermap.Node{Name: fmt.Sprint("metadata-", incarnation)}, incarnation)
 			draft.SetSlow(incarnation, load.isSlow, 0)
 			summary := latencySummary{total: pingBucket{answeredCount: 100, lateCount: load.latePercent}}
-			for second := range min(load.latePercent, latencyWindowSeconds) {
-				summary.hasLatePing[second] = true
+			for second := range summary.seconds {
+				summary.seconds[second] = summary.total
 			}
 			summary.observers = []pingBucket{summary.total}
 			policy.summaries[incarnation], policy.candidates, loadIndexes[incarnation] = summary, append(policy.candidates, incarnation), loadIndex
@@ -64,6 +65,16 @@ func TestMemberIsSlowOnlyIfTheMoveHelpsAndTheOthersHaveRoom(t *testing.T) {
 	} {
 		require.Equal(t, testCase.expected, countSlowMembers(testCase.loads), name)
 	}
+}
+
+func TestOneStallAmongUniformlyLatePingsIsNotSlowness(t *testing.T) {
+	var table latencyTable
+	for second := range time.Duration(latencyWindowSeconds) {
+		stalledCount := uint32(95 * countIf(second == 3))
+		table.recordPings("gateway", []controllerrpc.PingCounts{{Member: 1, AnsweredCount: 100, LateCount: 1 + stalledCount}, {Member: 2, AnsweredCount: 100, LateCount: 1}}, second*time.Second)
+	}
+	policy := slowMemberPolicy{summaries: table.summarizeWindow((latencyWindowSeconds - 1) * time.Second), getUtilization: func(clustermap.IncarnationID) float64 { return 0 }}
+	require.False(t, policy.isSlow(1, getMedianLateRatio([]clustermap.IncarnationID{1, 2}, policy.summaries)))
 }
 
 func TestUtilizationCoversTheWindowOfThePings(t *testing.T) {
