@@ -25,9 +25,8 @@
 //
 // # Threads
 //
-//   - Each event loop owns its clients' sockets, its own connections to other nodes,
-//     and one open batch for each volume class. The process starts with one loop, and
-//     adds more, up to max_procs - 1, when clients take most of their time.
+//   - Each event loop owns its clients' sockets, and its own connections to other nodes.
+//     A client has a task only while it has a request.
 //   - The first loop also accepts clients. A goroutine dials each new connection to a node.
 //   - Background goroutines follow the cluster map, send heartbeats and upload reports,
 //     retry slow appends, renew the holds of downloads, and write the access log.

@@ -67,7 +67,8 @@ type process struct {
 func Run(settings *config.Config, self config.Node, arguments Arguments, signals <-chan os.Signal, logger *slog.Logger) error {
 	go descriptors.GrowTable()
 	memoryLimit := readMemoryLimit()
-	ballast := tuneRuntime(self, memoryLimit)
+	plan := takeCores(settings, self, logger)
+	ballast := tuneMemory(memoryLimit)
 	defer runtime.KeepAlive(ballast)
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
@@ -88,6 +89,7 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	go p.borrowIdleCores(ctx, plan)
 	running, err := p.startService(ctx)
 	if err != nil {
 		return err

@@ -2,11 +2,15 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
 
 	"tenure/internal/node/config"
+	"tenure/internal/node/cores"
 	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/sched"
 )
@@ -14,21 +18,42 @@ import (
 const (
 	// The garbage collector runs after the heap has grown by at least this much for each processor, within the limits.
 	heapFloorPerProcessor = 32 << 20
-	maxHeapFloor          = 512 << 20
+	maxHeapFloor          = 256 << 20
 )
 
 // maxOwnerLoopCount limits the loops that share one commit log. See journal/owner-loops.md.
 const maxOwnerLoopCount = 7
 
-// tuneRuntime applies max_procs, and returns a ballast that the caller keeps
+// takeCores gives the process its share of the machine. max_procs and GOMAXPROCS take precedence.
+func takeCores(settings *config.Config, self config.Node, logger *slog.Logger) cores.Plan {
+	neighbors := cores.FindNeighbors(settings.Nodes, self)
+	// On one core, the kernel shares the time between the event loop and background work better than Go does.
+	plan := cores.Plan{ProcessorCount: cmp.Or(self.MaxProcs, max(runtime.GOMAXPROCS(0), 2))}
+	if os.Getenv("GOMAXPROCS") != "" {
+		plan.ProcessorCount = runtime.GOMAXPROCS(0)
+	} else if shared := cores.ListSharedCores(); shared != nil && self.MaxProcs == 0 {
+		plan = cores.ComputePlan(neighbors, self, shared)
+	}
+	runtime.GOMAXPROCS(plan.ProcessorCount)
+	var err error
+	if len(neighbors) > 1 {
+		err = cores.SetBatchPolicy()
+	}
+	if plan.Cores != nil {
+		logger.Info("the node shares its machine, and takes a part of the cores", "cores", plan.Cores, "node_count", len(neighbors))
+		err = errors.Join(err, cores.Confine(plan.Cores))
+	}
+	if err != nil {
+		logger.Warn("the kernel refused a scheduling setting, which costs only speed", "error", err)
+	}
+	return plan
+}
+
+// tuneMemory returns a ballast that the caller keeps
 // alive. Live heaps are small and allocation is fast, so without it the
 // collector would run many times a second. Its pages are never touched, so it
-// takes no physical memory. GOMAXPROCS, GOGC and GOMEMLIMIT take precedence.
-func tuneRuntime(self config.Node, memoryLimit int64) (ballast []byte) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		// On one core, the kernel shares the time between the event loop and background work better than Go does.
-		runtime.GOMAXPROCS(cmp.Or(self.MaxProcs, max(runtime.GOMAXPROCS(0), 2)))
-	}
+// takes no physical memory. GOGC and GOMEMLIMIT take precedence.
+func tuneMemory(memoryLimit int64) (ballast []byte) {
 	if os.Getenv("GOMEMLIMIT") == "" { // Go does not know the cgroup's limit, and would let garbage grow beyond it.
 		debug.SetMemoryLimit(memoryLimit - memoryLimit/10)
 	}
@@ -56,5 +81,14 @@ func getMaxLoopCount(role config.Role) int {
 		return min(loopCount, maxOwnerLoopCount)
 	default:
 		return 1
+	}
+}
+
+func (p *process) borrowIdleCores(ctx context.Context, plan cores.Plan) {
+	if len(plan.SpareCores) == 0 {
+		return
+	}
+	if err := cores.BorrowIdleCores(ctx, plan, p.loops); err != nil {
+		p.Logger.Warn("the kernel refused a scheduling setting, which costs only speed", "error", err)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 
@@ -100,7 +99,7 @@ func buildNodes(counts map[config.Role]int, basePort int) []config.Node {
 		for index := range counts[role] {
 			name, port := config.FormatNodeName(role, index), basePort+counts[config.RoleGateway]+2*len(nodes)
 			node := config.Node{
-				Name: name, Role: role, Host: name, DataDirectory: name, MaxProcs: computeMaxProcs(role, counts[role]),
+				Name: name, Role: role, Host: name, DataDirectory: name,
 				Address: config.JoinAddress(ip, port), MonitoringAddress: config.JoinAddress(ip, port+1),
 			}
 			if role == config.RoleGateway {
@@ -110,15 +109,4 @@ func buildNodes(counts map[config.Role]int, basePort int) []config.Node {
 		}
 	}
 	return nodes
-}
-
-// computeMaxProcs divides the machine among the nodes, because a Go process
-// with more processors than work spends CPU time on spinning and wake-ups.
-func computeMaxProcs(role config.Role, nodeCount int) int {
-	sharePercent := map[config.Role]int{config.RoleGateway: 50, config.RoleMetadata: 30, config.RoleStorage: 50, config.RoleBackend: 50}[role]
-	minCount := 2 // An event loop, and background work.
-	if role == config.RoleGateway && runtime.GOMAXPROCS(0) >= 4 {
-		minCount = 3
-	}
-	return max(minCount, runtime.GOMAXPROCS(0)*sharePercent/100/nodeCount)
 }

@@ -56,7 +56,7 @@ func (p *Process) Start() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	// A separate process group keeps the terminal's SIGINT from the child, so that Close controls the order.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := startWithBatchPolicy(command); err != nil {
+	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	started := &run{process: command.Process, exited: make(chan struct{})}

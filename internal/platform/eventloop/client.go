@@ -26,6 +26,8 @@ type clientState struct {
 	handler ClientHandler
 	// serve is Connection.serveInput, bound once.
 	serve func()
+	// loopCount is the Pool.clientLoopCount among which the loop was selected.
+	loopCount uint32
 	// task is nil while the client is idle.
 	task *task
 	// The client is in at most one of its loop's lists, which it entered at listedTime.
@@ -65,6 +67,11 @@ func (c *Connection) moveToList(list *clientList, now time.Duration) {
 func (c *Connection) Serve(handler ClientHandler) {
 	c.handler, c.serve = handler, c.serveInput
 	c.loop.retain()
+	c.joinLoop()
+}
+
+// joinLoop hands an idle client to c.loop, whose first event reports the input that has arrived meanwhile.
+func (c *Connection) joinLoop() {
 	c.loop.startTask(func() {
 		if c.moveToList(&c.loop.idleClients, c.pool.Now()); !c.watchEvents() {
 			c.closeClient()
@@ -101,12 +108,29 @@ func (c *Connection) serveInput() {
 	switch {
 	case !keepsOpen || c.isClosed.Load():
 		c.closeClient()
+	case c.loopCount != c.pool.clientLoopCount.Load() && c.changeLoop():
 	case c.reading.isReady:
 		c.queueInput(c.pool.Now())
 	default:
 		c.reading.turnBytes, c.writing.turnBytes = 0, 0
 		c.moveToList(&c.loop.idleClients, c.loop.turnStart)
 	}
+}
+
+// changeLoop reports whether the client has left its loop. It ignores the loops' counts of clients, which include those that never move.
+func (c *Connection) changeLoop() bool {
+	c.loopCount = c.pool.clientLoopCount.Load()
+	destination := c.pool.loops[c.pool.moveCount.Add(1)%c.loopCount]
+	if destination == c.loop {
+		return false
+	}
+	c.moveToList(nil, 0)
+	c.loop.removeWatcher(c.descriptor)
+	c.loop.clientCount.Add(-1)
+	destination.clientCount.Add(1)
+	c.loop, c.reading.isReady = destination, false
+	c.joinLoop()
+	return true
 }
 
 func (c *Connection) closeClient() {

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"errors"
 	"io"
 	"net"
 	"runtime"
@@ -104,4 +105,40 @@ func TestInputDelayIsTheWaitForOtherClients(t *testing.T) {
 		}
 	})
 	require.GreaterOrEqual(t, max(<-delays, <-delays), workTime)
+}
+
+func TestClientsFollowTheLoopCountWithoutLosingBytes(t *testing.T) {
+	pool, err := Start(3)
+	require.NoError(t, err)
+	t.Cleanup(pool.Close)
+	var clients []*net.TCPConn
+	for range 6 {
+		clients = append(clients, connectClient(t, pool, func(connection *Connection) bool {
+			data := make([]byte, 2)
+			connection.SetPolling(true)
+			if _, err := connection.Read(data); err != nil {
+				return errors.Is(err, ErrNoInput)
+			}
+			data[1] = byte(pool.GetLoopIndex())
+			_, err := connection.Write(data)
+			return err == nil
+		}))
+	}
+	for round, loopCount := range []int{3, 1, 3, 2, 1} {
+		pool.SetClientLoopCount(loopCount)
+		var usedLoops int
+		for range 2 { // A client moves after a request.
+			usedLoops = 0
+			for _, client := range clients {
+				data := []byte{byte(round), 0}
+				_, err := client.Write(data[:1])
+				require.NoError(t, err)
+				_, err = io.ReadFull(client, data)
+				require.NoError(t, err)
+				require.EqualValues(t, round, data[0])
+				usedLoops |= 1 << data[1]
+			}
+		}
+		require.Equal(t, 1<<loopCount-1, usedLoops)
+	}
 }

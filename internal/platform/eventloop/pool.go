@@ -35,6 +35,8 @@ type Pool struct {
 	loops []*Loop
 	// tasksByGoroutine caches findCurrentTask, by goroutine ID. So a loop does not read the fields that other loops keep changing.
 	tasksByGoroutine [4 * maxIdleTaskCount]atomic.Pointer[task]
+	// clientLoopCount is the number of loops that serve clients, and moveCount numbers the clients that have followed a change of it.
+	clientLoopCount, moveCount atomic.Uint32
 	// referenceCount counts the open clients, and the other tasks that have not returned.
 	referenceCount atomic.Int64
 	isClosed       atomic.Bool
@@ -53,6 +55,7 @@ func Start(loopCount int) (*Pool, error) {
 		}
 		pool.loops = append(pool.loops, &Loop{pool: pool, index: index, poller: poller})
 	}
+	pool.SetClientLoopCount(loopCount)
 	for _, created := range pool.loops {
 		go created.run()
 	}
@@ -82,9 +85,22 @@ func (p *Pool) GetLoop() *Loop {
 // GetLoopAt returns the loop with index, modulo the number of loops.
 func (p *Pool) GetLoopAt(index int) *Loop { return p.loops[index%len(p.loops)] }
 
+// SetClientLoopCount spreads the clients over the first loopCount loops. Each moves when it next becomes idle. Initially all loops serve clients.
+func (p *Pool) SetClientLoopCount(loopCount int) {
+	p.clientLoopCount.Store(uint32(min(max(loopCount, 1), len(p.loops))))
+}
+
+// GetBusyTime returns the sum of the finished turns of all loops.
+func (p *Pool) GetBusyTime() (total time.Duration) {
+	for _, measured := range p.loops {
+		total += measured.GetBusyTime()
+	}
+	return total
+}
+
 // selectClientLoop returns the first of the loops that have the fewest clients, and counts one more for it.
 func (p *Pool) selectClientLoop() *Loop {
-	selected := slices.MinFunc(p.loops, func(left, right *Loop) int { return int(left.clientCount.Load() - right.clientCount.Load()) })
+	selected := slices.MinFunc(p.loops[:p.clientLoopCount.Load()], func(left, right *Loop) int { return int(left.clientCount.Load() - right.clientCount.Load()) })
 	selected.clientCount.Add(1)
 	return selected
 }

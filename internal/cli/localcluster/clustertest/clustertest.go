@@ -63,6 +63,11 @@ func Create(t testing.TB, options localcluster.Options) *Cluster {
 	options.Configure = func(settings *config.Config) {
 		settings.Monitoring.Pprof = true
 		assignAddresses(settings, ReserveSubnet(t))
+		if _, isBenchmark := t.(*testing.B); !isBenchmark { // Clusters that run at the same time must not all choose the same cores.
+			for index := range settings.Nodes {
+				settings.Nodes[index].MaxProcs = 3
+			}
+		}
 		if configure != nil {
 			configure(settings)
 		}

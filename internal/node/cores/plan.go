@@ -1,0 +1,72 @@
+// Package cores divides a machine's cores among the nodes that run on it.
+//
+// Linux wakes a server on the core of the gateway that sent it a batch. The two then wait for each other
+// while another core is idle. So gateways get cores of their own. journal/core-placement.md has the measurements.
+package cores
+
+import (
+	"net"
+	"slices"
+
+	"tenure/internal/node/config"
+)
+
+const (
+	// minProcessorCount is an event loop, and background work.
+	minProcessorCount = 2
+	// minDividedCoreCount is the least number of cores that are divided. With fewer, a busy node needs the core that another leaves idle.
+	minDividedCoreCount = 4
+)
+
+// Plan is one node's share of a machine.
+type Plan struct {
+	// Cores lists the CPUs to which the node is confined. It is nil if the node may use all.
+	Cores []int
+	// SpareCores lists the servers' CPUs, which a gateway may borrow.
+	SpareCores []int
+	// ProcessorCount is the node's GOMAXPROCS.
+	ProcessorCount int
+}
+
+// FindNeighbors returns the nodes that run on the machine of self, including self, in the order of nodes.
+func FindNeighbors(nodes []config.Node, self config.Node) []config.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node config.Node) bool {
+		return node.Host != self.Host && !(hasLoopbackAddress(node) && hasLoopbackAddress(self))
+	})
+}
+
+func hasLoopbackAddress(node config.Node) bool {
+	host, _, _ := net.SplitHostPort(node.Address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// ComputePlan returns the share of self in the cores of neighbors. All neighbors compute consistent plans, without communication.
+func ComputePlan(neighbors []config.Node, self config.Node, cores []int) Plan {
+	if len(neighbors) < 2 {
+		return Plan{ProcessorCount: max(minProcessorCount, len(cores))}
+	}
+	counts, ordinal := map[config.Role]int{}, 0
+	for _, node := range neighbors {
+		if node.Name == self.Name {
+			ordinal = counts[node.Role]
+		}
+		counts[node.Role]++
+	}
+	// A request costs its gateway about as much as all servers together. Servers are rarely busy at the same time, so each role may use that half.
+	roleCoreCount := len(cores) / 2
+	if len(counts) == 1 {
+		roleCoreCount = len(cores)
+	}
+	gatewayCount := counts[config.RoleGateway]
+	plan := Plan{ProcessorCount: max(minProcessorCount, roleCoreCount/counts[self.Role])}
+	if gatewayCount == 0 || gatewayCount > roleCoreCount || len(cores) < minDividedCoreCount {
+		return plan
+	}
+	ownCount := roleCoreCount / gatewayCount
+	if plan.Cores = cores[gatewayCount*ownCount:]; self.Role == config.RoleGateway {
+		// It has a loop for each of its own cores, and for its part of the others.
+		loopCount := (len(cores) + gatewayCount - 1) / gatewayCount
+		plan = Plan{Cores: cores[ordinal*ownCount:][:ownCount], SpareCores: plan.Cores, ProcessorCount: loopCount + 1}
+	}
+	return plan
+}
