@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"slices"
 	"time"
 
 	"tenure/internal/platform/sched"
@@ -10,6 +11,8 @@ const (
 	// maxUncommittedBatches bounds the walk of Seal, and stops lease renewal while fence gets fail.
 	maxUncommittedBatches = 16
 	retryDelay            = 20 * time.Millisecond
+	// maxSpareBytes limits the buffer of a written batch that the next one reuses.
+	maxSpareBytes = 1 << 20
 	// latencySampleCount is the number of calls over which their mean time is smoothed.
 	latencySampleCount = 8
 )
@@ -65,10 +68,7 @@ func (l *Log) closeOpenBatch() (*pendingBatch, *header) {
 		batchHeader.Table = append(batchHeader.Table, l.table...)
 	}
 	closed.replayStart = batchHeader.ReplayStart
-	l.pending = append(l.pending, &pendingBatch{
-		records: make([]byte, 0, min(len(closed.records)*3/2, 1<<20)),
-		waiters: make([]Waiter, 0, len(closed.waiters)*3/2),
-	})
+	l.pending, l.spare = append(l.pending, l.spare), &pendingBatch{}
 	l.writerStarting = false
 	return closed, batchHeader
 }
@@ -82,11 +82,14 @@ func (l *Log) markWritten(written *pendingBatch, latency time.Duration) bool {
 	l.putCount--
 	for l.pending[0].written {
 		first := l.pending[0]
-		l.pending = l.pending[1:]
+		l.pending = slices.Delete(l.pending, 0, 1)
 		l.writtenPrefix++
 		l.writtenReplayStart = first.replayStart
 		l.pendingBytes -= len(first.records)
 		l.unchecked = append(l.unchecked, first.waiters...)
+		if clear(first.waiters); cap(first.records) <= maxSpareBytes {
+			*l.spare = pendingBatch{records: first.records[:0], waiters: first.waiters[:0]}
+		}
 	}
 	l.startWriter()
 	if l.checkerRunning {

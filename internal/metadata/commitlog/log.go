@@ -92,6 +92,8 @@ type Log struct {
 	writtenPrefix uint64
 	// pending[i] is batch writtenPrefix+1+i. The last element is the open batch.
 	pending []*pendingBatch
+	// spare is the next open batch. It has the buffers of a written one, which are still in the processor's cache.
+	spare *pendingBatch
 	// unchecked holds the waiters that need only a fence get that has not yet started.
 	unchecked []Waiter
 	// writtenReplayStart and committedReplayStart are from the headers of batches writtenPrefix and committed.
@@ -109,7 +111,7 @@ type Log struct {
 func Start(ctx context.Context, runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, options Options, logger *slog.Logger) *Log {
 	log := &Log{
 		runtime: runtime, store: store, partition: getPartition(incarnation), options: options, logger: logger,
-		pending: []*pendingBatch{{}},
+		pending: []*pendingBatch{{}}, spare: &pendingBatch{},
 	}
 	log.ctx, log.cancel = context.WithCancel(ctx)
 	log.startRenewal()

@@ -12,8 +12,12 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// preloadConcurrency limits the summary reads that one Preload has in flight.
-const preloadConcurrency = 2
+const (
+	// preloadConcurrency limits the summary reads that one Preload has in flight.
+	preloadConcurrency = 2
+	// typicalRunCount is the number of runs that a lookup handles without allocating.
+	typicalRunCount = 32
+)
 
 // Index is the ordered key-value map of one shard at one epoch. It is safe for concurrent use.
 type Index struct {
@@ -148,10 +152,18 @@ func (s *state) findImmutableEntry(key []byte, hash uint64, mayBlock bool) ([]by
 			return value, kind, nil
 		}
 	}
+	// The filters are found and probed in loops of their own, so that the cache misses of the probes overlap.
+	probes := make([]probe, 0, typicalRunCount)
 	for index := range s.filters {
-		if s.filters[index].excludesKey(key, hash) {
+		if filter, isInRange := s.filters[index].findFilter(s.runs[index], key); isInRange {
+			probes = append(probes, probe{filter, index})
+		}
+	}
+	for _, next := range probes {
+		if next.filter != nil && !next.filter.Contains(hash) {
 			continue
 		}
+		index := next.runIndex
 		part := s.runs[index].findSegment(key)
 		if !part.mayContain(hash) {
 			continue

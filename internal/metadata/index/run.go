@@ -155,8 +155,28 @@ func collectFilters(runs []*run) []runFilter {
 	return filters
 }
 
-func (f *runFilter) excludesKey(key []byte, hash uint64) bool {
-	return len(key) > 0 && key[0] > f.lastRange || f.filter.Fingerprints != nil && !f.filter.Contains(hash)
+// probe is the filter of one run for a key, or nil if that is not loaded.
+type probe struct {
+	filter   *xorfilter.BinaryFuse[uint16]
+	runIndex int
+}
+
+// findFilter returns the filter of a probe of source, unless key is outside the run's range.
+func (f *runFilter) findFilter(source *run, key []byte) (filter *xorfilter.BinaryFuse[uint16], isInRange bool) {
+	switch {
+	case len(key) > 0 && key[0] > f.lastRange:
+		return nil, false
+	case f.filter.Fingerprints != nil:
+		return &f.filter, true
+	}
+	part := source.findSegment(key)
+	if part == nil {
+		return nil, false
+	}
+	if loaded := part.summary.Load(); loaded != nil {
+		filter = &loaded.filter
+	}
+	return filter, true
 }
 
 // mayContain returns false only if s is nil, or its filter is loaded and excludes hash.

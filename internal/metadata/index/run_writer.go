@@ -17,6 +17,8 @@ const (
 	maxSegmentBytes = 16 << 20
 	// putBatchSize is the number of values that a runWriter buffers and then puts in parallel.
 	putBatchSize = 8
+	// A segment with more than SegmentEntryCount/rangeSplitDivisor entries ends where the first byte of the keys changes.
+	rangeSplitDivisor = 4
 )
 
 // runWriter streams ascending entries into a new run, with bounded memory.
@@ -40,15 +42,20 @@ type runWriter struct {
 	blockWriteTimes []int64
 	sampler         sampler
 	directories     directoryBuilder
-	chunkBlocks     [][]byte
-	chunkBytes      int
+	chunk           []byte
 	block           []byte
 	filterBuilder   xorfilter.BinaryFuseBuilder
 }
 
 // addEntry appends item, whose key has the given hash and is greater than every earlier key.
 func (w *runWriter) addEntry(item *entry, hash uint64) error {
-	previousKey := w.record.LastKey
+	previousKey, options := w.record.LastKey, &w.index.store.options
+	// Every create looks up its request ID, in a key range that has few entries. A filter of their own stays in the processor's cache.
+	if len(w.hashes) > options.SegmentEntryCount/rangeSplitDivisor && getSharedPrefixLength(previousKey, item.key) == 0 {
+		if err := w.finishSegment(); err != nil {
+			return err
+		}
+	}
 	if len(w.block) == 0 {
 		separator := item.key
 		if w.record.EntryCount > 0 {
@@ -57,7 +64,6 @@ func (w *runWriter) addEntry(item *entry, hash uint64) error {
 		w.blockSeparators, previousKey = append(w.blockSeparators, bytes.Clone(separator)), nil
 		w.blockWriteTimes = append(w.blockWriteTimes, 0)
 	}
-	options := &w.index.store.options
 	w.recordWriteTime(item, options.getWriteTime(item))
 	if len(w.hashes) == 0 {
 		w.directories = newDirectoryBuilder(options.MaxDirectoryBytes)
@@ -78,7 +84,7 @@ func (w *runWriter) addEntry(item *entry, hash uint64) error {
 		if err := w.finishSegment(); err != nil {
 			return err
 		}
-	case w.chunkBytes+options.BlockBytes > options.ChunkBytes:
+	case len(w.chunk)+options.BlockBytes > options.ChunkBytes:
 		w.finishChunk()
 	}
 	if len(w.bufferedValues) < putBatchSize {
@@ -117,22 +123,24 @@ func (w *runWriter) finishBlock() {
 	if len(w.block) == 0 {
 		return
 	}
-	wrapped := envelope.Wrap(formatVersion, w.block)
+	if w.chunk == nil && len(w.block) >= w.index.store.options.BlockBytes {
+		w.chunk = make([]byte, 0, w.index.store.options.ChunkBytes+w.index.store.options.BlockBytes)
+	}
 	if len(w.blockOffsets) == 0 {
 		w.blockOffsets = append(w.blockOffsets, 0)
 	}
-	w.blockOffsets = append(w.blockOffsets, w.blockOffsets[len(w.blockOffsets)-1]+uint32(len(wrapped)))
-	w.chunkBlocks, w.chunkBytes, w.block = append(w.chunkBlocks, wrapped), w.chunkBytes+len(wrapped), w.block[:0]
+	previousBytes := len(w.chunk)
+	w.chunk, w.block = envelope.Append(w.chunk, formatVersion, w.block), w.block[:0]
+	w.blockOffsets = append(w.blockOffsets, w.blockOffsets[len(w.blockOffsets)-1]+uint32(len(w.chunk)-previousBytes))
 }
 
 func (w *runWriter) finishChunk() {
 	w.finishBlock()
-	if len(w.chunkBlocks) == 0 {
+	if len(w.chunk) == 0 {
 		return
 	}
-	w.bufferedValues = append(w.bufferedValues, bytes.Join(w.chunkBlocks, nil))
+	w.bufferedValues, w.chunk = append(w.bufferedValues, w.chunk), nil
 	w.chunkEnds = append(w.chunkEnds, uint32(len(w.blockSeparators)))
-	w.chunkBlocks, w.chunkBytes = w.chunkBlocks[:0], 0
 }
 
 func (w *runWriter) finishSegment() error {

@@ -31,11 +31,16 @@ func Wrap(version byte, parts ...[]byte) []byte {
 	for _, part := range parts {
 		size += len(part)
 	}
-	value := append(make([]byte, 0, size), version)
+	return Append(make([]byte, 0, size), version, parts...)
+}
+
+// Append appends the result of Wrap to destination.
+func Append(destination []byte, version byte, parts ...[]byte) []byte {
+	value := append(destination, version)
 	for _, part := range parts {
 		value = append(value, part...)
 	}
-	return binary.LittleEndian.AppendUint32(value, ComputeChecksum(value))
+	return binary.LittleEndian.AppendUint32(value, ComputeChecksum(value[len(destination):]))
 }
 
 // Unwrap verifies value and returns its payload, which aliases value.
