@@ -8,7 +8,7 @@
 // decides when to campaign (R12). Winning an election creates a term, which commits maps and has one part for each job:
 //
 //   - ownershipManager admits and seals members, and assigns and moves shards (R8 to R11). It applies slowMemberPolicy
-//     to the pings that gatewayTable collects from heartbeats.
+//     to the pings that gatewayTable collects from heartbeats, and the utilizations that probes return.
 //   - weightManager gives hot shards a weight, which the placement in package clustermap balances.
 //   - storageManager registers and polls storage servers (R23, R24), and allocates volumes. Its repairer copies
 //     replicas (R18, R27).

@@ -28,7 +28,11 @@ func (r *Router) Call(request Request, timeout time.Duration) (*Reply, error) {
 		r.watcher.RequestRefresh()
 		return nil, fmt.Errorf("%w: no controller is elected", ErrNotController)
 	}
-	reply, err := Execute.Call(r.endpoint, current.FindMember(current.Controller).GetPeer(), timeout, &request)
+	method := Execute
+	if request.Status { // Its reply is large.
+		method = method.WithLane(rpc.LaneInteractive)
+	}
+	reply, err := method.Call(r.endpoint, current.FindMember(current.Controller).GetPeer(), timeout, &request)
 	isRefusal := errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrRejected) || errors.Is(err, ErrDeferred) || errors.Is(err, object.ErrUnavailable)
 	if err != nil && !isRefusal || err == nil && reply.MapVersion > r.watcher.GetMap().Version {
 		r.watcher.RequestRefresh()
