@@ -71,6 +71,9 @@ completed one (`Membership.HasCaughtUp`). A new backend looks the same, which le
 | The first layout lists the disks' IDs | Any server may create that layout, and each version must have one content |
 | Each disk records that it saw every server without a layout, and none adopts the first layout before all have recorded that | Chosen: one more round at the first start |
 
+Two old snapshots lose the same writes as two empty disks. A disk is known to be old if a peer has recorded a later boot than the disk's own, and then counts as
+empty. A blocked server therefore takes no boot ID, which would make the right disk look old when it returns. Snapshots from the current boot stay undetected.
+
 A set that a move creates needs nothing: it catches up while it has no slot. As a second check, the controller does not seal a log that lacks
 a checkpoint which the map says it holds. That alone would not have sufficed, since a stale replica has the checkpoint and lacks only later batches.
 

@@ -64,6 +64,31 @@ func TestReplicaSetWithTwoEmptyDisksAnswersNothing(t *testing.T) {
 	}
 }
 
+// Both snapshots are from before a restart, which the third server has recorded.
+func TestReplicaSetWithTwoOldDisksAnswersNothing(t *testing.T) {
+	runOnBothModels(t, 4, func(t *testing.T, c *testCluster) {
+		oldDisks := []*localstore.MemoryDisk{c.servers[0].disk.Clone(), c.servers[1].disk.Clone()}
+		c.restartWithEmptyDisks(nil)
+		c.waitForCatchUp(time.Second)
+		c.crashServer(2)
+		putKeys(t, c.client, logPartition, "key")
+		currentDisks := []*localstore.MemoryDisk{c.servers[0].disk, c.servers[1].disk}
+		restartWith := func(disks []*localstore.MemoryDisk) {
+			for index, disk := range disks {
+				c.crashServer(index)
+				c.servers[index].disk = disk
+			}
+			c.restartWithEmptyDisks(nil)
+		}
+		restartWith(oldDisks)
+		c.requireNoQuorum()
+		require.Contains(t, c.getStatus(2).DescribeCatchUp(), "backend-00 and backend-01 share keys")
+		restartWith(currentDisks)
+		c.waitForCatchUp(time.Second)
+		requireValue(t, c.client, logPartition, "key", "key")
+	})
+}
+
 func TestAcceptLossNeedsOneDiskOfEachReplicaSet(t *testing.T) {
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		replicas := c.findLogReplicas()

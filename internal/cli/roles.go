@@ -29,7 +29,7 @@ certificate and reopen its access log, and has no effect on other roles.`,
 	name := command.Flags().String("name", "", "name of the node in the configuration file")
 	var arguments node.Arguments
 	if role == config.RoleBackend {
-		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "refill an empty data_dir from the only disk that is left of its three, which may lack the latest writes")
+		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "refill an empty or old data_dir from the only disk that is left of its three, which may lack the latest writes")
 	}
 	if role == config.RoleMetadata {
 		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "start although the backend disks were rolled back, and give up every later write")

@@ -29,6 +29,8 @@ func init() {
 			setTest("internal/cluster/identity", "TestEmptyDisksFormClusterOnlyOnRequest"),
 		newMutant(24, "a replica set catches up with two empty disks", "backend/replication/recovery.go", "if len(names) <= 1 ||", "if len(names) <= 2 ||").
 			setTest("internal/backend", "TestReplicaSetWithTwoEmptyDisksAnswersNothing"),
+		newMutant(24, "a replica set catches up with two old disks", "backend/replication/recovery.go", "return stored.IsOld || latest", "return false && latest").
+			setTest("internal/backend", "TestReplicaSetWithTwoOldDisksAnswersNothing"),
 		newMutant(9, "a log is sealed without a checkpoint that the map names", "controller/ownership.go", "!slices.ContainsFunc(sealed.Checkpoints, isInLog)", "!slices.ContainsFunc(sealed.Checkpoints, isInLog) && false").
 			setTest("internal/controller", "TestLogThatLacksAnOpenedShardIsNotSealed"),
 		newMutant(24, "a backend disk serves another creation", "cluster/identity/admission.go", "1 + backends.countMembers(own)", "1 + len(backends.joined)").

@@ -179,6 +179,8 @@ type Membership struct {
 	OwnBootID uint64
 	// HasCaughtUp means that this disk has completed a catch-up, or is older than the set's first write. Otherwise it may replace a lost one.
 	HasCaughtUp bool
+	// IsOld means that the name has run on another disk, or on a later state of this one, and that no catch-up has ended since.
+	IsOld bool
 }
 
 // ScrubPosition is what a server stores about its scrub: the first key that the current pass has not verified.
@@ -286,10 +288,10 @@ type Status struct {
 	LayoutVersion uint64  `json:"layout_version"`
 	// IsLayoutUnconfirmed means that the layout gives the server no keys, and may be outdated.
 	IsLayoutUnconfirmed bool `json:"-"`
-	// IsRefilling means that the disk has not yet completed its first catch-up in some replica set that holds keys.
+	// IsRefilling means that the disk was empty or old, and has yet to catch up in some replica set that holds keys.
 	IsRefilling bool `json:"-"`
-	// EmptyServers names the servers, this one included, whose empty disks keep a replica set from catching up (R24).
-	EmptyServers []string `json:"empty_servers"`
+	// BlockingServers names the servers, this one included, whose empty or old disks keep a replica set from catching up (R24).
+	BlockingServers []string `json:"blocking_servers"`
 	// SlotCount slots have a replica here, or are moving to or from here.
 	SlotCount int `json:"slot_count"`
 	// GroupCount groups have a replica here, and CaughtUpGroupCount of those count toward quorums.

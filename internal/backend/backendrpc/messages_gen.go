@@ -2077,9 +2077,9 @@ func (z *ListRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Boots"
-	o = append(o, 0x84, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+	o = append(o, 0x85, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.Boots {
 		// map header, size 2
@@ -2102,6 +2102,9 @@ func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "HasCaughtUp"
 	o = append(o, 0xab, 0x48, 0x61, 0x73, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 	o = msgp.AppendBool(o, z.HasCaughtUp)
+	// string "IsOld"
+	o = append(o, 0xa5, 0x49, 0x73, 0x4f, 0x6c, 0x64)
+	o = msgp.AppendBool(o, z.IsOld)
 	return
 }
 
@@ -2200,6 +2203,12 @@ func (z *Membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasCaughtUp")
 				return
 			}
+		case "IsOld":
+			z.IsOld, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsOld")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2218,7 +2227,7 @@ func (z *Membership) Msgsize() (s int) {
 	for za0001 := range z.Boots {
 		s += 1 + 3 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Boots[za0001].Address)
 	}
-	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize
+	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.BoolSize
 	return
 }
 
@@ -3192,11 +3201,11 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsRefilling"
 	o = append(o, 0xab, 0x49, 0x73, 0x52, 0x65, 0x66, 0x69, 0x6c, 0x6c, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.IsRefilling)
-	// string "EmptyServers"
-	o = append(o, 0xac, 0x45, 0x6d, 0x70, 0x74, 0x79, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.EmptyServers)))
-	for za0001 := range z.EmptyServers {
-		o = msgp.AppendString(o, z.EmptyServers[za0001])
+	// string "BlockingServers"
+	o = append(o, 0xaf, 0x42, 0x6c, 0x6f, 0x63, 0x6b, 0x69, 0x6e, 0x67, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.BlockingServers)))
+	for za0001 := range z.BlockingServers {
+		o = msgp.AppendString(o, z.BlockingServers[za0001])
 	}
 	// string "SlotCount"
 	o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -3320,26 +3329,26 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsRefilling")
 				return
 			}
-		case "EmptyServers":
+		case "BlockingServers":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "EmptyServers")
+				err = msgp.WrapError(err, "BlockingServers")
 				return
 			}
 			if zb0002 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.EmptyServers) >= int(zb0002) {
-				z.EmptyServers = (z.EmptyServers)[:zb0002]
+			if cap(z.BlockingServers) >= int(zb0002) {
+				z.BlockingServers = (z.BlockingServers)[:zb0002]
 			} else {
-				z.EmptyServers = make([]string, zb0002)
+				z.BlockingServers = make([]string, zb0002)
 			}
-			for za0001 := range z.EmptyServers {
-				z.EmptyServers[za0001], bts, err = msgp.ReadStringBytes(bts)
+			for za0001 := range z.BlockingServers {
+				z.BlockingServers[za0001], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "EmptyServers", za0001)
+					err = msgp.WrapError(err, "BlockingServers", za0001)
 					return
 				}
 			}
@@ -3516,9 +3525,9 @@ func (z *Status) Msgsize() (s int) {
 	} else {
 		s += z.Layout.Msgsize()
 	}
-	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 12 + msgp.BoolSize + 13 + msgp.ArrayHeaderSize
-	for za0001 := range z.EmptyServers {
-		s += msgp.StringPrefixSize + len(z.EmptyServers[za0001])
+	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 12 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
+	for za0001 := range z.BlockingServers {
+		s += msgp.StringPrefixSize + len(z.BlockingServers[za0001])
 	}
 	s += 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
 	for za0002 := range z.FailingPeers {

@@ -33,7 +33,7 @@ type Options struct {
 	ScrubPeriod time.Duration
 	// MaxMovingSlots limits the slots that move at a time.
 	MaxMovingSlots int
-	// AcceptsLoss lets an emptied disk catch up in a replica set that has only one other disk left (R24),
+	// AcceptsLoss lets an emptied or old disk catch up in a replica set that has only one other disk left (R24),
 	// and a disk that is known to be old catch up without a peer that an operator excludes (R25).
 	AcceptsLoss bool
 }

@@ -69,11 +69,16 @@ func (r *replicaSet) chooseBoot(membership *backendrpc.Membership) error {
 		s.stop(err)
 		return err
 	}
+	// A boot on this disk would make the right one look old when it returns.
+	if slices.Contains(r.listBlockingDisks(membership, s.view.Load()), s.self.Name) {
+		return errAwaitingPeers
+	}
 	boot := backendrpc.Boot{Address: s.self.Address}
 	boot.ID = (recorded.ID>>generationShift+1)<<generationShift | uint64(uint32(s.endpoint.Runtime.Random()))&^1
 	r.bootID.Store(boot.ID)
 	return r.updateMembership(func(next *backendrpc.Membership) {
 		if next.Boots[r.position].GetRunID() == recorded.GetRunID() {
+			next.IsOld = isOldDisk(next, next, r.position)
 			raiseBoot(next, r.position, boot)
 			next.OwnBootID = boot.ID
 		}
@@ -129,17 +134,24 @@ func (r *replicaSet) listRequiredPeers(membership *backendrpc.Membership) []*pee
 	return required
 }
 
-// listBlockingDisks returns the names of the members whose disks have never caught up, if they keep the set from
-// catching up. Two such disks may replace the only two that hold an acknowledged write (R24).
+// isOldDisk reports whether the disk that holds stored has missed a run of the member at position, by its own record or by latest.
+func isOldDisk(stored, latest *backendrpc.Membership, position int) bool {
+	return stored.IsOld || latest.Boots[position].GetRunID() > stored.OwnBootID
+}
+
+// listBlockingDisks returns the names of the members whose disks have never caught up or are known to be old, if they keep
+// the set from catching up. Two such disks may replace the only two that hold an acknowledged write (R24).
 func (r *replicaSet) listBlockingDisks(membership *backendrpc.Membership, current *view) (names []string) {
 	if len(current.setGroups[r.members]) == 0 {
 		return nil
 	}
-	if !membership.HasCaughtUp {
+	if !membership.HasCaughtUp || isOldDisk(membership, membership, r.position) {
 		names = append(names, r.server.self.Name)
 	}
 	for _, remote := range r.peers {
-		if heartbeat := remote.getState().heartbeat; heartbeat != nil && !heartbeat.Membership.HasCaughtUp && !r.canSkipPeer(membership, remote) {
+		if heartbeat := remote.getState().heartbeat; heartbeat == nil || r.canSkipPeer(membership, remote) {
+			continue
+		} else if !heartbeat.Membership.HasCaughtUp || isOldDisk(&heartbeat.Membership, membership, remote.position) {
 			names = append(names, remote.name)
 		}
 	}
@@ -185,7 +197,7 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	if err := r.updateMembership(func(next *backendrpc.Membership) { next.HasCaughtUp = true }); err != nil {
+	if err := r.updateMembership(func(next *backendrpc.Membership) { next.HasCaughtUp, next.IsOld = true, false }); err != nil {
 		return err
 	}
 	r.caughtUpBootID.Store(bootID)

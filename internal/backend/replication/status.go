@@ -74,7 +74,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 	if latest, _ := s.directory.GetPlacement(); status.GroupCount == 0 && (!s.directory.HasComparedLayout() || latest.Version > current.Version) {
 		status.IsLayoutUnconfirmed = true
 	}
-	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers, &status.EmptyServers} {
+	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers, &status.BlockingServers} {
 		slices.Sort(*names)
 		*names = slices.Compact(*names)
 	}
@@ -90,7 +90,7 @@ func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
 		}
 	}
 	if !r.isCaughtUp(membership) {
-		status.EmptyServers = append(status.EmptyServers, r.listBlockingDisks(membership, current)...)
+		status.BlockingServers = append(status.BlockingServers, r.listBlockingDisks(membership, current)...)
 	}
 	status.RefusesGrowth = status.RefusesGrowth || r.getSpaceLevel() >= backend.SpaceLow
 	status.RefusesDeletes = status.RefusesDeletes || r.getSpaceLevel() >= backend.SpaceExhausted

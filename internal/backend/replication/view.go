@@ -30,11 +30,12 @@ func (v *view) holdsSlot(slot int) bool {
 	return v.Version == 0 || slices.ContainsFunc(v.Slots[slot].ListSets(), func(set backendrpc.ReplicaSet) bool { return set.FindPosition(v.selfIndex) >= 0 })
 }
 
-// isRefilling reports whether the disk has yet to catch up for the first time in a set that holds keys.
+// isRefilling reports whether the disk was empty or old, and has yet to catch up in a set that holds keys.
 // It may stand in for one that is not mounted, so no slot moves to it.
 func (v *view) isRefilling() bool {
 	return slices.ContainsFunc(v.activeSets, func(set *replicaSet) bool {
-		return len(v.setGroups[set.members]) > 0 && !set.membership.Load().HasCaughtUp
+		membership := set.membership.Load()
+		return len(v.setGroups[set.members]) > 0 && (!membership.HasCaughtUp || membership.IsOld)
 	})
 }
 
