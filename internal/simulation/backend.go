@@ -38,6 +38,9 @@ func (c *cluster) startReplica(ctx context.Context, n *node, environment role.En
 			c.Fail(fmt.Errorf("%s exited: %w", n.name, reason))
 		}
 		c.Schedule(0, process.Crash)
+		if n.replicaDisk.GetFaults() == (localstore.DiskFaults{}) { // A stalled task reports its error after the end of the fault.
+			c.Schedule(supervisorDelay, func() { c.startNode(n) })
+		}
 	}
 	n.replica, err = replication.Start(ctx, replication.Dependencies{
 		Endpoint: environment.Endpoint, Topology: c.topology, Name: n.name, Store: n.replicaDisk.Open(process, diskLatency), Logger: environment.Logger, Exit: exit,

@@ -50,7 +50,8 @@ func (d *MemoryDisk) SetFaults(faults DiskFaults) {
 	d.faults = faults
 }
 
-func (d *MemoryDisk) getFaults() DiskFaults {
+// GetFaults returns the faults of the disk.
+func (d *MemoryDisk) GetFaults() DiskFaults {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.faults
@@ -153,7 +154,7 @@ func (s *memoryStore) Read(class backend.Class, key []byte) (*buffer.Buffer, err
 	if err := s.accessClass(class, func(values map[string][]byte) { value, found = values[string(key)] }); err != nil {
 		return nil, err
 	}
-	if s.disk.getFaults().FailsReads {
+	if s.disk.GetFaults().FailsReads {
 		return nil, ErrInjected
 	}
 	if !found {
@@ -178,8 +179,8 @@ func (s *memoryStore) ReadCached(class backend.Class, key []byte) *buffer.Buffer
 
 func (s *memoryStore) Commit(class backend.Class, mutations []Mutation) error {
 	s.runtime.Sleep(s.syncDuration / 2)
-	faults := s.disk.getFaults()
-	for ; faults.StallsWrites; faults = s.disk.getFaults() {
+	faults := s.disk.GetFaults()
+	for ; faults.StallsWrites; faults = s.disk.GetFaults() {
 		s.runtime.Sleep(stallPollInterval)
 	}
 	if faults.FailsWrites && !faults.AppliesFailedWrites {
