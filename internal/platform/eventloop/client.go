@@ -24,8 +24,6 @@ type ClientHandler interface {
 // input is queued. So the number of stacks, which the garbage collector scans, follows the requests in progress.
 type clientState struct {
 	handler ClientHandler
-	// serve is Connection.serveInput, bound once.
-	serve func()
 	// loopCount is the Pool.clientLoopCount among which the loop was selected.
 	loopCount uint32
 	// task is nil while the client is idle.
@@ -65,7 +63,7 @@ func (c *Connection) moveToList(list *clientList, now time.Duration) {
 
 // Serve makes handler serve a connection of Listener.Accept.
 func (c *Connection) Serve(handler ClientHandler) {
-	c.handler, c.serve = handler, c.serveInput
+	c.handler = handler
 	c.loop.retain()
 	c.joinLoop()
 }
@@ -95,7 +93,7 @@ func (l *Loop) runClientInput() {
 		client := l.clientInput.first
 		client.inputDelay.Add(int64(now - client.listedTime))
 		if client.moveToList(nil, 0); client.task == nil {
-			client.task = l.assignTask(client.serve, priorityRunning)
+			client.task = l.assignTask(l.serveClient, priorityRunning)
 			client.task.client = client
 		}
 		l.runTask(client.task)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -50,7 +51,7 @@ func (d *direction) wakeWaiter() {
 type Connection struct {
 	pool          *Pool
 	descriptor    int
-	local, remote net.Addr
+	local, remote netip.AddrPort
 	isClosed      atomic.Bool
 	loop          *Loop
 
@@ -72,7 +73,7 @@ func (l *Loop) Adopt(socket *net.TCPConn) (*Connection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the socket of %s: %w", socket.RemoteAddr(), err)
 	}
-	return l.newConnection(descriptor, socket.LocalAddr(), socket.RemoteAddr()), nil
+	return l.newConnection(descriptor, socket.LocalAddr().(*net.TCPAddr).AddrPort(), socket.RemoteAddr().(*net.TCPAddr).AddrPort()), nil
 }
 
 // duplicateDescriptor returns a descriptor that is unknown to Go's poller, which would wake a thread for each of its events.
@@ -85,7 +86,7 @@ func duplicateDescriptor(socket syscall.Conn) (duplicate int, err error) {
 	return duplicate, cmp.Or(controlErr, err)
 }
 
-func (l *Loop) newConnection(descriptor int, local, remote net.Addr) *Connection {
+func (l *Loop) newConnection(descriptor int, local, remote netip.AddrPort) *Connection {
 	created := &Connection{pool: l.pool, loop: l, descriptor: descriptor, local: local, remote: remote}
 	created.reading.isReady, created.writing.isReady = true, true
 	return created
@@ -195,7 +196,7 @@ func (c *Connection) transferBytes(operation string, trap uintptr, transfer *dir
 			}
 			err = os.NewSyscallError(operation, errno)
 		}
-		return 0, &net.OpError{Op: operation, Net: "tcp", Source: c.local, Addr: c.remote, Err: err}
+		return 0, &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 	}
 }
 
@@ -291,10 +292,10 @@ func (c *Connection) Close() error {
 }
 
 // LocalAddr implements net.Conn.
-func (c *Connection) LocalAddr() net.Addr { return c.local }
+func (c *Connection) LocalAddr() net.Addr { return net.TCPAddrFromAddrPort(c.local) }
 
 // RemoteAddr implements net.Conn.
-func (c *Connection) RemoteAddr() net.Addr { return c.remote }
+func (c *Connection) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.remote) }
 
 // SetDeadline implements net.Conn.
 func (c *Connection) SetDeadline(deadline time.Time) error {

@@ -21,7 +21,7 @@ func (p *Pool) Listen(listener *net.TCPListener) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the listener on %s: %w", listener.Addr(), err)
 	}
-	return &Listener{p.loops[0].newConnection(descriptor, listener.Addr(), nil)}, nil
+	return &Listener{p.loops[0].newConnection(descriptor, listener.Addr().(*net.TCPAddr).AddrPort(), netip.AddrPort{})}, nil
 }
 
 // Start runs acceptor as the only task that may call Accept. The socket closes when it returns.
@@ -61,12 +61,12 @@ func (l *Listener) Accept() (*Connection, error) {
 	}
 }
 
-func convertAddress(address unix.Sockaddr) *net.TCPAddr {
+func convertAddress(address unix.Sockaddr) netip.AddrPort {
 	switch typed := address.(type) {
 	case *unix.SockaddrInet4:
-		return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4(typed.Addr), uint16(typed.Port)))
+		return netip.AddrPortFrom(netip.AddrFrom4(typed.Addr), uint16(typed.Port))
 	case *unix.SockaddrInet6:
-		return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom16(typed.Addr).Unmap(), uint16(typed.Port)))
+		return netip.AddrPortFrom(netip.AddrFrom16(typed.Addr).Unmap(), uint16(typed.Port))
 	}
-	return &net.TCPAddr{}
+	return netip.AddrPort{}
 }

@@ -41,7 +41,9 @@ type Loop struct {
 	postponed []*task
 	// clientInput holds the clients whose input has arrived, and idleClients those without a request. Both are in order of time.
 	clientInput, idleClients clientList
-	turnStart                time.Duration
+	// serveClient is the function of every client's task.
+	serveClient func()
+	turnStart   time.Duration
 }
 
 // GetIndex returns the position of the loop in its Pool.
@@ -147,6 +149,7 @@ func (l *Loop) stop() {
 }
 
 func (l *Loop) run() {
+	l.serveClient = func() { l.current.Load().client.serveInput() }
 	for l.turnStart = l.pool.Now(); l.pollEvents(); {
 		l.runQueuedTasks(priorityRunning)
 		l.runClientInput()
