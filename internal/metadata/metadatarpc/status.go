@@ -10,7 +10,7 @@ import (
 
 // The methods of a metadata server.
 var (
-	Execute       = rpc.NewMethod[Request, Reply]("metadata.execute", rpc.LaneInteractive)
+	Execute       = rpc.NewMethod[Request, Reply]("metadata.execute", rpc.LaneBatched)
 	GetStatistics = rpc.NewMethod[rpc.Empty, Statistics]("metadata.get_statistics", rpc.LaneInteractive)
 )
 

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -25,6 +25,9 @@ const (
 	dialBurstCount      = 64
 	maxDialAttemptCount = 3
 )
+
+// errClockJump closes a connection, so that the next one measures the offset between the clocks again.
+var errClockJump = errors.New("the peer dropped a request before its deadline, so a clock has jumped")
 
 // peer is the sequence of connections from one loop to one node on one lane.
 type peer struct {
@@ -61,20 +64,15 @@ func (p *peer) send(call *rpc.Call) error {
 	return errClosed
 }
 
-type pendingCall struct {
-	deadline time.Duration
-	method   rpc.MethodID
-	done     func(message []byte, attachment *buffer.Buffer, err error)
-}
-
 // clientConnection sends requests and receives their replies. Its one timer
 // expires calls and closes the connection when it is idle.
 type clientConnection struct {
 	sendQueue
 	peer *peer
 
-	pending      map[uint64]pendingCall
-	lastCallID   uint64
+	pending      pendingCalls
+	pacer        pacer
+	clock        clockSender
 	lastCallTime time.Duration
 	timer        *time.Timer
 	timerTime    time.Duration
@@ -83,7 +81,7 @@ type clientConnection struct {
 }
 
 func newClientConnection(target *peer) *clientConnection {
-	connection := &clientConnection{peer: target, pending: map[uint64]pendingCall{}}
+	connection := &clientConnection{peer: target, clock: clockSender{lane: target.lane}}
 	connection.initialize(target.transport)
 	return connection
 }
@@ -108,35 +106,26 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		c.queuedBytes >= smallQueueBytes && c.peer.lane != rpc.LaneLiveness && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
 		return true, rpc.ErrOverloaded
 	}
-	c.lastCallID++
-	if err := c.enqueueLocked(frameHeader{callID: c.lastCallID, tag: uint32(call.Method), time: deadline}, call.Message, call.Attachment); err != nil {
+	callID := c.pending.getNextID()
+	if err := c.enqueueLocked(frameHeader{callID: callID, tag: uint32(call.Method), time: deadline}, call.Message, call.Attachment); err != nil {
 		return true, err
 	}
-	c.pending[c.lastCallID] = pendingCall{deadline: deadline, method: call.Method, done: call.Done}
+	c.pending.add(pendingCall{id: callID, deadline: deadline, method: call.Method, done: call.Done})
 	c.peer.health.RecordStart(call.Method)
 	return true, nil
 }
 
 func (c *clientConnection) expireCalls() {
-	var expired []pendingCall
 	c.mutex.Lock()
 	now, idleTimeout := c.transport.getTime(), c.transport.options.IdleTimeout
-	wakeTime := now + idleTimeout
-	for callID, call := range c.pending {
-		if call.deadline <= now {
-			expired = append(expired, call)
-			delete(c.pending, callID)
-		} else {
-			wakeTime = min(wakeTime, call.deadline)
-		}
-	}
-	if len(c.pending) == 0 {
+	expired, wakeTime := c.pending.removeExpired(now, now+idleTimeout)
+	if c.pending.getCount() == 0 {
 		wakeTime = c.lastCallTime + idleTimeout
 	}
 	if wakeTime <= now {
 		c.shutDownLocked(0)
 	} else if !c.closed {
-		c.timerTime = max(wakeTime, now+minScanInterval+time.Duration(len(c.pending))*scanIntervalPerCall)
+		c.timerTime = max(wakeTime, now+minScanInterval+time.Duration(len(c.pending.slots))*scanIntervalPerCall)
 		c.timer.Reset(c.timerTime - now)
 	}
 	c.mutex.Unlock()
@@ -178,8 +167,7 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 		}
 		c.fail(err)
 	}, func() {
-		clock := clockSender{transport: transport, lane: c.peer.lane}
-		if err := c.writeFrames(clock.encodeFrame); err != nil {
+		if err := c.writeFrames(c.prepareWrite); err != nil {
 			c.fail(err)
 		}
 	})
@@ -199,12 +187,22 @@ func (c *clientConnection) dialPeer() (net.Conn, error) {
 		transport.counters.dials.Add(1)
 		dialed, err := dialer.DialContext(transport.ctx, "tcp", c.peer.target.Address)
 		c.mutex.Lock()
-		isNeeded := len(c.pending) > 0
+		isNeeded := c.pending.getCount() > 0
 		c.mutex.Unlock()
 		if failure, ok := errors.AsType[net.Error](err); !ok || !failure.Timeout() || !isNeeded || attempt == maxDialAttemptCount {
 			return dialed, err
 		}
 	}
+}
+
+// prepareWrite implements writePolicy.
+func (c *clientConnection) prepareWrite() (prefix []byte, holdTime time.Duration) {
+	now := c.transport.getTime()
+	if holdTime = c.pacer.getHoldTime(now); holdTime > 0 && c.peer.lane == rpc.LaneBatched && c.batch.memoryBytes < maxHeldBytes {
+		return nil, holdTime
+	}
+	c.pacer.recordWrite(now, c.pending.lastID)
+	return c.clock.encodeFrame(now), 0
 }
 
 func (c *clientConnection) completeCall(reply frame) error {
@@ -213,18 +211,18 @@ func (c *clientConnection) completeCall(reply frame) error {
 	}
 	c.peer.health.RecordFrame()
 	c.mutex.Lock()
-	call, found := c.pending[reply.callID]
-	if found && reply.tag == tagExpired {
-		c.mutex.Unlock()
-		if remaining := call.deadline - c.transport.getTime(); remaining > 0 {
-			// A new connection measures the clocks' offset again.
-			return fmt.Errorf("the peer dropped a request %s before its deadline, so a clock has jumped", remaining)
-		}
-		return nil
+	if c.pacer.recordReply(reply.callID, c.transport.getTime) && c.batch.frameCount > 0 {
+		c.writerSignal.Notify()
 	}
-	delete(c.pending, reply.callID)
+	var call pendingCall
+	if found := c.pending.find(reply.callID); found != nil && reply.tag != tagExpired {
+		call = c.pending.remove(found)
+	} else if found != nil && found.deadline > c.transport.getTime() {
+		c.mutex.Unlock()
+		return errClockJump
+	}
 	c.mutex.Unlock()
-	if !found {
+	if call.id == 0 {
 		reply.attachment.Release()
 		return nil
 	}
@@ -248,8 +246,7 @@ func (c *clientConnection) fail(cause error) {
 		redialDelay = c.transport.options.RejectedRedialDelay
 	}
 	c.mutex.Lock()
-	pending := c.pending
-	c.pending = nil
+	pending, _ := c.pending.removeExpired(sched.Forever, 0)
 	c.shutDownLocked(c.transport.getTime() + redialDelay)
 	c.mutex.Unlock()
 	c.transport.counters.disconnectedCalls.Add(uint64(len(pending)))

@@ -15,15 +15,13 @@ const (
 
 // clockSender produces the clock frames of the dialing side.
 type clockSender struct {
-	transport *Transport
-	lane      rpc.Lane
-	nextTime  time.Duration
-	encoded   [headerBytes]byte
+	lane     rpc.Lane
+	nextTime time.Duration
+	encoded  [headerBytes]byte
 }
 
 // encodeFrame returns a clock frame if one is due, and otherwise nil.
-func (s *clockSender) encodeFrame() []byte {
-	now := s.transport.getTime()
+func (s *clockSender) encodeFrame(now time.Duration) []byte {
 	if now < s.nextTime {
 		return nil
 	}

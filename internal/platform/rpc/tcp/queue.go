@@ -1,7 +1,9 @@
 package tcp
 
 import (
+	"cmp"
 	"sync"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -132,16 +134,23 @@ func (q *sendQueue) exchangeFrames(connection *stream, deliver func(frame) error
 	return readFrames(connection, deliver)
 }
 
-// writeFrames sends each batch until the queue is closed or a write fails. getPrefix returns the frames that precede a batch.
-func (q *sendQueue) writeFrames(getPrefix func() []byte) error {
+// writePolicy runs under the queue's mutex before each write. It returns the frames that precede the batch, or else a time for which the batch waits.
+type writePolicy func() (prefix []byte, holdTime time.Duration)
+
+// writeFrames sends each batch until the queue is closed or a write fails.
+func (q *sendQueue) writeFrames(prepareWrite writePolicy) error {
 	var writing frameBatch
 	var segments [][]byte
-	for {
-		q.writerSignal.Wait(sched.Forever)
+	for timeout := sched.Forever; ; {
+		q.writerSignal.Wait(timeout)
+		var prefix []byte
+		var holdTime time.Duration
 		q.mutex.Lock()
 		destination, isClosed := q.destination, q.closed
-		if destination != nil {
-			q.batch, writing = writing, q.batch
+		if destination != nil && q.batch.frameCount > 0 {
+			if prefix, holdTime = prepareWrite(); holdTime == 0 {
+				q.batch, writing = writing, q.batch
+			}
 		}
 		if q.isUrgent {
 			q.socket.SetUrgent()
@@ -150,10 +159,10 @@ func (q *sendQueue) writeFrames(getPrefix func() []byte) error {
 		if isClosed {
 			return nil
 		}
-		if writing.frameCount == 0 {
+		if timeout = cmp.Or(holdTime, sched.Forever); writing.frameCount == 0 {
 			continue
 		}
-		segments = writing.appendSegments(append(segments[:0], getPrefix()))
+		segments = writing.appendSegments(append(segments[:0], prefix))
 		q.transport.counters.countWrite(writing.frameCount, segments)
 		if err := destination.writeSegments(segments); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"net"
 	"sync"
@@ -177,6 +178,9 @@ func (t *Transport) Send(call rpc.Call) {
 // getPeer returns the peer of the caller's loop, so that the reply arrives on the thread that waits for it.
 func (t *Transport) getPeer(target rpc.Peer, lane rpc.Lane) *peer {
 	loop := t.loops.GetLoop()
+	if isShared && lane == rpc.LaneBatched {
+		loop = t.loops.GetLoopAt(int(crc32.ChecksumIEEE([]byte(target.Name))))
+	}
 	table := &t.peers[loop.GetIndex()]
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

@@ -1,0 +1,61 @@
+package tcp
+
+import (
+	"cmp"
+	"os"
+	"strconv"
+	"time"
+)
+
+// These select the alternatives that journal/transport.md compares.
+var replyHoldPercent, _ = strconv.Atoi(os.Getenv("TENURE_REPLY_HOLD_PERCENT"))
+var isShared = os.Getenv("TENURE_CONNECTION_PER_LOOP") == ""
+var holdPercent, _ = strconv.Atoi(cmp.Or(os.Getenv("TENURE_HOLD_PERCENT"), "50"))
+
+const (
+	// maxReplyDelay limits a sample, so that a call that waits for a handoff does not delay later ones.
+	maxReplyDelay = 100 * time.Millisecond
+	// maxHeldBytes is the size from which a batch gains nothing by growing.
+	maxHeldBytes = 64 << 10
+)
+
+// pacer holds back a connection's requests while its previous write has no reply.
+type pacer struct {
+	// The latest write was at writtenAt, and had the calls after writtenAfterID up to writtenID.
+	writtenAt                 time.Duration
+	writtenAfterID, writtenID uint64
+	isAnswered                bool
+	// replyDelay is a moving average of the time from a write to the first reply to it or to a later write.
+	replyDelay time.Duration
+	// The write at sampledAt, whose calls follow sampledAfterID, gives the next sample. sampledAt is 0 if there is none.
+	sampledAt      time.Duration
+	sampledAfterID uint64
+}
+
+// getHoldTime returns how much longer the next write should wait for more requests.
+func (p *pacer) getHoldTime(now time.Duration) time.Duration {
+	if p.isAnswered {
+		return 0
+	}
+	return p.writtenAt + p.replyDelay*time.Duration(holdPercent)/100 - now
+}
+
+func (p *pacer) recordWrite(now time.Duration, lastCallID uint64) {
+	p.writtenAt, p.writtenAfterID, p.writtenID, p.isAnswered = now, p.writtenID, lastCallID, false
+	if p.sampledAt == 0 {
+		p.sampledAt, p.sampledAfterID = now, p.writtenAfterID
+	}
+}
+
+// recordReply reports whether the reply ends a hold.
+func (p *pacer) recordReply(callID uint64, getTime func() time.Duration) bool {
+	if p.sampledAt != 0 && callID > p.sampledAfterID {
+		p.replyDelay += (min(getTime()-p.sampledAt, maxReplyDelay) - p.replyDelay) / 8
+		p.sampledAt = 0
+	}
+	if p.isAnswered || callID <= p.writtenAfterID {
+		return false
+	}
+	p.isAnswered = true
+	return true
+}
