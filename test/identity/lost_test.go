@@ -151,7 +151,7 @@ func TestLostDisksOfEmptiedServers(t *testing.T) {
 func TestCacheDeletesItsLostObjects(t *testing.T) {
 	t.Parallel()
 	f, servers, keys := startLossFixture(t, 4)
-	f.requireCommand("bucket", "set", "bucket", "--cache-size", "1GiB")
+	f.requireCommand("bucket", "set", "bucket", "--cache-size", "1GiB", "--yes")
 	f.unmountDisks(servers...)
 	f.declareLost(servers)
 	f.requireRecreation(keys)

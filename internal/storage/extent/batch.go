@@ -15,6 +15,8 @@ const (
 	// A batch of targetBatchBytes does not wait for the one in flight. maxBatchBytes leaves room for one more small body in the largest append.
 	targetBatchBytes = 512 << 10
 	maxBatchBytes    = chunkPayloadBytes - smallBodyBytes
+	// A batch of minHandoverBytes is worth waking another event loop for, so that no loop sends the bodies of all others.
+	minHandoverBytes = 64 << 10
 	// A batch in flight holds back the next for at most overlapFactor times the mean latency, or minOverlapDelay.
 	overlapFactor   = 2
 	minOverlapDelay = 4 * time.Millisecond
@@ -97,7 +99,7 @@ func (b *batcher) scheduleBatch(loopIndex int, sender *batchedWrite) {
 	if b.isScheduled || !b.isSendable() {
 		return
 	}
-	if b.isScheduled = true; sender.loopIndex == loopIndex {
+	if b.isScheduled = true; sender.loopIndex == loopIndex || b.size < minHandoverBytes {
 		b.appender.runtime.GoOnLoop(b.flushTask)
 		return
 	}
