@@ -111,7 +111,7 @@ func (d *shardDestinations) findOwner() *ownerGates {
 // admitRequest returns nil once permit is held. It is the first step of every request that reads or writes objects.
 // cpuCost is the gateway's own work for the whole request.
 func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client, cpuCost int) error {
-	if client != nil && g.entrance.shedder.Admit(permit.Tenant.AccessKey, cpuCost, client.GetInputDelay()) != nil {
+	if client != nil && g.entrance.shedder.Admit(permit.Tenant, cpuCost, client.GetInputDelay()) != nil {
 		g.recordRefusal(permit.Tenant, Bottleneck{Role: RoleGateway})
 		return object.ErrOverloaded
 	}

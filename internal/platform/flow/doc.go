@@ -34,3 +34,5 @@ type Tenant struct {
 	// Document is the key of a patch. Patches of one key execute in series, so they queue apart from other requests.
 	Document string
 }
+
+func (t Tenant) getPath() [3]string { return [...]string{t.AccessKey, t.Bucket, t.Document} }

@@ -122,16 +122,21 @@ func TestGateKeepsGoodputAndRecovers(t *testing.T) {
 	}
 }
 
-func TestGateRefusesNoTenantBelowItsShare(t *testing.T) {
-	heavy := flow.Tenant{AccessKey: "a", Bucket: "cache", Document: "hot"}
-	for name, light := range map[string]flow.Tenant{
+// Each of lightTenants differs from heavyTenant at one level.
+var (
+	heavyTenant  = flow.Tenant{AccessKey: "a", Bucket: "cache", Document: "hot"}
+	lightTenants = map[string]flow.Tenant{
 		"access key": {AccessKey: "b", Bucket: "cache"}, "bucket": {AccessKey: "a", Bucket: "other"}, "document": {AccessKey: "a", Bucket: "cache"},
-	} {
+	}
+)
+
+func TestGateRefusesNoTenantBelowItsShare(t *testing.T) {
+	for name, light := range lightTenants {
 		for _, heavyCost := range []int{1, 9} {
 			t.Run(name, func(t *testing.T) {
 				runModel(t, 4, func(m *model) {
 					var flood *result
-					m.Go(func() { flood = m.offerLoad(3/float64(heavyCost), 5*time.Second, m.newSender(heavy, heavyCost)) })
+					m.Go(func() { flood = m.offerLoad(3/float64(heavyCost), 5*time.Second, m.newSender(heavyTenant, heavyCost)) })
 					m.Sleep(2 * time.Second)
 					beside := m.offerLoad(0.4, 3*time.Second, m.newSender(light, 1))
 					m.Sleep(2 * time.Second)
@@ -204,12 +209,12 @@ func TestResumedBacklogIsPacedAndNeverRefused(t *testing.T) {
 }
 
 // newLocalSender models a process whose CPU spends a tenth of a request's cost on its headers, and the rest only if it is admitted.
-func (m *model) newLocalSender(shedder *flow.Shedder, input *sched.Semaphore, accessKey string) func() error {
+func (m *model) newLocalSender(shedder *flow.Shedder, input *sched.Semaphore, tenant flow.Tenant) func() error {
 	return func() error {
 		arrivedAt := m.Now()
 		input.Acquire(1, sched.Forever)
 		defer input.Release(1)
-		err := shedder.Admit(accessKey, 1, m.Now()-arrivedAt)
+		err := shedder.Admit(tenant, 1, m.Now()-arrivedAt)
 		if m.runtime.Sleep(time.Second / capacity / 10); err == nil {
 			m.runtime.Sleep(time.Second / capacity * 9 / 10)
 		}
@@ -217,20 +222,24 @@ func (m *model) newLocalSender(shedder *flow.Shedder, input *sched.Semaphore, ac
 	}
 }
 
-func TestShedderRefusesOnlyTheHeavyKey(t *testing.T) {
-	runModel(t, 0, func(m *model) {
-		shedder, input := flow.NewShedder(m.runtime), sched.NewSemaphore(m.runtime, 1)
-		heavy, light := m.newLocalSender(shedder, input, "heavy"), m.newLocalSender(shedder, input, "light")
-		before := m.offerLoad(0.9, 2*time.Second, heavy)
-		var beside *result
-		m.Go(func() { beside = m.offerLoad(0.2, 5*time.Second, light) })
-		overload := m.offerLoad(3, 5*time.Second, heavy)
-		m.offerLoad(0.8, 2*time.Second, heavy)
-		after := m.offerLoad(0.8, time.Second, heavy)
-		m.Sleep(time.Second)
-		require.Zero(t, before.refusalCount+beside.refusalCount+after.refusalCount)
-		require.Less(t, beside.getP99(), time.Second)
-		require.Greater(t, overload.getGoodput()+beside.getGoodput(), 0.72)
-		require.Less(t, after.getP99(), before.getP99()*3/2)
-	})
+func TestShedderRefusesNoTenantBelowItsShare(t *testing.T) {
+	for name, lightTenant := range lightTenants {
+		t.Run(name, func(t *testing.T) {
+			runModel(t, 0, func(m *model) {
+				shedder, input := flow.NewShedder(m.runtime), sched.NewSemaphore(m.runtime, 1)
+				heavy, light := m.newLocalSender(shedder, input, heavyTenant), m.newLocalSender(shedder, input, lightTenant)
+				before := m.offerLoad(0.9, 2*time.Second, heavy)
+				var beside *result
+				m.Go(func() { beside = m.offerLoad(0.2, 5*time.Second, light) })
+				overload := m.offerLoad(3, 5*time.Second, heavy)
+				m.offerLoad(0.8, 2*time.Second, heavy)
+				after := m.offerLoad(0.8, time.Second, heavy)
+				m.Sleep(time.Second)
+				require.Zero(t, before.refusalCount+beside.refusalCount+after.refusalCount)
+				require.Less(t, beside.getP99(), time.Second)
+				require.Greater(t, overload.getGoodput()+beside.getGoodput(), 0.72)
+				require.Less(t, after.getP99(), before.getP99()*3/2)
+			})
+		})
+	}
 }

@@ -45,7 +45,7 @@ type share struct {
 
 // findLeaf returns the leaf of tenant below the root s, and creates the nodes that are missing.
 func (s *share) findLeaf(tenant Tenant) *share {
-	for _, name := range [...]string{tenant.AccessKey, tenant.Bucket, tenant.Document} {
+	for _, name := range tenant.getPath() {
 		child := s.children[name]
 		if child == nil {
 			if s.children == nil {

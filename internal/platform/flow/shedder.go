@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,9 @@ const (
 	sheddingDelay = TargetLatency / 2
 )
 
+// refusalCost is the CPU time of a refusal, which counts toward its tenant's share. Most of it is the kernel's.
+const refusalCost = 1.0 / 3
+
 // Shedder refuses requests while the process's own CPU is the bottleneck. Requests then queue before they are
 // parsed, where no Gate sees them, and the only way to shorten that queue is to refuse, which costs less than to serve.
 type Shedder struct {
@@ -26,23 +30,45 @@ type Shedder struct {
 	mutex sync.Mutex
 	// delayedAt is the time of the latest delayed request, and sheddingUntil is MaxWait after the latest refusal.
 	delayedAt, sheddingUntil time.Duration
-	// usages and admittedCost are halved every MaxWait.
-	usages       map[string]usage
-	admittedCost int
-	halvedAt     time.Duration
+	// total is halved every MaxWait. Its usedCost is the capacity.
+	total    usage
+	halvedAt time.Duration
 }
 
-// usage is the recent cost of one access key's requests.
-type usage struct{ offeredCost, admittedCost int }
+// usage is the recent cost of a node in the tree of tenants.
+type usage struct {
+	// usedCost is counted for the root and for access keys.
+	offeredCost, usedCost float64
+	children              map[string]*usage
+}
+
+func (u *usage) findChild(name string) *usage {
+	child := u.children[name]
+	if child == nil {
+		if u.children == nil {
+			u.children = map[string]*usage{}
+		}
+		child = &usage{}
+		u.children[name] = child
+	}
+	return child
+}
+
+func (u *usage) scaleCosts(factor float64) {
+	u.offeredCost, u.usedCost = u.offeredCost*factor, u.usedCost*factor
+	for name, child := range u.children {
+		if child.scaleCosts(factor); child.offeredCost < 1 {
+			delete(u.children, name)
+		}
+	}
+}
 
 // NewShedder returns a Shedder that has refused nothing.
-func NewShedder(runtime sched.Runtime) *Shedder {
-	return &Shedder{runtime: runtime, usages: map[string]usage{}}
-}
+func NewShedder(runtime sched.Runtime) *Shedder { return &Shedder{runtime: runtime} }
 
-// Admit decides a request that has waited inputDelay for the CPU. It never refuses an access key that offers less than an equal
-// share. Among the others, the smaller a key's part of the admitted cost, the longer the delay that it tolerates.
-func (s *Shedder) Admit(accessKey string, cost int, inputDelay time.Duration) error {
+// Admit decides a request that has waited inputDelay for the CPU. It never refuses a tenant that offers less than an
+// equal share. Among the others, the smaller an access key's part of the CPU, the longer the delay that it tolerates.
+func (s *Shedder) Admit(tenant Tenant, cost int, inputDelay time.Duration) (err error) {
 	if inputDelay < idleDelay && !s.isCounting.Load() {
 		return nil
 	}
@@ -55,31 +81,22 @@ func (s *Shedder) Admit(accessKey string, cost int, inputDelay time.Duration) er
 	if s.isCounting.Store(now-s.delayedAt < MaxWait); now < s.sheddingUntil {
 		limit = sheddingDelay
 	}
-	s.halveCosts(now)
-	used := s.usages[accessKey]
-	used.offeredCost += cost
-	s.usages[accessKey] = used
-	part := float64(used.admittedCost+1) / float64(s.admittedCost+1)
-	if used.offeredCost*len(s.usages) > s.admittedCost && inputDelay > limit+time.Duration((1-part)*float64(MaxWait)) {
-		s.sheddingUntil = now + MaxWait
-		return ErrRefused
+	if halvingCount := (now - s.halvedAt) / MaxWait; halvingCount > 0 {
+		s.total.scaleCosts(math.Ldexp(1, -int(halvingCount)))
+		s.halvedAt = now
 	}
-	used.admittedCost += cost
-	s.usages[accessKey], s.admittedCost = used, s.admittedCost+cost
-	return nil
-}
-
-func (s *Shedder) halveCosts(now time.Duration) {
-	halvingCount := (now - s.halvedAt) / MaxWait
-	if halvingCount <= 0 {
-		return
+	path, equalShare, isAboveShare := [...]*usage{&s.total, nil, nil, nil}, s.total.usedCost, true
+	for level, name := range tenant.getPath() {
+		node := path[level].findChild(name)
+		node.offeredCost += float64(cost)
+		equalShare /= float64(len(path[level].children))
+		path[level+1], isAboveShare = node, isAboveShare && node.offeredCost > equalShare
 	}
-	s.halvedAt, s.admittedCost = now, 0
-	for accessKey, used := range s.usages {
-		if used = (usage{used.offeredCost >> halvingCount, used.admittedCost >> halvingCount}); used.offeredCost == 0 {
-			delete(s.usages, accessKey)
-		} else {
-			s.usages[accessKey], s.admittedCost = used, s.admittedCost+used.admittedCost
-		}
+	usedCost, part := float64(cost), (path[1].usedCost+1)/(s.total.usedCost+1)
+	if isAboveShare && inputDelay > limit+time.Duration((1-part)*float64(MaxWait)) {
+		s.sheddingUntil, usedCost, err = now+MaxWait, refusalCost, ErrRefused
 	}
+	s.total.usedCost += usedCost
+	path[1].usedCost += usedCost
+	return err
 }
