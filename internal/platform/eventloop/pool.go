@@ -90,6 +90,9 @@ func (p *Pool) SetClientLoopCount(loopCount int) {
 	p.clientLoopCount.Store(uint32(min(max(loopCount, 1), len(p.loops))))
 }
 
+// GetClientLoopCount returns the number of loops that serve clients.
+func (p *Pool) GetClientLoopCount() int { return int(p.clientLoopCount.Load()) }
+
 // GetBusyTime returns the sum of the finished turns of all loops.
 func (p *Pool) GetBusyTime() (total time.Duration) {
 	for _, measured := range p.loops {

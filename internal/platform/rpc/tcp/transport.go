@@ -11,13 +11,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
 	"tenure/internal/platform/eventloop"
@@ -176,10 +176,11 @@ func (t *Transport) Send(call rpc.Call) {
 }
 
 // getPeer returns the peer of the caller's loop, so that the reply arrives on the thread that waits for it.
+// All loops share the peer of rpc.LaneBatched, so that their calls share its writes.
 func (t *Transport) getPeer(target rpc.Peer, lane rpc.Lane) *peer {
 	loop := t.loops.GetLoop()
 	if isShared && lane == rpc.LaneBatched {
-		loop = t.loops.GetLoopAt(int(crc32.ChecksumIEEE([]byte(target.Name))))
+		loop = t.loops.GetLoopAt(int(xxh3.HashString(target.Name)>>32) % t.loops.GetClientLoopCount())
 	}
 	table := &t.peers[loop.GetIndex()]
 	table.mutex.Lock()
