@@ -26,6 +26,9 @@ import (
 // scrubDelayDivisor keeps the delay before the first scrub from using much of a short scrub_period.
 const scrubDelayDivisor = 20
 
+// sendQueueShareDivisor divides the memory limit for unsent frames. Most of those are bodies that another budget has counted already.
+const sendQueueShareDivisor = 4
+
 // Connection is a process's access to the cluster that a configuration describes.
 type Connection struct {
 	role.Environment
@@ -43,6 +46,7 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 	transportOptions := tcp.GetDefaultOptions()
 	transportOptions.ClusterID, transportOptions.NodeName = settings.Cluster.ID, self.Name
 	transportOptions.Secret = []byte(settings.Cluster.Secret)
+	transportOptions.MaxTotalQueuedBytes = min(transportOptions.MaxTotalQueuedBytes, readMemoryLimit()/sendQueueShareDivisor)
 	if transportOptions.TLS, err = settings.TLS.NewConfig(); err != nil {
 		return nil, err
 	}

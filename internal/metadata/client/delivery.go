@@ -27,6 +27,7 @@ const (
 
 var (
 	errNoOwner      = errors.New("the shard has no owner")
+	errNotSent      = errors.New("the deadline passed before the request was sent")
 	errNoReply      = errors.New("the owner has not replied")
 	errUnreachable  = errors.New("the owner does not answer probes")
 	errNotServing   = errors.New("the owner is not serving the shard, or is overloaded")
@@ -73,7 +74,7 @@ func (d *delivery) run() (*metadatarpc.Reply, error) {
 			return reply, nil
 		}
 		now := runtime.Now()
-		if now >= d.deadline && (d.sentCount > 0 || d.isHeld) {
+		if now >= d.deadline {
 			return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, d.failure)
 		}
 		timeout, err := d.advance(now)

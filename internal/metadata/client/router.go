@@ -85,7 +85,7 @@ func (r *Router) deliverRequest(request *metadatarpc.Request, deadline time.Dura
 	if d == nil {
 		d = &delivery{router: r, signal: r.endpoint.Runtime.NewSignal()}
 	}
-	d.request, d.shards, d.deadline = request, append(d.shards, shards...), deadline
+	d.request, d.shards, d.deadline, d.failure = request, append(d.shards, shards...), deadline, errNotSent
 	reply, err := d.run()
 	// The signal of an abandoned attempt, or one that no wait consumed, would wake the next request. That is harmless,
 	// but the simulator would then depend on what the pool keeps.

@@ -20,8 +20,6 @@ const (
 	// plus scanIntervalPerCall for each pending call, which bounds its CPU share.
 	minScanInterval     = time.Millisecond
 	scanIntervalPerCall = time.Microsecond
-	// smallQueueBytes is the size below which a connection accepts calls beyond Options.MaxTotalQueuedBytes.
-	smallQueueBytes     = 64 << 10
 	dialBurstCount      = 64
 	maxDialAttemptCount = 3
 )
@@ -102,8 +100,7 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		c.timerTime = wakeTime
 		c.timer.Reset(wakeTime - now)
 	}
-	if c.queuedBytes >= options.MaxQueuedBytes ||
-		c.queuedBytes >= smallQueueBytes && c.peer.lane != rpc.LaneLiveness && c.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes {
+	if c.isFullLocked(c.peer.lane == rpc.LaneLiveness) {
 		return true, rpc.ErrOverloaded
 	}
 	callID := c.pending.getNextID()

@@ -15,6 +15,9 @@ import (
 // maxRetainedBytes limits the encoding buffer that a connection keeps between writes.
 const maxRetainedBytes = 2 << 20
 
+// smallQueueBytes is the size below which a connection accepts calls beyond Options.MaxTotalQueuedBytes.
+const smallQueueBytes = 64 << 10
+
 // frameBatch holds the frames of one write.
 type frameBatch struct {
 	encoded     []byte
@@ -72,6 +75,13 @@ type sendQueue struct {
 
 func (q *sendQueue) initialize(transport *Transport) {
 	q.transport, q.writerSignal = transport, transport.loops.NewSignal()
+}
+
+// isFullLocked reports whether the connection must refuse a new call. The total limit does not apply if isLiveness is set.
+func (q *sendQueue) isFullLocked(isLiveness bool) bool {
+	options := &q.transport.options
+	return q.queuedBytes >= options.MaxQueuedBytes ||
+		q.queuedBytes >= smallQueueBytes && !isLiveness && q.transport.queuedBytes.Load() >= options.MaxTotalQueuedBytes
 }
 
 // enqueueLocked encodes one frame. The queue must not be closed.

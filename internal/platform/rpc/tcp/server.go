@@ -119,7 +119,7 @@ func (c *serverConnection) dispatchRequest(request frame) error {
 	handler, found := c.transport.handlers.Load(rpc.MethodID(request.tag))
 	c.mutex.Lock()
 	c.openCount++
-	full := c.queuedBytes >= c.transport.options.MaxQueuedBytes
+	full := c.isFullLocked(c.isUrgent)
 	c.mutex.Unlock()
 	switch {
 	case now > reply.deadline:

@@ -284,7 +284,14 @@ func TestBulkTransferOutlastsClosedReceiveWindow(t *testing.T) {
 }
 
 func TestPausedClientBoundsTheReplyQueue(t *testing.T) {
-	server := startNode(t, func(options *Options) { options.MaxQueuedBytes, options.AcknowledgementTimeout = 1<<20, time.Minute })
+	requireBoundedReplyQueue(t, startNode(t, func(options *Options) { options.MaxQueuedBytes, options.AcknowledgementTimeout = 1<<20, time.Minute }))
+}
+
+func TestTotalQueueLimitCoversReplies(t *testing.T) {
+	requireBoundedReplyQueue(t, startNode(t, func(options *Options) { options.MaxQueuedBytes, options.MaxTotalQueuedBytes = 1<<30, 1<<20 }))
+}
+
+func requireBoundedReplyQueue(t *testing.T, server testNode) {
 	const requestCount, method = 200, 7
 	var executedCount atomic.Int64
 	server.transport.Handle(method, func(_ []byte, _ *buffer.Buffer, responder rpc.Responder) {
