@@ -18,7 +18,8 @@ import (
 const (
 	bodyBytesPerCost   = 32 << 10
 	listEntriesPerCost = 250
-	// A gateway merges and formats this many entries in the time of one small write.
+	// A gateway hashes and copies this many bytes, or merges and formats this many entries, in the time of one small write.
+	bodyBytesPerCPUCost   = 16 << 10
 	listEntriesPerCPUCost = 25
 )
 

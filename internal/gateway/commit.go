@@ -79,7 +79,7 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 	if isAdmitted {
 		return g.continueRequest(&write.permit, write.request.Client)
 	}
-	return g.admitRequest(&write.permit, write.request.Client, 1+int(bodyBytes/bodyBytesPerCost))
+	return g.admitRequest(&write.permit, write.request.Client, 1+int(bodyBytes/bodyBytesPerCPUCost))
 }
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).

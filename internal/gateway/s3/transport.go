@@ -179,6 +179,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 		r.drainBody()
 	}
 	r.finishResponse(err)
+	c.socket.SetThrottled(r.response.status == http.StatusServiceUnavailable)
 	mayHaveUnframedBody := err != nil && !r.hasFraming() && (string(r.method) == http.MethodPut || string(r.method) == http.MethodPost)
 	if mayHaveUnframedBody || r.body != nil && (r.contentLength > maxDrainBytes || r.isBodyBroken || err == nil) || s.isDraining.Load() {
 		frame.keepsAlive = false

@@ -32,6 +32,7 @@ type clientState struct {
 	list           *clientList
 	previous, next *Connection
 	listedTime     time.Duration
+	isThrottled    bool
 }
 
 // clientList is a queue of clients that can remove any of them.
@@ -71,6 +72,7 @@ func (c *Connection) Serve(handler ClientHandler) {
 // joinLoop hands an idle client to c.loop, whose first event reports the input that has arrived meanwhile.
 func (c *Connection) joinLoop() {
 	c.loop.startTask(func() {
+		c.isThrottled = c.loop.throttled.input.first != nil // Most new connections are then those of refused clients.
 		if c.moveToList(&c.loop.idleClients, c.pool.Now()); !c.watchEvents() {
 			c.closeClient()
 		}
@@ -79,8 +81,12 @@ func (c *Connection) joinLoop() {
 
 // queueInput makes the loop continue the client after those whose input arrived earlier.
 func (c *Connection) queueInput(now time.Duration) {
-	if c.list != &c.loop.clientInput {
-		c.moveToList(&c.loop.clientInput, now)
+	list := &c.loop.clientInput
+	if c.isThrottled && c.task == nil {
+		list = &c.loop.throttled.input
+	}
+	if c.list != list {
+		c.moveToList(list, now)
 	}
 }
 
@@ -90,14 +96,18 @@ func (l *Loop) runClientInput() {
 	}
 	now := l.pool.Now()
 	for endTime := now + maxClientInputTime; l.clientInput.first != nil && now < endTime; now = l.pool.Now() {
-		client := l.clientInput.first
-		client.inputDelay.Add(int64(now - client.listedTime))
-		if client.moveToList(nil, 0); client.task == nil {
-			client.task = l.assignTask(l.serveClient, priorityRunning)
-			client.task.client = client
-		}
-		l.runTask(client.task)
+		l.runClient(l.clientInput.first, now)
 	}
+}
+
+// runClient continues a client whose input is queued.
+func (l *Loop) runClient(client *Connection, now time.Duration) {
+	client.inputDelay.Add(int64(now - client.listedTime))
+	if client.moveToList(nil, 0); client.task == nil {
+		client.task = l.assignTask(l.serveClient, priorityRunning)
+		client.task.client = client
+	}
+	l.runTask(client.task)
 }
 
 func (c *Connection) serveInput() {

@@ -41,6 +41,7 @@ type Loop struct {
 	postponed []*task
 	// clientInput holds the clients whose input has arrived, and idleClients those without a request. Both are in order of time.
 	clientInput, idleClients clientList
+	throttled                throttledClients
 	// serveClient is the function of every client's task.
 	serveClient func()
 	turnStart   time.Duration
@@ -153,6 +154,7 @@ func (l *Loop) run() {
 	for l.turnStart = l.pool.Now(); l.pollEvents(); {
 		l.runQueuedTasks(priorityRunning)
 		l.runClientInput()
+		l.runThrottledInput()
 		l.runQueuedTasks(priorityWriter)
 	}
 	l.mutex.Lock()
@@ -177,7 +179,7 @@ func (l *Loop) pollEvents() bool {
 		l.mutex.Unlock()
 		return false
 	}
-	if len(l.postponed) > 0 || l.clientInput.first != nil || l.findRunnablePriority() < priorityCount {
+	if len(l.postponed) > 0 || l.clientInput.first != nil || l.throttled.input.first != nil || l.findRunnablePriority() < priorityCount {
 		timeout = 0
 	}
 	l.isWaiting = timeout > 0
