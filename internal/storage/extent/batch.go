@@ -107,9 +107,9 @@ func (b *batcher) scheduleBatch(loopIndex int, sender *batchedWrite) {
 	sender.wake.Notify()
 }
 
-// expectsWrites requires b.mutex.
+// expectsWrites requires b.mutex. The writes of a replaced key follow one another, so waiting would only slow them.
 func (b *batcher) expectsWrites() bool {
-	return len(b.writes) < b.expectedCount && b.size < smallBodyBytes
+	return b.class != clustermap.ClassVolatile && len(b.writes) < b.expectedCount && b.size < smallBodyBytes
 }
 
 func (b *batcher) flushBatch() {

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"cmp"
 	"os"
 	"strconv"
 	"time"
@@ -10,7 +11,7 @@ import (
 var (
 	experimentFixedOverlap     = os.Getenv("TENURE_FIXED_OVERLAP") != ""
 	experimentBatchesPerLoop   = os.Getenv("TENURE_BATCHES_PER_LOOP") != ""
-	experimentAffinity, _      = time.ParseDuration(os.Getenv("TENURE_AFFINITY"))
-	experimentHold, _          = time.ParseDuration(os.Getenv("TENURE_HOLD"))
-	experimentExpectedCount, _ = strconv.Atoi(os.Getenv("TENURE_EXPECTED_COUNT"))
+	experimentAffinity, _      = time.ParseDuration(cmp.Or(os.Getenv("TENURE_AFFINITY"), "2s"))
+	experimentHold, _          = time.ParseDuration(cmp.Or(os.Getenv("TENURE_HOLD"), "4ms"))
+	experimentExpectedCount, _ = strconv.Atoi(cmp.Or(os.Getenv("TENURE_EXPECTED_COUNT"), "8"))
 )

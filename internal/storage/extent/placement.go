@@ -11,8 +11,9 @@ import (
 
 // target is an open volume. appender.mutex guards it.
 type target struct {
-	volume  clustermap.VolumeID
-	servers [2]*peer
+	volume        clustermap.VolumeID
+	servers       [2]*peer
+	capacityBytes int64
 	// closed is set once a map has sealed the volume.
 	closed bool
 	// refusedUntil follows a replica's refusal. That is not final, since a replica with an older map refuses an open volume.
@@ -48,13 +49,18 @@ func spansZones(servers [2]*clustermap.StorageServer) bool {
 	return servers[0] != nil && servers[1] != nil && servers[0].Zone != servers[1].Zone
 }
 
-// affinityCount is the number of volumes of one class that a busy client keeps appending to.
-const affinityCount = 4
+const (
+	// affinityCount is the number of volumes of one class that a busy client keeps appending to.
+	affinityCount = 4
+	// An affinity ends after a while, or once it has filled 1/affinityCapacityDivisor of its volume, so that load and space stay even.
+	affinityCapacityDivisor = 16
+)
 
-// affinity is a volume that gets further batches until expiry.
+// affinity is a volume that gets further batches, until expiry or until they have used up remainingBytes.
 type affinity struct {
-	target *target
-	expiry time.Duration
+	target         *target
+	expiry         time.Duration
+	remainingBytes int64
 }
 
 // placer chooses the volume and the address of each append. Its methods require appender.mutex.
@@ -103,7 +109,7 @@ func (p *placer) updateTargets() {
 		}
 		open := previous[volume.ID]
 		if open == nil {
-			open = &target{volume: volume.ID}
+			open = &target{volume: volume.ID, capacityBytes: volume.CapacityBytes}
 		}
 		if open.bestRank = rankHealthy; !spansZones([2]*clustermap.StorageServer{first, second}) {
 			open.bestRank = sharedZoneRank
@@ -143,14 +149,15 @@ func (p *placer) selectTarget(class clustermap.VolumeClass, worst rank, now time
 func (p *placer) selectBatchTarget(u *upload, worst rank, now time.Duration) *target {
 	for index := range p.affinities[u.class] {
 		current := &p.affinities[u.class][index]
-		if now >= current.expiry || !current.target.acceptsAppends(now) || current.target.getRank(now) != rankHealthy {
+		if now >= current.expiry || current.remainingBytes <= 0 || !current.target.acceptsAppends(now) || current.target.getRank(now) != rankHealthy {
 			*current = affinity{target: p.selectTarget(u.class, worst, now)}
 			if current.target != nil && u.bodyCount > 1 {
-				current.expiry = now + experimentAffinity
+				current.expiry, current.remainingBytes = now+experimentAffinity, current.target.capacityBytes/affinityCapacityDivisor
 			}
 			return current.target
 		}
 		if current.target.batchCount == 0 {
+			current.remainingBytes -= u.recordCount * record.Size
 			return current.target
 		}
 	}
