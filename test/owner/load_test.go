@@ -149,7 +149,8 @@ func (l *load) sendRequest(sender *connection, number uint64, isRead bool) {
 
 func (l *load) sendAttempt(sender *connection, request *metadatarpc.Request, digest [16]byte, startTime time.Duration) {
 	owner := l.current.FindMember(l.current.Shards[l.current.GetShardID(l.bucket, request.Key)].Owner)
-	metadatarpc.Execute.Send(sender.endpoint, owner.GetPeer(), callTimeout, request, func(reply *metadatarpc.Reply, err error) {
+	// This lane does not delay a request for others, which is the worst case for an owner.
+	metadatarpc.Execute.WithLane(rpc.LaneInteractive).Send(sender.endpoint, owner.GetPeer(), callTimeout, request, func(reply *metadatarpc.Reply, err error) {
 		if err == nil && (reply.Status == metadatarpc.StatusRetry || reply.Status == metadatarpc.StatusOverloaded) {
 			sender.refusedCount++
 			l.sendAttempt(sender, request, digest, startTime)
