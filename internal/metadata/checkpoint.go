@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -34,10 +35,13 @@ func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle f
 		replayStart, flushedBytes = commitlog.NoReplay, math.MaxUint64
 	}
 	if hasChanges {
-		// Outcomes are dated by a map that was read after their decisions (R16).
-		latest, err := s.owner.Watcher.Refresh()
-		if err != nil {
-			return err
+		// Outcomes are dated by a map that was read after their decisions (R16). The map
+		// that assigned the shard is such a map for the decisions of a sealed log.
+		latest := s.owner.Watcher.GetMap()
+		if s.getState() != stateOpening {
+			if latest, err = s.owner.Watcher.Refresh(); err != nil {
+				return err
+			}
 		}
 		if err := shardIndex.Flush(latest.ClusterTime, throttle); err != nil {
 			return err
@@ -82,7 +86,6 @@ func (o *owner) startMaintenance() {
 	flushes := &flushSchedule{owner: o, startedAt: runtime.Now()}
 	sched.RunPeriodically(o.ctx, runtime, interval, flushes.flushIfDue)
 	sched.RunPeriodically(o.ctx, runtime, garbageIntervalFactor*interval, o.trimCaches)
-	o.startShardTask(interval, (*shard).preloadIndex)
 	o.startShardTask(interval, (*shard).startMerge)
 	o.startShardTask(garbageIntervalFactor*interval, func(target *shard) {
 		target.logTaskFailure("collecting index garbage failed", target.index.CollectGarbage())
@@ -107,10 +110,15 @@ func (o *owner) startShardTask(interval time.Duration, task func(*shard)) {
 	})
 }
 
-func (s *shard) preloadIndex() {
-	if !s.preloaded {
-		err := s.index.Preload()
-		s.preloaded = err == nil
+// preloadIndex loads the filters of shardIndex, and retries until that is closed. One shard at a time does so, which leaves the backend's connections free for requests.
+func (s *shard) preloadIndex(shardIndex *index.Index) {
+	for o := s.owner; o.ctx.Err() == nil; o.Endpoint.Runtime.Sleep(o.options.MaintenanceInterval) {
+		o.preloadSlot.Acquire(1, sched.Forever)
+		err := shardIndex.Preload()
+		o.preloadSlot.Release(1)
+		if err == nil || errors.Is(err, index.ErrClosed) {
+			return
+		}
 		s.logTaskFailure("loading filters failed", err)
 	}
 }

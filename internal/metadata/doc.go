@@ -42,7 +42,7 @@
 //   - One goroutine follows the map. It alone starts and ends incarnations, and
 //     starts the goroutines that open and release shards.
 //   - Periodic goroutines renew the lease, truncate the log, flush the memtables,
-//     load filters, merge runs and delete index garbage.
+//     merge runs and delete index garbage.
 //   - Package collector has the goroutines that publish usage, relocate and refresh
 //     objects. They submit decisions like any request.
 //   - The controller, if this server holds that role, has its own: see package controller.

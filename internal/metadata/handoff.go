@@ -37,6 +37,7 @@ func (o *owner) openShards(current *clustermap.Map, shards []*shard) {
 
 func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source, group []*shard) {
 	runtime := o.Endpoint.Runtime
+	startTime := runtime.Now()
 	var states map[clustermap.ShardID]*commitlog.ShardState
 	var sourceErr error
 	switch source.Kind {
@@ -56,7 +57,8 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 	default:
 		sourceErr = fmt.Errorf("shard %d is not open here, and the map gives it source kind %d", group[0].id, source.Kind)
 	}
-	_ = sched.RunParallel(runtime, len(group), openConcurrency, func(position int) error {
+	readTime := runtime.Now()
+	err := sched.RunParallel(runtime, len(group), openConcurrency, func(position int) error {
 		target, err := group[position], sourceErr
 		if state := states[target.id]; state != nil {
 			err = target.open(state.Manifest, state.Payloads, state.ReplayStart)
@@ -64,8 +66,12 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 			err = target.open(source.Manifest, nil, 0)
 		}
 		o.finishTransition(target, err)
-		return nil
+		return err
 	})
+	if err == nil && source.Kind == clustermap.SourceLog {
+		o.Logger.Info("took over shards", "shard_count", len(group), "from", source.Incarnation,
+			"log_read_ms", (readTime - startTime).Milliseconds(), "total_ms", (runtime.Now() - startTime).Milliseconds())
+	}
 }
 
 // open loads manifest, replays records, and serves once its own checkpoint is committed.
@@ -74,6 +80,8 @@ func (s *shard) open(manifest string, records [][]byte, replayStart uint64) erro
 	if err != nil {
 		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
 	}
+	// The requests that have waited for the shard need its filters, so those load while the checkpoint is written.
+	s.owner.Endpoint.Runtime.Go(func() { s.preloadIndex(opened) })
 	s.usage, s.applier = &usageTracker{epoch: s.epoch}, recordApplier{}
 	if err = s.applier.replayRecords(opened, s.owner.Watcher.GetMap(), records, replayStart); err == nil {
 		err = s.commitCheckpoint(opened, false, nil)

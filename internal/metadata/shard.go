@@ -57,8 +57,6 @@ type shard struct {
 	flushedBytes atomic.Uint64
 	// merging is set while a merge is running.
 	merging atomic.Bool
-	// preloaded belongs to the goroutine that loads filters.
-	preloaded bool
 	// usage is replaced only before state leaves stateOpening.
 	usage *usageTracker
 

@@ -14,7 +14,7 @@ import (
 
 const (
 	// preloadConcurrency limits the summary reads that one Preload has in flight.
-	preloadConcurrency = 2
+	preloadConcurrency = 8
 	// typicalRunCount is the number of runs that a lookup handles without allocating.
 	typicalRunCount = 32
 )
