@@ -98,6 +98,7 @@ func (g *Gate) addWaiter(permit *Permit, kind entryKind) *waiter {
 	}
 	added.element = added.queue.PushBack(added)
 	g.waitingCost += permit.Cost
+	added.share.addWaitingCost(permit.Cost)
 	if kind == entryStarting && added.share.isOverloaded && float64(g.waitingCost) > overloadQueueWindows*g.window.size {
 		g.finishWaiter(added.queue.Front().Value.(*waiter), ErrRefused)
 	}
@@ -109,7 +110,7 @@ func (g *Gate) finishWaiter(finished *waiter, err error) {
 	if finished.arrival != nil {
 		g.refusable.Remove(finished.arrival)
 	}
-	finished.share.removeIfEmpty()
+	finished.share.addWaitingCost(-finished.permit.Cost)
 	g.waitingCost -= finished.permit.Cost
 	finished.isDone, finished.err = true, err
 	finished.done.Notify()
@@ -168,7 +169,8 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 func (g *Gate) refuseExpiredWaiters() {
 	for g.refusable.Len() > 0 {
 		oldest := g.refusable.Front().Value.(*waiter)
-		if !g.trend.shouldRefuse(g.progressTime, oldest.arrivedAt) {
+		// A tenant with a small part of the backlog is below its share, and its turn comes within a round trip.
+		if oldest.share.hasSmallBacklog() || !g.trend.shouldRefuse(g.progressTime, oldest.arrivedAt) {
 			return
 		}
 		oldest.share.isOverloaded = true

@@ -32,6 +32,8 @@ type share struct {
 	// turn is the position in parent.rotation, and debt the number of turns that the node must skip.
 	turn *list.Element
 	debt int
+	// waitingCost covers the whole subtree.
+	waitingCost int
 
 	children map[string]*share
 	rotation list.List
@@ -81,10 +83,22 @@ func (s *share) selectWaiter() *waiter {
 	}
 }
 
-// removeIfEmpty removes s and its ancestors from the tree as far as they have no waiters.
-func (s *share) removeIfEmpty() {
-	for ; s != nil && s.parent != nil && s.continuing.Len()+s.starting.Len()+s.rotation.Len() == 0; s = s.parent {
-		s.parent.rotation.Remove(s.turn)
-		delete(s.parent.children, s.name)
+// addWaitingCost updates the leaf s, which may be nil, and its ancestors. It removes the nodes that become empty.
+func (s *share) addWaitingCost(cost int) {
+	for ; s != nil; s = s.parent {
+		if s.waitingCost += cost; s.waitingCost == 0 && s.parent != nil {
+			s.parent.rotation.Remove(s.turn)
+			delete(s.parent.children, s.name)
+		}
 	}
+}
+
+// hasSmallBacklog reports whether the leaf s or an ancestor has less than half of the mean waiting cost of its siblings.
+func (s *share) hasSmallBacklog() bool {
+	for ; s.parent != nil; s = s.parent {
+		if 2*s.waitingCost*s.parent.rotation.Len() < s.parent.waitingCost {
+			return true
+		}
+	}
+	return false
 }

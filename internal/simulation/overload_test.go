@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/node/role"
+	"tenure/internal/simulation/simulator"
+	"tenure/internal/tools/history"
+)
+
+// runLimitedCluster runs body on a cluster with the production options, whose bottleneck is the CPU of one role.
+func runLimitedCluster(t *testing.T, gatewayCount int, bottleneck roleName, body func(*flood)) {
+	scenario := Scenario{
+		BackendModel: backend.ModelOrdered, Mode: ModeSingle, Options: role.GetDefaultOptions(), ClientTimeout: 15 * time.Second,
+		GatewayCount: gatewayCount, MetadataCount: 3, StorageCount: 4, BackendCount: 3,
+	}
+	scenario.Options.Controller.ShardCount = 12
+	var clients *workload
+	require.NoError(t, simulator.Run(*firstSeed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		c := startCluster(s, scenario, newLogger(s, getLogOutput()))
+		require.NoError(t, c.waitForFormation())
+		c.limitCPU(bottleneck)
+		clients = &workload{cluster: c, etags: map[string]string{}}
+		body(&flood{workload: clients, accessKeyID: "heavy"})
+		require.True(t, s.WaitUntil(recoveryTimeout, func() bool { return clients.runningCount == 0 }))
+	}))
+	options := history.GetDefaultOptions()
+	options.Minimum = history.Counts{AcknowledgedWrites: 100, Reads: 20}
+	require.NoError(t, history.Check(clients.recorder.GetOperations(), options).GetError())
+}
+
+func (f *flood) offerLoadFor(ratePerSecond float64, duration time.Duration) *floodResult {
+	end := f.Now() + duration
+	return f.offerLoad(ratePerSecond, func() bool { return f.Now() >= end })
+}
+
+// measureCapacity returns the rate of a closed loop that keeps about a tenth of a second of work in flight.
+func (f *flood) measureCapacity() float64 {
+	const duration = 2 * time.Second
+	answerCount, end := 0, f.Now()+duration
+	for range 150 {
+		f.startTask(func() {
+			for f.Now() < end {
+				if isDefinite(f.sendRequest()) && f.Now() < end {
+					answerCount++
+				}
+			}
+		})
+	}
+	f.Sleep(duration + time.Second)
+	return float64(answerCount) / duration.Seconds()
+}
+
+func (r *floodResult) getP99() time.Duration {
+	slices.Sort(r.latencies)
+	return r.latencies[len(r.latencies)*99/100]
+}
+
+func TestOverloadOfEachRoleKeepsGoodputAndOwnership(t *testing.T) {
+	for _, bottleneck := range []roleName{roleMetadata, roleStorage, roleBackend} {
+		for _, gatewayCount := range []int{2, 4} {
+			t.Run(fmt.Sprint(bottleneck, "/", gatewayCount), func(t *testing.T) {
+				t.Parallel()
+				runLimitedCluster(t, gatewayCount, bottleneck, func(heavy *flood) {
+					const duration = 6 * time.Second
+					capacity, initial := heavy.measureCapacity(), heavy.maps.latest
+					before := heavy.offerLoadFor(0.8*capacity, 2*time.Second)
+					var beside *floodResult
+					heavy.Go(func() {
+						beside = (&flood{workload: heavy.workload, accessKeyID: "light"}).offerLoadFor(0.1*capacity, duration)
+					})
+					overload := heavy.offerLoadFor(3*capacity, duration)
+					heavy.offerLoadFor(0.8*capacity, 3*time.Second)
+					after := heavy.offerLoadFor(0.8*capacity, time.Second)
+					heavy.Sleep(2 * time.Second)
+
+					goodput := float64(overload.countAnswersWithin(time.Second)+beside.countAnswersWithin(time.Second)) / duration.Seconds()
+					t.Logf("capacity=%.0f goodput=%.0f p99: before=%v overload=%v light=%v after=%v", capacity, goodput, before.getP99(), overload.getP99(), beside.getP99(), after.getP99())
+					require.Positive(t, overload.refusalCount)
+					require.Zero(t, before.refusalCount+beside.refusalCount+after.refusalCount)
+					require.Zero(t, before.failureCount+overload.failureCount+beside.failureCount+after.failureCount)
+					require.Greater(t, goodput, 0.8*capacity)
+					require.Less(t, beside.getP99(), time.Second)
+					require.Less(t, after.getP99(), before.getP99()*3/2)
+					require.Equal(t, initial.Shards, heavy.maps.latest.Shards)
+				})
+			})
+		}
+	}
+}
