@@ -23,7 +23,7 @@ func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) 
 	if err != nil {
 		return object.WriteResult{}, err
 	}
-	defer write.permit.Release()
+	defer write.recycle()
 	write.Object.Attributes.Headers = input.Headers
 	if g.reserveReplaceBuffer(input) {
 		outcome, err := g.putReplace(write, input)
