@@ -1,0 +1,68 @@
+# One flow control
+
+## The problem
+
+At `6a2e6f6`, 20 s at 1.5 times the owners' capacity C gave a goodput of 0.20 C, and the cluster stayed collapsed at 0.7 C. Gateways resent to owners that were only
+slow, owners executed every copy, and nothing was fair. About 40 limits and backoffs each answered one incident.
+
+## The decision
+
+Only the gateway refuses, and it judges by the time from admission to answer. That one measurement sees every role, so owners, storage and backend servers need no
+load limits and no signal in their replies. [Peer health](peer-health.md) makes the work happen once, and docs/overload.md describes the result.
+
+Figures marked *model* come from `internal/platform/flow`'s tests (one FIFO server of 4,000 requests/s in virtual time), and *simulation* from the whole cluster with a CPU cost for each
+message. *Exploration* means one run of `scripts/bench-overload` for 12 to 15 s on eight reserved cores of a busy machine. docs/performance.md has the clean runs.
+
+## Windows or credits
+
+Both use the same gate and queue (`1c5f1f7`, removed in the next commit). With credits, the receiver sizes a pool by its queueing delay as in Breakwater, and divides it equally.
+Its pool was capped at the true capacity, which flatters it. Model, with answers every 25 ms:
+
+| Senders, and the load's spread | Refused at 0.9 C: windows, credits | Goodput at 3 C | p99 at 3 C, ms |
+|---|---|---|---|
+| 40, even | 0, 0 | 1.04, 1.03 C | 1,119, 736 |
+| 40, one has 30% | 0, **1,513** | 1.03, 1.03 C | 859, 741 |
+| 380, even | 0, 0 | **0.86**, 1.03 C | 1,735, 800 |
+| 380, one has 30% | 0, **9,578** | **0.78**, 1.03 C | 1,658, 896 |
+
+Credits hold the delay better with hundreds of senders for one small server. But they refuse below the capacity unless senders also report their demand, they see one hop only,
+and three roles would have to grant them. Windows won. Credits were never run on real processes.
+
+## The window
+
+| Law | Result |
+|---|---|
+| A target above the lowest latency seen, as in Vegas | Rejected on paper. A light gateway learns a congested baseline, and a long overload ratchets it up. The target is a fixed 250 ms, and a cluster slower than that is throttled. |
+| Limit = a constant + the completions of the last 250 ms | Rejected on paper. It needs no latency, but a batch of completions always exceeds it, so it grows without bound. It remains as the cap of an unused window. |
+| FAST TCP: size × target / latency + 16 | Chosen. The 16 makes the gateways' windows converge. |
+| The same with 8, falling to 0 at 500 ms | Simulation with 10 gateways: the light key's p99 fell from 1.3 to 1.1 s. But in the model a key at 0.4 C was refused 207 times, since the windows converged too slowly. |
+
+The 16 of each gate add up: 40 gateways before a simulated cluster of 600 requests/s queued for 3 s. So that term falls to 0 at 750 ms, and the floor is 2.
+It still matters when a gate carries under about 80 requests/s. With 10 gateways and 500 to 1,600 requests/s, the light key's p99 in the first 6 s was 1.3 to 1.5 s, so the simulation's test uses 2 and 4 gateways.
+At 200,000 writes/s, each of 40 × 24 gates carries 208.
+
+Reads and writes have separate gates, or a stalled storage server would block reads. Patches share the gate of writes: with a longer target of their own, a flood of them would starve creates.
+
+## The queue
+
+- First in, first out refuses least below the capacity, but keeps 0.6 s of backlog that takes 3 s to clear at 0.8 C. Serving the newest first after a refusal gives both.
+- A fixed timeout would refuse during every stall of a disk, so a gate's clock advances only with completions.
+- That still refused 542 of 2,000 simultaneous writes during a handoff, on a busy machine. A backlog that does not grow now waits for 1.5 s.
+- With small windows a light tenant's turn could come after 0.6 s (1 to 9 refusals in the simulation). A tenant with a small part of the backlog is no longer refused.
+
+## When the gateway is the limit
+
+The gates do not see it: requests in progress run first, so they stay fast while the input queues. Exploration with one gateway at 60% of a core, C = 5,500/s:
+
+| Change | Goodput at 1.5 C | At 3 C | A key at 0.25 C beside a flood, within 1 s |
+|---|---|---|---|
+| Refuse by the time that input has waited | | 0.10 C | |
+| And queue refused clients' connections apart, with 40% of the loop (`b31b326`) | 0.86 C | 0.59 C | 72% |
+| And 80% once one has waited 1.4 s; new connections start there | | 0.53 C | 56% |
+| And count refusals toward a tenant's share | | | 99% for 9 s, until the machine's load rose; 79% in all |
+
+My first guess was that cheap refusals would suffice. A refusal took 36 µs against 110 µs for a request, and 17 µs of it was the `write` that delivers the answer over loopback.
+So at 3 C, refusing alone needs the whole gateway, and no policy gives both a goodput of 0.5 C and an answer to everything. The excess now waits in the kernel's buffers.
+With 40% only, 37% of the answers took over 2 s, and clients with that timeout reconnected, which kept the gateway overloaded at 0.8 C. With the 80% rule, 4% did.
+
+Holding each refusal for a second was the alternative. It also bounds their rate, but it needs a task and its memory for each, and gives a light key no way past the flood.
