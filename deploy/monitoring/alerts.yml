@@ -108,8 +108,20 @@ groups:
             {{ $value | humanize }} requests/s are refused, and the {{ $labels.bottleneck }} role is the limit.
             {{ with query "topk(1, sum by (access_key, bucket) (tenure_gateway_tenant_refusals_per_second))" }}Most are from
             access key {{ . | first | label "access_key" }}, in bucket {{ . | first | label "bucket" }}.{{ end }}
+      - alert: TenureRequestsRefused
+        expr: >-
+          sum by (reason) (rate(tenure_s3_refusals_total{reason=~"quota|storage_full"}[1m])) > 0
+          or sum by (reason) (rate(tenure_s3_refusals_total{reason=~"write_rule|access_denied"}[1m])) > 0.1 * scalar(sum(rate(tenure_s3_requests_total[1m])))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanize }} requests/s are refused, for the reason {{ $labels.reason }}."}
+      - alert: TenureRequestsStalled
+        expr: max(tenure_gateway_stall_seconds) >= 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Requests keep waiting for up to {{ $value | humanizeDuration }} without progress."}
       - alert: TenureServerErrors
-        expr: sum(rate(tenure_s3_requests_total{status=~"500|503|507"}[5m])) / sum(rate(tenure_s3_requests_total[5m])) > 0.01
+        expr: sum(rate(tenure_s3_server_errors_total[5m])) / sum(rate(tenure_s3_requests_total[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanizePercentage }} of S3 requests fail."}

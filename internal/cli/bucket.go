@@ -13,28 +13,12 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
-	"tenure/internal/metadata/collector"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 )
 
-// bucketRow is one element of the output of `tenure bucket list --json`. A limit that is not set is 0.
-type bucketRow struct {
-	Name                string  `json:"name"`
-	ObjectCount         int64   `json:"objects"`
-	ObjectBytes         int64   `json:"bytes"`
-	UploadBytes         int64   `json:"upload_bytes"`
-	CacheBytes          int64   `json:"cache_size_bytes"`
-	CacheMinAgeSeconds  float64 `json:"cache_min_age_seconds"`
-	ExpireAfterSeconds  float64 `json:"expire_after_seconds"`
-	QuotaBytes          int64   `json:"quota_bytes"`
-	RetentionAgeSeconds float64 `json:"retention_age_seconds"`
-	// IsComplete is false if the counts lack some shards.
-	IsComplete bool `json:"complete"`
-}
-
 func newBucketCommand() *cobra.Command {
-	list := &cobra.Command{Use: "list", Short: "List each bucket's objects, bytes, limits and retention age", Args: requireArguments(0)}
+	list := &cobra.Command{Use: "list", Short: "List each bucket's size, limits, retention age, hit ratio of the last hour, and evictions", Args: requireArguments(0)}
 	useJSON := addJSONFlag(list)
 	return newCommandGroup("bucket", "Show the usage of buckets, and set their limits", newBucketSetCommand(),
 		bindAdminAction(list, func(c adminContext) error { return printBucketUsage(c, *useJSON) }))
@@ -142,43 +126,25 @@ func readAgeFlag(command *cobra.Command, name string) (*time.Duration, error) {
 }
 
 func printBucketUsage(c adminContext, useJSON bool) error {
-	usage, err := c.ReadUsage()
+	buckets, err := c.ReadBuckets()
 	if err != nil {
 		return err
 	}
-	if !usage.IsComplete {
+	if len(buckets) > 0 && !buckets[0].IsComplete {
 		fmt.Fprintln(c.progress, "Some shards are being moved or counted, so these counts are too low.")
 	}
-	slices.SortFunc(usage.Buckets, func(left, right collector.BucketUsage) int { return strings.Compare(left.Name, right.Name) })
-	rows := []bucketRow{}
-	if !useJSON {
-		c.printf("BUCKET\tOBJECTS\tSIZE\tUPLOADS\tCACHE SIZE\tMIN AGE\tEXPIRE AFTER\tQUOTA\tRETENTION AGE\n")
-	}
-	for _, bucket := range usage.Buckets {
-		limits := bucket.Limits
-		if limits.CacheBytes > 0 {
-			limits.CacheMinAge = limits.GetCacheMinAge()
-		}
-		rows = append(rows, bucketRow{
-			bucket.Name, bucket.ObjectCount, bucket.ObjectBytes, bucket.UploadBytes, limits.CacheBytes,
-			limits.CacheMinAge.Seconds(), limits.ExpireAfter.Seconds(), limits.QuotaBytes, bucket.RetentionAge.Seconds(), usage.IsComplete,
-		})
-		if !useJSON {
-			c.printf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, humanize.Comma(bucket.ObjectCount), admin.FormatBytes(bucket.ObjectBytes),
-				formatIfSet(bucket.UploadBytes, admin.FormatBytes), formatIfSet(limits.CacheBytes, admin.FormatBytes),
-				formatIfSet(limits.CacheMinAge, time.Duration.String), formatIfSet(limits.ExpireAfter, time.Duration.String),
-				formatIfSet(limits.QuotaBytes, admin.FormatBytes), formatIfSet(bucket.RetentionAge.Round(time.Second), time.Duration.String))
-		}
-	}
 	if useJSON {
-		return c.printJSON(rows)
+		return c.printJSON(buckets)
+	}
+	c.printf("BUCKET\tOBJECTS\tSIZE\tUPLOADS\tCACHE SIZE\tMIN AGE\tEXPIRE AFTER\tQUOTA\tRETENTION AGE\tHIT RATIO\tEVICTED\n")
+	for _, bucket := range buckets {
+		uploads := "-"
+		if bucket.UploadBytes > 0 {
+			uploads = admin.FormatBytes(bucket.UploadBytes)
+		}
+		c.printf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", bucket.Name, humanize.Comma(bucket.ObjectCount), admin.FormatBytes(bucket.ObjectBytes), uploads,
+			bucket.FormatCacheSize(), admin.FormatSeconds(bucket.CacheMinAgeSeconds), admin.FormatSeconds(bucket.ExpireAfterSeconds), bucket.FormatQuota(),
+			admin.FormatSeconds(bucket.RetentionAgeSeconds), bucket.FormatHitRatio(), bucket.FormatEvictions())
 	}
 	return nil
-}
-
-func formatIfSet[Value ~int64](value Value, format func(Value) string) string {
-	if value == 0 {
-		return "-"
-	}
-	return format(value)
 }

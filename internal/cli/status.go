@@ -19,8 +19,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show what fails for clients, its cause, the nodes of each role, takeovers and repair",
 		Long: `Show what fails for clients, its cause, the nodes of each role, takeovers and repair.
 
-The exit status is 1 if no controller answers, or if the condition of --wait or
---safe-to-stop does not hold.`,
+The exit status is 1 if no controller answers, if a node has another protocol
+version, or if the condition of --wait or --safe-to-stop does not hold.`,
 		Example: `  tenure status --wait 10m                         # follow a catch-up or repair until it ends
   tenure status --safe-to-stop storage-2 --wait 1m && systemctl restart tenure-storage@storage-2
   tenure status --safe-to-stop 10.0.0.2 --wait 1m && ssh 10.0.0.2 reboot`,
@@ -53,7 +53,9 @@ The exit status is 1 if no controller answers, or if the condition of --wait or
 			c.printf("%s is safe to stop.\n", *stoppedName)
 			return nil
 		}
-		if err == nil && status.Controller == "" {
+		if mismatch := status.FindProblem(admin.KindVersionMismatch); err == nil && mismatch != nil {
+			err = errors.New(mismatch.Message)
+		} else if err == nil && status.Controller == "" {
 			err = errors.New("no controller answers")
 		}
 		return err
@@ -122,16 +124,30 @@ func printStatus(c adminContext, status *admin.Status, listNodes, listShards boo
 	printRecovery(c, status)
 	printNodes(c, status, listNodes)
 	if len(status.Traffic) > 0 {
-		c.printf("\nOPERATION\tREQUESTS/S\t5XX/S\tP50 MS\tP99 MS\n")
+		c.printf("\nOPERATION\tREQUESTS/S\tREFUSED/S\tERRORS/S\tP50 MS\tP99 MS\n")
 	}
 	for _, traffic := range status.Traffic {
-		c.printf("%s\t%.1f\t%.1f\t%.1f\t%.1f\n", traffic.Operation, traffic.RequestsPerSecond, traffic.ServerErrorsPerSecond, traffic.P50Milliseconds, traffic.P99Milliseconds)
+		c.printf("%s\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\n", traffic.Operation, traffic.RequestsPerSecond, traffic.RefusalsPerSecond,
+			traffic.ServerErrorsPerSecond, traffic.P50Milliseconds, traffic.P99Milliseconds)
 	}
+	printRefusals(c, status.ListRefusalRows())
 	if listShards && status.Controller != "" {
 		c.printf("\nSHARD\tOWNER\tEPOCH\tSTATE\n")
 		for _, shard := range status.Shards {
 			c.printf("%d\t%s\t%d\t%s\n", shard.ID, cmp.Or(shard.Owner, "-"), shard.Epoch, shard.State)
 		}
+	}
+}
+
+func printRefusals(c adminContext, rows []admin.RefusalRow) {
+	if len(rows) > 0 {
+		c.printf("\nREFUSED FOR\tACCESS KEY\tBUCKET\tREQUESTS/S\n")
+	}
+	for _, row := range rows[:min(len(rows), admin.MaxSummaryRows)] {
+		c.printf("%s\t%s\t%s\t%.1f\n", row.Reason, row.AccessKey, row.Bucket, row.RefusalsPerSecond)
+	}
+	if omittedCount := len(rows) - admin.MaxSummaryRows; omittedCount > 0 {
+		c.printf("and %d more; see --json\n", omittedCount)
 	}
 }
 
@@ -156,8 +172,8 @@ func printRecovery(c adminContext, status *admin.Status) {
 	printRows(c, "Takeover", status.Takeovers, func(takeover admin.Takeover) string {
 		return takeover.Time.Format(time.RFC3339) + ": " + takeover.FormatSummary()
 	})
-	if release := status.FormatLatestRelease(); release != "" {
-		c.printf("Planned move\t%s\n", release)
+	if move := status.FormatPlannedMove(); move != "" {
+		c.printf("Planned move\t%s\n", move)
 	}
 	printProblems(c, "Repair", status.ListProblems(admin.CategoryRecovery))
 	printRows(c, "Copying", status.Copies, admin.CopyProgress.FormatProgress)

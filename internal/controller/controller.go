@@ -50,7 +50,6 @@ type Controller struct {
 	options      Options
 	router       *controllerrpc.Router
 	detector     *detector
-	handoffs     handoffHistory
 	counters     counters
 	// term is nil while this process does not lead.
 	term         atomic.Pointer[term]
@@ -76,7 +75,6 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 	})
 	dependencies.Owner.SetReportListener(c.wakeReporter.Notify)
 	dependencies.Watcher.Subscribe(func() {
-		c.handoffs.recordMap(dependencies.Watcher.GetMap(), runtime.GetWallTime())
 		c.wakeReporter.Notify()
 		c.notifyObservation()
 		c.mapChanged.Broadcast()
@@ -231,11 +229,7 @@ func (c *Controller) buildReport() *controllerrpc.MemberReport {
 
 func (c *Controller) handleRequest(request *controllerrpc.Request) (*controllerrpc.Reply, error) {
 	if term := c.term.Load(); term != nil {
-		reply, err := term.handleRequest(request)
-		if err == nil && reply.Status != nil {
-			reply.Status.Handoffs = c.handoffs.listHandoffs()
-		}
-		return reply, err
+		return term.handleRequest(request)
 	}
 	return nil, controllerrpc.ErrNotController
 }

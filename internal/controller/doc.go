@@ -51,7 +51,7 @@
 // # Lock order
 //
 // No mutex of this package is acquired while another is held. They are term.mutex, detector.mutex, gatewayTable.mutex,
-// latencyTable.mutex, storageManager.stateMutex, repairer.mutex, refusalTable.mutex and handoffHistory.mutex. Under one,
+// latencyTable.mutex, storageManager.stateMutex, repairer.mutex and refusalTable.mutex. Under one,
 // code may notify a sched.Signal, start a goroutine, or send a call without waiting for its reply.
 //
 // # What must never block

@@ -43,6 +43,8 @@ type ownershipManager struct {
 	// isRoleSuspect is set if the term began while a member was slow, until this process has answered pings in time.
 	// The controller's own work may then be what makes a member late, so a handover would not help.
 	isRoleSuspect bool
+	// predecessors holds the members from before the term, if this process was none of them, until one is found running.
+	predecessors []clustermap.Member
 }
 
 // checkAdmission refuses an incarnation whose fence exists: it may have been
@@ -231,6 +233,19 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
 	if len(o.sealing) == 0 {
 		draft.RequestReleases(o.omitUnprobedMembers(&draft.Map, sets.preferred), o.options.MaxConcurrentMoves)
 	}
+}
+
+// recordHandoffs reports the seals of a term's predecessors as one restart if none of them has outlived the others.
+func (o *ownershipManager) recordHandoffs(draft *clustermap.Draft) {
+	if slices.ContainsFunc(o.predecessors, func(member clustermap.Member) bool {
+		observed := o.detector.getHealth(member.Incarnation)
+		return observed.answered && !observed.exited
+	}) {
+		o.predecessors = nil
+	}
+	draft.RecordHandoffs(o.runtime.GetWallTime(), func(sealed clustermap.IncarnationID) bool {
+		return slices.ContainsFunc(o.predecessors, func(member clustermap.Member) bool { return member.Incarnation == sealed })
+	})
 }
 
 func (o *ownershipManager) updateSlowMembers(draft *clustermap.Draft, now time.Duration) {

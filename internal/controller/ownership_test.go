@@ -36,9 +36,7 @@ func runForEachVictim(t *testing.T, test func(c *cluster, victim string)) {
 func TestNewClusterAssignsEachShardOnce(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
-		for _, handoff := range c.getStatus().Handoffs {
-			require.Empty(t, handoff.From)
-		}
+		require.Empty(t, c.getMap().Handoffs)
 		require.Zero(t, c.countSeals())
 	})
 }

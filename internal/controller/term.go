@@ -108,6 +108,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 		if err := t.ownership.checkAdmission(t.dependencies.Node, t.self); err != nil {
 			return err
 		}
+		t.ownership.predecessors = draft.Members
 		draft.AddMember(t.dependencies.Node, t.self)
 	}
 	if known == nil || known.FindMember(t.self) == nil {
@@ -173,6 +174,7 @@ func (t *term) commitRound() error {
 		submitted.transition(draft)
 	}
 	t.ownership.reconcileOwnership(draft)
+	t.ownership.recordHandoffs(draft)
 	resignation := t.ownership.findReasonToResign(draft, t.storage.isCutOff)
 	if resignation != nil {
 		draft.Controller = 0

@@ -71,7 +71,7 @@ func newEntrance(runtime sched.Runtime, watcher clustermap.Watcher) *entrance {
 	return &entrance{
 		runtime: runtime, watcher: watcher, shedder: flow.NewShedder(runtime), owners: map[clustermap.IncarnationID]*ownerGates{},
 		listings: flow.NewGate(runtime), uploads: flow.NewGate(runtime), downloads: flow.NewGate(runtime),
-		refusals: refusalLog{totals: map[Role]uint64{RoleGateway: 0, RoleStorage: 0, RoleMetadata: 0}},
+		refusals: refusalLog{totals: map[Role]*atomic.Uint64{RoleGateway: {}, RoleStorage: {}, RoleMetadata: {}}},
 	}
 }
 

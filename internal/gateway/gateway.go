@@ -83,6 +83,7 @@ type Gateway struct {
 	router   *metadataclient.Router
 	options  Options
 	entrance *entrance
+	lookups  [sched.MaxLoopCount]lookupTable
 
 	contention    contentionTable
 	replaceMemory *sched.Semaphore

@@ -41,6 +41,9 @@ func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool) (
 	}
 	reply, err := g.callOwner(name, request)
 	if err == nil {
+		if isHit := reply.Status == metadatarpc.StatusOK; needsAdmission && (isHit || reply.Status == metadatarpc.StatusNoSuchKey) {
+			g.lookups[g.endpoint.Runtime.GetLoopIndex()].countLookup(request.Bucket, isHit)
+		}
 		err = reply.Status.GetError()
 	}
 	if err != nil {

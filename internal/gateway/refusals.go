@@ -1,17 +1,10 @@
 package gateway
 
 import (
-	"cmp"
-	"maps"
-	"slices"
-	"sync"
-	"time"
+	"sync/atomic"
 
 	"tenure/internal/platform/flow"
 )
-
-// refusalPeriod is half of the longest time that Statistics.RecentRefusals covers.
-const refusalPeriod = 5 * time.Second
 
 // Role is a kind of server that can limit the cluster's capacity, as a gateway sees it.
 type Role string
@@ -43,67 +36,46 @@ type RefusalRate struct {
 }
 
 type refusalLog struct {
-	mutex  sync.Mutex
-	totals map[Role]uint64
-	// current counts from startedAt, and previous during the period before it.
-	current, previous map[RefusalKey]uint64
-	startedAt         time.Duration
-}
-
-func (l *refusalLog) rotate(now time.Duration) {
-	switch elapsed := now - l.startedAt; {
-	case l.current == nil || elapsed >= 2*refusalPeriod:
-		l.previous, l.current, l.startedAt = nil, map[RefusalKey]uint64{}, now
-	case elapsed >= refusalPeriod:
-		l.previous, l.current, l.startedAt = l.current, map[RefusalKey]uint64{}, l.startedAt+refusalPeriod
-	}
+	// totals has a fixed set of keys.
+	totals map[Role]*atomic.Uint64
+	recent flow.RateTable[RefusalKey]
 }
 
 func (g *Gateway) recordRefusal(tenant flow.Tenant, bottleneck Bottleneck) {
 	l := &g.entrance.refusals
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.rotate(g.endpoint.Runtime.Now())
-	l.totals[bottleneck.Role]++
-	l.current[RefusalKey{bottleneck, tenant.AccessKey, tenant.Bucket}]++
+	l.totals[bottleneck.Role].Add(1)
+	l.recent.AddEvent(RefusalKey{bottleneck, tenant.AccessKey, tenant.Bucket}, g.endpoint.Runtime.Now())
 }
 
 // getRefusals returns the counts since the start, and the recent rates in descending order.
 func (g *Gateway) getRefusals() (totals map[Role]uint64, recent []RefusalRate) {
-	l, now := &g.entrance.refusals, g.endpoint.Runtime.Now()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.rotate(now)
-	counts, duration := maps.Clone(l.current), max(now-l.startedAt, time.Second)
-	if len(l.previous) > 0 {
-		duration = now - l.startedAt + refusalPeriod
+	l, totals := &g.entrance.refusals, map[Role]uint64{}
+	for role, count := range l.totals {
+		totals[role] = count.Load()
 	}
-	for key, count := range l.previous {
-		counts[key] += count
+	for _, rate := range l.recent.ListRates(g.endpoint.Runtime.Now()) {
+		recent = append(recent, RefusalRate{rate.Key, rate.PerSecond})
 	}
-	for key, count := range counts {
-		recent = append(recent, RefusalRate{key, float64(count) / duration.Seconds()})
-	}
-	slices.SortFunc(recent, func(a, b RefusalRate) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
-	return maps.Clone(l.totals), recent
+	return totals, recent
 }
 
 // findBottleneck applies Little's law: the stage that holds most of a gate's permits takes most of their time.
 func (g *Gateway) findBottleneck(destination flow.Destination) Bottleneck {
-	var gates *ownerGates
 	switch typed := destination.(type) {
 	case *readDestination:
-		gates = (*shardDestinations)(typed).findOwner()
+		return Bottleneck{Role: RoleMetadata, Owner: (*shardDestinations)(typed).findOwner().name}
 	case *writeDestination:
-		gates = (*shardDestinations)(typed).findOwner()
-		if _, inFlightCost, _ := gates.writes.GetCosts(); 2*gates.storingCost.Load() > int64(inFlightCost) {
-			return Bottleneck{Role: RoleStorage}
-		}
-	default:
-		if destination == g.entrance.listings {
-			return Bottleneck{Role: RoleMetadata}
-		}
+		return (*shardDestinations)(typed).findOwner().findWriteBottleneck()
+	}
+	if destination == g.entrance.listings {
+		return Bottleneck{Role: RoleMetadata}
+	}
+	return Bottleneck{Role: RoleStorage}
+}
+
+func (o *ownerGates) findWriteBottleneck() Bottleneck {
+	if _, inFlightCost, _ := o.writes.GetCosts(); 2*o.storingCost.Load() > int64(inFlightCost) {
 		return Bottleneck{Role: RoleStorage}
 	}
-	return Bottleneck{Role: RoleMetadata, Owner: gates.name}
+	return Bottleneck{Role: RoleMetadata, Owner: o.name}
 }

@@ -37,12 +37,18 @@ func (p *process) collectFollowerMetrics(sample *telemetry.Sample, watcher *maps
 func (g *gatewayService) collectMetrics(sample *telemetry.Sample) {
 	g.collectFollowerMetrics(sample, g.Watcher)
 	front := g.server.GetStatistics()
+	var serverErrorCount uint64
 	for _, operation := range front.Operations {
+		serverErrorCount += operation.ServerErrorCount
 		for status, count := range operation.StatusCounts {
 			sample.AddCounter("s3_requests_total", "Answered S3 requests, by operation and HTTP status.", float64(count), "operation", operation.Name, "status", strconv.Itoa(status))
 		}
 		sample.AddHistogram("s3_request_duration_seconds", "Time until the response headers are ready, by operation.", front.LatencyBounds, operation.LatencyCounts, operation.LatencySum, "operation", operation.Name)
 	}
+	for reason, count := range front.RefusalCounts {
+		sample.AddCounter("s3_refusals_total", "Refused S3 requests, by reason: overload, quota, storage_full, write_rule or access_denied.", float64(count), "reason", reason.String())
+	}
+	sample.AddCounter("s3_server_errors_total", "Responses with a 5xx status, except refusals and 501.", float64(serverErrorCount))
 	sample.AddGauge("s3_connections", "Open client connections.", float64(front.OpenConnections))
 	sample.AddGauge("s3_requests_in_flight", "S3 requests in progress.", float64(front.RequestsInFlight))
 	sample.AddCounter("s3_rejected_requests_total", "S3 requests refused by admission control.", float64(front.RejectedRequests))
@@ -54,6 +60,8 @@ func (g *gatewayService) collectMetrics(sample *telemetry.Sample) {
 
 	routing := g.Store.GetStatistics()
 	collectRefusalMetrics(sample, routing)
+	collectLookupMetrics(sample, g.Watcher.GetMap(), g.Store.GetLookupCounts())
+	sample.AddGauge("gateway_stall_seconds", "Longest time for which requests have waited for other servers without progress, in the last 10 s.", g.traffic.findLongestStall().Duration.Seconds())
 	sample.AddGauge("gateway_held_requests", "Requests that are being repeated because no owner has served them yet.", float64(routing.HeldRequests))
 	sample.AddCounter("gateway_owner_retries_total", "Requests sent to an owner again.", float64(routing.RetryCount))
 	data := g.Data.GetStatistics()
@@ -99,7 +107,7 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("collector_failures_total", "Scans, relocations and expirations that failed and will be repeated.", float64(collection.FailureCount))
 	sample.AddGauge("collector_stored_bytes", "Size of one copy of all volumes. Only the controller reports it.", float64(collection.StoredBytes))
 	sample.AddGauge("collector_live_bytes", "Referenced part of the stored bytes. Only the controller reports it.", float64(collection.LiveBytes))
-	sample.AddGauge("collector_removal_lag_seconds", "Longest wait of a condemned volume, or for the counts of a shard. Only the controller reports it.", collection.RemovalLag.Seconds())
+	sample.AddGauge("collector_removal_lag_seconds", "Longest wait of a condemned volume, or for the overdue counts of a shard, under all controllers. Only the controller reports it.", collection.RemovalLag.Seconds())
 	collectBucketMetrics(sample, m.Collector.GetUsage())
 	if current := m.Watcher.GetMap(); current != nil {
 		collectMapMetrics(sample, current)
@@ -118,6 +126,8 @@ func collectBucketMetrics(sample *telemetry.Sample, usage *collector.Usage) {
 		sample.AddGauge("bucket_upload_bytes", "Size of the parts of the bucket's unfinished uploads.", float64(bucket.UploadBytes), "bucket", bucket.Name)
 		sample.AddGauge("bucket_cache_size_bytes", "Size above which the bucket's objects are evicted, or 0.", float64(bucket.Limits.CacheBytes), "bucket", bucket.Name)
 		sample.AddGauge("bucket_quota_bytes", "Size above which the bucket refuses writes, or 0.", float64(bucket.Limits.QuotaBytes), "bucket", bucket.Name)
+		sample.AddCounter("bucket_evicted_objects_total", "Objects that the cache size has removed since the bucket was created.", float64(bucket.EvictedCount), "bucket", bucket.Name)
+		sample.AddCounter("bucket_evicted_bytes_total", "Size of the objects that the cache size has removed.", float64(bucket.EvictedBytes), "bucket", bucket.Name)
 		sample.AddGauge("bucket_retention_age_seconds", "Age of the bucket's oldest object that will expire or be evicted.", bucket.RetentionAge.Seconds(), "bucket", bucket.Name)
 	}
 }

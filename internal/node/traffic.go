@@ -1,12 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway"
 	"tenure/internal/gateway/s3"
 	"tenure/internal/node/admin"
@@ -14,21 +15,51 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// A traffic window covers the last 8 to 10 seconds.
 const (
+	// A traffic window covers the last 8 to 10 seconds.
 	trafficSampleInterval = 2 * time.Second
 	trafficSampleCount    = 5
+	// Its counts of lookups cover the last hour, since a cache is read in bursts.
+	lookupSampleInterval = time.Minute
+	lookupSampleCount    = 60
+	stallSampleInterval  = 250 * time.Millisecond
+	stallSampleCount     = int(trafficSampleCount * trafficSampleInterval / stallSampleInterval)
+	// maxReportedRefusals is the limit of an array in a NodeReport.
+	maxReportedRefusals = 1024
 )
 
-// maxReportedRefusals is the limit of an array in a NodeReport.
-const maxReportedRefusals = 1024
+// sampleRing keeps the latest results of a periodic measurement.
+type sampleRing[Sample any] struct {
+	mutex   sync.Mutex
+	samples []Sample
+}
+
+// startSampling keeps the results of the last count calls of measure. It makes the first call before it returns.
+func startSampling[Sample any](ctx context.Context, runtime sched.Runtime, interval time.Duration, count int, measure func() Sample) *sampleRing[Sample] {
+	ring := &sampleRing[Sample]{samples: []Sample{measure()}}
+	sched.RunPeriodically(ctx, runtime, interval, func() {
+		sample := measure()
+		ring.mutex.Lock()
+		defer ring.mutex.Unlock()
+		ring.samples = append(ring.samples[max(0, len(ring.samples)+1-count):], sample)
+	})
+	return ring
+}
+
+// listSamples returns at least one sample, the oldest first. No element is modified later.
+func (r *sampleRing[Sample]) listSamples() []Sample {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.samples
+}
 
 // trafficRecorder keeps recent snapshots of a gateway's counters, so that a status request gets rates at once.
 type trafficRecorder struct {
-	server  *s3.Server
-	store   *gateway.Gateway
-	mutex   sync.Mutex
-	samples []trafficSample
+	server   *s3.Server
+	store    *gateway.Gateway
+	requests *sampleRing[trafficSample]
+	lookups  *sampleRing[map[clustermap.BucketID]gateway.LookupCounts]
+	stalls   *sampleRing[gateway.Stall]
 }
 
 type trafficSample struct {
@@ -37,21 +68,22 @@ type trafficSample struct {
 }
 
 func startTrafficRecorder(ctx context.Context, runtime sched.Runtime, server *s3.Server, store *gateway.Gateway) *trafficRecorder {
-	recorder := &trafficRecorder{server: server, store: store, samples: []trafficSample{{time: time.Now()}}}
-	sched.RunPeriodically(ctx, runtime, trafficSampleInterval, func() {
-		recorder.mutex.Lock()
-		defer recorder.mutex.Unlock()
-		recorder.samples = append(recorder.samples[max(0, len(recorder.samples)+1-trafficSampleCount):], trafficSample{server.GetStatistics(), time.Now()})
-	})
-	return recorder
+	return &trafficRecorder{
+		server: server, store: store,
+		requests: startSampling(ctx, runtime, trafficSampleInterval, trafficSampleCount, func() trafficSample { return trafficSample{server.GetStatistics(), time.Now()} }),
+		lookups:  startSampling(ctx, runtime, lookupSampleInterval, lookupSampleCount, store.GetLookupCounts),
+		stalls:   startSampling(ctx, runtime, stallSampleInterval, stallSampleCount, store.SampleStall),
+	}
+}
+
+func (r *trafficRecorder) findLongestStall() gateway.Stall {
+	return slices.MaxFunc(r.stalls.listSamples(), func(a, b gateway.Stall) int { return cmp.Compare(a.Duration, b.Duration) })
 }
 
 func (r *trafficRecorder) getWindow() admin.TrafficWindow {
-	r.mutex.Lock()
-	oldest := r.samples[0]
-	r.mutex.Unlock()
+	oldest, stall := r.requests.listSamples()[0], r.findLongestStall()
 	current := r.server.GetStatistics()
-	window := admin.TrafficWindow{DurationSeconds: time.Since(oldest.time).Seconds()}
+	window := admin.TrafficWindow{DurationSeconds: time.Since(oldest.time).Seconds(), StallRole: string(stall.Role), StallSeconds: stall.Duration.Seconds()}
 	for _, bound := range current.LatencyBounds {
 		window.LatencyBounds = append(window.LatencyBounds, bound.Seconds())
 	}
@@ -60,25 +92,46 @@ func (r *trafficRecorder) getWindow() admin.TrafficWindow {
 		if index := slices.IndexFunc(oldest.Operations, func(other s3.OperationStatistics) bool { return other.Name == operation.Name }); index >= 0 {
 			earlier = oldest.Operations[index]
 		}
-		counts := admin.OperationCounts{Name: operation.Name, LatencyCounts: operation.LatencyCounts}
+		counts := admin.OperationCounts{
+			Name: operation.Name, LatencyCounts: operation.LatencyCounts,
+			RefusalCount: operation.RefusalCount - earlier.RefusalCount, ServerErrorCount: operation.ServerErrorCount - earlier.ServerErrorCount,
+		}
 		for status, count := range operation.StatusCounts {
 			counts.RequestCount += count - earlier.StatusCounts[status]
-			if status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
-				counts.ServerErrorCount += count - earlier.StatusCounts[status]
-			}
 		}
 		for bucket, count := range earlier.LatencyCounts {
 			counts.LatencyCounts[bucket] -= count
 		}
 		window.Operations = append(window.Operations, counts)
 	}
-	refusals := r.store.GetStatistics().RecentRefusals
-	for _, refusal := range refusals[:min(len(refusals), maxReportedRefusals)] {
-		window.Refusals = append(window.Refusals, admin.RefusalRate{
+	overloads := r.store.GetStatistics().RecentRefusals
+	for _, refusal := range overloads[:min(len(overloads), maxReportedRefusals)] {
+		window.Overloads = append(window.Overloads, admin.OverloadRate{
 			Role: string(refusal.Role), Owner: refusal.Owner, AccessKey: refusal.AccessKey, Bucket: refusal.Bucket, PerSecond: refusal.PerSecond,
 		})
 	}
+	for _, rate := range current.RecentRefusals[:min(len(current.RecentRefusals), maxReportedRefusals)] {
+		window.Refusals = append(window.Refusals, admin.Refusal{Reason: rate.Key.Reason.String(), AccessKey: rate.Key.AccessKey, Bucket: rate.Key.Bucket, RefusalsPerSecond: rate.PerSecond})
+	}
+	earlierLookups := r.lookups.listSamples()[0]
+	for id, counts := range r.store.GetLookupCounts() {
+		if earlier := earlierLookups[id]; counts != earlier {
+			window.Lookups = append(window.Lookups, admin.BucketLookups{Bucket: uint32(id), HitCount: counts.HitCount - earlier.HitCount, MissCount: counts.MissCount - earlier.MissCount})
+		}
+	}
 	return window
+}
+
+// collectLookupMetrics reports every bucket, so that a rate includes the first reads of a bucket.
+func collectLookupMetrics(sample *telemetry.Sample, current *clustermap.Map, counts map[clustermap.BucketID]gateway.LookupCounts) {
+	if !sample.IsAuthenticated || current == nil {
+		return
+	}
+	for index := range current.Buckets {
+		bucket := &current.Buckets[index]
+		sample.AddCounter("bucket_hits_total", "Reads of a key that exists.", float64(counts[bucket.ID].HitCount), "bucket", bucket.Name)
+		sample.AddCounter("bucket_misses_total", "Reads of a key that does not exist.", float64(counts[bucket.ID].MissCount), "bucket", bucket.Name)
+	}
 }
 
 func collectRefusalMetrics(sample *telemetry.Sample, statistics gateway.Statistics) {

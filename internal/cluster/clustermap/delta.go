@@ -28,6 +28,7 @@ func ComputeDelta(previous, next *Map) Delta {
 	delta.SealedLogs, delta.RemovedSealedLogs = diffSorted(previous.SealedLogs, next.SealedLogs, getIdentityKey, isEqual)
 	delta.DrainedNames, delta.RemovedDrainedNames = diffSorted(previous.DrainedNames, next.DrainedNames, getIdentityKey, isEqual)
 	delta.Outcomes, delta.RemovedOutcomes = diffSorted(previous.Outcomes, next.Outcomes, getOutcomeKey, isEqual)
+	delta.Handoffs, delta.RemovedHandoffs = diffSorted(previous.Handoffs, next.Handoffs, getHandoffKey, isDeepEqual)
 	return delta
 }
 
@@ -51,6 +52,7 @@ func (m *Map) ApplyDeltas(deltas Deltas) (*Map, error) {
 	next.SealedLogs = patchSorted(m.SealedLogs, deltas, getIdentityKey, func(d *Delta) ([]IncarnationID, []IncarnationID) { return d.SealedLogs, d.RemovedSealedLogs })
 	next.DrainedNames = patchSorted(m.DrainedNames, deltas, getIdentityKey, func(d *Delta) ([]string, []string) { return d.DrainedNames, d.RemovedDrainedNames })
 	next.Outcomes = patchSorted(m.Outcomes, deltas, getOutcomeKey, func(d *Delta) ([]Outcome, []string) { return d.Outcomes, d.RemovedOutcomes })
+	next.Handoffs = patchSorted(m.Handoffs, deltas, getHandoffKey, func(d *Delta) ([]Handoff, []uint64) { return d.Handoffs, d.RemovedHandoffs })
 	return &next, nil
 }
 

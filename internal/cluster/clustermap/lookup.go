@@ -109,6 +109,7 @@ func getStorageServerKey(server StorageServer) string { return server.Name }
 func getBucketKey(bucket Bucket) BucketID             { return bucket.ID }
 func getAccessKeyKey(key AccessKey) string            { return key.ID }
 func getOutcomeKey(outcome Outcome) string            { return outcome.Request.ID }
+func getHandoffKey(handoff Handoff) uint64            { return handoff.Number }
 func getIdentityKey[Key any](key Key) Key             { return key }
 
 func searchSorted[Item any, Key cmp.Ordered](items []Item, key Key, getKey func(Item) Key) (int, bool) {

@@ -68,6 +68,34 @@ type Map struct {
 	// DrainedNames lists, in ascending order, the servers that an operator has drained.
 	DrainedNames []string
 	Outcomes     []Outcome // Sorted by Request.ID.
+	// Handoffs is the recent history of ownership, for operators. It is sorted by Number, and no decision depends on it.
+	Handoffs []Handoff `msg:",omitempty"`
+}
+
+// HandoffKind is the cause of a Handoff.
+type HandoffKind uint8
+
+// The handoff kinds.
+const (
+	HandoffTakeover  HandoffKind = iota // The former owner failed, and was sealed.
+	HandoffRestart                      // The former owners were stopped without a successor, and were sealed.
+	HandoffDrain                        // The former owner released the shards because it was drained or stopped.
+	HandoffRebalance                    // The former owners released the shards for any other reason.
+)
+
+// Handoff is one move of shards between metadata servers, which may take several maps.
+type Handoff struct {
+	Number uint64
+	Kind   HandoffKind
+	// MapVersion and Time, in Unix milliseconds, are those of the last map that took a shard from its former owner.
+	MapVersion Version
+	Time       int64
+	// From and To are sorted names. From has one element for HandoffTakeover and HandoffDrain.
+	From       []string
+	To         []string `msg:",omitempty"`
+	ShardCount int
+	// Unassigned lists the shards that have no new owner yet.
+	Unassigned []ShardID `msg:",omitempty"`
 }
 
 // Node is the configured identity of a process.
@@ -334,6 +362,8 @@ type Delta struct {
 	RemovedDrainedNames   []string        `msg:",omitempty"`
 	Outcomes              []Outcome       `msg:",omitempty"`
 	RemovedOutcomes       []string        `msg:",omitempty"`
+	Handoffs              []Handoff       `msg:",omitempty"`
+	RemovedHandoffs       []uint64        `msg:",omitempty"`
 }
 
 // ShardChange is the new assignment of one shard.

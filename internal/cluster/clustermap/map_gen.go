@@ -943,8 +943,8 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -1037,6 +1037,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.RemovedOutcomes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Handoffs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
+	}
+	if z.RemovedHandoffs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1259,6 +1267,26 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
 			for za0017 := range z.RemovedOutcomes {
 				o = msgp.AppendString(o, z.RemovedOutcomes[za0017])
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "Handoffs"
+			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
+			for za0018 := range z.Handoffs {
+				o, err = z.Handoffs[za0018].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Handoffs", za0018)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "RemovedHandoffs"
+			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedHandoffs)))
+			for za0019 := range z.RemovedHandoffs {
+				o = msgp.AppendUint64(o, z.RemovedHandoffs[za0019])
 			}
 		}
 	}
@@ -1839,6 +1867,52 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Handoffs":
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handoffs")
+				return
+			}
+			if zb0034 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Handoffs) >= int(zb0034) {
+				z.Handoffs = (z.Handoffs)[:zb0034]
+			} else {
+				z.Handoffs = make([]Handoff, zb0034)
+			}
+			for za0018 := range z.Handoffs {
+				bts, err = z.Handoffs[za0018].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Handoffs", za0018)
+					return
+				}
+			}
+		case "RemovedHandoffs":
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedHandoffs")
+				return
+			}
+			if zb0035 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedHandoffs) >= int(zb0035) {
+				z.RemovedHandoffs = (z.RemovedHandoffs)[:zb0035]
+			} else {
+				z.RemovedHandoffs = make([]uint64, zb0035)
+			}
+			for za0019 := range z.RemovedHandoffs {
+				z.RemovedHandoffs[za0019], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RemovedHandoffs", za0019)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1901,6 +1975,11 @@ func (z *Delta) Msgsize() (s int) {
 	for za0017 := range z.RemovedOutcomes {
 		s += msgp.StringPrefixSize + len(z.RemovedOutcomes[za0017])
 	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0018 := range z.Handoffs {
+		s += z.Handoffs[za0018].Msgsize()
+	}
+	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedHandoffs) * (msgp.Uint64Size))
 	return
 }
 
@@ -2054,6 +2133,254 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Grant) Msgsize() (s int) {
 	s = 1 + 7 + msgp.StringPrefixSize + len(z.Bucket) + 7 + msgp.StringPrefixSize + len(z.Prefix) + 9 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.To == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Unassigned == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Number"
+		o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.Number)
+		// string "Kind"
+		o = append(o, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
+		o = msgp.AppendUint8(o, uint8(z.Kind))
+		// string "MapVersion"
+		o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.MapVersion))
+		// string "Time"
+		o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.Time)
+		// string "From"
+		o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.From)))
+		for za0001 := range z.From {
+			o = msgp.AppendString(o, z.From[za0001])
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "To"
+			o = append(o, 0xa2, 0x54, 0x6f)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.To)))
+			for za0002 := range z.To {
+				o = msgp.AppendString(o, z.To[za0002])
+			}
+		}
+		// string "ShardCount"
+		o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.ShardCount)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Unassigned"
+			o = append(o, 0xaa, 0x55, 0x6e, 0x61, 0x73, 0x73, 0x69, 0x67, 0x6e, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unassigned)))
+			for za0003 := range z.Unassigned {
+				o = msgp.AppendUint16(o, uint16(z.Unassigned[za0003]))
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zaffed733limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Number":
+			z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Number")
+				return
+			}
+		case "Kind":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Kind")
+					return
+				}
+				z.Kind = HandoffKind(zb0002)
+			}
+		case "MapVersion":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MapVersion")
+					return
+				}
+				z.MapVersion = Version(zb0003)
+			}
+		case "Time":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		case "From":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+			if zb0004 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.From) >= int(zb0004) {
+				z.From = (z.From)[:zb0004]
+			} else {
+				z.From = make([]string, zb0004)
+			}
+			for za0001 := range z.From {
+				z.From[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From", za0001)
+					return
+				}
+			}
+		case "To":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+			if zb0005 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.To) >= int(zb0005) {
+				z.To = (z.To)[:zb0005]
+			} else {
+				z.To = make([]string, zb0005)
+			}
+			for za0002 := range z.To {
+				z.To[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "To", za0002)
+					return
+				}
+			}
+		case "ShardCount":
+			z.ShardCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShardCount")
+				return
+			}
+		case "Unassigned":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unassigned")
+				return
+			}
+			if zb0006 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unassigned) >= int(zb0006) {
+				z.Unassigned = (z.Unassigned)[:zb0006]
+			} else {
+				z.Unassigned = make([]ShardID, zb0006)
+			}
+			for za0003 := range z.Unassigned {
+				{
+					var zb0007 uint16
+					zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Unassigned", za0003)
+						return
+					}
+					z.Unassigned[za0003] = ShardID(zb0007)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Handoff) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 5 + msgp.Uint8Size + 11 + msgp.Uint64Size + 5 + msgp.Int64Size + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.From {
+		s += msgp.StringPrefixSize + len(z.From[za0001])
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0002 := range z.To {
+		s += msgp.StringPrefixSize + len(z.To[za0002])
+	}
+	s += 11 + msgp.IntSize + 11 + msgp.ArrayHeaderSize + (len(z.Unassigned) * (msgp.Uint16Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z HandoffKind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HandoffKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = HandoffKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z HandoffKind) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -2250,12 +2577,16 @@ func (z *LifecycleRule) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.RevokedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Handoffs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2377,6 +2708,18 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes", za0009)
 				return
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Handoffs"
+			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
+			for za0010 := range z.Handoffs {
+				o, err = z.Handoffs[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Handoffs", za0010)
+					return
+				}
 			}
 		}
 	}
@@ -2714,6 +3057,29 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Handoffs":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handoffs")
+				return
+			}
+			if zb0020 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Handoffs) >= int(zb0020) {
+				z.Handoffs = (z.Handoffs)[:zb0020]
+			} else {
+				z.Handoffs = make([]Handoff, zb0020)
+			}
+			for za0010 := range z.Handoffs {
+				bts, err = z.Handoffs[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Handoffs", za0010)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2759,6 +3125,10 @@ func (z *Map) Msgsize() (s int) {
 	s += 9 + msgp.ArrayHeaderSize
 	for za0009 := range z.Outcomes {
 		s += z.Outcomes[za0009].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0010 := range z.Handoffs {
+		s += z.Handoffs[za0010].Msgsize()
 	}
 	return
 }

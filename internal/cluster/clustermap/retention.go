@@ -41,6 +41,9 @@ type Retention struct {
 	// MarkBefore is the write time below which a hit marks an object of a cache, and
 	// RefreshBefore that below which a marked object is moved to the present.
 	MarkBefore, RefreshBefore ClusterTime
+	// EvictedCount and EvictedBytes sum the objects that the cache size has removed, according to the counts that each cutoff was planned from.
+	EvictedCount int64 `msg:",omitempty"`
+	EvictedBytes int64 `msg:",omitempty"`
 }
 
 // Group is the objects of one bucket whose keys start with Prefix, and that a rule or limit removes by age.
@@ -66,7 +69,7 @@ func (l *BucketLimits) GetCacheMinAge() time.Duration {
 // IsEqual reports whether r and other have the same contents.
 func (r *Retention) IsEqual(other *Retention) bool {
 	return r.GroupsChangedAt == other.GroupsChangedAt && r.MarkBefore == other.MarkBefore && r.RefreshBefore == other.RefreshBefore &&
-		slices.Equal(r.Groups, other.Groups)
+		r.EvictedCount == other.EvictedCount && r.EvictedBytes == other.EvictedBytes && slices.Equal(r.Groups, other.Groups)
 }
 
 // findLongestGroup returns the index of the last of the sorted groups that key is in, or -1.

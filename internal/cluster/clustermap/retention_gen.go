@@ -163,26 +163,53 @@ func (z Group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Retention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Groups"
-	o = append(o, 0x84, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
-	for za0001 := range z.Groups {
-		o, err = z.Groups[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.EvictedCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.EvictedBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Groups"
+		o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+		for za0001 := range z.Groups {
+			o, err = z.Groups[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0001)
+				return
+			}
+		}
+		// string "GroupsChangedAt"
+		o = append(o, 0xaf, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
+		o = msgp.AppendUint64(o, uint64(z.GroupsChangedAt))
+		// string "MarkBefore"
+		o = append(o, 0xaa, 0x4d, 0x61, 0x72, 0x6b, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+		o = msgp.AppendInt64(o, int64(z.MarkBefore))
+		// string "RefreshBefore"
+		o = append(o, 0xad, 0x52, 0x65, 0x66, 0x72, 0x65, 0x73, 0x68, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+		o = msgp.AppendInt64(o, int64(z.RefreshBefore))
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "EvictedCount"
+			o = append(o, 0xac, 0x45, 0x76, 0x69, 0x63, 0x74, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendInt64(o, z.EvictedCount)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "EvictedBytes"
+			o = append(o, 0xac, 0x45, 0x76, 0x69, 0x63, 0x74, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt64(o, z.EvictedBytes)
 		}
 	}
-	// string "GroupsChangedAt"
-	o = append(o, 0xaf, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
-	o = msgp.AppendUint64(o, uint64(z.GroupsChangedAt))
-	// string "MarkBefore"
-	o = append(o, 0xaa, 0x4d, 0x61, 0x72, 0x6b, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
-	o = msgp.AppendInt64(o, int64(z.MarkBefore))
-	// string "RefreshBefore"
-	o = append(o, 0xad, 0x52, 0x65, 0x66, 0x72, 0x65, 0x73, 0x68, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
-	o = msgp.AppendInt64(o, int64(z.RefreshBefore))
 	return
 }
 
@@ -257,6 +284,18 @@ func (z *Retention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.RefreshBefore = ClusterTime(zb0005)
 			}
+		case "EvictedCount":
+			z.EvictedCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EvictedCount")
+				return
+			}
+		case "EvictedBytes":
+			z.EvictedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EvictedBytes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -275,6 +314,6 @@ func (z *Retention) Msgsize() (s int) {
 	for za0001 := range z.Groups {
 		s += z.Groups[za0001].Msgsize()
 	}
-	s += 16 + msgp.Uint64Size + 11 + msgp.Int64Size + 14 + msgp.Int64Size
+	s += 16 + msgp.Uint64Size + 11 + msgp.Int64Size + 14 + msgp.Int64Size + 13 + msgp.Int64Size + 13 + msgp.Int64Size
 	return
 }

@@ -192,8 +192,6 @@ type Status struct {
 	StorageServers []StorageStatus
 	Volumes        VolumeSummary
 	Copies         []CopyStatus
-	// Handoffs lists recent changes of ownership, oldest first.
-	Handoffs []Handoff
 	// Refusals lists the processes that were recently refused a name.
 	Refusals     []Refusal
 	DrainedNames []string
@@ -285,16 +283,4 @@ type CopyStatus struct {
 	Reason      string
 	CopiedBytes int64
 	TotalBytes  int64
-}
-
-// Handoff is the move of ShardCount shards between two metadata servers, given by name.
-type Handoff struct {
-	MapVersion clustermap.Version
-	// ObservedAt is in Unix milliseconds.
-	ObservedAt int64
-	// From or To is empty if the shards had or have no owner.
-	From, To   string
-	ShardCount int
-	// Sealed is set for a takeover, and clear for a release.
-	Sealed bool
 }

@@ -987,107 +987,6 @@ func (z *GatewayStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Handoff) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "MapVersion"
-	o = append(o, 0x86, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.MapVersion))
-	// string "ObservedAt"
-	o = append(o, 0xaa, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x65, 0x64, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.ObservedAt)
-	// string "From"
-	o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
-	o = msgp.AppendString(o, z.From)
-	// string "To"
-	o = append(o, 0xa2, 0x54, 0x6f)
-	o = msgp.AppendString(o, z.To)
-	// string "ShardCount"
-	o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.ShardCount)
-	// string "Sealed"
-	o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Sealed)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Handoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "MapVersion":
-			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "MapVersion")
-					return
-				}
-				z.MapVersion = clustermap.Version(zb0002)
-			}
-		case "ObservedAt":
-			z.ObservedAt, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ObservedAt")
-				return
-			}
-		case "From":
-			z.From, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "From")
-				return
-			}
-		case "To":
-			z.To, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "To")
-				return
-			}
-		case "ShardCount":
-			z.ShardCount, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ShardCount")
-				return
-			}
-		case "Sealed":
-			z.Sealed, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sealed")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Handoff) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 11 + msgp.Int64Size + 5 + msgp.StringPrefixSize + len(z.From) + 3 + msgp.StringPrefixSize + len(z.To) + 11 + msgp.IntSize + 7 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *LimitsChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -2321,9 +2220,9 @@ func (z *ShardLoads) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 13
 	// string "MapVersion"
-	o = append(o, 0x8e, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8d, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	// string "ClusterTime"
 	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
@@ -2397,31 +2296,21 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Handoffs"
-	o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
-	for za0006 := range z.Handoffs {
-		o, err = z.Handoffs[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Handoffs", za0006)
-			return
-		}
-	}
 	// string "Refusals"
 	o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
-	for za0007 := range z.Refusals {
-		o, err = z.Refusals[za0007].MarshalMsg(o)
+	for za0006 := range z.Refusals {
+		o, err = z.Refusals[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Refusals", za0007)
+			err = msgp.WrapError(err, "Refusals", za0006)
 			return
 		}
 	}
 	// string "DrainedNames"
 	o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
-	for za0008 := range z.DrainedNames {
-		o = msgp.AppendString(o, z.DrainedNames[za0008])
+	for za0007 := range z.DrainedNames {
+		o = msgp.AppendString(o, z.DrainedNames[za0007])
 	}
 	// string "BucketCount"
 	o = append(o, 0xab, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -2629,72 +2518,49 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Handoffs":
+		case "Refusals":
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Handoffs")
+				err = msgp.WrapError(err, "Refusals")
 				return
 			}
 			if zb0010 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handoffs) >= int(zb0010) {
-				z.Handoffs = (z.Handoffs)[:zb0010]
+			if cap(z.Refusals) >= int(zb0010) {
+				z.Refusals = (z.Refusals)[:zb0010]
 			} else {
-				z.Handoffs = make([]Handoff, zb0010)
+				z.Refusals = make([]Refusal, zb0010)
 			}
-			for za0006 := range z.Handoffs {
-				bts, err = z.Handoffs[za0006].UnmarshalMsg(bts)
+			for za0006 := range z.Refusals {
+				bts, err = z.Refusals[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Handoffs", za0006)
+					err = msgp.WrapError(err, "Refusals", za0006)
 					return
 				}
 			}
-		case "Refusals":
+		case "DrainedNames":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Refusals")
+				err = msgp.WrapError(err, "DrainedNames")
 				return
 			}
 			if zb0011 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Refusals) >= int(zb0011) {
-				z.Refusals = (z.Refusals)[:zb0011]
+			if cap(z.DrainedNames) >= int(zb0011) {
+				z.DrainedNames = (z.DrainedNames)[:zb0011]
 			} else {
-				z.Refusals = make([]Refusal, zb0011)
+				z.DrainedNames = make([]string, zb0011)
 			}
-			for za0007 := range z.Refusals {
-				bts, err = z.Refusals[za0007].UnmarshalMsg(bts)
+			for za0007 := range z.DrainedNames {
+				z.DrainedNames[za0007], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Refusals", za0007)
-					return
-				}
-			}
-		case "DrainedNames":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DrainedNames")
-				return
-			}
-			if zb0012 > z2c18a699limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.DrainedNames) >= int(zb0012) {
-				z.DrainedNames = (z.DrainedNames)[:zb0012]
-			} else {
-				z.DrainedNames = make([]string, zb0012)
-			}
-			for za0008 := range z.DrainedNames {
-				z.DrainedNames[za0008], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "DrainedNames", za0008)
+					err = msgp.WrapError(err, "DrainedNames", za0007)
 					return
 				}
 			}
@@ -2739,16 +2605,12 @@ func (z *Status) Msgsize() (s int) {
 		s += z.Copies[za0005].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0006 := range z.Handoffs {
-		s += z.Handoffs[za0006].Msgsize()
-	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0007 := range z.Refusals {
-		s += z.Refusals[za0007].Msgsize()
+	for za0006 := range z.Refusals {
+		s += z.Refusals[za0006].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0008 := range z.DrainedNames {
-		s += msgp.StringPrefixSize + len(z.DrainedNames[za0008])
+	for za0007 := range z.DrainedNames {
+		s += msgp.StringPrefixSize + len(z.DrainedNames[za0007])
 	}
 	s += 12 + msgp.IntSize
 	return

@@ -20,6 +20,8 @@ type apiError struct {
 	header object.Header
 	// prepared is nil, or the result of appendDocumentStart.
 	prepared []byte
+	// reason is not set for RefusalAccessDenied, which is every other 403.
+	reason RefusalReason
 }
 
 func (e *apiError) Error() string { return e.code + ": " + e.message }
@@ -60,7 +62,7 @@ var (
 	errSignatureMismatch = newError(403, "SignatureDoesNotMatch", "The signature does not match the request. Check the secret key.")
 	errUnavailable       = newError(503, "SlowDown", "The resource is temporarily unavailable. Retry with the same request ID.")
 	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections or memory. Retry later.")
-	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.").prepareDocument()
+	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.").setReason(RefusalOverload).prepareDocument()
 	errRequestTimeout    = newError(400, "RequestTimeout", "The request was not received within the timeout.")
 	errIncompleteBody    = newError(400, "IncompleteBody", "The body's length differs from its declared length.")
 	errInvalidURI        = newError(400, "InvalidURI", "The request target is not a percent-encoded absolute path and query.")
@@ -88,10 +90,10 @@ var storeErrors = []struct {
 	{object.ErrBucketNotEmpty, newError(409, "BucketNotEmpty", "The bucket holds objects.")},
 	{object.ErrTooManyBuckets, newError(400, "TooManyBuckets", "The cluster has reached its bucket limit.")},
 	{object.ErrRequestMismatch, newError(400, "IdempotencyParameterMismatch", "The request ID was already used with other parameters.")},
-	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids changing or deleting the object. It admits only a PUT without a condition whose bytes and stored headers equal the object's.")},
-	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.")},
+	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids changing or deleting the object. It admits only a PUT without a condition whose bytes and stored headers equal the object's.").setReason(RefusalWriteRule)},
+	{object.ErrConditionRequired, newError(403, "AccessDenied", "A write rule requires If-None-Match: *, or If-Match with an ETag, for the key.").setReason(RefusalWriteRule)},
 	{object.ErrAccessRevoked, newError(403, "AccessDenied", "The access key, its grant or the public prefix has been revoked.")},
-	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. Delete objects, or ask an administrator to raise it.")},
+	{object.ErrQuotaExceeded, newError(403, "QuotaExceeded", "The write would exceed the bucket's quota. Delete objects, or ask an administrator to raise it.").setReason(RefusalQuota)},
 	{object.ErrDataLost, newError(500, "DataLost", "The object's data is lost with the disks that held it. Upload it again, or ask an administrator to run 'tenure fsck --delete-lost'.")},
 	{object.ErrNoSuchUpload, newError(404, "NoSuchUpload", "The multipart upload does not exist, or was completed or aborted.")},
 	{object.ErrInvalidPart, newError(400, "InvalidPart", "A listed part does not exist, or has another ETag or checksum.")},
@@ -103,7 +105,7 @@ var storeErrors = []struct {
 	{object.ErrPatchLimit, newError(400, "PatchLimitExceeded", "The patch or the document exceeds a limit.")},
 	{object.ErrPatchPathNotFound, newError(422, "PatchPathNotFound", "A path of the patch does not exist in the document.")},
 	{object.ErrNotJSON, newError(422, "ObjectNotJSON", "The object is not a JSON document.")},
-	{object.ErrInsufficientStorage, newError(507, "InsufficientStorage", "The cluster has no free space. Delete objects or add servers.")},
+	{object.ErrInsufficientStorage, newError(507, "InsufficientStorage", "The cluster has no free space. Delete objects or add servers.").setReason(RefusalStorageFull)},
 }
 
 // convertError returns the response for err. An error that is not a definite

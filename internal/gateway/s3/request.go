@@ -124,6 +124,7 @@ func (r *request) finishResponse(err error) {
 			r.server.logFailure("S3 request failed", "operation", r.operation.name,
 				"bucket", r.name.Bucket, "key", r.name.Key, "request_id", string(r.id[:]), "error", err)
 		}
+		r.recordFailure(failure)
 		r.response.setError(failure, r.id[:])
 	}
 	r.response.addAppended("x-amz-request-id", append(r.response.values, r.id[:]...))

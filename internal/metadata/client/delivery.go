@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -46,9 +47,10 @@ type delivery struct {
 	router  *Router
 	request *metadatarpc.Request
 	// shards all had one owner when the request was built.
-	shards   []clustermap.ShardID
-	deadline time.Duration
-	signal   sched.Signal
+	shards    []clustermap.ShardID
+	deadline  time.Duration
+	signal    sched.Signal
+	startedAt time.Duration
 
 	// attempts is ordered by sentAt.
 	attempts        []attempt
@@ -74,6 +76,8 @@ func (d *delivery) run() (*metadatarpc.Reply, error) {
 			return reply, nil
 		}
 		now := runtime.Now()
+		d.startedAt = cmp.Or(d.startedAt, now)
+		d.router.recordWait(now - d.startedAt)
 		if now >= d.deadline {
 			return nil, fmt.Errorf("%w: %w", object.ErrUnavailable, d.failure)
 		}

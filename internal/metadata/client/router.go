@@ -42,6 +42,8 @@ type Router struct {
 	shards     [shardStateCount]shardState
 	heldCount  atomic.Int64
 	retryCount atomic.Uint64
+	// longestWait is a time.Duration. Concurrent updates may lose one, and the request repeats it within maxCheckInterval.
+	longestWait atomic.Int64
 }
 
 // NewRouter returns a Router. watcher must know a map before the first call.
@@ -52,6 +54,15 @@ func NewRouter(endpoint rpc.Endpoint, watcher clustermap.Watcher) *Router {
 // GetCounts returns the number of requests being held, and the number of resends so far.
 func (r *Router) GetCounts() (heldCount int64, retryCount uint64) {
 	return r.heldCount.Load(), r.retryCount.Load()
+}
+
+// TakeLongestWait returns the longest time that a request has waited for an answer, as observed since the previous call. It ignores short waits.
+func (r *Router) TakeLongestWait() time.Duration { return time.Duration(r.longestWait.Swap(0)) }
+
+func (r *Router) recordWait(duration time.Duration) {
+	if duration >= maxCheckInterval && int64(duration) > r.longestWait.Load() {
+		r.longestWait.Store(int64(duration))
+	}
 }
 
 // GetUnreachableOwners returns the owners that do not answer direct probes.

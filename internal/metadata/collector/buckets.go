@@ -75,7 +75,7 @@ func (p *bucketPlanner) getUsage() *Usage {
 	total := &Usage{IsComplete: isComplete, Buckets: make([]BucketUsage, len(current.Buckets))}
 	for index := range current.Buckets {
 		bucket, oldestWrite := &current.Buckets[index], usage.Undated
-		sum := BucketUsage{ID: bucket.ID, Name: bucket.Name, Limits: bucket.Limits}
+		sum := BucketUsage{ID: bucket.ID, Name: bucket.Name, Limits: bucket.Limits, EvictedCount: bucket.Retention.EvictedCount, EvictedBytes: bucket.Retention.EvictedBytes}
 		for _, report := range reports {
 			if share := report.findBucket(bucket.ID); share != nil {
 				sum.ObjectCount, sum.ObjectBytes = sum.ObjectCount+share.ObjectCount, sum.ObjectBytes+share.ObjectBytes

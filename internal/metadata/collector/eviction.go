@@ -32,6 +32,19 @@ type eviction struct {
 	// limits are those that the plan was made for.
 	limits                            clustermap.BucketLimits
 	cutoff, refreshBefore, markBefore clustermap.ClusterTime
+	// slots are the counts that the plan was made from.
+	slots usage.Histogram
+}
+
+// raiseCutoff raises the cutoff of retention's first group, which is the whole cache, and counts the objects that this evicts.
+func (e *eviction) raiseCutoff(retention *clustermap.Retention, cutoff clustermap.ClusterTime) {
+	group := &retention.Groups[0]
+	for _, slot := range e.slots {
+		if slot.Last >= group.Cutoff && slot.Last < cutoff {
+			retention.EvictedCount, retention.EvictedBytes = retention.EvictedCount+max(slot.ObjectCount, 0), retention.EvictedBytes+max(slot.ByteCount, 0)
+		}
+	}
+	group.Cutoff = max(group.Cutoff, cutoff)
 }
 
 // cacheUsage is the sum of the owners' reports of one cache.
@@ -65,7 +78,7 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	counted.slots.Prune(cutoff, current.ClusterTime)
 	slots, limitBytes := counted.slots, bucket.Limits.CacheBytes
 	totalBytes := slots.GetBytesSince(0)
-	planned := eviction{limits: bucket.Limits, refreshBefore: bucket.Retention.RefreshBefore, markBefore: bucket.Retention.MarkBefore}
+	planned := eviction{limits: bucket.Limits, refreshBefore: bucket.Retention.RefreshBefore, markBefore: bucket.Retention.MarkBefore, slots: slots}
 	required := slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor))
 	overshootBytes := limitBytes / maxOvershootDivisor
 	if history != nil {

@@ -142,6 +142,8 @@ type BucketUsage struct {
 	UploadBytes int64
 	// RetentionAge is the age of the oldest object that a rule or limit will remove, or 0.
 	RetentionAge time.Duration
+	// EvictedCount and EvictedBytes are those of clustermap.Retention.
+	EvictedCount, EvictedBytes int64
 }
 
 // uploadReport lists the volumes that hold parts of bodies that a gateway is still receiving.

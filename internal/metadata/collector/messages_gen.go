@@ -17,9 +17,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 9
 	// string "ID"
-	o = append(o, 0x87, 0xa2, 0x49, 0x44)
+	o = append(o, 0x89, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	// string "Name"
 	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
@@ -43,6 +43,12 @@ func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RetentionAge"
 	o = append(o, 0xac, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e, 0x41, 0x67, 0x65)
 	o = msgp.AppendDuration(o, z.RetentionAge)
+	// string "EvictedCount"
+	o = append(o, 0xac, 0x45, 0x76, 0x69, 0x63, 0x74, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.EvictedCount)
+	// string "EvictedBytes"
+	o = append(o, 0xac, 0x45, 0x76, 0x69, 0x63, 0x74, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.EvictedBytes)
 	return
 }
 
@@ -110,6 +116,18 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RetentionAge")
 				return
 			}
+		case "EvictedCount":
+			z.EvictedCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EvictedCount")
+				return
+			}
+		case "EvictedBytes":
+			z.EvictedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EvictedBytes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -124,7 +142,7 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketUsage) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + z.Limits.Msgsize() + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 13 + msgp.DurationSize
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + z.Limits.Msgsize() + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 12 + msgp.Int64Size + 13 + msgp.DurationSize + 13 + msgp.Int64Size + 13 + msgp.Int64Size
 	return
 }
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/config"
+	"tenure/internal/platform/rpc"
 )
 
 const (
@@ -24,9 +26,11 @@ func (s *snapshot) buildStatus() *Status {
 		Shards: []ShardStatus{}, Copies: []CopyProgress{}, Takeovers: []Takeover{}, Handoffs: []Handoff{}, nodeIndexes: map[string]int{},
 	}
 	status.addNodes(s.nodes)
+	if status.Buckets = listBuckets(s.usage, s.nodes); s.current != nil {
+		status.addHandoffs(s.current.Handoffs)
+	}
 	if s.controller != nil {
 		status.addOwnership(s.controller)
-		status.addHandoffs(s.controller.Handoffs)
 		status.addStorage(s.controller)
 		status.markDrains(s.controller.DrainedNames)
 	}
@@ -73,7 +77,9 @@ func (s *Status) addNodes(probed []nodeSnapshot) {
 	var windows []TrafficWindow
 	for index, source := range probed {
 		node := NodeStatus{Name: source.Name, Role: source.Role, Host: source.Host, Zone: source.Zone, Address: source.Address, Backend: source.backend}
-		if report := source.report; source.err != nil {
+		if mismatch, ok := errors.AsType[*rpc.VersionError](source.err); ok {
+			node.State, node.Detail = StateOtherVersion, mismatch.Error()
+		} else if report := source.report; source.err != nil {
 			node.State, node.Detail = StateUnreachable, source.err.Error()
 		} else {
 			node.State, node.Detail = StateReady, report.NotReadyReason
@@ -90,7 +96,7 @@ func (s *Status) addNodes(probed []nodeSnapshot) {
 		}
 		s.Nodes, s.nodeIndexes[node.Name] = append(s.Nodes, node), index
 	}
-	s.Traffic, s.Overloads = mergeTraffic(windows), mergeOverloads(probed)
+	s.Traffic, s.Overloads, s.Refusals = mergeTraffic(windows), mergeOverloads(probed), mergeRefusals(windows)
 }
 
 func (s *Status) addOwnership(controller *controllerrpc.Status) {
@@ -129,32 +135,18 @@ func (s *Status) addOwnership(controller *controllerrpc.Status) {
 	}
 }
 
-func (s *Status) addHandoffs(handoffs []controllerrpc.Handoff) {
+func (s *Status) addHandoffs(handoffs []clustermap.Handoff) {
+	kinds := map[clustermap.HandoffKind]string{
+		clustermap.HandoffTakeover: HandoffTakeover, clustermap.HandoffRestart: HandoffRestart, clustermap.HandoffDrain: HandoffDrain, clustermap.HandoffRebalance: HandoffRebalance,
+	}
 	for _, source := range slices.Backward(handoffs) {
 		handoff := Handoff{
-			Time: time.UnixMilli(source.ObservedAt).UTC(), MapVersion: source.MapVersion,
-			From: source.From, To: source.To, ShardCount: source.ShardCount, Kind: "release",
+			Time: time.UnixMilli(source.Time).UTC(), MapVersion: source.MapVersion,
+			From: source.From, To: append([]string{}, source.To...), ShardCount: source.ShardCount, Kind: kinds[source.Kind],
 		}
-		if source.Sealed {
-			handoff.Kind = "takeover"
-			s.addToTakeover(handoff)
-		} else if source.From == "" {
-			handoff.Kind = "assignment"
+		if s.Handoffs = append(s.Handoffs, handoff); handoff.Kind == HandoffTakeover {
+			s.Takeovers = append(s.Takeovers, Takeover{Time: handoff.Time, MapVersion: handoff.MapVersion, From: formatNames(handoff.From), To: handoff.To, ShardCount: handoff.ShardCount})
 		}
-		s.Handoffs = append(s.Handoffs, handoff)
-	}
-}
-
-// addToTakeover merges the handoffs that one map made from one server.
-func (s *Status) addToTakeover(handoff Handoff) {
-	index := slices.IndexFunc(s.Takeovers, func(other Takeover) bool { return other.MapVersion == handoff.MapVersion && other.From == handoff.From })
-	if index < 0 {
-		index = len(s.Takeovers)
-		s.Takeovers = append(s.Takeovers, Takeover{Time: handoff.Time, MapVersion: handoff.MapVersion, From: handoff.From, To: []string{}})
-	}
-	takeover := &s.Takeovers[index]
-	if takeover.ShardCount += handoff.ShardCount; handoff.To != "" {
-		takeover.To = slices.Insert(takeover.To, 0, handoff.To)
 	}
 }
 
@@ -208,7 +200,9 @@ func (s *Status) addRolesAndHosts() {
 	for _, node := range s.Nodes {
 		counts := &s.Roles[slices.Index(config.GetRoles(), node.Role)]
 		counts.NodeCount++
-		counts.StateCounts[node.State]++
+		if counts.StateCounts[node.State]++; node.isSlow() {
+			counts.SlowCount++
+		}
 		if node.Backend != nil {
 			counts.UsedBytes, counts.FreeBytes = counts.UsedBytes+node.Backend.DiskUsedBytes, counts.FreeBytes+node.Backend.DiskAvailableBytes
 		} else if node.Storage != nil && node.IsRunning() {

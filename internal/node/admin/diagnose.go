@@ -25,9 +25,17 @@ const (
 
 // addProblems compares the probes with the controller's view. Either can be the first to show a failure.
 func (s *Status) addProblems(source *snapshot) {
+	if s.addVersionProblems(source.nodes) {
+		// Every other diagnosis would take the nodes that this binary cannot ask for failed ones.
+		s.addNodeProblems()
+		s.sortProblems()
+		return
+	}
 	s.addBackendImpact(source.placement)
 	s.addGatewayImpact()
 	s.addOverloadProblem()
+	s.addRefusalProblems()
+	s.addStallProblem(source.nodes)
 	s.addShardProblems()
 	s.addStorageImpact(source.current)
 	s.addLossProblem()
@@ -95,9 +103,10 @@ func (s *Status) addGatewayImpact() {
 	if gateways.NodeCount > 0 && gateways.StateCounts[StateReady] == 0 {
 		s.addProblem(KindNoGateway, nil, "no gateway is ready for requests")
 	}
-	if requestRate, errorRate := s.sumTraffic(); errorRate > 0 && errorRate >= minServerErrorShare*requestRate {
+	if sum := s.sumTraffic(); sum.ServerErrorsPerSecond > 0 && sum.ServerErrorsPerSecond >= minServerErrorShare*sum.RequestsPerSecond {
 		worst := slices.MaxFunc(s.Traffic, func(a, b Traffic) int { return cmp.Compare(a.ServerErrorsPerSecond, b.ServerErrorsPerSecond) })
-		s.addProblem(KindServerErrors, nil, "%.0f%% of the requests of the last 10 s failed with a server error, most of them %s", 100*errorRate/requestRate, worst.Operation)
+		s.addProblem(KindServerErrors, nil, "%.0f%% of the requests of the last 10 s failed with a server error, most of them %s",
+			100*sum.ServerErrorsPerSecond/sum.RequestsPerSecond, worst.Operation)
 	}
 }
 
@@ -128,9 +137,11 @@ func (s *Status) addShardProblems() {
 	}
 }
 
+func (n *NodeStatus) isSlow() bool { return n.Metadata != nil && n.Metadata.Slow && n.IsRunning() }
+
 func (s *Status) addSlowOwnerProblems() {
 	for _, node := range s.Nodes {
-		if node.Metadata != nil && node.Metadata.Slow && node.IsRunning() {
+		if node.isSlow() {
 			s.addProblem(KindOwnerSlow, []string{node.Name}, "%s gets no shards, because it has answered gateways more slowly than its peers; %.0f%% of its recent answers to pings were late",
 				node.Name, 100*node.Metadata.LatePingRatio)
 		}

@@ -20,6 +20,8 @@ const (
 	MaxSummaryRows = 3
 	// MaxSummaryNodes limits the nodes in a summary.
 	MaxSummaryNodes = 5
+	// maxSummaryBuckets limits the buckets on the summary page.
+	maxSummaryBuckets = 5
 )
 
 // FormatBytes returns count with a binary unit, such as "1.5 GiB".
@@ -54,6 +56,8 @@ func (s *Status) FormatHealth() string {
 	switch {
 	case s.Healthy && len(s.Warnings) == 0:
 		return "good"
+	case s.FindProblem(KindVersionMismatch) != nil:
+		return "unknown"
 	case s.IsClientAffected():
 		return "clients are affected"
 	}
@@ -62,11 +66,14 @@ func (s *Status) FormatHealth() string {
 
 // FormatTraffic describes the requests of the last 10 s in one line.
 func (s *Status) FormatTraffic() string {
-	requestRate, errorRate := s.sumTraffic()
-	if requestRate == 0 {
+	switch sum := s.sumTraffic(); {
+	case s.FindProblem(KindVersionMismatch) != nil:
+		return "this binary cannot tell what clients get"
+	case sum.RequestsPerSecond == 0:
 		return "no requests were answered in the last 10 s"
+	default:
+		return fmt.Sprintf("%s requests/s, %s refused/s, %s server errors/s", FormatRate(sum.RequestsPerSecond), FormatRate(sum.RefusalsPerSecond), FormatRate(sum.ServerErrorsPerSecond))
 	}
-	return fmt.Sprintf("%s requests/s, %s server errors/s", FormatRate(requestRate), FormatRate(errorRate))
 }
 
 // FormatRate returns a rate with a decimal digit only if it is below 100.
@@ -80,10 +87,13 @@ func FormatRate(rate float64) string {
 // FormatOtherStates counts the role's nodes that are not ready, such as "2 unreachable, 1 draining".
 func (r RoleCounts) FormatOtherStates() string {
 	var parts []string
-	for _, state := range []string{StateUnreachable, StateDiskFailed, StateNotReady, StateDraining, StateDrained} {
+	for _, state := range []string{StateUnreachable, StateOtherVersion, StateDiskFailed, StateNotReady, StateDraining, StateDrained} {
 		if count := r.StateCounts[state]; count > 0 {
 			parts = append(parts, fmt.Sprintf("%d %s", count, state))
 		}
+	}
+	if r.SlowCount > 0 {
+		parts = append(parts, fmt.Sprintf("%d slow", r.SlowCount))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -99,11 +109,10 @@ func (r RoleCounts) IsComplete() bool {
 // FormatLoad describes what the nodes of one role hold together.
 func (s *Status) FormatLoad(counts RoleCounts) string {
 	switch {
-	case counts.StateCounts[StateUnreachable] == counts.NodeCount:
+	case counts.StateCounts[StateUnreachable]+counts.StateCounts[StateOtherVersion] == counts.NodeCount:
 		return "unknown"
 	case counts.Role == config.RoleGateway:
-		requestRate, _ := s.sumTraffic()
-		return FormatRate(requestRate) + " requests/s"
+		return FormatRate(s.sumTraffic().RequestsPerSecond) + " requests/s"
 	case counts.Role != config.RoleBackend && s.Controller == "":
 		return "unknown without a controller"
 	case counts.Role == config.RoleMetadata:
@@ -147,12 +156,16 @@ func (n NodeStatus) FormatSummary() string {
 	return "-"
 }
 
-// FormatState returns the node's state, with its failed links.
+// FormatState returns the node's state, with its failed links and its slowness.
 func (n NodeStatus) FormatState() string {
-	if len(n.UnreachablePeers) > 0 {
-		return fmt.Sprintf("%s; cannot reach %s", n.State, formatCount(len(n.UnreachablePeers), "node", "nodes"))
+	state := n.State
+	if n.isSlow() {
+		state += "; slow"
 	}
-	return n.State
+	if len(n.UnreachablePeers) > 0 {
+		state += "; cannot reach " + formatCount(len(n.UnreachablePeers), "node", "nodes")
+	}
+	return state
 }
 
 // FormatUptime returns the node's uptime, or "-" if it did not answer.
@@ -184,17 +197,18 @@ func (c CopyProgress) FormatProgress() string {
 
 // FormatSummary describes the takeover in one line, without its time.
 func (t Takeover) FormatSummary() string {
-	return fmt.Sprintf("%s of %s went to %s", formatCount(t.ShardCount, "shard", "shards"), t.From, cmp.Or(formatNames(t.To), "no owner"))
+	return fmt.Sprintf("%s of %s went to %s", formatCount(t.ShardCount, "shard", "shards"), t.From, cmp.Or(formatNames(t.To), "no owner yet"))
 }
 
-// FormatLatestRelease describes the most recent planned move of shards, or returns "" if there is none.
-func (s *Status) FormatLatestRelease() string {
-	index := slices.IndexFunc(s.Handoffs, func(handoff Handoff) bool { return handoff.Kind == "release" })
+// FormatPlannedMove describes the most recent planned move of shards, or returns "" if there is none.
+func (s *Status) FormatPlannedMove() string {
+	index := slices.IndexFunc(s.Handoffs, func(handoff Handoff) bool { return handoff.Kind != HandoffTakeover })
 	if index < 0 {
 		return ""
 	}
 	latest := s.Handoffs[index]
-	return fmt.Sprintf("%s, %s from %s to %s", latest.Time.Format(time.DateTime), formatCount(latest.ShardCount, "shard", "shards"), latest.From, cmp.Or(latest.To, "no owner"))
+	return fmt.Sprintf("%s, %s of %s from %s to %s", latest.Time.Format(time.DateTime), latest.Kind,
+		formatCount(latest.ShardCount, "shard", "shards"), formatNames(latest.From), cmp.Or(formatNames(latest.To), "no owner yet"))
 }
 
 // FormatSummary describes the counts in one line.

@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"tenure/internal/platform/rpc"
 )
 
 // addIdentityProblems reports the processes that were refused a name, and the settings on which the cluster and the file disagree.
@@ -45,7 +48,29 @@ func describeDifference(running, configured map[string]string) string {
 	return strings.Join(differences, "; ")
 }
 
-// IsSettled reports whether the only problems are configuration mismatches, which last throughout a rolling restart.
+// addVersionProblems reports the nodes with another protocol version, and whether there is one.
+func (s *Status) addVersionProblems(nodes []nodeSnapshot) bool {
+	namesByVersion := map[rpc.VersionError][]string{}
+	for _, node := range nodes {
+		if mismatch, ok := errors.AsType[*rpc.VersionError](node.err); ok {
+			namesByVersion[*mismatch] = append(namesByVersion[*mismatch], node.Name)
+		}
+	}
+	for _, mismatch := range slices.SortedFunc(maps.Keys(namesByVersion), func(a, b rpc.VersionError) int { return a.Peer - b.Peer }) {
+		names, release := namesByVersion[mismatch], "an older"
+		if mismatch.Peer > mismatch.Local {
+			release = "a newer"
+		}
+		s.addProblem(KindVersionMismatch, names, "%s %s %s release, with protocol version %d, and this binary has %d; read the status with the binary of that release, or finish the upgrade",
+			formatNames(names), selectForm(len(names), "runs", "run"), release, mismatch.Peer, mismatch.Local)
+	}
+	return len(namesByVersion) > 0
+}
+
+// IsSettled reports whether no recovery is outstanding. Configuration mismatches last throughout a
+// rolling restart, refusals last for as long as clients send those requests, and a stall has its own cause or has ended.
 func (s *Status) IsSettled() bool {
-	return !slices.ContainsFunc(s.Problems, func(problem Problem) bool { return problem.Kind != KindConfigurationMismatch })
+	return !slices.ContainsFunc(s.Problems, func(problem Problem) bool {
+		return problem.Kind != KindConfigurationMismatch && problem.Kind != KindRequestsRefused && problem.Kind != KindRequestsStalled
+	})
 }

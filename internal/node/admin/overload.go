@@ -34,7 +34,7 @@ func mergeOverloads(nodes []nodeSnapshot) []Overload {
 		if node.report == nil {
 			continue
 		}
-		for _, refusal := range node.report.Traffic.Refusals {
+		for _, refusal := range node.report.Traffic.Overloads {
 			role, name := config.Role(refusal.Role), refusal.Owner
 			if role == config.RoleGateway {
 				name = node.Name
@@ -69,13 +69,10 @@ func (s *Status) addOverloadProblem() {
 		return
 	}
 	worst := s.Overloads[0]
-	limit, sender := fmt.Sprintf("the %s role", worst.Bottleneck), "anonymous clients"
+	limit := fmt.Sprintf("the %s role", worst.Bottleneck)
 	if len(worst.Nodes) > 0 {
 		limit += " (" + formatNames(worst.Nodes) + ")"
 	}
-	if worst.AccessKey != "" {
-		sender = fmt.Sprintf("access key %q", worst.AccessKey)
-	}
-	s.addProblem(KindOverloaded, worst.Nodes, "%.1f requests/s are refused because %s is at its capacity; %.0f%% of them are from %s, in bucket %q",
-		s.sumRefusals(), limit, 100*worst.RefusalsPerSecond/s.sumRefusals(), sender, worst.Bucket)
+	s.addProblem(KindOverloaded, worst.Nodes, "%s requests/s are refused because %s is at its capacity; %.0f%% of them are from %s",
+		FormatRate(s.sumRefusals()), limit, 100*worst.RefusalsPerSecond/s.sumRefusals(), formatTenant(worst.AccessKey, worst.Bucket))
 }

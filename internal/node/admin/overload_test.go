@@ -11,16 +11,16 @@ import (
 )
 
 func TestOverloadNamesTheBottleneckAndTheTenant(t *testing.T) {
-	newGateway := func(name string, refusals ...RefusalRate) nodeSnapshot {
-		return nodeSnapshot{Node: config.Node{Name: name}, report: &NodeReport{Traffic: TrafficWindow{Refusals: refusals}}}
+	newGateway := func(name string, refusals ...OverloadRate) nodeSnapshot {
+		return nodeSnapshot{Node: config.Node{Name: name}, report: &NodeReport{Traffic: TrafficWindow{Overloads: refusals}}}
 	}
 	newOwner := func(name string, commitLatency time.Duration) nodeSnapshot {
 		return nodeSnapshot{Node: config.Node{Name: name}, owner: &metadatarpc.Statistics{CommitLatency: commitLatency}}
 	}
 	status := &Status{Overloads: mergeOverloads([]nodeSnapshot{
 		newOwner("busy", 5*time.Millisecond), newOwner("waiting", 200*time.Millisecond),
-		newGateway("first", RefusalRate{"metadata", "busy", "ci", "cache", 300}, RefusalRate{"gateway", "", "", "public", 50}),
-		newGateway("second", RefusalRate{"metadata", "busy", "ci", "cache", 500}, RefusalRate{"metadata", "waiting", "ci", "cache", 150}),
+		newGateway("first", OverloadRate{"metadata", "busy", "ci", "cache", 300}, OverloadRate{"gateway", "", "", "public", 50}),
+		newGateway("second", OverloadRate{"metadata", "busy", "ci", "cache", 500}, OverloadRate{"metadata", "waiting", "ci", "cache", 150}),
 	})}
 	require.Equal(t, []Overload{
 		{config.RoleMetadata, []string{"busy"}, "ci", "cache", 800},
@@ -28,5 +28,5 @@ func TestOverloadNamesTheBottleneckAndTheTenant(t *testing.T) {
 		{config.RoleGateway, []string{"first"}, "", "public", 50},
 	}, status.Overloads)
 	status.addOverloadProblem()
-	require.Equal(t, `1000.0 requests/s are refused because the metadata role (busy) is at its capacity; 80% of them are from access key "ci", in bucket "cache"`, status.FormatProblems())
+	require.Equal(t, `1,000 requests/s are refused because the metadata role (busy) is at its capacity; 80% of them are from access key "ci", in bucket "cache"`, status.FormatProblems())
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"tenure/internal/node/config"
 )
 
@@ -18,8 +20,8 @@ const statusLifetime = time.Second
 //go:embed page.html
 var pageSource string
 
-// statusPage renders the status as HTML without scripts. The query "role=NAME" lists the nodes of one role.
-// That is a link and no <details> element, because the page reloads itself, which would close the element.
+// statusPage renders the status as HTML without scripts. The query "role=NAME" lists the nodes of one role, and "buckets" all buckets.
+// Those are links and no <details> element, because the page reloads itself, which would close the element.
 type statusPage struct {
 	readStatus func() *Status
 	template   *template.Template
@@ -40,12 +42,41 @@ type pageData struct {
 	HealthyNodeCount int
 	// OwnedShards is indexed by owner, and is empty in the summary.
 	OwnedShards map[string][]ShardStatus
+	// ListedBuckets holds all buckets if ListsAllBuckets is set, and otherwise the most important ones.
+	ListedBuckets   []BucketStatus
+	ListsAllBuckets bool
+	// isUnhealthy is indexed by node name.
+	isUnhealthy      map[string]bool
+	hasUnhealthyNode map[config.Role]bool
+}
+
+// GetNodeClass returns the CSS class of a node's state.
+func (d pageData) GetNodeClass(node NodeStatus) string {
+	return selectClass(node.Detail != "" && node.State != StateOtherVersion || len(node.UnreachablePeers) > 0, d.isUnhealthy[node.Name])
+}
+
+// GetRoleClass returns the CSS class of a role's summary.
+func (d pageData) GetRoleClass(counts RoleCounts) string {
+	return selectClass(!counts.IsComplete() && counts.StateCounts[StateOtherVersion] == 0, d.hasUnhealthyNode[counts.Role])
+}
+
+func selectClass(hasFailed, needsAttention bool) string {
+	switch {
+	case hasFailed:
+		return "bad"
+	case needsAttention:
+		return "warning"
+	}
+	return "good"
 }
 
 // NewStatusPage returns the handler of the read-only status page. The caller adds authentication.
 func NewStatusPage(readStatus func() *Status) http.Handler {
 	functions := template.FuncMap{
 		"formatRate":       FormatRate,
+		"formatBytes":      FormatBytes,
+		"formatSeconds":    FormatSeconds,
+		"formatInteger":    humanize.Comma,
 		"getRowLimit":      func(count int) int { return min(count, MaxSummaryRows) },
 		"countOmittedRows": func(count int) int { return max(0, count-MaxSummaryRows) },
 	}
@@ -60,7 +91,7 @@ func (p *statusPage) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	}
 	status, readAt := p.getRecentStatus()
 	var content bytes.Buffer
-	if err := p.template.Execute(&content, buildPageData(status, readAt, role)); err != nil {
+	if err := p.template.Execute(&content, buildPageData(status, readAt, role, request.URL.Query().Has("buckets"))); err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
@@ -80,9 +111,18 @@ func (p *statusPage) getRecentStatus() (*Status, time.Time) {
 	return p.status, p.readAt
 }
 
-func buildPageData(status *Status, readAt time.Time, role config.Role) pageData {
-	data := pageData{Status: status, Time: readAt.UTC(), Role: role, OwnedShards: map[string][]ShardStatus{}}
+func buildPageData(status *Status, readAt time.Time, role config.Role, listsAllBuckets bool) pageData {
+	data := pageData{
+		Status: status, Time: readAt.UTC(), Role: role, OwnedShards: map[string][]ShardStatus{}, ListedBuckets: status.Buckets, ListsAllBuckets: listsAllBuckets,
+		isUnhealthy: map[string]bool{}, hasUnhealthyNode: map[config.Role]bool{},
+	}
+	if !listsAllBuckets {
+		data.ListedBuckets = slices.SortedStableFunc(slices.Values(status.Buckets), compareByImportance)[:min(len(status.Buckets), maxSummaryBuckets)]
+	}
 	unhealthy := status.ListUnhealthyNodes()
+	for _, node := range unhealthy {
+		data.isUnhealthy[node.Name], data.hasUnhealthyNode[node.Role] = true, true
+	}
 	if role == "" {
 		data.ListedNodes = unhealthy[:min(len(unhealthy), MaxSummaryNodes)]
 		data.OmittedNodeCount, data.HealthyNodeCount = len(unhealthy)-len(data.ListedNodes), len(status.Nodes)-len(unhealthy)

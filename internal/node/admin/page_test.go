@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -21,6 +22,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/collector"
 	"tenure/internal/metadata/metadatarpc"
 )
 
@@ -38,6 +40,7 @@ func TestStatusPageEscapesText(t *testing.T) {
 	f := newFixture(t, getThreeHostShape())
 	f.getNode("metadata-1").owner.HotKeys = []metadatarpc.HotKey{{Key: markup}}
 	f.getNode("gateway-1").report.NotReadyReason, f.getNode("gateway-1").Host = markup, markup
+	f.getNode("gateway-1").report.Traffic.Refusals = []Refusal{{Reason: "quota", AccessKey: markup, Bucket: markup, RefusalsPerSecond: 1}}
 	f.controller, f.controllerErr = nil, errors.New(markup)
 	for _, target := range []string{"/", "/?role=gateway"} {
 		recorder := renderPage(t, f.buildStatus(), target)
@@ -59,6 +62,38 @@ func TestStatusPageStatesNoCountThatOnlyTheControllerKnows(t *testing.T) {
 	}
 }
 
+func TestStatusPageShowsASlowServerInTheColorOfAWarning(t *testing.T) {
+	f := newFixture(t, getThreeHostShape())
+	f.controller.Members[1].Member.Slow = true
+	page := renderPage(t, f.buildStatus(), "/").Body.String()
+	require.Contains(t, page, `<a href="?role=metadata" class="warning">`)
+	require.Contains(t, page, `<td class="state warning" title="">ready; slow</td>`)
+}
+
+// fillQuota adds buckets, of which the smallest is at its quota and refuses writes.
+func (f *fixture) fillQuota() {
+	f.usage = &collector.Usage{IsComplete: true}
+	for index := range int64(20) {
+		f.usage.Buckets = append(f.usage.Buckets, collector.BucketUsage{
+			ID: clustermap.BucketID(index + 1), Name: fmt.Sprint("cache-", index), ObjectCount: (index + 1) << 25, ObjectBytes: (index + 1) << 38,
+			Limits: clustermap.BucketLimits{CacheBytes: 5 << 40}, RetentionAge: 50 * time.Hour, EvictedCount: index << 24,
+		})
+	}
+	f.usage.Buckets[0] = collector.BucketUsage{ID: 1, Name: "releases", ObjectCount: 900, ObjectBytes: 1 << 30, Limits: clustermap.BucketLimits{QuotaBytes: 1 << 30}}
+	traffic := &f.getNode("gateway-1").report.Traffic
+	traffic.Operations[0].RefusalCount, traffic.Refusals = 9000, []Refusal{{Reason: "quota", AccessKey: "publisher", Bucket: "releases", RefusalsPerSecond: 900}}
+	traffic.Lookups = []BucketLookups{{Bucket: 20, HitCount: 3, MissCount: 1}}
+}
+
+func TestStatusPageListsTheBucketsAtALimitFirst(t *testing.T) {
+	f := newFixture(t, getThreeHostShape())
+	f.fillQuota()
+	summary := renderPage(t, f.buildStatus(), "/").Body.String()
+	require.Regexp(t, `(?s)id="buckets".*releases.*1.0 GiB \(100%\).*cache-19.*75.0%.*318,767,104.*50h0m0s`, summary)
+	require.NotContains(t, summary, "cache-5")
+	require.Contains(t, renderPage(t, f.buildStatus(), "/?buckets").Body.String(), "cache-5")
+}
+
 // failHost stops the nodes of host-2, with the takeover and the repair that follow, and then a rebalance.
 func (f *fixture) failHost() {
 	f.stopNodes("gateway-2", "metadata-2", "storage-2", "backend-2")
@@ -67,12 +102,12 @@ func (f *fixture) failHost() {
 		if controller.Shards[index].Owner == failed {
 			successor := controller.Members[2+index%shardsPerOwner].Member
 			controller.Shards[index].Owner = successor.Incarnation
-			controller.Handoffs = append(controller.Handoffs, controllerrpc.Handoff{MapVersion: 1, From: "metadata-2", To: successor.Name, ShardCount: 1, Sealed: true})
 		}
 	}
 	controller.Members = append(controller.Members[:1], controller.Members[2:]...)
-	for version := range clustermap.Version(60) {
-		controller.Handoffs = append(controller.Handoffs, controllerrpc.Handoff{MapVersion: 2 + version, From: "metadata-3", To: "metadata-4", ShardCount: 1})
+	f.current.Handoffs = []clustermap.Handoff{
+		{Kind: clustermap.HandoffTakeover, From: []string{"metadata-2"}, To: []string{"metadata-3", "metadata-4", "metadata-5", "metadata-6"}, ShardCount: shardsPerOwner},
+		{Kind: clustermap.HandoffRebalance, From: []string{"metadata-3"}, To: []string{"metadata-4"}, ShardCount: 60},
 	}
 	controller.Volumes.DegradedCount, controller.Volumes.PendingCopyCount = 120, 120
 	for volume := range clustermap.VolumeID(16) {
@@ -145,7 +180,7 @@ func TestStatusPageFitsLaptopsAndPhonesAtEverySize(t *testing.T) {
 	t.Parallel()
 	ctx := startBrowser(t)
 	for _, size := range []shape{{40, 20, 16, 3, 20}, {400, 250, 320, 30, 400}} {
-		for faultName, injectFault := range map[string]func(*fixture){"healthy": func(*fixture) {}, "host": (*fixture).failHost, "backend": (*fixture).loseBackendQuorum} {
+		for faultName, injectFault := range map[string]func(*fixture){"healthy": func(*fixture) {}, "host": (*fixture).failHost, "backend": (*fixture).loseBackendQuorum, "quota": (*fixture).fillQuota} {
 			f := newFixture(t, size)
 			injectFault(f)
 			status := f.buildStatus()
@@ -167,7 +202,7 @@ func TestStatusPageFitsLaptopsAndPhonesAtEverySize(t *testing.T) {
 				for _, id := range screen.firstScreen {
 					assert.LessOrEqual(t, summary.Bottoms[id], screen.height, "%s: section %s is not on the first screen", name, id)
 				}
-				assert.Less(t, summary.Bottoms["impact"], max(1, summary.Bottoms["causes"]), name)
+				assert.Less(t, summary.Bottoms["impact"], cmp.Or(summary.Bottoms["causes"], summary.Bottoms["roles"]), name)
 				assert.Less(t, summary.Bottoms["causes"], summary.Bottoms["roles"], name)
 				assert.LessOrEqual(t, float64(summary.Height), screen.maxScreenCount*float64(screen.height), name)
 				listing := measureLayout(t, ctx, server.URL+"/?role=metadata")

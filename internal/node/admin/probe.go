@@ -43,12 +43,34 @@ type TrafficWindow struct {
 	// LatencyBounds holds the upper bounds, in seconds, of all but the last element of LatencyCounts.
 	LatencyBounds []float64
 	Operations    []OperationCounts
-	// Refusals lists the highest rates at which the flow control has recently refused requests.
-	Refusals []RefusalRate
+	// Overloads lists the highest rates at which the flow control has refused requests, and Refusals those of the other reasons.
+	Overloads []OverloadRate
+	Refusals  []Refusal
+	// StallSeconds is the longest time for which requests waited for the servers of StallRole without progress.
+	StallSeconds float64
+	StallRole    string
+	// Lookups covers the last hour.
+	Lookups []BucketLookups
 }
 
-// RefusalRate is the encodable form of gateway.RefusalRate.
-type RefusalRate struct {
+// Refusal is the recent rate at which one tenant's requests are refused for one reason other than overload.
+type Refusal struct {
+	// Reason is "quota", "storage_full", "write_rule" or "access_denied".
+	Reason string `json:"reason"`
+	// AccessKey is empty for unauthenticated requests, and Bucket for "access_denied".
+	AccessKey         string  `json:"access_key"`
+	Bucket            string  `json:"bucket"`
+	RefusalsPerSecond float64 `json:"refusals_per_second"`
+}
+
+// BucketLookups counts the reads of the bucket with one ID.
+type BucketLookups struct {
+	Bucket              uint32
+	HitCount, MissCount uint64
+}
+
+// OverloadRate is the encodable form of gateway.RefusalRate.
+type OverloadRate struct {
 	Role, Owner, AccessKey, Bucket string
 	PerSecond                      float64
 }
@@ -57,6 +79,7 @@ type RefusalRate struct {
 type OperationCounts struct {
 	Name             string
 	RequestCount     uint64
+	RefusalCount     uint64
 	ServerErrorCount uint64
 	LatencyCounts    []uint64
 }

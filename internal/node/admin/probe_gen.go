@@ -13,6 +13,80 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z BucketLookups) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Bucket"
+	o = append(o, 0x83, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendUint32(o, z.Bucket)
+	// string "HitCount"
+	o = append(o, 0xa8, 0x48, 0x69, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.HitCount)
+	// string "MissCount"
+	o = append(o, 0xa9, 0x4d, 0x69, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.MissCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BucketLookups) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zbc86c05blimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Bucket":
+			z.Bucket, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		case "HitCount":
+			z.HitCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HitCount")
+				return
+			}
+		case "MissCount":
+			z.MissCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissCount")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BucketLookups) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 9 + msgp.Uint64Size + 10 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 8
@@ -238,13 +312,16 @@ func (z *NodeReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OperationCounts) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Name"
-	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "RequestCount"
 	o = append(o, 0xac, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.RequestCount)
+	// string "RefusalCount"
+	o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.RefusalCount)
 	// string "ServerErrorCount"
 	o = append(o, 0xb0, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.ServerErrorCount)
@@ -291,6 +368,12 @@ func (z *OperationCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RequestCount")
 				return
 			}
+		case "RefusalCount":
+			z.RefusalCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusalCount")
+				return
+			}
 		case "ServerErrorCount":
 			z.ServerErrorCount, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -334,7 +417,99 @@ func (z *OperationCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OperationCounts) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 13 + msgp.Uint64Size + 17 + msgp.Uint64Size + 14 + msgp.ArrayHeaderSize + (len(z.LatencyCounts) * (msgp.Uint64Size))
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 13 + msgp.Uint64Size + 13 + msgp.Uint64Size + 17 + msgp.Uint64Size + 14 + msgp.ArrayHeaderSize + (len(z.LatencyCounts) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OverloadRate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Role"
+	o = append(o, 0x85, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Role)
+	// string "Owner"
+	o = append(o, 0xa5, 0x4f, 0x77, 0x6e, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Owner)
+	// string "AccessKey"
+	o = append(o, 0xa9, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
+	o = msgp.AppendString(o, z.AccessKey)
+	// string "Bucket"
+	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendString(o, z.Bucket)
+	// string "PerSecond"
+	o = append(o, 0xa9, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+	o = msgp.AppendFloat64(o, z.PerSecond)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OverloadRate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zbc86c05blimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Role":
+			z.Role, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Role")
+				return
+			}
+		case "Owner":
+			z.Owner, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+		case "AccessKey":
+			z.AccessKey, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessKey")
+				return
+			}
+		case "Bucket":
+			z.Bucket, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		case "PerSecond":
+			z.PerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PerSecond")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OverloadRate) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Role) + 6 + msgp.StringPrefixSize + len(z.Owner) + 10 + msgp.StringPrefixSize + len(z.AccessKey) + 7 + msgp.StringPrefixSize + len(z.Bucket) + 10 + msgp.Float64Size
 	return
 }
 
@@ -522,29 +697,26 @@ func (z *ProbeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *RefusalRate) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Role"
-	o = append(o, 0x85, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
-	o = msgp.AppendString(o, z.Role)
-	// string "Owner"
-	o = append(o, 0xa5, 0x4f, 0x77, 0x6e, 0x65, 0x72)
-	o = msgp.AppendString(o, z.Owner)
+	// map header, size 4
+	// string "Reason"
+	o = append(o, 0x84, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Reason)
 	// string "AccessKey"
 	o = append(o, 0xa9, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
 	o = msgp.AppendString(o, z.AccessKey)
 	// string "Bucket"
 	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 	o = msgp.AppendString(o, z.Bucket)
-	// string "PerSecond"
-	o = append(o, 0xa9, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
-	o = msgp.AppendFloat64(o, z.PerSecond)
+	// string "RefusalsPerSecond"
+	o = append(o, 0xb1, 0x52, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+	o = msgp.AppendFloat64(o, z.RefusalsPerSecond)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *RefusalRate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -565,16 +737,10 @@ func (z *RefusalRate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Role":
-			z.Role, bts, err = msgp.ReadStringBytes(bts)
+		case "Reason":
+			z.Reason, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Role")
-				return
-			}
-		case "Owner":
-			z.Owner, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Owner")
+				err = msgp.WrapError(err, "Reason")
 				return
 			}
 		case "AccessKey":
@@ -589,10 +755,10 @@ func (z *RefusalRate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Bucket")
 				return
 			}
-		case "PerSecond":
-			z.PerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
+		case "RefusalsPerSecond":
+			z.RefusalsPerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PerSecond")
+				err = msgp.WrapError(err, "RefusalsPerSecond")
 				return
 			}
 		default:
@@ -608,17 +774,17 @@ func (z *RefusalRate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RefusalRate) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Role) + 6 + msgp.StringPrefixSize + len(z.Owner) + 10 + msgp.StringPrefixSize + len(z.AccessKey) + 7 + msgp.StringPrefixSize + len(z.Bucket) + 10 + msgp.Float64Size
+func (z *Refusal) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Reason) + 10 + msgp.StringPrefixSize + len(z.AccessKey) + 7 + msgp.StringPrefixSize + len(z.Bucket) + 18 + msgp.Float64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *TrafficWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 8
 	// string "DurationSeconds"
-	o = append(o, 0x84, 0xaf, 0x44, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
+	o = append(o, 0x88, 0xaf, 0x44, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
 	o = msgp.AppendFloat64(o, z.DurationSeconds)
 	// string "LatencyBounds"
 	o = append(o, 0xad, 0x4c, 0x61, 0x74, 0x65, 0x6e, 0x63, 0x79, 0x42, 0x6f, 0x75, 0x6e, 0x64, 0x73)
@@ -636,15 +802,46 @@ func (z *TrafficWindow) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Overloads"
+	o = append(o, 0xa9, 0x4f, 0x76, 0x65, 0x72, 0x6c, 0x6f, 0x61, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Overloads)))
+	for za0003 := range z.Overloads {
+		o, err = z.Overloads[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Overloads", za0003)
+			return
+		}
+	}
 	// string "Refusals"
 	o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
-	for za0003 := range z.Refusals {
-		o, err = z.Refusals[za0003].MarshalMsg(o)
+	for za0004 := range z.Refusals {
+		o, err = z.Refusals[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Refusals", za0003)
+			err = msgp.WrapError(err, "Refusals", za0004)
 			return
 		}
+	}
+	// string "StallSeconds"
+	o = append(o, 0xac, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
+	o = msgp.AppendFloat64(o, z.StallSeconds)
+	// string "StallRole"
+	o = append(o, 0xa9, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x52, 0x6f, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.StallRole)
+	// string "Lookups"
+	o = append(o, 0xa7, 0x4c, 0x6f, 0x6f, 0x6b, 0x75, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lookups)))
+	for za0005 := range z.Lookups {
+		// map header, size 3
+		// string "Bucket"
+		o = append(o, 0x83, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+		o = msgp.AppendUint32(o, z.Lookups[za0005].Bucket)
+		// string "HitCount"
+		o = append(o, 0xa8, 0x48, 0x69, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, z.Lookups[za0005].HitCount)
+		// string "MissCount"
+		o = append(o, 0xa9, 0x4d, 0x69, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, z.Lookups[za0005].MissCount)
 	}
 	return
 }
@@ -723,27 +920,124 @@ func (z *TrafficWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Refusals":
+		case "Overloads":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Refusals")
+				err = msgp.WrapError(err, "Overloads")
 				return
 			}
 			if zb0004 > zbc86c05blimitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Refusals) >= int(zb0004) {
-				z.Refusals = (z.Refusals)[:zb0004]
+			if cap(z.Overloads) >= int(zb0004) {
+				z.Overloads = (z.Overloads)[:zb0004]
 			} else {
-				z.Refusals = make([]RefusalRate, zb0004)
+				z.Overloads = make([]OverloadRate, zb0004)
 			}
-			for za0003 := range z.Refusals {
-				bts, err = z.Refusals[za0003].UnmarshalMsg(bts)
+			for za0003 := range z.Overloads {
+				bts, err = z.Overloads[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Refusals", za0003)
+					err = msgp.WrapError(err, "Overloads", za0003)
 					return
+				}
+			}
+		case "Refusals":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refusals")
+				return
+			}
+			if zb0005 > zbc86c05blimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Refusals) >= int(zb0005) {
+				z.Refusals = (z.Refusals)[:zb0005]
+			} else {
+				z.Refusals = make([]Refusal, zb0005)
+			}
+			for za0004 := range z.Refusals {
+				bts, err = z.Refusals[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refusals", za0004)
+					return
+				}
+			}
+		case "StallSeconds":
+			z.StallSeconds, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StallSeconds")
+				return
+			}
+		case "StallRole":
+			z.StallRole, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StallRole")
+				return
+			}
+		case "Lookups":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lookups")
+				return
+			}
+			if zb0006 > zbc86c05blimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lookups) >= int(zb0006) {
+				z.Lookups = (z.Lookups)[:zb0006]
+			} else {
+				z.Lookups = make([]BucketLookups, zb0006)
+			}
+			for za0005 := range z.Lookups {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lookups", za0005)
+					return
+				}
+				if zb0007 > zbc86c05blimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lookups", za0005)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Bucket":
+						z.Lookups[za0005].Bucket, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lookups", za0005, "Bucket")
+							return
+						}
+					case "HitCount":
+						z.Lookups[za0005].HitCount, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lookups", za0005, "HitCount")
+							return
+						}
+					case "MissCount":
+						z.Lookups[za0005].MissCount, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lookups", za0005, "MissCount")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lookups", za0005)
+							return
+						}
+					}
 				}
 			}
 		default:
@@ -764,9 +1058,14 @@ func (z *TrafficWindow) Msgsize() (s int) {
 	for za0002 := range z.Operations {
 		s += z.Operations[za0002].Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0003 := range z.Refusals {
-		s += z.Refusals[za0003].Msgsize()
+	s += 10 + msgp.ArrayHeaderSize
+	for za0003 := range z.Overloads {
+		s += z.Overloads[za0003].Msgsize()
 	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0004 := range z.Refusals {
+		s += z.Refusals[za0004].Msgsize()
+	}
+	s += 13 + msgp.Float64Size + 10 + msgp.StringPrefixSize + len(z.StallRole) + 8 + msgp.ArrayHeaderSize + (len(z.Lookups) * (27 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }

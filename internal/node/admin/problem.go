@@ -42,8 +42,11 @@ var (
 	KindVolumesLost        = newProblemKind(CategoryImpact, "volumes_lost")
 	KindWritesUnavailable  = newProblemKind(CategoryImpact, "writes_unavailable")
 	KindOverloaded         = newProblemKind(CategoryImpact, "overloaded")
+	KindRequestsRefused    = newProblemKind(CategoryImpact, "requests_refused")
+	KindRequestsStalled    = newProblemKind(CategoryImpact, "requests_stalled")
 	KindServerErrors       = newProblemKind(CategoryImpact, "server_errors")
 
+	KindVersionMismatch       = newProblemKind(CategoryCause, "version_mismatch")
 	KindHostUnreachable       = newProblemKind(CategoryCause, "host_unreachable")
 	KindNodeUnreachable       = newProblemKind(CategoryCause, "node_unreachable")
 	KindDiskFailed            = newProblemKind(CategoryCause, "disk_failed")

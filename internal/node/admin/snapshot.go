@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	controllerclient "tenure/internal/controller/client"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/metadata/collector"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/node/config"
 	"tenure/internal/platform/rpc"
@@ -34,8 +35,10 @@ type snapshot struct {
 	// controller is nil if controllerErr is set.
 	controller    *controllerrpc.Status
 	controllerErr error
-	nodes         []nodeSnapshot
-	probesDisks   bool
+	// usage is nil if the controller did not report it.
+	usage       *collector.Usage
+	nodes       []nodeSnapshot
+	probesDisks bool
 }
 
 type nodeSnapshot struct {
@@ -64,6 +67,7 @@ func (c *Client) readStatus(probesDisks bool) *Status {
 	if s.current = c.Watcher.GetMap(); s.controller != nil {
 		s.current = c.Watcher.WaitForVersion(s.controller.MapVersion, mapTimeout)
 		s.addUnconfiguredNodes()
+		s.usage, _ = collector.ReadUsage(c.Endpoint, c.Watcher, usageCallTimeout) // The status is complete without it.
 	}
 	// The probes come last, so that advice to stop a node accounts for failures that the controller has not noticed yet.
 	c.probeNodes(s)

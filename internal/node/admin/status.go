@@ -10,12 +10,13 @@ import (
 
 // The states of a node.
 const (
-	StateReady       = "ready"
-	StateNotReady    = "not ready"
-	StateUnreachable = "unreachable"
-	StateDiskFailed  = "disk failed"
-	StateDraining    = "draining"
-	StateDrained     = "drained"
+	StateReady        = "ready"
+	StateNotReady     = "not ready"
+	StateUnreachable  = "unreachable"
+	StateOtherVersion = "other version"
+	StateDiskFailed   = "disk failed"
+	StateDraining     = "draining"
+	StateDrained      = "drained"
 )
 
 // The states of a shard.
@@ -36,7 +37,7 @@ type Status struct {
 	Problems []Problem `json:"problems"`
 	// Warnings lists past events that no recovery undoes, so waiting for health must not depend on them.
 	Warnings []string `json:"warnings"`
-	// Controller is empty if no controller answered. Shards, Volumes, Copies, Takeovers and Handoffs are then unknown, and empty.
+	// Controller is empty if no controller answered. Shards, Volumes, Copies and Buckets are then unknown, and empty.
 	Controller        string             `json:"controller"`
 	MapVersion        clustermap.Version `json:"map_version"`
 	LeaseMilliseconds int64              `json:"lease_ms"`
@@ -52,7 +53,10 @@ type Status struct {
 	Handoffs  []Handoff  `json:"handoffs"`
 	Traffic   []Traffic  `json:"traffic"`
 	Overloads []Overload `json:"overloads"`
+	Refusals  []Refusal  `json:"refusals"`
 	HotKeys   []HotKey   `json:"hot_keys"`
+	// Buckets is sorted by name.
+	Buckets []BucketStatus `json:"buckets"`
 
 	// nodeIndexes is set while the Status is built, which looks up every node several times.
 	nodeIndexes map[string]int
@@ -102,6 +106,8 @@ type RoleCounts struct {
 	NodeCount int         `json:"nodes"`
 	// StateCounts is indexed by node state.
 	StateCounts map[string]int `json:"states"`
+	// SlowCount counts the ready nodes that get no shards because they are slow.
+	SlowCount int `json:"slow"`
 	// UsedBytes and FreeBytes cover the nodes that answer.
 	UsedBytes int64 `json:"used_bytes"`
 	FreeBytes int64 `json:"free_bytes"`
@@ -176,23 +182,31 @@ type CopyProgress struct {
 	TotalBytes  int64               `json:"total_bytes"`
 }
 
-// Handoff is a move of shards between two metadata servers.
+// Handoff is a move of shards between metadata servers. Time and MapVersion are those of its latest step.
 type Handoff struct {
 	Time       time.Time          `json:"time"`
 	MapVersion clustermap.Version `json:"map_version"`
-	From       string             `json:"from"`
-	To         string             `json:"to"`
+	From       []string           `json:"from"`
+	To         []string           `json:"to"`
 	ShardCount int                `json:"shard_count"`
-	// Kind is "takeover", "release" or "assignment".
+	// Kind is "takeover", "restart", "drain" or "rebalance".
 	Kind string `json:"kind"`
 }
+
+// The values of Handoff.Kind.
+const (
+	HandoffTakeover  = "takeover"
+	HandoffRestart   = "restart"
+	HandoffDrain     = "drain"
+	HandoffRebalance = "rebalance"
+)
 
 // Takeover is the move of all shards of a metadata server that has failed.
 type Takeover struct {
 	Time       time.Time          `json:"time"`
 	MapVersion clustermap.Version `json:"map_version"`
 	From       string             `json:"from"`
-	// To is empty if no server could take the shards.
+	// To is empty until a server has taken a shard.
 	To         []string `json:"to"`
 	ShardCount int      `json:"shard_count"`
 }

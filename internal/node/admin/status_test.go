@@ -2,6 +2,7 @@ package admin
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -9,8 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend/backendrpc"
-	"tenure/internal/cluster/clustermap"
-	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
 )
 
 func listKinds(status *Status) (kinds []ProblemKind) {
@@ -109,6 +109,25 @@ func TestStatusNamesEachFaultAndRefusesTheStopsThatItMakesUnsafe(t *testing.T) {
 			func(f *fixture) { f.getNode("gateway-1").report.Traffic.Operations[1].ServerErrorCount = 10_500 },
 			[]ProblemKind{KindServerErrors}, "5% of the requests of the last 10 s failed with a server error, most of them GetObject", nil,
 		},
+		"quota": {(*fixture).fillQuota, []ProblemKind{KindRequestsRefused}, `900 requests/s are refused because the bucket is at its quota; 100% of them are from access key "publisher", in bucket "releases"`, nil},
+		"a few denied requests": {inject: func(f *fixture) {
+			f.getNode("gateway-1").report.Traffic.Refusals = []Refusal{{Reason: "access_denied", RefusalsPerSecond: 2000}}
+		}},
+		"many denied requests": {
+			func(f *fixture) {
+				for _, name := range []string{"gateway-1", "gateway-2"} {
+					f.getNode(name).report.Traffic.Refusals = []Refusal{{Reason: "access_denied", RefusalsPerSecond: 2000}}
+				}
+			},
+			[]ProblemKind{KindRequestsRefused}, "4,000 requests/s are refused because their credentials are invalid", nil,
+		},
+		"stall": {
+			func(f *fixture) {
+				f.getNode("gateway-1").report.Traffic.StallSeconds = 0.5
+				f.getNode("gateway-2").report.Traffic.StallRole, f.getNode("gateway-2").report.Traffic.StallSeconds = "storage", 3
+			},
+			[]ProblemKind{KindRequestsStalled}, "requests at gateway-2 waited for up to 3.0 s for storage servers", nil,
+		},
 		"no controller": {
 			func(f *fixture) { f.controller, f.controllerErr = nil, errors.New("timeout") },
 			[]ProblemKind{KindNoController}, "no controller answers",
@@ -194,17 +213,19 @@ func TestPeerSampleIsCompleteInASmallClusterAndBoundedInALargeOne(t *testing.T) 
 	require.Len(t, isSampled, len(large.nodes))
 }
 
-func TestHandoffsOfOneFailureFormOneTakeover(t *testing.T) {
+func TestStatusNamesAnotherProtocolVersionInPlaceOfFailures(t *testing.T) {
 	f := newFixture(t, getThreeHostShape())
-	for _, to := range []string{"metadata-1", "metadata-2"} {
-		f.controller.Handoffs = append(f.controller.Handoffs, controllerrpc.Handoff{MapVersion: 5, From: "metadata-3", To: to, ShardCount: 2, Sealed: true})
+	f.controller, f.controllerErr = nil, errors.New("timeout")
+	for index, node := range f.nodes {
+		f.nodes[index] = nodeSnapshot{Node: node.Node, err: fmt.Errorf("handshake: %w", &rpc.VersionError{Peer: 2, Local: 3})}
 	}
-	for version := range clustermap.Version(50) {
-		f.controller.Handoffs = append(f.controller.Handoffs, controllerrpc.Handoff{MapVersion: 6 + version, From: "metadata-1", To: "metadata-3", ShardCount: 1})
-	}
-	takeovers := f.buildStatus().Takeovers
-	require.Len(t, takeovers, 1)
-	require.Equal(t, "4 shards of metadata-3 went to metadata-1 and metadata-2", takeovers[0].FormatSummary())
+	f.stopNodes("storage-1")
+	status := f.buildStatus()
+	require.Equal(t, []ProblemKind{KindVersionMismatch, KindNodeUnreachable}, listKinds(status))
+	require.Contains(t, status.FormatProblems(), "and 9 more run an older release, with protocol version 2, and this binary has 3")
+	require.Equal(t, "unknown", status.FormatHealth())
+	require.Len(t, listUnsafeNames(status), len(status.Nodes)+len(status.Hosts))
+	require.NotRegexp(t, `No known effect|class="(state )?good"`, renderPage(t, status, "/").Body.String())
 }
 
 func TestManualListsEveryProblemKind(t *testing.T) {

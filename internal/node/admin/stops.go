@@ -67,6 +67,9 @@ func (s *Status) addStopAdvice(source *snapshot) {
 }
 
 func (a *stopAdvisor) adviseStop(stopped stopSet) StopAdvice {
+	if a.status.FindProblem(KindVersionMismatch) != nil {
+		return StopAdvice{StopRisk: "some nodes have another protocol version, so the effect is unknown"}
+	}
 	risk := cmp.Or(a.findBackendRisk(stopped), a.findStorageRisk(stopped), a.findMetadataRisk(stopped), a.findGatewayRisk(stopped), a.findLinkRisk(stopped))
 	return StopAdvice{SafeToStop: risk == "", StopRisk: risk}
 }

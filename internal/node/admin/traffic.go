@@ -9,6 +9,7 @@ import (
 type Traffic struct {
 	Operation             string  `json:"operation"`
 	RequestsPerSecond     float64 `json:"requests_per_second"`
+	RefusalsPerSecond     float64 `json:"refusals_per_second"`
 	ServerErrorsPerSecond float64 `json:"server_errors_per_second"`
 	// The percentiles are interpolated within histogram buckets.
 	P50Milliseconds float64 `json:"p50_ms"`
@@ -32,6 +33,7 @@ func mergeTraffic(windows []TrafficWindow) []Traffic {
 			}
 			traffic := &merged[index]
 			traffic.RequestsPerSecond += float64(operation.RequestCount) / window.DurationSeconds
+			traffic.RefusalsPerSecond += float64(operation.RefusalCount) / window.DurationSeconds
 			traffic.ServerErrorsPerSecond += float64(operation.ServerErrorCount) / window.DurationSeconds
 			if slices.Equal(traffic.latencyBounds, window.LatencyBounds) { // They may differ during an upgrade.
 				for bucket, count := range operation.LatencyCounts {
@@ -63,10 +65,12 @@ func (t *Traffic) estimateQuantile(quantile float64) float64 {
 	return lowerBound
 }
 
-// sumTraffic returns the rates, per second, of all requests and of the server errors among them.
-func (s *Status) sumTraffic() (requestRate, errorRate float64) {
+// sumTraffic returns the rates of all operations together.
+func (s *Status) sumTraffic() (sum Traffic) {
 	for _, traffic := range s.Traffic {
-		requestRate, errorRate = requestRate+traffic.RequestsPerSecond, errorRate+traffic.ServerErrorsPerSecond
+		sum.RequestsPerSecond += traffic.RequestsPerSecond
+		sum.RefusalsPerSecond += traffic.RefusalsPerSecond
+		sum.ServerErrorsPerSecond += traffic.ServerErrorsPerSecond
 	}
-	return requestRate, errorRate
+	return sum
 }

@@ -15,6 +15,7 @@ import (
 const (
 	// usageTimeout limits the wait for the counts of shards that are being moved.
 	usageTimeout      = 10 * time.Second
+	usageCallTimeout  = time.Second
 	usagePollInterval = 100 * time.Millisecond
 	// maxListedObjectCount is the number of objects that MeasureBucket lists.
 	maxListedObjectCount = 10_000
@@ -28,7 +29,7 @@ func (c *Client) ReadUsage() (*collector.Usage, error) {
 		if err != nil {
 			return nil, err
 		}
-		usage, err := collector.ReadUsage(c.Endpoint, c.Watcher, time.Second)
+		usage, err := collector.ReadUsage(c.Endpoint, c.Watcher, usageCallTimeout)
 		switch isLate := runtime.Now() >= deadline; {
 		case err == nil && len(usage.Buckets) == len(current.Buckets) && (usage.IsComplete || isLate):
 			return usage, nil

@@ -31,6 +31,8 @@ type Gate struct {
 	// progressTime advances only while work completes. A stall is no overload, so it does not count toward MaxWait.
 	progressTime, lastCompletionAt time.Duration
 	trend                          trend
+	// busySince is when inFlightCost last rose from 0.
+	busySince time.Duration
 }
 
 // NewGate returns an idle Gate.
@@ -43,6 +45,16 @@ func (g *Gate) GetCosts() (limit, inFlight, waiting int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return int(g.window.size), g.inFlightCost, g.waitingCost
+}
+
+// GetStallDuration returns the time for which work has been in flight and none has completed.
+func (g *Gate) GetStallDuration() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.inFlightCost == 0 {
+		return 0
+	}
+	return g.runtime.Now() - max(g.busySince, g.lastCompletionAt)
 }
 
 // entryKind selects the queue in which a Permit waits.
@@ -81,6 +93,9 @@ func (g *Gate) hasRoom() bool { return float64(g.inFlightCost) < g.window.size }
 
 func (g *Gate) grant(permit *Permit, now time.Duration) {
 	permit.gate, permit.grantedAt = g, now
+	if g.inFlightCost == 0 {
+		g.busySince = now
+	}
 	g.inFlightCost += permit.Cost
 	if permit.isResumed {
 		g.resumedCost += permit.Cost

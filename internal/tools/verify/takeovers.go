@@ -11,7 +11,7 @@ import (
 const takeoverPollInterval = time.Second
 
 // takeoverCounter counts the takeovers that follow an acknowledged write of the run. Only a takeover reads
-// an owner's log, so without one every answer may come from memory. It misses some in a rapid series.
+// an owner's log, so without one every answer may come from memory. A restart of all owners reads their logs too.
 type takeoverCounter struct {
 	readStatus func() *admin.Status
 	// baseVersion is that of a map that was read after the clients' first writes, or 0.
@@ -26,7 +26,7 @@ func (c *takeoverCounter) pollStatus() {
 		return
 	}
 	for _, handoff := range status.Handoffs {
-		if handoff.Kind == "takeover" && handoff.MapVersion > c.baseVersion {
+		if (handoff.Kind == admin.HandoffTakeover || handoff.Kind == admin.HandoffRestart) && handoff.MapVersion > c.baseVersion {
 			c.isCounted[handoff.MapVersion] = true
 		}
 	}

@@ -41,12 +41,12 @@ func (c *Cluster) GetAdminClient() *admin.Client {
 	return c.adminClient
 }
 
-// WaitForHealth returns the status once it lists no problem.
+// WaitForHealth returns the status once it lists no problem other than recent refusals and stalls.
 func (c *Cluster) WaitForHealth() *admin.Status {
 	c.t.Helper()
 	for start := time.Now(); ; time.Sleep(pollInterval) {
 		status := c.GetAdminClient().ReadStatus()
-		if status.Healthy {
+		if status.IsSettled() && status.FindProblem(admin.KindConfigurationMismatch) == nil {
 			return status
 		}
 		require.Less(c.t, time.Since(start), ReadyTimeout, "the cluster still has problems: %q", status.Problems)

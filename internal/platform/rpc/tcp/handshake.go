@@ -61,7 +61,7 @@ func authenticate(connection io.ReadWriter, secret []byte, local side, expected 
 		return fmt.Errorf("%w: the peer is not a Tenure node, or only one of the two nodes uses TLS", ErrRejected)
 	}
 	if version := binary.LittleEndian.Uint16(remoteHello[len(magic):]); version != ProtocolVersion {
-		return fmt.Errorf("%w: the peer has protocol version %d, expected %d", ErrRejected, version, ProtocolVersion)
+		return fmt.Errorf("%w: %w", ErrRejected, &rpc.VersionError{Peer: int(version), Local: ProtocolVersion})
 	}
 	return exchangeProofs(connection, secret, local, expected, localHello, remoteHello)
 }

@@ -1,0 +1,103 @@
+package reports_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
+	"tenure/internal/tools/s3client"
+)
+
+func formatRefusalSeries(reason string) string {
+	return fmt.Sprintf(`tenure_s3_refusals_total{reason="%s"}`, reason)
+}
+
+func TestReportsOfRefusals(t *testing.T) {
+	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2}).start()
+	f.runCommand("rule", "set", bucketName+"/key-", "conditional-only")
+	f.runCommand("bucket", "set", bucketName, "--quota", "1KiB")
+	f.sendToKeys(http.StatusForbidden, http.MethodPut, 10)
+	for range 5 {
+		f.send(http.StatusForbidden, s3client.Request{Method: http.MethodPut, Key: "key-0"})
+	}
+	f.requireValues("gateway", bounds{
+		formatRefusalSeries("quota"): expectExactly(10), formatRefusalSeries("write_rule"): expectExactly(5),
+		formatRefusalSeries("storage_full"): expectExactly(0), "tenure_s3_server_errors_total": expectExactly(0),
+	})
+	status := f.waitForProblem(admin.KindRequestsRefused)
+	require.Contains(t, status.FormatProblems(), fmt.Sprintf("the bucket is at its quota; 100%% of them are from access key %q, in bucket %q", f.Config.S3.AccessKey, bucketName))
+	require.Nil(t, status.FindProblem(admin.KindServerErrors))
+	f.runCommand("status", "--wait", "1s") // Refusals do not block a rolling restart.
+}
+
+func TestReportsOfStalls(t *testing.T) {
+	for name, expectedText := range map[string]string{"storage-1": "for storage servers", "metadata-1": "for metadata servers"} {
+		t.Run(name, func(t *testing.T) {
+			f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2}).start()
+			f.pause(name)
+			countStatuses := f.startRequests(1, s3client.Request{Method: http.MethodPut, Key: "key", Body: buildBody("key")})
+			f.requireValues("gateway", bounds{"tenure_gateway_stall_seconds": expectAtLeast(2)})
+			f.FindProcess(name).Resume()
+			require.Equal(t, map[int]int{http.StatusOK: 1}, countStatuses())
+			require.Contains(t, f.waitForProblem(admin.KindRequestsStalled, "gateway-1").FindProblem(admin.KindRequestsStalled).Message, expectedText)
+		})
+	}
+}
+
+func TestReportsOfHitsAndEvictions(t *testing.T) {
+	const count = 400
+	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2, Configure: func(settings *config.Config) { settings.Collection.Interval = "250ms" }}).start()
+	f.runCommand("bucket", "set", bucketName, "--yes", "--cache-size", "1MiB", "--cache-min-age", "1s")
+	f.sendToKeys(http.StatusNotFound, http.MethodGet, 3)
+	f.sendToKeys(http.StatusOK, http.MethodPut, 1)
+	f.sendToKeys(http.StatusOK, http.MethodHead, 1)
+	for index := range count - 1 {
+		f.send(http.StatusOK, s3client.Request{Method: http.MethodPut, Key: fmt.Sprint("filler-", index), Body: make([]byte, bodyBytes)})
+	}
+	var buckets []admin.BucketStatus
+	f.waitUntil("the cache has its size", func() bool {
+		output, err := f.RunCommand("bucket", "list", "--json")
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal([]byte(output), &buckets))
+		return buckets[0].EvictedCount > 0 && buckets[0].ObjectBytes <= buckets[0].CacheBytes
+	})
+	require.Equal(t, "25.0%", buckets[0].FormatHitRatio())
+	evictedCount := count - int(buckets[0].ObjectCount)
+	// The refresh of the object that was read may follow the counts that a cutoff was planned from.
+	f.requireValues("metadata", bounds{
+		formatBucketSeries("tenure_bucket_evicted_objects_total"): expectBetween(evictedCount, evictedCount+1),
+		formatBucketSeries("tenure_bucket_evicted_bytes_total"):   expectBetween(evictedCount*bodyBytes, (evictedCount+1)*bodyBytes),
+	})
+	f.requireValues("gateway", bounds{formatBucketSeries("tenure_bucket_hits_total"): expectExactly(1), formatBucketSeries("tenure_bucket_misses_total"): expectExactly(3)})
+	f.requireValues("metadata", bounds{"tenure_metadata_commit_latency_seconds": {1e-6, reportTimeout.Seconds()}})
+}
+
+func TestTakeoversOutlastARestartWhichIsNoTakeover(t *testing.T) {
+	f := createFixture(t, localcluster.Options{MetadataServers: 2, StorageServers: 2}).start()
+	f.FindProcess("metadata-1").Kill()
+	f.waitUntil("metadata-1 is replaced", func() bool { return len(f.GetAdminClient().ReadStatus().Takeovers) > 0 })
+	f.Restart(f.FindProcess("metadata-1"))
+	f.WaitForBalance()
+	takeovers := f.WaitForHealth().Takeovers
+	require.Equal(t, "3 shards of metadata-1 went to metadata-2", takeovers[0].FormatSummary())
+
+	f.KillAll()
+	f.StartAll()
+	f.WaitForBalance()
+	status := f.WaitForHealth()
+	require.Equal(t, takeovers, status.Takeovers)
+	var moves []string
+	for _, handoff := range status.Handoffs {
+		moves = append(moves, fmt.Sprint(handoff.Kind, " ", handoff.ShardCount))
+	}
+	require.Contains(t, moves, "restart 6")
+
+	f.runCommand("drain", "metadata-1", "--wait", "1m")
+	require.Contains(t, f.WaitForHealth().FormatPlannedMove(), "drain of 3 shards from metadata-1 to metadata-2")
+}
