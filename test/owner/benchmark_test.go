@@ -24,12 +24,13 @@ import (
 )
 
 var (
-	ownerCPUs   = flag.String("owner-cpus", "0-3", "a list of cores for taskset, for each metadata server, separated by colons; run the benchmark itself on other cores")
-	objectCount = flag.Uint64("objects", 1_000_000, "the number of objects that are stored before the measurement")
-	depths      = flag.String("depths", "8 16 24 32 48 64", "the numbers of requests in flight on each connection, separated by spaces")
-	readPercent = flag.Int("read-percent", 20, "the share of requests that read a random stored object")
-	duration    = flag.Duration("duration", 5*time.Second, "the length of the measurement of each depth")
-	profilePath = flag.String("owner-profile", "", "an absolute path that receives a CPU profile of the first metadata server at the last depth")
+	ownerCPUs    = flag.String("owner-cpus", "0-3", "a list of cores for taskset, for each metadata server, separated by colons; run the benchmark itself on other cores")
+	objectCount  = flag.Uint64("objects", 1_000_000, "the number of objects that are stored before the measurement")
+	depths       = flag.String("depths", "8 16 24 32 48 64", "the numbers of requests in flight on each connection, separated by spaces")
+	readPercent  = flag.Int("read-percent", 20, "the share of requests that read a random stored object")
+	listingCount = flag.Int("listings", 0, "the number of listings of 1,000 keys that are in flight beside the load")
+	duration     = flag.Duration("duration", 5*time.Second, "the length of the measurement of each depth")
+	profilePath  = flag.String("owner-profile", "", "an absolute path that receives a CPU profile of the first metadata server at the last depth")
 )
 
 // BenchmarkOwner sends creates and lookups in a closed loop, each in a socket write of its own. The index is larger than its cache.
@@ -73,9 +74,15 @@ func measureDepth(b *testing.B, cluster *clustertest.Cluster, requests *load, de
 	profiled := make(chan error, 1)
 	go func() { profiled <- saveProfile(b, cluster, owners[0]) }()
 	initial, startTime := readUsage(b, owners), time.Now()
-	latencies, refusedCount := requests.runPhase(b, phase{depth: depth, readPercent: *readPercent, isDone: func(*connection) bool { return time.Since(startTime) >= *duration }})
+	isDone := func() bool { return time.Since(startTime) >= *duration }
+	waitForPageCount := requests.startListings(*listingCount, isDone)
+	latencies, refusedCount := requests.runPhase(b, phase{depth: depth, readPercent: *readPercent, isDone: func(*connection) bool { return isDone() }})
 	seconds, final := time.Since(startTime).Seconds(), readUsage(b, owners)
 	require.NoError(b, <-profiled)
+
+	if pageCount := waitForPageCount(); *listingCount > 0 {
+		b.ReportMetric(float64(pageCount)/time.Since(startTime).Seconds(), "pages/s")
+	}
 
 	slices.Sort(latencies)
 	cpuSeconds := final.cpuSeconds - initial.cpuSeconds

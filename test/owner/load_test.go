@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,10 +59,11 @@ type connection struct {
 
 // load sends the requests of gateways to the owners of a cluster.
 type load struct {
-	connections []*connection
-	current     *clustermap.Map
-	bucket      clustermap.BucketID
-	volume      clustermap.VolumeID
+	connections     []*connection
+	listingEndpoint rpc.Endpoint
+	current         *clustermap.Map
+	bucket          clustermap.BucketID
+	volume          clustermap.VolumeID
 }
 
 func newLoad(b *testing.B, settings *config.Config, current *clustermap.Map) *load {
@@ -84,6 +86,9 @@ func newLoad(b *testing.B, settings *config.Config, current *clustermap.Map) *lo
 			random: rand.New(rand.NewPCG(number, 0)), replied: pool.NewSignal(),
 		})
 	}
+	listingTransport := tcp.New(pools[0], options, slog.New(slog.DiscardHandler))
+	b.Cleanup(listingTransport.Close)
+	created.listingEndpoint = rpc.Endpoint{Runtime: pools[0], Transport: listingTransport}
 	return created
 }
 
@@ -166,6 +171,34 @@ func (l *load) sendAttempt(sender *connection, request *metadatarpc.Request, dig
 		sender.pendingCount--
 		sender.replied.Notify()
 	})
+}
+
+// startListings keeps count listings of the first owner's shards in flight. A refused one is sent again after a pause.
+func (l *load) startListings(count int, isDone func() bool) (waitForPageCount func() int64) {
+	owner := &l.current.Members[0]
+	request := &metadatarpc.Request{Bucket: l.bucket, List: &metadatarpc.List{Limit: 1000, KeyLimit: 1000}}
+	for id, shard := range l.current.Shards {
+		if shard.Owner == owner.Incarnation {
+			request.Shards = append(request.Shards, clustermap.ShardID(id))
+		}
+	}
+	var running sync.WaitGroup
+	var pageCount atomic.Int64
+	for range count {
+		running.Go(func() {
+			for !isDone() {
+				if reply, err := metadatarpc.Execute.WithLane(rpc.LaneData).Call(l.listingEndpoint, owner.GetPeer(), callTimeout, request); err == nil && reply.Page != nil {
+					pageCount.Add(1)
+				} else {
+					time.Sleep(time.Second)
+				}
+			}
+		})
+	}
+	return func() int64 {
+		running.Wait()
+		return pageCount.Load()
+	}
 }
 
 func checkReply(reply *metadatarpc.Reply, expected [16]byte) error {
