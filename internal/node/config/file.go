@@ -54,7 +54,10 @@ func Parse(name string, document []byte) (*Config, error) {
 	if err != nil {
 		return nil, describeDecodeError(name, document, err)
 	}
-	lines := indexLines(document)
+	lines, err := indexLines(document)
+	if err != nil {
+		return nil, fmt.Errorf("%s:%w", name, err)
+	}
 	if len(lines) == 0 {
 		return nil, fmt.Errorf("%s:1: the file has no keys; copy the cluster's configuration here, or write a new one with 'tenure init'", name)
 	}
@@ -161,8 +164,10 @@ func describeType(value reflect.Type) string {
 }
 
 // indexLines maps the path of each table and key of a valid document, such as "node.2.address", to its line.
-func indexLines(document []byte) map[string]int {
+// The decoder ignores case but not when it looks for repetitions, so a second spelling would silently replace the first. That is an error.
+func indexLines(document []byte) (map[string]int, error) {
 	lines, tableCounts, table := map[string]int{}, map[string]int{}, ""
+	spellings := map[string]string{}
 	var parser unstable.Parser
 	parser.Reset(document)
 	line, offset := 1, 0
@@ -174,9 +179,16 @@ func indexLines(document []byte) map[string]int {
 			keyOffset := int(keys.Node().Raw.Offset)
 			line, offset = line+bytes.Count(document[offset:keyOffset], []byte("\n")), keyOffset
 		}
-		path := strings.ToLower(strings.Join(parts, "."))
+		spelling := strings.Join(parts, ".")
+		path := strings.ToLower(spelling)
 		if expression.Kind == unstable.KeyValue {
-			lines[strings.TrimPrefix(table+"."+path, ".")] = line
+			path = strings.TrimPrefix(table+"."+path, ".")
+		}
+		if previous, found := spellings[path]; found && previous != spelling {
+			return nil, fmt.Errorf("%d: %q is also spelled %q in an earlier line; write both in lower case, and give each key once", line, spelling, previous)
+		}
+		if spellings[path] = spelling; expression.Kind == unstable.KeyValue {
+			lines[path] = line
 			continue
 		}
 		if table = path; expression.Kind == unstable.ArrayTable {
@@ -185,7 +197,7 @@ func indexLines(document []byte) map[string]int {
 		}
 		lines[table] = line
 	}
-	return lines
+	return lines, nil
 }
 
 // findLine returns the line of path, or else of the nearest table that contains it.

@@ -69,6 +69,11 @@ func (v *validator) requireName(path, value string) {
 	}
 }
 
+func (v *validator) requirePath(path, value string) {
+	v.require(strings.TrimSpace(value) == value, path, "%q starts or ends with white space; remove it", value)
+	v.require(!strings.HasPrefix(value, "~") && !strings.HasPrefix(value, "$"), path, "%q starts with '~' or '$', which is not expanded; write the full path", value)
+}
+
 func (c *Config) findProblems() []problem {
 	v := &validator{}
 	cluster := c.Cluster
@@ -91,6 +96,9 @@ func (c *Config) findProblems() []problem {
 	v.requireSize("s3.cache_size", c.S3.CacheSize, "0MiB", "1TiB")
 	v.require(c.S3.Domain == "" || hostNamePattern.MatchString(c.S3.Domain), "s3.domain", `%q is invalid; use a DNS name without scheme or port, such as "s3.example.com"`, c.S3.Domain)
 	v.require((c.S3.CertificateFile == "") == (c.S3.KeyFile == ""), "s3.key_file", "set both certificate_file and key_file, or neither")
+	v.requirePath("s3.certificate_file", c.S3.CertificateFile)
+	v.requirePath("s3.key_file", c.S3.KeyFile)
+	v.requirePath("s3.access_log_directory", c.S3.AccessLogDirectory)
 
 	v.requireDuration("collection.interval", c.Collection.Interval, "100ms", "1h")
 	v.requireDuration("collection.grace_period", c.Collection.GracePeriod, c.Collection.Interval, "24h")
@@ -143,7 +151,7 @@ func (v *validator) checkNodes(nodes []Node) {
 		}
 		v.require((node.Role == RoleGateway) == (node.S3Address != ""), prefix+"s3_address", "set it for every gateway and for no other role; node %q has role %q", node.Name, node.Role)
 		v.require(node.DataDirectory != "" || !node.Role.IsStateful(), prefix+"data_dir", "is missing; set it to a directory that only node %q uses", node.Name)
-		v.require(strings.TrimSpace(node.DataDirectory) == node.DataDirectory, prefix+"data_dir", "%q starts or ends with white space; remove it", node.DataDirectory)
+		v.requirePath(prefix+"data_dir", node.DataDirectory)
 		if node.DiskQuota != "" && v.require(node.Role.IsStateful(), prefix+"disk_quota", "applies only to storage and backend nodes; remove it from node %q", node.Name) {
 			// A backend server preallocates up to 310 MiB of write-ahead logs.
 			v.requireSize(prefix+"disk_quota", node.DiskQuota, map[Role]ByteSize{RoleStorage: "16MiB", RoleBackend: "1GiB"}[node.Role], "4096TiB")
