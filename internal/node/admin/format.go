@@ -207,6 +207,9 @@ func (s *Status) FormatPlannedMove() string {
 		return ""
 	}
 	latest := s.Handoffs[index]
+	if latest.Kind == HandoffRestart {
+		return fmt.Sprintf("%s, restart of %s, with %s", latest.Time.Format(time.DateTime), formatNames(latest.From), formatCount(latest.ShardCount, "shard", "shards"))
+	}
 	return fmt.Sprintf("%s, %s of %s from %s to %s", latest.Time.Format(time.DateTime), latest.Kind,
 		formatCount(latest.ShardCount, "shard", "shards"), formatNames(latest.From), cmp.Or(formatNames(latest.To), "no owner yet"))
 }
