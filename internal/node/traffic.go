@@ -104,15 +104,7 @@ func (r *trafficRecorder) getWindow() admin.TrafficWindow {
 		}
 		window.Operations = append(window.Operations, counts)
 	}
-	overloads := r.store.GetStatistics().RecentRefusals
-	for _, refusal := range overloads[:min(len(overloads), maxReportedRefusals)] {
-		window.Overloads = append(window.Overloads, admin.OverloadRate{
-			Role: string(refusal.Role), Owner: refusal.Owner, AccessKey: refusal.AccessKey, Bucket: refusal.Bucket, PerSecond: refusal.PerSecond,
-		})
-	}
-	for _, rate := range current.RecentRefusals[:min(len(current.RecentRefusals), maxReportedRefusals)] {
-		window.Refusals = append(window.Refusals, admin.Refusal{Reason: rate.Key.Reason.String(), AccessKey: rate.Key.AccessKey, Bucket: rate.Key.Bucket, RefusalsPerSecond: rate.PerSecond})
-	}
+	r.addRefusals(&window, &oldest.Statistics, &current)
 	earlierLookups := r.lookups.listSamples()[0]
 	for id, counts := range r.store.GetLookupCounts() {
 		if earlier := earlierLookups[id]; counts != earlier {
@@ -120,6 +112,31 @@ func (r *trafficRecorder) getWindow() admin.TrafficWindow {
 		}
 	}
 	return window
+}
+
+// addRefusals divides each reason's refusals in the window between the tenants, in proportion to their recent
+// rates. Those cover another time, so by themselves they could exceed the window's rate of all requests.
+func (r *trafficRecorder) addRefusals(window *admin.TrafficWindow, oldest, current *s3.Statistics) {
+	overloads, totalRates := r.store.GetStatistics().RecentRefusals, map[s3.RefusalReason]float64{}
+	for _, overload := range overloads {
+		totalRates[s3.RefusalOverload] += overload.PerSecond
+	}
+	for _, rate := range current.RecentRefusals {
+		totalRates[rate.Key.Reason] += rate.PerSecond
+	}
+	scaleRate := func(reason s3.RefusalReason, rate float64) float64 {
+		return rate / totalRates[reason] * float64(current.RefusalCounts[reason]-oldest.RefusalCounts[reason]) / window.DurationSeconds
+	}
+	for _, overload := range overloads[:min(len(overloads), maxReportedRefusals)] {
+		if rate := scaleRate(s3.RefusalOverload, overload.PerSecond); rate > 0 {
+			window.Overloads = append(window.Overloads, admin.OverloadRate{Role: string(overload.Role), Owner: overload.Owner, AccessKey: overload.AccessKey, Bucket: overload.Bucket, PerSecond: rate})
+		}
+	}
+	for _, refusal := range current.RecentRefusals[:min(len(current.RecentRefusals), maxReportedRefusals)] {
+		if key, rate := refusal.Key, scaleRate(refusal.Key.Reason, refusal.PerSecond); rate > 0 {
+			window.Refusals = append(window.Refusals, admin.Refusal{Reason: key.Reason.String(), AccessKey: key.AccessKey, Bucket: key.Bucket, RefusalsPerSecond: rate})
+		}
+	}
 }
 
 // collectLookupMetrics reports every bucket, so that a rate includes the first reads of a bucket.

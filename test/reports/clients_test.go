@@ -26,13 +26,21 @@ func TestReportsOfRefusals(t *testing.T) {
 	for range 5 {
 		f.send(http.StatusForbidden, s3client.Request{Method: http.MethodPut, Key: "key-0"})
 	}
+	for _, credentials := range []string{"", f.Config.S3.AccessKey + ":wrong@"} {
+		response, err := http.Get("http://" + credentials + f.FindProcess("gateway-1").S3Address + "/" + bucketName + "/key-0")
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusUnauthorized, response.StatusCode)
+	}
 	f.requireValues("gateway", bounds{
-		formatRefusalSeries("quota"): expectExactly(10), formatRefusalSeries("write_rule"): expectExactly(5),
+		formatRefusalSeries("access_denied"): expectExactly(1),
+		formatRefusalSeries("quota"):         expectExactly(10), formatRefusalSeries("write_rule"): expectExactly(5),
 		formatRefusalSeries("storage_full"): expectExactly(0), "tenure_s3_server_errors_total": expectExactly(0),
 	})
 	status := f.waitForProblem(admin.KindRequestsRefused)
 	require.Contains(t, status.FormatProblems(), fmt.Sprintf("the bucket is at its quota; 100%% of them are from access key %q, in bucket %q", f.Config.S3.AccessKey, bucketName))
 	require.Nil(t, status.FindProblem(admin.KindServerErrors))
+	require.Less(t, status.Refusals[0].RefusalsPerSecond, status.Traffic[0].RequestsPerSecond)
 	f.runCommand("status", "--wait", "1s") // Refusals do not block a rolling restart.
 }
 

@@ -20,7 +20,7 @@ type apiError struct {
 	header object.Header
 	// prepared is nil, or the result of appendDocumentStart.
 	prepared []byte
-	// reason is not set for RefusalAccessDenied, which is every other 403.
+	// reason is not set for RefusalAccessDenied, which follows from status.
 	reason RefusalReason
 }
 

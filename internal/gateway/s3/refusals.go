@@ -39,7 +39,9 @@ func (e apiError) setReason(reason RefusalReason) *apiError {
 // recordFailure counts an error response as a refusal, as a server error, or as neither.
 func (r *request) recordFailure(failure *apiError) {
 	key := RefusalKey{Reason: failure.reason}
-	if key.Reason == notRefused && failure.status == http.StatusForbidden {
+	// A 401 for a request without credentials is the first step of Basic authentication.
+	isDenied := failure.status == http.StatusForbidden || failure.status == http.StatusUnauthorized && r.identity.method != methodAnonymous
+	if key.Reason == notRefused && isDenied {
 		key.Reason = RefusalAccessDenied
 	}
 	if key.Reason == notRefused {
