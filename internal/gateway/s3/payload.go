@@ -37,6 +37,8 @@ type payloadState struct {
 	size, readCount int64
 	// err is the sticky result of Read.
 	err error
+	// pipeline, if set, feeds md5Hash.
+	pipeline *hashPipeline
 
 	expectedSHA256, expectedMD5, expectedChecksum []byte
 	checksumKind                                  *checksumKind
@@ -209,7 +211,11 @@ func (p *payload) ReadBuffered() ([]byte, error) {
 }
 
 func (p *payload) updateHashes(data []byte) {
-	p.md5Hash.Write(data)
+	if p.pipeline != nil {
+		p.pipeline.addBytes(data)
+	} else {
+		p.md5Hash.Write(data)
+	}
 	if p.expectedSHA256 != nil {
 		p.sha256Hash.Write(data)
 	}
@@ -228,6 +234,7 @@ func (p *payload) readEnd() error {
 }
 
 func (p *payload) verifyDigests() error {
+	p.finishPipeline()
 	if p.size >= 0 && p.readCount != p.size {
 		return errIncompleteBody
 	}

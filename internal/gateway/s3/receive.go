@@ -37,6 +37,9 @@ func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) err
 		return errMissingLength
 	case body.size > maxBytes:
 		return tooLarge
+	case body.size >= minPipelinedBytes:
+		body.pipeline = r.server.startPipeline(body.md5Hash)
+		return nil
 	case body.size > smallBodyBytes:
 		return nil
 	case body.size >= 0 && r.contentLength >= 0:

@@ -34,9 +34,11 @@ type Server struct {
 
 	isAccepting, isDraining, isStopping atomic.Bool
 	connectionCount, requestCount       atomic.Int64
-	counters                            counters
-	startedAt                           time.Time
-	failureLog                          logging.Limiter
+	// pipelineCount counts the hashPipelines, and hashingCount their goroutines.
+	pipelineCount, hashingCount atomic.Int64
+	counters                    counters
+	startedAt                   time.Time
+	failureLog                  logging.Limiter
 }
 
 // NewServer returns a Server that is ready for Serve. options starts from GetDefaultOptions.

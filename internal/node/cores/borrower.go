@@ -16,8 +16,8 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// clockTick is the unit of /proc/stat.
 	clockTick = 10 * time.Millisecond
-	// A gateway borrows once its loops are busy for saturatedShare of the time, and the spare cores are idle for idleShare.
-	saturatedShare = 0.95
+	// A gateway borrows once its loops or its cores are busy for saturatedShare of the time, and the spare cores are idle for idleShare.
+	saturatedShare = 0.9
 	idleShare      = 0.5
 	// It stops once it has used less than returnShare of its own cores for returnSampleCount samples.
 	returnShare       = 0.7
@@ -53,7 +53,7 @@ func (b *borrower) applyUsage(sample usage) {
 	if b.isBorrowing {
 		b.isBorrowing = b.lightCount < returnSampleCount
 	} else {
-		b.isBorrowing = b.lightCount == 0 && sample.busy >= saturatedShare && sample.spareIdle >= idleShare
+		b.isBorrowing = b.lightCount == 0 && max(sample.busy, sample.cpu) >= saturatedShare && sample.spareIdle >= idleShare
 	}
 }
 

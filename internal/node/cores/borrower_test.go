@@ -15,7 +15,7 @@ func TestGatewayBorrowsOnlyIdleCoresAndOnlyWhileItNeedsThem(t *testing.T) {
 		}
 		return state.isBorrowing
 	}
-	require.False(t, applySamples(usage{busy: 0.9, cpu: 0.9, spareIdle: 1}, 100), "the gateway keeps up")
+	require.False(t, applySamples(usage{busy: 0.85, cpu: 0.85, spareIdle: 1}, 100), "the gateway keeps up")
 	require.False(t, applySamples(usage{busy: 1, cpu: 1, spareIdle: 0.3}, 100), "the servers need their cores")
 	require.False(t, applySamples(usage{busy: 1, cpu: 0.2, spareIdle: 1}, 100), "the process was paused")
 	require.True(t, applySamples(usage{busy: 1, cpu: 1, spareIdle: 0.6}, 1))

@@ -24,6 +24,9 @@ const (
 // processorHolderCount counts the loops of all pools that are not parked.
 var processorHolderCount atomic.Int32
 
+// CountFreeProcessors returns the number of Go's processors that no loop holds.
+func CountFreeProcessors() int { return runtime.GOMAXPROCS(0) - int(processorHolderCount.Load()) }
+
 // poller is an epoll set. While events are frequent, it waits in a raw system call, which
 // keeps the thread and its Go processor: the kernel then wakes exactly the thread that does
 // the work. When idle, or when other goroutines would have no processor, it parks in Go's poller.
