@@ -40,18 +40,10 @@ type poller struct {
 	gateConnection syscall.RawConn
 	checkGate      func(uintptr) bool
 
-	holdsProcessor          bool
-	maxHolderCount          int32
-	lastEventTime, lastPoll time.Duration
+	holdsProcessor bool
+	maxHolderCount int32
+	lastEventTime  time.Duration
 }
-
-var napTime = func() time.Duration {
-	if len(os.Args) > 1 && (os.Args[1] == "gateway" || os.Args[1] == "storage") {
-		d, _ := time.ParseDuration(os.Getenv("TENURE_POLL_INTERVAL"))
-		return d
-	}
-	return 0
-}()
 
 func newPoller() (*poller, error) {
 	p := &poller{maxHolderCount: int32(runtime.GOMAXPROCS(0) - 1)}
@@ -100,16 +92,7 @@ func (p *poller) interrupt() {
 func (p *poller) waitForEvents(now, timeout time.Duration) (events []unix.EpollEvent) {
 	switch {
 	case now-p.lastEventTime < parkAfter && p.acquireProcessor():
-		start := time.Now()
-		if nap := min(napTime-(now-p.lastPoll), timeout); nap > 50*time.Microsecond {
-			spec := unix.NsecToTimespec(int64(nap))
-			unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&spec)), 0, 0)
-			timeout -= nap
-		}
 		events = p.readEvents(p.descriptor, min(timeout, parkAfter))
-		if napTime > 0 {
-			p.lastPoll = now + time.Since(start)
-		}
 	case timeout == 0:
 		runtime.Gosched()
 		events = p.readEvents(p.descriptor, 0)
