@@ -36,3 +36,8 @@ measure again if it gets that cheap.
 
 The first design logged the key ID that a request claimed. A user who swaps the user name and the password would then log the secret,
 so the ID is logged only if such a key exists. For the same reason a copy's source is cut at `?`.
+
+## Cost in the second release
+
+The log's cost is below the variation between runs. One gateway that saturated two cores of an AMD EPYC virtual machine completed 19,440 to 23,210 operations/s
+with the log, and 19,940 to 22,420 without, in five alternating runs of `scripts/bench-access-log on -d 10s -c 1024` and `off`. No line was dropped.

@@ -65,3 +65,23 @@ If the controller, both standbys and another owner fail silently at once, that o
 2.9 to 3.4 s with 1,000. The logs of one run show why 300 is slower: both standbys were among the victims, so the new controller had never had an answer from the
 others, and distrusted their refused connections for 1.0 s. Dropping that rule would bring back the mutual seals across a firewall. The further
 second at 1,000 was not traced.
+
+## The second release's fault suite, on an overloaded machine
+
+Each of the 99 scenarios ran once on each backend, which made 198 faults and 821,843 checked attempts, 250,202 of them acknowledged
+writes. P1 to P4 had no violation. One outage exceeded P5, at 10.05 s: all machines lost power, one did not return, and the cluster waited for
+`tenure exclude`. That command has since become 3 s faster, and the scenario's outage is 4.2 s on a less loaded machine.
+
+The table gives the longest SDK request from a fault until recovery, over both backends. The clusters shared 22 cores of an AMD EPYC virtual
+machine with other work, at a load average of 180 to 420, so these are the figures of an overloaded machine. [Scale](../docs/scale.md) has those of separate machines.
+
+| Fault | Longest request |
+|---|---|
+| Kill of an owner; of the controller; of the controller's host | 1.1 s; 2.7 s; 1.0 s |
+| Pause of an owner; of the controller; of the controller's host | 3.1 s; 3.8 s; 3.2 s |
+| Isolation of an owner; of the controller; of the controller's host | 2.7 s; 2.9 s; 3.8 s |
+| Second failure during the takeover from an owner; from the controller | 4.4 s; 4.5 s |
+| Kill of a storage server; of a backend server | 1.9 s; 0.3 s |
+| Pause of a storage server; of a backend server | 0.4 s; 0.8 s |
+| Drain and join of an owner; of a storage server; of a backend server | 1.3 s; 1.0 s; 0.8 s |
+| Rolling restart | 2.1 s |

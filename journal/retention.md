@@ -79,3 +79,40 @@ meanwhile has moved its pointers to an object, so that volume is scanned again. 
 against 425, 403 and 431; the limit is now `relocation_rate`. The steps were not measured apart.
 
 A pause in proportion to a copy's duration punishes a long round trip, so relocation now yields by the rate of client requests instead.
+
+## Figures of the second release
+
+The machine is a 32-core AMD EPYC virtual machine. The runs marked *busy* shared it with other work, at a load average of 40 to 360, so their latencies overstate those of a dedicated machine.
+[Benchmarking](../docs/benchmarking.md) explains the workloads and the figures.
+
+| What | Result | Command |
+|---|---|---|
+| CPU time of all servers for a create of 1 KiB, at 25,000/s and a million entries in one shard | 116 to 122 µs in a full cache, and 114 to 124 µs while filling, in three runs each. The p99 is 10 to 15 ms, and 10 to 17 ms | `scripts/removal-cost` |
+| An owner's CPU time for a create, without the network; *busy* | 10.9 µs with removal and 10.4 µs without at a million entries; 15.3 and 16.3 µs at 12 million | `go test ./internal/metadata -run '^$' -bench Removal -benchtime 1x -entries N` |
+| Hit ratio under Zipf reuse, with 8 KB objects and a 4 ms round trip; *busy* | 55.2%. Evicting exactly the least recently used object gives 56.4% at the cache's size, and 58.1% at the size of all volumes. Refreshes write 0.11 bytes for each byte created | `go test ./test/space -run '^$' -bench HitRatio -benchtime 1x -run-duration 4m -lookup-rate 6000` |
+| Relocation by one owner after random deletes, with a 4 ms round trip | 7,050 to 7,160 objects/s | `go test ./test/space -run '^$' -bench Relocation -benchtime 1x` |
+
+### A full store for 15 minutes
+
+`RATE=9000 SIZE=1KiB go test ./test/space -run '^$' -bench Steady -benchtime 1x -timeout 0 -run-duration 15m` made 7,140 writes/s with a lifetime of
+2 minutes and a 4 ms round trip, on disks that hold 5.5 minutes of writes; *busy*. It killed an owner and a storage server on the way. No request failed or
+had a wrong answer. The p99 was 178 ms in the first tenth of the run and 180 ms in the last. In between, other work starved the machine: the p99 of the whole run
+was 7.7 s, and 0.16% of the operations could not start in time. Outcomes were kept for 3 minutes. Each figure is the highest total over a role's servers:
+
+| Minutes | 0–2.5 | 2.5–5 | 5–7.5 | 7.5–10 | 10–12.5 | 12.5–15 |
+|---|---|---|---|---|---|---|
+| Live data in one copy, MiB | 1,021 | 1,054 | 1,099 | 1,130 | 1,059 | 1,058 |
+| Storage disks, MiB | 2,457 | 2,478 | 2,319 | 2,910 | 2,513 | 2,605 |
+| Index entries, thousands | 1,074 | 2,071 | 2,076 | 2,071 | 2,046 | 2,034 |
+| Backend disks, MiB | 1,487 | 2,142 | 2,428 | 2,548 | 2,587 | 2,528 |
+| Memory (RSS) of 3 metadata servers, MiB | 432 | 506 | 599 | 562 | 569 | 624 |
+| Memory (RSS) of 3 backend servers, MiB | 1,214 | 2,342 | 2,719 | 2,602 | 2,523 | 2,471 |
+
+Storage use never exceeded 1.36 times the live data's two copies, the open volumes included. The backend servers of this run still stored their values in Pebble,
+so their rows show that use levels off, but not the size that the present [value logs](../docs/formats/backend.md#value-logs) need.
+
+With `CACHE_SIZE=400MiB RATE=20000 SIZE=512 LIFETIME=50`
+and `-run-duration 200s`, a cache took 15,900 writes/s through the same faults with no failed request. It refreshed 13 MiB and dropped 16 hits. Storage use reached 1.55 times
+the live copies, and the p99 was 49 ms in the first tenth and 410 ms in the last; *busy*.
+
+`scripts/steady CONFIG` runs the same load against a cluster on separate machines.

@@ -22,7 +22,7 @@ retransmit is quicker, and may stay below the 20 ms margin. Real packet loss was
 
 A slow owner releases all shards at once. At eight at a time, 85 shards would need 11 rounds of several 40 ms calls each.
 
-[docs/placement.md](../docs/placement.md) has the simulated figures. Ten negative cases moved nothing in 20 seeds each. On real processes behind a
+The simulated figures are at the end of this file. Ten negative cases moved nothing in 20 seeds each. On real processes behind a
 delaying proxy, on a busy machine, a controller with 40 ms of delay was empty after 5.2 s and had its share 8.9 and 9.2 s after the delay ended (two runs).
 With 11 processes on two cores and 4,000 requests in flight, 5 to 11% of every owner's answers were late, and none was marked slow.
 A fixed threshold low enough for 5% loss would have marked all three. That is why the ratio is compared with the median member's.
@@ -56,3 +56,51 @@ Fewer successors would cut the reads, but overload those servers and need a seco
 Instead, the predicted successors read the log while the lease runs out, which is safe because a batch has only one value. The same seed then took 2.17 s,
 and 20 seeds 2.13–2.38 s. A wrong suspicion costs those reads, at most once in 5 s. The original 3.6 s was not traced on its machines, so
 other causes, such as loading the filters of a full index, may remain.
+
+## Simulated figures
+
+These are from the [simulator](../docs/testing.md#simulation), on virtual time and with the default settings, and not from real machines. The p99 is the latency that 99% of the requests stay below.
+The last two rows have a round trip of 3 ms.
+Run them with `go test ./internal/simulation -v -run 'SlowOwnerLoses|HotShard|ReleasePauses|TakeoverAfter' -seed-count 4000`.
+
+| Case | Result over 20 seeds |
+|---|---|
+| One of 2 to 8 owners sends everything 40 ms late | The p99 rises from 5 ms to 130–410 ms. The owner is empty after 4.3–6.0 s, and the p99 is below 6 ms again. |
+| One of 3 or 8 owners loses 5% of its packets, with at least three gateways | The owner is empty after 4.4–7.7 s. |
+| That owner recovers | It has its share again after 5.8–8.1 s. |
+| One key gets a fifth of the requests of four owners | The busiest owner's load falls from 1.59 times the mean to 1.06–1.15. |
+| An owner is drained | The longest request takes 74–94 ms. |
+| One of 12 owners is paused, or is killed, with 3,500 batches in its log | The longest request takes 2.15–2.37 s, or 0.19–0.42 s. |
+
+## The rule for a slow owner
+
+Up to five gateways ping each metadata server 20 times per second, on connections that no request delays. A gateway pings
+several servers at the same instant. An answer is **late** if it arrives more than 20 ms after the first of them. A server's
+**utilization** is the share of the last 8 s for which its first event loop was busy. It is **slow** if all of these hold:
+
+| Condition | So that this does not move shards |
+|---|---|
+| In five of the last 8 s, its share of late answers was at least its utilization, plus four times the median server's share, plus 1.5 percentage points. | Its own load, which a move would only pass on; a single stall; delay or loss in the whole cluster |
+| Most of the gateways that ping it share those late answers. | One slow link |
+| With its load, the mean utilization of the other owners would stay below 85%. | A loss of capacity that the cluster needs |
+
+If even the first answer takes over 20 ms, no answer to those pings is late, because the gateway or the whole cluster is slow.
+A ping does not use the backend, so a slow backend moves nothing either.
+
+A slow controller also gives up that role. If its successor is late from the start, the role is the cause: the successor keeps it, and owns no shards.
+
+Pings continue while a server has no shards. It gets its share back once it has had late answers in at most one of the last
+8 s, or is no longer worse than its peers. It stays empty for at least 10 s. That time doubles, up to 640 s, whenever the same
+process is slow again. A slow server gets shards at once if the others are 95% busy, or if no other can own them.
+
+## The rule for a hot shard
+
+Every 2 s the controller reads each shard's count of reads and writes. A shard is **hot** if it has had at least 500 requests per second,
+and at least twice the rate of the median shard and of its owner's least busy one, for 8 s. Its **weight** is the lower of those ratios. Every other
+shard has the weight 1, and the controller gives each server an equal total weight.
+
+- The controller moves the other shards of that owner, so the hot key is not paused. A hot shard moves only if its owner has
+  nothing lighter, or is drained, slow or has failed.
+- A hot shard displaces at most one server's share of the shards, because the servers that receive them need memory for each.
+- A weight falls only after the rate has been a third lower for 30 s, so that shards do not move back and forth.
+- A shard gets no weight if the other shards of a server would have less than a tenth of its requests, since moving them gains nothing.

@@ -113,3 +113,10 @@ had a wrong answer, and `tenure fsck` found two copies of every piece. Each figu
 
 The script sets `retry_window = "1m"`, `request_age_limit = "2m"` and `index_cache_size = "32MiB"`. With the defaults, outcomes
 accumulate for two hours and the cache is still filling after 10 minutes; no run was long enough to show those level off.
+
+## Small disks, in the second release
+
+Three storage servers with `disk_quota = "2GiB"`, and so with volumes of 32 MiB, ran `tenure bench -w steady --min-age 110s --read-ratio 0
+--rate 1200 -d 330s` on a bucket with `--expire-after 120s`, on a 32-core AMD EPYC virtual machine that was busy with other work. No request failed. Once expiry had begun, the disks held
+1.40 to 1.54 times the live data's two copies, the open volumes included. Before anything expired they held 1.30 times as much, because at this low rate most appends hold one object,
+and are padded to whole 4 KiB records.

@@ -49,3 +49,23 @@ Causing each metric's event on real processes showed that `tenure_metadata_waiti
 every status that a hand-kept list lacked, as the new 507 did for a while. The new metrics of buckets put bucket names on an endpoint that was
 documented to have none, so they now need the password. A hot key's rate was divided by the age of its oldest sample; it is now the mean
 over the 10 s that the samples cover.
+
+## What clients get
+
+On a real cluster, the status said "good" while a quota refused every write, and after two storage servers were paused for 3 s. It inferred the effect on
+clients from the state of the servers, and took only the 5xx statuses from the gateways.
+
+**Refusals** are now counted by reason where the response is written, so none is also a server error. A quota or a full store is a problem at any rate, since only an
+operator can end it. Write rules and bad credentials are one from 10% of all requests, or else one scanner would keep a cluster unhealthy. `--wait` ignores them, so that they do not block a rolling restart.
+The first version took the tenants' rates from a table that starts at its first event, and showed 16 refusals/s beside 8 requests/s. They now only divide the window's count.
+
+**Stalls.** The latency histogram was not used: it includes the time of a slow upload and the queue of an overload, and has nothing about a request that still waits. The
+gateway instead samples, four times a second, how long a gate has had work in flight without a completion, and the longest wait for an owner. A gateway that is itself paused reports none; it shows as unreachable meanwhile.
+
+**Hits** are counted at the gateways, for each event loop. An owner's loops share its shards, so exact counts there would share a cache line.
+`BenchmarkCountLookup`, with two loops on a busy machine, took 22.5 ns with a copy-on-write map (one run), and 15 to 19 ns with a direct-mapped table (three runs). In a profile of the
+latter, half is the table with its atomic add, a third finding the loop, and a fifth the benchmark's own loop.
+
+**Handoffs** were derived from successive maps by each process. A restarted server that became the controller had none, and one entry for each map showed a drain of 11 shards as 1.
+Merging the histories of all servers would still have lost them in a rolling restart, so the history is in the map. SIGINT leaves no mark in the map, and making it
+wait for one would fail when the backend stops at the same time. So a controller that is new to the map, and finds none of its predecessors running, records their seals as one restart. A power loss is shown the same way.
