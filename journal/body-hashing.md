@@ -42,3 +42,11 @@ Reconsider when the rest of the gateway's cost per create is near 30 µs.
 The first release computed the HMAC of a signature by hand from padded keys, because `hmac.New` for each request takes 0.84 µs and six
 allocations. Reusing `crypto/hmac` states from a pool for each signing key costs the same as the hand-written code: 0.51–0.53 µs against
 0.52–0.57 µs, with no allocation in either (`BenchmarkSignString`, three alternating runs on a busy AMD EPYC). So the hand-written code is gone.
+
+## Large bodies
+
+We profiled HTTPS clients, aws-sdk-go-v2 with its default checksums, and 64 MiB objects. HTTPS added 3–4% for AES-GCM, and the SDK's CRC32 under 1%.
+The worst gap was one large upload, whose MD5 (37%), SHA-256 (16%) and socket calls ran in series on one loop while other cores were idle.
+
+A goroutine now hashes each 512 KiB while the loop receives the next (`2a9d7e6`). One client's create of 64 MiB took 311 and 289 ms against 404 and 414 ms, on 16 cores of a busy machine.
+It cost 15–43% more CPU time there, for the copy and the wake-ups. With no free processor the loop hashes the block itself, since loops keep theirs while they wait.

@@ -1,6 +1,7 @@
 # Run to completion in every role
 
 This replaces the design in [event-loops.md](event-loops.md), which had loops only for a gateway's clients, and all of [pacing.md](pacing.md).
+Its loop scaler was later replaced by [core placement](core-placement.md), and its coroutine for each connection by [one for each request](idle-connections.md).
 
 ## Problem
 

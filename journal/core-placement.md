@@ -1,0 +1,48 @@
+# Placing a machine's nodes on its cores
+
+## Problem
+
+With `tenure up` on four cores, 0.6 to 1.0 cores were idle in a closed loop while threads waited to run. The gateways set the limit, and shared their cores with nine servers.
+The likely cause is that Linux wakes a server on the core of its waker when the other virtual cores are halted. We did not trace the scheduler.
+
+The loop scaler was a second loss. It added a loop when clients' tasks took 80% of one, and a saturated loop spends only 55–80% there. So a gateway with five loops used one or two.
+
+All figures are from idle 32-core AMD EPYC virtual machines, with the servers on four cores and an empty store, for 3 to 4 s. The speed of one virtual core varied by 25% within a
+minute, and by more between machines, so only rows of one table compare.
+
+## Options
+
+First, from outside with `taskset`, at `0b93e1e`. Each cell is one run, and the second block is another machine.
+
+| Placement | Loops | p50 / p99 at 24,000/s, ms | Closed loop of 256, creates/s | Reads/s of 60,000 offered |
+|---|---|---|---|---|
+| None | 2 | 17.7 / 59 | 19,600 | all |
+| None | 1 | 30.3 / 167 | 26,100 | 56,000 |
+| Each gateway on a core, the servers on the other two | 1 | 10.9 / 82 | 29,000 | 53,300 |
+| Every process on one core | 1 | 12.3 / 45 | 27,000 | 57,000 |
+| None | 1 | 13.1 / 141, 58 / 96 | 26,300, 17,400 | |
+| Each gateway on a core | 1 | 10.9 / 45, 110 / 234 | 28,600, 19,500 | |
+| Only each loop's locked thread is pinned | 1 | 7.4 / 35, collapsed | 25,200, 19,800 | |
+
+Pinning each server gained nothing over a shared pair. Pinning only the thread would let garbage collection run elsewhere, but showed no gain, and Go's preemption of a locked thread costs two hand-offs.
+
+Then as a feature, in three alternating rounds. The last three rows are builds with [profile-guided optimization](small-requests.md). The floor's p99 was 7 to 8 ms.
+
+| Placement | p99 at 24,000/s, ms | Median, ms | Closed loop, creates/s | p99 at 55,000 reads/s, ms |
+|---|---|---|---|---|
+| Own core, one loop | 31, 19, 18 | 6.3–8.5 | 30,700, 25,400, 29,500 | 7, 782, 7 |
+| The same | 14, 39, 15 | 6.7–8.6 | 28,400, 24,500, 24,200 | 430, 168, 133 |
+| None, two loops | 21, 36, 26 | 9.5–10.8 | 24,400, 23,400, 27,400 | 6, 7, 7 |
+| Only the servers confined, two loops | 25, 22, 31 | 8.9–9.9 | | 11, 10, 6 |
+
+So a core of its own is better for writes, which need the servers' cores, and worse for reads, which leave those idle.
+
+## Decision
+
+Each node computes its part from the configuration, so any host with several nodes gets it. A gateway starts with one loop on each of its own cores. While it saturates those and
+`/proc/stat` shows the servers' cores half idle, it also uses those cores and its other loops. It stops after a second in which its own would have sufficed.
+
+This replaces the scaler. Its signal is whether a core is free, and not a share of a loop's time. A gateway that has a machine to itself always uses all of its loops.
+A new connection goes to the loop with the fewest, so a lone client stays on the first.
+
+A gateway that has borrowed keeps the cores while its load stays high, even if that load turns from reads into writes. It then runs about as the row with two loops does.
