@@ -6,7 +6,7 @@ Each request makes one call to an owner, with about 200 bytes. At 200 µs for a 
 
 ## Options
 
-Commit `29a28fc` has a unary gRPC transport behind the same interface, and `0c4d415` removes it. The alternative is a 20-byte frame header on TCP, with
+Commit `29a28fc` has a unary gRPC transport behind the same interface, and `0c4d415` removes it. The alternative is a short frame header on TCP, with
 MessagePack messages, and one system call for all frames that are queued. `BenchmarkCall` gives the CPU of both ends for each call in µs, in three runs
 on an idle 32-core AMD EPYC virtual machine, with `GOMAXPROCS=4`.
 
@@ -24,3 +24,51 @@ A gRPC stream with our own call IDs would be cheaper than unary calls. It was no
 
 Frames. gRPC alone would take half of a create's budget. It also starts a goroutine for each call, whereas an owner decides a request on the reading
 goroutine. The cost is about 1,200 lines for framing, handshakes, timeouts and bounded queues, with a fuzzed decoder. [node-tls.md](node-tls.md) has the cost of TLS in a cluster.
+
+## Fewer frames between gateways and owners
+
+An owner pays about 80 µs for a socket write and 7 µs for a request, and with 40 gateways almost every request had its own frame. Commit `ca107b2` has these alternatives behind variables:
+
+- **Shared:** all loops of a gateway use one connection to an owner, instead of one each.
+- **Hold:** a write waits for the first reply to the previous one, for at most a percentage of the mean reply delay. 200% is one frame in flight.
+- **Reply hold:** the owner likewise holds replies while more are due on that connection.
+
+Commit `49682cf` has a **poll interval**: a loop of a gateway or storage server sleeps until 2 ms after its previous poll.
+
+`scripts/bench-fan-out` offered 40,000 creates/s for 4 s to an empty store on 24 cores of an idle 32-core AMD EPYC virtual machine, at `391f44b`, which includes
+[the storage client's changes](extent-batching.md). The variants alternated, and ranges are three runs. All roles became up to 12% cheaper from the first run to the third, as the host grew quieter.
+
+| Gateways / owners / storage servers | Variant | CPU for each write, µs | Of which owners | Socket writes of gateways for each | Median, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| 2/3/3, 8 KiB | A connection for each loop | 188–201 | 40–42 | 0.38–0.45 | 6.3–7.6 | 12–14 |
+| | Shared | 183–187 | 29–30 | 0.26–0.28 | 7.3–7.6 | 13 |
+| | Shared, hold 50% | 179–192 | 28–30 | 0.14–0.15 | 7.3–8.4 | 13–15 |
+| 40/6/24, 1 KiB | Shared | 309–354 | 50–66 | 1.19–1.20 | 11–13 | 20, 24, 255 |
+| | Shared, hold 50% | 298–338 | 53–60 | 1.18–1.25 | 12–16 | 24–36 |
+| | Shared, hold 200% | 298–324 | 49–53 | 1.11–1.16 | 13–15 | 29–34 |
+| | And reply hold 50% | 304–314 | 50–52 | 1.14–1.19 | 12–15 | 25–33 |
+| | Shared, hold 50%, poll interval | 253–259 | 53–54 | 1.05–1.09 | 14 | 21–23 |
+| 80/24/64, 1 KiB | Shared, hold 50% | 441–460 | 98–108 | 1.46–1.66 | 26–37 | 46–79 |
+
+Sharing saves an owner 28% of its time. A hold halves the frames of a busy pair, but saves no measurable CPU time on loopback. It pays on separate machines, where a packet
+costs more. These are single runs of 20 s in one cluster of 40 gateways and 24 owners, at 200,000 writes/s:
+
+| Variant | Median, ms | p99, ms | Socket writes of gateways/s | Cores of owners |
+|---|---|---|---|---|
+| A connection for each loop, no hold | 82 | 220 | 236,000 | 13.9 |
+| Shared, hold 50% | 67 | 182 | 138,000 | 11.7 |
+| Shared, hold 100% | 64 | 162 | 118,000 | 12.5 |
+| Shared, hold 200% | 66 | 163 | 113,000 | 12.9 |
+| Shared, hold 50%, reply hold 25% | 67 | 165 | 136,000 | 13.6 |
+
+The shared connection with a hold of 100% stays. That value was not measured on one machine. The reply hold saved no write, since a commit already answers many requests at once.
+
+**The goal of 250 µs at 40/6/24 is missed.** The guess that batches would grow was wrong: a pair carries 167 requests/s and a reply takes a few milliseconds, so there is
+seldom a second request to wait for. The cost is in waking processes. In a profile of gateways at 1,000 writes/s each, on a busy machine, a write took 2.6 context switches.
+Switching and waking others took about a quarter of the time. The poll interval confirms that cause, and nearly meets the goal. It was removed because a lone client would wait
+for it at every step. A rule that enables it only under independent arrivals has not been built.
+
+## Allocations
+
+`BenchmarkLookup` shows that a call through the router allocates only its two decoded messages and their fields. Pending calls are in a slice, and a waiting request uses its loop's
+timer heap. A handler that keeps its `respond` function allocates one closure. Pooling that was rejected: a handler that responded twice would answer another call.

@@ -25,7 +25,7 @@ const (
 	LaneInteractive Lane = iota // Small, latency-critical messages.
 	LaneData                    // Object bodies that a client waits for.
 	LaneBackground              // Merges, repair and catch-up.
-	LaneBatched                 // Small calls at a high rate, which may wait for a fraction of a round trip to share a write.
+	LaneBatched                 // Small calls at a high rate, which may wait for one round trip to share a write.
 	LaneLiveness                // Small calls on which leases and failure detection depend. Both ends handle them before other input.
 	LaneCount
 )

@@ -1,16 +1,6 @@
 package tcp
 
-import (
-	"cmp"
-	"os"
-	"strconv"
-	"time"
-)
-
-// These select the alternatives that journal/transport.md compares.
-var replyHoldPercent, _ = strconv.Atoi(os.Getenv("TENURE_REPLY_HOLD_PERCENT"))
-var isShared = os.Getenv("TENURE_CONNECTION_PER_LOOP") == ""
-var holdPercent, _ = strconv.Atoi(cmp.Or(os.Getenv("TENURE_HOLD_PERCENT"), "50"))
+import "time"
 
 const (
 	// maxReplyDelay limits a sample, so that a call that waits for a handoff does not delay later ones.
@@ -19,7 +9,9 @@ const (
 	maxHeldBytes = 64 << 10
 )
 
-// pacer holds back a connection's requests while its previous write has no reply.
+// pacer holds back a connection's requests while its previous write has no reply, for at most the mean
+// reply delay. So batches grow with the peer's delay, and a lone request never waits.
+// clientConnection.mutex guards it. journal/transport.md compares other limits.
 type pacer struct {
 	// The latest write was at writtenAt, and had the calls after writtenAfterID up to writtenID.
 	writtenAt                 time.Duration
@@ -37,7 +29,7 @@ func (p *pacer) getHoldTime(now time.Duration) time.Duration {
 	if p.isAnswered {
 		return 0
 	}
-	return p.writtenAt + p.replyDelay*time.Duration(holdPercent)/100 - now
+	return p.writtenAt + p.replyDelay - now
 }
 
 func (p *pacer) recordWrite(now time.Duration, lastCallID uint64) {

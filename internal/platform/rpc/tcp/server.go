@@ -29,10 +29,7 @@ var errExpired = errors.New("the request's deadline has passed")
 type serverConnection struct {
 	sendQueue
 	// refusalBytes counts the bytes queued since the queue was last below its limit.
-	refusalBytes           int
-	isBatched              bool
-	openCount              int
-	writtenAt, serviceTime time.Duration
+	refusalBytes int
 	// loopIndex is that of the loop that runs the connection's handlers.
 	loopIndex int
 	// freeResponders and clock belong to the reader.
@@ -59,7 +56,7 @@ func (t *Transport) serveConnection(accepted *net.TCPConn) {
 	c.attachSocket(socket)
 	t.handshakeCount.Add(1)
 	socket.Start(c.readRequests, func() {
-		if c.writeFrames(c.prepareWrite) != nil {
+		if c.writeFrames(func() ([]byte, time.Duration) { return nil, 0 }) != nil {
 			c.shutDown()
 		}
 	})
@@ -80,18 +77,6 @@ func (c *serverConnection) readRequests() {
 	}
 }
 
-func (c *serverConnection) prepareWrite() (prefix []byte, holdTime time.Duration) {
-	if !c.isBatched || replyHoldPercent == 0 {
-		return nil, 0
-	}
-	now := c.transport.getTime()
-	if holdTime = c.writtenAt + c.serviceTime*time.Duration(replyHoldPercent)/100 - now; holdTime > 0 && c.openCount > 0 && c.batch.memoryBytes < maxHeldBytes {
-		return nil, holdTime
-	}
-	c.writtenAt = now
-	return nil, 0
-}
-
 func (c *serverConnection) shutDown() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -103,7 +88,6 @@ func (c *serverConnection) dispatchRequest(request frame) error {
 	if request.tag == tagClock {
 		isFirst := !c.clock.isKnown
 		if c.clock.recordFrame(request.time, now); isFirst {
-			c.isBatched = request.callID == uint64(rpc.LaneBatched)
 			return c.configureLane(rpc.Lane(request.callID))
 		}
 		return nil
@@ -114,11 +98,10 @@ func (c *serverConnection) dispatchRequest(request frame) error {
 	}
 	reply := &c.freeResponders[0]
 	c.freeResponders = c.freeResponders[1:]
-	*reply = responder{connection: c, callID: request.callID, receivedAt: now, deadline: c.clock.convertDeadline(request.time, now)}
+	*reply = responder{connection: c, callID: request.callID, deadline: c.clock.convertDeadline(request.time, now)}
 
 	handler, found := c.transport.handlers.Load(rpc.MethodID(request.tag))
 	c.mutex.Lock()
-	c.openCount++
 	full := c.isFullLocked(c.isUrgent)
 	c.mutex.Unlock()
 	switch {
@@ -140,7 +123,6 @@ func (c *serverConnection) dispatchRequest(request frame) error {
 type responder struct {
 	connection *serverConnection
 	callID     uint64
-	receivedAt time.Duration
 	deadline   time.Duration
 }
 
@@ -154,13 +136,6 @@ func (r *responder) Respond(message msgp.Marshaler, attachment *buffer.Buffer, e
 	defer c.mutex.Unlock()
 	if c.closed {
 		return
-	}
-	if c.openCount--; c.isBatched && replyHoldPercent > 0 {
-		if c.batch.frameCount == 0 {
-			c.serviceTime += (min(c.transport.getTime()-r.receivedAt, maxReplyDelay) - c.serviceTime) / 8
-		} else if c.openCount == 0 {
-			c.writerSignal.Notify()
-		}
 	}
 	initialBytes := c.queuedBytes
 	if initialBytes < c.transport.options.MaxQueuedBytes {

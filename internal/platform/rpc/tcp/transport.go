@@ -1,6 +1,7 @@
 // Package tcp implements rpc.Transport with length-prefixed frames over TCP.
 //
-// Each event loop dials one connection per (peer, lane) on first use. A connection
+// Each event loop dials one connection per (peer, lane) on first use, except that all
+// loops share that of rpc.LaneBatched, whose writes a pacer spaces. A connection
 // has a reader task, which runs handlers and completions inline, and a writer task,
 // which sends all frames of the loop's turn in one system call.
 // docs/formats/rpc.md specifies the handshake and the frames.
@@ -179,7 +180,7 @@ func (t *Transport) Send(call rpc.Call) {
 // All loops share the peer of rpc.LaneBatched, so that their calls share its writes.
 func (t *Transport) getPeer(target rpc.Peer, lane rpc.Lane) *peer {
 	loop := t.loops.GetLoop()
-	if isShared && lane == rpc.LaneBatched {
+	if lane == rpc.LaneBatched {
 		loop = t.loops.GetLoopAt(int(xxh3.HashString(target.Name)>>32) % t.loops.GetClientLoopCount())
 	}
 	table := &t.peers[loop.GetIndex()]
