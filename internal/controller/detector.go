@@ -55,11 +55,11 @@ func (h health) isReachable() bool {
 
 type observation struct {
 	health
-	sequence         uint64
-	listedAt         time.Duration
-	listed           bool // listedAt is the time of the latest list, which succeeded.
-	listing, probing bool
-	refused          bool
+	sequence                 uint64
+	listedAt                 time.Duration
+	listed                   bool // listedAt is the time of the latest list, which succeeded.
+	listing, probing         bool
+	refused, hasEverAnswered bool
 	// activeAt is when the member last answered that it reaches the backend.
 	activeAt time.Duration
 	// cutOffAt is when the member last answered that it does not, while this process's lists were fast.
@@ -87,6 +87,8 @@ type detector struct {
 
 	mutex        sync.Mutex
 	observations map[clustermap.IncarnationID]*observation
+	// answeredMembers outlasts the observations, which end when this process stops being the controller or a standby.
+	answeredMembers map[clustermap.IncarnationID]bool
 	// renewedAt is when any log was last seen to grow, which shows that the backend accepts writes.
 	renewedAt time.Duration
 	// firstAnswerAt is when any member last answered for the first time.
@@ -100,7 +102,7 @@ func newDetector(dependencies Dependencies, options *Options, findTermMap func()
 	d := &detector{
 		endpoint: dependencies.Endpoint, runtime: runtime, backend: dependencies.Backend, watcher: dependencies.Watcher, options: options,
 		name: dependencies.Node.Name, getBusyTime: dependencies.GetBusyTime, findTermMap: findTermMap, notifyChange: notifyChange, wake: runtime.NewSignal(),
-		observations: map[clustermap.IncarnationID]*observation{},
+		observations: map[clustermap.IncarnationID]*observation{}, answeredMembers: map[clustermap.IncarnationID]bool{},
 	}
 	d.self.Store(uint64(dependencies.Owner.GetReport().Incarnation))
 	return d
@@ -153,7 +155,7 @@ func (d *detector) runObservations(ctx context.Context) {
 				return member.Incarnation != current.Controller && member.Incarnation != d.getSelf()
 			})
 		}
-		d.startObservations(watched)
+		d.startObservations(current, watched)
 		// An early wake keeps the phase of the ticks, so that it delays no expiry.
 		now := d.runtime.Now()
 		if now >= nextTickAt {
@@ -164,18 +166,19 @@ func (d *detector) runObservations(ctx context.Context) {
 }
 
 // startObservations does not wait, so that one stalled call delays no other member's observation.
-func (d *detector) startObservations(members []clustermap.Member) {
+func (d *detector) startObservations(current *clustermap.Map, members []clustermap.Member) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.getBusyTime != nil {
 		d.utilization = d.meter.recordSample(d.runtime.Now(), d.getBusyTime())
 	}
+	maps.DeleteFunc(d.answeredMembers, func(member clustermap.IncarnationID, _ bool) bool { return current.FindMember(member) == nil })
 	previous := maps.Clone(d.observations)
 	clear(d.observations)
 	for _, member := range members {
 		observed := previous[member.Incarnation]
 		if observed == nil {
-			observed = &observation{}
+			observed = &observation{hasEverAnswered: d.answeredMembers[member.Incarnation]}
 		}
 		d.observations[member.Incarnation] = observed
 		if !observed.listing {
@@ -202,7 +205,7 @@ func (d *detector) updateObservation(observed *observation, update func()) {
 	wasFailed, wasSuspected := observed.isFailed(), observed.suspected
 	update()
 	// A firewall also refuses connections. So a member that never answered must miss renewals as well.
-	if observed.refused && (observed.answered || observed.leaseAge >= 3*d.options.getTickInterval()) {
+	if observed.refused && (observed.hasEverAnswered || observed.leaseAge >= 3*d.options.getTickInterval()) {
 		observed.exited = true
 	}
 	if observed.isFailed() && !wasFailed || observed.suspected && !wasSuspected {
@@ -260,7 +263,7 @@ func (d *detector) recordProbe(observed *observation, incarnation clustermap.Inc
 		return
 	}
 	if observed.utilization = reply.Utilization; !observed.answered {
-		d.firstAnswerAt = d.runtime.Now()
+		d.firstAnswerAt, observed.hasEverAnswered, d.answeredMembers[incarnation] = d.runtime.Now(), true, true
 	}
 	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
 	if reply.ReachesBackend {

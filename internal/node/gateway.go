@@ -79,7 +79,8 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 	gateway.probeErr.Store(&errNoMap)
 	go p.checkFirstMap(ctx, gateway.Watcher)
 	go func() {
-		for ; ctx.Err() == nil; time.Sleep(writeProbeInterval) {
+		// Each probe calls every owner, so the pauses grow while a large cluster forms.
+		for start := time.Now(); ctx.Err() == nil; time.Sleep(min(max(writeProbeInterval, time.Since(start)/8), 2*writeProbeTimeout)) {
 			err := gateway.probeWritePath()
 			if gateway.probeErr.Store(&err); err == nil {
 				p.Logger.Info("gateway is ready", "s3_address", p.self.S3Address)

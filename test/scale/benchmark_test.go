@@ -80,7 +80,7 @@ func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	options.StorageServers = processCount - options.Gateways - options.MetadataServers - options.BackendServers
 	cluster := clustertest.Create(b, options)
 	start := time.Now()
-	cluster.StartAll()
+	startInBatches(cluster)
 	cluster.WaitForBalance()
 	figures := map[string]float64{"formation-s": time.Since(start).Seconds()}
 	time.Sleep(settleDuration)
@@ -94,6 +94,19 @@ func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	require.Equal(b, before.Shards, after.Shards)
 	measureOutage(b, cluster, figures)
 	return figures
+}
+
+// startInBatches starts the gateways last, and a few at a time. Each connects to every owner at once, and here they all share one machine.
+func startInBatches(cluster *clustertest.Cluster) {
+	const batchSize = 50
+	all, gateways := cluster.Processes, cluster.GetProcesses(config.RoleGateway)
+	cluster.Processes = slices.DeleteFunc(slices.Clone(all), func(process *localcluster.Process) bool { return process.Role == config.RoleGateway })
+	cluster.StartAll()
+	for batch := range slices.Chunk(gateways, batchSize) {
+		cluster.Processes = append(cluster.Processes, batch...)
+		cluster.StartAll()
+	}
+	cluster.Processes = all
 }
 
 // measureCost adds the figures of the time for which action runs, which is at least holdDuration.

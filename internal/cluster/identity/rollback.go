@@ -2,6 +2,7 @@ package identity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -19,7 +20,13 @@ type RollbackCheck struct {
 	ReadProposedVersion func() (clustermap.Version, error)
 	// ReportDelay receives the reason after each attempt that fails.
 	ReportDelay func(reason error)
+
+	// skippedCount is the number of attempts that were left to other metadata servers.
+	skippedCount int
 }
+
+// expectedCheckerCount is how many metadata servers that start together poll all storage servers at once.
+const expectedCheckerCount = 4
 
 // Wait returns nil once the server may start.
 func (r *RollbackCheck) Wait(ctx context.Context) error {
@@ -37,6 +44,14 @@ func (r *RollbackCheck) Wait(ctx context.Context) error {
 func (r *RollbackCheck) compareVersions() error {
 	if len(pollNodes(r.Endpoint, r.MetadataServers).joined) > 0 {
 		return nil // That server has passed the check.
+	}
+	if _, err := r.ReadProposedVersion(); err != nil { // Only to poll nothing in vain. The version must be read after the poll.
+		return fmt.Errorf("waiting for the backend servers: %w", err)
+	}
+	// One check suffices for all, and each opens a connection to every storage server. So few start, and then ever more.
+	if r.Endpoint.Runtime.Random()%uint64(1+len(r.MetadataServers)) >= expectedCheckerCount<<r.skippedCount {
+		r.skippedCount++
+		return errors.New("waiting for another metadata server to confirm that the backend disks are current")
 	}
 	storage := pollNodes(r.Endpoint, r.StorageServers)
 	if len(storage.joined) == 0 && 2*len(storage.empty) <= len(r.StorageServers) { // An empty disk has recorded no version.

@@ -17,6 +17,9 @@ import (
 // calls that until the next map, and reads from the three backend servers that the election needs.
 const refreshIntervalPerServer = time.Millisecond
 
+// startupBackoffDivisor is the ratio of the time without a first map to the pause between two reads.
+const startupBackoffDivisor = 8
+
 // Options holds the tunables of a Watcher.
 type Options struct {
 	// PollInterval is the longest time between two reads of the newest version.
@@ -48,10 +51,11 @@ type Statistics struct {
 
 // Watcher implements clustermap.Watcher on the backend. One goroutine performs all reads.
 type Watcher struct {
-	runtime sched.Runtime
-	store   backend.Backend
-	options Options
-	logger  *slog.Logger
+	runtime   sched.Runtime
+	store     backend.Backend
+	options   Options
+	logger    *slog.Logger
+	startedAt time.Duration
 
 	current   atomic.Pointer[clustermap.Map]
 	requested atomic.Bool // A background read is requested.
@@ -80,7 +84,7 @@ func NewWatcher(ctx context.Context, runtime sched.Runtime, store backend.Backen
 }
 
 func newWatcher(runtime sched.Runtime, options Options, logger *slog.Logger) *Watcher {
-	return &Watcher{runtime: runtime, options: options, logger: logger, wake: runtime.NewSignal()}
+	return &Watcher{runtime: runtime, options: options, logger: logger, startedAt: runtime.Now(), wake: runtime.NewSignal()}
 }
 
 func (w *Watcher) startReads(ctx context.Context, store backend.Backend) {
@@ -108,7 +112,9 @@ func (w *Watcher) waitForNextRead() {
 		case w.requested.Load() || w.GetMap() == nil:
 			interval = w.options.StartupInterval
 		}
-		if current := w.GetMap(); current != nil && !required && !w.awaited.Load() {
+		if current := w.GetMap(); current == nil && !required {
+			interval = max(interval, min((start-w.startedAt)/startupBackoffDivisor, w.options.PollInterval))
+		} else if !required && !w.awaited.Load() {
 			interval = max(interval, min(time.Duration(len(current.Members)+len(current.StorageServers))*refreshIntervalPerServer, w.options.PollInterval))
 		}
 		remaining := interval - (w.runtime.Now() - start)

@@ -8,6 +8,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	lateMargin = 20 * time.Millisecond
 	// pingTimeout exceeds Options.AttemptTimeout, beyond which a member is reported as unreachable instead.
 	pingTimeout = time.Second
+	// idleTimeout lets a pinger without targets observe a shutdown.
+	idleTimeout = 5 * time.Second
 )
 
 // pinger measures which members answer a gateway later than the others do. It pings all of its targets
@@ -22,6 +25,8 @@ const (
 type pinger struct {
 	endpoint rpc.Endpoint
 	watcher  clustermap.Watcher
+	// hasTargets ends the wait of a gateway without targets, as most of a large cluster's are.
+	hasTargets sched.Signal
 
 	mutex   sync.Mutex
 	targets []clustermap.IncarnationID
@@ -47,7 +52,9 @@ func (r *pingRound) recordAnswer(roundTrip time.Duration) (isLate bool) {
 func (p *pinger) setTargets(reply *controllerrpc.Reply) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.targets = reply.PingTargets
+	if p.targets = reply.PingTargets; len(p.targets) > 0 {
+		p.hasTargets.Notify()
+	}
 }
 
 // takeCounts returns the counts since its previous call.
@@ -65,6 +72,7 @@ func (p *pinger) sendRound() {
 	targets := p.targets
 	p.mutex.Unlock()
 	if len(targets) == 0 {
+		p.hasTargets.Wait(idleTimeout)
 		return
 	}
 	current, runtime := p.watcher.GetMap(), p.endpoint.Runtime

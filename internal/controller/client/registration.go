@@ -17,7 +17,7 @@ import (
 // It calls exit if another running gateway has the name.
 func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.Node, getUnreachableOwners func() []clustermap.IncarnationID, exit func(reason error)) {
 	controllerrpc.HandleAnnouncements(c.endpoint, c.watcher)
-	pings := &pinger{endpoint: c.endpoint, watcher: c.watcher}
+	pings := &pinger{endpoint: c.endpoint, watcher: c.watcher, hasTargets: c.runtime.NewSignal()}
 	sched.RunPeriodically(ctx, c.runtime, c.options.PingInterval, pings.sendRound)
 	var unreachable []clustermap.IncarnationID
 	buildRequest := func(current *clustermap.Map) (controllerrpc.Request, error) {
@@ -63,11 +63,12 @@ type heartbeatSource struct {
 // startHeartbeats sends a request every interval, and sooner after a failure.
 func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 	c.runtime.Go(func() {
-		retryDelay, loggedRefusal := minRetryDelay, ""
+		retryDelay, loggedRefusal, mapChanged := minRetryDelay, "", c.runtime.NewSignal()
+		c.watcher.Subscribe(mapChanged.Notify)
 		for ctx.Err() == nil {
 			current := c.watcher.GetMap()
 			if current == nil {
-				c.runtime.Sleep(2 * minRetryDelay)
+				mapChanged.Wait(source.interval)
 				continue
 			}
 			request, err := source.buildRequest(current)
