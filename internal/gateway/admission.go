@@ -43,12 +43,13 @@ type entrance struct {
 	owners map[clustermap.IncarnationID]*ownerGates
 }
 
-// ownerGates has two gates, because reads must continue while writes wait for the storage servers.
+// ownerGates limits the requests to one owner. Reads share the gate of writes, since with a gate of their own
+// they would take all of a busy owner's time. They use spare only while writes fill shared, waiting for the storage servers.
 type ownerGates struct {
 	incarnation   clustermap.IncarnationID
 	name          string
-	reads, writes *flow.Gate
-	// storingCost is the part of the cost in flight in writes that waits for the storage servers.
+	shared, spare *flow.Gate
+	// storingCost is the part of the cost in flight in shared that waits for the storage servers.
 	storingCost atomic.Int64
 }
 
@@ -64,8 +65,25 @@ type (
 	writeDestination shardDestinations
 )
 
-func (d *readDestination) FindGate() *flow.Gate  { return (*shardDestinations)(d).findOwner().reads }
-func (d *writeDestination) FindGate() *flow.Gate { return (*shardDestinations)(d).findOwner().writes }
+func (d *readDestination) FindGate() *flow.Gate {
+	gates := (*shardDestinations)(d).findOwner()
+	if gates.isLimitedByStorage() {
+		return gates.spare
+	}
+	return gates.shared
+}
+
+func (d *writeDestination) FindGate() *flow.Gate { return (*shardDestinations)(d).findOwner().shared }
+
+// isLimitedByStorage applies Little's law: the stage that holds most of a gate's permits takes most of their time.
+func (o *ownerGates) isLimitedByStorage() bool {
+	storingCost := o.storingCost.Load()
+	if storingCost == 0 {
+		return false
+	}
+	limit, _, _ := o.shared.GetCosts()
+	return 2*storingCost > int64(limit)
+}
 
 func newEntrance(runtime sched.Runtime, watcher clustermap.Watcher) *entrance {
 	return &entrance{
@@ -99,7 +117,7 @@ func (d *shardDestinations) findOwner() *ownerGates {
 	gates := e.owners[incarnation]
 	if gates == nil {
 		maps.DeleteFunc(e.owners, func(id clustermap.IncarnationID, _ *ownerGates) bool { return current.FindMember(id) == nil })
-		gates = &ownerGates{incarnation: incarnation, reads: flow.NewGate(e.runtime), writes: flow.NewGate(e.runtime)}
+		gates = &ownerGates{incarnation: incarnation, shared: flow.NewGate(e.runtime), spare: flow.NewGate(e.runtime)}
 		if member := current.FindMember(incarnation); member != nil {
 			gates.name = member.Name
 		}

@@ -74,7 +74,7 @@ func (g *Gateway) findBottleneck(destination flow.Destination) Bottleneck {
 }
 
 func (o *ownerGates) findWriteBottleneck() Bottleneck {
-	if _, inFlightCost, _ := o.writes.GetCosts(); 2*o.storingCost.Load() > int64(inFlightCost) {
+	if _, inFlightCost, _ := o.shared.GetCosts(); 2*o.storingCost.Load() > int64(inFlightCost) {
 		return Bottleneck{Role: RoleStorage}
 	}
 	return Bottleneck{Role: RoleMetadata, Owner: o.name}

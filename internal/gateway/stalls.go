@@ -27,7 +27,7 @@ func (g *Gateway) SampleStall() Stall {
 	defer e.mutex.Unlock()
 	for _, gates := range e.owners {
 		if gates.storingCost.Load() > 0 {
-			sampleGate(gates.writes, gates.findWriteBottleneck().Role)
+			sampleGate(gates.shared, gates.findWriteBottleneck().Role)
 		}
 	}
 	return longest
