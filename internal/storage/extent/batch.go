@@ -15,11 +15,13 @@ const (
 	// A batch of targetBatchBytes does not wait for the one in flight. maxBatchBytes leaves room for one more small body in the largest append.
 	targetBatchBytes = 512 << 10
 	maxBatchBytes    = chunkPayloadBytes - smallBodyBytes
-	// A batch of minHandoverBytes is worth waking another event loop for, so that no loop sends the bodies of all others.
-	minHandoverBytes = 64 << 10
-	// A batch in flight holds back the next for at most overlapFactor times the mean latency, or minOverlapDelay.
-	overlapFactor   = 2
-	minOverlapDelay = 4 * time.Millisecond
+	// A batch of efficientBatchBytes or efficientBatchCount bodies costs little for each body. It is worth waking another
+	// event loop for, so that no loop sends the bodies of all others, and it waits at most minOverlapDelay for the one in flight.
+	efficientBatchBytes = 64 << 10
+	efficientBatchCount = 16
+	minOverlapDelay     = 4 * time.Millisecond
+	// A smaller batch waits until the one in flight has taken overlapFactor times the mean latency.
+	overlapFactor = 2
 )
 
 // batchedWrite is a small body that waits for its batch.
@@ -36,15 +38,13 @@ type batchedWrite struct {
 	err     error
 }
 
-// batcher packs the small bodies of one class into appends. It keeps one append in flight, so batches
-// grow with the delay of the storage servers. A batch is sent from the event loop of its first
-// body, once that loop has read all that is ready. See journal/extent-batching.md.
+// batcher packs the small bodies of one class, from all event loops, into appends. A batch is sent once a loop has read all that
+// is ready. A small one waits for the append in flight, so batches grow with the delay. See journal/extent-batching.md.
 type batcher struct {
 	appender *appender
 	class    clustermap.VolumeClass
 	// flushTask is flushBatch, bound once.
 	flushTask func()
-	holdEnded sched.Signal
 
 	mutex  sync.Mutex
 	writes []*batchedWrite
@@ -54,9 +54,6 @@ type batcher struct {
 	isInFlight  bool
 	sentAt      time.Duration
 	isScheduled bool
-	// expectedCount is the number of bodies that were in progress when the last batch ended, up to maxExpectedCount. isHeld is set while flushBatch waits for as many.
-	expectedCount int
-	isHeld        bool
 }
 
 // storeWrite returns once write.data is stored, or write.err is set.
@@ -65,10 +62,6 @@ func (b *batcher) storeWrite(write *batchedWrite) {
 	b.mutex.Lock()
 	write.offset = b.size
 	b.writes, b.size = append(b.writes, write), b.size+len(write.data)
-	if b.isHeld && !b.expectsWrites() {
-		b.isHeld = false
-		b.holdEnded.Notify()
-	}
 	if b.size >= maxBatchBytes {
 		b.sendAndUnlock()
 	} else {
@@ -88,18 +81,24 @@ func (b *batcher) isSendable() bool {
 	if b.size == 0 || !b.isInFlight || b.size >= targetBatchBytes {
 		return b.size > 0
 	}
-	if experimentFixedOverlap {
-		return b.appender.runtime.Now()-b.sentAt >= minOverlapDelay
+	delay := minOverlapDelay
+	if !b.isEfficient() {
+		delay = max(delay, overlapFactor*b.appender.latency.getMean())
 	}
-	return b.appender.runtime.Now()-b.sentAt >= max(minOverlapDelay, overlapFactor*b.appender.latency.getMean())
+	return b.appender.runtime.Now()-b.sentAt >= delay
 }
 
-// scheduleBatch has the event loop of sender send the batch, if that is due. It requires b.mutex, and runs on the loop loopIndex.
+// isEfficient requires b.mutex.
+func (b *batcher) isEfficient() bool {
+	return b.size >= efficientBatchBytes || len(b.writes) >= efficientBatchCount
+}
+
+// scheduleBatch has the batch sent if that is due: an efficient one by the event loop of sender, and another by the caller's, loopIndex. It requires b.mutex.
 func (b *batcher) scheduleBatch(loopIndex int, sender *batchedWrite) {
 	if b.isScheduled || !b.isSendable() {
 		return
 	}
-	if b.isScheduled = true; sender.loopIndex == loopIndex || b.size < minHandoverBytes {
+	if b.isScheduled = true; sender.loopIndex == loopIndex || !b.isEfficient() {
 		b.appender.runtime.GoOnLoop(b.flushTask)
 		return
 	}
@@ -107,20 +106,8 @@ func (b *batcher) scheduleBatch(loopIndex int, sender *batchedWrite) {
 	sender.wake.Notify()
 }
 
-// expectsWrites requires b.mutex. The writes of a replaced key follow one another, so waiting would only slow them.
-func (b *batcher) expectsWrites() bool {
-	return b.class != clustermap.ClassVolatile && len(b.writes) < b.expectedCount && b.size < smallBodyBytes
-}
-
 func (b *batcher) flushBatch() {
 	b.mutex.Lock()
-	if remaining := b.sentAt + experimentHold - b.appender.runtime.Now(); remaining > 0 && b.expectsWrites() {
-		b.isHeld = true
-		b.mutex.Unlock()
-		b.holdEnded.Wait(remaining)
-		b.mutex.Lock()
-		b.isHeld = false
-	}
 	if b.isScheduled = false; b.isSendable() {
 		b.sendAndUnlock()
 	} else {
@@ -146,7 +133,6 @@ func (b *batcher) sendAndUnlock() {
 		}
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.expectedCount = min(len(writes)+len(b.writes), experimentExpectedCount)
 		if b.isInFlight = b.isInFlight && b.sentCount != number; len(b.writes) > 0 {
 			b.scheduleBatch(b.appender.runtime.GetLoopIndex(), b.writes[0])
 		}

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/platform/sched"
 	"tenure/internal/storage/extent/extenttest"
+	"tenure/internal/storage/storagetest"
 )
 
 // The durations in these tests are virtual, so they are the same on every machine.
@@ -68,22 +68,16 @@ func TestBusyClientLeavesAFailedVolumeAtOnce(t *testing.T) {
 	})
 }
 
-func TestBatchesWaitOnlyForWritersThatExist(t *testing.T) {
-	extenttest.Run(t, 19, 2, func(c *extenttest.Cluster) {
-		c.AddVolume(0, 1)
-		const writeCount = 600
-		measureCycle := func(writerCount int) time.Duration {
-			startedAt := c.Now()
-			require.NoError(t, sched.RunParallel(c.Gateway, writeCount, writerCount, func(int) error { _, err := c.TryWrite(10); return err }))
-			return (c.Now() - startedAt) * time.Duration(writerCount) / writeCount
-		}
-		loneCycle := measureCycle(1)
-		require.Less(t, loneCycle, 3*extenttest.SyncLatency)
-		require.Less(t, measureCycle(3), loneCycle*5/4)
-
-		before := c.Client.GetStatistics().AppendCount
-		runOpenLoad(c, writeCount, time.Millisecond, func() { c.Write(10) })
-		require.Less(t, c.Client.GetStatistics().AppendCount-before, uint64(writeCount/3))
-		require.Less(t, measureCycle(1), loneCycle*11/10)
-	})
+func TestOnlyEfficientBatchesOverlapWhileAllServersAreSlow(t *testing.T) {
+	const syncDuration, writeCount = 20 * time.Millisecond, 2000
+	for size, expectedInterval := range map[int]time.Duration{10: 16 * time.Millisecond, 32 << 10: 5 * time.Millisecond} {
+		extenttest.Run(t, 19, 6, func(c *extenttest.Cluster) {
+			addRing(c)
+			for _, server := range c.Servers {
+				delayDisk(server, storagetest.OperationSync, func() time.Duration { return syncDuration })
+			}
+			runOpenLoad(c, writeCount, time.Millisecond, func() { c.Write(size) })
+			require.InEpsilon(t, writeCount*time.Millisecond/expectedInterval, c.Client.GetStatistics().AppendCount, 0.25, "size=%d", size)
+		})
+	}
 }

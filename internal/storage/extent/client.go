@@ -47,7 +47,7 @@ type Client struct {
 	peers   *peerTable
 	memory  *memoryBudgets
 
-	batchers  [sched.MaxLoopCount][classCount]batcher
+	batchers  [classCount]batcher
 	writePool sync.Pool // Of *batchedWrite.
 	streams   *streamWriter
 	appender  *appender
@@ -77,12 +77,9 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 		holds: holdTable{endpoint: endpoint, watcher: watcher, volumes: map[clustermap.VolumeID]*heldVolume{}},
 	}
 	c.writePool.New = func() any { return &batchedWrite{wake: runtime.NewSignal()} }
-	for loopIndex := range c.batchers {
-		for class := range c.batchers[loopIndex] {
-			added := &c.batchers[loopIndex][class]
-			added.holdEnded = runtime.NewSignal()
-			added.appender, added.class, added.flushTask = c.appender, clustermap.VolumeClass(class), added.flushBatch
-		}
+	for class := range c.batchers {
+		added := &c.batchers[class]
+		added.appender, added.class, added.flushTask = c.appender, clustermap.VolumeClass(class), added.flushBatch
 	}
 	return c
 }

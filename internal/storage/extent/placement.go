@@ -52,7 +52,8 @@ func spansZones(servers [2]*clustermap.StorageServer) bool {
 const (
 	// affinityCount is the number of volumes of one class that a busy client keeps appending to.
 	affinityCount = 4
-	// An affinity ends after a while, or once it has filled 1/affinityCapacityDivisor of its volume, so that load and space stay even.
+	// An affinity ends after affinityDuration, or once it has filled 1/affinityCapacityDivisor of its volume, so that load and space stay even.
+	affinityDuration        = 2 * time.Second
 	affinityCapacityDivisor = 16
 )
 
@@ -152,7 +153,7 @@ func (p *placer) selectBatchTarget(u *upload, worst rank, now time.Duration) *ta
 		if now >= current.expiry || current.remainingBytes <= 0 || !current.target.acceptsAppends(now) || current.target.getRank(now) != rankHealthy {
 			*current = affinity{target: p.selectTarget(u.class, worst, now)}
 			if current.target != nil && u.bodyCount > 1 {
-				current.expiry, current.remainingBytes = now+experimentAffinity, current.target.capacityBytes/affinityCapacityDivisor
+				current.expiry, current.remainingBytes = now+affinityDuration, current.target.capacityBytes/affinityCapacityDivisor
 			}
 			return current.target
 		}

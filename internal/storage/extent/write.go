@@ -69,11 +69,7 @@ func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.Volum
 	}
 	piece := object.Piece{Length: int64(size), Checksum: envelope.ComputeChecksum(write.data)}
 	write.loopIndex = c.runtime.GetLoopIndex()
-	batcher := &c.batchers[0][class]
-	if experimentBatchesPerLoop {
-		batcher = &c.batchers[write.loopIndex][class]
-	}
-	if batcher.storeWrite(write); write.err != nil {
+	if c.batchers[class].storeWrite(write); write.err != nil {
 		return nil, write.err
 	}
 	piece.Volume, piece.Extent, piece.Offset = write.address.Volume, write.address.Extent, write.address.Index*record.PayloadSize+int64(write.offset)
