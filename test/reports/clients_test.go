@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/tools/s3client"
@@ -44,6 +46,21 @@ func TestReportsOfRefusals(t *testing.T) {
 	f.runCommand("status", "--wait", "1s") // Refusals do not block a rolling restart.
 }
 
+func TestReportsOfAnOverload(t *testing.T) {
+	const count = 500
+	f := createFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2, Configure: func(settings *config.Config) { moveListener(settings, "metadata-1") }})
+	// At this round trip the gateway admits a few reads at a time, so most of a burst waits too long.
+	owner := f.FindProcess("metadata-1")
+	clustertest.StartDelayProxy(t, owner.Address, owner.ListenAddress, 150*time.Millisecond)
+	refusedCount := f.start().startRequests(count, s3client.Request{Method: http.MethodGet, Key: "key"})()[http.StatusServiceUnavailable]
+	require.Positive(t, refusedCount)
+	values := f.scrape("gateway")
+	require.EqualValues(t, refusedCount, values[`tenure_gateway_refusals_total{bottleneck="metadata"}`]+values[`tenure_gateway_refusals_total{bottleneck="gateway"}`])
+	require.EqualValues(t, refusedCount, values[formatRefusalSeries("overload")])
+	require.Positive(t, values[fmt.Sprintf(`tenure_gateway_tenant_refusals_per_second{access_key="%s",bucket="%s"}`, f.Config.S3.AccessKey, bucketName)])
+	require.Nil(t, f.waitForProblem(admin.KindOverloaded).FindProblem(admin.KindServerErrors))
+}
+
 func TestReportsOfStalls(t *testing.T) {
 	for name, expectedText := range map[string]string{"storage-1": "for storage servers", "metadata-1": "for metadata servers"} {
 		t.Run(name, func(t *testing.T) {
@@ -69,18 +86,19 @@ func TestReportsOfHitsAndEvictions(t *testing.T) {
 		f.send(http.StatusOK, s3client.Request{Method: http.MethodPut, Key: fmt.Sprint("filler-", index), Body: make([]byte, bodyBytes)})
 	}
 	var buckets []admin.BucketStatus
-	f.waitUntil("the cache has its size", func() bool {
+	f.waitUntil("every object is counted as stored or as evicted, and the cache is within a tenth of its size", func() bool {
 		output, err := f.RunCommand("bucket", "list", "--json")
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal([]byte(output), &buckets))
-		return buckets[0].EvictedCount > 0 && buckets[0].ObjectBytes <= buckets[0].CacheBytes
+		// The refresh of the object that was read may follow the counts that a cutoff was planned from, which then count it twice.
+		excessCount := buckets[0].ObjectCount + buckets[0].EvictedCount - count
+		return (excessCount == 0 || excessCount == 1) && !buckets[0].IsAtLimit()
 	})
 	require.Equal(t, "25.0%", buckets[0].FormatHitRatio())
-	evictedCount := count - int(buckets[0].ObjectCount)
-	// The refresh of the object that was read may follow the counts that a cutoff was planned from.
+	require.Equal(t, buckets[0].EvictedCount*bodyBytes, buckets[0].EvictedBytes)
 	f.requireValues("metadata", bounds{
-		formatBucketSeries("tenure_bucket_evicted_objects_total"): expectBetween(evictedCount, evictedCount+1),
-		formatBucketSeries("tenure_bucket_evicted_bytes_total"):   expectBetween(evictedCount*bodyBytes, (evictedCount+1)*bodyBytes),
+		formatBucketSeries("tenure_bucket_evicted_objects_total"): expectBetween(int(buckets[0].EvictedCount), count),
+		formatBucketSeries("tenure_bucket_evicted_bytes_total"):   expectBetween(int(buckets[0].EvictedBytes), count*bodyBytes),
 	})
 	f.requireValues("gateway", bounds{formatBucketSeries("tenure_bucket_hits_total"): expectExactly(1), formatBucketSeries("tenure_bucket_misses_total"): expectExactly(3)})
 	f.requireValues("metadata", bounds{"tenure_metadata_commit_latency_seconds": {1e-6, reportTimeout.Seconds()}})
