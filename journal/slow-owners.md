@@ -104,3 +104,40 @@ shard has the weight 1, and the controller gives each server an equal total weig
 - A hot shard displaces at most one server's share of the shards, because the servers that receive them need memory for each.
 - A weight falls only after the rate has been a third lower for 30 s, so that shards do not move back and forth.
 - A shard gets no weight if the other shards of a server would have less than a tenth of its requests, since moving them gains nothing.
+
+# Busy is not slow
+
+## Problem
+
+On separate machines the rule emptied an owner six times in 15 minutes with no fault, three times at under 4% of late pings. Among 824 servers it deposed every controller after 5 s.
+Each incident had added a special case: a third of the members, a sixteenth for mild lateness, a window for relapses, and an exemption for the controller of over 256 servers.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Subtract each ping's wait in the owner's loop | Not built. It is exact for the process, and misses the machine's network threads, which the same load delays. |
+| Require that every ping is late | Not built. It separates a fixed delay from queueing, and gives up on packet loss altogether. |
+| The utilization of the whole machine | Not built. Other processes on the machine would hide a real delay. |
+| **Allow as many late pings as the loop's utilization** | Chosen. A ping finds the loop busy with that probability, so this is an upper bound on what load can explain. The same number says whether the others have room. |
+
+The worry was that batches fill whatever time is left, so that the loop would be busy at any load. On eight shared cores, the loops of one of three owners were together
+1% busy when idle, and 24%, 38% and 32% at 2,000, 10,000 and 25,000 writes/s (one run each). So a delay of 40 ms, which makes every ping late, is still found. The cost is that 5% packet loss is found only on a nearly idle owner.
+
+The controller's own work may lie outside its loop. Never handing the role over would leave takeovers to a really slow machine. So a slow controller hands over, and a successor does so only
+after it has once been timely in that role. A role that makes every member late thus moves once, and its holder ends up without shards, which is what a large cluster wants.
+
+## What failed
+
+- **The ratio over the whole window.** With uniform noise, one stall supplied the ratio, and the noise supplied the five late seconds. The old limit of one slow member had hidden that, and
+  `TestClusterConvergesAfterRandomFaults` found it. The threshold now applies to each second.
+- **Hot shards under overload.** By reading: the shards of an owner that is twice as fast have twice the median rate, so they would have been moved to the slower owners. A shard is now also compared with its owner's least busy one.
+
+## The log of a killed owner
+
+On separate machines a key waited 4.1 s after a kill, and 3.9 s after a pause. That was not traced. But the kill needs no lease, and gets no prefetch, which points to the replay:
+11 successors each read 8 to 24 MiB of log from the same three backend servers. Sorting each batch by shard for ranged gets would cut the bytes and double the calls. So the successors
+read one stripe each, and exchange records. A successor that does not answer within 0.5 s is replaced by direct reads.
+
+In the simulator, with 3,500 batches and 40,000 messages/s for each backend server, the time from the fence to the last answer after a kill fell from 0.48–0.60 s to 0.17–0.18 s (three seeds).
+The simulator charges for messages and not for bytes, so the gain on real machines is unknown.

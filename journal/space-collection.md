@@ -120,3 +120,22 @@ Three storage servers with `disk_quota = "2GiB"`, and so with volumes of 32 MiB,
 --rate 1200 -d 330s` on a bucket with `--expire-after 120s`, on a 32-core AMD EPYC virtual machine that was busy with other work. No request failed. Once expiry had begun, the disks held
 1.40 to 1.54 times the live data's two copies, the open volumes included. Before anything expired they held 1.30 times as much, because at this low rate most appends hold one object,
 and are padded to whole 4 KiB records.
+
+# Progress across controllers
+
+## Problem
+
+With a restart of the controller every 25 s, a full cache freed no volume, and 39% of the writes got 507, while the lag metric stayed under 5 s. Each planner began every grace period of 30 s
+again. It also condemned and removed only in a round in which every shard's latest report had the current epoch.
+
+## Decisions
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| When did a grace period begin? | The map dates each volume's state. A new planner skips one round, in which gateways repeat their reports of uploads | Publishing each upload report changes the volume, which aborts its copies |
+| May a volume be removed? | Each shard confirms at any time after the condemnation. The model has mutants for an undone condemnation and for a successor with an older map | Confirmations in the map: a new controller gets them again within milliseconds |
+| What is live while a shard moves? | The latest report that included the shard. A moved shard may count twice, which only delays a condemnation | Extrapolating from the other shards: a volume with a few large objects would look dead |
+| How long has collection stalled? | Owners echo the time of the last plan to the next controller | A field in the map would need a commit for every round |
+
+A condemnation now wakes the relocators and reporters, and the last confirmation wakes the removal. That takes two waits of up to 5 s each out of a volume's life.
+`TestFullCacheIsReclaimedWhileTheControllerKeepsRestarting` repeats the case in the simulator.
