@@ -34,4 +34,4 @@ The old fixed zone of a quarter cannot work: a hot set of 80% does not fit into 
 
 ## Figures
 
-[docs/retention.md](../docs/retention.md#measurements) has them. On a machine with a load average of 130, the hot set of 80% lost 4% of its reads, since refreshes yield when their latency exceeds 125 ms.
+[docs/benchmarking.md](../docs/benchmarking.md#space-and-caches) has the commands. On a machine with a load average of 130, the hot set of 80% lost 4% of its reads, since refreshes yield when their latency exceeds 125 ms.
