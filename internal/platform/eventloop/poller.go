@@ -100,6 +100,9 @@ func (p *poller) waitForEvents(now, timeout time.Duration) (events []unix.EpollE
 		p.releaseProcessor()
 		runtime.Gosched() // The gate may be ready already, and other goroutines need their turn.
 		now += p.park(timeout)
+		// This thread was the one that waited in Go's poller, and may now stay in raw system calls. Gosched wakes
+		// another to take its place. Otherwise only Go's monitor thread would wake the other parked loops, after 10 to 20 ms.
+		runtime.Gosched()
 		events = p.readEvents(p.descriptor, 0)
 	}
 	if len(events) > 0 || timeout == 0 {
