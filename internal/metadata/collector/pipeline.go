@@ -49,9 +49,9 @@ func (p *pipeline) newGroup() *taskGroup {
 	return &taskGroup{pipeline: p, finished: p.runtime.NewSignal()}
 }
 
-func (g *taskGroup) startTask(byteCount int64, task func()) {
+func (g *taskGroup) startTask(weight int64, task func()) {
 	g.pendingCount.Add(1)
-	g.pipeline.startWeightedTask(getTaskWeight(byteCount), func() {
+	g.pipeline.startWeightedTask(weight, func() {
 		task()
 		if g.pendingCount.Add(-1) == 0 {
 			g.finished.Notify()

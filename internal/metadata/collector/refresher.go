@@ -5,27 +5,17 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"strings"
 	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
-	"tenure/internal/platform/flow"
 	"tenure/internal/platform/sched"
 )
 
-const (
-	// minRefreshPause separates two rounds, so that hits on objects that are already due form batches.
-	minRefreshPause = 50 * time.Millisecond
-	// Refreshes yield to clients: beyond yieldLatency, each yieldLatencyStep of their own latency halves their concurrency.
-	// So they are at their floor when clients queue for flow.TargetLatency at any server.
-	yieldLatency     = flow.TargetLatency / 2
-	yieldLatencyStep = yieldLatency / 5
-	// latencySmoothing is the number of refreshes over which their latency is averaged.
-	latencySmoothing = 32
-)
+// minRefreshPause separates two rounds, so that hits on objects that are already due form batches.
+const minRefreshPause = 50 * time.Millisecond
 
 // refresher gives a cache the CLOCK policy. A hit marks its object. Shortly before the eviction, a marked
 // object is copied forward, which dates it now and so clears the mark. A lost mark only costs a later miss.
@@ -37,6 +27,7 @@ type refresher struct {
 	copySlots    *sched.Semaphore
 	wake         sched.Signal
 	wakeReporter sched.Signal
+	latency      copyLatency
 
 	mutex sync.Mutex
 	// startedBefore has, for each cache, the write time below which the refresh of every marked object has started.
@@ -44,8 +35,6 @@ type refresher struct {
 	running       map[dueMark]bool
 	// isReportDue is set from a change of startedBefore until no refresh is running.
 	isReportDue bool
-	// latency is a moving average for each bytesPerSlot of an object.
-	latency time.Duration
 }
 
 func newRefresher(shared *environment) *refresher {
@@ -132,9 +121,8 @@ func (r *refresher) startRefresh(mark dueMark, startedBefore clustermap.ClusterT
 	r.mutex.Lock()
 	r.startedBefore[mark.scope.bucket] = max(r.startedBefore[mark.scope.bucket], startedBefore)
 	r.running[mark] = true
-	weight := math.Exp2(min(max(float64(r.latency-yieldLatency)/float64(yieldLatencyStep), 0), math.Log2(maxTaskWeight)))
 	r.mutex.Unlock()
-	r.pipeline.startWeightedTask(int64(weight), func() {
+	r.pipeline.startWeightedTask(r.latency.getTaskWeight(), func() {
 		startedAt := r.Endpoint.Runtime.Now()
 		copiedBytes, err := r.refreshObject(mark)
 		if err != nil && !errors.Is(err, metadata.ErrEntryChanged) {
@@ -143,11 +131,11 @@ func (r *refresher) startRefresh(mark dueMark, startedBefore clustermap.ClusterT
 				r.recordFailure(slog.LevelInfo, "refreshing a cached object failed", fmt.Errorf("bucket=%d key=%q: %w", mark.scope.bucket, mark.Key, err))
 			}
 		}
+		if copiedBytes > 0 {
+			r.latency.recordCopy(copiedBytes, r.Endpoint.Runtime.Now()-startedAt)
+		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if copiedBytes > 0 {
-			r.latency += ((r.Endpoint.Runtime.Now()-startedAt)/time.Duration(1+copiedBytes/bytesPerSlot) - r.latency) / latencySmoothing
-		}
 		delete(r.running, mark)
 		r.reportIfIdle()
 	})

@@ -70,6 +70,7 @@ type relocator struct {
 	scanner  *scanner
 	pipeline *pipeline
 	throttle *relocationThrottle
+	latency  copyLatency
 	// wakeReporter is notified once a shard has stopped pointing into a condemned volume.
 	wakeReporter sched.Signal
 	// retryTimes has the earliest next scan for each volume whose evacuation has failed. Only evacuateVolumes uses it.
@@ -136,7 +137,11 @@ func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.
 			if !isLostVolume(current, piece.Volume) {
 				r.throttle.waitForPiece(piece.Length)
 			}
-			tasks.startTask(piece.Length, func() {
+			weight := getTaskWeight(piece.Length)
+			if !r.isUrgent.Load() {
+				weight = max(weight, r.latency.getTaskWeight())
+			}
+			tasks.startTask(weight, func() {
 				if !r.relocatePiece(entry, piece) {
 					mutex.Lock()
 					defer mutex.Unlock()
@@ -157,6 +162,7 @@ func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.
 // relocatePiece copies piece and replaces the pointer. It reports whether the shard no longer points to
 // piece. A copy whose pointer is not committed is garbage for a later round (R17).
 func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) bool {
+	startedAt := r.Endpoint.Runtime.Now()
 	replacement, err := copyPieces(r.Data, []object.Piece{piece}, piece.Length, r.Watcher.GetMap().GetVolumeClass(entry.Bucket, entry.Key))
 	if err == nil {
 		err = r.Owner.Relocate(entry, piece, replacement)
@@ -169,6 +175,7 @@ func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) 
 	case err == nil:
 		r.counters.relocatedBytes.Add(piece.Length)
 		r.counters.relocatedCount.Add(1)
+		r.latency.recordCopy(piece.Length, r.Endpoint.Runtime.Now()-startedAt)
 		return true
 	case errors.Is(err, metadata.ErrEntryChanged):
 		// A completion moves the pointers of a part to an object, which only a later scan sees.

@@ -44,7 +44,7 @@ func (r *entryRemover) removeEntries() {
 // startRemoval deletes entry in the background, if that version is still current.
 func (r *entryRemover) startRemoval(tasks *taskGroup, entry *metadatarpc.Entry) error {
 	r.throttle.WaitForBytes(1)
-	tasks.startTask(0, func() {
+	tasks.startTask(1, func() {
 		if err := r.Owner.Expire(entry); err == nil {
 			r.counters.expiredCount.Add(1)
 		} else if !errors.Is(err, metadata.ErrEntryChanged) {
