@@ -36,7 +36,7 @@ func (t *term) describeMembers(current *clustermap.Map) []controllerrpc.MemberSt
 		observed := t.detector.getHealth(member.Incarnation)
 		members = append(members, controllerrpc.MemberStatus{
 			Member: member, ShardCount: shardCounts[member.Incarnation], MovingShardCount: movingCounts[member.Incarnation],
-			LeaseAge: observed.leaseAge, Reachable: observed.isReachable(), LatePingRatio: latencies[member.Incarnation].total.getLateRatio(),
+			Utilization: observed.utilization, LeaseAge: observed.leaseAge, Reachable: observed.isReachable(), LatePingRatio: latencies[member.Incarnation].total.getLateRatio(),
 		})
 	}
 	slices.SortStableFunc(members, func(left, right controllerrpc.MemberStatus) int {

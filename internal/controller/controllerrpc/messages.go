@@ -209,6 +209,8 @@ type MemberStatus struct {
 	Reachable bool
 	// LatePingRatio is the share of the gateways' recent pings that the member answered late.
 	LatePingRatio float64
+	// Utilization is the share of the last seconds for which its event loop was busy.
+	Utilization float64
 	// StopRisk states why the server should not be stopped now, or is empty if that is safe.
 	StopRisk string
 }

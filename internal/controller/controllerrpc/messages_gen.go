@@ -1229,9 +1229,9 @@ func (z *MemberReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Member"
-	o = append(o, 0x87, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+	o = append(o, 0x88, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 	o, err = z.Member.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Member")
@@ -1252,6 +1252,9 @@ func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LatePingRatio"
 	o = append(o, 0xad, 0x4c, 0x61, 0x74, 0x65, 0x50, 0x69, 0x6e, 0x67, 0x52, 0x61, 0x74, 0x69, 0x6f)
 	o = msgp.AppendFloat64(o, z.LatePingRatio)
+	// string "Utilization"
+	o = append(o, 0xab, 0x55, 0x74, 0x69, 0x6c, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendFloat64(o, z.Utilization)
 	// string "StopRisk"
 	o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x70, 0x52, 0x69, 0x73, 0x6b)
 	o = msgp.AppendString(o, z.StopRisk)
@@ -1312,6 +1315,12 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LatePingRatio")
 				return
 			}
+		case "Utilization":
+			z.Utilization, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Utilization")
+				return
+			}
 		case "StopRisk":
 			z.StopRisk, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -1332,7 +1341,7 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MemberStatus) Msgsize() (s int) {
-	s = 1 + 7 + z.Member.Msgsize() + 11 + msgp.IntSize + 17 + msgp.IntSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 14 + msgp.Float64Size + 9 + msgp.StringPrefixSize + len(z.StopRisk)
+	s = 1 + 7 + z.Member.Msgsize() + 11 + msgp.IntSize + 17 + msgp.IntSize + 9 + msgp.DurationSize + 10 + msgp.BoolSize + 14 + msgp.Float64Size + 12 + msgp.Float64Size + 9 + msgp.StringPrefixSize + len(z.StopRisk)
 	return
 }
 

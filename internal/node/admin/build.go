@@ -26,6 +26,7 @@ func (s *snapshot) buildStatus() *Status {
 		Shards: []ShardStatus{}, Copies: []CopyProgress{}, Takeovers: []Takeover{}, Handoffs: []Handoff{}, nodeIndexes: map[string]int{},
 	}
 	status.addNodes(s.nodes)
+	status.Overloads = s.mergeOverloads()
 	if status.Buckets = listBuckets(s.usage, s.nodes); s.current != nil {
 		status.addHandoffs(s.current.Handoffs)
 	}
@@ -96,7 +97,7 @@ func (s *Status) addNodes(probed []nodeSnapshot) {
 		}
 		s.Nodes, s.nodeIndexes[node.Name] = append(s.Nodes, node), index
 	}
-	s.Traffic, s.Overloads, s.Refusals = mergeTraffic(windows), mergeOverloads(probed), mergeRefusals(windows)
+	s.Traffic, s.Refusals = mergeTraffic(windows), mergeRefusals(windows)
 }
 
 func (s *Status) addOwnership(controller *controllerrpc.Status) {

@@ -9,8 +9,11 @@ import (
 	"tenure/internal/platform/flow"
 )
 
-// slowCommitLatency is the duration of a commit from which an owner's requests queue for the backend, and not for the owner.
-const slowCommitLatency = flow.TargetLatency / 4
+// An owner's requests queue for the backend if its commits take slowCommitLatency while it is busy for less than maxWaitingUtilization.
+const (
+	slowCommitLatency     = flow.TargetLatency / 4
+	maxWaitingUtilization = 0.5
+)
 
 // Overload is the recent rate at which the gateways refuse one tenant's requests because of one role.
 type Overload struct {
@@ -24,13 +27,20 @@ type Overload struct {
 }
 
 // mergeOverloads sums the refusals of all gateways, and returns them in descending order of rate.
-func mergeOverloads(nodes []nodeSnapshot) []Overload {
+func (s *snapshot) mergeOverloads() []Overload {
 	waitsForBackend := map[string]bool{}
-	for _, node := range nodes {
+	for _, node := range s.nodes {
 		waitsForBackend[node.Name] = node.owner != nil && node.owner.CommitLatency >= slowCommitLatency
 	}
+	if s.controller != nil {
+		for _, member := range s.controller.Members {
+			if member.Utilization >= maxWaitingUtilization {
+				waitsForBackend[member.Member.Name] = false
+			}
+		}
+	}
 	merged, indexes := []Overload{}, map[[3]string]int{}
-	for _, node := range nodes {
+	for _, node := range s.nodes {
 		if node.report == nil {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/node/config"
 )
@@ -17,11 +18,14 @@ func TestOverloadNamesTheBottleneckAndTheTenant(t *testing.T) {
 	newOwner := func(name string, commitLatency time.Duration) nodeSnapshot {
 		return nodeSnapshot{Node: config.Node{Name: name}, owner: &metadatarpc.Statistics{CommitLatency: commitLatency}}
 	}
-	status := &Status{Overloads: mergeOverloads([]nodeSnapshot{
-		newOwner("busy", 5*time.Millisecond), newOwner("waiting", 200*time.Millisecond),
+	saturated := controllerrpc.MemberStatus{Utilization: 0.9}
+	saturated.Member.Name = "busy"
+	source := &snapshot{controller: &controllerrpc.Status{Members: []controllerrpc.MemberStatus{saturated}}, nodes: []nodeSnapshot{
+		newOwner("busy", 100*time.Millisecond), newOwner("waiting", 200*time.Millisecond),
 		newGateway("first", OverloadRate{"metadata", "busy", "ci", "cache", 300}, OverloadRate{"gateway", "", "", "public", 50}),
 		newGateway("second", OverloadRate{"metadata", "busy", "ci", "cache", 500}, OverloadRate{"metadata", "waiting", "ci", "cache", 150}),
-	})}
+	}}
+	status := &Status{Overloads: source.mergeOverloads()}
 	require.Equal(t, []Overload{
 		{config.RoleMetadata, []string{"busy"}, "ci", "cache", 800},
 		{config.RoleBackend, []string{}, "ci", "cache", 150},
