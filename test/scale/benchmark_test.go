@@ -26,9 +26,10 @@ import (
 )
 
 var (
-	processCounts = flag.String("processes", "100 300 1000", "the cluster sizes, in ascending order and separated by spaces; each is at least 100")
-	holdDuration  = flag.Duration("hold", 5*time.Second, "how long the controller must keep its role while idle, and again under load")
-	plotPath      = flag.String("plot", "", "an absolute path that receives an SVG plot")
+	processCounts    = flag.String("processes", "100 300 1000", "the cluster sizes, in ascending order and separated by spaces; each is at least 100")
+	holdDuration     = flag.Duration("hold", 5*time.Second, "how long the controller must keep its role while idle, and again under load")
+	gatewayBatchSize = flag.Int("gateway-batch", 0, "start the gateways last, so many at a time; 0 starts all processes at once")
+	plotPath         = flag.String("plot", "", "an absolute path that receives an SVG plot")
 )
 
 const (
@@ -80,7 +81,11 @@ func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	options.StorageServers = processCount - options.Gateways - options.MetadataServers - options.BackendServers
 	cluster := clustertest.Create(b, options)
 	start := time.Now()
-	startInBatches(cluster)
+	if *gatewayBatchSize > 0 {
+		startInBatches(cluster)
+	} else {
+		cluster.StartAll()
+	}
 	cluster.WaitForBalance()
 	figures := map[string]float64{"formation-s": time.Since(start).Seconds()}
 	time.Sleep(settleDuration)
@@ -98,11 +103,10 @@ func measureCluster(b *testing.B, processCount int) map[string]float64 {
 
 // startInBatches starts the gateways last, and a few at a time. Each connects to every owner at once, and here they all share one machine.
 func startInBatches(cluster *clustertest.Cluster) {
-	const batchSize = 50
 	all, gateways := cluster.Processes, cluster.GetProcesses(config.RoleGateway)
 	cluster.Processes = slices.DeleteFunc(slices.Clone(all), func(process *localcluster.Process) bool { return process.Role == config.RoleGateway })
 	cluster.StartAll()
-	for batch := range slices.Chunk(gateways, batchSize) {
+	for batch := range slices.Chunk(gateways, *gatewayBatchSize) {
 		cluster.Processes = append(cluster.Processes, batch...)
 		cluster.StartAll()
 	}

@@ -17,9 +17,6 @@ import (
 // calls that until the next map, and reads from the three backend servers that the election needs.
 const refreshIntervalPerServer = time.Millisecond
 
-// startupBackoffDivisor is the ratio of the time without a first map to the pause between two reads.
-const startupBackoffDivisor = 8
-
 // Options holds the tunables of a Watcher.
 type Options struct {
 	// PollInterval is the longest time between two reads of the newest version.
@@ -51,11 +48,10 @@ type Statistics struct {
 
 // Watcher implements clustermap.Watcher on the backend. One goroutine performs all reads.
 type Watcher struct {
-	runtime   sched.Runtime
-	store     backend.Backend
-	options   Options
-	logger    *slog.Logger
-	startedAt time.Duration
+	runtime sched.Runtime
+	store   backend.Backend
+	options Options
+	logger  *slog.Logger
 
 	current   atomic.Pointer[clustermap.Map]
 	requested atomic.Bool // A background read is requested.
@@ -84,7 +80,7 @@ func NewWatcher(ctx context.Context, runtime sched.Runtime, store backend.Backen
 }
 
 func newWatcher(runtime sched.Runtime, options Options, logger *slog.Logger) *Watcher {
-	return &Watcher{runtime: runtime, options: options, logger: logger, startedAt: runtime.Now(), wake: runtime.NewSignal()}
+	return &Watcher{runtime: runtime, options: options, logger: logger, wake: runtime.NewSignal()}
 }
 
 func (w *Watcher) startReads(ctx context.Context, store backend.Backend) {
@@ -109,12 +105,12 @@ func (w *Watcher) waitForNextRead() {
 			return
 		case required || w.requested.Load() && !failing:
 			interval = w.options.MinimumInterval
-		case w.requested.Load() || w.GetMap() == nil:
+		case w.GetMap() == nil:
 			interval = w.options.StartupInterval
+		case w.requested.Load():
+			interval = min(w.options.StartupInterval, interval)
 		}
-		if current := w.GetMap(); current == nil && !required {
-			interval = max(interval, min((start-w.startedAt)/startupBackoffDivisor, w.options.PollInterval))
-		} else if !required && !w.awaited.Load() {
+		if current := w.GetMap(); current != nil && !required && !w.awaited.Load() {
 			interval = max(interval, min(time.Duration(len(current.Members)+len(current.StorageServers))*refreshIntervalPerServer, w.options.PollInterval))
 		}
 		remaining := interval - (w.runtime.Now() - start)

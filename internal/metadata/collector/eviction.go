@@ -82,8 +82,11 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	required := slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor))
 	overshootBytes := limitBytes / maxOvershootDivisor
 	if history != nil {
-		history.recordSize(totalBytes, limitBytes)
+		addedBytes := history.recordSize(totalBytes, limitBytes)
 		overshootBytes = min(max(4*history.growthBytes, limitBytes/minOvershootDivisor), overshootBytes)
+		if addedBytes == 0 && history.creditBytes <= 0 && counted.refreshedBefore >= planned.refreshBefore {
+			overshootBytes = 0 // No further refresh would start.
+		}
 	}
 	required = min(required, max(counted.refreshedBefore, slots.FindCutoff(limitBytes+overshootBytes)))
 	planned.cutoff = o.limitEviction(required, current, &bucket.Limits)
@@ -101,13 +104,14 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	return planned
 }
 
-// recordSize takes the cache's size before one round's eviction.
-func (h *cacheHistory) recordSize(totalBytes, limitBytes int64) {
+// recordSize takes the cache's size before one round's eviction, and returns its growth.
+func (h *cacheHistory) recordSize(totalBytes, limitBytes int64) (addedBytes int64) {
 	if !h.isStarted {
 		h.isStarted, h.retainedBytes, h.creditBytes = true, totalBytes, limitBytes/initialCreditDivisor
 	}
-	addedBytes := max(0, totalBytes-h.retainedBytes)
+	addedBytes = max(0, totalBytes-h.retainedBytes)
 	h.growthBytes, h.creditBytes = max(addedBytes, h.growthBytes*7/8), min(h.creditBytes+refreshCreditFactor*addedBytes, limitBytes)
+	return addedBytes
 }
 
 // advanceRefreshes returns the next Retention.RefreshBefore after previous, which is the hand of the CLOCK. The marked

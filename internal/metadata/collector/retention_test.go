@@ -127,6 +127,17 @@ func TestReadsAloneRefreshAtMostAQuarterOfACache(t *testing.T) {
 	require.InDelta(t, 25_000, refreshedBytes, 2000)
 }
 
+func TestIdleCacheReachesItsSizeWithoutCreditForRefreshes(t *testing.T) {
+	current, slots := newCache(clustermap.BucketLimits{CacheBytes: 70_000})
+	history := &cacheHistory{}
+	for range 10 {
+		counted := cacheUsage{append(usage.Histogram{}, slots...), current.Buckets[0].Retention.RefreshBefore}
+		planned := new(GetDefaultOptions()).planEviction(current, &current.Buckets[0], counted, history)
+		current = applyToMap(current, retentionChange{evictions: map[clustermap.BucketID]eviction{1: planned}})
+	}
+	require.EqualValues(t, 70_000, getRetainedBytes(current, slots))
+}
+
 func TestUploadExpiresByItsOwnRule(t *testing.T) {
 	options := GetDefaultOptions()
 	current := &clustermap.Map{ClusterTime: 25*hour + 1, NextBucketID: 3, Buckets: []clustermap.Bucket{{ID: 1, LifecycleRules: []clustermap.LifecycleRule{
