@@ -33,3 +33,8 @@ and so did the 396 fast PUTs of 8 KiB, 256 KiB and 2 MiB that ran beside them. X
 
 What remains: a client that sends most of a chunk at full speed and then stalls keeps those bytes in the first budget
 until the 30 s stall timeout. It takes 256 such clients to fill it. Fast transfers then use the second budget, and are refused only if that is full too.
+
+## Since then
+
+The S3 server receives a body of up to 256 KiB whole, so only large bodies are staged. One `MemoryBytes` is divided among the budgets, and each counts capacity:
+a batch used to hold 1 MiB whatever its size, and is now assembled at its own size when it is sent.

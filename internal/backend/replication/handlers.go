@@ -11,6 +11,7 @@ import (
 )
 
 func (s *Server) registerClientHandlers() {
+	backendrpc.ProbeDisk.Handle(s.endpoint, s.store.handleProbeDisk)
 	backendrpc.Put.HandleInline(s.endpoint, s.handlePut)
 	backendrpc.Delete.HandleInline(s.endpoint, s.handleDelete)
 	backendrpc.Get.HandleInline(s.endpoint, s.handleGet)

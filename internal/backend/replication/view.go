@@ -102,7 +102,6 @@ func (s *Server) installView(next *placement.Placement) (err error) {
 }
 
 func (s *Server) registerLayoutHandlers() {
-	backendrpc.ProbeDisk.Handle(s.endpoint, s.store.handleProbeDisk)
 	backendrpc.GetLayout.HandleInline(s.endpoint, func(request *backendrpc.LayoutRequest, respond func(*backendrpc.LayoutReply, error)) {
 		switch latest, isCommitted := s.directory.GetPlacement(); {
 		case s.ctx.Err() != nil:
