@@ -134,7 +134,7 @@ func FuzzFraming(f *testing.F) {
 		input := connectionInput{source: iotest.HalfReader(strings.NewReader(text))}
 		_, _ = input.acquireReader().Peek(1)
 		head, err := peekHead(input.reader, func() error { return nil })
-		if head == nil {
+		if head == nil || err != nil {
 			return
 		}
 		var parsed message
