@@ -73,6 +73,8 @@ func (c *testedCache) startLoad(ctx context.Context, interval time.Duration, sen
 
 func (c *testedCache) countObjects() float64 {
 	admin := c.GetAdminClient()
+	_, err := admin.ReadMap()
+	require.NoError(c.b, err)
 	usage, err := collector.ReadUsage(admin.Endpoint, admin.Watcher, time.Second)
 	require.NoError(c.b, err)
 	return float64(usage.Buckets[0].ObjectCount)
