@@ -69,18 +69,20 @@ func newDiskScenario(run func(f *fixture, victim *process, mountPath string)) fu
 	}
 }
 
-// holdDiskFault is holdFault that requires a problem of kind for a storage server. The server detects the fault only after up to two
-// probes. Until then a problem with one of its volumes may name it, and the advice on stops cannot account for the fault.
+// holdDiskFault is holdFault that also requires a problem of kind for a storage server. A problem with one of
+// its volumes may name the server earlier, and the advice on stops in that status must be right too.
 func (f *fixture) holdDiskFault(victim *process, kind admin.ProblemKind) {
 	if victim.Role != config.RoleStorage {
 		f.holdFault()
 		return
 	}
 	f.holdLoad()
-	f.stopSafeNodes(f.waitUntilNamedBy(victim.Name, func(status *admin.Status) bool {
+	firstStatus := f.waitUntilNamed(victim.Name)
+	f.waitUntilNamedBy(victim.Name, func(status *admin.Status) bool {
 		problem := status.FindProblem(kind)
 		return problem != nil && slices.Contains(problem.Nodes, victim.Name)
-	}))
+	})
+	f.stopSafeNodes(firstStatus)
 }
 
 func runDiskFailure(f *fixture, victim *process, mountPath string) {

@@ -122,6 +122,9 @@ func configureCluster(settings *config.Config) {
 			}
 		}
 		node.ListenAddress, node.MaxProcs = addToPort(node.Address, listenPortOffset), 2
+		if index%2 == 0 && (node.Role == config.RoleGateway || node.Role == config.RoleMetadata) {
+			node.MaxProcs = 3 // The node runs two event loops.
+		}
 	}
 }
 

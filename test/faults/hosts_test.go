@@ -151,10 +151,15 @@ func runPowerLossWithoutReturn(f *fixture, processes []*process) {
 		require.NoError(f.t, p.Start())
 	}
 	f.waitUntilNamed(f.affectedName)
-	for _, lost := range slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return p.Role != config.RoleBackend }) {
+	lostServers := slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return p.Role != config.RoleBackend })
+	for index, lost := range lostServers {
+		arguments := []string{"exclude", lost.Name}
+		if index < len(lostServers)-1 { // Its peers may also wait for a server that is not yet excluded.
+			arguments = append(arguments, "--wait", "0")
+		}
 		// The command is refused until the other backend servers answer.
 		f.waitUntil("tenure exclude succeeds", func() bool {
-			_, err := f.RunCommand("exclude", lost.Name, "--wait", "0")
+			_, err := f.RunCommand(arguments...)
 			return err == nil
 		})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/tools/bench"
 )
 
@@ -16,13 +17,13 @@ func init() {
 // runKillDuringEviction kills victim while a cache turns over. The workload fails if an
 // object disappears before the minimum age, returns after it was absent, or has wrong bytes.
 func runKillDuringEviction(f *fixture, victim *process) {
-	const minimumAge, firstEviction = time.Second, 6 * time.Second
+	const minimumAge, loadDuration = time.Second, 10 * time.Second
 	bucket := fmt.Sprintf("cache-%016x", f.random.Uint64())
 	client := f.NewClient(bucket)
 	f.requireCommand("bucket", "set", bucket, "--yes", "--cache-size", "1MiB", "--cache-min-age", minimumAge.String())
 	options := bench.GetDefaultOptions()
 	options.Workload, options.MinimumAge, options.Rate, options.Seed = bench.WorkloadSteady, minimumAge, 200, f.random.Uint64()
-	options.Warmup, options.Duration, options.ReadRatio = 0, firstEviction+4*time.Second, 0.5
+	options.Warmup, options.Duration, options.ReadRatio = 0, loadDuration, 0.5
 	result := make(chan error, 1)
 	go func() {
 		report, err := bench.Run(f.t.Context(), client, options)
@@ -34,7 +35,10 @@ func runKillDuringEviction(f *fixture, victim *process) {
 		}
 		result <- err
 	}()
-	time.Sleep(firstEviction)
+	f.WaitForMap(func(current *clustermap.Map) bool {
+		cache := current.FindBucketByName(bucket)
+		return cache != nil && cache.Retention.EvictedCount > 0
+	})
 	runKill(f, victim)
 	require.NoError(f.t, <-result)
 }

@@ -19,6 +19,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
+	"tenure/internal/storage/storagerpc"
 )
 
 // findPath returns the first path under the data directory of the named server that ends with suffix.
@@ -103,12 +104,17 @@ func TestDownloadOutlastsTheCollectionOfItsVersion(t *testing.T) {
 	require.NoError(t, err)
 	defer output.Body.Close()
 	require.NoError(t, f.putObject("large", 1))
-	f.WaitForMap(func(current *clustermap.Map) bool {
+	removal := f.WaitForMap(func(current *clustermap.Map) bool {
 		return !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool {
 			return volume.ID == location.Version.Pieces[len(location.Version.Pieces)/2].Volume
 		})
 	})
-	time.Sleep(time.Second) // The storage servers read that map.
+	for _, server := range f.GetProcesses(config.RoleStorage) {
+		f.waitUntil(server.Name+" has applied the map without the volume", func() bool {
+			status, err := storagerpc.GetStatus.Call(f.GetAdminClient().Endpoint, server.GetPeer(), time.Second, &storagerpc.StatusRequest{MapVersion: removal.Version})
+			return err == nil && status.MapVersion >= removal.Version
+		})
+	}
 	body, err := io.ReadAll(output.Body)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(generateBody("large", size), body))

@@ -148,6 +148,18 @@ func TestReportsOfAGatewayThatWaitsForItsOwner(t *testing.T) {
 	require.Contains(t, f.waitForProblem(admin.KindServerErrors).FormatProblems(), "most of them ListObjectsV2")
 }
 
+func TestMetricsOfARequestThatIsSentToASuccessor(t *testing.T) {
+	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
+	owner, gateway := f.FindProcess("metadata-1"), f.scrape("gateway")
+	f.pause(owner.Name)
+	countStatuses := f.startRequests(1, s3client.Request{Method: http.MethodHead, Key: "absent"})
+	f.requireValues("gateway", bounds{"tenure_gateway_held_requests": expectExactly(1)})
+	owner.Kill()
+	require.NoError(t, owner.Start())
+	require.Equal(t, map[int]int{http.StatusNotFound: 1}, countStatuses())
+	f.requireIncrease("gateway", gateway, bounds{"tenure_gateway_owner_retries_total": expectAtLeast(1)})
+}
+
 func TestReportsOfAnOwnerThatWaitsForTheBackend(t *testing.T) {
 	f := createFixture(t, localcluster.Options{MetadataServers: 1}).start()
 	current, metadata := f.WaitForBalance(), f.scrape("metadata")

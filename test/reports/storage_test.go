@@ -14,6 +14,7 @@ import (
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/rpc/tcp"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 	"tenure/internal/tools/s3client"
@@ -174,11 +175,17 @@ func TestMetricsOfAStorageServerWhoseReadQueueIsFull(t *testing.T) {
 	require.NoError(t, err)
 	// A gateway limits its reads, so the test sends twice the queue's size itself. The pause makes them arrive at once.
 	request := &storagerpc.ReadRequest{Address: record.Address{Volume: piece.Volume, Extent: extent}, RecordCount: storagerpc.MaxRecordCount, Unverified: true}
+	const requestCount = 2 * (256 << 20) / (storagerpc.MaxRecordCount * record.Size)
+	method, endpoint := storagerpc.Read.WithLane(rpc.LaneInteractive), f.GetAdminClient().Endpoint
+	_, err = method.Call(endpoint, server.GetPeer(), time.Minute, request) // A paused server completes no handshake.
+	require.NoError(t, err)
 	f.pause(server.Name)
-	for range 2 * (256 << 20) / (storagerpc.MaxRecordCount * record.Size) {
-		storagerpc.Read.WithLane(rpc.LaneInteractive).Send(f.GetAdminClient().Endpoint, server.GetPeer(), time.Minute, request, func(*storagerpc.ReadReply, error) {})
+	transport := endpoint.Transport.(*tcp.Transport)
+	expectedFrameCount := transport.GetStatistics().FramesSent + requestCount
+	for range requestCount {
+		method.Send(endpoint, server.GetPeer(), time.Minute, request, func(*storagerpc.ReadReply, error) {})
 	}
-	time.Sleep(pollInterval)
+	f.waitUntil("the requests are sent", func() bool { return transport.GetStatistics().FramesSent >= expectedFrameCount })
 	server.Resume()
 	f.requireValues(server.Name, bounds{"tenure_storage_overloaded_requests_total": expectAtLeast(1)})
 	f.requireValues("storage-2", bounds{"tenure_storage_overloaded_requests_total": expectExactly(0)})

@@ -25,8 +25,11 @@ func TestStoreIsCalledOnlyAfterASmallBodyHasArrived(t *testing.T) {
 	for _, text := range []string{f.encodeSigned("PUT", "/bucket/key", content), streaming.String()} {
 		callCount.Store(0)
 		connection := f.openConnection().sendText(text[:2000])
-		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() >= initialReceiveBytes })
-		require.Less(t, f.server.memory.usedBytes.Load(), int64(smallBodyBytes/2))
+		expectedBytes := int64(requestBytes + initialReceiveBytes)
+		if text == streaming.String() { // Its framing exceeds smallBodyBytes, so it keeps the read buffer.
+			expectedBytes += readBufferBytes
+		}
+		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() == expectedBytes })
 		connection.sendText(text[2000 : len(text)-1])
 		waitUntil(t, func() bool { return f.server.memory.usedBytes.Load() >= smallBodyBytes })
 		require.Zero(t, callCount.Load())
@@ -42,7 +45,9 @@ func TestRefusalOfTheStoreKeepsTheConnection(t *testing.T) {
 	connection := f.openConnection()
 	for _, size := range []int{0, 8 << 10, smallBodyBytes, 4 << 20} {
 		refusal := connection.sendText(f.encodeSigned("PUT", "/bucket/key", strings.Repeat("a", size))).readReply().requireStatus(t, 503, "SlowDown")
-		require.Contains(t, refusal.body, "<RequestId>"+refusal.header.Get("x-amz-request-id")+"<")
+		expected := xmlDeclaration + "<Error><Code>SlowDown</Code><Message>" + errRefused.message +
+			"</Message><RequestId>" + refusal.header.Get("x-amz-request-id") + "</RequestId></Error>"
+		require.Equal(t, expected, refusal.body)
 		require.Equal(t, "1", refusal.header.Get("Retry-After"))
 	}
 	line, err := f.openConnection().sendText(f.encodeSigned("HEAD", "/bucket/key", "")).reader.ReadString('\n')

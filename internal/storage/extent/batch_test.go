@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/storagetest"
 )
@@ -65,6 +66,24 @@ func TestBusyClientLeavesAFailedVolumeAtOnce(t *testing.T) {
 		})
 		require.Positive(t, delayedCount)
 		require.Less(t, delayedCount, 20)
+	})
+}
+
+func TestBatchesWaitOnlyForWritersThatExist(t *testing.T) {
+	extenttest.Run(t, 19, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		const writeCount = 600
+		measureCycle := func(writerCount int) time.Duration {
+			startedAt := c.Now()
+			require.NoError(t, sched.RunParallel(c.Gateway, writeCount, writerCount, func(int) error { _, err := c.TryWrite(10); return err }))
+			return (c.Now() - startedAt) * time.Duration(writerCount) / writeCount
+		}
+		loneCycle := measureCycle(1)
+		require.Less(t, loneCycle, 3*extenttest.SyncLatency)
+		require.Less(t, measureCycle(3), loneCycle*3/2, "a writer waits only for the append in flight")
+
+		runOpenLoad(c, writeCount, time.Millisecond, func() { c.Write(10) })
+		require.Less(t, measureCycle(1), loneCycle*11/10)
 	})
 }
 

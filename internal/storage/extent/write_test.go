@@ -14,7 +14,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
-	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/record"
@@ -318,15 +317,7 @@ func TestFailoverNeedsNoHedgeBudget(t *testing.T) {
 				for range 10 {
 					c.Write(10)
 				}
-				health := c.Gateway.GetEndpoint().GetHealth(simulator.GetDefaultPeer(c.Servers[0].Name))
-				c.Gateway.Go(func() {
-					for ; ; c.Gateway.Sleep(time.Millisecond) {
-						for health.TryHedge() {
-							continue
-						}
-					}
-				})
-				c.Sleep(time.Millisecond)
+				exhaustHedgeBudget(c, c.Servers[0])
 				inject(c.Servers[0])
 				var longest time.Duration
 				for index := range 10 {

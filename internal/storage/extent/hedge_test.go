@@ -1,0 +1,53 @@
+package extent_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/extent/extenttest"
+	"tenure/internal/storage/storagetest"
+)
+
+// exhaustHedgeBudget keeps the gateway's hedge budget for server empty.
+func exhaustHedgeBudget(c *extenttest.Cluster, server *extenttest.Server) {
+	health := c.Gateway.GetEndpoint().GetHealth(simulator.GetDefaultPeer(server.Name))
+	c.Gateway.Go(func() {
+		for ; ; c.Gateway.Sleep(time.Millisecond) {
+			for health.TryHedge() {
+				continue
+			}
+		}
+	})
+	c.Sleep(time.Millisecond)
+}
+
+// A delay of 200 ms makes a call overdue, and is too short to count as a stall.
+func TestHedgesStayWithinTheirBudget(t *testing.T) {
+	for name, delayed := range map[string]storagetest.Operation{"write": storagetest.OperationSync, "read": storagetest.OperationRead} {
+		for _, hasBudget := range []bool{true, false} {
+			extenttest.Run(t, 13, 3, func(c *extenttest.Cluster) {
+				addAllPairs(c)
+				for range 10 {
+					c.Write(10)
+				}
+				if !hasBudget {
+					exhaustHedgeBudget(c, c.Servers[0])
+				}
+				delayDisk(c.Servers[0], delayed, func() time.Duration { return 200 * time.Millisecond })
+				for index := range 10 {
+					if delayed == storagetest.OperationSync {
+						c.Write(10)
+					} else {
+						_, err := c.Read(c.Bodies[index].Pieces, 0, 10)
+						require.NoError(t, err)
+					}
+				}
+				statistics := c.Client.GetStatistics()
+				require.Equal(t, hasBudget, statistics.AppendRetryCount+statistics.ReadRetryCount > 0, "%s, hasBudget=%t", name, hasBudget)
+			})
+		}
+	}
+}
