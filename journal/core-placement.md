@@ -46,3 +46,13 @@ This replaces the scaler. Its signal is whether a core is free, and not a share 
 A new connection goes to the loop with the fewest, so a lone client stays on the first.
 
 A gateway that has borrowed keeps the cores while its load stays high, even if that load turns from reads into writes. It then runs about as the row with two loops does.
+
+## The tail at 24,000 writes/s on a full store
+
+Two runs of 12 s logged each garbage collection and each 100 ms with slow requests. Their p99 was 21 and 155 ms, and the floor's 9 and 13 ms.
+
+- In the first, half of the bursts of slow requests began with a collection: 6–13 ms in a gateway, 16–27 ms in a backend server, or 3–21 ms in an owner. The others had no event in any process.
+- The machine then became slower, and a gateway's CPU time for a write rose from 68 to 81 µs. At 83 µs its core is full. The floor needs 45–51 µs, so it has room for such phases and Tenure has not.
+
+A scheduler slice of 0.5 ms (`sched_runtime`), so that a loop waits less behind a collection, gave 34 ms and a collapse. With `GOGC=1000`, and so no collection in gateways or backend servers, it was 54 ms and a collapse,
+since a growing heap takes page faults. Each of those runs followed one of the above on the slowing machine, so they show no gain, and prove no loss.

@@ -15,4 +15,5 @@ A core's speed varies more than most gains here. So some trials compare two gate
 | MD5 and SHA-256 alternate every 64 to 256 bytes | They use different units, so one hides behind the other | No gain: 20.8–22.6 µs for 8 KiB against 21.2. Not kept |
 | Profile-guided optimization | Inlining suits a flat profile | No clear gain: user time over MD5 was 3.31, 3.47, 3.29 against 3.26, 3.52, 4.13. It adds 40 s to a build. Not kept |
 | `b85a3e0`: one pass over the headers, dates without layouts, prepared error documents, no clock for a transfer that cannot wait, a body hashed in place | The largest named costs | These functions were about 4% of a profile before. The gain is within the noise of a run |
+| Reading a resumed task's stack and request in one pass | Their cache misses would overlap | No gain: user time over MD5 was 3.01 and 3.32 against 3.13 and 2.94. Not kept |
 | `ad00a02`: a PUT's state is recycled | Fewer collections and page faults | It removes 730 of the 1,300 bytes that a create allocated |

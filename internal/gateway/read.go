@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
@@ -19,6 +20,13 @@ type pendingLookup struct {
 	permit  flow.Permit
 }
 
+var pendingLookups = sync.Pool{New: func() any { return new(pendingLookup) }}
+
+func (lookup *pendingLookup) recycle() {
+	*lookup = pendingLookup{}
+	pendingLookups.Put(lookup)
+}
+
 // HeadObject is LookUpObject as a step of a request that is already admitted.
 func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
 	return g.lookUpVersion(object.LookupInput{Name: name}, false)
@@ -30,7 +38,9 @@ func (g *Gateway) LookUpObject(input object.LookupInput) (*object.Object, error)
 }
 
 func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool) (*object.Object, error) {
-	lookup := &pendingLookup{Lookup: metadatarpc.Lookup{IncludeWriter: input.IncludeWriter}}
+	lookup := pendingLookups.Get().(*pendingLookup)
+	defer lookup.recycle()
+	lookup.IncludeWriter = input.IncludeWriter
 	name, request := input.Name, &lookup.request
 	request.Lookup, request.Client, request.Authorization = &lookup.Lookup, input.Client, input.Authorization
 	if !input.IncludeWriter {
