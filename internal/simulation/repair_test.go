@@ -5,25 +5,35 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/sched"
 )
 
 // TestPartialCopiesUnderStorageFaults runs only the faults that lead to partial copies and interfere with them (R27).
+// About one run in 14 releases a former server, since collection removes most such volumes before it returns.
 func TestPartialCopiesUnderStorageFaults(t *testing.T) {
 	t.Parallel()
-	var summary Summary
-	// Few runs release a former server, so the search goes on past runCount until one has.
-	const rarePath, maxRunFactor = "reached: former server released", 5
-	for seed, runCount := *firstSeed, max(*seedCount/8, 25); summary.RunCount < runCount || summary.Counts[rarePath] == 0 && summary.RunCount < maxRunFactor*runCount; seed++ {
+	var scenarios []Scenario
+	for seed := *firstSeed; len(scenarios) < max(*seedCount/8, 100); seed++ {
 		scenario := NewScenario(seed)
 		if scenario.Mode != ModeOverlapping || scenario.FocusRole != "" || scenario.StorageCount < 3 {
 			continue
 		}
 		scenario.Options.Controller.RepairDelay, scenario.FaultSelectionProbability = 300*time.Millisecond, 1
 		scenario.FaultNames = []string{lateReturnName, "drain", "disk corruption", "disk errors"}
-		summary.AddResult(scenario, Run(scenario, getLogOutput()))
+		scenarios = append(scenarios, scenario)
+	}
+	results := make([]Result, len(scenarios))
+	_ = sched.RunParallel(sched.NewSystem(), len(scenarios), *workerCount, func(index int) error {
+		results[index] = Run(scenarios[index], getLogOutput())
+		return nil
+	})
+	var summary Summary
+	for index, result := range results {
+		summary.AddResult(scenarios[index], result)
 	}
 	require.NoError(t, summary.GetError())
-	for _, path := range []string{"reached: partial copy", rarePath} {
+	for _, path := range []string{"reached: partial copy", "reached: former server released"} {
 		t.Logf("%s: %d times in %d runs", path, summary.Counts[path], summary.RunCount)
 		require.Positive(t, summary.Counts[path], path)
 	}
