@@ -36,9 +36,10 @@ func startVerifier(t *testing.T, cluster *clustertest.Cluster) (finish func()) {
 	}
 }
 
-func readMetrics(t *testing.T, p *process) string {
+func readMetrics(t *testing.T, cluster *clustertest.Cluster, p *process) string {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+p.MonitoringAddress+"/metrics", nil)
 	require.NoError(t, err)
+	request.SetBasicAuth("admin", cluster.Config.Monitoring.Password)
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -67,10 +68,12 @@ func TestSlowOwnerLosesItsShardsAndItsLeadershipUntilItRecovers(t *testing.T) {
 	require.NotNil(t, status.FindProblem(admin.KindOwnerSlow), status.FormatProblems())
 	require.Equal(t, []string{victim.Name}, status.FindProblem(admin.KindOwnerSlow).Nodes)
 	require.NotEqual(t, victim, f.FindController())
-	require.Contains(t, readMetrics(t, f.FindController()), fmt.Sprintf("tenure_controller_slow_owner{owner=%q} 1\n", victim.Name))
+	require.Contains(t, readMetrics(t, f.Cluster, f.FindController()), fmt.Sprintf("tenure_controller_slow_owner{owner=%q} 1\n", victim.Name))
 	// A new controller starts without pings.
 	latePingRatio := regexp.MustCompile(fmt.Sprintf(`tenure_controller_late_ping_ratio\{owner=%q\} (1|0\.[5-9]\d*)\n`, victim.Name))
-	f.WaitForMap(func(*clustermap.Map) bool { return latePingRatio.MatchString(readMetrics(t, f.FindController())) })
+	f.WaitForMap(func(*clustermap.Map) bool {
+		return latePingRatio.MatchString(readMetrics(t, f.Cluster, f.FindController()))
+	})
 
 	f.network.restoreLinks()
 	start = time.Now()
@@ -118,7 +121,7 @@ func TestOwnerOfAHotKeyGetsFewerShards(t *testing.T) {
 	require.Equal(t, owner, cluster.FindOwner(bucketName, hotKey))
 	hotShard := current.GetShardID(current.FindBucketByName(bucketName).ID, hotKey)
 	require.Greater(t, cluster.WaitForHealth().Shards[hotShard].Weight, 1)
-	require.Contains(t, readMetrics(t, cluster.FindController()), "tenure_controller_hot_shards 1\n")
+	require.Contains(t, readMetrics(t, cluster, cluster.FindController()), "tenure_controller_hot_shards 1\n")
 	cancel()
 	finishVerifier()
 }

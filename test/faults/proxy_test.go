@@ -17,6 +17,7 @@ import (
 const (
 	blockedPollInterval = 5 * time.Millisecond
 	proxyBufferBytes    = 64 << 10
+	packetsPerSecond    = 200
 )
 
 // link is one direction between two named nodes.
@@ -32,12 +33,20 @@ type network struct {
 	listeners map[string]net.Listener
 	blocked   map[link]bool
 	delays    map[string]time.Duration
+	limits    map[link]*bandwidthLimit
+}
+
+// bandwidthLimit is shared by the connections of several links.
+type bandwidthLimit struct {
+	bytesPerSecond int
+	// idleTime is when the links will have sent all that they have accepted.
+	idleTime time.Time
 }
 
 func newNetwork(ctx context.Context, nodes []config.Node) *network {
 	n := &network{
 		ctx: ctx, namesByIP: map[string]string{},
-		listeners: map[string]net.Listener{}, blocked: map[link]bool{}, delays: map[string]time.Duration{},
+		listeners: map[string]net.Listener{}, blocked: map[link]bool{}, delays: map[string]time.Duration{}, limits: map[link]*bandwidthLimit{},
 	}
 	for _, node := range nodes {
 		ip, _, _ := net.SplitHostPort(node.Address)
@@ -99,8 +108,38 @@ func (n *network) forwardBytes(destination, source net.Conn, direction link) {
 	for {
 		count, readErr := source.Read(buffer)
 		n.waitForLink(direction)
-		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
+		if err := n.writeBytes(destination, buffer[:count], direction); err != nil || readErr != nil {
 			return
+		}
+	}
+}
+
+// writeBytes sends packets over a limited link, so that its connections take turns.
+func (n *network) writeBytes(destination net.Conn, remaining []byte, direction link) (err error) {
+	for len(remaining) > 0 && err == nil {
+		count, delay := len(remaining), time.Duration(0)
+		n.mutex.Lock()
+		if limit := n.limits[direction]; limit != nil {
+			count = min(count, limit.bytesPerSecond/packetsPerSecond)
+			delay = max(0, time.Until(limit.idleTime)) + time.Duration(count)*time.Second/time.Duration(limit.bytesPerSecond)
+			limit.idleTime = time.Now().Add(delay)
+		}
+		n.mutex.Unlock()
+		time.Sleep(delay)
+		_, err = destination.Write(remaining[:count])
+		remaining = remaining[count:]
+	}
+	return err
+}
+
+// limitBandwidth limits the sum of what each node in senders sends to the nodes in receivers.
+func (n *network) limitBandwidth(senders, receivers []string, bytesPerSecond int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, from := range senders {
+		limit := &bandwidthLimit{bytesPerSecond: bytesPerSecond}
+		for _, to := range receivers {
+			n.limits[link{from, to}] = limit
 		}
 	}
 }
@@ -148,6 +187,7 @@ func (n *network) restoreLinks() {
 	defer n.mutex.Unlock()
 	clear(n.blocked)
 	clear(n.delays)
+	clear(n.limits)
 }
 
 func TestListenerReopensWhileItsDescriptorHasADuplicate(t *testing.T) {

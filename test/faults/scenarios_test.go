@@ -1,7 +1,6 @@
 package faults_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -144,16 +143,7 @@ func runGatewayCut(f *fixture, victim *process) {
 
 // runDrainWithGatewayCutOff deletes an access key and moves shards while the prober's gateway reaches no backend server.
 func runDrainWithGatewayCutOff(f *fixture, victim *process) {
-	output, err := f.RunCommand("key", "create", "--id", "revoked", "--read", bucketName, "--json")
-	require.NoError(f.t, err)
-	var credentials map[string]string
-	require.NoError(f.t, json.Unmarshal([]byte(output), &credentials))
-	gateway, options := f.FindProcess(probedGateway), s3client.GetDefaultOptions()
-	options.Endpoints, options.Bucket = []string{gateway.S3Address}, bucketName
-	options.AccessKey, options.SecretKey = credentials["access_key"], credentials["secret_key"]
-	client, err := s3client.New(options)
-	require.NoError(f.t, err)
-	defer client.Close()
+	gateway, client := f.FindProcess(probedGateway), f.createKeyClient(bucketName, "--id", "revoked", "--read", bucketName)
 	readWithKey := func() int {
 		var response s3client.Response
 		require.NoError(f.t, client.Do(f.t.Context(), &s3client.Request{Method: http.MethodGet, Key: probePrefix + "0"}, &response))
