@@ -79,3 +79,26 @@ The replaced tests and mutants of the backend, identity, repair, placement, S3 a
 - `tenure bench` accepts any ETag of the opaque form for a replace, where it used to compute it. It still compares every body, and the gateway's tests check the ETags. This stays.
 
 Pebble's power-loss tests were deleted although the conversion still writes to Pebble; `TestImportContinuesAfterPowerLossAtAnyStep` has since replaced them.
+
+## A second reading of changed tests
+
+A model that wrote none of the changes read every change or deletion of an existing test, harness, mutant, model or test target from `a985d3b` on.
+Most followed from an intended change of behavior. These had become weaker, and are restored:
+
+| Commit | What was no longer checked | Restored by |
+|---|---|---|
+| `0108fdf` | The first advice on stops after a disk fault. The change hid that the advice trusted an old probe | `840fa43`, after the fix in `ba99c29` |
+| `bc1921a` | That a move of backend slots marks no member as slow | `32a45b5` |
+| `40808f0` | The wait of `tenure exclude` after a power loss | `840fa43` |
+| `5e5fd46`, `0b93e1e`, `b85a3e0` | That the metric of resends ever rises, a slow body's exact memory, and a refusal's whole document | `840fa43` |
+| `ffb6803` | One identical put for each simulated run | `840fa43` |
+| `c537511` | A lone writer's latency. The bound for three writers is now 1.5 times that: they take 1.44, as at `6a2e6f6`, and only the removed hold met 1.25 | `840fa43` |
+| `f06c5c1` | The release of a former server within a fixed number of runs | `977330f` |
+| `cdaf607` | A simultaneous start of the large cluster | `1795568` |
+| `7aa9db4` | That an idle cache reaches its size. It did not | `7ccb104`, after the fix in `1795568` |
+
+The release of a former server looked like a defect: 14 of 200 runs reached it, against 44 at `b48a5d6`. Counting each partial copy's end showed none left behind;
+fewer arise, and collection removes more of them before the server returns. Skipping the seeds with frequent collection, a longer repair delay and fewer kinds of fault
+did not bring the rate back, so the test has 100 runs in place of 25.
+
+The fault suite also gave every node two processors, and so one event loop. Some gateways and owners now have two loops.
