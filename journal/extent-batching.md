@@ -62,8 +62,24 @@ and `e633fd4`, and `c537511` removed them. Other roles changed between the two c
 - **One append in flight is wrong on a slow network.** On separate machines at 200,000 writes/s of 8 KB, the fixed overlap had a p50 / p99 of 55 / 139 ms against 64 / 162, for 17.6 storage cores against 14.2 (one run of 20 s each).
   So a batch of 64 KiB or 16 bodies overlaps after 4 ms, and only a smaller one waits for twice the mean latency.
 - **Affinity by time alone** let equal servers with small disks drift apart until the rebalance started. It also ends after a 16th of the volume.
+- **Affinity was blind to load.** In the simulated overload of the storage servers, one of them stayed near saturation afterwards. A batch whose volume has taken 10 ms now compares it with one other.
+  Of 24 seeds of `TestOverloadOfEachRoleKeepsGoodputAndOwnership/storage`, 3 then exceed its limit on the p99 after the overload, and the worst p99 is 142 ms. Random volumes without affinity: 8, and 388 ms.
+  Three comparisons were worse (11, and 256 ms), and so was forgetting a latency sooner (7, and 395 ms).
 - **A lone client's p99 was 20 ms** in these runs, against 2.4 ms, and batching was the wrong suspect. The thread that woke a parked loop left Go's poller unattended, so a second
   parked loop waited for Go's monitor thread. One `runtime.Gosched` in `eventloop/poller.go` took it from 21 to 4 ms on a busy machine.
+
+At `97f1b87`, which precedes only the comparison of volumes, the machine's host was busy, and its cores waited for 27–101 s in each run:
+
+| | `6a2e6f6` | `97f1b87` |
+|---|---|---|
+| 40, 6 and 24: CPU for each write, µs | 290, 290, 322 | 316, 314, 308 |
+| 40, 6 and 24: p99, ms | 1,327, 995, 301 | 48, 44, 32 |
+| 80, 24 and 64: p99, ms | not run | 2,621, 74, 54 |
+| One client: median, ms | 1.74, 1.70, 1.62 | 1.75, 1.78, 1.56 |
+| Eight clients: creates/s | 2,217, 2,835, 3,071 | 2,196, 2,760, 2,844 |
+| Eight clients, 16 objects of 64 MiB: MiB/s | 365, 349, 475 | 630, 770, 672 |
+
+The run with 2,621 ms completed 55,700 writes/s, so it was working off a backlog from its 2 s of warm-up. The cause of that backlog was not examined.
 
 ## When to repeat an append
 

@@ -47,7 +47,9 @@ type peer struct {
 
 	// appender.mutex guards the remaining fields.
 	acknowledgedAt time.Duration
-	lagCount       int
+	// batchLatency is that of the last batch, which the server acknowledged at batchTime.
+	batchLatency, batchTime time.Duration
+	lagCount                int
 	// fullUntil excludes the server's volumes after it has refused an append for lack of space. Each leaves garbage on its partner, which could fill that too.
 	fullUntil time.Duration
 }
@@ -65,6 +67,14 @@ func (p *peer) getRank(now time.Duration) rank {
 // hasFailed reports whether the server is unreachable, or has recently returned an error.
 func (p *peer) hasFailed(now time.Duration) bool {
 	return !p.health.IsReachable() || int64(now) < p.failingUntil.Load()
+}
+
+// getDelay returns the recent latency of the server's batches, or unknownDelay. It requires appender.mutex.
+func (p *peer) getDelay(now, unknownDelay time.Duration) time.Duration {
+	if p.batchLatency == 0 || now-p.batchTime > avoidanceDuration {
+		return unknownDelay
+	}
+	return p.batchLatency
 }
 
 func (p *peer) markSlow(now time.Duration) { p.slowUntil.Store(int64(now + avoidanceDuration)) }

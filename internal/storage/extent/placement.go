@@ -45,6 +45,11 @@ func (t *target) getRank(now time.Duration) rank {
 	return max(t.bestRank, t.servers[0].getRank(now), t.servers[1].getRank(now))
 }
 
+// getDelay returns the expected latency of a batch, with unknownDelay for a server that has had none recently.
+func (t *target) getDelay(now, unknownDelay time.Duration) time.Duration {
+	return max(t.servers[0].getDelay(now, unknownDelay), t.servers[1].getDelay(now, unknownDelay))
+}
+
 func spansZones(servers [2]*clustermap.StorageServer) bool {
 	return servers[0] != nil && servers[1] != nil && servers[0].Zone != servers[1].Zone
 }
@@ -150,19 +155,37 @@ func (p *placer) selectTarget(class clustermap.VolumeClass, worst rank, now time
 func (p *placer) selectBatchTarget(u *upload, worst rank, now time.Duration) *target {
 	for index := range p.affinities[u.class] {
 		current := &p.affinities[u.class][index]
-		if now >= current.expiry || current.remainingBytes <= 0 || !current.target.acceptsAppends(now) || current.target.getRank(now) != rankHealthy {
-			*current = affinity{target: p.selectTarget(u.class, worst, now)}
-			if current.target != nil && u.bodyCount > 1 {
-				current.expiry, current.remainingBytes = now+affinityDuration, current.target.capacityBytes/affinityCapacityDivisor
+		isValid := now < current.expiry && current.remainingBytes > 0 && current.target.acceptsAppends(now) && current.target.getRank(now) == rankHealthy
+		if isValid && current.target.batchCount > 0 {
+			continue
+		}
+		selected := current.target
+		if !isValid {
+			selected = p.selectTarget(u.class, worst, now)
+		}
+		if selected = p.preferShorterQueue(selected, u.class, now); !isValid || selected != current.target {
+			*current = affinity{target: selected}
+			if selected != nil && u.bodyCount > 1 {
+				current.expiry, current.remainingBytes = now+affinityDuration, selected.capacityBytes/affinityCapacityDivisor
 			}
-			return current.target
 		}
-		if current.target.batchCount == 0 {
-			current.remainingBytes -= u.recordCount * record.Size
-			return current.target
-		}
+		current.remainingBytes -= u.recordCount * record.Size
+		return selected
 	}
-	return p.selectTarget(u.class, worst, now)
+	return p.preferShorterQueue(p.selectTarget(u.class, worst, now), u.class, now)
+}
+
+// preferShorterQueue returns first, which may be nil, or a second random volume whose servers have recently answered
+// at least minLag sooner. A server that has had no batch recently is assumed to be like the faster server of first.
+func (p *placer) preferShorterQueue(first *target, class clustermap.VolumeClass, now time.Duration) *target {
+	if first == nil || first.getDelay(now, 0) < minLag {
+		return first
+	}
+	unknownDelay := min(first.servers[0].getDelay(now, 0), first.servers[1].getDelay(now, 0))
+	if second := p.selectTarget(class, rankHealthy, now); second != nil && second.getDelay(now, unknownDelay)+minLag <= first.getDelay(now, unknownDelay) {
+		return second
+	}
+	return first
 }
 
 // placeUpload returns a new address for u, or a nil target if no volume is at least as healthy as worst.

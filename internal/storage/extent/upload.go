@@ -158,7 +158,9 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, er
 	now, server := a.runtime.Now(), answered.servers[index]
 	answered.pending[index], answered.latencies[index] = false, now-answered.sentAt
 	if err == nil {
-		server.acknowledgedAt = now
+		if server.acknowledgedAt = now; u.reservation == nil {
+			server.batchLatency, server.batchTime = answered.latencies[index], now
+		}
 	}
 	if answered.overdue {
 		server.overdueCount.Add(-1)
