@@ -56,3 +56,14 @@ Two runs of 12 s logged each garbage collection and each 100 ms with slow reques
 
 A scheduler slice of 0.5 ms (`sched_runtime`), so that a loop waits less behind a collection, gave 34 ms and a collapse. With `GOGC=1000`, and so no collection in gateways or backend servers, it was 54 ms and a collapse,
 since a growing heap takes page faults. Each of those runs followed one of the above on the slowing machine, so they show no gain, and prove no loss.
+
+## One client
+
+A lone create crosses about ten halted cores. A third of each role's CPU time then goes to wake-ups, and the rest is flat, as after a cold start.
+
+| Trial, on a busy machine | Median of each run, ms | Beside it | The floor |
+|---|---|---|---|
+| No placement | 2.75, 2.77 | 2.99, 2.72 | 1.99, 1.71 |
+| A gateway polls its own core for 2 ms instead of sleeping | 2.34, 2.06, 2.64 | 2.37, 2.62, 2.48 | 1.98, 1.61, 2.35 |
+
+Neither gained beyond the noise, and polling took five times the gateway's CPU time.

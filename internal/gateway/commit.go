@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -35,20 +34,17 @@ type pendingWrite struct {
 	permit       flow.Permit
 }
 
-// pendingWrites recycles the writes of PutObject, which would otherwise be half of a gateway's garbage.
-var pendingWrites = sync.Pool{New: func() any { return new(pendingWrite) }}
-
-// recycle releases the permit. Nothing may refer to write afterwards: rpc has encoded each of its calls.
-func (write *pendingWrite) recycle() {
+// recycleWrite releases the permit. Nothing may refer to write afterwards: rpc has encoded each of its calls.
+func (g *Gateway) recycleWrite(write *pendingWrite) {
 	write.permit.Release()
 	*write = pendingWrite{}
-	pendingWrites.Put(write)
+	g.pendingWrites.Put(write)
 }
 
 // beginWrite stamps a request with its ID and the cluster time of its arrival (R16), and admits it. The caller must
 // release the write's permit. bodyBytes is the size of the body that the request has sent or will send.
 func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operation, scope requestScope, bodyBytes int64) (*pendingWrite, error) {
-	write := pendingWrites.Get().(*pendingWrite)
+	write := g.pendingWrites.Get().(*pendingWrite)
 	*write = pendingWrite{name: input.Name, Write: metadatarpc.Write{
 		Operation: operation, AccessKeyID: input.AccessKeyID, Administrator: input.Administrator, Conditions: input.Conditions,
 	}}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -87,13 +88,17 @@ type Gateway struct {
 
 	contention    contentionTable
 	replaceMemory *sched.Semaphore
-	readerID      metadatarpc.ReaderID
+	// pendingWrites and pendingLookups recycle what would otherwise be half of a gateway's garbage. They are
+	// not global, because a simulated crash unwinds a task while the dead gateway still refers to its permit.
+	pendingWrites, pendingLookups sync.Pool
+	readerID                      metadatarpc.ReaderID
 }
 
 // New returns a Gateway.
 func New(dependencies Dependencies, options Options) *Gateway {
 	runtime := dependencies.Endpoint.Runtime
 	return &Gateway{
+		pendingWrites: sync.Pool{New: func() any { return new(pendingWrite) }}, pendingLookups: sync.Pool{New: func() any { return new(pendingLookup) }},
 		buckets: dependencies.Buckets, endpoint: dependencies.Endpoint, watcher: dependencies.Watcher,
 		data: dependencies.Data, router: metadataclient.NewRouter(dependencies.Endpoint, dependencies.Watcher), options: options,
 		contention: contentionTable{runtime: runtime, options: &options}, replaceMemory: sched.NewSemaphore(runtime, options.MaxReplaceBytes),

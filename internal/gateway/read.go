@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
@@ -20,11 +19,9 @@ type pendingLookup struct {
 	permit  flow.Permit
 }
 
-var pendingLookups = sync.Pool{New: func() any { return new(pendingLookup) }}
-
-func (lookup *pendingLookup) recycle() {
+func (g *Gateway) recycleLookup(lookup *pendingLookup) {
 	*lookup = pendingLookup{}
-	pendingLookups.Put(lookup)
+	g.pendingLookups.Put(lookup)
 }
 
 // HeadObject is LookUpObject as a step of a request that is already admitted.
@@ -38,8 +35,8 @@ func (g *Gateway) LookUpObject(input object.LookupInput) (*object.Object, error)
 }
 
 func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool) (*object.Object, error) {
-	lookup := pendingLookups.Get().(*pendingLookup)
-	defer lookup.recycle()
+	lookup := g.pendingLookups.Get().(*pendingLookup)
+	defer g.recycleLookup(lookup)
 	lookup.IncludeWriter = input.IncludeWriter
 	name, request := input.Name, &lookup.request
 	request.Lookup, request.Client, request.Authorization = &lookup.Lookup, input.Client, input.Authorization

@@ -23,7 +23,7 @@ func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) 
 	if err != nil {
 		return object.WriteResult{}, err
 	}
-	defer write.recycle()
+	defer g.recycleWrite(write)
 	write.Object.Attributes.Headers = input.Headers
 	if g.reserveReplaceBuffer(input) {
 		outcome, err := g.putReplace(write, input)
