@@ -75,7 +75,7 @@ func (d *memoryData) Open(pieces []object.Piece, offset, length int64) (io.ReadC
 		}
 		content = append(content, d.bodies[piece.Extent]...)
 	}
-	return io.NopCloser(bytes.NewReader(content[offset : offset+length])), nil
+	return io.NopCloser(io.LimitReader(bytes.NewReader(content[offset:]), length)), nil
 }
 
 func (d *memoryData) CacheBody(piece object.Piece, body []byte) {

@@ -14,7 +14,6 @@ const pacedBytes = 256 << 10
 // while it waits for those servers, so a slow client takes no capacity from anyone. Its zero value paces nothing.
 type transfer struct {
 	gateway *Gateway
-	client  object.Client
 	permit  flow.Permit
 	// unpacedBytes is what has passed since the permit was last taken.
 	unpacedBytes int
@@ -22,17 +21,18 @@ type transfer struct {
 
 // startTransfer returns nil once t holds a permit of gate for the first bytes of a body of size.
 func (g *Gateway) startTransfer(t *transfer, gate *flow.Gate, tenant flow.Tenant, client object.Client, size int64) error {
-	*t = transfer{gateway: g, client: client, permit: flow.Permit{Destination: gate, Tenant: tenant, Cost: computeBodyCost(size)}}
+	*t = transfer{gateway: g, permit: flow.Permit{Destination: gate, Tenant: tenant, Cost: computeBodyCost(size)}}
 	return g.convertAdmissionError(t.permit.Acquire(g.getHoldDeadline()), &t.permit, client)
 }
 
-// countBytes takes the permit, which must be released, once pacedBytes have passed.
+// countBytes takes the permit, which must be released, once pacedBytes have passed. It ignores a hang-up,
+// which may be a half-close: the transfer of a client that has left fails by itself.
 func (t *transfer) countBytes(byteCount int) error {
 	if t.unpacedBytes += byteCount; t.unpacedBytes < pacedBytes || t.gateway == nil {
 		return nil
 	}
 	t.permit.Cost, t.unpacedBytes = t.unpacedBytes/bodyBytesPerCost, 0
-	return t.gateway.continueRequest(&t.permit, t.client)
+	return t.gateway.continueRequest(&t.permit, nil)
 }
 
 // uploadReader is a client's body. The storage servers have the time between its reads.
