@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # The cluster of scripts/bench-overload, whose processes can be restricted and restarted. Source bench.sh first.
 
-declare -A default_quotas=([gateway]=12 [metadata]=4 [storage]=4 [backend]=2)
+declare -A default_quotas=([gateway]=27 [metadata]=6 [storage]=7 [backend]=4)
 quota_percent=${QUOTA:-${default_quotas[$bottleneck_role]}}
 readonly quota_period_microseconds=20000
 cgroup_parent=${CGROUP_PARENT:-/sys/fs/cgroup/cpu$(awk -F: '$2 ~ /(^|,)cpu(,|$)/ { print $3 }' /proc/self/cgroup)}

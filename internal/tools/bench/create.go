@@ -117,6 +117,9 @@ func (c *creator) raceCreates(w *worker, number uint64) string {
 	var winnerETags []string
 	var refusalCount int
 	var group sync.WaitGroup
+	startTime := time.Now()
+	// A cache may evict the winner during a slow race, after which another create wins or a read finds nothing.
+	mayBeRemoved := func() bool { return c.lifetimes != nil && time.Since(startTime) >= w.options.MinimumAge }
 	firstEndpointIndex := 1 + w.random.IntN(1<<30)
 	for variant := range racerCount {
 		racer := w.racers.Get().(*worker)
@@ -141,12 +144,19 @@ func (c *creator) raceCreates(w *worker, number uint64) string {
 	}
 	group.Wait()
 	w.scheduledTime = time.Time{}
-	if len(winnerETags) > 1 || refusalCount == racerCount {
+	if len(winnerETags) > 1 && !mayBeRemoved() || refusalCount == racerCount {
 		w.recorder.recordViolation(fmt.Errorf("%d racing creates of key %q had %d winners", racerCount, c.source.getKey(number), len(winnerETags)))
 	}
 	if len(winnerETags) != 1 {
 		return ""
 	}
-	w.readArtifact(http.MethodGet, c.source, knownArtifact{number: number, etag: winnerETags[0]})
+	switch {
+	case !w.sendRequest(operationGet, &s3client.Request{Method: http.MethodGet, Key: c.source.getKey(number)}):
+	case w.response.Status == http.StatusNotFound && mayBeRemoved():
+		w.sample.operation = operationMiss
+		w.finishRequest(nil)
+	default:
+		w.finishRequest(c.source.checkRead(http.MethodGet, number, &w.response, winnerETags[0], &w.body))
+	}
 	return winnerETags[0]
 }

@@ -65,3 +65,17 @@ func TestSteadyWorkloadChecksRemovals(t *testing.T) {
 		})
 	}
 }
+
+// A store that ignores If-None-Match, or reads the previous version, answers a race as a cache does that has evicted the winner.
+func TestRaceAllowsEvictionOnlyAfterTheMinimumAge(t *testing.T) {
+	for _, defect := range []s3mock.Defect{s3mock.DefectIgnoredIfAbsent, s3mock.DefectStaleRead} {
+		for minimumAge, expectsViolation := range map[time.Duration]bool{time.Nanosecond: false, time.Hour: true} {
+			server, options := s3mock.Start(t), getTestOptions(WorkloadSteady)
+			server.SetDefect(defect)
+			options.MinimumAge, options.Prefill, options.Count, options.Duration, options.Concurrency = minimumAge, 0, 100, 0, 1
+			options.DuplicateRatio, options.ManifestRatio, options.ReadRatio = 1, 0, 0
+			report := requireRun(t, server.NewClient(t), options)
+			require.Equal(t, expectsViolation, report.Violations.Count > 0, "%s with minimum age %v: %v", defect, minimumAge, report.Violations)
+		}
+	}
+}
