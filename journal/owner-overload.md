@@ -61,7 +61,8 @@ indexes: about 6 MB for 1.8 million entries. An evicted object remains an outcom
 The collector's slack doubles that. The index cache also took 43 MB for a nominal 32 MiB, because its pages grew by `append`.
 
 The filters cannot be evicted, since every create probes them. So the cache now yields their memory, down to a quarter of its size, and sizes each page by its predecessor.
-At the default of 256 MiB, memory is level up to about 50 million entries on one owner, and grows by about 4 bytes for each further one.
+In the same run afterwards, the cache fell from 29 to 18 MB between minutes three and eight while the filters grew, and the live heap was 334 and 333 MB, ballast included.
+By calculation, memory at the default of 256 MiB is level up to about 50 million entries on one owner, and grows by about 4 bytes for each further one.
 
 ## The circuit breaker stays
 
