@@ -89,7 +89,7 @@ func (e *changeExecutor) waitForOwners(published *clustermap.Map, change *contro
 	if enforced := e.enforced.Load(); enforced != nil && enforced.FindOutcome(change.Request.ID) != nil {
 		return nil
 	}
-	if err := metadataclient.WaitForOwners(e.endpoint, e.watcher, published.Version, e.options.BarrierTimeout); err != nil {
+	if err := metadataclient.WaitForOwners(e.endpoint, e.watcher, published.Version, barrierTimeout); err != nil {
 		return fmt.Errorf("%w: wait for the owners to use map version %d: %s", object.ErrUnavailable, published.Version, err.Error())
 	}
 	e.enforced.Store(published)
@@ -98,7 +98,7 @@ func (e *changeExecutor) waitForOwners(published *clustermap.Map, change *contro
 
 // checkBucket succeeds once every owner uses a map of at least version.
 func (e *changeExecutor) checkBucket(bucket clustermap.BucketID, version clustermap.Version) (empty bool, err error) {
-	empty, err = metadataclient.CheckBucket(e.endpoint, e.watcher, bucket, version, e.options.BarrierTimeout)
+	empty, err = metadataclient.CheckBucket(e.endpoint, e.watcher, bucket, version, barrierTimeout)
 	if err != nil {
 		return false, fmt.Errorf("%w: check bucket ID=%d: %s", object.ErrUnavailable, bucket, err.Error())
 	}
@@ -127,7 +127,7 @@ func (e *changeExecutor) commitChange(change *controllerrpc.Change) (*clustermap
 	if rejection != nil || published.FindOutcome(change.Request.ID) != nil {
 		return published, rejection
 	}
-	e.committed.WaitUntil(e.runtime, e.options.BarrierTimeout, func() bool {
+	e.committed.WaitUntil(e.runtime, barrierTimeout, func() bool {
 		bucket := e.maps.getMap().FindBucketByName(change.Name)
 		return bucket == nil || !bucket.Condemned
 	})

@@ -2,6 +2,17 @@ package controller
 
 import "time"
 
+const (
+	// startupDelay is how long shards stay unassigned after a cold start, so that all servers can join first.
+	startupDelay = 250 * time.Millisecond
+	// barrierTimeout limits one check of a bucket by all owners.
+	barrierTimeout = 4 * time.Second
+	// storagePollInterval is the interval between status calls to a storage server. It grows with their number.
+	storagePollInterval = 250 * time.Millisecond
+	// maxCopiesPerServer limits the concurrent copies from, and separately to, one storage server.
+	maxCopiesPerServer = 2
+)
+
 // Options holds the tunables of a Controller. Every metadata server should have the same values.
 type Options struct {
 	// ShardCount is used only when the first map is created. It is 1 to 65,535.
@@ -16,8 +27,6 @@ type Options struct {
 	LoadInterval time.Duration
 	// MinHotShardRate is the positive rate of requests per second below which a shard has no extra weight.
 	MinHotShardRate float64
-	// StartupDelay is how long shards stay unassigned after a cold start, so that all servers can join first.
-	StartupDelay time.Duration
 	// ClusterTimeStep is the longest interval between two maps.
 	ClusterTimeStep time.Duration
 	// OutcomeRetention is the retry window of P4.
@@ -26,20 +35,14 @@ type Options struct {
 	RequestAgeLimit time.Duration
 	// StampMargin is the age above which a request is refused. Outcomes are kept that much longer (R16).
 	StampMargin time.Duration
-	// BarrierTimeout limits one check of a bucket by all owners.
-	BarrierTimeout time.Duration
 	// MaintenanceInterval separates the rounds that delete sealed logs and old maps.
 	MaintenanceInterval time.Duration
 
 	VolumeCapacityBytes int64
-	// StoragePollInterval is the interval between status calls to a storage server. It grows with their number.
-	StoragePollInterval time.Duration
 	// StorageTimeout limits a call to a storage server. Two timeouts in sequence mark it as down.
 	StorageTimeout time.Duration
 	// RepairDelay is how long a storage server must be down before its volumes are copied to others.
 	RepairDelay time.Duration
-	// MaxCopiesPerServer limits the concurrent copies from, and separately to, one storage server.
-	MaxCopiesPerServer int
 }
 
 // GetDefaultOptions returns the default Options.
@@ -50,17 +53,13 @@ func GetDefaultOptions() Options {
 		MaxConcurrentMoves:  8,
 		LoadInterval:        2 * time.Second,
 		MinHotShardRate:     500,
-		StartupDelay:        250 * time.Millisecond,
 		ClusterTimeStep:     2 * time.Second,
 		OutcomeRetention:    time.Hour,
 		StampMargin:         5 * time.Minute,
-		BarrierTimeout:      4 * time.Second,
 		MaintenanceInterval: 5 * time.Second,
 		VolumeCapacityBytes: 1 << 30,
-		StoragePollInterval: 250 * time.Millisecond,
 		StorageTimeout:      time.Second,
 		RepairDelay:         time.Minute,
-		MaxCopiesPerServer:  2,
 	}
 }
 

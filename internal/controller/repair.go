@@ -69,7 +69,7 @@ func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view 
 		if job.progress.Done {
 			transitions = append(transitions, func(draft *clustermap.Draft) { r.publishCopy(draft, job) })
 		}
-		if job.progress.Done || job.failedAt != 0 && view.now-job.failedAt > copyRetryPollCount*r.options.StoragePollInterval {
+		if job.progress.Done || job.failedAt != 0 && view.now-job.failedAt > copyRetryPollCount*storagePollInterval {
 			delete(r.jobs, id)
 		}
 	}
@@ -132,14 +132,14 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 	partnersByServer := map[*serverState][]*serverState{}
 	for _, move := range moves {
 		source := policy.selectSource(move)
-		if source == nil || r.jobs[move.volume.ID] != nil || sourceCounts[source.Name] >= r.options.MaxCopiesPerServer {
+		if source == nil || r.jobs[move.volume.ID] != nil || sourceCounts[source.Name] >= maxCopiesPerServer {
 			continue
 		}
 		if _, found := partnersByServer[move.kept]; !found {
 			partnersByServer[move.kept] = listPartners(targets, move.kept)
 		}
 		partnersByServer[move.kept] = slices.DeleteFunc(partnersByServer[move.kept], func(server *serverState) bool {
-			return targetCounts[server.Name] >= r.options.MaxCopiesPerServer
+			return targetCounts[server.Name] >= maxCopiesPerServer
 		})
 		candidates := slices.DeleteFunc(slices.Clone(partnersByServer[move.kept]), func(server *serverState) bool { return !move.acceptsTarget(server) })
 		candidates = preferServers(candidates, func(server *serverState) bool { return server.status.FreeBytes >= move.volume.CapacityBytes })
@@ -153,7 +153,7 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 
 // startRebalance starts no copy while one with a more urgent reason runs.
 func (r *repairer) startRebalance(ctx context.Context, current *clustermap.Map, view storageView) {
-	planner := newRebalancer(view, r.options.MaxCopiesPerServer)
+	planner := newRebalancer(view, maxCopiesPerServer)
 	for _, job := range r.jobs {
 		if job.reason == moveForRebalance {
 			planner.addCopy(&job.volume, job.previous, job.target.Name)
@@ -182,7 +182,7 @@ func (r *repairer) startCopy(ctx context.Context, current *clustermap.Map, move 
 func (r *repairer) runCopy(ctx context.Context, job *copyJob) error {
 	request := &storagerpc.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, Source: job.source}
 	failureCount := 0
-	for delay := minRoundInterval; ctx.Err() == nil; delay = min(2*delay, r.options.StoragePollInterval) {
+	for delay := minRoundInterval; ctx.Err() == nil; delay = min(2*delay, storagePollInterval) {
 		reply, err := storagerpc.Copy.Call(r.endpoint, job.target.GetPeer(), r.options.StorageTimeout, request)
 		switch {
 		case err == nil && reply.Partial && job.reason < moveForFailedDisk:

@@ -97,7 +97,7 @@ func (s *storageManager) runRounds(ctx context.Context) {
 			pause += time.Duration(len(current.Volumes))*roundIntervalPerVolume + time.Duration(len(current.StorageServers))*roundIntervalPerServer
 		}
 		s.runtime.Sleep(pause)
-		s.wakeRound.Wait(s.options.StoragePollInterval/2 - minRoundInterval)
+		s.wakeRound.Wait(storagePollInterval/2 - minRoundInterval)
 	}
 }
 
@@ -107,7 +107,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 	defer s.stateMutex.Unlock()
 	maps.DeleteFunc(s.servers, func(name string, _ *serverState) bool { return current.FindStorageServer(name) == nil })
 	now := s.runtime.Now()
-	interval := max(s.options.StoragePollInterval, time.Duration(len(current.StorageServers))*pollIntervalPerServer)
+	interval := max(storagePollInterval, time.Duration(len(current.StorageServers))*pollIntervalPerServer)
 	for index, server := range current.StorageServers {
 		state := s.servers[server.Name]
 		if state == nil || state.BootID != server.BootID {

@@ -112,7 +112,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 		draft.AddMember(t.dependencies.Node, t.self)
 	}
 	if known == nil || known.FindMember(t.self) == nil {
-		t.ownership.assignAt = t.ownership.startedAt + t.options.StartupDelay
+		t.ownership.assignAt = t.ownership.startedAt + startupDelay
 	}
 	t.ownership.isRoleSuspect = slices.ContainsFunc(draft.Members, func(member clustermap.Member) bool { return member.Slow })
 	draft.Controller = t.self

@@ -45,7 +45,7 @@ func (g *Gateway) findPermission(isPermitted func(*clustermap.Map) bool) (cluste
 		}
 	}
 	runtime := g.endpoint.Runtime
-	deadline := runtime.Now() + g.options.HoldTimeout
+	deadline := g.getHoldDeadline()
 	latest, err := g.refreshMap()
 	for err != nil && g.watcher.GetMap() != nil && runtime.Now() < deadline {
 		latest, err = g.refreshMap() // The watcher limits the rate of its reads after a failure.

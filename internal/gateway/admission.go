@@ -143,7 +143,7 @@ func (g *Gateway) continueRequest(permit *flow.Permit, client object.Client) err
 }
 
 func (g *Gateway) getHoldDeadline() time.Duration {
-	return g.endpoint.Runtime.Now() + g.options.HoldTimeout
+	return g.endpoint.Runtime.Now() + holdTimeout
 }
 
 // convertAdmissionError releases permit unless it returns nil. err is the result of waiting for it.

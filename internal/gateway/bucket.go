@@ -26,7 +26,7 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 	}
 	write.Object.Creator.ID = g.deriveRequestID(&object.Write{Caller: caller, Name: object.Name{Bucket: name}}, requestScope{operation: nameCreateBucket})
 	request := &metadatarpc.Request{Bucket: clustermap.NoBucket, Key: name, Write: write}
-	reply, err := g.router.Call(latest.GetShardID(request.Bucket, name), request, g.endpoint.Runtime.Now()+g.options.HoldTimeout)
+	reply, err := g.router.Call(latest.GetShardID(request.Bucket, name), request, g.getHoldDeadline())
 	if err != nil {
 		return err
 	}

@@ -179,7 +179,7 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite) (*metadatarpc.Reply, e
 
 // movePieces uploads the body again from its first copy, since the client's stream is consumed (R19).
 func (g *Gateway) movePieces(write *pendingWrite, ownerVersion clustermap.Version) error {
-	g.watcher.WaitForVersion(ownerVersion, g.options.HoldTimeout)
+	g.watcher.WaitForVersion(ownerVersion, holdTimeout)
 	reader, err := g.data.Open(write.Object.Pieces, 0, write.Object.Size)
 	if err != nil {
 		return err

@@ -18,11 +18,12 @@ import (
 
 const bucketRetryDelay = 20 * time.Millisecond
 
+// holdTimeout is how long a request is held and re-routed while its key is
+// unavailable. It exceeds the 10 s of P5, and is below clients' 30 s timeouts.
+const holdTimeout = 12 * time.Second
+
 // Options tunes a Gateway.
 type Options struct {
-	// HoldTimeout is how long a request is held and re-routed while its key is
-	// unavailable. It exceeds the 10 s of P5, and is below clients' 30 s timeouts.
-	HoldTimeout time.Duration
 	// RefusalInterval is the minimum time between replaces of one key whose If-Match is known to be stale, and
 	// MaxRefusalDelay limits their wait. See journal/contended-replaces.md.
 	RefusalInterval, MaxRefusalDelay time.Duration
@@ -35,7 +36,7 @@ type Options struct {
 // GetDefaultOptions returns the production options.
 func GetDefaultOptions() Options {
 	return Options{
-		HoldTimeout: 12 * time.Second, RefusalInterval: 500 * time.Microsecond, MaxRefusalDelay: 100 * time.Millisecond, MaxReplaceBytes: 64 << 20,
+		RefusalInterval: 500 * time.Microsecond, MaxRefusalDelay: 100 * time.Millisecond, MaxReplaceBytes: 64 << 20,
 		ListSkipLimit: metadataclient.DefaultSkipLimit,
 	}
 }

@@ -30,8 +30,8 @@ func (r *replicator) handleCopy(request *storagerpc.CopyRequest) (*storagerpc.Co
 		return nil, fmt.Errorf("%w: volume=%d changed_at=%d map_version=%d", storagerpc.ErrStaleCopy, request.Volume, request.ChangedAt, r.table.clusterMap.Version)
 	}
 	v := r.table.findVolume(request.Volume)
-	if (v == nil || !v.taskRunning && v.copyProgress.doneAt != request.ChangedAt) && r.tasks.taskCounts[copyPool] >= r.options.MaxConcurrentCopies {
-		return nil, fmt.Errorf("%w: MaxConcurrentCopies=%d", rpc.ErrOverloaded, r.options.MaxConcurrentCopies)
+	if (v == nil || !v.taskRunning && v.copyProgress.doneAt != request.ChangedAt) && r.tasks.taskCounts[copyPool] >= maxConcurrentCopies {
+		return nil, fmt.Errorf("%w: %d copies are in progress", rpc.ErrOverloaded, maxConcurrentCopies)
 	}
 	if v = r.table.addVolume(request.Volume); v.removed {
 		return nil, fmt.Errorf("%w: an earlier replica of volume %d is being deleted", storagerpc.ErrNotReady, v.id)

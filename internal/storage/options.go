@@ -2,6 +2,9 @@ package storage
 
 import "time"
 
+// maxConcurrentCopies limits the volumes that are being copied to the server.
+const maxConcurrentCopies = 4
+
 // Options holds the tunables of a Server.
 type Options struct {
 	// ReserveBytes is the disk space that the server leaves free.
@@ -22,8 +25,6 @@ type Options struct {
 	// SealDelay is how long a replica accepts appends after a map has sealed its
 	// volume, so that gateways learn of the replacement first. Safety does not depend on it.
 	SealDelay time.Duration
-	// MaxConcurrentCopies limits the volumes that are being copied to the server.
-	MaxConcurrentCopies int
 	// TransferBytesPerSecond limits copies, catch-up and repair to the server, together.
 	TransferBytesPerSecond int64
 	// PeerTimeout limits one call to another storage server.
@@ -45,7 +46,6 @@ func GetDefaultOptions() Options {
 		MaxOpenFiles:           4096,
 		PrewriteBytes:          256 << 10,
 		SealDelay:              2 * time.Second,
-		MaxConcurrentCopies:    4,
 		TransferBytesPerSecond: 64 << 20,
 		PeerTimeout:            3 * time.Second,
 		ScrubDelay:             30 * time.Second,

@@ -128,7 +128,7 @@ func (p *peer) runHeartbeats() {
 	for s.ctx.Err() == nil {
 		if !r.isActive() {
 			p.updateState(func(state *peerState) { *state = peerState{} })
-			p.wake.Wait(s.options.HeartbeatInterval)
+			p.wake.Wait(heartbeatInterval)
 			continue
 		}
 		boot, destination := r.membership.Load().Boots[p.position], s.directory.GetPeer(r.members[p.position])
@@ -144,7 +144,7 @@ func (p *peer) runHeartbeats() {
 		r.excludeSilentPeers()
 		r.updateSpaceLevel()
 		if r.isCaughtUp(r.membership.Load()) {
-			p.wake.Wait(s.options.HeartbeatInterval)
+			p.wake.Wait(heartbeatInterval)
 		} else {
 			p.wake.Wait(s.options.RetryInterval)
 		}

@@ -72,7 +72,7 @@ func (s *Server) runCopies() {
 				replica.markCopied(current)
 			}
 			previousDuration = sched.Forever
-			s.copyWake.Wait(s.options.HeartbeatInterval)
+			s.copyWake.Wait(heartbeatInterval)
 		}
 	}
 }

@@ -75,17 +75,16 @@ func (p *mergeSource) mergeGroups(groups []*group, onMerged func(*group)) error 
 // keys that were deleted here. Only the keys of differing buckets are listed.
 // A corrupt value or a full disk fails the merge, but only after the last page.
 func (p *mergeSource) mergeGroup(replica *group) error {
-	s := p.server
 	var deferredErr error
 	request := &backendrpc.DiffRequest{Route: p.route, Group: uint16(replica.id), Buckets: replica.getBuckets()}
 	for {
-		page, err := callSource(p, backendrpc.Diff, s.options.FetchTimeout, request)
+		page, err := callSource(p, backendrpc.Diff, fetchTimeout, request)
 		if err != nil {
 			return err
 		}
 		missingKeys, tombstones := classifyEntries(replica, page.Entries)
 		for chunk := range slices.Chunk(tombstones, backendrpc.MaxDeleteKeys) {
-			if _, err := callSource(p, backendrpc.Repair, s.options.FetchTimeout, &backendrpc.RepairRequest{Route: p.route, Tombstones: chunk}); err != nil {
+			if _, err := callSource(p, backendrpc.Repair, fetchTimeout, &backendrpc.RepairRequest{Route: p.route, Tombstones: chunk}); err != nil {
 				return err
 			}
 		}
@@ -128,7 +127,7 @@ func (p *mergeSource) fetchValues(replica *group, keys []string) (int, error) {
 	if err := s.store.CheckSpace(replica.id.GetClass()); err != nil {
 		return 0, err
 	}
-	reply, err := callSource(p, backendrpc.Fetch, s.options.FetchTimeout, &backendrpc.FetchRequest{Route: p.route, Keys: keys})
+	reply, err := callSource(p, backendrpc.Fetch, fetchTimeout, &backendrpc.FetchRequest{Route: p.route, Keys: keys})
 	if err != nil {
 		return 0, err
 	}

@@ -5,6 +5,15 @@ import "time"
 // shutdownPollInterval bounds the time that an idle goroutine takes to observe cancellation.
 const shutdownPollInterval = time.Second
 
+const (
+	// fetchTimeout limits a call to a peer that transfers values.
+	fetchTimeout = 5 * time.Second
+	// heartbeatInterval is the period between heartbeats to a peer.
+	heartbeatInterval = 250 * time.Millisecond
+	// maxMovingSlots limits the slots that move at a time.
+	maxMovingSlots = 16
+)
+
 // Options tunes a Server.
 type Options struct {
 	// MaxFetchBytes is the size at which a reply to a peer's fetch is cut. The event loop copies it.
@@ -12,17 +21,14 @@ type Options struct {
 	// FetchBytesPerSecond limits the index values that the server copies from all peers together.
 	// Control and log values are not limited: they are small, and every write needs their quorums.
 	FetchBytesPerSecond int64
-	// PeerTimeout limits a call to a peer that transfers no values, and FetchTimeout one that does.
-	PeerTimeout  time.Duration
-	FetchTimeout time.Duration
+	// PeerTimeout limits a call to a peer that transfers no values.
+	PeerTimeout time.Duration
 	// RetryInterval is the period between attempts to catch up.
 	RetryInterval time.Duration
 	// AntiEntropyInterval is the period between merges from a peer, once caught up.
 	AntiEntropyInterval time.Duration
 	// TombstoneRetention is the minimum time for which a tombstone suppresses late puts.
 	TombstoneRetention time.Duration
-	// HeartbeatInterval is the period between heartbeats to a peer.
-	HeartbeatInterval time.Duration
 	// ExclusionDelay is how long a peer must fail to answer before it is excluded. A refused connection
 	// needs no delay. An excluded server needs both peers to count again, so a short pause should not exclude it.
 	ExclusionDelay time.Duration
@@ -31,8 +37,6 @@ type Options struct {
 	StallTimeout      time.Duration
 	// ScrubPeriod is the time in which the server reads and verifies all of its values.
 	ScrubPeriod time.Duration
-	// MaxMovingSlots limits the slots that move at a time.
-	MaxMovingSlots int
 	// AcceptsLoss lets an emptied or old disk catch up in a replica set that has only one other disk left (R24),
 	// and a disk that is known to be old catch up without a peer that an operator excludes (R25).
 	AcceptsLoss bool
@@ -44,15 +48,12 @@ func GetDefaultOptions() Options {
 		MaxFetchBytes:       1 << 20,
 		FetchBytesPerSecond: 64 << 20,
 		PeerTimeout:         time.Second,
-		FetchTimeout:        5 * time.Second,
 		RetryInterval:       50 * time.Millisecond,
 		AntiEntropyInterval: 5 * time.Second,
 		TombstoneRetention:  10 * time.Second,
-		HeartbeatInterval:   250 * time.Millisecond,
 		ExclusionDelay:      4 * time.Second,
 		DiskProbeInterval:   time.Second,
 		StallTimeout:        3 * time.Second,
 		ScrubPeriod:         24 * time.Hour,
-		MaxMovingSlots:      16,
 	}
 }

@@ -45,7 +45,7 @@ func (r *replicaSet) runMerges() {
 			runtime.Sleep(s.options.RetryInterval)
 			continue
 		}
-		r.wake.Wait(s.options.HeartbeatInterval)
+		r.wake.Wait(heartbeatInterval)
 	}
 }
 

@@ -110,7 +110,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, newScrubber(s).takeStep)
 	coordinator.Start(s.ctx, coordinator.Dependencies{
 		Endpoint: s.endpoint, Client: backendClient, Self: s.self, Logger: s.logger, IsSettled: s.isSettled,
-	}, options.MaxMovingSlots)
+	}, maxMovingSlots)
 	return s, nil
 }
 

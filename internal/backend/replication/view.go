@@ -138,7 +138,7 @@ func (s *Server) runLayoutUpdates() {
 		default:
 			s.requestLayouts(current)
 		}
-		s.layoutWake.Wait(s.options.HeartbeatInterval)
+		s.layoutWake.Wait(heartbeatInterval)
 	}
 }
 

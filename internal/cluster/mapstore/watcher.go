@@ -17,6 +17,9 @@ import (
 // calls that until the next map, and reads from the three backend servers that the election needs.
 const refreshIntervalPerServer = time.Millisecond
 
+// refreshTimeout limits a Refresh call.
+const refreshTimeout = 5 * time.Second
+
 // Options holds the tunables of a Watcher.
 type Options struct {
 	// PollInterval is the longest time between two reads of the newest version.
@@ -25,8 +28,6 @@ type Options struct {
 	MinimumInterval time.Duration
 	// StartupInterval replaces PollInterval until the first map is known.
 	StartupInterval time.Duration
-	// RefreshTimeout limits a Refresh call.
-	RefreshTimeout time.Duration
 	// MaxStaleness is the time since the last successful read after which a failed read makes CheckFreshness fail.
 	MaxStaleness time.Duration
 }
@@ -35,7 +36,7 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		PollInterval: time.Second, MinimumInterval: 20 * time.Millisecond, StartupInterval: 100 * time.Millisecond,
-		RefreshTimeout: 5 * time.Second, MaxStaleness: 5 * time.Second,
+		MaxStaleness: 5 * time.Second,
 	}
 }
 
@@ -165,7 +166,7 @@ func (w *Watcher) Refresh() (*clustermap.Map, error) {
 	w.mutex.Unlock()
 	w.wake.Notify()
 	var err error
-	finished := w.progress.WaitUntil(w.runtime, w.options.RefreshTimeout, func() bool {
+	finished := w.progress.WaitUntil(w.runtime, refreshTimeout, func() bool {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if err = w.lastError; w.succeededRead >= required {
@@ -174,7 +175,7 @@ func (w *Watcher) Refresh() (*clustermap.Map, error) {
 		return w.finishedCount >= required
 	})
 	if !finished {
-		return nil, fmt.Errorf("refresh the cluster map: no reply from the backend within timeout=%s", w.options.RefreshTimeout)
+		return nil, fmt.Errorf("refresh the cluster map: no reply from the backend within timeout=%s", refreshTimeout)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("refresh the cluster map: %w", err)

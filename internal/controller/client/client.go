@@ -22,6 +22,9 @@ const (
 	requestIDBytes = 16
 	minRetryDelay  = 10 * time.Millisecond
 	maxRetryDelay  = 200 * time.Millisecond
+	// gatewayHeartbeatInterval must be well below the controller's lease duration.
+	gatewayHeartbeatInterval = 500 * time.Millisecond
+	storageHeartbeatInterval = 2 * time.Second
 )
 
 // Options holds the tunables of a Client.
@@ -30,9 +33,6 @@ type Options struct {
 	RequestTimeout time.Duration
 	// AttemptTimeout limits a heartbeat, a probe and an operation's first attempt. Attempts after a timeout get twice as long.
 	AttemptTimeout time.Duration
-	// GatewayHeartbeatInterval must be well below the controller's lease duration.
-	GatewayHeartbeatInterval time.Duration
-	StorageHeartbeatInterval time.Duration
 	// PingInterval separates a gateway's pings of the members that the controller assigns to it.
 	PingInterval time.Duration
 	// Operator names the caller in the controller's log, for the changes that no access key signs.
@@ -43,7 +43,7 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		RequestTimeout: 10 * time.Second, AttemptTimeout: 750 * time.Millisecond,
-		GatewayHeartbeatInterval: 500 * time.Millisecond, StorageHeartbeatInterval: 2 * time.Second, PingInterval: 50 * time.Millisecond,
+		PingInterval: 50 * time.Millisecond,
 	}
 }
 

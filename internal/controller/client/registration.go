@@ -26,7 +26,7 @@ func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.N
 			Node: node, MapVersion: current.Version, Unreachable: unreachable, Pings: pings.takeCounts(),
 		}}, nil
 	}
-	c.startHeartbeats(ctx, heartbeatSource{interval: c.options.GatewayHeartbeatInterval, buildRequest: buildRequest, receiveReply: pings.setTargets, exit: exit})
+	c.startHeartbeats(ctx, heartbeatSource{interval: gatewayHeartbeatInterval, buildRequest: buildRequest, receiveReply: pings.setTargets, exit: exit})
 }
 
 // confirmUnreachable probes suspects and isolated members, which receive no

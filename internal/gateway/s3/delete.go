@@ -14,8 +14,6 @@ import (
 type deleteHandler struct {
 	store   deleteStore
 	runtime sched.Runtime
-	// concurrency is the count of keys that one request deletes at a time.
-	concurrency int
 }
 
 type deleteDocument struct {
@@ -75,13 +73,13 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 	if _, err := h.store.GetBucket(r.name.Bucket); err != nil {
 		return nil, err
 	}
-	if err := r.memory.grow(int64(min(len(entries), h.concurrency)) * deletionBytes); err != nil {
+	if err := r.memory.grow(int64(min(len(entries), deleteConcurrency)) * deletionBytes); err != nil {
 		return nil, err
 	}
 	caller := r.getCaller()
 	results := make([]*apiError, len(entries))
 	var failed atomic.Bool
-	return results, sched.RunParallel(h.runtime, len(entries), h.concurrency, func(index int) error {
+	return results, sched.RunParallel(h.runtime, len(entries), deleteConcurrency, func(index int) error {
 		if failed.Load() {
 			return nil
 		}

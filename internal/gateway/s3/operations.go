@@ -23,7 +23,7 @@ func newOperation(name, method string, scope scope, selector string, parameters 
 // that are less specific. Entry 0 collects the statistics of requests that match no operation.
 func newOperations(store Store, runtime sched.Runtime, options *Options) []operation {
 	reads, writes, uploads, lists := readHandler{store}, writeHandler{store}, uploadHandler{store}, listHandler{store}
-	deletes := deleteHandler{store: store, runtime: runtime, concurrency: options.DeleteConcurrency}
+	deletes := deleteHandler{store: store, runtime: runtime}
 	buckets := bucketHandler{store: store, region: options.Region}
 	return []operation{
 		{name: "Unknown", counters: new(operationCounters)},

@@ -20,6 +20,10 @@ const (
 	maxPageSize            = 1000
 	maxClockSkew           = 15 * time.Minute
 	maxPresignedLifetime   = 7 * 24 * time.Hour
+	// deleteConcurrency is the count of keys that one DeleteObjects request deletes at a time.
+	deleteConcurrency = 1000
+	// minBytesPerSecond is the lowest rate of a body transfer. See Options.StallTimeout.
+	minBytesPerSecond = 4 << 10
 )
 
 // Options configures a Server.
@@ -47,17 +51,14 @@ type Options struct {
 	// MaxBufferedBytes bounds the estimated memory of the reads, listings and received
 	// bodies in flight. The Store bounds the memory of the content that it writes.
 	MaxBufferedBytes int64
-	// DeleteConcurrency is the count of keys that one DeleteObjects request deletes at a time.
-	DeleteConcurrency int
 
 	// HeaderTimeout bounds the TLS handshake and the transmission of a request's headers.
 	HeaderTimeout time.Duration
 	// IdleTimeout closes a connection that has no request. It exceeds the timeouts of load
 	// balancers, which answer 502 if the gateway closes a connection while they reuse it.
 	IdleTimeout time.Duration
-	// StallTimeout bounds how far the client's side of a body transfer may fall behind MinBytesPerSecond.
-	StallTimeout      time.Duration
-	MinBytesPerSecond int
+	// StallTimeout bounds how far the client's side of a body transfer may fall behind minBytesPerSecond.
+	StallTimeout time.Duration
 	// RequestTimeout bounds the time from a request's arrival to the end of its transfers.
 	RequestTimeout time.Duration
 }
@@ -65,16 +66,14 @@ type Options struct {
 // GetDefaultOptions returns the production settings, with no credential.
 func GetDefaultOptions() Options {
 	return Options{
-		Region:            "us-east-1",
-		MaxConnections:    32768,
-		SpareConnections:  1024,
-		MaxBufferedBytes:  2 << 30,
-		DeleteConcurrency: 1000,
-		HeaderTimeout:     20 * time.Second,
-		IdleTimeout:       2 * time.Hour,
-		StallTimeout:      30 * time.Second,
-		MinBytesPerSecond: 4 << 10,
-		RequestTimeout:    time.Hour,
+		Region:           "us-east-1",
+		MaxConnections:   32768,
+		SpareConnections: 1024,
+		MaxBufferedBytes: 2 << 30,
+		HeaderTimeout:    20 * time.Second,
+		IdleTimeout:      2 * time.Hour,
+		StallTimeout:     30 * time.Second,
+		RequestTimeout:   time.Hour,
 	}
 }
 

@@ -31,6 +31,6 @@ func (t *transferTimer) beginTransfer() time.Time {
 }
 
 func (t *transferTimer) endTransfer(byteCount int) {
-	credit := time.Duration(byteCount) * time.Second / time.Duration(t.options.MinBytesPerSecond)
+	credit := time.Duration(byteCount) * time.Second / minBytesPerSecond
 	t.lag = max(0, t.lag+time.Since(t.beganAt)-credit)
 }

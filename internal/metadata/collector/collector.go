@@ -31,6 +31,9 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+// expirationsPerSecond limits each server's removals of single entries.
+const expirationsPerSecond = 20_000
+
 // Options holds the tunables of collection.
 type Options struct {
 	// Interval is the time between rounds of relocation, of the volume planner, and of a gateway's upload reports.
@@ -43,8 +46,6 @@ type Options struct {
 	RelocationBytesPerSecond int64
 	// RelocationPercent limits the pieces that a busy server relocates, for each 100 requests of clients, unless space is short.
 	RelocationPercent int
-	// ExpirationsPerSecond limits each server's removals of single entries.
-	ExpirationsPerSecond int64
 	// MinAgeMargin is the least that is added to an age limit. It exceeds the usual age of a process's map.
 	MinAgeMargin time.Duration
 
@@ -71,7 +72,6 @@ func GetDefaultOptions() Options {
 		ScannedEntriesPerSecond:  1_000_000,
 		RelocationBytesPerSecond: 64 << 20,
 		RelocationPercent:        10,
-		ExpirationsPerSecond:     20_000,
 		MinAgeMargin:             4 * time.Second,
 		GracePeriod:              30 * time.Second,
 		MaxLivePercent:           67,

@@ -29,7 +29,7 @@ type entryRemover struct {
 func newEntryRemover(shared *environment, scans *scanner) *entryRemover {
 	runtime := shared.Endpoint.Runtime
 	return &entryRemover{
-		environment: shared, scanner: scans, pipeline: newPipeline(runtime), throttle: sched.NewThrottle(runtime, shared.options.ExpirationsPerSecond),
+		environment: shared, scanner: scans, pipeline: newPipeline(runtime), throttle: sched.NewThrottle(runtime, expirationsPerSecond),
 		clearedShards: map[groupReference]map[clustermap.ShardID]bool{},
 	}
 }

@@ -209,11 +209,6 @@ func (c *Connection) CountRequest() {
 	}
 }
 
-// WaitForInput returns once a Read is unlikely to wait, so that an idle connection needs no buffer.
-func (c *Connection) WaitForInput() error {
-	return c.waitUntilReady(&c.reading)
-}
-
 // ErrNoInput is the result of a Read that would have to wait after SetPolling(true). It is a timeout, so TLS can continue after it.
 var ErrNoInput = os.ErrDeadlineExceeded
 

@@ -104,12 +104,6 @@ func (h *Health) TryHedge() bool {
 // Notifier receives the changes of a Health. Notify must not block. It may be called spuriously, even after Unsubscribe.
 type Notifier interface{ Notify() }
 
-// NotifierFunc adapts a function to Notifier.
-type NotifierFunc func()
-
-// Notify implements Notifier.
-func (f NotifierFunc) Notify() { f() }
-
 // Subscription is an element of a Health's list of notifiers. The subscriber provides it, so subscribing allocates nothing.
 type Subscription struct {
 	previous, next *Subscription

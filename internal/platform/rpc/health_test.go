@@ -67,7 +67,7 @@ func (f *fixture) startCall(endpoint rpc.Endpoint, timeout time.Duration) (waitF
 
 func (f *fixture) countChanges() *int {
 	changeCount := new(int)
-	f.health.Subscribe(&rpc.Subscription{}, rpc.NotifierFunc(func() { *changeCount++ }))
+	f.health.Subscribe(&rpc.Subscription{}, notifierFunc(func() { *changeCount++ }))
 	return changeCount
 }
 
@@ -220,3 +220,7 @@ func TestHedgeBudgetGrowsWithCalls(t *testing.T) {
 		require.Equal(t, 16, countHedges())
 	})
 }
+
+type notifierFunc func()
+
+func (f notifierFunc) Notify() { f() }

@@ -234,13 +234,13 @@ func (c *clientConnection) completeCall(reply frame) error {
 
 // fail closes the connection, and completes every pending call with an error that describes cause.
 func (c *clientConnection) fail(cause error) {
-	sentinel, redialDelay := rpc.ErrDisconnected, c.transport.options.RedialDelay
+	sentinel, redialDelay := rpc.ErrDisconnected, minRedialDelay
 	if errors.Is(cause, syscall.ECONNREFUSED) {
 		sentinel = rpc.ErrRefused
 	} else if errors.Is(cause, rpc.ErrWrongNode) {
-		sentinel, redialDelay = rpc.ErrRefused, c.transport.options.RejectedRedialDelay
+		sentinel, redialDelay = rpc.ErrRefused, rejectedRedialDelay
 	} else if errors.Is(cause, ErrRejected) {
-		redialDelay = c.transport.options.RejectedRedialDelay
+		redialDelay = rejectedRedialDelay
 	}
 	c.mutex.Lock()
 	pending, _ := c.pending.removeExpired(sched.Forever, 0)

@@ -44,7 +44,7 @@ func (t *Transport) adoptSocket(loop *eventloop.Loop, socket *net.TCPConn) (*eve
 // openStream performs the handshakes. Both ends must pass the same serverName.
 func (t *Transport) openStream(socket *eventloop.Connection, local side, serverName string) (*stream, error) {
 	connection := &stream{Conn: socket, socket: socket}
-	err := socket.SetDeadline(time.Now().Add(t.options.HandshakeTimeout))
+	err := socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err == nil && t.options.TLS != nil {
 		err = connection.startTLS(t.options.TLS, local)
 	}

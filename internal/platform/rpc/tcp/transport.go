@@ -27,6 +27,17 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+const (
+	// handshakeTimeout limits the TLS and authentication handshakes.
+	handshakeTimeout = 10 * time.Second
+	// minRedialDelay is the minimum time between a connection's failure and the next dial. Calls queue meanwhile.
+	minRedialDelay = 10 * time.Millisecond
+	// rejectedRedialDelay replaces minRedialDelay after a name, secret, certificate or version mismatch.
+	rejectedRedialDelay = 250 * time.Millisecond
+	// maxHandshakes limits the accepted connections that have not authenticated yet.
+	maxHandshakes = 4096
+)
+
 // Options configures a Transport.
 type Options struct {
 	// ClusterID and NodeName identify the process. It accepts only the connections that name both.
@@ -43,12 +54,6 @@ type Options struct {
 	DialTimeout time.Duration
 	// DialInterval is the average time between two dials beyond a burst of dialBurstCount, other than those of rpc.LaneLiveness.
 	DialInterval time.Duration
-	// HandshakeTimeout limits the TLS and authentication handshakes.
-	HandshakeTimeout time.Duration
-	// RedialDelay is the minimum time between a connection's failure and the next dial. Calls queue meanwhile.
-	RedialDelay time.Duration
-	// RejectedRedialDelay replaces RedialDelay after a name, secret, certificate or version mismatch.
-	RejectedRedialDelay time.Duration
 	// AcknowledgementTimeout closes a connection whose data the peer's kernel has not accepted for this long, so
 	// that a link that heals does not wait for the exponential back-off of retransmissions.
 	AcknowledgementTimeout time.Duration
@@ -61,8 +66,6 @@ type Options struct {
 	MaxTotalQueuedBytes int64
 	// ServingLoopCount is the number of event loops over which accepted connections, and so their handlers, are spread. 0 means 1.
 	ServingLoopCount int
-	// MaxHandshakes limits the accepted connections that have not authenticated yet.
-	MaxHandshakes int
 }
 
 // GetDefaultOptions returns Options that lack only ClusterID, NodeName and Secret.
@@ -70,14 +73,10 @@ func GetDefaultOptions() Options {
 	return Options{
 		DialTimeout:            time.Second,
 		DialInterval:           2 * time.Millisecond,
-		HandshakeTimeout:       10 * time.Second,
-		RedialDelay:            10 * time.Millisecond,
-		RejectedRedialDelay:    250 * time.Millisecond,
 		AcknowledgementTimeout: 2 * time.Second,
 		IdleTimeout:            time.Minute,
 		MaxTotalQueuedBytes:    512 << 20,
 		MaxQueuedBytes:         64 << 20,
-		MaxHandshakes:          4096,
 	}
 }
 
@@ -218,8 +217,8 @@ func (t *Transport) Serve(listener net.Listener) {
 			return
 		case err != nil:
 			t.logWarning("accept failed", listener.Addr().String(), err)
-			time.Sleep(t.options.RedialDelay)
-		case t.handshakeCount.Load() >= int64(t.options.MaxHandshakes):
+			time.Sleep(minRedialDelay)
+		case t.handshakeCount.Load() >= maxHandshakes:
 			_ = socket.Close()
 		default:
 			t.serveConnection(socket.(*net.TCPConn))
