@@ -29,6 +29,7 @@ var (
 	processCounts    = flag.String("processes", "100 300 1000", "the cluster sizes, in ascending order and separated by spaces; each is at least 100")
 	holdDuration     = flag.Duration("hold", 5*time.Second, "how long the controller must keep its role while idle, and again under load")
 	gatewayBatchSize = flag.Int("gateway-batch", 0, "start the gateways last, so many at a time; 0 starts all processes at once")
+	createRate       = flag.Int("rate", 1000, "the creates per second of the load")
 	plotPath         = flag.String("plot", "", "an absolute path that receives an SVG plot")
 )
 
@@ -39,7 +40,6 @@ const (
 	warmupDuration = 2 * time.Second
 	faultDelay     = time.Second
 	loadDuration   = 4 * time.Second
-	createRate     = 1000
 )
 
 // BenchmarkManyProcesses forms a cluster, requires that its controller keeps the role and moves
@@ -93,7 +93,7 @@ func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	measureIdleCost(b, cluster, figures)
 	measureCost(b, cluster, figures, "loaded", func() { runLoad(b, cluster, *holdDuration) })
 	after := cluster.WaitForBalance()
-	b.Logf("before the fault: %v", figures)
+	b.Logf("before the fault: %v\n%s", figures, listDecisions(b, cluster))
 	require.Equal(b, before.Controller, after.Controller)
 	require.Equal(b, before.Members, after.Members)
 	require.Equal(b, before.Shards, after.Shards)
@@ -146,7 +146,7 @@ func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]
 func runLoad(b *testing.B, cluster *clustertest.Cluster, duration time.Duration) string {
 	reportPath := filepath.Join(b.TempDir(), "report.json")
 	output, err := cluster.RunCommand("bench", "--config", cluster.ConfigPath, "--output", reportPath, "--quiet", "--manifest-ratio", "0",
-		"--rate", strconv.Itoa(createRate), "--warmup", warmupDuration.String(), "--duration", duration.String(),
+		"--rate", strconv.Itoa(*createRate), "--warmup", warmupDuration.String(), "--duration", duration.String(),
 		"--start-time", time.Now().Add(loadStartDelay).Format(time.RFC3339Nano))
 	require.NoError(b, err, output)
 	require.Zero(b, findFigure(b, output, `\bunsent=`))
@@ -177,11 +177,24 @@ func measureOutage(b *testing.B, cluster *clustertest.Cluster, figures map[strin
 
 	faultTime := time.Now().Add(loadStartDelay + warmupDuration + faultDelay)
 	output := runLoad(b, cluster, loadDuration)
-	b.Logf("the fault came at %s; the next controller logged:\n%s", faultTime.UTC().Format(time.StampMilli), cluster.FindController().ReadLogTail(2*victimCount+5))
+	b.Logf("the fault came at %s\n%s", faultTime.UTC().Format(time.StampMilli), listDecisions(b, cluster))
 	require.False(b, controller.IsRunning())
 	figures["outage-ms"] = findFigure(b, output, `\blongest_outage_ms=`)
 	figures["loaded-connections"], figures["loaded-max-connections"] = countConnections(b, cluster)
 	figures["loaded-GB"] = sumMemory(b, cluster) / 1e9
+}
+
+// listDecisions returns the log lines, in order of time, with which controllers have ended a term or moved shards.
+func listDecisions(b *testing.B, cluster *clustertest.Cluster) string {
+	var lines []string
+	pattern := regexp.MustCompile(`.*"msg":"(elected as|no longer the|sealing a|moving the shards).*\n`)
+	for _, process := range cluster.GetProcesses(config.RoleMetadata) {
+		content, err := os.ReadFile(process.LogPath)
+		require.NoError(b, err)
+		lines = append(lines, pattern.FindAllString(string(content), -1)...)
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "")
 }
 
 // findFigure returns the number that follows the regular expression prefix in text.

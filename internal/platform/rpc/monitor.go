@@ -28,6 +28,9 @@ const (
 	// for a dead peer at once, so the ticks between two rounds double up to maxSearchTicks.
 	relayProbeCount = 3
 	maxSearchTicks  = 32
+	// Beyond fullRatePeerCount unresponsive peers, the probes of all of them together do not increase, and the searches
+	// for relays decrease. So many suggest an overload, which probes and the connections of relays would sustain.
+	fullRatePeerCount = 8
 )
 
 var probeMethod = NewMethod[Empty, Empty]("rpc.probe", LaneLiveness)
@@ -42,6 +45,8 @@ type HealthTable struct {
 	relayedCount atomic.Uint64
 	// latestRelay is the relay that most recently answered for any peer. It belongs to the monitor.
 	latestRelay Peer
+	// unresponsiveCount is the number of peers that were silent or refused at the last tick. It belongs to the monitor.
+	unresponsiveCount int
 
 	mutex sync.Mutex
 	// added holds the peers that the monitor takes over at its next tick.
@@ -123,6 +128,12 @@ func (t *HealthTable) runMonitor() {
 			return
 		}
 		timer.Wait(tickInterval)
+		t.unresponsiveCount = 0
+		for _, health := range monitored {
+			if PeerState(health.state.Load()) > PeerRelayed {
+				t.unresponsiveCount++
+			}
+		}
 		monitored = slices.DeleteFunc(monitored, func(health *Health) bool { return !health.advanceTick() })
 	}
 }
@@ -188,8 +199,16 @@ func (h *Health) stopMonitoring() bool {
 	return isChanged && !h.isMonitored.Swap(true)
 }
 
+// drawProbe returns true for about fullRatePeerCount of the unresponsive peers.
+func (t *HealthTable) drawProbe() bool {
+	return t.unresponsiveCount <= fullRatePeerCount || t.runtime.Random()%uint64(t.unresponsiveCount) < fullRatePeerCount
+}
+
 // sendProbes probes the peer directly. If it is not responsive, it also checks its relay, or looks for one.
 func (h *Health) sendProbes() {
+	if PeerState(h.state.Load()) > PeerRelayed && !h.table.drawProbe() {
+		return
+	}
 	probeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &Empty{}, func(*Empty, error) {})
 	listRelays := h.listRelays.Load()
 	if listRelays == nil || h.ticks.unused >= idleTick || PeerState(h.state.Load()) == PeerResponsive {
@@ -204,6 +223,9 @@ func (h *Health) sendProbes() {
 	}
 	h.ticks.searchInterval = min(max(2*h.ticks.searchInterval, ticksPerProbe), maxSearchTicks)
 	h.ticks.nextSearch = h.ticks.quiet + h.ticks.searchInterval
+	if !h.table.drawProbe() {
+		return
+	}
 	relays := slices.DeleteFunc((*listRelays)(), func(relay Peer) bool {
 		known := (*h.table.peers.Load())[relay]
 		return known != nil && PeerState(known.state.Load()) != PeerResponsive

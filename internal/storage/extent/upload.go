@@ -296,6 +296,8 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 	}
 	slow.overdue = slow.overdue || isOverdue
 	switch {
+	case u.attemptCount > 2 && waited < u.attemptedAt-u.startedAt:
+		// Three slow volumes suggest that all are slow. Each further one may need new connections, so the waits double.
 	case isStalled:
 		return a.prepareAttempt(u, rankSharedZone, now)
 	case isOverdue && u.reservation == nil && a.placer.selectTarget(u.class, rankHealthy, now) != nil && slowServer.health.TryHedge():
