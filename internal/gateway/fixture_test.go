@@ -42,6 +42,13 @@ type memoryData struct {
 	beforeOpen func()
 	// writeErr, if set, fails each Write.
 	writeErr error
+	// Open calls waitForTimeout and fails for the body that equals unreachableBody.
+	unreachableBody string
+	waitForTimeout  func()
+}
+
+func (d *memoryData) IsReachable(pieces []object.Piece) bool {
+	return len(pieces) == 0 || string(d.bodies[pieces[0].Extent]) != d.unreachableBody
 }
 
 func (d *memoryData) Write(body io.Reader, size int64, _ clustermap.VolumeClass) ([]object.Piece, error) {
@@ -67,6 +74,10 @@ func (d *memoryData) Open(pieces []object.Piece, offset, length int64) (io.ReadC
 	if beforeOpen := d.beforeOpen; beforeOpen != nil {
 		d.beforeOpen = nil
 		beforeOpen()
+	}
+	if !d.IsReachable(pieces) {
+		d.waitForTimeout()
+		return nil, object.ErrUnavailable
 	}
 	var content []byte
 	for _, piece := range pieces {

@@ -47,6 +47,8 @@ type DataStore interface {
 	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
 	// Open reads the first bytes of the range before it returns.
 	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
+	// IsReachable returns false if Open is likely to wait for its timeout, since a piece has no reachable replica.
+	IsReachable(pieces []object.Piece) bool
 	// CacheBody offers the bytes of piece for later calls of Open.
 	CacheBody(piece object.Piece, body []byte)
 }

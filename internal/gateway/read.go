@@ -81,8 +81,11 @@ func (g *Gateway) OpenObject(name object.Name, version *object.Object, offset, l
 func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Object, offset, length int64) (io.ReadCloser, error) {
 	reader := &objectReader{gateway: g, name: input.Name, version: version, offset: offset, end: offset + length}
 	download := &reader.download
-	if err := g.startTransfer(&download.transfer, g.entrance.downloads, flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, input.Client, length); err != nil {
-		return nil, err
+	// A read that waits for an unreachable volume takes no permit: it would keep it from the reads of the other volumes.
+	if g.data.IsReachable(version.Pieces) {
+		if err := g.startTransfer(&download.transfer, g.entrance.downloads, flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, input.Client, length); err != nil {
+			return nil, err
+		}
 	}
 	defer download.permit.Release()
 	if err := reader.open(); err != nil {

@@ -46,3 +46,27 @@ func TestLargeTransfersOutlastAHalfClosedConnection(t *testing.T) {
 		require.Equal(t, len(content), received.Len())
 	})
 }
+
+func TestDownloadsFromUnreachableVolumesDoNotDelayOthers(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		download := func(key string) error {
+			input := object.LookupInput{Name: getName(key)}
+			version, err := f.LookUpObject(input)
+			if err == nil {
+				_, err = f.DownloadObject(input, version, 0, version.Size)
+			}
+			return err
+		}
+		f.requirePut(newPut("unreachable", "a", "", ifAbsent))
+		f.requirePut(newPut("healthy", "b", "", ifAbsent))
+		f.data.unreachableBody = "a"
+		f.data.waitForTimeout = func() { f.Sleep(10 * time.Second) }
+		for range 2000 {
+			f.process.Go(func() { require.Error(t, download("unreachable")) })
+			f.Sleep(time.Millisecond)
+		}
+		startedAt := f.Now()
+		require.NoError(t, download("healthy"))
+		require.Less(t, f.Now()-startedAt, 10*time.Millisecond)
+	})
+}

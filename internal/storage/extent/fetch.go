@@ -44,6 +44,8 @@ type replicaReader struct {
 	peers     *peerTable
 	holds     holdTable
 	fetchPool sync.Pool // Of *fetch.
+	// outageUntil is OperationTimeout after a fetch last found its preferred replica unreachable.
+	outageUntil atomic.Int64
 
 	latencies             [rpc.LaneCount]meanLatency
 	readCount, retryCount atomic.Uint64
@@ -106,8 +108,31 @@ func (r *replicaReader) startFetch(request storagerpc.ReadRequest, refresh bool)
 	if f.serverCount == 2 && f.servers[1].getRank(now) < f.servers[0].getRank(now) {
 		f.servers[0], f.servers[1] = f.servers[1], f.servers[0]
 	}
+	if f.serverCount > 0 && !f.servers[0].health.IsReachable() {
+		r.outageUntil.Store(int64(now + r.options.OperationTimeout))
+	}
 	f.sendRead(now)
 	return f, nil
+}
+
+// IsReachable returns false if all replicas of one of pieces are known to be unreachable.
+// It is a hint, and looks at pieces only while fetches find such volumes.
+func (c *Client) IsReachable(pieces []object.Piece) bool {
+	if until := c.reader.outageUntil.Load(); until == 0 || int64(c.reader.runtime.Now()) > until {
+		return true
+	}
+	current := c.reader.watcher.GetMap()
+	isReachable := func(server *clustermap.StorageServer) bool {
+		return server != nil && c.reader.peers.getPeer(server).health.IsReachable()
+	}
+	for _, piece := range pieces {
+		if volume := current.FindVolume(piece.Volume); volume != nil {
+			if servers := findServers(current, volume); !isReachable(servers[0]) && !isReachable(servers[1]) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (f *fetch) getLane() rpc.Lane { return selectLane(f.request.RecordCount) }

@@ -115,6 +115,27 @@ func TestReadHedgesToOtherReplica(t *testing.T) {
 	})
 }
 
+func TestPiecesAreUnreachableOnlyWhileBothReplicasAreDown(t *testing.T) {
+	extenttest.Run(t, 5, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		pieces := c.Write(100).Pieces
+		c.Servers[0].Process.Pause()
+		c.RequireReadable()
+		require.True(t, c.Client.IsReachable(pieces))
+
+		c.Servers[1].Process.Pause()
+		for range 2 {
+			_, err := c.Read(pieces, 0, 100)
+			require.ErrorIs(t, err, object.ErrUnavailable)
+		}
+		require.False(t, c.Client.IsReachable(pieces))
+
+		c.Servers[0].Process.Resume()
+		c.RequireReadable()
+		require.True(t, c.Client.IsReachable(pieces))
+	})
+}
+
 func TestCacheKeepsHotBodiesWithinItsLimit(t *testing.T) {
 	const cacheBytes = 1 << 20
 	extenttest.Run(t, 6, 2, func(c *extenttest.Cluster) {
