@@ -95,6 +95,7 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 	case length > object.MaxPutBytes:
 		return object.ErrTooLarge
 	}
+	g.suspendIfUnreachable(write, version)
 	reader, err := g.OpenObject(source.Name, version, source.Offset, length)
 	if err != nil {
 		return err
@@ -105,6 +106,13 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 		write.Object.Attributes.Headers = version.Attributes.Headers
 	}
 	return g.storeBody(write, newDigestingBody(clientBoundReader{reader, write.request.Client}, cmp.Or(algorithm, version.Attributes.Checksum.Algorithm)), length)
+}
+
+// suspendIfUnreachable frees the permit of write before a read of source that is likely to time out.
+func (g *Gateway) suspendIfUnreachable(write *pendingWrite, source *object.Object) {
+	if !g.data.IsReachable(source.Pieces) {
+		write.permit.Suspend()
+	}
 }
 
 // clientBoundReader fails once client is gone. The copy has then committed nothing.

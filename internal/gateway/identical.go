@@ -38,6 +38,7 @@ func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
 	if err != nil {
 		return err
 	}
+	g.suspendIfUnreachable(write, current)
 	isEqual, err := g.hasEqualBytes(&write.Object, current)
 	if err == nil {
 		write.Details = &metadatarpc.WriteDetails{ComparedVersion: metadatarpc.GetVersionID(current), HasEqualBytes: isEqual}

@@ -70,3 +70,21 @@ func TestDownloadsFromUnreachableVolumesDoNotDelayOthers(t *testing.T) {
 		require.Less(t, f.Now()-startedAt, 10*time.Millisecond)
 	})
 }
+
+func TestCopiesFromUnreachableVolumesDoNotDelayOtherWrites(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.requirePut(newPut("unreachable", "a", "", ifAbsent))
+		f.data.unreachableBody = "a"
+		f.data.waitForTimeout = func() { f.Sleep(10 * time.Second) }
+		for range 2000 {
+			f.process.Go(func() {
+				source := object.CopySource{Name: getName("unreachable")}
+				require.Error(t, getError(f.CopyObject(&object.CopyInput{Write: *newWrite("key", "", unconditional), Source: source})))
+			})
+			f.Sleep(time.Millisecond)
+		}
+		startedAt := f.Now()
+		f.requirePut(newPut("key", "b", "", ifAbsent))
+		require.Less(t, f.Now()-startedAt, 100*time.Millisecond)
+	})
+}
