@@ -59,6 +59,10 @@ func ComputePlan(neighbors []config.Node, self config.Node, cores []int) Plan {
 	}
 	gatewayCount := counts[config.RoleGateway]
 	plan := Plan{ProcessorCount: max(minProcessorCount, roleCoreCount/counts[self.Role])}
+	if gatewayCount > 0 && self.Role == config.RoleMetadata {
+		// An owner needs less than half of its gateways' time, and a spare loop would add hand-offs to each write.
+		plan.ProcessorCount = max(minProcessorCount, plan.ProcessorCount/2)
+	}
 	if gatewayCount == 0 || gatewayCount > roleCoreCount || len(cores) < minDividedCoreCount {
 		return plan
 	}
