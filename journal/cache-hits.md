@@ -34,4 +34,5 @@ The old fixed zone of a quarter cannot work: a hot set of 80% does not fit into 
 
 ## Figures
 
-[docs/benchmarking.md](../docs/benchmarking.md#space-and-caches) has the commands. On a machine with a load average of 130, the hot set of 80% lost 4% of its reads, since refreshes yield when their latency exceeds 125 ms.
+[docs/scale.md](../docs/scale.md#hits-in-a-cache) has them, from one run each. The cost for a read is from a microbenchmark, and was not compared end to end with the old version.
+Four cores serve 60,000 lookups/s, or 67 µs each, so 1.2 µs is under 2% even if every read is a first hit. On a machine with a load average of 130, the hot set of 80% lost 4% of its reads, since refreshes yield when their latency exceeds 125 ms.

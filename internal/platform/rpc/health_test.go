@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -224,3 +225,23 @@ func TestHedgeBudgetGrowsWithCalls(t *testing.T) {
 type notifierFunc func()
 
 func (f notifierFunc) Notify() { f() }
+
+func TestProbesDoNotGrowWithTheNumberOfSilentPeers(t *testing.T) {
+	const silentCount, duration = 200, 4 * time.Second
+	runFixture(t, func(f *fixture) {
+		for index := range silentCount {
+			silent := f.StartProcess(fmt.Sprint("silent-", index))
+			silent.Pause()
+			echoMethod.Send(f.relaying, silent.GetPeer(), time.Minute, &echoMessage{}, func(*echoMessage, error) {})
+		}
+		f.Sleep(time.Second)
+		requestCount := 0
+		f.SetRequestObserver(func(message simulator.Message) {
+			if message.Source == f.client {
+				requestCount++
+			}
+		})
+		f.Sleep(duration)
+		require.InDelta(t, 60, float64(requestCount)/duration.Seconds(), 35, "requests per second")
+	})
+}

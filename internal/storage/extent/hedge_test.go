@@ -51,3 +51,14 @@ func TestHedgesStayWithinTheirBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteTriesFewVolumesWhileAllServersAreSlow(t *testing.T) {
+	extenttest.Run(t, 13, 90, func(c *extenttest.Cluster) {
+		for index, server := range c.Servers {
+			c.AddVolume(index, (index+1)%len(c.Servers))
+			delayDisk(server, storagetest.OperationSync, func() time.Duration { return 2500 * time.Millisecond })
+		}
+		c.Write(10)
+		require.LessOrEqual(t, c.Client.GetStatistics().AppendCount, uint64(8), "from 50 ms, the waits double")
+	})
+}
