@@ -35,7 +35,7 @@ Its ceiling was 297,000 creates/s. This round added 50,000 reads/s, a patched ma
 | 2 | + ranged gets | Collapsed after 45 s, and stayed at 55,000/s. |
 | 3 | + slow-owner limit, paced resends | Held the rate, but one owner after another lost its lease from 35 s on. Requests failed. |
 | 4 | + turns and hedges (`b61c7d7` before its rebase) | No failed request for 280 s and 60 million objects. Collapsed 50 s after refreshes had begun. |
-| 5 | + map lane, 2,048 blocked requests | Run at 145,000 writes/s, then at 205,000: see docs/scale.md. |
+| 5 | + map lane, 2,048 blocked requests | Run at 145,000 writes/s, then at 205,000: see docs/scale.md at `6a2e6f6`. |
 
 No attempt that ended with a report had a wrong answer; attempts 1 to 3 were stopped without one, and their progress lines do not tell failed requests from wrong ones.
 The fixes of attempts 3, 4 and 5 came in pairs, so their separate gains are unknown. Each but the last pair has a test that fails without it.
@@ -70,7 +70,61 @@ Nothing fixes that yet.
 
 # 1,000 machines
 
-The run at `9962e02` failed; docs/scale.md has its figures. Starting the machines took 10 minutes and copying the files 5, which left 30 s of load, on cold connections.
+The run at `9962e02` failed; docs/scale.md at `6a2e6f6` has its figures. Starting the machines took 10 minutes and copying the files 5, which left 30 s of load, on cold connections.
 The idle cluster already changed its controller every 5 s, and former controllers were marked slow. We infer that the controller's own work makes its answers to pings late.
 Next steps, none of them tried: exempt the controller from that rule or make its work cheaper, and let each gateway append to a few volumes, so that it does not open connections to every storage server.
 Last round, 1,000 processes on one machine survived the same kill with a longest request of 3.4 s, before the slow-owner rule and the event loops existed.
+
+# With the flow control
+
+Every run used `tenure bench --phases` with `--retry errors`, so a `503 SlowDown` ends a request. Costs include the load machines and the time to start.
+
+| Run | Code | Core-hours | Result |
+|---|---|---|---|
+| Scripts and power loss, 14 machines | `32a45b5` | 1 | No loss. `verify` reported outages of 21 s: its own attempt timeout, on connections to gateways that had lost power. |
+| 10 gateways, 6 owners | `162ede4` | 14 | See docs/scale.md. It carried twice the load that we expected to be its limit. |
+| 40 gateways, 24 owners, first | `d6e5e16` | 195 | 205,000 writes/s with no failure, at a p50 / p99 of 80 / 200 ms. Longest request: kill 2.5 s, pause 3.6 s. At twice the load 199,600 writes/s, falling to 171,000 in the last 5 s. |
+| Variants on the same machines | `a9ecd83` | 40 | Below. |
+| 40 gateways, 24 owners, second | `ce7a543` | 240 | docs/scale.md. |
+| `scripts/bench-overload` on 16 machines | `3745afd` | 50 | Below. |
+
+## The tail at 205,000 writes/s
+
+The target was 2.5 times the p99 of a tenth of the load, or about 130 ms. Half of the load met it, at 85 to 91 ms. Counting the waiting tasks of a gateway and an owner (Little's law) gave 36 ms for
+the append and 48 ms for the owner, of which 37 were its log put and fence get. Disks were a fifth busy, and no Tenure thread was near a full core. Each gateway's machine spent 1.4 cores on its tunnel, and
+the gateways made 241,000 socket writes/s, about one for each request to an owner.
+
+Each variant ran for 20 s at 200,000 writes/s, on all 40 gateways, in a cache that was not full:
+
+| Variant | p50 / p99, ms | Gateways' socket writes/s | Cores: metadata, storage |
+|---|---|---|---|
+| A connection to the owner for each loop, no hold | 82 / 220 | 236,000 | 13.9, 14.4 |
+| One connection; a write waits for the last one's reply, at most half of the mean delay | 67 / 182 | 138,000 | 11.7, 14.2 |
+| At most the mean delay (kept) | 64 / 162 | 118,000 | 12.5, 14.2 |
+| At most twice the mean delay | 66 / 163 | 113,000 | 12.9, 14.2 |
+| Half of the delay, and owners hold replies too | 67 / 165 | 136,000 | 13.6, 14.4 |
+| The mean delay, and appends overlap after 4 ms (kept) | 55 / 139 | 130,000 | 12.7, 17.6 |
+
+The second full run had both changes, on other machines, and its p99 was still 166 to 229 ms. The mean PUT took 61 ms on the fastest gateway's machine and 121 ms on the slowest, which carried
+3,900 bodies/s against 6,700. A bare round trip between two gateways had a median of 17 ms. So the bytes through each tunnel remain the limit, and the target is missed. A gateway sends each body twice;
+having the first storage server forward it would remove a third of those bytes, and was not built. Fewer than 386 cores were not tried, since the tail was already too long.
+
+Wrong guesses:
+
+- Some connections to storage servers were paced by BBR at 200 to 300 Mbit/s, which would stretch a batch over 20 ms. With CUBIC on ten gateways, the mean PUT took 87 ms against 88.
+- We took the tunnels of the load machines for a part of the tail, and used 44 machines in place of 24. The round trip to one fell from 14 to 8 ms, and the p99 did not. It did let the generators send all but 0.5% of twice the load, against 13%.
+- We blamed the pacing of a handoff's backlog for the 2.5 s after a kill. It was not changed. With filters loaded during the takeover, among other changes, a kill cost 1.0 s.
+
+A pause still costs 3.5 s, against a target of 3 s: 2.04 s until the seal, 0.3 to 0.8 s until the last successor served, and 0.6 s of backlog. A lease of 1.5 s should meet it, and was not tried.
+Listing the full cache ran at 410 pages/s and 34 ms of the owners' CPU for each page, with the covered entries of two earlier turnovers still in the index.
+
+## Benchmarks of overload
+
+A low priority beside a busy loop gave capacities that changed with the number of runnable threads, so `scripts/bench-overload` uses a CPU quota. That is steadier, but not steady: with 5% of a core for each owner, three
+equal virtual machines found capacities of 1,960, 3,710 and 7,613 operations/s. A role under a small quota forms very large batches, so its cost for each request depends on its own backlog, and the quota's period adds to every round trip.
+A goodput above C therefore means that the probes ended too low. Steps of 5% took over five minutes to find C, and became a bisection.
+
+Two reports of wrong answers were the checker's. A cache of 256 MiB turns over in seconds, and in an overload a racing create took up to 20 s, so the winner could be evicted before the loser or the read arrived.
+The checker now applies the minimum age there too.
+
+In the fault suite, the first bottleneck limited each link to an owner. With one owner left, the prober and the verifier then needed more than an equal share themselves, and were rightly refused. The limit now covers all links of a sender.
