@@ -82,7 +82,7 @@ Pebble's power-loss tests were deleted although the conversion still writes to P
 
 ## A second reading of changed tests
 
-A model that wrote none of the changes read every change or deletion of an existing test, harness, mutant, model or test target from `a985d3b` on.
+A model that wrote none of the changes read every change or deletion of an existing test, harness, mutant, model or test target from `a985d3b` to `3219b04`.
 Most followed from an intended change of behavior. These had become weaker, and are restored:
 
 | Commit | What was no longer checked | Restored by |
