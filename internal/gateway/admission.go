@@ -130,11 +130,18 @@ func (d *shardDestinations) findOwner() *ownerGates {
 // admitRequest returns nil once permit is held. It is the first step of every request that reads or writes objects.
 // cpuCost is the gateway's own work for the whole request.
 func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client, cpuCost int) error {
-	if client != nil && g.entrance.shedder.Admit(permit.Tenant, cpuCost, client.GetInputDelay()) != nil {
+	var inputDelay time.Duration
+	if client != nil {
+		inputDelay = client.GetInputDelay()
+	}
+	var err error
+	if permit.IsBelowShare, err = g.entrance.shedder.Admit(permit.Tenant, cpuCost, inputDelay); err != nil {
 		g.recordRefusal(permit.Tenant, Bottleneck{Role: RoleGateway})
 		return object.ErrOverloaded
 	}
-	return g.convertAdmissionError(permit.Acquire(g.getHoldDeadline()), permit, client)
+	err = permit.Acquire(g.getHoldDeadline())
+	g.entrance.shedder.RecordResult(permit, cpuCost, err)
+	return g.convertAdmissionError(err, permit, client)
 }
 
 // continueRequest returns nil once permit is held for a further step of an admitted request.

@@ -22,6 +22,7 @@ type transfer struct {
 // startTransfer returns nil once t holds a permit of gate for the first bytes of a body of size.
 func (g *Gateway) startTransfer(t *transfer, gate *flow.Gate, tenant flow.Tenant, client object.Client, size int64) error {
 	*t = transfer{gateway: g, permit: flow.Permit{Destination: gate, Tenant: tenant, Cost: computeBodyCost(size)}}
+	t.permit.IsBelowShare = size <= pacedBytes && g.entrance.shedder.IsBelowShare(tenant)
 	return g.convertAdmissionError(t.permit.Acquire(g.getHoldDeadline()), &t.permit, client)
 }
 

@@ -149,6 +149,33 @@ func TestGateRefusesNoTenantBelowItsShare(t *testing.T) {
 	}
 }
 
+// The light tenant's requests take longer by themselves, so the flood's gate would shrink theirs to a few permits.
+func TestTenantBelowItsShareIsNotRefusedForAFloodAtAnotherGate(t *testing.T) {
+	runModel(t, 2, func(m *model) {
+		shedder := flow.NewShedder(m.runtime)
+		newSender := func(tenant flow.Tenant, gate *flow.Gate, ownLatency time.Duration) func() error {
+			return func() error {
+				permit := flow.Permit{Destination: gate, Tenant: tenant, Cost: 1}
+				permit.IsBelowShare, _ = shedder.Admit(tenant, 1, 0)
+				err := permit.Acquire(m.runtime.Now() + holdTimeout)
+				if shedder.RecordResult(&permit, 1, err); err == nil {
+					m.execute(1)
+					m.runtime.Sleep(ownLatency)
+					permit.Release()
+				}
+				return err
+			}
+		}
+		var flood *result
+		m.Go(func() { flood = m.offerLoad(3, 8*time.Second, newSender(heavyTenant, m.gates[0], 0)) })
+		beside := m.offerLoad(0.12, 8*time.Second, newSender(lightTenants["access key"], m.gates[1], 150*time.Millisecond))
+		m.Sleep(2 * time.Second)
+		require.Greater(t, flood.getGoodput(), 0.8)
+		require.Zero(t, beside.refusalCount)
+		require.Less(t, beside.getP99(), time.Second)
+	})
+}
+
 func TestStallIsNotOverload(t *testing.T) {
 	runModel(t, 2, func(m *model) {
 		m.Schedule(time.Second, func() { m.busyUntil = m.Now() + 3*time.Second })
@@ -214,8 +241,9 @@ func (m *model) newLocalSender(shedder *flow.Shedder, input *sched.Semaphore, te
 		arrivedAt := m.Now()
 		input.Acquire(1, sched.Forever)
 		defer input.Release(1)
-		err := shedder.Admit(tenant, 1, m.Now()-arrivedAt)
+		_, err := shedder.Admit(tenant, 1, m.Now()-arrivedAt)
 		if m.runtime.Sleep(time.Second / capacity / 10); err == nil {
+			shedder.RecordResult(&flow.Permit{Tenant: tenant}, 1, nil)
 			m.runtime.Sleep(time.Second / capacity * 9 / 10)
 		}
 		return err

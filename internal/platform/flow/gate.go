@@ -13,6 +13,8 @@ const (
 	overloadQueueWindows = 2
 	// resumedRoundTrips is the number of round trips over which a backlog of resumed permits is spread when there is no other traffic.
 	resumedRoundTrips = 32
+	// reservedCost is how far the tenants below an equal share may exceed the window.
+	reservedCost = 256
 )
 
 // Gate limits the cost that is in flight toward one destination. Any goroutine may use it.
@@ -77,13 +79,19 @@ func (g *Gate) acquire(permit *Permit, kind entryKind, deadline time.Duration) e
 		return nil
 	}
 	waiting := g.addWaiter(permit, kind)
+	// The tenant's earlier waiters come first, since its later requests would otherwise keep the window full.
+	for permit.IsBelowShare && kind == entryStarting && !waiting.isDone && float64(g.inFlightCost) < g.window.size+reservedCost {
+		oldest := waiting.queue.Front().Value.(*waiter)
+		g.grant(oldest.permit, now)
+		g.finishWaiter(oldest, nil)
+	}
 	g.grantWaiters(now)
 	g.mutex.Unlock()
 
 	waiting.done.Wait(max(0, deadline-now))
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !waiting.isDone {
+	if permit.waitTime = g.runtime.Now() - now; !waiting.isDone {
 		g.finishWaiter(waiting, ErrDeadline)
 	}
 	return waiting.err

@@ -15,11 +15,15 @@ type Permit struct {
 	Tenant      Tenant
 	// Cost is at least 1, the cost of a small read or write. It must not change while the permit is held.
 	Cost int
+	// IsBelowShare lets the permit exceed a Gate's window, which other tenants may have shrunk through other gates.
+	IsBelowShare bool
 
 	// gate is set while the permit is held.
 	gate      *Gate
 	grantedAt time.Duration
 	isResumed bool
+	// waitTime is how long the permit last queued in a Gate.
+	waitTime time.Duration
 }
 
 // Acquire admits a new request. It returns ErrRefused if the destination completes work, but has no room for it in time.

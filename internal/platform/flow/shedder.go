@@ -22,13 +22,14 @@ const refusalCost = 1.0 / 3
 
 // Shedder refuses requests while the process's own CPU is the bottleneck. Requests then queue before they are
 // parsed, where no Gate sees them, and the only way to shorten that queue is to refuse, which costs less than to serve.
+// During any overload it also measures each tenant's share of the whole gateway, which no single Gate can.
 type Shedder struct {
 	runtime sched.Runtime
-	// isCounting is set until MaxWait after a delayed request. It spares a process that keeps up the mutex.
+	// isCounting is set until MaxWait after a delayed or refused request. It spares a process that keeps up the mutex.
 	isCounting atomic.Bool
 
 	mutex sync.Mutex
-	// delayedAt is the time of the latest delayed request, and sheddingUntil is MaxWait after the latest refusal.
+	// delayedAt is the time of the latest such request, and sheddingUntil is MaxWait after the latest refusal.
 	delayedAt, sheddingUntil time.Duration
 	// total is halved every MaxWait. Its usedCost is the capacity.
 	total    usage
@@ -68,9 +69,9 @@ func NewShedder(runtime sched.Runtime) *Shedder { return &Shedder{runtime: runti
 
 // Admit decides a request that has waited inputDelay for the CPU. It never refuses a tenant that offers less than an
 // equal share. Among the others, the smaller an access key's part of the CPU, the longer the delay that it tolerates.
-func (s *Shedder) Admit(tenant Tenant, cost int, inputDelay time.Duration) (err error) {
+func (s *Shedder) Admit(tenant Tenant, cost int, inputDelay time.Duration) (isBelowShare bool, err error) {
 	if inputDelay < idleDelay && !s.isCounting.Load() {
-		return nil
+		return false, nil
 	}
 	now, limit := s.runtime.Now(), MaxWait
 	s.mutex.Lock()
@@ -85,18 +86,53 @@ func (s *Shedder) Admit(tenant Tenant, cost int, inputDelay time.Duration) (err 
 		s.total.scaleCosts(math.Ldexp(1, -int(halvingCount)))
 		s.halvedAt = now
 	}
-	path, equalShare, isAboveShare := [...]*usage{&s.total, nil, nil, nil}, s.total.usedCost, true
-	for level, name := range tenant.getPath() {
-		node := path[level].findChild(name)
+	isBelowShare = s.addOfferedCost(tenant, cost)
+	accessKey := s.total.findChild(tenant.AccessKey)
+	if part := (accessKey.usedCost + 1) / (s.total.usedCost + 1); isBelowShare || inputDelay <= limit+time.Duration((1-part)*float64(MaxWait)) {
+		return isBelowShare, nil
+	}
+	s.sheddingUntil = now + MaxWait
+	s.total.usedCost += refusalCost
+	accessKey.usedCost += refusalCost
+	return false, ErrRefused
+}
+
+// addOfferedCost reports whether tenant has a sibling at some level, and offers less than an equal share there.
+func (s *Shedder) addOfferedCost(tenant Tenant, cost int) (isBelowShare bool) {
+	parent, equalShare := &s.total, s.total.usedCost
+	for _, name := range tenant.getPath() {
+		node := parent.findChild(name)
 		node.offeredCost += float64(cost)
-		equalShare /= float64(len(path[level].children))
-		path[level+1], isAboveShare = node, isAboveShare && node.offeredCost > equalShare
+		equalShare /= float64(len(parent.children))
+		parent, isBelowShare = node, isBelowShare || len(parent.children) > 1 && node.offeredCost <= equalShare
 	}
-	usedCost, part := float64(cost), (path[1].usedCost+1)/(s.total.usedCost+1)
-	if isAboveShare && inputDelay > limit+time.Duration((1-part)*float64(MaxWait)) {
-		s.sheddingUntil, usedCost, err = now+MaxWait, refusalCost, ErrRefused
+	return isBelowShare
+}
+
+// IsBelowShare answers as Admit does, for a later step of a request.
+func (s *Shedder) IsBelowShare(tenant Tenant) bool {
+	if !s.isCounting.Load() {
+		return false
 	}
-	s.total.usedCost += usedCost
-	path[1].usedCost += usedCost
-	return err
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.addOfferedCost(tenant, 0)
+}
+
+// RecordResult takes the result of Acquire for a request that Admit has passed. cost is as in Admit.
+func (s *Shedder) RecordResult(permit *Permit, cost int, err error) {
+	isDelayed := err != nil || permit.waitTime >= idleDelay
+	if !isDelayed && !s.isCounting.Load() {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isDelayed {
+		s.delayedAt = s.runtime.Now()
+		s.isCounting.Store(true)
+	}
+	if err == nil {
+		s.total.usedCost += float64(cost)
+		s.total.findChild(permit.Tenant.AccessKey).usedCost += float64(cost)
+	}
 }
