@@ -41,7 +41,8 @@ The 16 of each gate add up: 40 gateways before a simulated cluster of 600 reques
 It still matters when a gate carries under about 80 requests/s. With 10 gateways and 500 to 1,600 requests/s, the light key's p99 in the first 6 s was 1.3 to 1.5 s, so the simulation's test uses 2 and 4 gateways.
 At 200,000 writes/s, each of 40 × 24 gates carries 208.
 
-Reads and writes have separate gates, or a stalled storage server would block reads. Patches share the gate of writes: with a longer target of their own, a flood of them would starve creates.
+Reads and writes first had separate gates, so that a stalled storage server would not block reads. But reads are answered sooner, so their window grew while that of writes shrank: at 3 C of an owner, writes fell
+to 0.05 C (exploration). With one gate they kept 1.01 C, and reads use a second gate only while writes wait for storage. Patches share the gate of writes: with a longer target of their own, a flood of them would starve creates.
 
 ## The queue
 
@@ -66,3 +67,25 @@ So at 3 C, refusing alone needs the whole gateway, and no policy gives both a go
 With 40% only, 37% of the answers took over 2 s, and clients with that timeout reconnected, which kept the gateway overloaded at 0.8 C. With the 80% rule, 4% did.
 
 Holding each refusal for a second was the alternative. It also bounds their rate, but it needs a task and its memory for each, and gives a light key no way past the flood.
+
+## What the clean runs showed
+
+docs/performance.md has the table. Nothing collapses for good any more, except in the first case below, but most rows miss their goal in at least one run.
+
+- **Clients that time out and reconnect keep a small gateway overloaded.** 18,000 connections before half a core cannot all be answered within 2 s, and a reconnection costs more than a refusal.
+  The shares of 40% and 80% both left the p99 at seconds afterwards, or took 7 s to recover (exploration). Gateways with whole cores were not measured.
+- **Background work under a quota.** At 0.9 C an owner's goodput fell to a fifth for 10 s. Its profile showed a relocation, which was throttled only above 1,000 requests/s, a rate that it had itself
+  pushed the owner below. It now yields by its latency, as refreshes do, and that dip shrank to 3 s at three quarters (exploration). A second dip 15 s later remains, and was not profiled.
+- **A latency that the window cannot lower.** With a quota of 2%, the backend's unloaded latency was near the target. The windows then shrink, batches shrink with them, and each request costs more:
+  a closed loop reached twice the rate of the next open one. This is the price of a fixed target, and the likely cause of the backend's column.
+- **Fairness between gates.** The status named the gates, and not the shedder, as what refused the light key. A flood raises the latency at gates that it does not use, and their windows shrink. So a tenant
+  below an equal share of the whole gateway may now exceed any window. One run of 20 s each, on a busy machine, as the light key's share within 1 s:
+
+| Flood, and bottleneck | Before | May exceed the window | And its earlier waiters go first |
+|---|---|---|---|
+| Creates, storage | 84% | 91% | 96% |
+| Listings, gateways | 24% | 80% | 81% |
+| Bodies of 4 MiB, gateways | 55–62% (clean runs) | 74% | 66% |
+
+Most of the remaining 4% of the first row fell in the first two seconds, so shares are now counted from the first wait, and not from the first refusal. Only the model has tested that.
+Large bodies remain: once admitted, they keep the gateway's CPU, and no share applies to it.
