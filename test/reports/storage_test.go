@@ -63,7 +63,8 @@ func TestReportsOfFailedStorageServers(t *testing.T) {
 		`storage +1 of 3 +2 unreachable.*Repair .*nodes are healthy`, output)
 	require.NotContains(t, output, "backend-1")
 	countStatuses := f.startRequests(1, s3client.Request{Method: http.MethodGet, Key: "key-19"})
-	f.requireIncrease("gateway", gateway, bounds{"tenure_gateway_read_retries_total": expectAtLeast(1), "tenure_gateway_avoided_storage_servers": expectExactly(2)})
+	f.requireIncrease("gateway", gateway, bounds{"tenure_gateway_read_retries_total": expectAtLeast(1)})
+	f.requireValues("gateway", bounds{"tenure_gateway_avoided_storage_servers": expectExactly(2)})
 
 	require.NoError(t, first.Wipe())
 	require.NoError(t, first.Start())
