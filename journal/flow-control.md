@@ -73,7 +73,9 @@ Holding each refusal for a second was the alternative. It also bounds their rate
 docs/performance.md has the table. Nothing collapses for good any more, except in the first case below, but most rows miss their goal in at least one run.
 
 - **Clients that time out and reconnect keep a small gateway overloaded.** 18,000 connections before half a core cannot all be answered within 2 s, and a reconnection costs more than a refusal.
-  The shares of 40% and 80% both left the p99 at seconds afterwards, or took 7 s to recover (exploration). Gateways with whole cores were not measured.
+  The shares of 40% and 80% both left the p99 at seconds afterwards, or took 7 s to recover (exploration).
+  Accepting no connection while refused clients have waited for 1 s raised the goodput from 0.32 to 0.44 C, and halved the timeouts. But it did not recover within 9 s either, and clients
+  without a timeout then waited 20 s to connect, so it was not committed (one run each, on an overloaded machine). Gateways with whole cores were not measured.
 - **Background work under a quota.** At 0.9 C an owner's goodput fell to a fifth for 10 s. Its profile showed a relocation, which was throttled only above 1,000 requests/s, a rate that it had itself
   pushed the owner below. It now yields by its latency, as refreshes do, and that dip shrank to 3 s at three quarters (exploration). A second dip 15 s later remains, and was not profiled.
 - **A latency that the window cannot lower.** With a quota of 2%, the backend's unloaded latency was near the target. The windows then shrink, batches shrink with them, and each request costs more:
