@@ -131,13 +131,17 @@ func TestClientsCannotExhaustTheDescriptorsOfNodeConnections(t *testing.T) {
 	f.Restart(gateway)
 	client := sdktest.NewClient(f.Cluster, 0, disableRetries)
 	mustSucceed(f.putThrough(client, "key", []byte("first")))(t)
+	// The gateway closes idle connections at its limit, so this one has a request in progress.
+	upload := f.startRawPut("key", "HTTP/1.1", "Content-Length: 6\r\n\r\nsec")
+	f.waitForRequestsInFlight(1)
 	for range 2 * fileLimit {
 		connection := mustSucceed(net.Dial("tcp", f.GetEndpoints()[0]))(t)
 		defer connection.Close()
 	}
 	// The client keeps its connection, but the gateway needs a new one to the owner.
 	f.Restart(f.FindOwner(*f.bucket, "key"))
-	mustSucceed(f.putThrough(client, "key", []byte("second")))(t)
+	mustSucceed(upload.Write([]byte("ond")))(t)
+	require.Equal(t, 200, readRawStatus(t, upload))
 	f.requireContent("key", []byte("second"))
 	require.NotContains(t, gateway.ReadLogTail(1000), syscall.EMFILE.Error())
 }
