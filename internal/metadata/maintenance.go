@@ -115,10 +115,10 @@ func (s *Server) Expire(entry *metadatarpc.Entry) error {
 	})
 }
 
-// entryChange is the submission of a maintenance call. Those free space, and their callers bound their number, so overload refuses none.
+// entryChange is the submission of a maintenance call. Those free space, and maintenanceWindow bounds their size, so overload refuses none.
 type entryChange struct {
 	indexKey []byte
-	modify   func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error
+	modify   entryDecision
 	done     sched.Signal
 	err      error
 }
@@ -142,8 +142,20 @@ func (e *entryChange) finish(err error) {
 
 func (*entryChange) reserveMemory() bool { return true }
 
-// modifyEntry runs modify on the current state of entry, in its key's order.
-func (s *Server) modifyEntry(entry *metadatarpc.Entry, modify func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error) error {
+// entryDecision examines the current state of an entry, and may stage changes in t.
+type entryDecision func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error
+
+// modifyEntry is decideEntry for a decision that logs about the size of entry.
+func (s *Server) modifyEntry(entry *metadatarpc.Entry, modify entryDecision) error {
+	active := s.owner.Load()
+	if active == nil {
+		return errNotServing
+	}
+	return active.maintenance.runChange(s.Endpoint.Runtime, entry.Msgsize(), func() error { return s.decideEntry(entry, modify) })
+}
+
+// decideEntry runs modify on the current state of entry, in its key's order.
+func (s *Server) decideEntry(entry *metadatarpc.Entry, modify entryDecision) error {
 	active := s.owner.Load()
 	if active == nil {
 		return errNotServing

@@ -131,7 +131,7 @@ func (r *retentionState) checkHit(current *clustermap.Map, id clustermap.BucketI
 // ReadEntry returns the current version of an object for its Refresh, or ErrEntryChanged if there is none.
 func (s *Server) ReadEntry(bucket clustermap.BucketID, key string) (*metadatarpc.Entry, error) {
 	entry := &metadatarpc.Entry{Bucket: bucket, Key: key}
-	return entry, s.modifyEntry(entry, func(t *transaction, _ []byte, current *metadatarpc.Entry) error {
+	return entry, s.decideEntry(entry, func(t *transaction, _ []byte, current *metadatarpc.Entry) error {
 		if entry.Object = current.Object; t.hideCovered(bucket, key, &current.Object) == nil {
 			return ErrEntryChanged
 		}

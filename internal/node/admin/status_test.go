@@ -128,6 +128,14 @@ func TestStatusNamesEachFaultAndRefusesTheStopsThatItMakesUnsafe(t *testing.T) {
 			},
 			[]ProblemKind{KindRequestsStalled}, "requests at gateway-2 waited for up to 3.0 s for storage servers", nil,
 		},
+		"backend at its capacity": {
+			func(f *fixture) {
+				f.getNode("metadata-1").owner.CommitLatency = slowCommitLatency
+				f.getNode("gateway-1").report.Traffic.Overloads = []OverloadRate{{"metadata", "metadata-1", "ci", "cache", 900}}
+			},
+			[]ProblemKind{KindOverloaded}, "the backend role is at its capacity",
+			[]string{"metadata-1", "metadata-2", "metadata-3", "host-1", "host-2", "host-3"},
+		},
 		"no controller": {
 			func(f *fixture) { f.controller, f.controllerErr = nil, errors.New("timeout") },
 			[]ProblemKind{KindNoController}, "no controller answers",
