@@ -76,8 +76,11 @@ func runCluster(t testing.TB, model backend.Model, serverCount int, seed uint64,
 	}), "seed=%d", seed)
 }
 
-// runOnBothModels runs test on three servers, once per model and seed.
+// runOnBothModels runs test on three servers, once per model and seed. With -short it runs one seed.
 func runOnBothModels(t *testing.T, seedCount uint64, test func(t *testing.T, c *testCluster)) {
+	if testing.Short() {
+		seedCount = 1
+	}
 	for _, model := range models {
 		t.Run(string(model), func(t *testing.T) {
 			t.Parallel()

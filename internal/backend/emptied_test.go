@@ -38,6 +38,7 @@ func (c *testCluster) restartWithEmptyDisks(indexes []int) map[int]*localstore.M
 
 // The key is only on the hidden disks, and the servers of other replica sets have theirs (R24).
 func TestReplicaSetWithTwoEmptyDisksAnswersNothing(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ serverCount, emptyCount int }{{3, 2}, {4, 2}, {4, 3}, {6, 2}, {6, 3}} {
 		for _, model := range models {
 			t.Run(fmt.Sprintf("%s/%+v", model, test), func(t *testing.T) {
@@ -66,6 +67,7 @@ func TestReplicaSetWithTwoEmptyDisksAnswersNothing(t *testing.T) {
 
 // Both snapshots are from before a restart, which the third server has recorded.
 func TestReplicaSetWithTwoOldDisksAnswersNothing(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 4, func(t *testing.T, c *testCluster) {
 		oldDisks := []*localstore.MemoryDisk{c.servers[0].disk.Clone(), c.servers[1].disk.Clone()}
 		c.restartWithEmptyDisks(nil)
@@ -90,6 +92,7 @@ func TestReplicaSetWithTwoOldDisksAnswersNothing(t *testing.T) {
 }
 
 func TestAcceptLossNeedsOneDiskOfEachReplicaSet(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		replicas := c.findLogReplicas()
 		putKeys(t, c.client, logPartition, "key")
@@ -105,6 +108,7 @@ func TestAcceptLossNeedsOneDiskOfEachReplicaSet(t *testing.T) {
 
 // No disk is lost, so no order of starts and crashes may make a new disk look like an emptied one.
 func TestNewBackendFormsDespiteRestarts(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		runCluster(t, backend.ModelOrdered, 3+int(seed%4), seed, func(c *testCluster) {
 			indexes := c.GetRandom().Perm(len(c.servers))

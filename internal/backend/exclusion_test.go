@@ -45,6 +45,7 @@ func (c *testCluster) callExclude(receiverIndex, excludedIndex int) error {
 }
 
 func TestRestartBesideExcludedPeerNeedsOnlyTheOtherSurvivor(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		oldDisk, keys := c.servers[0].disk.Clone(), []string{"without 0", "without 1", "without 2"}
 		for index, key := range keys {
@@ -77,6 +78,7 @@ func TestRestartBesideExcludedPeerNeedsOnlyTheOtherSurvivor(t *testing.T) {
 
 // The survivors record the exclusion, but the one that lacks the key cannot store it.
 func TestExclusionCountsOnlyOnceTheSurvivorHoldsEveryWrite(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		oldDisk := c.servers[0].disk.Clone()
 		c.servers[1].disk.SetFull(true)
@@ -94,6 +96,7 @@ func TestExclusionCountsOnlyOnceTheSurvivorHoldsEveryWrite(t *testing.T) {
 
 // Server 2 is cut off from its peers only, so it does not learn of its exclusion, and a client still reaches it.
 func TestExcludedReplicaDoesNotCountUntilItRejoins(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		heal := c.isolateServer(2)
 		c.UnblockLink("client", c.servers[2].GetName())
@@ -108,6 +111,7 @@ func TestExcludedReplicaDoesNotCountUntilItRejoins(t *testing.T) {
 }
 
 func TestShortPauseExcludesNobody(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		bootIDs := c.getBootIDs(0)
 		c.servers[2].Pause()
@@ -122,6 +126,7 @@ func TestShortPauseExcludesNobody(t *testing.T) {
 
 // The second exclusion of server 2 must not inherit the cover of the first, and an old disk must not revive that cover.
 func TestCoverEndsWhenTheExcludedServerRejoins(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		c.crashServer(2)
 		c.waitForExclusion(2)
@@ -138,6 +143,7 @@ func TestCoverEndsWhenTheExcludedServerRejoins(t *testing.T) {
 }
 
 func TestOperatorExcludesServerThatDoesNotReturnFromPowerLoss(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		keys := []string{"without 0", "without 1"}
 		for index, key := range keys {
@@ -166,6 +172,7 @@ func TestOperatorExcludesServerThatDoesNotReturnFromPowerLoss(t *testing.T) {
 }
 
 func TestOperatorLetsExcludedServerReplacePeerThatDiedMeanwhile(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		heal := c.isolateServer(2)
 		c.waitForExclusion(2)
@@ -182,6 +189,7 @@ func TestOperatorLetsExcludedServerReplacePeerThatDiedMeanwhile(t *testing.T) {
 }
 
 func TestOperatorCannotExcludeBesideEmptyDisk(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		c.putWithoutServer(1, "key")
 		c.crashServer(2)
@@ -195,6 +203,7 @@ func TestOperatorCannotExcludeBesideEmptyDisk(t *testing.T) {
 }
 
 func TestOperatorCannotExcludeBesideDiskThatIsKnownToBeOld(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		oldDisk := c.servers[0].disk.Clone()
 		c.restartServer(0, c.servers[0].disk)
@@ -225,6 +234,7 @@ func (c *testCluster) requireSuperseded(node *testServer) {
 
 // The replaced process returns where its peers' configuration still expects it, at first without hearing from them.
 func TestReplacedProcessNeverCountsAndExits(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		replaced := c.servers[0]
 		replaced.Pause()
@@ -252,6 +262,7 @@ func TestReplacedProcessNeverCountsAndExits(t *testing.T) {
 }
 
 func TestSecondProcessDoesNotDisplaceRunningServer(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		bootIDs := c.getBootIDs(1)
 		for _, disk := range []*localstore.MemoryDisk{c.servers[0].disk.Clone(), localstore.NewMemoryDisk()} {
@@ -262,6 +273,7 @@ func TestSecondProcessDoesNotDisplaceRunningServer(t *testing.T) {
 }
 
 func TestAllServersChangeAddressesAtOnce(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		putKeys(t, c.client, logPartition, "key")
 		c.topology.Servers = slices.Clone(c.topology.Servers)
@@ -280,6 +292,7 @@ func TestAllServersChangeAddressesAtOnce(t *testing.T) {
 }
 
 func TestFailedWriteEndsTheServerAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, isApplied := range []bool{false, true} {
 		runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 			putKeys(t, c.client, logPartition, "before")
@@ -299,6 +312,7 @@ func TestFailedWriteEndsTheServerAndLosesNothing(t *testing.T) {
 }
 
 func TestReadErrorsAreReportedWithoutTraffic(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		putKeys(t, c.client, indexPartition, "key")
 		c.servers[0].disk.SetFaults(localstore.DiskFaults{FailsReads: true})
@@ -313,6 +327,7 @@ func TestReadErrorsAreReportedWithoutTraffic(t *testing.T) {
 }
 
 func TestScrubRepairsValuesThatNobodyReads(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelWideColumn, 3, 1, func(c *testCluster) {
 		c.options.ScrubPeriod = time.Minute
 		keys := formatKeys("block/", 100)
@@ -327,6 +342,7 @@ func TestScrubRepairsValuesThatNobodyReads(t *testing.T) {
 }
 
 func TestScrubProgressOutlastsRestarts(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelWideColumn, 3, 1, func(c *testCluster) {
 		c.options.ScrubPeriod = time.Minute
 		keys := formatKeys("block/", 100)
@@ -344,6 +360,7 @@ func TestScrubProgressOutlastsRestarts(t *testing.T) {
 }
 
 func TestStalledDiskIsReportedAndDoesNotBlockRestartOfPeer(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		c.servers[2].disk.SetFaults(localstore.DiskFaults{StallsWrites: true})
 		c.Sleep(c.options.DiskProbeInterval + c.options.StallTimeout)
@@ -359,6 +376,7 @@ func TestStalledDiskIsReportedAndDoesNotBlockRestartOfPeer(t *testing.T) {
 }
 
 func TestClientLearnsOfLowSpaceOnceNoQuorumHasRoom(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		isLowAfterPut := func() bool {
 			c.Sleep(time.Second)
@@ -386,6 +404,7 @@ func TestClientLearnsOfLowSpaceOnceNoQuorumHasRoom(t *testing.T) {
 }
 
 func TestPeerRequestsNameOneBoot(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		request := &backendrpc.DigestsRequest{Route: backendrpc.PeerRoute{Set: backendrpc.ReplicaSet{0, 1, 2}, BootID: c.getBootIDs(0)[0]}}
 		getDigests := func(peer rpc.Peer) error {

@@ -16,6 +16,7 @@ import (
 
 // The durations are in virtual time.
 func TestPausedReplicaCostsPutsNothingAndReadsOneHedge(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		const latency = 200 * time.Microsecond
 		c.SetConditions(simulator.Conditions{MinLatency: latency, MaxLatency: latency})
@@ -42,6 +43,7 @@ func TestPausedReplicaCostsPutsNothingAndReadsOneHedge(t *testing.T) {
 }
 
 func TestKnownValueFallsBackFromReplicaThatLacksIt(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		for index := range c.servers {
 			key := fmt.Sprint("block/", index)
@@ -57,6 +59,7 @@ func TestKnownValueFallsBackFromReplicaThatLacksIt(t *testing.T) {
 }
 
 func TestAntiEntropyRepairsMissedPutsAndDeletes(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		oldKeys, newKeys := formatKeys("old/", 100), formatKeys("new/", 30)
 		putKeys(t, c.client, logPartition, oldKeys...)
@@ -82,6 +85,7 @@ func churnLog(c *testCluster, prefix string, duration time.Duration) {
 }
 
 func TestTombstonesLevelOffEvenWithDeadPeer(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		const tombstoneLimit = 20 * 30
 		emptyBytes := c.getStatus(1).DiskUsedBytes
@@ -99,6 +103,7 @@ func TestTombstonesLevelOffEvenWithDeadPeer(t *testing.T) {
 }
 
 func TestFullDiskRefusesValuesButServesReadsAndDeletes(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		c.servers[0].disk.SetFull(true)
 		putKeys(t, c.client, logPartition, "a", "b")
@@ -114,6 +119,7 @@ func TestFullDiskRefusesValuesButServesReadsAndDeletes(t *testing.T) {
 }
 
 func TestCorruptValueIsAnErrorUntilPeerRepairsIt(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		keys := formatKeys("block/", 10)
 		putKeys(t, c.client, indexPartition, keys...)
@@ -136,6 +142,7 @@ func TestCorruptValueIsAnErrorUntilPeerRepairsIt(t *testing.T) {
 }
 
 func TestReadDuringDeleteIsNotCorruption(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		for _, key := range formatKeys("log/", 50) {
 			putKeys(t, c.client, logPartition, key)
@@ -176,6 +183,7 @@ func injectRandomFault(c *testCluster, snapshots []*localstore.MemoryDisk) {
 }
 
 func TestAcknowledgedPutsSurviveRandomFaults(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 10, func(t *testing.T, c *testCluster) {
 		c.SetConditions(simulator.Conditions{
 			MinLatency: 100 * time.Microsecond, MaxLatency: time.Millisecond, LossProbability: 0.005, DelayProbability: 0.02, MaxDelay: 500 * time.Millisecond,

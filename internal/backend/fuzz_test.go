@@ -72,6 +72,7 @@ func FuzzRequests(f *testing.F) {
 }
 
 func TestInvalidCallsAreRefused(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		require.ErrorIs(t, c.client.Put(backend.Partition{Name: "a\x00b"}, "key", nil), backendrpc.ErrInvalidRequest)
 		require.ErrorIs(t, c.client.Put(backend.Partition{Class: 3}, "key", nil), backendrpc.ErrInvalidRequest)

@@ -102,6 +102,7 @@ func (l *load) stopAndVerify(c *testCluster) {
 }
 
 func TestServersJoinAndDrainUnderLoadWithoutFailedCall(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		l := startLoad(c, 4, 20*time.Millisecond)
 		c.Sleep(time.Second)
@@ -129,6 +130,7 @@ func TestServersJoinAndDrainUnderLoadWithoutFailedCall(t *testing.T) {
 }
 
 func TestDeadServerIsDrainedAndTargetThatDiesIsAbandoned(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		l := startLoad(c, 2, 50*time.Millisecond)
 		c.addServers(2)
@@ -146,6 +148,7 @@ func TestDeadServerIsDrainedAndTargetThatDiesIsAbandoned(t *testing.T) {
 }
 
 func TestAcknowledgedPutsSurviveRandomFaultsWhileSlotsMove(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, *growthSeedCount, func(t *testing.T, c *testCluster) {
 		c.SetConditions(simulator.Conditions{
 			MinLatency: 100 * time.Microsecond, MaxLatency: time.Millisecond, LossProbability: 0.001, DelayProbability: 0.005, MaxDelay: 300 * time.Millisecond,
@@ -172,6 +175,7 @@ func TestAcknowledgedPutsSurviveRandomFaultsWhileSlotsMove(t *testing.T) {
 }
 
 func TestNewServersWaitForTheExistingBackend(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		putKeys(t, c.client, logPartition, "key")
 		for index := range 3 {
@@ -204,6 +208,7 @@ func convertToFormat1(c *testCluster, index int) {
 }
 
 func TestFormat1DisksUpgradeAndGrowInOneStart(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		keys := formatKeys("key/", 20)
 		for _, partition := range allPartitions {
@@ -230,6 +235,7 @@ func TestFormat1DisksUpgradeAndGrowInOneStart(t *testing.T) {
 
 // The slot is unavailable during the import, so that must not be left with all that was written during a long copy.
 func TestSwitchWaitsUntilTheCopyHasConverged(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		const valueBytes, valuesPerSecond, slot = 64 << 10, 4, 1
 		partition, sequence := backend.Partition{Class: backend.ClassIndex, Name: strconv.Itoa(slot)}, 1000

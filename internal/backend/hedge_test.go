@@ -16,6 +16,7 @@ import (
 )
 
 func TestBacklogOfReadsIsNotHedged(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		const readCount, latency = 2000, 25 * time.Millisecond
 		putKeys(t, c.client, indexPartition, "block")
@@ -41,6 +42,7 @@ func (c *testCluster) countRequests() map[string]int {
 }
 
 func TestSlowPutIsSentOnce(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		for _, node := range c.servers {
 			node.disk.SetFaults(localstore.DiskFaults{StallsWrites: true})
@@ -54,6 +56,7 @@ func TestSlowPutIsSentOnce(t *testing.T) {
 
 // The third replica takes a tenth of the rate of the other two.
 func TestQueueOfSlowestReplicaStaysShort(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		c.DegradeLinks(simulator.Degradation{Source: "client", Destination: "backend-02", MessageCost: 50 * time.Millisecond})
 		keys := formatKeys("batch/", 2000)
@@ -70,6 +73,7 @@ func TestQueueOfSlowestReplicaStaysShort(t *testing.T) {
 }
 
 func TestDeadServerMakesNoClientCallOtherReplicaSets(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 12, 1, func(c *testCluster) {
 		c.crashServer(c.findLogReplicas()[0])
 		counts := c.countRequests()

@@ -16,6 +16,7 @@ import (
 )
 
 func TestOrderedLaterPutWinsWhateverTheClocksAndQuorums(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		var writers []*client.Client
 		for index, server := range c.topology.Servers {
@@ -38,6 +39,7 @@ func TestOrderedLaterPutWinsWhateverTheClocksAndQuorums(t *testing.T) {
 }
 
 func TestOrderedListsAcrossRangesInKeyOrder(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 12, 1, func(c *testCluster) {
 		var expected []client.Location
 		for class, names := range [][]string{{"", "a", "z"}, {"00", "7f01", "7f02", "ff"}, {"0", "1", "10", "100", "2", "255", "99", "999"}} {
@@ -58,6 +60,7 @@ func TestOrderedListsAcrossRangesInKeyOrder(t *testing.T) {
 }
 
 func TestWideColumnListsOnlyWithinOneRow(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelWideColumn, 3, 1, func(c *testCluster) {
 		putKeys(t, c.client, logPartition, "a", "b")
 		start := client.Location{Partition: logPartition, Key: "a"}
@@ -70,6 +73,7 @@ func TestWideColumnListsOnlyWithinOneRow(t *testing.T) {
 }
 
 func TestWideColumnHighestTimestampWins(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelWideColumn, 3, 1, func(c *testCluster) {
 		ahead, process := c.startClient("ahead", client.GetDefaultOptions())
 		process.SetWallClockOffset(time.Hour)
@@ -87,6 +91,7 @@ func TestWideColumnHighestTimestampWins(t *testing.T) {
 }
 
 func TestWideColumnBreaksTiesByValue(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelWideColumn, 3, 1, func(c *testCluster) {
 		for index, values := range [][]string{{"b", "c", "a"}, {"a"}, {"b"}} {
 			for _, value := range values {
@@ -111,6 +116,7 @@ func TestWideColumnBreaksTiesByValue(t *testing.T) {
 }
 
 func TestCommitPathTakesOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		requireAbsent(t, c.client, logPartition, "fence")
 		var destinations []string

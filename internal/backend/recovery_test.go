@@ -16,6 +16,7 @@ import (
 
 // Servers 0 and 1 hold the key. Server 0 returns without it while server 1 is paused (R3).
 func TestReplicaAnswersOnlyAfterMergingBothPeers(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		putKeys(t, c.client, logPartition, "old")
 		oldDisk := c.servers[0].disk.Clone()
@@ -40,6 +41,7 @@ func TestReplicaAnswersOnlyAfterMergingBothPeers(t *testing.T) {
 
 // Server 0 acknowledges a put, loses its disk and catches up before server 1 receives that put (R3).
 func TestAcknowledgementFromLostDiskDoesNotCount(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 8, func(t *testing.T, c *testCluster) {
 		c.BlockLink("client", c.servers[1].GetName())
 		c.BlockLink("client", c.servers[2].GetName())
@@ -61,6 +63,7 @@ func TestAcknowledgementFromLostDiskDoesNotCount(t *testing.T) {
 }
 
 func TestDelayedAnnouncementIsNotRecorded(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		oldBoot := backendrpc.Boot{ID: c.getBootIDs(0)[0], Address: c.topology.Servers[0].Address}
 		announcement := &backendrpc.Heartbeat{Fingerprint: c.getRoute().Fingerprint, Set: backendrpc.ReplicaSet{0, 1, 2}, BootID: oldBoot.ID}
@@ -81,6 +84,7 @@ func TestDelayedAnnouncementIsNotRecorded(t *testing.T) {
 }
 
 func TestWholeClusterRestartsWithOneEmptyDisk(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		keys := formatKeys("key/", 50)
 		c.BlockLink("client", c.servers[2].GetName())
@@ -104,6 +108,7 @@ func TestWholeClusterRestartsWithOneEmptyDisk(t *testing.T) {
 }
 
 func TestCatchUpThrottlesOnlyIndexValues(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		const valueBytes, valueCount = 1 << 20, 16
 		for _, partition := range []backend.Partition{logPartition, indexPartition} {
@@ -125,6 +130,7 @@ func TestCatchUpThrottlesOnlyIndexValues(t *testing.T) {
 }
 
 func TestCatchUpTransfersOnlyDifferences(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		putKeys(t, c.client, indexPartition, formatKeys("old/", 2*backendrpc.MaxPageEntries)...)
 		c.Sleep(10 * time.Millisecond)
@@ -139,6 +145,7 @@ func TestCatchUpTransfersOnlyDifferences(t *testing.T) {
 }
 
 func TestCatchUpCopiesValuesOfEverySize(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		sizes := []int{0, 1 << 10, 64 << 10, 3 << 20, 3<<20 + 1, backend.MaxValueBytes}
 		totalBytes := 0
@@ -154,6 +161,7 @@ func TestCatchUpCopiesValuesOfEverySize(t *testing.T) {
 }
 
 func TestControlAndLogCatchUpBeforeIndex(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		for _, partition := range allPartitions {
 			putKeys(t, c.client, partition, "key")
@@ -176,6 +184,7 @@ func TestControlAndLogCatchUpBeforeIndex(t *testing.T) {
 }
 
 func TestReplacementAtNewAddress(t *testing.T) {
+	t.Parallel()
 	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
 		putKeys(t, c.client, logPartition, "key")
 		c.crashServer(0)
@@ -191,6 +200,7 @@ func TestReplacementAtNewAddress(t *testing.T) {
 }
 
 func TestDiskOfAnotherServerOrTopologyIsRefused(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		ownDisk := c.servers[0].disk
 		c.crashServer(0)
@@ -205,6 +215,7 @@ func TestDiskOfAnotherServerOrTopologyIsRefused(t *testing.T) {
 }
 
 func TestOneServerAtTwoAddressesIsNoQuorum(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		c.crashServer(2)
 		c.topology = buildTopology(backend.ModelOrdered, 3)

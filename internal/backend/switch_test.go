@@ -34,6 +34,7 @@ func (c *testCluster) getFromTarget(index int, key string) (*backendrpc.GetReply
 }
 
 func TestSwitchStopsTheSourcesBeforeTheTargetsServe(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		keys := formatKeys("fence/", 3)
 		for index, key := range keys {
@@ -65,6 +66,7 @@ func TestSwitchStopsTheSourcesBeforeTheTargetsServe(t *testing.T) {
 }
 
 func TestWriteThatOverlapsTheSwitchIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		c.SetConditions(simulator.Conditions{MinLatency: syncDuration / 5, MaxLatency: syncDuration / 5})
 		c.offerSwitch(0)
@@ -76,6 +78,7 @@ func TestWriteThatOverlapsTheSwitchIsNotAcknowledged(t *testing.T) {
 }
 
 func TestMoveEndsOnlyAfterQuorumHasImported(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		putKeys(t, c.client, movedPartition, "fence")
 		c.servers[4].disk.SetFull(true)
@@ -92,6 +95,7 @@ func TestMoveEndsOnlyAfterQuorumHasImported(t *testing.T) {
 
 // The peers are stand-ins that confirm every membership, hold no key, and never hand out their layout.
 func TestCatchUpWaitsForThePeersLayout(t *testing.T) {
+	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		layoutVersion := uint64(2)
 		for position := 1; position <= 2; position++ {

@@ -83,10 +83,18 @@ func runEmptyCluster(t testing.TB, seed uint64, test func(*cluster)) {
 	}))
 }
 
+// limitSeedCount returns seedCount, or 1 with -short.
+func limitSeedCount(seedCount uint64) uint64 {
+	if testing.Short() {
+		return 1
+	}
+	return seedCount
+}
+
 // runCluster calls test once for each of several seeds, on a balanced cluster with one bucket.
 func runCluster(t *testing.T, size shape, test func(*cluster)) {
 	t.Helper()
-	for seed := range uint64(3) {
+	for seed := range limitSeedCount(3) {
 		runEmptyCluster(t, seed, func(c *cluster) {
 			c.startProcesses(size)
 			c.waitUntilBalanced(2*time.Second, size.metadataCount)

@@ -360,7 +360,7 @@ func TestClusterTimeNeverOutrunsRealTime(t *testing.T) {
 
 func TestClusterConvergesAfterRandomFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(20) {
+	for seed := range limitSeedCount(20) {
 		runEmptyCluster(t, seed, func(c *cluster) {
 			c.backend.SetFaults(backendmodel.Faults{FailureProbability: 0.05, DelayProbability: 0.02, MaxDelay: 3 * time.Second, FlickerProbability: 0.5, ReturnProbability: 0.1})
 			c.SetConditions(simulator.Conditions{MaxLatency: time.Millisecond, LossProbability: 0.02, DelayProbability: 0.02, MaxDelay: 3 * time.Second})

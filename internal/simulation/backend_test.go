@@ -12,6 +12,7 @@ import (
 
 // TestSeedsWithMissingBackendDirectories runs a tenth as many seeds as TestSeeds, with more servers than replicas (R24).
 func TestSeedsWithMissingBackendDirectories(t *testing.T) {
+	t.Parallel()
 	var hiddenCount atomic.Int64
 	runCount := max(*seedCount/10, 1)
 	_ = sched.RunParallel(sched.NewSystem(), runCount, *workerCount, func(index int) error {
@@ -33,6 +34,7 @@ func TestSeedsWithMissingBackendDirectories(t *testing.T) {
 
 // TestSeedsWhileBackendSlotsMove runs a tenth as many seeds as TestSeeds, so that fences and takeovers meet moving logs (R26).
 func TestSeedsWhileBackendSlotsMove(t *testing.T) {
+	t.Parallel()
 	var movedCount atomic.Int64
 	runCount := max(*seedCount/10, 1)
 	_ = sched.RunParallel(sched.NewSystem(), runCount, *workerCount, func(index int) error {

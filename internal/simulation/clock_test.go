@@ -93,6 +93,7 @@ func (f *cacheFixture) measureCache(duration time.Duration) (highestSize, rewrit
 }
 
 func TestCacheKeepsWhatIsRead(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		hotCount        int
 		period          time.Duration
@@ -123,6 +124,7 @@ func TestCacheKeepsItsSizeWhenEveryObjectIsRead(t *testing.T) {
 
 // Each object is read once, long before its eviction, and then every owner changes.
 func TestMarksSurviveHandoffs(t *testing.T) {
+	t.Parallel()
 	const turnover = 200 * time.Second
 	for name, testCase := range map[string]struct {
 		delay    time.Duration

@@ -22,6 +22,7 @@ import (
 // storage server can read an older map than its predecessor did. It must still
 // catch up the volumes that the newer map allocated (R18).
 func TestDiskLossDuringPublicationIsRepaired(t *testing.T) {
+	t.Parallel()
 	// About one seed in ten reaches the window.
 	for seed := range uint64(200) {
 		scenario := NewScenario(seed)
@@ -50,6 +51,7 @@ func TestDiskLossDuringPublicationIsRepaired(t *testing.T) {
 // TestDrainedControllerYieldsToAServerThatWasCutOff requires that a drained
 // controller stays resigned although its only successor delays its campaigns.
 func TestDrainedControllerYieldsToAServerThatWasCutOff(t *testing.T) {
+	t.Parallel()
 	scenario := Scenario{GatewayCount: 2, MetadataCount: 2, StorageCount: 3, Options: role.GetDefaultOptions()}
 	scenario.Options.Controller.ShardCount = 2
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
@@ -73,6 +75,7 @@ func TestDrainedControllerYieldsToAServerThatWasCutOff(t *testing.T) {
 
 // TestGatewayFollowsMapsThroughMetadataServers cuts one gateway from the backend, and later from the metadata servers too.
 func TestGatewayFollowsMapsThroughMetadataServers(t *testing.T) {
+	t.Parallel()
 	scenario := Scenario{GatewayCount: 2, MetadataCount: 3, StorageCount: 3, Options: role.GetDefaultOptions()}
 	scenario.Options.Controller.ShardCount = 3
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
@@ -113,6 +116,7 @@ func TestGatewayFollowsMapsThroughMetadataServers(t *testing.T) {
 
 // TestStaleGatewayAcceptsNoDeletedAccessKey deletes a key while one gateway reads no map.
 func TestStaleGatewayAcceptsNoDeletedAccessKey(t *testing.T) {
+	t.Parallel()
 	const faultDuration = 8 * time.Second
 	faults := map[string]func(*cluster, *node) func(){
 		"pause": (*cluster).pauseNode,
@@ -148,6 +152,7 @@ func TestStaleGatewayAcceptsNoDeletedAccessKey(t *testing.T) {
 // TestOwnerWithoutSomePartitionsLosesItsShards moves shards to a server that is cut off from
 // two of six backend servers. If its log is on the others, it could renew its lease and never open them.
 func TestOwnerWithoutSomePartitionsLosesItsShards(t *testing.T) {
+	t.Parallel()
 	scenario := Scenario{BackendModel: backend.ModelWideColumn, BackendCount: 6, GatewayCount: 1, MetadataCount: 3, StorageCount: 2, Options: role.GetDefaultOptions()}
 	scenario.Options.Controller.ShardCount = 12
 	for seed := range uint64(*seedCount / 10) {
@@ -173,6 +178,7 @@ func TestOwnerWithoutSomePartitionsLosesItsShards(t *testing.T) {
 
 // TestCorruptRecordDoesNotBlockRepair loses one server of a volume whose other replica has a corrupt record.
 func TestCorruptRecordDoesNotBlockRepair(t *testing.T) {
+	t.Parallel()
 	for _, isLive := range []bool{false, true} {
 		scenario := Scenario{GatewayCount: 1, MetadataCount: 1, StorageCount: 2, ClientTimeout: time.Minute, Options: role.GetDefaultOptions()}
 		options := &scenario.Options

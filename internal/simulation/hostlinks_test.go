@@ -7,6 +7,7 @@ import (
 
 // TestEveryGatewayServesDuringEachHostLinkCut cuts each link between three hosts in each direction, and in both.
 func TestEveryGatewayServesDuringEachHostLinkCut(t *testing.T) {
+	t.Parallel()
 	var cases []hostFaultCase
 	addCut := func(source, destination int, isOneWay bool) {
 		cases = append(cases, hostFaultCase{fmt.Sprintf("from %d to %d, one_way=%v", source, destination, isOneWay), func(c *cluster, hosts []*node) func() {
@@ -25,6 +26,7 @@ func TestEveryGatewayServesDuringEachHostLinkCut(t *testing.T) {
 // TestShardsStopMovingDuringAHostLinkCut covers a metadata server that joins again through a relay. If it
 // received shards, the controller would seal it again, and each round would interrupt those shards.
 func TestShardsStopMovingDuringAHostLinkCut(t *testing.T) {
+	t.Parallel()
 	runHostFaultCases(t, []hostFaultCase{{"from the controller's host", func(c *cluster, hosts []*node) func() {
 		c.Schedule(singleFaultDuration/2, func() {
 			settled := c.maps.latest

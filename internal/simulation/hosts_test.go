@@ -22,6 +22,7 @@ type hostFaultCase struct {
 }
 
 func TestSurvivingGatewaysServeDuringEachHostFailure(t *testing.T) {
+	t.Parallel()
 	var cases []hostFaultCase
 	for name, inject := range map[string]func(*cluster, *node) func(){
 		"power loss": newHostFault((*cluster).cutPower), "pause": newHostFault((*cluster).pauseNode),

@@ -14,6 +14,7 @@ import (
 
 // TestBodySurvivesAnUnknownOutcome loses every reply to a put that the owner commits (R17).
 func TestBodySurvivesAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	scenario := Scenario{GatewayCount: 2, MetadataCount: 1, StorageCount: 2, ClientTimeout: time.Minute, Options: role.GetDefaultOptions()}
 	scenario.Options.Controller.ShardCount, scenario.Options.Storage.ReserveBytes = 1, 0
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {

@@ -63,8 +63,13 @@ func (r *floodResult) getP99() time.Duration {
 }
 
 func TestOverloadOfEachRoleKeepsGoodputAndOwnership(t *testing.T) {
+	t.Parallel()
+	gatewayCounts := []int{2, 4}
+	if testing.Short() {
+		gatewayCounts = gatewayCounts[:1]
+	}
 	for _, bottleneck := range []roleName{roleMetadata, roleStorage, roleBackend} {
-		for _, gatewayCount := range []int{2, 4} {
+		for _, gatewayCount := range gatewayCounts {
 			t.Run(fmt.Sprint(bottleneck, "/", gatewayCount), func(t *testing.T) {
 				t.Parallel()
 				runLimitedCluster(t, gatewayCount, bottleneck, func(heavy *flood) {

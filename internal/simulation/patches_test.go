@@ -14,6 +14,7 @@ import (
 
 // An owner needs no storage server for its lease, so it keeps its shards, and must still read and write patched bodies.
 func TestOwnerThatIsCutOffFromStorageAppliesPatches(t *testing.T) {
+	t.Parallel()
 	scenario := Scenario{GatewayCount: 1, MetadataCount: 3, StorageCount: 3, ClientTimeout: 10 * time.Second, Options: role.GetDefaultOptions()}
 	scenario.Options.Controller.ShardCount = 3
 	for index := range scenario.MetadataCount {

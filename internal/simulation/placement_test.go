@@ -70,6 +70,7 @@ func TestOwnerOfAHotShardGetsFewerOtherShards(t *testing.T) {
 }
 
 func TestLoadThatMovesCannotEvenOutMovesNothing(t *testing.T) {
+	t.Parallel()
 	for name, startLoad := range map[string]func(*placementFixture){
 		"even load": func(f *placementFixture) {
 			f.startReads(time.Millisecond, func() string { return f.generateName("absent-") })

@@ -14,7 +14,11 @@ import (
 func TestPartialCopiesUnderStorageFaults(t *testing.T) {
 	t.Parallel()
 	var scenarios []Scenario
-	for seed := *firstSeed; len(scenarios) < max(*seedCount/8, 100); seed++ {
+	scenarioCount := max(*seedCount/8, 100)
+	if testing.Short() {
+		scenarioCount = 30
+	}
+	for seed := *firstSeed; len(scenarios) < scenarioCount; seed++ {
 		scenario := NewScenario(seed)
 		if scenario.Mode != ModeOverlapping || scenario.FocusRole != "" || scenario.StorageCount < 3 {
 			continue

@@ -19,6 +19,7 @@ import (
 // TestRestoredLogBatchesAreDeletedAgain rolls a backend server's disk back after
 // the tombstones of the batches on it were purged, so the batches return.
 func TestRestoredLogBatchesAreDeletedAgain(t *testing.T) {
+	t.Parallel()
 	for _, model := range []backend.Model{backend.ModelOrdered, backend.ModelWideColumn} {
 		for logState, isRetired := range map[string]bool{"live": false, "retired": true} {
 			t.Run(string(model)+"/"+logState, func(t *testing.T) {

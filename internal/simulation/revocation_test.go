@@ -16,6 +16,7 @@ import (
 
 // TestAcknowledgedRevocationBindsEveryOwner sends requests that a gateway authorized before a revocation, as soon as that has returned (R30).
 func TestAcknowledgedRevocationBindsEveryOwner(t *testing.T) {
+	t.Parallel()
 	const timeout = 20 * time.Second
 	scenario := Scenario{GatewayCount: 2, MetadataCount: 3, StorageCount: 2, Options: role.GetDefaultOptions()}
 	scenario.Options.Controller.ShardCount = 6

@@ -18,6 +18,7 @@ import (
 // TestLargeClusterFormsAndSurvivesLosses runs every role with its production
 // options, and cuts the power of the controller and of a tenth of the metadata servers at once.
 func TestLargeClusterFormsAndSurvivesLosses(t *testing.T) {
+	t.Parallel()
 	scenario := Scenario{
 		BackendModel: backend.ModelWideColumn, Mode: ModeSingle, Options: role.GetDefaultOptions(),
 		BackendCount: *processCount * 3 / 100, MetadataCount: *processCount / 10, GatewayCount: *processCount * 15 / 100,

@@ -41,6 +41,7 @@ func getLogOutput() io.Writer {
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	var mutex sync.Mutex
 	var summary Summary
 	_ = sched.RunParallel(sched.NewSystem(), *seedCount, *workerCount, func(index int) error {
@@ -74,6 +75,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	require.NoError(t, sched.RunParallel(sched.NewSystem(), max(*seedCount/10, 1), *workerCount, func(index int) error {
 		scenario := NewScenario(*firstSeed + uint64(index))
 		first, second := Run(scenario, nil), Run(scenario, io.Discard)

@@ -17,6 +17,7 @@ const (
 )
 
 func TestSlowOwnerLosesItsShardsUntilItRecovers(t *testing.T) {
+	t.Parallel()
 	delay, loss := simulator.Degradation{Delay: slowOwnerDelay}, simulator.Degradation{PacketLossProbability: 0.05}
 	for _, testCase := range []struct {
 		metadataCount, gatewayCount, shardCount int
@@ -50,6 +51,7 @@ func TestSlowOwnerLosesItsShardsUntilItRecovers(t *testing.T) {
 }
 
 func TestSlownessOutsideOneOwnerMovesNothing(t *testing.T) {
+	t.Parallel()
 	const owner, gateway = "metadata-1", "gateway-0"
 	for name, degradations := range map[string][]simulator.Degradation{
 		"slow backend":        {{Source: "backend-0", Delay: slowOwnerDelay}, {Source: "backend-1", Delay: slowOwnerDelay}},
@@ -121,6 +123,7 @@ func TestRoleThatMakesEveryControllerSlowMovesOnlyOnce(t *testing.T) {
 }
 
 func TestSlowOwnerTakesTheShardsOfItsLastPeer(t *testing.T) {
+	t.Parallel()
 	for name, removePeer := range map[string]func(*cluster, *node) func(){
 		"drain": (*cluster).drainNode, "graceful stop": (*cluster).stopGracefully, "crash": (*cluster).crashNode,
 	} {
