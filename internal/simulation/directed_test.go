@@ -24,7 +24,11 @@ import (
 func TestDiskLossDuringPublicationIsRepaired(t *testing.T) {
 	t.Parallel()
 	// About one seed in ten reaches the window.
-	for seed := range uint64(200) {
+	runCount := uint64(200)
+	if testing.Short() {
+		runCount = 30
+	}
+	for seed := range runCount {
 		scenario := NewScenario(seed)
 		scenario.BackendModel, scenario.BackendCount, scenario.ClientTimeout = "", 0, time.Second
 		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
