@@ -105,9 +105,11 @@ func TestLostReplyIsReplayedForEveryKindOfWrite(t *testing.T) {
 }
 
 // sccache overwrites one key at every start, and never retries.
+// The test is not parallel: the gateways refuse a burst that they lack the CPU time to serve within 1.5 s.
 func TestOverwritesOfOneKeyDuringHandoff(t *testing.T) {
 	const clientCount, key = 2000, ".sccache_check"
-	f := startFaultFixture(t, nil, disableRetries)
+	f := newFixture(t, startCluster(t, nil), disableRetries)
+	f.WaitForBalance()
 	owner := f.FindOwner(*f.bucket, key)
 	var finishedCount atomic.Int32
 	require.Equal(t, map[string]int{"OK": clientCount}, runConcurrently(clientCount, func(index int) string {
