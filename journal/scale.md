@@ -83,10 +83,12 @@ Every run used `tenure bench --phases` with `--retry errors`, so a `503 SlowDown
 |---|---|---|---|
 | Scripts and power loss, 14 machines | `32a45b5` | 1 | No loss. `verify` reported outages of 21 s: its own attempt timeout, on connections to gateways that had lost power. |
 | 10 gateways, 6 owners | `162ede4` | 14 | See docs/scale.md. It carried twice the load that we expected to be its limit. |
-| 40 gateways, 24 owners, first | `d6e5e16` | 195 | 205,000 writes/s with no failure, at a p50 / p99 of 80 / 200 ms. Longest request: kill 2.5 s, pause 3.6 s. At twice the load 199,600 writes/s, falling to 171,000 in the last 5 s. |
-| Variants on the same machines | `a9ecd83` | 40 | Below. |
-| 40 gateways, 24 owners, second | `ce7a543` | 240 | docs/scale.md. |
-| `scripts/bench-overload` on 16 machines | `3745afd` | 50 | Below. |
+| 40 gateways, 24 owners, first | `d6e5e16` | 185 | 205,000 writes/s with no failure, at a p50 / p99 of 80 / 200 ms. Longest request: kill 2.5 s, pause 3.6 s. At twice the load 199,600 writes/s, falling to 171,000 in the last 5 s. |
+| Variants on the same machines | `a9ecd83` | 50 | Below. |
+| 40 gateways, 24 owners, second | `ce7a543` | 238 | docs/scale.md. |
+| `scripts/bench-overload` on 16 machines | `3745afd` | 55 | Below. |
+| 1,000 machines | `3cd2b03` | 440 | docs/scale.md, and below. |
+| Power loss, 14 machines | `889aa9e` | 1 | docs/scale.md. |
 
 ## The tail at 205,000 writes/s
 
@@ -117,6 +119,19 @@ Wrong guesses:
 
 A pause still costs 3.5 s, against a target of 3 s: 2.04 s until the seal, 0.3 to 0.8 s until the last successor served, and 0.6 s of backlog. A lease of 1.5 s should meet it, and was not tried.
 Listing the full cache ran at 410 pages/s and 34 ms of the owners' CPU for each page, with the covered entries of two earlier turnovers still in the index.
+
+## 1,000 machines again
+
+Starting the machines took 11 minutes, and copying the files and starting the servers 2. Each load machine used twelve gateways, to limit the pairs of machines. The cluster was not yet healthy 47 s after `tenure create` began,
+and had seven elections in that time. The first 100 s of load had none.
+
+From 180,000 operations/s, five controllers in a row were replaced within 2 to 8 s, four of them with an expired lease. Two counted themselves as slow, with 90% and 88% of their pings late, against a median of 1 to 2%.
+The last of the series held its role through 600,000 operations/s, but marked storage servers as down when its polls timed out, and one such moment coincided with a second in which a load machine had almost only refusals.
+We infer that a new controller's connections to 700 machines saturate its tunnel, in which its own log puts then wait. No profile or packet count confirms that, and there was no budget for a second run.
+Untried: a controller that gives up its shards before it leads, and more cores for the metadata servers.
+
+`tenure status` and `tenure verify --config` ask every node at once. From one machine of two cores, all 779 then timed out, and the verifier's own requests stalled for 30 s. The second history was recorded without `--config`.
+The first fault ran at 250,000 operations/s because we had guessed a ceiling of 360,000, so it was repeated at 420,000.
 
 ## Benchmarks of overload
 
