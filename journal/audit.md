@@ -102,3 +102,30 @@ fewer arise, and collection removes more of them before the server returns. Skip
 did not bring the rate back, so the test has 100 runs in place of 25.
 
 The fault suite also gave every node two processors, and so one event loop. Some gateways and owners now have two loops.
+
+## The audit of the third release
+
+A model that wrote none of the code used its own client, signer and checker (Go, with Porcupine; not in the repository). Each cluster had three gateways, three owners, four storage servers and
+five or six backend servers, with three or seven loops in each gateway and owner. About 50 clients sent creates, replaces, patches with `test-absent`, identical puts, copies, multipart uploads,
+listings, cache reads and replays, and revoked keys and public prefixes during requests. Nodes and hosts were killed, paused, wiped, rolled back and drained; no link was cut, and no unsynced write was lost.
+For overload, 3,000 closed-loop clients of a second key flooded a cluster with one role under a CPU quota. The machine's load average was 14 to 360.
+The checker caught all seven violations that were planted in a record, among them a second winner, a lost patch and a read after a revocation.
+
+| Run | Commit | Faults | Operations | Acknowledged writes | Violations of P1–P4, R30, R31 | Requests of the light key over 10 s |
+|---|---|---|---|---|---|---|
+| Seven runs, both backends | `977330f` to `564546d` | 107 | 8,847,507 | 4,543,454 | 0 | 47, up to 14.9 s |
+| Upgrades under load from `6a2e6f6` and `a7bf9d5` | `977330f` | 8 | 395,772 | 97,093 | 0 | 0 |
+| `ordered`; floods on owners and storage | `084db26` | 31 | 989,497 | 628,307 | 0 | 0; longest 4.2 s |
+| `widecolumn`; floods on gateways and backend | `084db26` | 30 | 679,922 | 298,407 | 0 | 34, up to 17.4 s |
+| Upgrade under load from `6a2e6f6` | `084db26` | 4 | 169,114 | 41,270 | 0 | 0 |
+
+Every request over 10 s fell in an overload with faults. These findings remain:
+
+1. **P5 fails when an owner dies on a saturated backend.** With backend servers at 2% of a core, five takeovers ended 4.5 to over 17 s after the kill; the slowest ended only when the quota was lifted.
+   The light key was refused too, `tenure key` commands timed out, and the status reported no controller although one was elected.
+   Since `e338dab` the status calls no owner safe to stop then. That is true, but the fault suite follows that advice, so it no longer tests this case.
+2. **One lease expired without a fault** at `977330f`, with owners at 20% of a core, after two other nodes had been killed. Three requests took 14 s. Six repetitions at half that quota did not reproduce it, and the cause is unknown.
+3. **A resumed gateway refuses part of its backlog** far below the capacity, and the count of evictions starts again after an upgrade. The manual now says both.
+4. **A cache of 40 MiB that turned over in 16 s lost nearly all of its 60 hot keys** after a change of controller, and after a pass that read every key. By reading, the first exhausts the 10% by which a cache may exceed its size. At 120 MiB it kept them through all faults.
+
+At `977330f`, missing backend and storage directories with six backend servers, the confirmation of removals, revocation beside a paused gateway, the procedure for lost data, and the README's first steps worked as documented.
