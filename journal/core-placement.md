@@ -67,3 +67,15 @@ A lone create crosses about ten halted cores. A third of each role's CPU time th
 | A gateway polls its own core for 2 ms instead of sleeping | 2.34, 2.06, 2.64 | 2.37, 2.62, 2.48 | 1.98, 1.61, 2.35 |
 
 Neither gained beyond the noise, and polling took five times the gateway's CPU time.
+
+## Result
+
+On four cores with a full store, placement did not bring the p99 of 24,000 writes/s under 25 ms, and the final runs show no gain over `6a2e6f6` ([docs/performance.md](../docs/performance.md) has them).
+The gains above came from short runs on an empty store. One earlier full-store comparison had a p99 of 41, 27 and 48 ms with placement, and 93 ms in one run without it.
+A further run with placement, while a profiler sampled the owners, fell behind and had 2,523 ms.
+
+Two results are worse than `6a2e6f6`, and their causes are not isolated. With a backlog, a write costs a gateway 111–120 µs against 89–91. And on 24 cores, reads are 9–17% below those of
+`6a2e6f6` with all loops. The flow control's gates, which all loops share, and the fixed half of the cores are the first things to vary.
+
+A first 24-core comparison ran on a host that withheld 3.7 cores on average, and its rates varied sevenfold. There, one writer was 16–26% slower than with `6a2e6f6`, while owners had three loops.
+With one loop for an owner beside gateways (`e7a8b7c`), it is 3–7% slower.
