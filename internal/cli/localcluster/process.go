@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
 )
@@ -129,8 +131,16 @@ func (p *Process) sendSignal(signal syscall.Signal, causesExit bool) *run {
 	return current
 }
 
-// Pause sends SIGSTOP.
-func (p *Process) Pause() { p.sendSignal(syscall.SIGSTOP, false) }
+// Pause sends SIGSTOP, and waits up to a second until every thread has stopped. On a busy machine they run on for some milliseconds.
+func (p *Process) Pause() {
+	current := p.sendSignal(syscall.SIGSTOP, false)
+	for deadline := time.Now().Add(time.Second); current != nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		var info unix.Siginfo
+		if err := unix.Waitid(unix.P_PID, current.process.Pid, &info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil); err != nil || info.Signo != 0 {
+			return
+		}
+	}
+}
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() { p.sendSignal(syscall.SIGCONT, false) }
