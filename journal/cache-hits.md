@@ -36,3 +36,9 @@ The old fixed zone of a quarter cannot work: a hot set of 80% does not fit into 
 
 [docs/scale.md](../docs/scale.md#hits-in-a-cache) has them, from one run each. The cost for a read is from a microbenchmark, and was not compared end to end with the old version.
 Four cores serve 60,000 lookups/s, or 67 µs each, so 1.2 µs is under 2% even if every read is a first hit. On a machine with a load average of 130, the hot set of 80% lost 4% of its reads, since refreshes yield when their latency exceeds 125 ms.
+
+## On an overloaded machine
+
+The three reuse cases ran again after the limit on uncommitted maintenance, beside the whole test suite, at a load average of 100 to 250. The cases of 14 s and 22 s had no miss.
+The hot set of 80% had 198,000 misses in one run of 130 s, and none in two runs of 70 s; two runs without that limit had none either. Refreshes yield above 125 ms of latency, and
+eviction waits for them only up to a tenth of the size, which probably explains it. The case that reads every object ran out of descriptors in the benchmark's own proxy.
