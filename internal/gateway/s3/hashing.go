@@ -72,6 +72,13 @@ func (p *hashPipeline) waitForBlock() {
 	}
 }
 
+// stopHashing returns once nothing else reads the body.
+func (p *payload) stopHashing() {
+	if p.finishPipeline(); p.md5Queue != nil {
+		p.md5Queue.CancelJob(&p.md5Job)
+	}
+}
+
 // finishPipeline returns once md5Hash has every byte that was read. It does nothing without a pipeline.
 func (p *payload) finishPipeline() {
 	if pipeline := p.pipeline; pipeline != nil {

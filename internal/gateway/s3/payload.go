@@ -13,6 +13,7 @@ import (
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
+	"tenure/internal/platform/md5batch"
 )
 
 var (
@@ -29,6 +30,7 @@ type payload struct {
 	checksumHashes      [len(checksumKinds)]hash.Hash
 	chunks              chunkReader
 	digest              [sha256.Size]byte
+	md5Job              md5batch.Job
 }
 
 type payloadState struct {
@@ -39,6 +41,8 @@ type payloadState struct {
 	err error
 	// pipeline, if set, feeds md5Hash.
 	pipeline *hashPipeline
+	// md5Queue, if set, computes the MD5 in place of md5Hash.
+	md5Queue *md5batch.Queue
 
 	expectedSHA256, expectedMD5, expectedChecksum []byte
 	checksumKind                                  *checksumKind
@@ -202,6 +206,10 @@ func (p *payload) ReadBuffered() ([]byte, error) {
 	}
 	data := wire.received.data.Bytes
 	wire.received.offset, p.readCount = len(data), p.size
+	if p.expectedMD5 == nil { // Nothing needs the MD5 before the body is stored, so it is computed with those of the whole batch.
+		p.md5Queue = &wire.server.md5Queues[wire.server.loops.GetLoopIndex()]
+		p.md5Queue.AddJob(&p.md5Job, data)
+	}
 	p.updateHashes(data)
 	if p.err = p.verifyDigests(); p.err != nil {
 		return nil, p.err
@@ -213,7 +221,7 @@ func (p *payload) ReadBuffered() ([]byte, error) {
 func (p *payload) updateHashes(data []byte) {
 	if p.pipeline != nil {
 		p.pipeline.addBytes(data)
-	} else {
+	} else if p.md5Queue == nil {
 		p.md5Hash.Write(data)
 	}
 	if p.expectedSHA256 != nil {
@@ -249,8 +257,7 @@ func (p *payload) verifyDigests() error {
 			return newError(400, "BadDigest", "The body's %s differs from the declared checksum.", p.checksumKind.algorithm)
 		}
 	}
-	// The MD5 is last, and stays in digest for GetDigests.
-	if digest := p.md5Hash.Sum(p.digest[:0]); p.expectedMD5 != nil && !bytes.Equal(digest, p.expectedMD5) {
+	if p.expectedMD5 != nil && !bytes.Equal(p.md5Hash.Sum(p.digest[:0]), p.expectedMD5) {
 		return errContentMD5
 	}
 	return nil
@@ -262,5 +269,8 @@ func (p *payload) GetDigests() ([md5.Size]byte, object.Checksum) {
 	if p.checksumKind != nil {
 		result = object.Checksum{Algorithm: p.checksumKind.algorithm, Value: p.checksumHash.Sum(nil)}
 	}
-	return [md5.Size]byte(p.digest[:md5.Size]), result
+	if p.md5Queue != nil {
+		return p.md5Queue.GetDigest(&p.md5Job), result
+	}
+	return [md5.Size]byte(p.md5Hash.Sum(p.digest[:0])), result
 }

@@ -14,6 +14,8 @@ import (
 
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
+	"tenure/internal/platform/md5batch"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -31,6 +33,7 @@ type Server struct {
 	options       Options
 	logger        *slog.Logger
 	requestPool   sync.Pool
+	md5Queues     [sched.MaxLoopCount]md5batch.Queue
 
 	isAccepting, isDraining, isStopping atomic.Bool
 	connectionCount, requestCount       atomic.Int64

@@ -175,7 +175,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 		err = r.execute()
 	}
 	// An error is sent before the rest of the body is discarded, so that a client which reads meanwhile stops its upload.
-	r.payload.finishPipeline()
+	r.payload.stopHashing()
 	if r.releaseReceived(); err == nil {
 		r.drainBody()
 	}
