@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"tenure/internal/tools/bench"
 )
@@ -22,6 +23,8 @@ const (
 	// These two allow 1 GiB of allocation, or about a million requests, between collections.
 	benchGCPercent    = 400
 	benchBallastBytes = 256 << 20
+	// benchBytesPerRequest is about what the load generator allocates.
+	benchBytesPerRequest = 1 << 10
 )
 
 // benchFlags holds the flags that need conversion before they become bench.Options.
@@ -30,6 +33,14 @@ type benchFlags struct {
 	existingPaths []string
 	affectedNode  string
 	isQuiet       bool
+}
+
+// populateHeap takes the page faults of the heap's growth before requestCount requests are timed. On a virtual machine each costs about 10 µs.
+func populateHeap(requestCount float64) {
+	region := make([]byte, int(min(requestCount*benchBytesPerRequest, benchBallastBytes/100*benchGCPercent)))
+	// A kernel that refuses either call only takes the faults later.
+	_, _ = unix.Madvise(region, unix.MADV_HUGEPAGE), unix.Madvise(region, unix.MADV_POPULATE_WRITE)
+	runtime.GC() // Later allocations reuse the region.
 }
 
 // newBenchCommand returns the command "tenure bench" with its subcommands.
@@ -81,6 +92,7 @@ The exit status is 1 if an answer was wrong or a request failed.`,
 		}
 		defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
 		defer runtime.KeepAlive(make([]byte, benchBallastBytes))
+		populateHeap(options.Rate * (options.Warmup + options.Duration).Seconds())
 		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
 		report, err := bench.Run(ctx, client, options)
