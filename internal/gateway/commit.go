@@ -27,6 +27,7 @@ type pendingWrite struct {
 	name object.Name
 	// request.Bucket is the ID that name.Bucket last resolved to.
 	request metadatarpc.Request
+	reply   metadatarpc.Reply
 	// deletedBuckets lists the earlier IDs of name.Bucket in which an attempt of this request may have been decided.
 	deletedBuckets []clustermap.BucketID
 	// discardCause is set if the body was not stored. See omitBody.
@@ -49,6 +50,7 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 		Operation: operation, AccessKeyID: input.AccessKeyID, Administrator: input.Administrator, Conditions: input.Conditions,
 	}}
 	write.request.Key, write.request.Write, write.request.Client, write.request.Authorization = input.Key, &write.Write, input.Client, input.Authorization
+	write.request.ReplyStorage = &write.reply
 	write.Object.Creator.ID = g.deriveRequestID(input, scope)
 	if scope.part.UploadID != "" {
 		write.Details = &metadatarpc.WriteDetails{

@@ -16,6 +16,7 @@ import (
 type pendingLookup struct {
 	metadatarpc.Lookup
 	request metadatarpc.Request
+	reply   metadatarpc.Reply
 	permit  flow.Permit
 }
 
@@ -40,7 +41,7 @@ func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool) (
 	lookup.IncludeWriter = input.IncludeWriter
 	name, request := input.Name, &lookup.request
 	request.Lookup, request.Client, request.Authorization = &lookup.Lookup, input.Client, input.Authorization
-	if !input.IncludeWriter {
+	if request.ReplyStorage = &lookup.reply; !input.IncludeWriter {
 		lookup.Reader = g.readerID
 	}
 	if needsAdmission {

@@ -188,7 +188,12 @@ func (d *delivery) takeAnswer() *metadatarpc.Reply {
 			continue
 		}
 		d.attempts = append(d.attempts[:index], d.attempts[index+1:]...)
-		reply, err := done.call.TakeResult()
+		storage := d.request.ReplyStorage
+		if storage == nil {
+			storage = new(metadatarpc.Reply)
+		}
+		*storage = metadatarpc.Reply{}
+		reply, err := done.call.TakeResult(storage)
 		switch {
 		case err != nil:
 		case reply.Status == metadatarpc.StatusOverloaded:

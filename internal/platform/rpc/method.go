@@ -68,7 +68,7 @@ func (m Method[Request, Reply]) WithLane(lane Lane) Method[Request, Reply] {
 // Send starts a call without blocking. done follows the rules of Call.Done.
 func (m Method[Request, Reply]) Send(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request, done func(*Reply, error)) {
 	m.startCall(endpoint, peer, timeout, request, func(message []byte, attachment *buffer.Buffer, err error) {
-		done(m.decodeReply(peer, message, attachment, err))
+		done(m.decodeReply(new(Reply), peer, message, attachment, err))
 	})
 }
 
@@ -79,18 +79,18 @@ func (m Method[Request, Reply]) startCall(endpoint Endpoint, peer Peer, timeout 
 	})
 }
 
-func (m Method[Request, Reply]) decodeReply(peer Peer, message []byte, attachment *buffer.Buffer, err error) (*Reply, error) {
+func (m Method[Request, Reply]) decodeReply(reply *Reply, peer Peer, message []byte, attachment *buffer.Buffer, err error) (*Reply, error) {
 	if err != nil {
 		return nil, fmt.Errorf("call %s on %s: %w", m.name, peer, err)
 	}
-	return decodeMessage[Reply](message, attachment)
+	return decodeMessage(reply, message, attachment)
 }
 
 // HandleInline registers a handler that runs on the event loop and must
 // not block. It calls respond once, at any time and from any goroutine.
 func (m Method[Request, Reply]) HandleInline(endpoint Endpoint, handler func(request *Request, respond func(*Reply, error))) {
 	endpoint.Transport.Handle(m.id, func(message []byte, attachment *buffer.Buffer, responder Responder) {
-		request, err := decodeMessage[Request](message, attachment)
+		request, err := decodeMessage(new(Request), message, attachment)
 		if err != nil {
 			responder.Respond(nil, nil, err)
 			return
@@ -129,8 +129,7 @@ func getAttachedData(message any) *buffer.Buffer {
 	return nil
 }
 
-func decodeMessage[Message any](encoded []byte, attachment *buffer.Buffer) (*Message, error) {
-	message := new(Message)
+func decodeMessage[Message any](message *Message, encoded []byte, attachment *buffer.Buffer) (*Message, error) {
 	if _, err := any(message).(codec).UnmarshalMsg(encoded); err != nil {
 		return nil, fmt.Errorf("decode %T: %w", message, err)
 	}

@@ -36,16 +36,16 @@ func (m Method[Request, Reply]) Call(endpoint Endpoint, peer Peer, timeout time.
 	waiter.notifier = waiter.signal
 	m.startCall(endpoint, peer, timeout, request, waiter.receive)
 	waiter.signal.Wait(sched.Forever)
-	return PendingCall[Request, Reply]{method: m, peer: peer, waiter: waiter}.TakeResult()
+	return PendingCall[Request, Reply]{method: m, peer: peer, waiter: waiter}.TakeResult(new(Reply))
 }
 
 // IsDone reports whether the call has a reply or an error.
 func (p PendingCall[Request, Reply]) IsDone() bool { return p.waiter.hasEnded.Load() }
 
-// TakeResult requires IsDone. It decodes the reply in the caller, so a large reply costs the event loop only a copy.
-func (p PendingCall[Request, Reply]) TakeResult() (*Reply, error) {
+// TakeResult requires IsDone. It decodes into reply, which must be zero, and in the caller, so a large reply costs the event loop only a copy.
+func (p PendingCall[Request, Reply]) TakeResult(reply *Reply) (*Reply, error) {
 	defer p.waiter.release()
-	return p.method.decodeReply(p.peer, p.waiter.message, p.waiter.attachment, p.waiter.err)
+	return p.method.decodeReply(reply, p.peer, p.waiter.message, p.waiter.attachment, p.waiter.err)
 }
 
 // Abandon discards the call's result. The request may still execute, and the notifier may still be notified.
