@@ -127,6 +127,8 @@ check_shard() {
 	check_case shard acknowledged_preserved MUTANT_REPLAY_START_AT_FLUSH_END
 	check_case shard batches_readable MUTANT_TRUNCATE_BY_UNCOMMITTED_CHECKPOINT
 	check_case shard acknowledged_preserved MUTANT_REPORT_OPEN_BEFORE_COMMIT BATCH_COUNT=2
+	check_case shard acknowledged_preserved MUTANT_INHERIT_NOTHING BATCH_COUNT=2
+	check_case shard batches_readable MUTANT_RETIRE_BEFORE_FLUSH BATCH_COUNT=2
 	check_case shard acknowledged_preserved MUTANT_SOURCE_WITHOUT_CHECKPOINT OWNER_COUNT=3 BATCH_COUNT=2 RUN_COUNT=2
 	check_case shard acknowledged_preserved MUTANT_DECIDE_DURING_RELEASE BATCH_COUNT=3
 	check_case shard acknowledged_preserved MUTANT_STALE_RELEASE_REPORT OWNER_COUNT=3 BATCH_COUNT=2

@@ -9,7 +9,8 @@
  *
  * Owner i holds the shard at epoch i. A decision is one bit. A run is a set of
  * decisions, and a manifest is a set of runs. A batch holds one decision or one
- * checkpoint; its header names the latest checkpoint.
+ * checkpoint; its header names the latest checkpoint. A checkpoint that inherits
+ * also needs what the owner's source needed.
  */
 
 #ifndef OWNER_COUNT
@@ -29,51 +30,65 @@
 #define has_bit(mask, index) (((mask) & get_bit(index)) != 0)
 #define is_subset(left, right) (((left) & ~(right)) == 0)
 #define get_batch(owner, sequence) batches[(owner) * (BATCH_COUNT + 1) + (sequence)]
+#define get_log_end() get_batch(log_owner, log_end)
 
 typedef Batch {
 	byte decision;
 	byte manifest;
-	byte replay_start
+	byte replay_start;
+	bool inherits
 }
 
 /* Backend state. */
 Batch batches[OWNER_COUNT * (BATCH_COUNT + 1)];
 byte last_sequence[OWNER_COUNT];
 byte deletion_limit[OWNER_COUNT]; /* Batches below this sequence may be deleted. */
+byte retired_logs;
+byte parent_owner[OWNER_COUNT], parent_end[OWNER_COUNT]; /* The sealed log from which an owner inherits. */
 byte run_count, deleted_runs;
 byte run_content[RUN_COUNT];
 byte runs_through_epoch[OWNER_COUNT]; /* The runs whose names have at most this epoch. */
 
 /* Owner state that the controller or an assertion reads. */
 byte committed[OWNER_COUNT];
-bool open_reported[OWNER_COUNT], release_reported[OWNER_COUNT];
+bool open_reported[OWNER_COUNT], flush_reported[OWNER_COUNT], release_reported[OWNER_COUNT];
 
 /* The cluster map. */
 mtype = { SOURCE_EMPTY, SOURCE_LOG, SOURCE_MANIFEST, SOURCE_OPENED };
 byte map_owner;
 mtype source_kind = SOURCE_EMPTY;
 byte source_owner, source_end;
+bool needs_sealed_logs;
 byte commit_limit[OWNER_COUNT] = BATCH_COUNT;
 
 byte decision_count, acknowledged;
 
 /* Temporaries, which are zero between steps. */
-byte index, content;
+byte index, content, log_owner, log_end;
 bool acknowledged_preserved, runs_readable, batches_readable;
 
 /* Sets content to what a successor loads from the log of owner through end (R10). */
 inline load_log(owner, end) {
 	runs_readable = ((get_batch(owner, end).manifest & deleted_runs) == 0);
 	assert(runs_readable);
-	batches_readable = (get_batch(owner, end).replay_start >= deletion_limit[owner] || end == 0);
-	assert(batches_readable);
 	content = 0;
 	for (index : 0 .. RUN_COUNT - 1) {
 		content = content | (has_bit(get_batch(owner, end).manifest, index) -> run_content[index] : 0)
 	};
-	for (index : 1 .. BATCH_COUNT) {
-		content = content | (index >= get_batch(owner, end).replay_start && index <= end -> get_batch(owner, index).decision : 0)
-	};
+	log_owner = owner;
+	log_end = end;
+	do
+	:: log_end > 0 ->
+		batches_readable = (get_log_end().replay_start > log_end || get_log_end().replay_start >= deletion_limit[log_owner] && !has_bit(retired_logs, log_owner));
+		assert(batches_readable);
+		for (index : 1 .. BATCH_COUNT) {
+			content = content | (index >= get_log_end().replay_start && index <= log_end -> get_batch(log_owner, index).decision : 0)
+		};
+		log_end = (get_log_end().inherits -> parent_end[log_owner] : 0);
+		log_owner = parent_owner[log_owner]
+	:: else -> break
+	od;
+	log_owner = 0;
 	index = 0;
 	runs_readable = false;
 	batches_readable = false
@@ -102,7 +117,8 @@ inline check_recovery() {
 	content = 0
 }
 
-inline append_batch(batch_decision, batch_manifest, batch_replay_start) {
+inline append_batch(batch_decision, batch_manifest, batch_replay_start, batch_inherits) {
+	get_batch(owner, last_sequence[owner] + 1).inherits = batch_inherits;
 	get_batch(owner, last_sequence[owner] + 1).decision = batch_decision;
 	get_batch(owner, last_sequence[owner] + 1).manifest = batch_manifest;
 	get_batch(owner, last_sequence[owner] + 1).replay_start = batch_replay_start;
@@ -160,13 +176,24 @@ proctype run_owner(byte owner) {
 		runs = (source_kind == SOURCE_EMPTY -> 0 : get_batch(source_owner, source_end).manifest);
 		for (index : 0 .. RUN_COUNT - 1) { content = content & ~(has_bit(runs, index) -> run_content[index] : 0) };
 		memtable = content;
+		parent_owner[owner] = source_owner;
+		parent_end[owner] = source_end;
 		index = 0;
 		content = 0
 	};
 	do
+	:: d_step { /* R10's checkpoint, without a flush. */
+		last_sequence[owner] == 0 && flush_start == 0 && memtable != 0 ->
+#ifdef MUTANT_INHERIT_NOTHING
+		append_batch(0, runs, 1, false);
+#else
+		append_batch(0, runs, 1, true);
+#endif
+		check_recovery()
+	}
 	:: d_step { /* A decision. */
 		can_decide() && has_log_space() && decision_count < DECISION_COUNT ->
-		append_batch(get_bit(decision_count), get_latest_batch().manifest, get_latest_batch().replay_start);
+		append_batch(get_bit(decision_count), get_latest_batch().manifest, get_latest_batch().replay_start, get_latest_batch().inherits);
 		memtable = memtable | get_bit(decision_count);
 		state = state | get_bit(decision_count);
 		decision_count++;
@@ -187,7 +214,7 @@ proctype run_owner(byte owner) {
 #ifdef MUTANT_REPLAY_START_AT_FLUSH_END
 		flush_start = last_sequence[owner] + 1;
 #endif
-		append_batch(0, runs, (final_sequence != 0 -> BATCH_COUNT + 1 : flush_start));
+		append_batch(0, runs, (final_sequence != 0 -> BATCH_COUNT + 1 : flush_start), false);
 		final_sequence = (final_sequence != 0 -> last_sequence[owner] : 0);
 		flush_start = 0;
 #ifdef MUTANT_REPORT_OPEN_BEFORE_COMMIT
@@ -211,6 +238,7 @@ proctype run_owner(byte owner) {
 		deletion_limit[owner] = get_batch(owner, committed[owner]).replay_start;
 #endif
 		open_reported[owner] = true;
+		flush_reported[owner] = !get_batch(owner, committed[owner]).inherits;
 		release_reported[owner] = release_reported[owner] || committed[owner] == final_sequence;
 		check_recovery()
 	}
@@ -235,6 +263,7 @@ proctype run_owner(byte owner) {
 
 inline move_shard(kind, owner, end) {
 	source_kind = kind;
+	needs_sealed_logs = (kind == SOURCE_LOG || kind == SOURCE_OPENED && needs_sealed_logs);
 	source_owner = owner;
 	source_end = end
 }
@@ -260,6 +289,16 @@ proctype run_controller() {
 	:: d_step { /* R10 */
 		open_reported[map_owner] && source_kind != SOURCE_OPENED ->
 		move_shard(SOURCE_OPENED, 0, 0);
+		check_recovery()
+	}
+	:: d_step { /* R7: the report of a flush, or a source that is no log, retires every sealed log. */
+#ifdef MUTANT_RETIRE_BEFORE_FLUSH
+		(source_kind == SOURCE_OPENED || !needs_sealed_logs) && retired_logs != get_bit(map_owner) - 1 ->
+#else
+		(source_kind == SOURCE_OPENED && flush_reported[map_owner] || !needs_sealed_logs) && retired_logs != get_bit(map_owner) - 1 ->
+#endif
+		needs_sealed_logs = false;
+		retired_logs = get_bit(map_owner) - 1;
 		check_recovery()
 	}
 	:: d_step { /* R11 */

@@ -218,7 +218,8 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
 			o.startSeal(member, "its lease has expired")
 		case trustsProbes && !observed.isReachable() && hasPendingRelease(&draft.Map, member):
 			o.startSeal(member, "it must release shards, and is unreachable")
-		case observed.suspected:
+		}
+		if o.sealing[member.Incarnation] || o.detector.getHealth(member.Incarnation).suspected {
 			o.prepareTakeover(&draft.Map, member.Incarnation, sets.preferred)
 		}
 	}
@@ -270,7 +271,7 @@ func (o *ownershipManager) omitUnprobedMembers(current *clustermap.Map, members 
 	})
 }
 
-// prepareTakeover asks the members that would receive the shards of suspect to read its log while its lease runs out.
+// prepareTakeover asks the members that would receive the shards of suspect to read its log while its lease runs out, or while it is being sealed.
 func (o *ownershipManager) prepareTakeover(current *clustermap.Map, suspect clustermap.IncarnationID, targets []clustermap.IncarnationID) {
 	if _, isPrepared := o.preparedAt[suspect]; isPrepared {
 		return

@@ -3,6 +3,7 @@ package metadata
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -35,13 +36,10 @@ func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle f
 		replayStart, flushedBytes = commitlog.NoReplay, math.MaxUint64
 	}
 	if hasChanges {
-		// Outcomes are dated by a map that was read after their decisions (R16). The map
-		// that assigned the shard is such a map for the decisions of a sealed log.
-		latest := s.owner.Watcher.GetMap()
-		if s.getState() != stateOpening {
-			if latest, err = s.owner.Watcher.Refresh(); err != nil {
-				return err
-			}
+		// Outcomes are dated by a map that was read after their decisions (R16).
+		latest, err := s.owner.Watcher.Refresh()
+		if err != nil {
+			return err
 		}
 		if err := shardIndex.Flush(latest.ClusterTime, throttle); err != nil {
 			return err
@@ -51,16 +49,25 @@ func (s *shard) commitCheckpoint(shardIndex *index.Index, final bool, throttle f
 	if err != nil {
 		return err
 	}
+	return s.commitManifest(shardIndex, manifest, replayStart, nil, flushedBytes)
+}
+
+// commitManifest commits a checkpoint in the log. flushedBytes is the size that the log had before replayStart.
+func (s *shard) commitManifest(shardIndex *index.Index, manifest string, replayStart uint64, inherited []commitlog.Range, flushedBytes uint64) error {
+	log := s.owner.log
 	checkpoint := clustermap.Checkpoint{Shard: s.id, Epoch: s.epoch, Manifest: manifest}
-	if err := log.WaitForCommit(log.SetCheckpoint(commitlog.Checkpoint{Checkpoint: checkpoint, ReplayStart: replayStart})); err != nil {
+	if err := log.WaitForCommit(log.SetCheckpoint(commitlog.Checkpoint{Checkpoint: checkpoint, ReplayStart: replayStart, Inherited: inherited})); err != nil {
 		return err
 	}
 	shardIndex.MarkCommitted(manifest)
 	s.flushedBytes.Store(flushedBytes)
 	s.owner.updateFlushedBytes()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.manifest = manifest
+	s.mutex.Unlock()
+	if s.needsSealedLogs.Swap(len(inherited) > 0) {
+		s.owner.notifyReportListener()
+	}
 	return nil
 }
 
@@ -172,15 +179,17 @@ type flushSchedule struct {
 	sequence  uint64
 }
 
+// flushIfDue flushes all shards once the log has reached a limit, and otherwise those that need sealed logs.
 func (f *flushSchedule) flushIfDue() {
 	o := f.owner
 	o.updateFlushedBytes()
 	now, statistics := o.Endpoint.Runtime.Now(), o.log.GetStatistics()
-	if o.getUnflushedBytes() < o.options.FlushBytes && statistics.CommittedSequence-f.sequence < o.options.FlushBatches &&
-		now-f.startedAt < o.options.FlushInterval {
-		return
-	}
 	shards := o.listServingShards()
+	isDue := o.getUnflushedBytes() >= o.options.FlushBytes || statistics.CommittedSequence-f.sequence >= o.options.FlushBatches ||
+		now-f.startedAt >= o.options.FlushInterval
+	if !isDue {
+		shards = slices.DeleteFunc(shards, func(target *shard) bool { return !target.needsSealedLogs.Load() })
+	}
 	// A burst of flushes fills the backend's disk queue, and delays commits. See journal/tail-latency.md.
 	logBytesPerSecond := float64(o.getUnflushedBytes()) / max(now-f.startedAt, o.options.MaintenanceInterval).Seconds()
 	throttle := sched.NewThrottle(o.Endpoint.Runtime, max(minFlushBytesPerSecond, int64(flushRateFactor*logBytesPerSecond)))
@@ -190,9 +199,9 @@ func (f *flushSchedule) flushIfDue() {
 		}
 		return shards[position].checkpointIfServing(throttle)
 	})
-	if err == nil {
+	if err == nil && isDue {
 		f.startedAt, f.sequence = now, statistics.CommittedSequence
-	} else if o.ctx.Err() == nil {
+	} else if err != nil && o.ctx.Err() == nil {
 		o.logFailure("flushing a shard failed", err)
 	}
 }

@@ -61,21 +61,27 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 	err := sched.RunParallel(runtime, len(group), openConcurrency, func(position int) error {
 		target, err := group[position], sourceErr
 		if state := states[target.id]; state != nil {
-			err = target.open(state.Manifest, state.Payloads, state.ReplayStart)
+			err = target.open(state.Manifest, state.Segments)
 		} else if err == nil {
-			err = target.open(source.Manifest, nil, 0)
+			err = target.open(source.Manifest, nil)
 		}
 		o.finishTransition(target, err)
 		return err
 	})
 	if err == nil && source.Kind == clustermap.SourceLog {
-		o.Logger.Info("took over shards", "shard_count", len(group), "from", source.Incarnation,
+		var batchCount, recordCount int
+		for _, state := range states {
+			for _, segment := range state.Segments {
+				batchCount, recordCount = max(batchCount, int(segment.Last-segment.First+1)), recordCount+len(segment.Payloads)
+			}
+		}
+		o.Logger.Info("took over shards", "shard_count", len(group), "from", source.Incarnation, "batch_count", batchCount, "record_count", recordCount,
 			"log_read_ms", (readTime - startTime).Milliseconds(), "total_ms", (runtime.Now() - startTime).Milliseconds())
 	}
 }
 
-// open loads manifest, replays records, and serves once its own checkpoint is committed.
-func (s *shard) open(manifest string, records [][]byte, replayStart uint64) error {
+// open loads manifest, replays segments, and serves once its own checkpoint is committed.
+func (s *shard) open(manifest string, segments []commitlog.Segment) error {
 	opened, err := s.owner.indexStore.Open(s.id, s.epoch, manifest)
 	if err != nil {
 		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
@@ -83,10 +89,7 @@ func (s *shard) open(manifest string, records [][]byte, replayStart uint64) erro
 	// The requests that have waited for the shard need its filters, so those load while the checkpoint is written.
 	s.owner.Endpoint.Runtime.Go(func() { s.preloadIndex(opened) })
 	s.usage, s.applier = &usageTracker{epoch: s.epoch}, recordApplier{}
-	if err = s.applier.replayRecords(opened, s.owner.Watcher.GetMap(), records, replayStart); err == nil {
-		err = s.commitCheckpoint(opened, false, nil)
-	}
-	if err != nil {
+	if err := s.inheritSegments(opened, manifest, segments); err != nil {
 		opened.Close()
 		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
 	}
@@ -97,6 +100,23 @@ func (s *shard) open(manifest string, records [][]byte, replayStart uint64) erro
 		s.closeIndex()
 	}
 	return nil
+}
+
+// inheritSegments replays segments, and commits a checkpoint that refers to them. It writes nothing to the index,
+// so the time until the shard serves does not depend on the backend's capacity for a flush.
+func (s *shard) inheritSegments(opened *index.Index, manifest string, segments []commitlog.Segment) error {
+	var inherited []commitlog.Range
+	for _, segment := range segments {
+		if err := s.applier.replayRecords(opened, s.owner.Watcher.GetMap(), segment.Payloads, segment.First); err != nil {
+			return err
+		}
+		inherited = append(inherited, segment.Range)
+	}
+	if len(inherited) > commitlog.MaxInheritedCount {
+		return s.commitCheckpoint(opened, false, nil)
+	}
+	log := s.owner.log
+	return s.commitManifest(opened, manifest, log.GetOpenSequence(), inherited, log.GetAppendedBytes())
 }
 
 // release commits the shard's final checkpoint (R11).

@@ -152,6 +152,9 @@ func (o *owner) getReport() clustermap.OwnerReport {
 			report.Released = append(report.Released, checkpoint)
 		} else if state != stateOpening {
 			report.Opened = append(report.Opened, checkpoint)
+			if held.needsSealedLogs.Load() {
+				report.Unflushed = append(report.Unflushed, held.id)
+			}
 		}
 	}
 	return report

@@ -28,7 +28,8 @@ type Options struct {
 	// its decision. Outcomes are kept for RetryWindow plus this margin (R16). The map's value takes precedence.
 	RequestAgeLimit time.Duration
 	// All shards are flushed after FlushBytes of log, FlushBatches batches or
-	// FlushInterval. The first two bound the replay time of a takeover.
+	// FlushInterval. The first two bound the replay time of a takeover. The last does so on a slow
+	// server, since a replay takes about a quarter of the CPU time of the decisions.
 	FlushBytes    uint64
 	FlushBatches  uint64
 	FlushInterval time.Duration
@@ -44,7 +45,7 @@ type Options struct {
 func GetDefaultOptions() Options {
 	return Options{
 		RetryWindow: time.Hour, RequestAgeLimit: time.Hour,
-		FlushBytes: 16 << 20, FlushBatches: 4000, FlushInterval: 30 * time.Second,
+		FlushBytes: 16 << 20, FlushBatches: 4000, FlushInterval: 10 * time.Second,
 		MaintenanceInterval: 100 * time.Millisecond, QueueBytes: 256 << 20, DocumentBytes: 512 << 20,
 		Log: commitlog.GetDefaultOptions(), Index: index.GetDefaultOptions(),
 	}

@@ -55,6 +55,8 @@ type shard struct {
 	parked parkedCalls
 	// flushedBytes is the size of the log before the first decision that the committed checkpoint may lack, or math.MaxUint64.
 	flushedBytes atomic.Uint64
+	// needsSealedLogs is set while the committed checkpoint inherits decisions from sealed logs (R10).
+	needsSealedLogs atomic.Bool
 	// merging is set while a merge is running.
 	merging atomic.Bool
 	// usage is replaced only before state leaves stateOpening.

@@ -66,6 +66,9 @@ func (m *mapChecker) checkSuccessor(next *clustermap.Map) error {
 		}
 		if after.Epoch != before.Epoch && after.Source.Kind == clustermap.SourceLog {
 			s.CountFault("reached: shard moved by seal")
+			if before.Source.Kind == clustermap.SourceOpened && before.Source.Incarnation != 0 {
+				s.CountFault("reached: unflushed shard moved by seal")
+			}
 		} else if after.Epoch != before.Epoch && after.Source.Kind == clustermap.SourceManifest {
 			s.CountFault("reached: shard moved by release")
 		}

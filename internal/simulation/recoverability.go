@@ -39,7 +39,7 @@ func (c *cluster) checkRecoverability(n *node) error {
 	if err != nil {
 		return err
 	}
-	return c.scanManifest(runtime, view, states[shard].Checkpoint.Checkpoint)
+	return c.scanManifest(runtime, view, states[shard].Checkpoint)
 }
 
 func (c *cluster) scanManifest(runtime sched.Runtime, view backend.Backend, checkpoint clustermap.Checkpoint) error {

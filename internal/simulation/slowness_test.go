@@ -134,7 +134,10 @@ func TestSlowOwnerTakesTheShardsOfItsLastPeer(t *testing.T) {
 				f.DegradeLinks(simulator.Degradation{Source: slow.name, Delay: slowOwnerDelay})
 				f.waitUntilEmpty(slow, evacuationTimeout)
 				removePeer(f.cluster, peer)
-				f.waitForCondition("the slow owner lacks shards", 4*time.Second, func() bool { return len(slow.metadata.Server.GetReport().Opened) == 6 })
+				f.waitForCondition("the slow owner lacks shards", 4*time.Second, func() bool {
+					report := slow.metadata.Server.GetReport()
+					return len(report.Opened) == 6 && len(report.Unflushed) == 0
+				})
 				f.Sleep(time.Second)
 				f.requireNoMove(8 * time.Second)
 			})

@@ -61,8 +61,8 @@ func listLogMutants() []mutant {
 		newMutant(9, "a seal does not put the tail again", "metadata/commitlog/seal.go",
 			"return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])", "return nil").
 			setTest("internal/metadata/commitlog", "TestSealPutsWalkedBatchesAgain"),
-		newMutant(9, "a seal does not walk past committed", "metadata/commitlog/seal.go", "		if !found {\n			break", "		if !found || true {\n			break"),
-		newMutant(10, "an open replays no decisions", "metadata/handoff.go", "target.open(state.Manifest, state.Payloads,", "target.open(state.Manifest, nil,"),
+		newMutant(9, "a seal does not walk past committed", "metadata/commitlog/seal.go", "if !isFound[index] {", "if !isFound[index] || true {"),
+		newMutant(10, "an open replays no decisions", "metadata/handoff.go", "target.open(state.Manifest, state.Segments)", "target.open(state.Manifest, nil)"),
 	}
 }
 
@@ -72,9 +72,12 @@ func listOwnershipMutants() []mutant {
 			"d.editShard(ShardID(index)).Releasing = true",
 			"*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest}}"),
 		newMutant(9, "a sealed log becomes the source without a checkpoint", "cluster/clustermap/ownership.go", "if inLog {", "if inLog || true {"),
-		newMutant(10, "a sealed log is deleted while it is a source", "controller/term.go", "if current.IsLogReferenced(incarnation) {", "if false {"),
+		newMutant(10, "a sealed log is deleted while it is a source", "controller/term.go", "if current.NeedsSealedLogs() {", "if false {"),
+		newMutant(10, "a checkpoint omits the sealed logs that it inherits from", "metadata/checkpoint.go", "Inherited: inherited}", "Inherited: nil}"),
+		newMutant(7, "a sealed log is retired before the flush that replaces it", "metadata/owner.go", "if held.needsSealedLogs.Load() {", "if false {"),
 		newMutant(10, "an owner serves before its checkpoint is committed", "metadata/handoff.go",
-			"err = s.commitCheckpoint(opened, false, nil)", "s.checkpointLock.Acquire(1, sched.Forever); s.owner.Endpoint.Runtime.Go(func() { _ = s.commitCheckpoint(opened, false, nil); s.checkpointLock.Release(1) })"),
+			"	log := s.owner.log\n", "	log := s.owner.log\n	s.checkpointLock.Acquire(1, sched.Forever)\n"+
+				"	s.owner.Endpoint.Runtime.Go(func() { _ = s.commitCheckpoint(opened, false, nil); s.checkpointLock.Release(1) })\n	if true {\n		return nil\n	}\n"),
 		newMutant(11, "a shard admits requests during its final flush", "metadata/handoff.go", "		s.setState(stateReleasing)\n", ""),
 		newMutant(11, "a release report of another epoch is accepted", "cluster/clustermap/ownership.go",
 			"		if isCurrent(checkpoint) {\n			unapplied.Released", "		if true {\n			unapplied.Released"),

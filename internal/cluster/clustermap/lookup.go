@@ -90,11 +90,10 @@ func (m *Map) CountShards() map[IncarnationID]int {
 	return counts
 }
 
-// IsLogReferenced reports whether the log of incarnation is the source of a shard.
-func (m *Map) IsLogReferenced(incarnation IncarnationID) bool {
-	return slices.ContainsFunc(m.Shards, func(shard Shard) bool {
-		return shard.Source.Kind == SourceLog && shard.Source.Incarnation == incarnation
-	})
+// NeedsSealedLogs reports whether any shard has a sealed log as its source, or inherits from one (R10).
+// Only checkpoints list the logs that a shard inherits from, so each log in SealedLogs may be one of them.
+func (m *Map) NeedsSealedLogs() bool {
+	return slices.ContainsFunc(m.Shards, func(shard Shard) bool { return shard.Source.Incarnation != 0 })
 }
 
 // IsEligible reports whether the member should own shards and may be the controller.

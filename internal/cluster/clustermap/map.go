@@ -144,7 +144,7 @@ const (
 	SourceEmpty    SourceKind = iota // No owner has ever opened the shard.
 	SourceLog                        // The sealed log of Incarnation, through End.
 	SourceManifest                   // Manifest, from a release.
-	SourceOpened                     // The owner's own log.
+	SourceOpened                     // The owner's own log. Incarnation and End stay set for as long as that inherits from sealed logs.
 )
 
 // Source locates the state that a shard's owner starts from.
@@ -326,6 +326,8 @@ type OwnerReport struct {
 	MapVersion  Version
 	// Opened lists the shards that are being served.
 	Opened []Checkpoint
+	// Unflushed lists those of Opened whose checkpoints inherit decisions from sealed logs (R10).
+	Unflushed []ShardID
 	// Released lists final checkpoints, until a map moves their shards.
 	Released []Checkpoint
 }

@@ -3494,9 +3494,9 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OwnerReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Incarnation"
-	o = append(o, 0x84, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x85, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -3511,13 +3511,19 @@ func (z *OwnerReport) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Unflushed"
+	o = append(o, 0xa9, 0x55, 0x6e, 0x66, 0x6c, 0x75, 0x73, 0x68, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unflushed)))
+	for za0002 := range z.Unflushed {
+		o = msgp.AppendUint16(o, uint16(z.Unflushed[za0002]))
+	}
 	// string "Released"
 	o = append(o, 0xa8, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Released)))
-	for za0002 := range z.Released {
-		o, err = z.Released[za0002].MarshalMsg(o)
+	for za0003 := range z.Released {
+		o, err = z.Released[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Released", za0002)
+			err = msgp.WrapError(err, "Released", za0003)
 			return
 		}
 	}
@@ -3589,26 +3595,53 @@ func (z *OwnerReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Released":
+		case "Unflushed":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Released")
+				err = msgp.WrapError(err, "Unflushed")
 				return
 			}
 			if zb0005 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Released) >= int(zb0005) {
-				z.Released = (z.Released)[:zb0005]
+			if cap(z.Unflushed) >= int(zb0005) {
+				z.Unflushed = (z.Unflushed)[:zb0005]
 			} else {
-				z.Released = make([]Checkpoint, zb0005)
+				z.Unflushed = make([]ShardID, zb0005)
 			}
-			for za0002 := range z.Released {
-				bts, err = z.Released[za0002].UnmarshalMsg(bts)
+			for za0002 := range z.Unflushed {
+				{
+					var zb0006 uint16
+					zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Unflushed", za0002)
+						return
+					}
+					z.Unflushed[za0002] = ShardID(zb0006)
+				}
+			}
+		case "Released":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Released")
+				return
+			}
+			if zb0007 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Released) >= int(zb0007) {
+				z.Released = (z.Released)[:zb0007]
+			} else {
+				z.Released = make([]Checkpoint, zb0007)
+			}
+			for za0003 := range z.Released {
+				bts, err = z.Released[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Released", za0002)
+					err = msgp.WrapError(err, "Released", za0003)
 					return
 				}
 			}
@@ -3630,9 +3663,9 @@ func (z *OwnerReport) Msgsize() (s int) {
 	for za0001 := range z.Opened {
 		s += z.Opened[za0001].Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0002 := range z.Released {
-		s += z.Released[za0002].Msgsize()
+	s += 10 + msgp.ArrayHeaderSize + (len(z.Unflushed) * (msgp.Uint16Size)) + 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Released {
+		s += z.Released[za0003].Msgsize()
 	}
 	return
 }

@@ -75,13 +75,13 @@ func (d *Draft) ForgetSealedLog(incarnation IncarnationID) {
 
 // SelectUnapplied returns the part of report that m does not reflect yet and would accept.
 func (m *Map) SelectUnapplied(report OwnerReport) OwnerReport {
-	unapplied := OwnerReport{Incarnation: report.Incarnation, MapVersion: report.MapVersion}
+	unapplied := OwnerReport{Incarnation: report.Incarnation, MapVersion: report.MapVersion, Unflushed: report.Unflushed}
 	isCurrent := func(checkpoint Checkpoint) bool {
 		return int(checkpoint.Shard) < len(m.Shards) && report.Incarnation != 0 &&
 			m.Shards[checkpoint.Shard].Owner == report.Incarnation && m.Shards[checkpoint.Shard].Epoch == checkpoint.Epoch
 	}
 	for _, checkpoint := range report.Opened {
-		if isCurrent(checkpoint) && m.Shards[checkpoint.Shard].Source.Kind != SourceOpened {
+		if isCurrent(checkpoint) && m.Shards[checkpoint.Shard].Source != m.getOpenedSource(checkpoint.Shard, report) {
 			unapplied.Opened = append(unapplied.Opened, checkpoint)
 		}
 	}
@@ -93,11 +93,19 @@ func (m *Map) SelectUnapplied(report OwnerReport) OwnerReport {
 	return unapplied
 }
 
+// getOpenedSource returns the source of a shard that report lists as opened. A late report cannot undo the one of a flush.
+func (m *Map) getOpenedSource(id ShardID, report OwnerReport) Source {
+	if source := m.Shards[id].Source; slices.Contains(report.Unflushed, id) {
+		return Source{Kind: SourceOpened, Incarnation: source.Incarnation, End: source.End}
+	}
+	return Source{Kind: SourceOpened}
+}
+
 // ApplyReport clears the sources of opened shards (R10), and leaves released shards without an owner (R11).
 func (d *Draft) ApplyReport(report OwnerReport) {
 	unapplied := d.SelectUnapplied(report)
 	for _, checkpoint := range unapplied.Opened {
-		d.editShard(checkpoint.Shard).Source = Source{Kind: SourceOpened}
+		d.editShard(checkpoint.Shard).Source = d.getOpenedSource(checkpoint.Shard, report)
 	}
 	for _, checkpoint := range unapplied.Released {
 		shard := d.editShard(checkpoint.Shard)

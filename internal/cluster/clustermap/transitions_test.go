@@ -118,7 +118,7 @@ func TestSealChangesASourceOnlyIfTheLogHoldsThatEpoch(t *testing.T) {
 	require.Equal(t, firstLog, second.Shards[1].Source)
 	require.Equal(t, firstLog, second.Shards[2].Source)
 	require.Empty(t, second.Members)
-	require.True(t, second.IsLogReferenced(1))
+	require.True(t, second.NeedsSealedLogs())
 }
 
 func TestStaleReportChangesNothing(t *testing.T) {
@@ -256,5 +256,25 @@ func TestApplyDeltasRefusesMalformedInput(t *testing.T) {
 	} {
 		_, err := base.ApplyDeltas(clustermap.Deltas{delta})
 		require.Error(t, err, "%+v", delta)
+	}
+}
+
+func TestSealedLogsAreNeededUntilEveryShardIsFlushed(t *testing.T) {
+	settled := newSettledMap(t, 2, 2)
+	failed, successor := settled.Shards[0].Owner, settled.Shards[1].Owner
+	current := applyTransition(settled, func(draft *clustermap.Draft) {
+		draft.SealMember(failed, 10, nil)
+		draft.AssignShards([]clustermap.IncarnationID{successor})
+	})
+	flushed, unflushed := buildReport(current, successor), buildReport(current, successor)
+	unflushed.Unflushed = []clustermap.ShardID{0}
+	for _, step := range []struct {
+		report   clustermap.OwnerReport
+		isNeeded bool
+	}{{unflushed, true}, {flushed, false}, {unflushed, false}} {
+		current = applyTransition(current, func(draft *clustermap.Draft) { draft.ApplyReport(draft.SelectUnapplied(step.report)) })
+		require.Equal(t, clustermap.SourceOpened, current.Shards[0].Source.Kind)
+		require.Equal(t, step.isNeeded, current.NeedsSealedLogs())
+		require.Empty(t, current.SelectUnapplied(step.report).Opened)
 	}
 }

@@ -15,7 +15,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple header Checkpoint
+//msgp:vartuple header Checkpoint Range
+//msgp:replace clustermap.IncarnationID with:uint64
 //msgp:ignore batch record
 //msgp:limit arrays:65536
 
@@ -28,12 +29,23 @@ const (
 // NoReplay is the ReplayStart of a final checkpoint, which no decision follows.
 const NoReplay = math.MaxUint64
 
+// MaxInheritedCount bounds Checkpoint.Inherited, and so the replay of a shard whose successive owners fail before their first flush.
+const MaxInheritedCount = 3
+
 // Checkpoint is a shard's manifest and the position from which its decisions must be replayed.
 type Checkpoint struct {
 	clustermap.Checkpoint
 	// ReplayStart is the first batch that may hold a decision that Manifest lacks.
 	// Replaying a decision that Manifest has is harmless.
 	ReplayStart uint64
+	// Inherited lists, oldest first, the batches of sealed logs that hold earlier decisions which Manifest lacks (R10).
+	Inherited []Range
+}
+
+// Range is the batches from First through Last of one sealed log.
+type Range struct {
+	Incarnation clustermap.IncarnationID
+	First, Last uint64
 }
 
 type header struct {

@@ -3,6 +3,8 @@
 package commitlog
 
 import (
+	"tenure/internal/cluster/clustermap"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -14,14 +16,22 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Checkpoint.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Checkpoint")
 		return
 	}
 	o = msgp.AppendUint64(o, z.ReplayStart)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Inherited)))
+	for za0001 := range z.Inherited {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, uint64(z.Inherited[za0001].Incarnation))
+		o = msgp.AppendUint64(o, z.Inherited[za0001].First)
+		o = msgp.AppendUint64(o, z.Inherited[za0001].Last)
+	}
 	return
 }
 
@@ -50,6 +60,69 @@ func (z *Checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inherited")
+			return
+		}
+		if zb0002 > z38816a7flimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Inherited) >= int(zb0002) {
+			z.Inherited = (z.Inherited)[:zb0002]
+		} else {
+			z.Inherited = make([]Range, zb0002)
+		}
+		for za0001 := range z.Inherited {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Inherited", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Inherited", za0001, "Incarnation")
+						return
+					}
+					z.Inherited[za0001].Incarnation = clustermap.IncarnationID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Inherited[za0001].First, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Inherited", za0001, "First")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Inherited[za0001].Last, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Inherited", za0001, "Last")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -64,7 +137,73 @@ func (z *Checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Checkpoint) Msgsize() (s int) {
-	s = 1 + z.Checkpoint.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Checkpoint.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Inherited) * (24 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Range) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Incarnation))
+	o = msgp.AppendUint64(o, z.First)
+	o = msgp.AppendUint64(o, z.Last)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Range) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = clustermap.IncarnationID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.First, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Range) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -79,14 +218,11 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.TableSequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Table)))
 	for za0001 := range z.Table {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Table[za0001].Checkpoint.MarshalMsg(o)
+		o, err = z.Table[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Table", za0001, "Checkpoint")
+			err = msgp.WrapError(err, "Table", za0001)
 			return
 		}
-		o = msgp.AppendUint64(o, z.Table[za0001].ReplayStart)
 	}
 	return
 }
@@ -148,36 +284,10 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Table = make([]Checkpoint, zb0002)
 		}
 		for za0001 := range z.Table {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Table[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Table", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Table[za0001].Checkpoint.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Table", za0001, "Checkpoint")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Table[za0001].ReplayStart, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Table", za0001, "ReplayStart")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -199,7 +309,7 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *header) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Table {
-		s += 1 + z.Table[za0001].Checkpoint.Msgsize() + msgp.Uint64Size
+		s += z.Table[za0001].Msgsize()
 	}
 	return
 }

@@ -17,7 +17,7 @@ func TestFirstCheckpointNeedsNoTruncatedBatch(t *testing.T) {
 			require.NoError(t, f.commitCheckpoint("later"))
 		}
 		f.Sleep(time.Minute)
-		require.NoError(t, f.log.WaitForCommit(f.log.SetCheckpoint(Checkpoint{clustermap.Checkpoint{Shard: 1, Epoch: 2, Manifest: "opened"}, staleSequence})))
+		require.NoError(t, f.log.WaitForCommit(f.log.SetCheckpoint(Checkpoint{Checkpoint: clustermap.Checkpoint{Shard: 1, Epoch: 2, Manifest: "opened"}, ReplayStart: staleSequence})))
 		sealed, err := Seal(f.process, f.memory, testIncarnation)
 		require.NoError(t, err)
 		states, err := ReadSealedLog(f.process, f.memory, testIncarnation, sealed.End, []clustermap.ShardID{1})

@@ -51,8 +51,8 @@ func getRetiredPartition() backend.Partition {
 	return backend.Partition{Class: backend.ClassControl, Name: "retired"}
 }
 
-// RetireLog deletes the batches of a sealed log that a published map no longer names
-// as a source, and records the log for RetiredLogCollector. No later map can name it again.
+// RetireLog deletes the batches of a sealed log that no shard of a published map
+// needs, and records the log for RetiredLogCollector. No later map needs it.
 func RetireLog(store backend.Backend, incarnation clustermap.IncarnationID) error {
 	name := getPartition(incarnation).Name
 	if err := store.Put(getRetiredPartition(), name, envelope.Wrap(formatVersion)); err != nil {

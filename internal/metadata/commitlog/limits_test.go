@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,8 +37,9 @@ func TestLargeRecordsNeverExceedOneBackendValue(t *testing.T) {
 
 func TestLargestHeaderFitsBesideTheRecords(t *testing.T) {
 	largest := &header{Sequence: 1, Table: make([]Checkpoint, 16384)}
+	inherited := slices.Repeat([]Range{{math.MaxUint64, math.MaxUint64, math.MaxUint64}}, MaxInheritedCount)
 	for index := range largest.Table {
-		largest.Table[index] = Checkpoint{clustermap.Checkpoint{Shard: math.MaxUint16, Epoch: math.MaxUint64, Manifest: strings.Repeat("m", 64)}, NoReplay}
+		largest.Table[index] = Checkpoint{clustermap.Checkpoint{Shard: math.MaxUint16, Epoch: math.MaxUint64, Manifest: strings.Repeat("m", 64)}, NoReplay, inherited}
 	}
 	encoded, err := largest.MarshalMsg(nil)
 	require.NoError(t, err)

@@ -23,7 +23,7 @@ var ErrBatchFull = errors.New("the open log batch is full")
 
 const (
 	// maxBatchRecordBytes leaves room in one backend value for a header with the checkpoints of 16,384 shards.
-	maxBatchRecordBytes = backend.MaxValueBytes - 2<<20
+	maxBatchRecordBytes = backend.MaxValueBytes - 4<<20
 	// maxPendingBytes bounds the records that the next renewal of the lease waits for (R4).
 	maxPendingBytes = 4 << 20
 	// maxWaiterCount bounds the memory of the requests that wait for a commit or a fence get.

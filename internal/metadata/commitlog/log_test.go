@@ -40,7 +40,7 @@ func runFixture(t *testing.T, seed uint64, test func(*fixture)) {
 }
 
 func (f *fixture) commitCheckpoint(manifest string) error {
-	return f.log.WaitForCommit(f.log.SetCheckpoint(Checkpoint{clustermap.Checkpoint{Epoch: 1, Manifest: manifest}, f.log.GetOpenSequence()}))
+	return f.log.WaitForCommit(f.log.SetCheckpoint(Checkpoint{clustermap.Checkpoint{Epoch: 1, Manifest: manifest}, f.log.GetOpenSequence(), nil}))
 }
 
 // appendPayload returns a list that receives the answer to the decision.
@@ -56,8 +56,10 @@ func (f *fixture) sealAndReplay(store backend.Backend) (manifest string, payload
 	require.NoError(f.t, err)
 	states, err := ReadSealedLog(f.process, store, testIncarnation, sealed.End, []clustermap.ShardID{0})
 	require.NoError(f.t, err)
-	for _, payload := range states[0].Payloads {
-		payloads = append(payloads, string(payload))
+	for _, segment := range states[0].Segments {
+		for _, payload := range segment.Payloads {
+			payloads = append(payloads, string(payload))
+		}
 	}
 	return states[0].Manifest, payloads
 }

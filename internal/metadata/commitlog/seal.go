@@ -10,7 +10,11 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-const maxListAttempts = 8
+const (
+	maxListAttempts = 8
+	// tailReadConcurrency exceeds the usual number of uncommitted batches, so that one round trip finds the gap.
+	tailReadConcurrency = 4
+)
 
 // SealResult describes a sealed log. It counts only once a committed map records it.
 type SealResult struct {
@@ -38,30 +42,49 @@ func sealLog(runtime sched.Runtime, store backend.Backend, incarnation clusterma
 	if err != nil {
 		return SealResult{}, err
 	}
-	var tail [][]byte
-	for {
-		value, found, err := store.Get(partition, getBatchKey(committed+uint64(len(tail))+1), backend.GetOptions{})
-		if err != nil {
-			return SealResult{}, err
-		}
-		if !found {
-			break
-		}
-		tail = append(tail, value)
-	}
-	// A walked batch may be on one replica only, where a later read could miss it.
-	err = sched.RunParallel(runtime, len(tail), len(tail), func(index int) error {
-		return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])
-	})
+	tail, err := readTail(runtime, store, partition, committed)
 	result := SealResult{End: committed + uint64(len(tail))}
 	if err != nil || result.End == 0 {
 		return result, err
 	}
-	table, err := readTable(store, partition, result.End)
+	var table []Checkpoint
+	err = sched.RunParallel(runtime, len(tail)+1, len(tail)+1, func(index int) (err error) {
+		if index < len(tail) { // A walked batch may be on one replica only, where a later read could miss it.
+			return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])
+		}
+		table, err = readTable(result.End, func(sequence uint64) (*batch, error) {
+			if sequence > committed {
+				return decodeBatch(sequence, tail[sequence-committed-1])
+			}
+			return readBatch(store, partition, sequence)
+		})
+		return err
+	})
 	for _, checkpoint := range table {
 		result.Checkpoints = append(result.Checkpoints, checkpoint.Checkpoint)
 	}
 	return result, err
+}
+
+// readTail returns the values of the batches after committed, up to the first gap.
+func readTail(runtime sched.Runtime, store backend.Backend, partition backend.Partition, committed uint64) (tail [][]byte, err error) {
+	for {
+		var values [tailReadConcurrency][]byte
+		var isFound [tailReadConcurrency]bool
+		err := sched.RunParallel(runtime, len(values), len(values), func(index int) (err error) {
+			values[index], isFound[index], err = store.Get(partition, getBatchKey(committed+uint64(len(tail)+index)+1), backend.GetOptions{})
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for index, value := range values {
+			if !isFound[index] {
+				return tail, nil
+			}
+			tail = append(tail, value)
+		}
+	}
 }
 
 // readHighestCommitted returns Committed from the header of the highest batch, or 0 for an empty log.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/backend"
@@ -15,10 +16,14 @@ import (
 const (
 	// stripeBatchCount is the number of consecutive batches that one successor reads for all.
 	stripeBatchCount = 32
-	// stripeTimeout is how long a successor waits for another, before it reads that stripe itself.
-	stripeTimeout = 500 * time.Millisecond
+	// stripeTimeout is how long a successor waits for another that answers probes, before it reads the stripes of that one itself.
+	stripeTimeout       = 3 * time.Second
+	healthCheckInterval = 100 * time.Millisecond
+	// readSlotCount limits the stripes that a process reads from the backend at a time. A waiting get costs CPU time, so
+	// thousands of them starve the renewal of the lease on a saturated server. See journal/takeover.md.
+	readSlotCount = 4
 	// cacheRetention is how long the batches of a log are kept, also for a takeover that does not happen.
-	cacheRetention = 5 * time.Second
+	cacheRetention = 10 * time.Second
 	// maxCachedLogCount bounds the memory of a SharedReader.
 	maxCachedLogCount = 16
 )
@@ -43,12 +48,9 @@ func ListSuccessors(current *clustermap.Map, incarnations []clustermap.Incarnati
 	return successors
 }
 
-// findReader returns the other successor that reads the stripe of sequence, or nil if this process does.
-func (s Successors) findReader(sequence uint64) *rpc.Peer {
-	if index := int(sequence / stripeBatchCount % uint64(max(len(s.Peers), 1))); index != s.SelfIndex {
-		return &s.Peers[index]
-	}
-	return nil
+// findReader returns the index of the successor that reads the stripe of sequence.
+func (s Successors) findReader(sequence uint64) int {
+	return int(sequence / stripeBatchCount % uint64(max(len(s.Peers), 1)))
 }
 
 // SharedReader divides the reads of a failed owner's log among its successors. Each batch holds records of every shard,
@@ -56,8 +58,9 @@ func (s Successors) findReader(sequence uint64) *rpc.Peer {
 // sends the others their records. It can start while the lease runs out: a batch has only one value (R1), so a read
 // before the seal returns the same bytes as one after it. A SharedReader is safe for concurrent use.
 type SharedReader struct {
-	endpoint rpc.Endpoint
-	store    backend.Backend
+	endpoint  rpc.Endpoint
+	store     backend.Backend
+	readSlots *sched.Semaphore
 
 	mutex sync.Mutex
 	logs  map[clustermap.IncarnationID]map[uint64]*cachedStripe
@@ -75,18 +78,23 @@ func newCachedStripe(runtime sched.Runtime) *cachedStripe {
 
 // NewSharedReader returns a SharedReader that answers the other successors on endpoint.
 func NewSharedReader(endpoint rpc.Endpoint, store backend.Backend) *SharedReader {
-	r := &SharedReader{endpoint: endpoint, store: store, logs: map[clustermap.IncarnationID]map[uint64]*cachedStripe{}}
+	r := &SharedReader{endpoint: endpoint, store: store, readSlots: sched.NewSemaphore(endpoint.Runtime, readSlotCount), logs: map[clustermap.IncarnationID]map[uint64]*cachedStripe{}}
 	readStripe.Handle(endpoint, r.readLocally)
 	return r
 }
 
 // ReadSealedLog is like the function of that name.
 func (r *SharedReader) ReadSealedLog(incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID, successors Successors) (map[clustermap.ShardID]*ShardState, error) {
+	hasFailed := make([]atomic.Bool, len(successors.Peers))
 	return replayLog(r.endpoint.Runtime, r.store, incarnation, end, shards, func(request *stripeRequest) (*stripeReply, error) {
 		// A log that ends in its first stripe is not worth a connection.
-		if peer := successors.findReader(request.First); peer != nil && end >= stripeBatchCount && r.endpoint.GetHealth(*peer).IsResponsive() {
-			if reply, err := readStripe.Call(r.endpoint, *peer, stripeTimeout, request); err == nil {
-				return reply, nil
+		if index := successors.findReader(request.First); index != successors.SelfIndex && end >= stripeBatchCount && !hasFailed[index].Load() {
+			peer := successors.Peers[index]
+			if health := r.endpoint.GetHealth(peer); health.IsResponsive() {
+				if reply, err := readStripe.CallWhile(r.endpoint, peer, stripeTimeout, request, healthCheckInterval, health.IsResponsive); err == nil {
+					return reply, nil
+				}
+				hasFailed[index].Store(true)
 			}
 		}
 		return r.readLocally(request)
@@ -103,7 +111,6 @@ func (r *SharedReader) StartPrefetch(incarnation clustermap.IncarnationID, succe
 	r.endpoint.Runtime.Go(func() { _ = r.prefetchStripes(incarnation, successors) }) // ReadSealedLog reads whatever is missing.
 }
 
-// prefetchStripes reads one stripe at a time, so that a wrong suspicion delays few commits.
 func (r *SharedReader) prefetchStripes(incarnation clustermap.IncarnationID, successors Successors) error {
 	highest, err := GetHighestSequence(r.store, incarnation)
 	if err != nil || highest == 0 {
@@ -114,12 +121,14 @@ func (r *SharedReader) prefetchStripes(incarnation clustermap.IncarnationID, suc
 		return err
 	}
 	// The highest batches may follow a gap.
-	for _, request := range slices.Backward(listStripes(incarnation, last.ReplayStart, last.Committed, nil)) {
-		if successors.findReader(request.First) == nil && err == nil {
-			_, err = r.readLocally(&request)
-		}
-	}
-	return err
+	requests := slices.DeleteFunc(listStripes(Range{incarnation, last.ReplayStart, last.Committed}, nil), func(request stripeRequest) bool {
+		return successors.findReader(request.First) != successors.SelfIndex
+	})
+	slices.Reverse(requests)
+	return sched.RunParallel(r.endpoint.Runtime, len(requests), readSlotCount, func(index int) error {
+		_, err := r.readLocally(&requests[index])
+		return err
+	})
 }
 
 func (r *SharedReader) readLocally(request *stripeRequest) (*stripeReply, error) {
@@ -129,8 +138,13 @@ func (r *SharedReader) readLocally(request *stripeRequest) (*stripeReply, error)
 	if request.First/stripeBatchCount != request.Last/stripeBatchCount {
 		return nil, fmt.Errorf("batches first=%d and last=%d are not in one stripe of %d", request.First, request.Last, stripeBatchCount)
 	}
-	return r.getStripe(request.Incarnation, request.First/stripeBatchCount).readRecords(r.endpoint.Runtime, r.store, request)
+	return r.getStripe(request.Incarnation, request.First/stripeBatchCount).readRecords(loopRuntime{r.endpoint.Runtime}, r.store, request, r.readSlots)
 }
+
+// loopRuntime starts tasks in place of goroutines. A short call then costs no new stack and no wake-up of a thread.
+type loopRuntime struct{ sched.Runtime }
+
+func (r loopRuntime) Go(task func()) { r.GoOnLoop(task) }
 
 func (r *SharedReader) getStripe(incarnation clustermap.IncarnationID, number uint64) *cachedStripe {
 	runtime := r.endpoint.Runtime
@@ -155,11 +169,13 @@ func (r *SharedReader) getStripe(incarnation clustermap.IncarnationID, number ui
 }
 
 // readRecords answers request, and reads from store the batches that the stripe lacks.
-func (s *cachedStripe) readRecords(runtime sched.Runtime, store backend.Backend, request *stripeRequest) (*stripeReply, error) {
+func (s *cachedStripe) readRecords(runtime sched.Runtime, store backend.Backend, request *stripeRequest, readSlots *sched.Semaphore) (*stripeReply, error) {
 	s.lock.Acquire(1, sched.Forever)
 	defer s.lock.Release(1)
 	batches, reply := s.batches[request.First%stripeBatchCount:request.Last%stripeBatchCount+1], &stripeReply{}
 	if slices.Contains(batches, nil) {
+		readSlots.Acquire(1, sched.Forever)
+		defer readSlots.Release(1)
 		err := sched.RunParallel(runtime, len(batches), len(batches), func(index int) (err error) {
 			if batches[index] == nil {
 				batches[index], err = readBatch(store, getPartition(request.Incarnation), request.First+uint64(index))
@@ -180,10 +196,10 @@ func (s *cachedStripe) readRecords(runtime sched.Runtime, store backend.Backend,
 	return reply, nil
 }
 
-// listStripes returns the requests for the batches from first through last. shards is sorted.
-func listStripes(incarnation clustermap.IncarnationID, first, last uint64, shards []clustermap.ShardID) (requests []stripeRequest) {
-	for ; first <= last; first += stripeBatchCount - first%stripeBatchCount {
-		requests = append(requests, stripeRequest{incarnation, first, min(last, first+stripeBatchCount-first%stripeBatchCount-1), shards})
+// listStripes returns the requests for batches. shards is sorted.
+func listStripes(batches Range, shards []clustermap.ShardID) (requests []stripeRequest) {
+	for first := batches.First; first <= batches.Last; first += stripeBatchCount - first%stripeBatchCount {
+		requests = append(requests, stripeRequest{batches.Incarnation, first, min(batches.Last, first+stripeBatchCount-first%stripeBatchCount-1), shards})
 	}
 	return requests
 }

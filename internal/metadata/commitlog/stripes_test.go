@@ -33,7 +33,7 @@ func runSuccessors(t *testing.T, test func(*successorSet)) {
 			return execute()
 		}}
 		for shard := range clustermap.ShardID(successorCount) {
-			f.log.SetCheckpoint(Checkpoint{clustermap.Checkpoint{Shard: shard, Epoch: 1}, f.log.GetOpenSequence()})
+			f.log.SetCheckpoint(Checkpoint{clustermap.Checkpoint{Shard: shard, Epoch: 1}, f.log.GetOpenSequence(), nil})
 			process := f.StartProcess(fmt.Sprint("successor-", shard))
 			set.processes, set.peers = append(set.processes, process), append(set.peers, simulator.GetDefaultPeer(process.GetName()))
 			set.readers = append(set.readers, NewSharedReader(process.GetEndpoint(), store))
@@ -63,7 +63,7 @@ func (s *successorSet) requireReplay(count int) {
 		for number := range longLogBatchCount {
 			expected = append(expected, fmt.Append(nil, shard, number))
 		}
-		require.Equal(s.t, expected, states[shard].Payloads)
+		require.Equal(s.t, expected, states[shard].Segments[0].Payloads)
 		return nil
 	}))
 }
@@ -93,6 +93,6 @@ func TestSuccessorReadsTheStripesOfOneThatHasFailed(t *testing.T) {
 		s.processes[successorCount-2].Crash()
 		startedAt := s.Now()
 		s.requireReplay(successorCount - 2)
-		require.Less(t, s.Now()-startedAt, 3*stripeTimeout/2)
+		require.Less(t, s.Now()-startedAt, 750*time.Millisecond)
 	})
 }

@@ -1,0 +1,76 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendtest"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
+	"tenure/internal/metadata/commitlog"
+	"tenure/internal/metadata/metadatarpc"
+)
+
+// takeOver seals the fixture's server, and assigns its shards to a new one. It applies no report to the map.
+func (f *fixture) takeOver() {
+	former := f.server
+	sealed, err := commitlog.Seal(f.client, f.store, former.GetReport().Incarnation)
+	require.NoError(f.t, err)
+	draft := clustermap.NewDraft(former.Watcher.GetMap())
+	draft.SealMember(former.GetReport().Incarnation, sealed.End, sealed.Checkpoints)
+	name := fmt.Sprint("owner-", draft.Version)
+	process := f.StartProcess(name)
+	watcher := clustermaptest.NewWatcher(process, nil)
+	f.server = Start(f.t.Context(), Dependencies{Endpoint: process.GetEndpoint(), Backend: f.store, Watcher: watcher, Data: f, Logger: slog.New(slog.DiscardHandler)}, former.options)
+	successor := f.server.GetReport().Incarnation
+	draft.AddMember(clustermap.Node{Name: name, Address: name}, successor)
+	draft.AssignShards([]clustermap.IncarnationID{successor})
+	watcher.SetMap(&draft.Map)
+	f.Sleep(time.Second)
+}
+
+// TestSuccessorsServeWithoutAFlush replaces the owner repeatedly while the index takes no put (R10).
+func TestSuccessorsServeWithoutAFlush(t *testing.T) {
+	runFixture(t, func(options *Options) { options.FlushInterval = time.Hour }, func(f *fixture) {
+		f.store.Intercept = func(call backendtest.Call, execute func() error) error {
+			if call.Method == "put" && call.Partition.Class == backend.ClassIndex {
+				return errors.New("the backend is saturated")
+			}
+			return execute()
+		}
+		// Each owner creates one key of shard 0, and deletes the key of its predecessor.
+		requireState := func(ownerCount int) {
+			for number := range ownerCount - 1 {
+				f.requireStatus(metadatarpc.StatusNoSuchKey, newLookup(findKey(0, number)))
+			}
+			f.requireStatus(statusOK, newLookup(findKey(0, ownerCount-1)))
+			f.requireStatus(statusOK, newLookup(findKey(1, 0)))
+		}
+		f.requireStatus(statusOK, f.newPut(findKey(1, 0), "first"))
+		f.requireStatus(statusOK, f.newPut(findKey(0, 0), "first"))
+		for number := 1; number <= commitlog.MaxInheritedCount; number++ {
+			f.takeOver()
+			requireState(number)
+			require.Equal(t, []clustermap.ShardID{0, 1}, f.server.GetReport().Unflushed)
+			f.requireStatus(statusOK, f.newPut(findKey(0, number), "later"))
+			f.requireStatus(statusOK, f.newWrite(findKey(0, number-1), metadatarpc.OperationDelete))
+		}
+
+		f.takeOver()
+		require.Len(t, f.server.GetReport().Opened, testShardCount-1, "shard 0 has too many logs to inherit")
+		f.store.Intercept = nil
+		f.Sleep(time.Second)
+		require.Empty(t, f.server.GetReport().Unflushed)
+		for _, incarnation := range f.server.Watcher.GetMap().SealedLogs {
+			require.NoError(t, commitlog.RetireLog(f.store, incarnation))
+		}
+		f.takeOver()
+		requireState(commitlog.MaxInheritedCount + 1)
+	})
+}
