@@ -10,6 +10,8 @@ import (
 const (
 	maintenanceInterval = 250 * time.Millisecond
 	tasksPerPool        = 4
+	// maxDeletionCount is higher, since the disk frees each volume slowly.
+	maxDeletionCount = 16
 )
 
 // maintainer decides the next task of each replica. One goroutine runs its rounds.
@@ -40,10 +42,17 @@ func (m *maintainer) startTasks() {
 		if v.taskRunning || now < v.retryAt {
 			continue
 		}
-		if next := m.selectTask(v); next.run != nil && m.tasks.taskCounts[next.pool] < tasksPerPool {
+		if next := m.selectTask(v); next.run != nil && m.tasks.taskCounts[next.pool] < next.pool.getTaskLimit() {
 			m.tasks.startTask(v, next)
 		}
 	}
+}
+
+func (p taskPool) getTaskLimit() int {
+	if p == deletePool {
+		return maxDeletionCount
+	}
+	return tasksPerPool
 }
 
 // selectTask requires m.table.mutex.

@@ -60,9 +60,12 @@ type systemDirectory struct {
 	remover diskio.Remover
 }
 
+// freeBytesPerSecond limits the rate at which removed segments are freed.
+const freeBytesPerSecond = 200 << 20
+
 // NewDirectory returns the Directory at path, which exists.
 func NewDirectory(path string, runtime sched.Runtime, queue *diskio.Queue) Directory {
-	return systemDirectory{path, queue, diskio.NewRemover(runtime)}
+	return systemDirectory{path, queue, diskio.NewRemover(runtime, freeBytesPerSecond)}
 }
 
 // List runs in a goroutine, never on a loop.

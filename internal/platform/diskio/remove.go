@@ -9,18 +9,14 @@ import (
 )
 
 // Freeing a large file at once stalls the synced writes of other files for tens of milliseconds. See journal/retention.md.
-const (
-	freeStepBytes = 4 << 20
-	// FreeBytesPerSecond is the rate at which one Remover frees space.
-	FreeBytesPerSecond = 200 << 20
-)
+const freeStepBytes = 4 << 20
 
 // Remover deletes files, and frees their space in steps at a limited rate.
 type Remover struct{ throttle *sched.Throttle }
 
-// NewRemover returns a Remover whose concurrent calls share FreeBytesPerSecond.
-func NewRemover(runtime sched.Runtime) Remover {
-	return Remover{sched.NewThrottle(runtime, FreeBytesPerSecond)}
+// NewRemover returns a Remover whose concurrent calls share bytesPerSecond.
+func NewRemover(runtime sched.Runtime, bytesPerSecond int64) Remover {
+	return Remover{sched.NewThrottle(runtime, bytesPerSecond)}
 }
 
 // RemoveFile unlinks the file first, so that a crash leaves no shortened file. It blocks its thread.

@@ -8,9 +8,13 @@ import (
 	"tenure/internal/platform/diskio"
 )
 
+// freeBytesPerSecond frees a volume of the default size in one interval of the collector. So a
+// full cache frees space as evenly as it takes it, although its volumes are removed in groups.
+const freeBytesPerSecond = 50 << 20
+
 // RemoveVolume implements storage.Disk. Each volume is freed at its own limited rate.
 func (d *Disk) RemoveVolume(volume clustermap.VolumeID) error {
-	directory, remover := d.getVolumePath(volume), diskio.NewRemover(d.runtime)
+	directory, remover := d.getVolumePath(volume), diskio.NewRemover(d.runtime, freeBytesPerSecond)
 	// RemoveAll deletes whatever this loop cannot, and reports what is wrong.
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {

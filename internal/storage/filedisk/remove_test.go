@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/sched"
 )
 
@@ -30,16 +29,16 @@ func TestRemovalIsPacedAndKeepsOtherLinks(t *testing.T) {
 	for _, name := range []string{"first", "linked", "second"} {
 		path := filepath.Join(disk.getVolumePath(1), name)
 		require.NoError(t, os.WriteFile(path, nil, 0o600))
-		require.NoError(t, os.Truncate(path, diskio.FreeBytesPerSecond))
+		require.NoError(t, os.Truncate(path, freeBytesPerSecond))
 	}
 	link := filepath.Join(disk.directory, "link")
 	require.NoError(t, os.Link(filepath.Join(disk.getVolumePath(1), "linked"), link))
 
 	require.NoError(t, disk.RemoveVolume(1))
 	require.NoDirExists(t, disk.getVolumePath(1))
-	require.InDelta(t, 2, clock.now.Seconds(), 0.05)
+	require.InDelta(t, 2, clock.now.Seconds(), 0.1)
 	linked, err := os.Stat(link)
 	require.NoError(t, err)
-	require.EqualValues(t, diskio.FreeBytesPerSecond, linked.Size())
+	require.EqualValues(t, freeBytesPerSecond, linked.Size())
 	require.NoError(t, disk.RemoveVolume(1))
 }
