@@ -54,7 +54,7 @@ func (s *Server) findServingShard(id clustermap.ShardID) (*shard, error) {
 // Refresh points entry's object to replacement, which holds the same bytes, and dates it now, if that version is
 // current and not covered. The ETag and Last-Modified stay. It returns after the commit.
 func (s *Server) Refresh(entry *metadatarpc.Entry, replacement []object.Piece) error {
-	return s.modifyEntry(entry, func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error {
+	return s.decideEntry(entry, func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error {
 		bucket := t.clusterMap.FindBucket(entry.Bucket)
 		if !isSameVersion(current, entry) || !isRefreshable(bucket, entry.Key) || isCovered(t.clusterMap, entry.Bucket, entry.Key, &current.Object) {
 			return ErrEntryChanged
@@ -78,7 +78,7 @@ func isSameVersion(left, right *metadatarpc.Entry) bool {
 // Relocate replaces the piece old of entry's object or part by replacement,
 // which holds the same bytes. The ETag and the version stay. It returns after the commit.
 func (s *Server) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {
-	return s.modifyEntry(entry, func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error {
+	return s.decideEntry(entry, func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error {
 		position := slices.Index(current.Object.Pieces, old)
 		if position < 0 || current.UploadID == "" && isCovered(t.clusterMap, current.Bucket, current.Key, &current.Object) {
 			return ErrEntryChanged
@@ -99,7 +99,7 @@ func (s *Server) Relocate(entry *metadatarpc.Entry, old object.Piece, replacemen
 // Expire deletes entry's object, or its upload with all parts, if that version
 // is still current. It ignores write rules, and returns after the commit.
 func (s *Server) Expire(entry *metadatarpc.Entry) error {
-	return s.modifyEntry(entry, func(t *transaction, _ []byte, current *metadatarpc.Entry) error {
+	return s.decideEntry(entry, func(t *transaction, _ []byte, current *metadatarpc.Entry) error {
 		if entry.PartNumber != 0 || !isSameVersion(current, entry) {
 			return ErrEntryChanged
 		}
@@ -115,7 +115,7 @@ func (s *Server) Expire(entry *metadatarpc.Entry) error {
 	})
 }
 
-// entryChange is the submission of a maintenance call. Those free space, and maintenanceWindow bounds their size, so overload refuses none.
+// entryChange is the submission of a maintenance call. Those free space, and the collector paces them, so overload refuses none.
 type entryChange struct {
 	indexKey []byte
 	modify   entryDecision
@@ -144,15 +144,6 @@ func (*entryChange) reserveMemory() bool { return true }
 
 // entryDecision examines the current state of an entry, and may stage changes in t.
 type entryDecision func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error
-
-// modifyEntry is decideEntry for a decision that logs about the size of entry.
-func (s *Server) modifyEntry(entry *metadatarpc.Entry, modify entryDecision) error {
-	active := s.owner.Load()
-	if active == nil {
-		return errNotServing
-	}
-	return active.maintenance.runChange(s.Endpoint.Runtime, entry.Msgsize(), func() error { return s.decideEntry(entry, modify) })
-}
 
 // decideEntry runs modify on the current state of entry, in its key's order.
 func (s *Server) decideEntry(entry *metadatarpc.Entry, modify entryDecision) error {

@@ -31,8 +31,6 @@ type owner struct {
 	patches   patchQueues
 	documents *documentCache
 	hotBodies hotBodies
-	// maintenance paces the decisions that no client has requested.
-	maintenance maintenanceWindow
 	// computationSlots is held while patches are applied, pageSlots while a page is read, and preloadSlot while a shard's filters are.
 	computationSlots, pageSlots, preloadSlot *sched.Semaphore
 	// flushedBytes is the size that the log had before the oldest decision that a takeover would replay.

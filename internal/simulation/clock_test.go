@@ -122,6 +122,38 @@ func TestCacheKeepsItsSizeWhenEveryObjectIsRead(t *testing.T) {
 	})
 }
 
+// The cache turns over in 16 s, so the writes of one takeover exceed a tenth of its size.
+func TestSmallCacheKeepsItsHotSet(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(*cacheFixture){
+		"the controller crashes": func(f *cacheFixture) {
+			restart := f.crashNode(f.findMetadataNode(true))
+			f.Sleep(5 * time.Second)
+			restart()
+		},
+		"the controller restarts": func(f *cacheFixture) { f.stopGracefully(f.findMetadataNode(true))() },
+		"every object is read once": func(f *cacheFixture) {
+			for number := f.createdCount; number > f.createdCount-cacheObjectCount; number-- {
+				f.isCached(fmt.Sprint("cold/", number))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCacheTest(t, 16*time.Second, func(f *cacheFixture) {
+				f.readPeriodically(f.createHotSet(40), 600*time.Millisecond)
+				f.Sleep(20 * time.Second)
+				for range 4 {
+					disturb(f)
+					f.Sleep(23 * time.Second)
+				}
+				highestSize, _ := f.measureCache(5 * time.Second)
+				require.Zero(t, f.missCount)
+				require.Less(t, highestSize, 1.25)
+			})
+		})
+	}
+}
+
 // Each object is read once, long before its eviction, and then every owner changes.
 func TestMarksSurviveHandoffs(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"sync"
@@ -129,24 +130,18 @@ func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports []*bucket
 		if bucket.Limits.CacheBytes == 0 {
 			continue
 		}
-		counted := cacheUsage{refreshedBefore: clustermap.EndOfTime}
+		counted := cacheUsage{isComplete: isComplete, isSpaceShort: current.StorageFull || p.isUrgent.Load()}
+		if isComplete {
+			counted.refreshedBefore = clustermap.EndOfTime
+		}
 		for _, report := range reports {
 			if share := report.findBucket(bucket.ID); share != nil {
 				counted.slots.AddHistogram(share.Slots)
 				counted.refreshedBefore = min(counted.refreshedBefore, share.RefreshedBefore)
 			}
 		}
-		if current.StorageFull || p.isUrgent.Load() {
-			counted.refreshedBefore = clustermap.EndOfTime // There is no space to wait in.
-		}
-		history := p.histories[bucket.ID]
-		if history == nil {
-			history = &cacheHistory{}
-		}
-		if histories[bucket.ID] = history; !isComplete {
-			history = nil
-		}
-		evictions[bucket.ID] = p.options.planEviction(current, bucket, counted, history)
+		histories[bucket.ID] = cmp.Or(p.histories[bucket.ID], &cacheHistory{})
+		evictions[bucket.ID] = p.options.planEviction(current, bucket, counted, histories[bucket.ID])
 	}
 	p.histories = histories
 	return evictions

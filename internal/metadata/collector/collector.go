@@ -8,6 +8,7 @@
 // On every server, the reporter sends the counts of its shards to both planners, the relocator
 // moves live pieces out of condemned volumes and deletes the lost objects of caches, the entry remover aborts old uploads, and the
 // refresher marks the objects of a cache that are read, and copies them forward before their eviction.
+// Each of the last three starts its tasks through a pacer.
 //
 // Start lists the goroutines. Each mutex guards one component's fields, and none is held across
 // a call into another component. An owner calls the refresher while it holds a shard's mutex.
@@ -30,9 +31,6 @@ import (
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
-
-// expirationsPerSecond limits each server's removals of single entries.
-const expirationsPerSecond = 20_000
 
 // Options holds the tunables of collection.
 type Options struct {
@@ -171,6 +169,8 @@ type environment struct {
 	ctx      context.Context
 	options  Options
 	counters counters
+	// copyMemory holds copyMemoryBytes.
+	copyMemory *sched.Semaphore
 	// isUrgent is set while the volume planner asks relocation not to yield to clients.
 	isUrgent   atomic.Bool
 	failureLog logging.Limiter
@@ -184,8 +184,8 @@ type Collector struct {
 
 // Start registers the planners' methods, and collects in the background until ctx is canceled.
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Collector {
-	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options}
 	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
+	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options, copyMemory: sched.NewSemaphore(runtime, copyMemoryBytes)}
 	startVolumePlanner(shared)
 	buckets := &bucketPlanner{environment: shared, reports: map[string]receivedReport{}}
 	reportBuckets.Handle(endpoint, buckets.handleReport)

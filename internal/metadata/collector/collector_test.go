@@ -205,29 +205,6 @@ func TestRelocationIsThrottledAndDeadestVolumeIsFirst(t *testing.T) {
 	})
 }
 
-func TestRelocationYieldsToClientsUnlessSpaceIsShort(t *testing.T) {
-	const pieceCount, requestRate = 2000, 10_000
-	options := GetDefaultOptions()
-	options.Interval = time.Hour
-	runFakeCluster(t, options, func(c *fakeCluster) {
-		owner := c.owners[1]
-		measureRate := func() float64 {
-			c.Sleep(time.Second)
-			throttle, start := newRelocator(owner.collector.shared, nil, nil).throttle, c.Now()
-			for range pieceCount {
-				throttle.waitForPiece(objectBytes)
-			}
-			return pieceCount / (c.Now() - start).Seconds()
-		}
-		fullRate := options.RelocationBytesPerSecond / minRelocationCostBytes
-		require.InEpsilon(t, fullRate, measureRate(), 0.15)
-		owner.getRequestCount = func() uint64 { return uint64(c.Now().Seconds() * requestRate) }
-		require.InEpsilon(t, requestRate*options.RelocationPercent/100, measureRate(), 0.15)
-		owner.collector.shared.isUrgent.Store(true)
-		require.InEpsilon(t, fullRate, measureRate(), 0.15)
-	})
-}
-
 func TestScanWaitsForEnoughGarbage(t *testing.T) {
 	options := GetDefaultOptions()
 	options.MinScanYieldBytes = 2 * objectBytes

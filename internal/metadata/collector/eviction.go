@@ -1,6 +1,8 @@
 package collector
 
 import (
+	"time"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/usage"
 )
@@ -16,15 +18,16 @@ const (
 	// The refreshes stay ahead of eviction by two rounds of growth, within these bounds.
 	minLeadDivisor = 32
 	maxLeadDivisor = 16
-	// Eviction waits for the refreshes until the cache exceeds its size by four rounds of growth, within these bounds.
-	minOvershootDivisor = 32
-	maxOvershootDivisor = 10
+	// Eviction passes no marked object while the cache exceeds its size by less than 1/overshootDivisor.
+	overshootDivisor = 10
 	// refreshCreditFactor limits the bytes that become due for a refresh, for each byte by which a cache
 	// grows. Otherwise reads alone would make a full cache copy its contents for ever.
 	refreshCreditFactor = 10
 	// A planner starts with a credit of 1/initialCreditDivisor, and one round spends at most 1/maxAdvanceDivisor.
 	initialCreditDivisor = 4
 	maxAdvanceDivisor    = 2
+	// maxEvictionDelay is how long eviction waits for late refreshes at any size. It outlasts a takeover (P5) and the refreshes that follow.
+	maxEvictionDelay = 15 * time.Second
 )
 
 // eviction is one round's plan for one cache.
@@ -52,6 +55,10 @@ type cacheUsage struct {
 	slots usage.Histogram
 	// refreshedBefore is the write time below which eviction loses no marked object.
 	refreshedBefore clustermap.ClusterTime
+	// isComplete is set if every shard is counted. Otherwise refreshedBefore is 0, and only the cutoff may move.
+	isComplete bool
+	// isSpaceShort is set if the disks have no space for eviction to wait in.
+	isSpaceShort bool
 }
 
 // cacheHistory is what the planner remembers of one cache. Losing it costs at most one extra refresh of a quarter of the cache.
@@ -63,6 +70,11 @@ type cacheHistory struct {
 	// The latest advance of Retention.RefreshBefore began at advancedFrom, and passed advancedBytes.
 	advancedFrom  clustermap.ClusterTime
 	advancedBytes int64
+	// While isWaiting is set, unfinished refreshes have kept the cache above its size since waitingSince.
+	isWaiting    bool
+	waitingSince clustermap.ClusterTime
+	// isSaturated is set while so many objects are read that their refreshes make no room.
+	isSaturated bool
 }
 
 // limitEviction returns the start of the slot that cutoff falls in, or less if that would evict an object below the minimum age.
@@ -71,8 +83,7 @@ func (o *Options) limitEviction(cutoff clustermap.ClusterTime, current *clusterm
 	return min(first, o.getHighestCutoff(current, clustermap.ClusterTime(limits.GetCacheMinAge().Milliseconds())))
 }
 
-// planEviction chooses the cutoff that brings bucket to its size, and the boundaries that precede it. counted may
-// lack some shards, which only delays eviction. history is nil in that case, and the boundaries then stay.
+// planEviction chooses the cutoff that brings bucket to its size, and the boundaries that precede it.
 func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucket, counted cacheUsage, history *cacheHistory) eviction {
 	cutoff, _ := clustermap.GetCutoff(current, bucket.ID, "")
 	counted.slots.Prune(cutoff, current.ClusterTime)
@@ -80,17 +91,18 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	totalBytes := slots.GetBytesSince(0)
 	planned := eviction{limits: bucket.Limits, refreshBefore: bucket.Retention.RefreshBefore, markBefore: bucket.Retention.MarkBefore, slots: slots}
 	required := slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor))
-	overshootBytes := limitBytes / maxOvershootDivisor
-	if history != nil {
-		addedBytes := history.recordSize(totalBytes, limitBytes)
-		overshootBytes = min(max(4*history.growthBytes, limitBytes/minOvershootDivisor), overshootBytes)
-		if addedBytes == 0 && history.creditBytes <= 0 && counted.refreshedBefore >= planned.refreshBefore {
-			overshootBytes = 0 // No further refresh would start.
-		}
+	// Without growth or credit, no further refresh would start.
+	isIdle := counted.isComplete && history.recordSize(totalBytes, limitBytes) == 0 && history.creditBytes <= 0 && counted.refreshedBefore >= planned.refreshBefore
+	isForced := history.recordWait(counted, required, planned.refreshBefore, current.ClusterTime)
+	switch {
+	case isIdle || counted.isSpaceShort:
+	case isForced:
+		required = min(required, max(counted.refreshedBefore, slots.FindCutoff(limitBytes+limitBytes/overshootDivisor)))
+	default:
+		required = min(required, counted.refreshedBefore)
 	}
-	required = min(required, max(counted.refreshedBefore, slots.FindCutoff(limitBytes+overshootBytes)))
 	planned.cutoff = o.limitEviction(required, current, &bucket.Limits)
-	if history == nil {
+	if !counted.isComplete {
 		return planned
 	}
 	// The objects that are below the minimum age cannot be evicted, so they need no refresh.
@@ -106,12 +118,29 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 
 // recordSize takes the cache's size before one round's eviction, and returns its growth.
 func (h *cacheHistory) recordSize(totalBytes, limitBytes int64) (addedBytes int64) {
-	if !h.isStarted {
-		h.isStarted, h.retainedBytes, h.creditBytes = true, totalBytes, limitBytes/initialCreditDivisor
+	if !h.isStarted { // What exceeds the size was added while there was no planner.
+		h.isStarted, h.retainedBytes, h.creditBytes = true, min(totalBytes, limitBytes), limitBytes/initialCreditDivisor
 	}
 	addedBytes = max(0, totalBytes-h.retainedBytes)
 	h.growthBytes, h.creditBytes = max(addedBytes, h.growthBytes*7/8), min(h.creditBytes+refreshCreditFactor*addedBytes, limitBytes)
 	return addedBytes
+}
+
+// recordWait reports whether the size limit forces eviction to pass marked objects: the refreshes have kept the cutoff below
+// required for maxEvictionDelay, or every object has been refreshed in that wait, and the copies have been read again.
+func (h *cacheHistory) recordWait(counted cacheUsage, required, refreshBefore, now clustermap.ClusterTime) (isForced bool) {
+	if required <= counted.refreshedBefore || !h.isWaiting {
+		h.isWaiting, h.waitingSince = required > counted.refreshedBefore, now
+	}
+	if h.advancedBytes > 0 && counted.refreshedBefore >= refreshBefore {
+		h.isSaturated = h.getUnmarkedShare(counted.slots, refreshBefore) < 1.0/refreshCreditFactor && (h.isSaturated || h.advancedFrom >= h.waitingSince)
+	}
+	return h.isSaturated || now > h.waitingSince.Add(maxEvictionDelay)
+}
+
+// getUnmarkedShare returns the share of its bytes that the latest advance, to refreshBefore, has left behind.
+func (h *cacheHistory) getUnmarkedShare(slots usage.Histogram, refreshBefore clustermap.ClusterTime) float64 {
+	return float64(slots.GetBytesSince(h.advancedFrom)-slots.GetBytesSince(refreshBefore)) / float64(h.advancedBytes)
 }
 
 // advanceRefreshes returns the next Retention.RefreshBefore after previous, which is the hand of the CLOCK. The marked
@@ -127,10 +156,8 @@ func (h *cacheHistory) advanceRefreshes(counted cacheUsage, limitBytes int64, pr
 	if deficitBytes <= 0 || h.creditBytes <= 0 {
 		return previous
 	}
-	// What the previous advance left behind shows the share of unmarked objects.
 	if h.advancedBytes > 0 {
-		unmarkedShare := float64(slots.GetBytesSince(h.advancedFrom)-aheadBytes) / float64(h.advancedBytes)
-		deficitBytes = int64(float64(deficitBytes) / min(max(unmarkedShare, 1.0/refreshCreditFactor), 1))
+		deficitBytes = int64(float64(deficitBytes) / min(max(h.getUnmarkedShare(slots, previous), 1.0/refreshCreditFactor), 1))
 	}
 	start := max(previous, cutoff)
 	startBytes := slots.GetBytesSince(start)

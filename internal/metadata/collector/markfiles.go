@@ -64,6 +64,8 @@ type shardFiles struct {
 	obsoleteKeys []string
 	// listedAt is the time of the last list, or of the shard's arrival while listInterval is 0.
 	listedAt, listInterval time.Duration
+	// isListed is set once a list has succeeded.
+	isListed bool
 }
 
 func newShardFiles(store backend.Backend, shard clustermap.ShardID, now time.Duration) *shardFiles {
@@ -78,6 +80,7 @@ func (s *shardFiles) listIfDue(now time.Duration, hasCache bool) error {
 	}
 	s.listedAt, s.listInterval = now, min(max(2*s.listInterval, minListInterval), maxListInterval)
 	keys, err := backend.ListAll(s.store, s.partition, "", "")
+	s.isListed = s.isListed || err == nil
 	isKnown := make(map[markFileName]bool, len(s.files))
 	for _, file := range s.files {
 		isKnown[file.markFileName] = true

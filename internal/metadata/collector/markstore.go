@@ -29,6 +29,10 @@ type dueMark struct {
 	scope markScope
 }
 
+func compareDueMarks(left, right dueMark) int {
+	return cmp.Or(compareMarks(left.hitMark, right.hitMark), compareScopes(left.scope, right.scope))
+}
+
 // markStore orders the marks of one server's shards by write time, in memory and in the backend. One goroutine uses it.
 type markStore struct {
 	*environment
@@ -138,11 +142,11 @@ func (m *markStore) spillIfDue(current *clustermap.Map) {
 	}
 }
 
-// takeDueMarks removes and returns the marks below each cache's Retention.RefreshBefore, oldest first.
+// takeDueMarks removes and returns the marks below each cache's Retention.RefreshBefore.
 // takenBefore has, for each cache, the write time below which no mark remains.
-func (m *markStore) takeDueMarks(current *clustermap.Map) (due []dueMark, takenBefore map[clustermap.BucketID]clustermap.ClusterTime) {
+func (m *markStore) takeDueMarks(current *clustermap.Map) (due []dueMark, takenBefore cacheTimes) {
 	var mutex sync.Mutex
-	caches, takenBefore := listCaches(current), map[clustermap.BucketID]clustermap.ClusterTime{}
+	caches, takenBefore := listCaches(current), cacheTimes{}
 	for _, cache := range caches {
 		takenBefore[cache.ID] = cache.Retention.RefreshBefore
 	}
@@ -157,6 +161,9 @@ func (m *markStore) takeDueMarks(current *clustermap.Map) (due []dueMark, takenB
 			scope, end := markScope{id, cache.ID}, cache.Retention.RefreshBefore
 			cutoff, _ := clustermap.GetCutoff(current, cache.ID, "")
 			stored, storedBefore, takeErr := files.takeMarks(cache.ID, cutoff, end)
+			if !files.isListed {
+				storedBefore = 0
+			}
 			marks := append(stored, m.buffer.takeMarks(scope, end)...)
 			mutex.Lock()
 			for _, mark := range marks {
@@ -167,10 +174,7 @@ func (m *markStore) takeDueMarks(current *clustermap.Map) (due []dueMark, takenB
 		}
 		return err
 	})
-	slices.SortFunc(due, func(left, right dueMark) int {
-		return cmp.Or(compareMarks(left.hitMark, right.hitMark), compareScopes(left.scope, right.scope))
-	})
-	return slices.Compact(due), takenBefore
+	return due, takenBefore
 }
 
 func (m *markStore) deleteObsoleteFiles() {

@@ -5,43 +5,57 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
+	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
 	"tenure/internal/platform/sched"
 )
 
-// minRefreshPause separates two rounds, so that hits on objects that are already due form batches.
-const minRefreshPause = 50 * time.Millisecond
+const (
+	// refreshRoundPause separates two rounds, so that each starts a batch of refreshes.
+	refreshRoundPause = 50 * time.Millisecond
+	// The marks that become due in one round of the planner are refreshed evenly over refreshSpreadPercent of the time until its next.
+	refreshSpreadPercent = 75
+	// refreshSharePercent is the pacer's share. Zipf reuse needs about 15 refreshes for 100 requests.
+	refreshSharePercent = 25
+	// maxQueuedMarkCount is the length of the queue at which no further marks are taken.
+	maxQueuedMarkCount = 1 << 16
+)
+
+// cacheTimes has a write time for each cache.
+type cacheTimes map[clustermap.BucketID]clustermap.ClusterTime
 
 // refresher gives a cache the CLOCK policy. A hit marks its object. Shortly before the eviction, a marked
 // object is copied forward, which dates it now and so clears the mark. A lost mark only costs a later miss.
 type refresher struct {
 	*environment
-	marks    markStore
-	pipeline *pipeline
-	// copySlots limits the bytes of the running tasks, whose sizes are not known when they start.
-	copySlots    *sched.Semaphore
-	wake         sched.Signal
-	wakeReporter sched.Signal
-	latency      copyLatency
+	pacer              *pacer
+	wake, wakeReporter sched.Signal
 
-	mutex sync.Mutex
-	// startedBefore has, for each cache, the write time below which the refresh of every marked object has started.
-	startedBefore map[clustermap.BucketID]clustermap.ClusterTime
-	running       map[dueMark]bool
-	// isReportDue is set from a change of startedBefore until no refresh is running.
-	isReportDue bool
+	// Only runRound's goroutine uses these, apart from marks.buffer.
+	marks markStore
+	// queue has the due marks whose refresh has not started, oldest first. It should be empty at deadline.
+	queue    []dueMark
+	deadline time.Duration
+	// takenBefore is the write time below which no mark remained in marks.
+	takenBefore cacheTimes
+
+	mutex   sync.Mutex
+	running map[dueMark]bool
+	// refreshedBefore is the write time below which every marked object of refreshedShards has been refreshed. Only runRound's goroutine changes them.
+	refreshedBefore cacheTimes
+	refreshedShards []clustermap.ShardID
 }
 
 func newRefresher(shared *environment) *refresher {
 	return &refresher{
-		environment: shared, pipeline: newPipeline(shared.Endpoint.Runtime), running: map[dueMark]bool{},
-		startedBefore: map[clustermap.BucketID]clustermap.ClusterTime{},
-		copySlots:     sched.NewSemaphore(shared.Endpoint.Runtime, pipelineSlotCount),
+		environment: shared, pacer: newPacer(shared, refreshSharePercent, false), running: map[dueMark]bool{},
 		marks: markStore{
 			environment: shared, buffer: &markBuffer{scopes: map[markScope]*recentMarks{}},
 			shards: map[clustermap.ShardID]*shardFiles{}, spilledAt: shared.Endpoint.Runtime.Now(),
@@ -74,96 +88,123 @@ func (r *refresher) markObject(current *clustermap.Map, bucket *clustermap.Bucke
 	}
 }
 
-// getRefreshedBefore returns the write time below which the server has refreshed every marked object of bucket.
-func (r *refresher) getRefreshedBefore(bucket clustermap.BucketID) clustermap.ClusterTime {
+// getRefreshedBefore returns the write time below which the server has refreshed every marked object of scope.
+func (r *refresher) getRefreshedBefore(scope markScope) clustermap.ClusterTime {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	before := r.startedBefore[bucket]
-	for mark := range r.running {
-		if mark.scope.bucket == bucket {
-			before = min(before, mark.WrittenAt)
-		}
+	if _, isFollowed := slices.BinarySearch(r.refreshedShards, scope.shard); !isFollowed {
+		return 0
 	}
-	return before
+	return r.refreshedBefore[scope.bucket]
 }
 
 func (r *refresher) runRound() {
-	current := r.Watcher.GetMap()
+	current, runtime := r.Watcher.GetMap(), r.Endpoint.Runtime
 	if current == nil {
 		return
 	}
-	r.marks.followShards(current)
-	due, takenBefore := r.marks.takeDueMarks(current)
-	previous := maps.Clone(r.startedBefore) // Only this goroutine changes it.
-	for _, mark := range due {
-		r.startRefresh(mark, min(mark.WrittenAt, takenBefore[mark.scope.bucket]))
-	}
+	// A refresh that fails returns its mark before it stops running, so each is in this copy or in the queue.
 	r.mutex.Lock()
-	r.startedBefore, r.isReportDue = takenBefore, r.isReportDue || !maps.Equal(takenBefore, previous)
-	r.reportIfIdle()
+	running := slices.Collect(maps.Keys(r.running))
 	r.mutex.Unlock()
-	for _, cache := range listCaches(current) {
-		if takenBefore[cache.ID] < cache.Retention.RefreshBefore {
-			r.wake.Notify()
-		}
+	if len(r.queue) < maxQueuedMarkCount {
+		r.queueDueMarks(current)
+	}
+	if !r.recordProgress(current, running) || len(r.queue) > 0 {
+		r.wake.Notify()
+	}
+	roundEnd := runtime.Now() + refreshRoundPause
+	roundCount := 1 + int(max(r.deadline-roundEnd, 0)/refreshRoundPause)
+	for count := (len(r.queue) + roundCount - 1) / roundCount; count > 0 && runtime.Now() < roundEnd; count-- {
+		r.startRefresh(r.queue[0])
+		r.queue = r.queue[1:]
 	}
 	r.marks.spillIfDue(current)
 	r.marks.deleteObsoleteFiles()
-	r.Endpoint.Runtime.Sleep(minRefreshPause)
+	runtime.Sleep(max(roundEnd-runtime.Now(), 0))
 }
 
-// startRefresh waits for room in the pipeline. The refreshes of all marks below startedBefore have started.
-func (r *refresher) startRefresh(mark dueMark, startedBefore clustermap.ClusterTime) {
+// queueDueMarks sets a deadline for the marks that the planner has made due, unless earlier ones have missed theirs.
+func (r *refresher) queueDueMarks(current *clustermap.Map) {
+	r.marks.followShards(current)
+	due, takenBefore := r.marks.takeDueMarks(current)
+	if now := r.Endpoint.Runtime.Now(); len(r.queue) == 0 && !maps.Equal(takenBefore, r.takenBefore) && hasReachedRefreshBefore(current, takenBefore) {
+		r.deadline = now + r.options.getBucketInterval()*refreshSpreadPercent/100
+	}
+	if r.takenBefore = takenBefore; len(due) > 0 {
+		r.queue = append(r.queue, due...)
+		slices.SortFunc(r.queue, compareDueMarks)
+		r.queue = slices.Compact(r.queue)
+	}
+}
+
+// hasReachedRefreshBefore reports whether no time is below its cache's Retention.RefreshBefore.
+func hasReachedRefreshBefore(current *clustermap.Map, times cacheTimes) bool {
+	return !slices.ContainsFunc(listCaches(current), func(cache *clustermap.Bucket) bool { return times[cache.ID] < cache.Retention.RefreshBefore })
+}
+
+// recordProgress raises refreshedBefore, and reports whether that has reached what current asks for. A hit on an
+// object below refreshedBefore does not lower it, or a stream of such hits would stop eviction.
+func (r *refresher) recordProgress(current *clustermap.Map, running []dueMark) (isComplete bool) {
+	before, shards := maps.Clone(r.takenBefore), slices.Sorted(maps.Keys(r.marks.shards))
+	for _, unfinished := range [][]dueMark{running, r.queue} {
+		for _, mark := range unfinished {
+			before[mark.scope.bucket] = min(before[mark.scope.bucket], mark.WrittenAt)
+		}
+	}
+	if slices.Equal(shards, r.refreshedShards) {
+		for id := range before {
+			before[id] = min(max(before[id], r.refreshedBefore[id]), r.takenBefore[id])
+		}
+	}
+	isChanged := !maps.Equal(before, r.refreshedBefore)
+	r.mutex.Lock()
+	r.refreshedBefore, r.refreshedShards = before, shards
+	r.mutex.Unlock()
+	if isComplete = hasReachedRefreshBefore(current, before); isComplete && isChanged {
+		r.wakeReporter.Notify() // The planner may evict more.
+	}
+	return isComplete
+}
+
+// startRefresh waits for the pacer.
+func (r *refresher) startRefresh(mark dueMark) {
 	if cutoff, _ := clustermap.GetCutoff(r.Watcher.GetMap(), mark.scope.bucket, mark.Key); mark.WrittenAt < cutoff {
 		r.counters.droppedHitCount.Add(1)
 		return
 	}
 	r.mutex.Lock()
-	r.startedBefore[mark.scope.bucket] = max(r.startedBefore[mark.scope.bucket], startedBefore)
 	r.running[mark] = true
 	r.mutex.Unlock()
-	r.pipeline.startWeightedTask(r.latency.getTaskWeight(), func() {
-		startedAt := r.Endpoint.Runtime.Now()
-		copiedBytes, err := r.refreshObject(mark)
-		if err != nil && !errors.Is(err, metadata.ErrEntryChanged) {
+	r.pacer.startTask(getTaskCost(&metadatarpc.Entry{Key: mark.Key}), 0, func() bool {
+		err := r.refreshObject(mark)
+		if err != nil && !errors.Is(err, metadata.ErrEntryChanged) && !errors.Is(err, object.ErrDataLost) {
 			// The next round tries again, or passes the mark to the shard's next owner.
 			if r.marks.buffer.addMarks(mark.scope, mark.hitMark); !metadata.IsShardUnavailable(err) {
 				r.recordFailure(slog.LevelInfo, "refreshing a cached object failed", fmt.Errorf("bucket=%d key=%q: %w", mark.scope.bucket, mark.Key, err))
 			}
 		}
-		if copiedBytes > 0 {
-			r.latency.recordCopy(copiedBytes, r.Endpoint.Runtime.Now()-startedAt)
-		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		delete(r.running, mark)
-		r.reportIfIdle()
+		return err == nil
 	})
 }
 
-// reportIfIdle tells the planner at once that it may evict more. It requires r.mutex.
-func (r *refresher) reportIfIdle() {
-	if r.isReportDue && len(r.running) == 0 {
-		r.isReportDue = false
-		r.wakeReporter.Notify()
-	}
-}
-
 // refreshObject copies first, so that the owner decides against the state after the copy (R20).
-func (r *refresher) refreshObject(mark dueMark) (copiedBytes int64, err error) {
+func (r *refresher) refreshObject(mark dueMark) error {
 	entry, err := r.Owner.ReadEntry(mark.scope.bucket, mark.Key)
-	if err != nil || entry.Object.WrittenAt != mark.WrittenAt {
-		return 0, err
+	if err != nil {
+		return err
+	} else if entry.Object.WrittenAt != mark.WrittenAt {
+		return metadata.ErrEntryChanged
 	}
-	size := entry.Object.Size
-	r.copySlots.Acquire(getTaskWeight(size), sched.Forever)
-	defer r.copySlots.Release(getTaskWeight(size))
-	replacement, err := copyPieces(r.RefreshData, entry.Object.Pieces, size, r.Watcher.GetMap().GetVolumeClass(entry.Bucket, entry.Key))
+	replacement, err := r.copyPieces(r.RefreshData, entry, entry.Object.Pieces, entry.Object.Size)
 	if err == nil {
 		err = r.Owner.Refresh(entry, replacement)
 	}
 	if err == nil {
-		r.counters.refreshedBytes.Add(size)
+		r.counters.refreshedBytes.Add(entry.Object.Size)
 	}
-	return size, err
+	return err
 }

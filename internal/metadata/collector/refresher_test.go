@@ -5,64 +5,16 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/metadata/metadatarpc"
-	"tenure/internal/object"
 	"tenure/internal/platform/envelope"
-	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
-
-// delayedOwner has an object of one byte under every key, and takes latency to refresh it.
-type delayedOwner struct {
-	Owner
-	runtime                    sched.Runtime
-	piece                      object.Piece
-	latency                    time.Duration
-	runningCount, highestCount int
-}
-
-func (o *delayedOwner) ReadEntry(bucket clustermap.BucketID, key string) (*metadatarpc.Entry, error) {
-	return &metadatarpc.Entry{Bucket: bucket, Key: key, Object: object.Object{Size: 1, Pieces: []object.Piece{o.piece}}}, nil
-}
-
-func (o *delayedOwner) Refresh(*metadatarpc.Entry, []object.Piece) error {
-	o.runningCount++
-	o.highestCount = max(o.highestCount, o.runningCount)
-	o.runtime.Sleep(o.latency)
-	o.runningCount--
-	return nil
-}
-
-func TestRefreshesYieldWhileClientsQueue(t *testing.T) {
-	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
-		dependencies := c.owners[0].collector.shared.Dependencies
-		owner := &delayedOwner{runtime: dependencies.Endpoint.Runtime, piece: object.Piece{Volume: c.fillVolume(0), Length: 1}}
-		dependencies.Owner, dependencies.RefreshData = owner, c
-		refreshes := newRefresher(&environment{Dependencies: dependencies, ctx: t.Context()})
-		measureConcurrency := func(latency time.Duration) int {
-			owner.latency = latency
-			for index := range 4 * pipelineSlotCount {
-				if index == 2*pipelineSlotCount {
-					owner.highestCount = 0
-				}
-				refreshes.startRefresh(dueMark{hitMark{Key: fmt.Sprint(index)}, markScope{bucket: testBucket}}, 0)
-			}
-			c.Sleep(time.Second)
-			return owner.highestCount
-		}
-		require.Equal(t, pipelineSlotCount, measureConcurrency(10*time.Millisecond))
-		require.InDelta(t, 12, measureConcurrency(flow.TargetLatency), 6)
-		require.Equal(t, pipelineSlotCount, measureConcurrency(10*time.Millisecond))
-	})
-}
 
 func listMarkKeys(t *testing.T, files *shardFiles) []string {
 	require.NoError(t, files.deleteObsoleteFiles())

@@ -14,63 +14,24 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
+	"tenure/internal/storage/extent"
 )
 
 const (
 	// minRelocationCostBytes is the least that a piece counts toward Options.RelocationBytesPerSecond.
 	minRelocationCostBytes = 8 << 10
-	// A server is busy above busyRequestRate client requests per second, over windows of
-	// requestRateWindow. It then still relocates minBusyRelocationRate pieces per second.
-	busyRequestRate       = 1000
-	requestRateWindow     = 100 * time.Millisecond
-	minBusyRelocationRate = 500
-	// throttleSteps is the most times per second that relocation sleeps, since a short sleep overshoots.
-	throttleSteps = 100
+	// copyMemoryBytes limits the bodies that one server copies at a time. A large body is streamed, and counts as streamedCopyBytes.
+	copyMemoryBytes   = 64 << 20
+	streamedCopyBytes = 4 << 20
 	// retryPauseFactor is the ratio of the pause before a volume's next scan to the time of the scan that failed.
 	retryPauseFactor = 9
 )
 
-// relocationThrottle limits the rate of one server's relocations, and makes them yield to clients.
-type relocationThrottle struct {
-	*environment
-	throttle *sched.Throttle
-
-	mutex            sync.Mutex
-	unchargedBytes   int64
-	windowStart      time.Duration
-	windowStartCount uint64
-	requestRate      float64
-}
-
-// waitForPiece blocks until a piece of length bytes may be copied.
-func (t *relocationThrottle) waitForPiece(length int64) {
-	now, rate := t.Endpoint.Runtime.Now(), t.options.RelocationBytesPerSecond
-	t.mutex.Lock()
-	if elapsed := now - t.windowStart; elapsed >= requestRateWindow {
-		count := t.Owner.GetRequestCount()
-		t.requestRate, t.windowStart, t.windowStartCount = float64(count-t.windowStartCount)/elapsed.Seconds(), now, count
-	}
-	cost := max(length, minRelocationCostBytes)
-	if t.requestRate > busyRequestRate && t.options.RelocationPercent < 100 && !t.isUrgent.Load() {
-		cost = max(cost, rate/max(minBusyRelocationRate, int64(t.requestRate)*int64(t.options.RelocationPercent)/100))
-	}
-	var chargedBytes int64
-	if t.unchargedBytes += cost; t.unchargedBytes >= rate/throttleSteps {
-		chargedBytes, t.unchargedBytes = t.unchargedBytes, 0
-	}
-	t.mutex.Unlock()
-	if chargedBytes > 0 {
-		t.throttle.WaitForBytes(chargedBytes)
-	}
-}
-
 // relocator moves one metadata server's live pieces out of condemned volumes.
 type relocator struct {
 	*environment
-	scanner  *scanner
-	pipeline *pipeline
-	throttle *relocationThrottle
-	latency  copyLatency
+	scanner *scanner
+	pacer   *pacer
 	// wakeReporter is notified once a shard has stopped pointing into a condemned volume.
 	wakeReporter sched.Signal
 	// retryTimes has the earliest next scan for each volume whose evacuation has failed. Only evacuateVolumes uses it.
@@ -78,10 +39,10 @@ type relocator struct {
 }
 
 func newRelocator(shared *environment, scans *scanner, wakeReporter sched.Signal) *relocator {
-	runtime := shared.Endpoint.Runtime
+	options := &shared.options
 	return &relocator{
-		environment: shared, scanner: scans, pipeline: newPipeline(runtime), wakeReporter: wakeReporter, retryTimes: map[clustermap.VolumeID]time.Duration{},
-		throttle: &relocationThrottle{environment: shared, throttle: sched.NewThrottle(runtime, shared.options.RelocationBytesPerSecond)},
+		environment: shared, scanner: scans, wakeReporter: wakeReporter, retryTimes: map[clustermap.VolumeID]time.Duration{},
+		pacer: newPacer(shared, options.RelocationPercent, options.RelocationPercent < 100),
 	}
 }
 
@@ -125,28 +86,27 @@ func (r *relocator) evacuateVolumes() {
 // evacuateShard moves the shard's live pieces out of the sorted volumes condemned in one scan. A volume
 // for which nothing failed then has no pointer in the shard, and needs no second scan (R22).
 func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.VolumeID) (finished, unfinished []clustermap.VolumeID, err error) {
-	tasks, current := r.pipeline.newGroup(), r.Watcher.GetMap()
+	tasks, current := r.pacer.newGroup(), r.Watcher.GetMap()
 	var mutex sync.Mutex
 	isUnfinished := map[clustermap.VolumeID]bool{}
 	evacuation, err := r.Owner.ScanCondemned(id, condemned, r.scanner.pauseScan, func(entry *metadatarpc.Entry) error {
 		for _, piece := range entry.Object.Pieces {
-			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned {
+			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned || r.isCovered(entry) {
 				continue
 			}
 			// The lost pieces of a volume are tried in every scan, and must not use up the rate of the others.
+			var spacing time.Duration
 			if !isLostVolume(current, piece.Volume) {
-				r.throttle.waitForPiece(piece.Length)
+				spacing = time.Duration(max(piece.Length, minRelocationCostBytes)) * time.Second / time.Duration(r.options.RelocationBytesPerSecond)
 			}
-			weight := getTaskWeight(piece.Length)
-			if !r.isUrgent.Load() {
-				weight = max(weight, r.latency.getTaskWeight())
-			}
-			tasks.startTask(weight, func() {
-				if !r.relocatePiece(entry, piece) {
+			tasks.startTask(getTaskCost(entry), spacing, func() bool {
+				err := r.relocatePiece(entry, piece)
+				if !isPointerGone(entry, err) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					isUnfinished[piece.Volume] = true
 				}
+				return err == nil
 			})
 		}
 		return r.ctx.Err()
@@ -159,41 +119,52 @@ func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.
 	return evacuation.Volumes, slices.Sorted(maps.Keys(isUnfinished)), nil
 }
 
-// relocatePiece copies piece and replaces the pointer. It reports whether the shard no longer points to
-// piece. A copy whose pointer is not committed is garbage for a later round (R17).
-func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) bool {
-	startedAt := r.Endpoint.Runtime.Now()
-	replacement, err := copyPieces(r.Data, []object.Piece{piece}, piece.Length, r.Watcher.GetMap().GetVolumeClass(entry.Bucket, entry.Key))
+// isCovered reports whether a cutoff has passed entry, which a long scan took from an earlier snapshot.
+func (r *relocator) isCovered(entry *metadatarpc.Entry) bool {
+	cutoff, _ := clustermap.GetCutoff(r.Watcher.GetMap(), entry.Bucket, entry.Key)
+	return entry.UploadID == "" && entry.Object.WrittenAt < cutoff
+}
+
+// relocatePiece copies piece and replaces the pointer. A copy whose pointer is not committed is garbage for a later round (R17).
+func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) error {
+	replacement, err := r.copyPieces(r.Data, entry, []object.Piece{piece}, piece.Length)
 	if err == nil {
-		err = r.Owner.Relocate(entry, piece, replacement)
-	} else if errors.Is(err, object.ErrDataLost) && isCache(r.Watcher.GetMap(), entry.Bucket) {
-		if err = r.deleteLostEntry(entry, piece, "cache"); err == nil {
-			return true
+		if err = r.Owner.Relocate(entry, piece, replacement); err == nil {
+			r.counters.relocatedBytes.Add(piece.Length)
+			r.counters.relocatedCount.Add(1)
 		}
+	} else if errors.Is(err, object.ErrDataLost) && isCache(r.Watcher.GetMap(), entry.Bucket) {
+		err = r.deleteLostEntry(entry, piece, "cache")
+	} else if errors.Is(err, extent.ErrGone) {
+		err = metadata.ErrEntryChanged // No entry points into a volume that was removed (R19).
 	}
-	switch {
-	case err == nil:
-		r.counters.relocatedBytes.Add(piece.Length)
-		r.counters.relocatedCount.Add(1)
-		r.latency.recordCopy(piece.Length, r.Endpoint.Runtime.Now()-startedAt)
-		return true
-	case errors.Is(err, metadata.ErrEntryChanged):
+	if err != nil && !errors.Is(err, metadata.ErrEntryChanged) {
+		r.recordFailure(slog.LevelWarn, "relocation failed; the next scan retries it",
+			fmt.Errorf("relocate bucket=%d key=%q from volume=%d: %w", entry.Bucket, entry.Key, piece.Volume, err))
+	}
+	return err
+}
+
+// isPointerGone reports whether the shard no longer points to a piece of entry for which relocatePiece has returned err.
+func isPointerGone(entry *metadatarpc.Entry, err error) bool {
+	if errors.Is(err, metadata.ErrEntryChanged) {
 		// A completion moves the pointers of a part to an object, which only a later scan sees.
 		return entry.UploadID == ""
 	}
-	r.recordFailure(slog.LevelWarn, "relocation failed; the next scan retries it",
-		fmt.Errorf("relocate bucket=%d key=%q from volume=%d: %w", entry.Bucket, entry.Key, piece.Volume, err))
-	return false
+	return err == nil
 }
 
-func copyPieces(data DataStore, pieces []object.Piece, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
+// copyPieces writes the size bytes of pieces, which belong to entry, to an open volume.
+func (e *environment) copyPieces(data DataStore, entry *metadatarpc.Entry, pieces []object.Piece, size int64) ([]object.Piece, error) {
 	if size == 0 {
 		return nil, nil
 	}
+	e.copyMemory.Acquire(min(size, streamedCopyBytes), sched.Forever)
+	defer e.copyMemory.Release(min(size, streamedCopyBytes))
 	body, err := data.Open(pieces, 0, size)
 	if err != nil {
 		return nil, err
 	}
-	replacement, err := data.Write(body, size, class)
+	replacement, err := data.Write(body, size, e.Watcher.GetMap().GetVolumeClass(entry.Bucket, entry.Key))
 	return replacement, errors.Join(err, body.Close())
 }

@@ -11,15 +11,13 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
-	"tenure/internal/platform/sched"
 )
 
 // entryRemover does the removals that take one decision for each entry.
 type entryRemover struct {
 	*environment
-	scanner  *scanner
-	pipeline *pipeline
-	throttle *sched.Throttle
+	scanner *scanner
+	pacer   *pacer
 
 	mutex sync.Mutex
 	// clearedShards has, for each group that is due for removal, the shards that hold no entry that it covers.
@@ -27,9 +25,8 @@ type entryRemover struct {
 }
 
 func newEntryRemover(shared *environment, scans *scanner) *entryRemover {
-	runtime := shared.Endpoint.Runtime
 	return &entryRemover{
-		environment: shared, scanner: scans, pipeline: newPipeline(runtime), throttle: sched.NewThrottle(runtime, expirationsPerSecond),
+		environment: shared, scanner: scans, pacer: newPacer(shared, shared.options.RelocationPercent, true),
 		clearedShards: map[groupReference]map[clustermap.ShardID]bool{},
 	}
 }
@@ -43,13 +40,14 @@ func (r *entryRemover) removeEntries() {
 
 // startRemoval deletes entry in the background, if that version is still current.
 func (r *entryRemover) startRemoval(tasks *taskGroup, entry *metadatarpc.Entry) error {
-	r.throttle.WaitForBytes(1)
-	tasks.startTask(1, func() {
-		if err := r.Owner.Expire(entry); err == nil {
+	tasks.startTask(getTaskCost(entry), 0, func() bool {
+		err := r.Owner.Expire(entry)
+		if err == nil {
 			r.counters.expiredCount.Add(1)
 		} else if !errors.Is(err, metadata.ErrEntryChanged) {
 			r.recordFailure(slog.LevelWarn, "removal failed; the next scan retries it", fmt.Errorf("bucket=%d key=%q: %w", entry.Bucket, entry.Key, err))
 		}
+		return err == nil
 	})
 	return r.ctx.Err()
 }
@@ -63,7 +61,7 @@ func (r *entryRemover) abortUploads(current *clustermap.Map) {
 		})
 	}
 	r.scanner.runOnShards("scanning a shard's uploads", func(id clustermap.ShardID) error {
-		tasks := r.pipeline.newGroup()
+		tasks := r.pacer.newGroup()
 		defer tasks.waitForTasks()
 		return r.Owner.ScanUploads(id, hasAbortRule, r.scanner.pauseScan, func(upload *metadatarpc.Entry) error {
 			if !r.options.isUploadExpired(current, upload) {
@@ -90,7 +88,7 @@ func (r *entryRemover) clearGroups(current *clustermap.Map) {
 			if r.isCleared(group, id) {
 				return nil
 			}
-			tasks := r.pipeline.newGroup()
+			tasks := r.pacer.newGroup()
 			defer tasks.waitForTasks()
 			isClear, err := r.Owner.ScanCovered(id, group.Bucket, clustermap.Group{Prefix: group.Prefix, Cutoff: group.Cutoff}, r.scanner.pauseScan,
 				func(entry *metadatarpc.Entry) error { return r.startRemoval(tasks, entry) })

@@ -24,7 +24,7 @@ type reporter struct {
 	// isCleared reports whether a shard holds no entry that a group covers.
 	isCleared func(groupReference, clustermap.ShardID) bool
 	// getRefreshedBefore is that of the refresher.
-	getRefreshedBefore func(clustermap.BucketID) clustermap.ClusterTime
+	getRefreshedBefore func(markScope) clustermap.ClusterTime
 	// plannedAt is from the latest usageReply. Only reportVolumes uses it.
 	plannedAt clustermap.ClusterTime
 }
@@ -83,8 +83,9 @@ func (r *reporter) reportBuckets() {
 			group := &shard.Table.Groups[index]
 			if bucket := shard.Map.FindBucket(group.Key.Bucket); bucket != nil {
 				if buckets[bucket.ID] == nil {
-					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: r.getRefreshedBefore(bucket.ID)}
+					buckets[bucket.ID] = &bucketShare{ID: bucket.ID, OldestWrite: usage.Undated, RefreshedBefore: clustermap.EndOfTime}
 				}
+				buckets[bucket.ID].RefreshedBefore = min(buckets[bucket.ID].RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
 				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix) != clustermap.ClassStable
 				buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
 			}

@@ -1,8 +1,10 @@
 package collector
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -82,7 +84,8 @@ func newCache(limits clustermap.BucketLimits) (current *clustermap.Map, slots us
 }
 
 func planRound(current *clustermap.Map, slots usage.Histogram, history *cacheHistory) retentionChange {
-	planned := new(GetDefaultOptions()).planEviction(current, &current.Buckets[0], cacheUsage{append(usage.Histogram{}, slots...), clustermap.EndOfTime}, history)
+	counted := cacheUsage{slots: slices.Clone(slots), refreshedBefore: clustermap.EndOfTime, isComplete: true}
+	planned := new(GetDefaultOptions()).planEviction(current, &current.Buckets[0], counted, cmp.Or(history, &cacheHistory{}))
 	return retentionChange{evictions: map[clustermap.BucketID]eviction{1: planned}}
 }
 
@@ -131,7 +134,7 @@ func TestIdleCacheReachesItsSizeWithoutCreditForRefreshes(t *testing.T) {
 	current, slots := newCache(clustermap.BucketLimits{CacheBytes: 70_000})
 	history := &cacheHistory{}
 	for range 10 {
-		counted := cacheUsage{append(usage.Histogram{}, slots...), current.Buckets[0].Retention.RefreshBefore}
+		counted := cacheUsage{slots: slices.Clone(slots), refreshedBefore: current.Buckets[0].Retention.RefreshBefore, isComplete: true}
 		planned := new(GetDefaultOptions()).planEviction(current, &current.Buckets[0], counted, history)
 		current = applyToMap(current, retentionChange{evictions: map[clustermap.BucketID]eviction{1: planned}})
 	}
@@ -196,6 +199,24 @@ func TestChangedPartLeavesItsVolumeUnproven(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, finished, expectedCount)
 		}
+	})
+}
+
+func TestScanSkipsObjectsThatExpireWhileItRuns(t *testing.T) {
+	options := GetDefaultOptions()
+	options.Interval, options.RelocationBytesPerSecond = time.Hour, minRelocationCostBytes
+	runFakeCluster(t, options, func(c *fakeCluster) {
+		c.Sleep(time.Second)
+		id, shared := c.fillSealedVolume(100), c.owners[0].collector.shared
+		c.beforeOpen = func() {
+			c.changeMap(func(draft *clustermap.Map) {
+				draft.Buckets[0].Retention.Groups = []clustermap.Group{{Cutoff: draft.ClusterTime + 1}}
+			})
+		}
+		finished, _, err := newRelocator(shared, newScanner(shared), nil).evacuateShard(0, []clustermap.VolumeID{id})
+		require.NoError(t, err)
+		require.Len(t, finished, 1)
+		require.LessOrEqual(t, shared.counters.relocatedCount.Load(), int64(2))
 	})
 }
 
