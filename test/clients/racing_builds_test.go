@@ -127,16 +127,23 @@ func (f *buildFixture) raceBuilds(script string) []string {
 	return outputs
 }
 
-func (f *buildFixture) listCachedKeys(prefix string) (keys []string) {
-	require.NoError(f.t, f.NewClient("cache").ListObjects(f.t.Context(), s3client.ListInput{Prefix: prefix}, func(entry s3client.ListEntry) { keys = append(keys, entry.Key) }))
+func (f *buildFixture) listKeys(bucket, prefix string) (keys []string) {
+	require.NoError(f.t, f.NewClient(bucket).ListObjects(f.t.Context(), s3client.ListInput{Prefix: prefix}, func(entry s3client.ListEntry) { keys = append(keys, entry.Key) }))
 	return keys
+}
+
+// removeAll gives bucket the limits until it is empty, and then applies restoredLimits.
+func (f *buildFixture) removeAll(bucket, limits, restoredLimits string) {
+	require.NotEmpty(f.t, f.listKeys(bucket, ""))
+	f.runScript("tenure bucket set --yes " + bucket + " " + limits)
+	require.Eventually(f.t, func() bool { return len(f.listKeys(bucket, "")) == 0 }, clustertest.ReadyTimeout, 200*time.Millisecond)
+	f.runScript("tenure bucket set " + bucket + " " + restoredLimits)
 }
 
 // evictAll shrinks the cache until it is empty, and then restores its size.
 func (f *buildFixture) evictAll() {
-	f.runScript("tenure bucket set cache --cache-size 1B --cache-min-age 1s --yes")
-	require.Eventually(f.t, func() bool { return len(f.listCachedKeys("")) == 0 }, clustertest.ReadyTimeout, 200*time.Millisecond)
-	f.runScript("tenure bucket set cache --cache-size 1GiB")
+	f.runScript(`curl --fail --silent --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" -X PUT --data newest "$AWS_ENDPOINT_URL/cache/newest"`)
+	f.removeAll("cache", "--cache-size 1B --cache-min-age 1s", "--cache-size 1GiB")
 }
 
 // checkCache requires that racing builds are not refused, and that eviction costs one miss. A build prints hitText if it was served from the cache.
@@ -196,29 +203,39 @@ func TestBazelWithRacesAndEviction(t *testing.T) {
 	f.checkCache(build, hitText)
 
 	evictBlobs := func() {
-		for _, key := range f.listCachedKeys("bazel/cas/") {
+		for _, key := range f.listKeys("cache", "bazel/cas/") {
 			f.runScript(`curl --fail --silent --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" -X DELETE "$AWS_ENDPOINT_URL/cache/` + key + `"`)
 		}
 	}
 	evictBlobs()
-	require.NotEmpty(t, f.listCachedKeys("bazel/ac/"))
+	require.NotEmpty(t, f.listKeys("cache", "bazel/ac/"))
 	require.NotContains(t, f.runBuild(build), "remote cache hit")
 	require.Contains(t, f.runBuild(build), hitText)
 	require.Empty(t, f.takeRefusals())
 }
 
-func TestNixWithRaces(t *testing.T) {
+func TestNixWithRacesAndEviction(t *testing.T) {
 	f := startBuildFixture(t)
 	f.writeFile("project/content", []byte("content\n"))
 	const useOwnStore = `export NIX_REMOTE="local?root=$PWD/root" XDG_CACHE_HOME=$PWD/nix-cache NIX_CONF_DIR=$PWD; trap 'chmod -R u+w .' EXIT
 		echo 'substituters =' >nix.conf; store_path=$(nix-store --add content)` + "\n"
 	f.raceBuilds(useOwnStore + f.readSnippet("Nix"))
-	f.runBuild(useOwnStore + f.readSnippet("Nix") + `export NIX_REMOTE="local?root=$PWD/other"
-		nix copy --option netrc-file "$PWD/netrc" --no-check-sigs --from "$AWS_ENDPOINT_URL/registry/nix" "$store_path"; cmp content "other$store_path"`)
+	const download = `export NIX_REMOTE="local?root=$PWD/other"
+		nix copy --option netrc-file "$PWD/netrc" --no-check-sigs --from "$AWS_ENDPOINT_URL/registry/nix" "$store_path"; cmp content "other$store_path"`
+	configure, _, _ := strings.Cut(f.readSnippet("Nix"), "nix copy")
+	f.evictAll()
+	f.runBuild(useOwnStore + configure + download)
+
+	// Expiry takes the archive and its .narinfo together, so the next upload restores both.
+	f.removeAll("registry", "--expire-after 1s", "--expire-after 0")
+	output, err := f.tryBuild(useOwnStore + configure + download)
+	require.Error(t, err, output)
+	f.raceBuilds(useOwnStore + f.readSnippet("Nix"))
+	f.runBuild(useOwnStore + configure + download)
 	require.Empty(t, f.takeRefusals())
 }
 
-func TestNpmWithRacingPublishers(t *testing.T) {
+func TestNpmWithRacesAndEviction(t *testing.T) {
 	const publisherCount, versionCount = 6, 3
 	f := startBuildFixture(t)
 	f.runScript("mkdir project")
@@ -244,6 +261,7 @@ func TestNpmWithRacingPublishers(t *testing.T) {
 	require.Error(t, err, output)
 	require.Equal(t, []string{"403 PUT /registry/npm/demo"}, f.takeRefusals(), output)
 
+	f.evictAll()
 	f.runBuild("echo {} >package.json; export npm_config_cache=$PWD/npm-cache\n" + f.readSnippet("npm") + "test -s node_modules/demo/index.js")
 	for index, failure := range failures {
 		require.NotEqual(t, failure == nil, failures[(index+versionCount)%publisherCount] == nil, "each version has one publisher")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,10 +26,10 @@ import (
 // testedCache is a cache on real processes, and the counts of its requests.
 type testedCache struct {
 	*clustertest.Cluster
-	b                       *testing.B
-	client                  *s3client.Client
-	createdCount, missCount atomic.Int64
-	tasks                   sync.WaitGroup
+	b                                  *testing.B
+	client                             *s3client.Client
+	createdCount, readCount, missCount atomic.Int64
+	tasks                              sync.WaitGroup
 }
 
 func startCache(b *testing.B, objectCount int) *testedCache {
@@ -49,6 +50,7 @@ func (c *testedCache) createObject(key string) {
 
 func (c *testedCache) readObject(key string) {
 	status, err := sendChecked(c.b, c.client, s3client.Request{Method: http.MethodGet, Key: key, EndpointIndex: rand.Int()}, *cachedObjectBytes)
+	c.readCount.Add(1)
 	if assert.NoError(c.b, err); status != http.StatusOK {
 		c.missCount.Add(1)
 	}
@@ -61,12 +63,19 @@ func (c *testedCache) createObjects(prefix string, count int) {
 	})
 }
 
-// startLoad calls send with 0, 1, 2 and so on, one interval apart, until ctx ends.
+// startLoad calls send with 0, 1, 2 and so on, one interval apart, until ctx ends. Each
+// call in flight holds a connection, so the load falls behind once maxInFlightCount are.
 func (c *testedCache) startLoad(ctx context.Context, interval time.Duration, send func(index int)) {
+	const maxInFlightCount = 512
 	c.tasks.Go(func() {
+		inFlight := make(chan struct{}, maxInFlightCount)
 		for index, start := 0, time.Now(); ctx.Err() == nil; index++ {
 			time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
-			c.tasks.Go(func() { send(index) })
+			inFlight <- struct{}{}
+			c.tasks.Go(func() {
+				send(index)
+				<-inFlight
+			})
 		}
 	})
 }
@@ -114,35 +123,50 @@ func BenchmarkReuse(b *testing.B) {
 			b.ReportMetric(float64(c.missCount.Load()), "misses")
 			b.ReportMetric(highestCount/objectCount, "highest/size")
 			b.ReportMetric(float64(c.createdCount.Load())/runDuration.Seconds(), "creates/s")
-			b.ReportMetric(sumMetric(b, c.Cluster, "collector_refreshed_bytes_total")/float64(*cachedObjectBytes)/float64(c.createdCount.Load()), "rewritten/created")
+			b.ReportMetric(float64(c.readCount.Load())/runDuration.Seconds(), "reads/s")
+			for _, cause := range []string{"refreshed", "relocated"} {
+				b.ReportMetric(sumMetric(b, c.Cluster, "collector_"+cause+"_bytes_total")/float64(*cachedObjectBytes)/float64(c.createdCount.Load()), cause+"/created")
+			}
 		})
 	}
 }
 
-// BenchmarkFirstHit reports the servers' CPU time for a GET in a cache that evicts nothing. Each object is read once, so
-// every hit leaves a mark, which is the costliest case. The time includes the storing of the marks.
+// BenchmarkFirstHit reports the servers' CPU time for a GET in two clusters that run at the same time, and so share the machine's noise.
+// Each object is read once. In one cluster every hit leaves a mark, which is the costliest case. In the other the
+// objects have a lifetime, so none does. The times include the storing of the marks.
 func BenchmarkFirstHit(b *testing.B) {
-	const duration = 32 * time.Second
+	const duration, prefix = 60 * time.Second, "artifacts/0123456789abcdef0123456789abcdef0123456789abcdef/"
 	objectCount := *lookupRate * int(duration.Seconds())
-	c := startCache(b, objectCount*3/2)
-	c.createObjects("artifacts/0123456789abcdef0123456789abcdef0123456789abcdef/", objectCount)
-	c.createObjects("newest/", objectCount/4)
-	var processes []bench.Process
-	for _, process := range c.Processes {
-		processes = append(processes, bench.Process{Role: string(process.Role), PID: process.GetPID()})
+	caches := map[string]*testedCache{}
+	for name, lifetime := range map[string]string{"marked": "0", "unmarked": "1000h"} {
+		c := startCache(b, objectCount*3/2)
+		_, err := c.RunCommand("bucket", "set", bucketName, "--yes", "--expire-after", lifetime)
+		require.NoError(b, err)
+		c.createObjects(prefix, objectCount)
+		c.createObjects("newest/", objectCount/4)
+		caches[name] = c
 	}
 	ctx, cancel := context.WithTimeout(b.Context(), duration)
 	defer cancel()
-	c.startLoad(ctx, time.Second/time.Duration(*lookupRate), func(index int) {
-		c.readObject(fmt.Sprint("artifacts/0123456789abcdef0123456789abcdef0123456789abcdef/", index*7919%objectCount))
-	})
-	var totalMicroseconds float64
-	for role, used := range bench.SampleUsage(b.Context(), processes, time.Now(), time.Now().Add(duration)).Usage {
-		microseconds := used.Cores * 1e6 / float64(*lookupRate)
-		b.ReportMetric(microseconds, role+"-us/read")
-		totalMicroseconds += microseconds
+	var processes []bench.Process
+	for name, c := range caches {
+		for _, process := range c.Processes {
+			processes = append(processes, bench.Process{Role: name + "-" + string(process.Role), PID: process.GetPID()})
+		}
+		c.startLoad(ctx, time.Second/time.Duration(*lookupRate), func(index int) { c.readObject(fmt.Sprint(prefix, index*7919%objectCount)) })
 	}
-	c.tasks.Wait()
-	require.Zero(b, c.missCount.Load())
-	b.ReportMetric(totalMicroseconds, "us/read")
+	usage := bench.SampleUsage(b.Context(), processes, time.Now(), time.Now().Add(duration)).Usage
+	totals := map[string]float64{}
+	for role, used := range usage {
+		name, _, _ := strings.Cut(role, "-")
+		microseconds := used.Cores * float64(duration.Microseconds()) / float64(caches[name].readCount.Load())
+		b.ReportMetric(microseconds, role+"-us/read")
+		totals[name] += microseconds
+	}
+	for name, c := range caches {
+		c.tasks.Wait()
+		require.Zero(b, c.missCount.Load())
+		b.ReportMetric(totals[name], name+"-us/read")
+	}
+	b.ReportMetric(100*(totals["marked"]/totals["unmarked"]-1), "added-percent")
 }
