@@ -92,11 +92,21 @@ func (*memoryStore) IsRevoked(clustermap.Authorization, clustermap.Permission, o
 	return false
 }
 
+// readBody prefers ReadBuffered except for a replace, as the gateway does.
+func readBody(input *object.PutInput) ([]byte, error) {
+	if input.Conditions.IfMatch == "" {
+		if content, err := input.Body.(*payload).ReadBuffered(); content != nil || err != nil {
+			return bytes.Clone(content), err
+		}
+	}
+	return io.ReadAll(input.Body)
+}
+
 func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, error) {
 	if err := m.recordWrite("put", &input.Write); err != nil {
 		return object.WriteResult{}, err
 	}
-	content, err := io.ReadAll(input.Body)
+	content, err := readBody(input)
 	if err != nil {
 		return object.WriteResult{}, err
 	}

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
@@ -13,6 +14,7 @@ import (
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
+	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/md5batch"
 )
 
@@ -34,7 +36,8 @@ type payload struct {
 }
 
 type payloadState struct {
-	source io.Reader
+	request *request
+	source  io.Reader
 	// size is the declared length after decoding, or -1 if there is none.
 	size, readCount int64
 	// err is the sticky result of Read.
@@ -54,7 +57,7 @@ type payloadState struct {
 // x-amz-checksum headers describe something other than the body.
 func openPayload(r *request, hasChecksum bool) (*payload, error) {
 	p := &r.payload
-	p.payloadState = payloadState{source: (*wireReader)(r), size: r.contentLength}
+	p.payloadState = payloadState{request: r, source: (*wireReader)(r), size: r.contentLength}
 	if p.md5Hash == nil {
 		p.md5Hash, p.sha256Hash = md5.New(), sha256.New()
 	}
@@ -197,25 +200,44 @@ func (p *payload) Read(data []byte) (int, error) {
 	return count, nil
 }
 
-// ReadBuffered returns the whole body without a copy, once it is verified. The bytes are valid until the Store returns.
-// It returns nil and no error if the body has not been received whole or has aws-chunked framing. Read must then be used.
+// ReadBuffered returns the whole body, once it is verified. The bytes are valid until the Store returns.
+// It returns nil and no error if the body has not been received whole. Read must then be used.
 func (p *payload) ReadBuffered() ([]byte, error) {
-	wire, isUnframed := p.source.(*wireReader)
-	if !isUnframed || p.readCount > 0 || wire.body != nil || int64(len(wire.received.data.GetBytes())) != p.size || p.size == 0 {
+	r := p.request
+	data := r.received.data.GetBytes()
+	if p.readCount > 0 || p.err != nil || r.body != nil || p.size <= 0 || p.size > int64(len(data)) {
 		return nil, nil
 	}
-	data := wire.received.data.Bytes
-	wire.received.offset, p.readCount = len(data), p.size
 	if p.expectedMD5 == nil { // Nothing needs the MD5 before the body is stored, so it is computed with those of the whole batch.
-		p.md5Queue = &wire.server.md5Queues[wire.server.loops.GetLoopIndex()]
-		p.md5Queue.AddJob(&p.md5Job, data)
+		p.md5Queue = &r.server.md5Queues[r.server.loops.GetLoopIndex()]
 	}
-	p.updateHashes(data)
-	if p.err = p.verifyDigests(); p.err != nil {
+	if p.source == &p.chunks {
+		data = p.decodeReceived()
+	} else {
+		r.received.offset, p.readCount = len(data), int64(len(data))
+		p.updateHashes(data)
+		p.err = cmp.Or(p.verifyDigests(), io.EOF)
+	}
+	if !errors.Is(p.err, io.EOF) {
 		return nil, p.err
 	}
-	p.err = io.EOF
+	if p.md5Queue != nil {
+		p.md5Queue.AddJob(&p.md5Job, data)
+	}
 	return data, nil
+}
+
+// decodeReceived replaces the received bytes with their content, without the aws-chunked framing. It sets p.err.
+func (p *payload) decodeReceived() []byte {
+	r := p.request
+	if p.err = r.memory.grow(int64(buffer.GetCapacity(int(p.size)))); p.err != nil {
+		return nil
+	}
+	decoded := buffer.Allocate(int(p.size))
+	_, _ = io.ReadFull(p, decoded.Bytes)
+	r.releaseReceived()
+	r.received = receivedBody{data: decoded, offset: len(decoded.Bytes)}
+	return decoded.Bytes
 }
 
 func (p *payload) updateHashes(data []byte) {

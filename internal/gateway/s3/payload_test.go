@@ -65,7 +65,11 @@ func (f *fixture) buildStreamingPut(format, content string, edit func(string) st
 }
 
 func TestStreamingPayloads(t *testing.T) {
-	content := strings.Repeat("content\r\n", 5000)
+	t.Run("received whole", func(t *testing.T) { checkStreamingPayloads(t, strings.Repeat("content\r\n", 5000)) })
+	t.Run("streamed", func(t *testing.T) { checkStreamingPayloads(t, strings.Repeat("content\r\n", smallBodyBytes/8)) })
+}
+
+func checkStreamingPayloads(t *testing.T, content string) {
 	for _, format := range []string{"STREAMING-UNSIGNED-PAYLOAD-TRAILER", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"} {
 		t.Run(format, func(t *testing.T) {
 			f := startFixture(t)
