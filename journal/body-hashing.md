@@ -32,10 +32,26 @@ longest body, so with these sizes the ratio of total to longest bytes bounds the
 for 16 (50,000 sampled batches each). That saves at most 5–9 µs per create, if a vector step costs no more than a scalar
 one and a loop has that many bodies ready. Refilling lanes would save more, and would delay requests to collect them.
 
-## Decision
+That first decision kept `crypto/md5`: fixed sizes on one thread would have suggested a gain of more than twice, and realistic sizes reverse it.
 
-Keep `crypto/md5`. Fixed sizes on one thread would have suggested a gain of more than twice; realistic sizes reverse it.
-Reconsider when the rest of the gateway's cost per create is near 30 µs.
+## Decision: hash after the append
+
+The estimate assumed that a body is hashed when it arrives. But nothing needs its MD5 until it is stored, unless the client sent `Content-MD5`. By then its whole
+batch, and the start of the next, wait in memory. So `md5batch.Queue` only records each body, and hashes all of them when the first digest is requested. No request waits for a batch to form.
+
+It has eight lanes of AVX-512 in 256-bit registers, takes the longest bodies first, and refills a lane when its body ends. The last body's remainder and all padding
+go to `crypto/md5`, which also does everything on other processors. Sixteen lanes would gain nothing, since the longest body sets the time of up to about 60.
+We wrote the kernel, 100 lines, because `md5-simd` exports only its channel interface.
+
+| Lognormal bodies in a batch | 1 (`crypto/md5`) | 2 | 4 | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|---|---|
+| µs for each (`BenchmarkQueue`, one run on a busy machine) | 17.4 | 16.4 | 14.7 | 11.6 | 8.6 | 5.9 | 5.9 |
+
+In a cluster, by the [paired method](small-requests.md#paired-gateways), `b6218ac` cut a gateway's CPU time for a write by 7% and 8% in a closed loop of 192 clients, and by 3.5% at 12,000 writes/s.
+Small `aws-chunked` bodies take the same path since `b5d4103`; that was not timed.
+
+The body's SHA-256 is now the largest single function, at 9% of a gateway. Two interleaved streams of the SHA instructions might save a third of that. It was not built: a body would
+have to be stored before it is verified.
 
 ## The signature's HMAC
 

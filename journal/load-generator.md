@@ -52,3 +52,8 @@ of its 8 cores, and its own delay reaches the p99, so latency at those rates nee
 `tenure verify` on MinIO 2025-01-20 (4 nodes, 8 s) reported 13 violations of P2. Those that were read have one cause: a PUT
 with `If-Match` on a deleted key succeeds. SeaweedFS 4.18 answers some contended conditional writes only after 2 s, so 1% of
 racing duplicates sets its p99. `make bench` therefore also reports plain creates.
+
+## Page faults
+
+The generator's heap grows by 1 GiB before its first collection, which is all of a 20 s run. A first touch of a page costs about 11 µs on these virtual machines. That was 15% of the
+generator's CPU time, and coincided with most long bursts of slow requests. An open loop now populates that part of the heap before it starts (`070cd92`). Figures from before and after are therefore not comparable, unless one generator measured both.
