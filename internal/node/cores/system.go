@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -49,6 +50,10 @@ func Confine(cores []int) error {
 	})
 }
 
+// batchTimeSlice is longer than most turns of a loop. With the default of 3 ms, a flush, a merge or a garbage collection
+// delays every step of a write by that much. Linux ignores it before version 6.12. See journal/tail-latency.md.
+const batchTimeSlice = 300 * time.Microsecond
+
 // SetBatchPolicy selects SCHED_BATCH, with which a process that wakes does not preempt one that runs. Nodes that share
 // cores wake each other all the time, so each would otherwise interrupt the turn of another for a tiny batch.
 // An idle core still runs it at once. A policy that the operator has chosen is kept.
@@ -56,7 +61,7 @@ func SetBatchPolicy() error {
 	return visitThreads(func(threadID int) error {
 		attributes, err := unix.SchedGetAttr(threadID, 0)
 		if err == nil && attributes.Policy == unix.SCHED_NORMAL {
-			attributes.Policy = unix.SCHED_BATCH
+			attributes.Policy, attributes.Runtime = unix.SCHED_BATCH, uint64(batchTimeSlice)
 			err = unix.SchedSetAttr(threadID, attributes, 0)
 		}
 		return os.NewSyscallError("sched_setattr", err)
