@@ -19,7 +19,14 @@ const (
 	maxEventsPerPoll = 256
 	// parkAfter is the idle time after which a loop gives up its thread.
 	parkAfter = 10 * time.Millisecond
+	// yieldInterval is below the 10 ms after which Go preempts a goroutine, with a signal and a wake-up of a second thread.
+	yieldInterval = 4 * time.Millisecond
 )
+
+// yieldProcessor is runtime.Gosched, but wakes no thread. Go keeps this name linkable: see go.dev/issue/67401.
+//
+//go:linkname yieldProcessor runtime.goyield
+func yieldProcessor()
 
 // processorHolderCount counts the loops of all pools that are not parked.
 var processorHolderCount atomic.Int32
@@ -40,9 +47,9 @@ type poller struct {
 	gateConnection syscall.RawConn
 	checkGate      func(uintptr) bool
 
-	holdsProcessor bool
-	maxHolderCount int32
-	lastEventTime  time.Duration
+	holdsProcessor               bool
+	maxHolderCount               int32
+	lastEventTime, lastYieldTime time.Duration
 }
 
 func newPoller() (*poller, error) {
@@ -92,6 +99,10 @@ func (p *poller) interrupt() {
 func (p *poller) waitForEvents(now, timeout time.Duration) (events []unix.EpollEvent) {
 	switch {
 	case now-p.lastEventTime < parkAfter && p.acquireProcessor():
+		if now-p.lastYieldTime >= yieldInterval {
+			p.lastYieldTime = now
+			yieldProcessor()
+		}
 		events = p.readEvents(p.descriptor, min(timeout, parkAfter))
 	case timeout == 0:
 		runtime.Gosched()
