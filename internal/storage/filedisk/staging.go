@@ -21,6 +21,7 @@ type stagingPool struct {
 	mutex     sync.Mutex
 	free      [][]byte
 	pageCount int
+	isGrowing bool
 }
 
 // stagingPages belongs to the process, and its pages are never unmapped.
@@ -35,11 +36,23 @@ func (p *stagingPool) acquirePage(size int) (page []byte) {
 	defer p.mutex.Unlock()
 	if last := len(p.free) - 1; last >= 0 {
 		page, p.free = p.free[last], p.free[:last]
-	} else if p.pageCount < maxStagingPageCount {
-		p.pageCount++
-		page = mapHugePage()
+	} else if p.pageCount < maxStagingPageCount && !p.isGrowing {
+		p.pageCount, p.isGrowing = p.pageCount+1, true
+		go p.addPage()
 	}
 	return page
+}
+
+// addPage runs in a goroutine, since the fault of a huge page takes several milliseconds in a virtual machine. On the
+// event loop it would delay the writes in progress, so that each of the next would need a new page too.
+func (p *stagingPool) addPage() {
+	page := mapHugePage()
+	clear(page)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isGrowing = false; page != nil {
+		p.free = append(p.free, page)
+	}
 }
 
 func (p *stagingPool) releasePage(page []byte) {
