@@ -42,6 +42,8 @@ type group struct {
 	// buckets holds, per bucket, the sum of the hashes of the entries that have a value.
 	buckets [backendrpc.BucketCount]uint64
 	counts  keyCounts
+	// absentKey is the last key that findStamp did not find, or "". In a log's group that is the fence, which every commit gets.
+	absentKey string
 }
 
 type keyCounts struct{ values, tombstones, corruptValues int64 }
@@ -57,12 +59,29 @@ func (g *group) getState(key string) keyState {
 	return state
 }
 
+// findStamp returns the zero Stamp if key is absent.
+func (g *group) findStamp(key string) backendrpc.Stamp {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if key == g.absentKey {
+		return backendrpc.Stamp{}
+	}
+	_, state, isFound := g.states.Get(key)
+	if !isFound {
+		g.absentKey = key
+	}
+	return state.stamp
+}
+
 // setState stores state, or removes key if state has the zero stamp.
 func (g *group) setState(key string, state keyState) {
 	keyHash := xxh3.HashString(key)
 	state.bucket = uint8(keyHash % backendrpc.BucketCount)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if key == g.absentKey {
+		g.absentKey = ""
+	}
 	var previous keyState
 	if state.stamp == (backendrpc.Stamp{}) {
 		_, previous, _ = g.states.Delete(key)

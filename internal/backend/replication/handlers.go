@@ -107,7 +107,7 @@ func (s *Server) handleGet(request *backendrpc.GetRequest, respond func(*backend
 	admitted, err := s.admitRead(request.Route, request.Key)
 	if err != nil {
 		respond(nil, err)
-	} else if stamp := admitted.group.getState(request.Key).stamp; !stamp.HasValue() {
+	} else if stamp := admitted.group.findStamp(request.Key); !stamp.HasValue() {
 		s.answerGet(pendingGet{request, admitted, respond}, stamp, nil)
 	} else {
 		s.readQueues[admitted.group.id.GetClass()].enqueueGet(pendingGet{request, admitted, respond})
