@@ -20,8 +20,6 @@ const (
 	// A checkpoint's entry is a frame's entry, followed by the segment's number and the value's offset.
 	locationBytes        = 8 + 4
 	checkpointEntryBytes = entryHeaderBytes + locationBytes
-	// envelopeBytes is the size of the envelope's version and checksum.
-	envelopeBytes = 1 + crc32.Size
 	// keysPerLock limits the time that a commit waits for a checkpoint.
 	keysPerLock = 512
 )
@@ -41,12 +39,14 @@ func (l *Log) encodeCheckpoint() (checkpointHeader, []byte) {
 	l.mutex.Lock()
 	expectedBytes := l.indexBytes
 	l.mutex.Unlock()
-	entries := make([]byte, 0, expectedBytes+expectedBytes/8)
+	// The envelope is built in place, since a copy would take as many page faults again.
+	entriesOffset := 1 + binary.Size(checkpointHeader{})
+	encoded := make([]byte, entriesOffset, expectedBytes+expectedBytes/8+2*blockBytes)
 	l.mutex.Lock()
 	header := checkpointHeader{Salt: l.salt, Segment: l.tail.segment, Sequence: l.tail.sequence}
 	for key, value := range l.index {
-		entries = appendEntry(entries, key, value.length, value.checksum)
-		entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(entries, value.segment), value.offset)
+		encoded = appendEntry(encoded, key, value.length, value.checksum)
+		encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(encoded, value.segment), value.offset)
 		if header.EntryCount++; header.EntryCount%keysPerLock == 0 {
 			l.mutex.Unlock()
 			runtime.Gosched()
@@ -55,9 +55,10 @@ func (l *Log) encodeCheckpoint() (checkpointHeader, []byte) {
 	}
 	header.EndSequence = l.nextSequence
 	l.mutex.Unlock()
-	encodedHeader, _ := binary.Append(nil, binary.LittleEndian, header) // The type has a fixed size.
-	size := envelopeBytes + len(encodedHeader) + len(entries)
-	return header, envelope.Wrap(formatVersion, encodedHeader, entries, make([]byte, roundUpToBlock(size)-size))
+	_, _ = binary.Encode(encoded[1:], binary.LittleEndian, header) // The type has a fixed size.
+	size := len(encoded) + crc32.Size
+	encoded = append(encoded, make([]byte, roundUpToBlock(size)-size)...)
+	return header, envelope.Append(encoded[:0], formatVersion, encoded[1:])
 }
 
 // writeCheckpoint replaces the checkpoint atomically.
