@@ -33,6 +33,7 @@ come from `/proc`. Equal builds differed by 0.5–2% in runs of 10 s. Each cell 
 | `MADV_HUGEPAGE` for the heap's growth, without populating it | 0.15 page faults for each write | 1.00, 0.995, 1.06 | Not kept |
 | Reno in place of BBR | BBR paces with timers | 1.00; 1.025 at 12,000/s | Not kept |
 | `GODEBUG=asyncpreemptoff=1` | A loop is preempted every 10 ms | 1.02, 1.00 | Not kept |
+| The cache of bodies admits only a second miss | Bodies that are read once grow the heap | 0.98, 0.98 for Zipf reads; 1.00, 0.99 for `steady` | Not kept: a third of the page faults, but more reads from storage |
 
 A profiler that is attached to a process adds 30% to its CPU time here, at 8,000 samples/s. So an interrupt costs about 35 µs, and so, presumably, does waking a halted core.
 That explains why the following changes of the whole cluster gained nothing. They alternated with the unchanged build in runs of 2 s, with the servers on four cores.
