@@ -50,6 +50,8 @@ type peer struct {
 	// batchLatency is that of the last batch, which the server acknowledged at batchTime.
 	batchLatency, batchTime time.Duration
 	lagCount                int
+	// batchCount is the number of batches that the server has not answered.
+	batchCount int
 	// fullUntil excludes the server's volumes after it has refused an append for lack of space. Each leaves garbage on its partner, which could fill that too.
 	fullUntil time.Duration
 }
@@ -69,12 +71,9 @@ func (p *peer) hasFailed(now time.Duration) bool {
 	return !p.health.IsReachable() || int64(now) < p.failingUntil.Load()
 }
 
-// getDelay returns the recent latency of the server's batches, or unknownDelay. It requires appender.mutex.
-func (p *peer) getDelay(now, unknownDelay time.Duration) time.Duration {
-	if p.batchLatency == 0 || now-p.batchTime > avoidanceDuration {
-		return unknownDelay
-	}
-	return p.batchLatency
+// hasQueue reports whether the server's last batch was recent, and took at least minLag. It requires appender.mutex.
+func (p *peer) hasQueue(now time.Duration) bool {
+	return p.batchLatency >= minLag && now-p.batchTime <= avoidanceDuration
 }
 
 func (p *peer) markSlow(now time.Duration) { p.slowUntil.Store(int64(now + avoidanceDuration)) }

@@ -45,9 +45,10 @@ func (t *target) getRank(now time.Duration) rank {
 	return max(t.bestRank, t.servers[0].getRank(now), t.servers[1].getRank(now))
 }
 
-// getDelay returns the expected latency of a batch, with unknownDelay for a server that has had none recently.
-func (t *target) getDelay(now, unknownDelay time.Duration) time.Duration {
-	return max(t.servers[0].getDelay(now, unknownDelay), t.servers[1].getDelay(now, unknownDelay))
+// estimateLoad counts the batches in flight to the volume's servers. The busier one, which determines the latency, counts twice.
+func (t *target) estimateLoad() int {
+	first, second := t.servers[0].batchCount, t.servers[1].batchCount
+	return first + second + max(first, second)
 }
 
 func spansZones(servers [2]*clustermap.StorageServer) bool {
@@ -175,14 +176,13 @@ func (p *placer) selectBatchTarget(u *upload, worst rank, now time.Duration) *ta
 	return p.preferShorterQueue(p.selectTarget(u.class, worst, now), u.class, now)
 }
 
-// preferShorterQueue returns first, which may be nil, or a second random volume whose servers have recently answered
-// at least minLag sooner. A server that has had no batch recently is assumed to be like the faster server of first.
+// preferShorterQueue returns first, which may be nil. If its servers have a queue, it returns a second random volume whose servers have
+// fewer batches in flight. It does not compare latencies, which lag behind the queues, and would send a whole burst to the same servers.
 func (p *placer) preferShorterQueue(first *target, class clustermap.VolumeClass, now time.Duration) *target {
-	if first == nil || first.getDelay(now, 0) < minLag {
+	if first == nil || !first.servers[0].hasQueue(now) && !first.servers[1].hasQueue(now) {
 		return first
 	}
-	unknownDelay := min(first.servers[0].getDelay(now, 0), first.servers[1].getDelay(now, 0))
-	if second := p.selectTarget(class, rankHealthy, now); second != nil && second.getDelay(now, unknownDelay)+minLag <= first.getDelay(now, unknownDelay) {
+	if second := p.selectTarget(class, rankHealthy, now); second != nil && second.estimateLoad() < first.estimateLoad() {
 		return second
 	}
 	return first

@@ -116,6 +116,8 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 	u.attemptCount++
 	if u.reservation == nil {
 		selected.batchCount++
+		selected.servers[0].batchCount++
+		selected.servers[1].batchCount++
 	}
 	a.statistics.AppendCount++
 	a.statistics.AppendBytes += uint64(u.recordCount * record.Size)
@@ -166,8 +168,10 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, er
 		server.overdueCount.Add(-1)
 		server.markSlow(now)
 	}
-	if u.reservation == nil && !answered.pending[1-index] {
-		answered.target.batchCount--
+	if u.reservation == nil {
+		if server.batchCount--; !answered.pending[1-index] {
+			answered.target.batchCount--
+		}
 	}
 	if err != nil {
 		a.recordAppendError(answered.target, server, err, now)
