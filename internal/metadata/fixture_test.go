@@ -31,8 +31,9 @@ type fixture struct {
 	bodies  [][]byte
 	timeout time.Duration
 	// beforeTransfer, if set, runs before each read or write of a body.
-	beforeTransfer func(isRead bool)
-	requestCount   int
+	beforeTransfer       func(isRead bool)
+	isStorageUnreachable bool
+	requestCount         int
 }
 
 func runFixture(t *testing.T, edit func(*Options), test func(*fixture)) {
@@ -74,6 +75,9 @@ func (f *fixture) Open(pieces []object.Piece, _, _ int64) (io.ReadCloser, error)
 	}
 	return io.NopCloser(bytes.NewReader(f.bodies[pieces[0].Extent])), nil
 }
+
+// IsReachable implements DataStore.
+func (f *fixture) IsReachable([]object.Piece) bool { return !f.isStorageUnreachable }
 
 // findKey returns the key with the given number among those of shard.
 func findKey(shard, number int) string {

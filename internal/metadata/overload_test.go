@@ -180,3 +180,14 @@ func TestDocumentThatOutgrowsTheFreeMemoryIsSentAgain(t *testing.T) {
 		f.requireStatus(statusOK, f.newPatch(findKey(1, 0), growth))
 	})
 }
+
+func TestPatchOfAnUnreachableDocumentDoesNotWaitAtTheOwner(t *testing.T) {
+	runFixture(t, func(*Options) {}, func(f *fixture) {
+		const patch = `[{"op":"add","path":"/-","value":1}]`
+		f.requireStatus(statusOK, f.newPut("key", "[]"))
+		f.isStorageUnreachable, f.beforeTransfer = true, func(bool) { t.Error("the owner read the unreachable body") }
+		f.requireStatus(metadatarpc.StatusRetry, f.newPatch("key", patch))
+		f.isStorageUnreachable, f.beforeTransfer = false, nil
+		f.requireStatus(statusOK, f.newPatch("key", patch))
+	})
+}

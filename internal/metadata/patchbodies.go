@@ -15,6 +15,8 @@ type DataStore interface {
 	// Write reads body to io.EOF, and returns once it has two synced copies.
 	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
 	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
+	// IsReachable is false if Open would wait for servers that do not answer.
+	IsReachable(pieces []object.Piece) bool
 }
 
 // readBody returns the bytes of version, which has at most object.MaxDocumentBytes, in a new slice.
@@ -28,6 +30,10 @@ func (o *owner) readBody(version *object.Object) ([]byte, error) {
 	}
 	if size < 0 || size > object.MaxDocumentBytes {
 		return nil, fmt.Errorf("read the body to patch: its pieces have %d bytes, and the limit is %d", size, object.MaxDocumentBytes)
+	}
+	// A patch that waited here would keep its permit at the gateway, which instead holds it without one.
+	if !o.Data.IsReachable(version.Pieces) {
+		return nil, fmt.Errorf("open the body to patch: %w: no replica is reachable", object.ErrUnavailable)
 	}
 	reader, err := o.Data.Open(version.Pieces, 0, size)
 	if err != nil {
