@@ -142,5 +142,5 @@ func TestGrants(t *testing.T) {
 	deleted := f.sendSigned("POST", "/bucket?delete", "<Delete><Object><Key>write/a</Key></Object><Object><Key>read/a</Key></Object></Delete>")
 	require.Contains(t, deleted.body, "<Deleted><Key>write/a</Key></Deleted><Error><Key>read/a</Key><Code>AccessDenied</Code>")
 	authorization := clustermap.Authorization{MapVersion: 1, SecretID: f.store.accessKeys["RUNNER"].GetSecret().GetID("RUNNER")}
-	require.Equal(t, object.Write{Caller: object.Caller{AccessKeyID: "RUNNER", Authorization: authorization}, Name: object.Name{Bucket: "bucket", Key: "write/a"}}, f.store.getLastWrite())
+	require.Equal(t, object.Write{Caller: object.Caller{AccessKeyID: "RUNNER", Authorization: authorization}, Name: object.Name{Bucket: "bucket", Key: "write/a"}, Client: &requestClient{}}, f.store.getLastWrite())
 }

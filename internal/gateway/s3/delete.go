@@ -79,11 +79,19 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 	caller := r.getCaller()
 	results := make([]*apiError, len(entries))
 	var failed atomic.Bool
-	return results, sched.RunParallel(h.runtime, len(entries), deleteConcurrency, func(index int) error {
+	isAdmitted := false
+	deleteEntry := func(index int) error {
 		if failed.Load() {
 			return nil
 		}
-		err := h.deleteEntry(r, caller, &entries[index], index)
+		write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entries[index].Key}, IsAdmitted: isAdmitted}
+		err := checkDeletion(r, &entries[index], &write)
+		if err == nil {
+			if !isAdmitted {
+				write.Client, isAdmitted = &r.client, true
+			}
+			err = h.store.DeleteObject(&write)
+		}
 		if err != nil {
 			results[index] = convertError(err)
 		}
@@ -93,11 +101,19 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 			return err
 		}
 		return nil
-	})
+	}
+	// The first valid entry runs alone, so a request that the flow control refuses starts no other.
+	next := 0
+	for ; next < len(entries) && !isAdmitted; next++ {
+		if err := deleteEntry(next); err != nil {
+			return nil, err
+		}
+	}
+	return results, sched.RunParallel(h.runtime, len(entries)-next, deleteConcurrency, func(offset int) error { return deleteEntry(next + offset) })
 }
 
-func (h deleteHandler) deleteEntry(r *request, caller object.Caller, entry *deleteEntry, index int) error {
-	write := object.Write{Caller: caller, Name: object.Name{Bucket: r.name.Bucket, Key: entry.Key}, IsAdmitted: index > 0}
+// checkDeletion validates entry, and sets the condition of write.
+func checkDeletion(r *request, entry *deleteEntry, write *object.Write) error {
 	if err := cmp.Or(validateKey(entry.Key), checkVersionID(entry.VersionID)); err != nil {
 		return err
 	}
@@ -110,5 +126,5 @@ func (h deleteHandler) deleteEntry(r *request, caller object.Caller, entry *dele
 		}
 		write.Conditions.IfMatch = string(normalizeTagList([]byte(*entry.ETag), false))
 	}
-	return h.store.DeleteObject(&write)
+	return nil
 }

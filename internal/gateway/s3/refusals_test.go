@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/metadata/metadatarpc"
@@ -63,4 +64,15 @@ func TestEveryRefusalHasAnS3Status(t *testing.T) {
 		}
 	})
 	require.Greater(t, statusCount, 10)
+}
+
+func TestRefusedDeleteObjectsStartsNoOtherKey(t *testing.T) {
+	f := startFixture(t)
+	f.store.setIntercept(func(_ string, name object.Name) error {
+		assert.Equal(t, "first", name.Key)
+		return object.ErrOverloaded
+	})
+	entries := "<Object><Key></Key></Object><Object><Key>first</Key></Object>" + strings.Repeat("<Object><Key>other</Key></Object>", 50)
+	f.sendSigned("POST", "/bucket?delete", "<Delete>"+entries+"</Delete>").requireStatus(t, 503, "SlowDown")
+	require.False(t, f.store.getLastWrite().IsAdmitted)
 }
