@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,7 +88,8 @@ func TestRequestOfAClientThatLeftWhileItWaitedDoesNotStart(t *testing.T) {
 	time.Sleep(2 * halfCloseStartGrace) // Both requests wait in the listener's backlog.
 	server := NewServer(f.store, f.server.loops, getTestOptions(), f.server.logger)
 	go func() { _ = server.Serve(listener) }()
-	departed.readReply().requireStatus(t, 503, "SlowDown")
+	_, err = departed.Read(make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ECONNRESET)
 	waiting.readReply().requireStatus(t, 404, "NoSuchKey")
 	require.Zero(t, f.store.getLastWrite())
 	require.NoError(t, errors.Join(departed.Close(), waiting.Close(), server.Shutdown(t.Context())))

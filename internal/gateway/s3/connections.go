@@ -20,7 +20,7 @@ const (
 	evictionDivisor = 64
 
 	// TCP does not distinguish a client that has left from one that has only closed its sending side. So after a hang-up,
-	// a request still starts unless its input waited for halfCloseStartGrace, and then continues for halfCloseGrace.
+	// input that has waited for halfCloseStartGrace is not read. Any other request starts, and continues for halfCloseGrace.
 	halfCloseStartGrace = 100 * time.Millisecond
 	halfCloseGrace      = 2 * time.Second
 )
@@ -35,9 +35,11 @@ func (c *requestClient) IsGone() bool {
 	return c.socket != nil && c.socket.IsHungUp() && time.Since(c.startedAt) >= halfCloseGrace
 }
 
-// isAbandoned reports whether the client has hung up while its request waited to start.
-func (c *requestClient) isAbandoned() bool {
-	return c.socket.IsHungUp() && c.socket.GetInputDelay() >= halfCloseStartGrace
+// markBulk makes the rest of the request yield to small ones while the loop is busy.
+func (c *requestClient) markBulk() {
+	if c.socket != nil {
+		c.socket.SetClass(eventloop.ClassBulk)
+	}
 }
 
 func (c *requestClient) GetInputDelay() time.Duration {

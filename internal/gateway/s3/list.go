@@ -38,6 +38,7 @@ func (h listHandler) startListing(r *request, root, limitParameter string, input
 	if encoding != "" && !strings.EqualFold(encoding, "url") {
 		return nil, newArgumentError(`encoding-type must be "url", not %.100q.`, encoding)
 	}
+	r.client.markBulk()
 	if err := r.memory.grow(int64(input.Limit) * listEntryBytes); err != nil {
 		return nil, err
 	}

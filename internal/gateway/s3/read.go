@@ -95,6 +95,9 @@ func (h readHandler) readCurrentVersion(r *request) error {
 	if output.contentLength = selected.length; selected.length == 0 || string(r.method) == http.MethodHead {
 		return nil
 	}
+	if selected.length > smallBodyBytes {
+		r.client.markBulk()
+	}
 	if err := r.memory.grow(min(selected.length, maxReadBufferBytes)); err != nil {
 		return err
 	}

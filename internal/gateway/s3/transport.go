@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"time"
 
-	"tenure/internal/object"
 	"tenure/internal/platform/eventloop"
 )
 
@@ -63,6 +62,9 @@ func (c *clientConnection) ServeInput() (keepsOpen bool) {
 
 // serveRequests returns when the connection has no more input, or must close.
 func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
+	if c.socket.IsHungUp() && c.socket.GetInputDelay() >= halfCloseStartGrace {
+		return false, nil
+	}
 	if c.needsHandshake {
 		if err := c.completeHandshake(); err != nil {
 			return false, err
@@ -180,7 +182,9 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 		r.drainBody()
 	}
 	r.finishResponse(err)
-	c.socket.SetThrottled(r.response.status == http.StatusServiceUnavailable)
+	if r.response.status == http.StatusServiceUnavailable {
+		c.socket.SetClass(eventloop.ClassRefused)
+	}
 	mayHaveUnframedBody := err != nil && !r.hasFraming() && (string(r.method) == http.MethodPut || string(r.method) == http.MethodPost)
 	if mayHaveUnframedBody || r.body != nil && (r.contentLength > maxDrainBytes || r.isBodyBroken || err == nil) || s.isDraining.Load() {
 		frame.keepsAlive = false
@@ -197,14 +201,13 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 
 // admitRequest makes the decisions that need nothing of the request but its framing.
 func (c *clientConnection) admitRequest(r *request, frame *framing) error {
-	if r.client.isAbandoned() {
-		return object.ErrClientGone
-	}
+	c.socket.SetClass(eventloop.ClassRegular)
 	if c.isSurplus = c.isSurplus && c.server.connectionCount.Load() > int64(c.server.options.MaxConnections); c.isSurplus {
 		frame.keepsAlive = false
 		return errOverloaded
 	}
 	if r.contentLength < 0 || r.contentLength > smallBodyBytes { // Such a request keeps the read buffer while it waits.
+		r.client.markBulk()
 		return r.memory.grow(requestBytes + readBufferBytes)
 	}
 	return r.memory.grow(requestBytes)

@@ -32,7 +32,7 @@ type clientState struct {
 	list           *clientList
 	previous, next *Connection
 	listedTime     time.Duration
-	isThrottled    bool
+	class          ClientClass
 }
 
 // clientList is a queue of clients that can remove any of them.
@@ -72,42 +72,13 @@ func (c *Connection) Serve(handler ClientHandler) {
 // joinLoop hands an idle client to c.loop, whose first event reports the input that has arrived meanwhile.
 func (c *Connection) joinLoop() {
 	c.loop.startTask(func() {
-		c.isThrottled = c.loop.throttled.input.first != nil // Most new connections are then those of refused clients.
+		if c.loop.clientInput[ClassRefused].first != nil { // Most new connections are then those of refused clients.
+			c.class = ClassRefused
+		}
 		if c.moveToList(&c.loop.idleClients, c.pool.Now()); !c.watchEvents() {
 			c.closeClient()
 		}
 	}, priorityRunning, priorityRunning)
-}
-
-// queueInput makes the loop continue the client after those whose input arrived earlier.
-func (c *Connection) queueInput(now time.Duration) {
-	list := &c.loop.clientInput
-	if c.isThrottled && c.task == nil {
-		list = &c.loop.throttled.input
-	}
-	if c.list != list {
-		c.moveToList(list, now)
-	}
-}
-
-func (l *Loop) runClientInput() {
-	if l.clientInput.first == nil {
-		return
-	}
-	now := l.pool.Now()
-	for endTime := now + maxClientInputTime; l.clientInput.first != nil && now < endTime; now = l.pool.Now() {
-		l.runClient(l.clientInput.first, now)
-	}
-}
-
-// runClient continues a client whose input is queued.
-func (l *Loop) runClient(client *Connection, now time.Duration) {
-	client.inputDelay.Add(int64(now - client.listedTime))
-	if client.moveToList(nil, 0); client.task == nil {
-		client.task = l.assignTask(l.serveClient, priorityRunning)
-		client.task.client = client
-	}
-	l.runTask(client.task)
 }
 
 func (c *Connection) serveInput() {

@@ -40,8 +40,10 @@ type Loop struct {
 	// postponed holds the tasks that continue after the next poll.
 	postponed []*task
 	// clientInput holds the clients whose input has arrived, and idleClients those without a request. Both are in order of time.
-	clientInput, idleClients clientList
-	throttled                throttledClients
+	clientInput [classCount]clientList
+	idleClients clientList
+	// refusedCredit is the time that ClassRefused may use ahead of the other classes. It was last raised at creditedAt.
+	refusedCredit, creditedAt time.Duration
 	// serveClient is the function of every client's task.
 	serveClient func()
 	turnStart   time.Duration
@@ -154,7 +156,6 @@ func (l *Loop) run() {
 	for l.turnStart = l.pool.Now(); l.pollEvents(); {
 		l.runQueuedTasks(priorityRunning)
 		l.runClientInput()
-		l.runThrottledInput()
 		l.runQueuedTasks(priorityWriter)
 	}
 	l.mutex.Lock()
@@ -179,7 +180,7 @@ func (l *Loop) pollEvents() bool {
 		l.mutex.Unlock()
 		return false
 	}
-	if len(l.postponed) > 0 || l.clientInput.first != nil || l.throttled.input.first != nil || l.findRunnablePriority() < priorityCount {
+	if len(l.postponed) > 0 || l.hasClientInput() || l.findRunnablePriority() < priorityCount {
 		timeout = 0
 	}
 	l.isWaiting = timeout > 0
@@ -229,7 +230,11 @@ func (l *Loop) runQueuedTasks(lastPriority priority) {
 		l.mutex.Unlock()
 		for _, runnable := range l.running {
 			runnable.isQueued.Store(false)
-			l.runTask(runnable)
+			if client := runnable.client; client != nil && client.class == ClassBulk {
+				client.queueInput(l.turnStart)
+			} else {
+				l.runTask(runnable)
+			}
 		}
 		clear(l.running)
 	}

@@ -2,47 +2,78 @@ package eventloop
 
 import "time"
 
+// ClientClass selects the queue in which a client waits for a busy loop. A loop with time to spare serves all classes at once.
+type ClientClass uint8
+
 const (
-	// throttledShare is the part of a busy loop's time that throttled clients get. A refusal costs about a third of a
-	// request, so without this limit three times the capacity leaves no time for anything else.
-	throttledShare = 0.4
-	// They get overdueShare once one has waited for overdueDelay, since a client that times out reconnects, which costs still more.
-	overdueShare = 0.8
-	overdueDelay = 1400 * time.Millisecond
-	// maxThrottledCredit bounds the time that they can save up.
-	maxThrottledCredit = 5 * maxClientInputTime
+	// ClassRegular clients go first.
+	ClassRegular ClientClass = iota
+	// ClassBulk is for a request with long steps, such as a listing or a large body. These get one step in each turn, and the time that is left.
+	ClassBulk
+	// ClassRefused is for a client whose latest request was refused. These get refusedShare of the time, so their
+	// backlog waits in the kernel's buffers, where it costs nothing and delays nobody else.
+	ClassRefused
+	classCount
 )
 
-// throttledClients queues the input of clients whose previous request was refused, apart from that of the others.
-// Their backlog then waits in the kernel's buffers, where it costs nothing and delays nobody else.
-type throttledClients struct {
-	input clientList
-	// credit is the time that they may use ahead of the other clients. It was last raised at creditedAt.
-	credit, creditedAt time.Duration
+const (
+	// A refusal costs about a third of a request, so without refusedShare three times the capacity would leave no time for anything else.
+	refusedShare = 0.4
+	// maxRefusedCredit bounds the time that refused clients can save up.
+	maxRefusedCredit = 5 * maxClientInputTime
+)
+
+// SetClass applies until it is called again. Only the client's task may call it.
+func (c *Connection) SetClass(class ClientClass) { c.class = class }
+
+// queueInput makes the loop continue the client after those of its class whose input arrived earlier.
+func (c *Connection) queueInput(now time.Duration) {
+	class := c.class
+	if class == ClassRefused && c.task != nil { // The rest of a refused body is discarded.
+		class = ClassBulk
+	}
+	if list := &c.loop.clientInput[class]; c.list != list {
+		c.moveToList(list, now)
+	}
 }
 
-// SetThrottled says whether the client's latest request was refused. Only its task may call it.
-func (c *Connection) SetThrottled(isThrottled bool) { c.isThrottled = isThrottled }
+func (l *Loop) hasClientInput() bool { return l.clientInput != [classCount]clientList{} }
 
-// runThrottledInput serves the oldest input within throttledShare. With time to spare it
-// continues with the newest, which is the only input that can still be answered in time.
-func (l *Loop) runThrottledInput() {
-	t := &l.throttled
-	if t.input.first == nil {
+func (l *Loop) runClientInput() {
+	if !l.hasClientInput() {
 		return
 	}
-	now, share := l.pool.Now(), throttledShare
-	if now-t.input.first.listedTime >= overdueDelay {
-		share = overdueShare
+	regular, bulk, refused := &l.clientInput[ClassRegular], &l.clientInput[ClassBulk], &l.clientInput[ClassRefused]
+	now := l.pool.Now()
+	endTime := now + maxClientInputTime
+	for regular.first != nil && now < endTime {
+		now = l.runClient(regular.first, now)
 	}
-	t.credit, t.creditedAt = min(t.credit+time.Duration(share*float64(now-t.creditedAt)), maxThrottledCredit), now
-	for start := now; t.input.first != nil && t.credit > 0 && now-start < maxThrottledCredit; {
-		l.runClient(t.input.first, now)
-		previous := now
-		now = l.pool.Now()
-		t.credit -= now - previous
+	for isFirst := true; bulk.first != nil && (isFirst || now < endTime); isFirst = false {
+		now = l.runClient(bulk.first, now)
 	}
-	for start := now; t.input.last != nil && l.clientInput.first == nil && now-start < maxClientInputTime/4; now = l.pool.Now() {
-		l.runClient(t.input.last, now)
+	if refused.first == nil {
+		return
 	}
+	l.refusedCredit, l.creditedAt = min(l.refusedCredit+time.Duration(refusedShare*float64(now-l.creditedAt)), maxRefusedCredit), now
+	// The newest input is the only one that can still be answered in time.
+	for refused.last != nil && now < endTime-maxClientInputTime/2 {
+		now = l.runClient(refused.last, now)
+	}
+	for refused.first != nil && l.refusedCredit > 0 {
+		start := now
+		now = l.runClient(refused.first, now)
+		l.refusedCredit -= now - start
+	}
+}
+
+// runClient continues a client whose input is queued, and returns the time afterwards.
+func (l *Loop) runClient(client *Connection, now time.Duration) time.Duration {
+	client.inputDelay.Add(int64(now - client.listedTime))
+	if client.moveToList(nil, 0); client.task == nil {
+		client.task = l.assignTask(l.serveClient, priorityRunning)
+		client.task.client = client
+	}
+	l.runTask(client.task)
+	return l.pool.Now()
 }

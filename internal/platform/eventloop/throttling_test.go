@@ -7,32 +7,33 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestThrottledInputYieldsToOtherClients(t *testing.T) {
-	pool, served := startPool(t), make(chan string, 2)
-	connect := func(name string) *net.TCPConn {
+func TestBulkAndRefusedInputYieldToOtherClients(t *testing.T) {
+	pool, served := startPool(t), make(chan ClientClass, classCount)
+	connect := func(class ClientClass) *net.TCPConn {
 		client := connectClient(t, pool, func(accepted *Connection) bool {
 			if _, err := accepted.Read(make([]byte, 2)); err != nil {
 				return false
 			}
-			accepted.SetThrottled(name == "throttled")
-			served <- name
+			accepted.SetClass(class)
+			served <- class
 			return true
 		})
 		sendByte(t, client)
-		require.Equal(t, name, <-served)
+		require.Equal(t, class, <-served)
 		return client
 	}
-	throttled, regular := connect("throttled"), connect("regular")
+	clients := []net.Conn{connect(ClassRefused), connect(ClassBulk), connect(ClassRegular)}
 	blocked, resume := make(chan struct{}), make(chan struct{})
 	pool.GoOnLoop(func() {
 		close(blocked)
 		<-resume
 	})
 	<-blocked
-	sendByte(t, throttled)
-	sendByte(t, regular)
+	for _, client := range clients {
+		sendByte(t, client)
+	}
 	close(resume)
-	require.Equal(t, []string{"regular", "throttled"}, []string{<-served, <-served})
+	require.Equal(t, []ClientClass{ClassRegular, ClassBulk, ClassRefused}, []ClientClass{<-served, <-served, <-served})
 }
 
 func sendByte(t *testing.T, client net.Conn) {
