@@ -44,7 +44,7 @@ type entrance struct {
 }
 
 // ownerGates limits the requests to one owner. Reads share the gate of writes, since with a gate of their own
-// they would take all of a busy owner's time. They use spare only while writes fill shared, waiting for the storage servers.
+// they would take all of a busy owner's time. They use spare only while most of shared waits for the storage servers.
 type ownerGates struct {
 	incarnation   clustermap.IncarnationID
 	name          string
@@ -81,8 +81,8 @@ func (o *ownerGates) isLimitedByStorage() bool {
 	if storingCost == 0 {
 		return false
 	}
-	limit, _, _ := o.shared.GetCosts()
-	return 2*storingCost > int64(limit)
+	_, inFlightCost, _ := o.shared.GetCosts()
+	return 2*storingCost > int64(inFlightCost)
 }
 
 func newEntrance(runtime sched.Runtime, watcher clustermap.Watcher) *entrance {
@@ -134,14 +134,7 @@ func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client, cpuCos
 	if client != nil {
 		inputDelay = client.GetInputDelay()
 	}
-	var err error
-	if permit.IsBelowShare, err = g.entrance.shedder.Admit(permit.Tenant, cpuCost, inputDelay); err != nil {
-		g.recordRefusal(permit.Tenant, Bottleneck{Role: RoleGateway})
-		return object.ErrOverloaded
-	}
-	err = permit.Acquire(g.getHoldDeadline())
-	g.entrance.shedder.RecordResult(permit, cpuCost, err)
-	return g.convertAdmissionError(err, permit, client)
+	return g.convertAdmissionError(g.entrance.shedder.Admit(permit, cpuCost, inputDelay, g.getHoldDeadline()), permit, client)
 }
 
 // continueRequest returns nil once permit is held for a further step of an admitted request.
@@ -156,14 +149,17 @@ func (g *Gateway) getHoldDeadline() time.Duration {
 // convertAdmissionError releases permit unless it returns nil. err is the result of waiting for it.
 func (g *Gateway) convertAdmissionError(err error, permit *flow.Permit, client object.Client) error {
 	switch {
+	case err == nil:
+		if err = object.CheckClient(client); err != nil {
+			permit.Suspend()
+		}
+		return err
+	case errors.Is(err, flow.ErrShed):
+		g.recordRefusal(permit.Tenant, Bottleneck{Role: RoleGateway})
 	case errors.Is(err, flow.ErrRefused):
 		g.recordRefusal(permit.Tenant, g.findBottleneck(permit.Destination))
-		return object.ErrOverloaded
-	case err != nil:
+	default:
 		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
 	}
-	if err = object.CheckClient(client); err != nil {
-		permit.Suspend()
-	}
-	return err
+	return object.ErrOverloaded
 }

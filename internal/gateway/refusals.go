@@ -59,23 +59,17 @@ func (g *Gateway) getRefusals() (totals map[Role]uint64, recent []RefusalRate) {
 	return totals, recent
 }
 
-// findBottleneck applies Little's law: the stage that holds most of a gate's permits takes most of their time.
 func (g *Gateway) findBottleneck(destination flow.Destination) Bottleneck {
 	switch typed := destination.(type) {
 	case *readDestination:
 		return Bottleneck{Role: RoleMetadata, Owner: (*shardDestinations)(typed).findOwner().name}
 	case *writeDestination:
-		return (*shardDestinations)(typed).findOwner().findWriteBottleneck()
+		if gates := (*shardDestinations)(typed).findOwner(); !gates.isLimitedByStorage() {
+			return Bottleneck{Role: RoleMetadata, Owner: gates.name}
+		}
 	}
 	if destination == g.entrance.listings {
 		return Bottleneck{Role: RoleMetadata}
 	}
 	return Bottleneck{Role: RoleStorage}
-}
-
-func (o *ownerGates) findWriteBottleneck() Bottleneck {
-	if _, inFlightCost, _ := o.shared.GetCosts(); 2*o.storingCost.Load() > int64(inFlightCost) {
-		return Bottleneck{Role: RoleStorage}
-	}
-	return Bottleneck{Role: RoleMetadata, Owner: o.name}
 }

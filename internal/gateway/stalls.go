@@ -26,8 +26,8 @@ func (g *Gateway) SampleStall() Stall {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, gates := range e.owners {
-		if gates.storingCost.Load() > 0 {
-			sampleGate(gates.shared, gates.findWriteBottleneck().Role)
+		if gates.isLimitedByStorage() { // The router has measured the requests that wait for the owner.
+			sampleGate(gates.shared, RoleStorage)
 		}
 	}
 	return longest

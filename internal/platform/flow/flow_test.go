@@ -2,6 +2,7 @@ package flow_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -24,14 +25,17 @@ type model struct {
 	*simulator.Simulator
 	runtime sched.Runtime
 	gates   []*flow.Gate
+	shedder *flow.Shedder
 	// batchInterval is the time between two batches of answers.
 	batchInterval time.Duration
-	busyUntil     time.Duration
+	// baseLatency is added to each request, and takes no capacity.
+	baseLatency, busyUntil time.Duration
 }
 
 func runModel(t *testing.T, senderCount int, body func(*model)) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		m := &model{Simulator: s, runtime: s.StartProcess("gateways"), batchInterval: 5 * time.Millisecond}
+		m.shedder = flow.NewShedder(m.runtime)
 		for range senderCount {
 			m.gates = append(m.gates, flow.NewGate(m.runtime))
 		}
@@ -41,7 +45,7 @@ func runModel(t *testing.T, senderCount int, body func(*model)) {
 
 func (m *model) execute(cost int) {
 	m.busyUntil = max(m.busyUntil, m.Now()) + time.Duration(cost)*time.Second/capacity
-	m.runtime.Sleep(m.busyUntil.Truncate(m.batchInterval) + m.batchInterval - m.Now())
+	m.runtime.Sleep(m.busyUntil.Truncate(m.batchInterval) + m.batchInterval + m.baseLatency - m.Now())
 }
 
 // result describes the requests of one load.
@@ -84,14 +88,21 @@ func (m *model) offerLoad(load float64, duration time.Duration, send func() erro
 
 func (m *model) newSender(tenant flow.Tenant, cost int) func() error {
 	return func() error {
-		permit := flow.Permit{Destination: m.gates[m.GetRandom().IntN(len(m.gates))], Tenant: tenant, Cost: cost}
-		if err := permit.Acquire(m.runtime.Now() + holdTimeout); err != nil {
-			return err
-		}
-		defer permit.Release()
-		m.execute(cost)
-		return nil
+		return m.sendRequest(m.GetRandom().IntN(len(m.gates)), flow.Permit{Tenant: tenant, Cost: cost}, 0)
 	}
+}
+
+// sendRequest holds permit for ownLatency after the server's answer.
+func (m *model) sendRequest(gateIndex int, permit flow.Permit, ownLatency time.Duration) error {
+	permit.Destination = m.gates[gateIndex]
+	if err := m.shedder.Admit(&permit, permit.Cost, 0, m.runtime.Now()+holdTimeout); err != nil {
+		return err
+	}
+	defer permit.Release()
+	if m.execute(permit.Cost); ownLatency > 0 {
+		m.runtime.Sleep(ownLatency)
+	}
+	return nil
 }
 
 func TestGateKeepsGoodputAndRecovers(t *testing.T) {
@@ -120,6 +131,43 @@ func TestGateKeepsGoodputAndRecovers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLatencyThatIsNoQueueingKeepsTheCapacity(t *testing.T) {
+	for _, senderCount := range []int{1, 40} {
+		for _, initialLoad := range []float64{0, 0.5, 1.5} {
+			t.Run(fmt.Sprint(senderCount, " senders, initial load ", initialLoad), func(t *testing.T) {
+				runModel(t, senderCount, func(m *model) {
+					send := m.newSender(flow.Tenant{}, 1)
+					if initialLoad > 0 {
+						m.offerLoad(initialLoad, 3*time.Second, send)
+					}
+					m.baseLatency = 400 * time.Millisecond
+					first := m.offerLoad(0.5, 6*time.Second, send)
+					below := m.offerLoad(0.9, 4*time.Second, send)
+					overload := m.offerLoad(1.5, 12*time.Second, send)
+					m.Sleep(3 * time.Second)
+					t.Logf("first_refusals=%d goodput=%.2f p99=%v", first.refusalCount, overload.getGoodput(), overload.getP99())
+					require.Zero(t, below.refusalCount)
+					require.Greater(t, overload.getGoodput(), 0.8)
+				})
+			})
+		}
+	}
+}
+
+// Each new sender first takes the standing queue for the base latency.
+func TestSendersThatJoinAnOverloadDoNotRaiseItsLatency(t *testing.T) {
+	runModel(t, 2, func(m *model) {
+		send := m.newSender(flow.Tenant{}, 1)
+		for range 6 {
+			m.offerLoad(2, 3*time.Second, send)
+			m.gates = append(m.gates[1:], flow.NewGate(m.runtime))
+			require.Less(t, m.busyUntil-m.Now(), 3*flow.TargetLatency)
+		}
+		m.offerLoad(2, 10*time.Second, send)
+		require.Less(t, m.busyUntil-m.Now(), flow.TargetLatency*3/2)
+	})
 }
 
 // Each of lightTenants differs from heavyTenant at one level.
@@ -152,23 +200,12 @@ func TestGateRefusesNoTenantBelowItsShare(t *testing.T) {
 // The light tenant's requests take longer by themselves, so the flood's gate would shrink theirs to a few permits.
 func TestTenantBelowItsShareIsNotRefusedForAFloodAtAnotherGate(t *testing.T) {
 	runModel(t, 2, func(m *model) {
-		shedder := flow.NewShedder(m.runtime)
-		newSender := func(tenant flow.Tenant, gate *flow.Gate, ownLatency time.Duration) func() error {
-			return func() error {
-				permit := flow.Permit{Destination: gate, Tenant: tenant, Cost: 1}
-				permit.IsBelowShare, _ = shedder.Admit(tenant, 1, 0)
-				err := permit.Acquire(m.runtime.Now() + holdTimeout)
-				if shedder.RecordResult(&permit, 1, err); err == nil {
-					m.execute(1)
-					m.runtime.Sleep(ownLatency)
-					permit.Release()
-				}
-				return err
-			}
+		newSender := func(tenant flow.Tenant, gateIndex int, ownLatency time.Duration) func() error {
+			return func() error { return m.sendRequest(gateIndex, flow.Permit{Tenant: tenant, Cost: 1}, ownLatency) }
 		}
 		var flood *result
-		m.Go(func() { flood = m.offerLoad(3, 8*time.Second, newSender(heavyTenant, m.gates[0], 0)) })
-		beside := m.offerLoad(0.12, 8*time.Second, newSender(lightTenants["access key"], m.gates[1], 150*time.Millisecond))
+		m.Go(func() { flood = m.offerLoad(3, 8*time.Second, newSender(heavyTenant, 0, 0)) })
+		beside := m.offerLoad(0.12, 8*time.Second, newSender(lightTenants["access key"], 1, 150*time.Millisecond))
 		m.Sleep(2 * time.Second)
 		require.Greater(t, flood.getGoodput(), 0.8)
 		require.Zero(t, beside.refusalCount)
@@ -235,15 +272,67 @@ func TestResumedBacklogIsPacedAndNeverRefused(t *testing.T) {
 	})
 }
 
+func TestResumedBacklogIsServedByTenant(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		resume := func(tenant flow.Tenant) {
+			permit := flow.Permit{Destination: m.gates[0], Tenant: tenant, Cost: 1}
+			require.NoError(t, permit.Resume(m.runtime.Now()+holdTimeout))
+			m.execute(1)
+			permit.Release()
+		}
+		for range capacity {
+			m.runtime.Go(func() { resume(heavyTenant) })
+		}
+		m.Sleep(time.Millisecond)
+		start := m.Now()
+		resume(lightTenants["access key"])
+		require.Less(t, m.Now()-start, flow.TargetLatency)
+		m.Sleep(holdTimeout)
+	})
+}
+
+func TestSheddingEndsWhenTheDelayStaysBelowMaxWait(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		countRefusals := func(inputDelay time.Duration) (refusalCount int) {
+			for end := m.Now() + 2*flow.MaxWait; m.Now() < end; m.Sleep(10 * time.Millisecond) {
+				permit := flow.Permit{Destination: m.gates[0], Cost: 1}
+				if errors.Is(m.shedder.Admit(&permit, 1, inputDelay, sched.Forever), flow.ErrShed) {
+					refusalCount++
+				}
+				permit.Release()
+			}
+			return refusalCount
+		}
+		require.Positive(t, countRefusals(2*flow.MaxWait))
+		require.Positive(t, countRefusals(flow.MaxWait/2))
+		require.Zero(t, countRefusals(flow.MaxWait/2))
+	})
+}
+
+func TestPauseOfTheProcessIsNotOverload(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		input := sched.NewSemaphore(m.runtime, 1)
+		m.runtime.Go(func() {
+			input.Acquire(1, sched.Forever)
+			m.runtime.Sleep(3 * time.Second)
+			input.Release(1)
+		})
+		r := m.offerLoad(0.1, 5*time.Second, m.newLocalSender(input, heavyTenant))
+		require.Greater(t, r.getP99(), 2*time.Second)
+		require.Zero(t, r.refusalCount)
+	})
+}
+
 // newLocalSender models a process whose CPU spends a tenth of a request's cost on its headers, and the rest only if it is admitted.
-func (m *model) newLocalSender(shedder *flow.Shedder, input *sched.Semaphore, tenant flow.Tenant) func() error {
+func (m *model) newLocalSender(input *sched.Semaphore, tenant flow.Tenant) func() error {
 	return func() error {
 		arrivedAt := m.Now()
 		input.Acquire(1, sched.Forever)
 		defer input.Release(1)
-		_, err := shedder.Admit(tenant, 1, m.Now()-arrivedAt)
+		permit := flow.Permit{Destination: m.gates[0], Tenant: tenant, Cost: 1}
+		defer permit.Release()
+		err := m.shedder.Admit(&permit, 1, m.Now()-arrivedAt, m.runtime.Now()+holdTimeout)
 		if m.runtime.Sleep(time.Second / capacity / 10); err == nil {
-			shedder.RecordResult(&flow.Permit{Tenant: tenant}, 1, nil)
 			m.runtime.Sleep(time.Second / capacity * 9 / 10)
 		}
 		return err
@@ -253,9 +342,9 @@ func (m *model) newLocalSender(shedder *flow.Shedder, input *sched.Semaphore, te
 func TestShedderRefusesNoTenantBelowItsShare(t *testing.T) {
 	for name, lightTenant := range lightTenants {
 		t.Run(name, func(t *testing.T) {
-			runModel(t, 0, func(m *model) {
-				shedder, input := flow.NewShedder(m.runtime), sched.NewSemaphore(m.runtime, 1)
-				heavy, light := m.newLocalSender(shedder, input, heavyTenant), m.newLocalSender(shedder, input, lightTenant)
+			runModel(t, 1, func(m *model) {
+				input := sched.NewSemaphore(m.runtime, 1)
+				heavy, light := m.newLocalSender(input, heavyTenant), m.newLocalSender(input, lightTenant)
 				before := m.offerLoad(0.9, 2*time.Second, heavy)
 				var beside *result
 				m.Go(func() { beside = m.offerLoad(0.2, 5*time.Second, light) })

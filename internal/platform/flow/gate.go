@@ -26,8 +26,8 @@ type Gate struct {
 	// inFlightCost includes resumedCost, the part that was admitted from resumed.
 	inFlightCost, resumedCost int
 	waitingCost               int
-	tenants                   share
-	resumed                   list.List
+	// resumed has the waiters whose permit was suspended, and tenants all others.
+	tenants, resumed share
 	// refusable holds the waiters that start a request, in order of arrival.
 	refusable list.List
 	// progressTime advances only while work completes. A stall is no overload, so it does not count toward MaxWait.
@@ -39,7 +39,7 @@ type Gate struct {
 
 // NewGate returns an idle Gate.
 func NewGate(runtime sched.Runtime) *Gate {
-	return &Gate{runtime: runtime, window: window{size: spareWindow}}
+	return &Gate{runtime: runtime, window: window{size: spareWindow, referenceSize: spareWindow}}
 }
 
 // GetCosts returns the gate's limit, and the costs that are in flight and waiting.
@@ -73,14 +73,14 @@ func (g *Gate) acquire(permit *Permit, kind entryKind, deadline time.Duration) e
 	now := g.runtime.Now()
 	permit.isResumed = kind == entryResumed
 	g.mutex.Lock()
-	if g.hasRoom() && g.tenants.rotation.Len() == 0 && !permit.isResumed {
+	if g.hasRoom() && g.tenants.waitingCost == 0 && !permit.isResumed {
 		g.grant(permit, now)
 		g.mutex.Unlock()
 		return nil
 	}
 	waiting := g.addWaiter(permit, kind)
 	// The tenant's earlier waiters come first, since its later requests would otherwise keep the window full.
-	for permit.IsBelowShare && kind == entryStarting && !waiting.isDone && float64(g.inFlightCost) < g.window.size+reservedCost {
+	for permit.isBelowShare && !waiting.isDone && float64(g.inFlightCost) < g.window.size+reservedCost {
 		oldest := waiting.queue.Front().Value.(*waiter)
 		g.grant(oldest.permit, now)
 		g.finishWaiter(oldest, nil)
@@ -100,7 +100,7 @@ func (g *Gate) acquire(permit *Permit, kind entryKind, deadline time.Duration) e
 func (g *Gate) hasRoom() bool { return float64(g.inFlightCost) < g.window.size }
 
 func (g *Gate) grant(permit *Permit, now time.Duration) {
-	permit.gate, permit.grantedAt = g, now
+	permit.gate, permit.grantedAt, permit.others = g, now, g.window.measureLoad(g.inFlightCost)
 	if g.inFlightCost == 0 {
 		g.busySince = now
 	}
@@ -111,12 +111,12 @@ func (g *Gate) grant(permit *Permit, now time.Duration) {
 }
 
 func (g *Gate) addWaiter(permit *Permit, kind entryKind) *waiter {
-	added := &waiter{permit: permit, done: g.runtime.NewSignal(), queue: &g.resumed, arrivedAt: g.progressTime}
-	if kind != entryResumed {
-		added.share = g.tenants.findLeaf(permit.Tenant)
-		added.queue = &added.share.continuing
+	root := &g.tenants
+	if kind == entryResumed {
+		root = &g.resumed
 	}
-	if kind == entryStarting {
+	added := &waiter{permit: permit, done: g.runtime.NewSignal(), share: root.findLeaf(permit.Tenant), arrivedAt: g.progressTime}
+	if added.queue = &added.share.continuing; kind == entryStarting {
 		added.queue, added.arrival = &added.share.starting, g.refusable.PushBack(added)
 	}
 	added.element = added.queue.PushBack(added)
@@ -144,9 +144,9 @@ func (g *Gate) grantWaiters(now time.Duration) {
 		var selected *waiter
 		switch {
 		// The backlog of a handoff may match the other work in flight, so it at most doubles that work's latency.
-		case g.resumed.Len() > 0 && g.resumedCost < spareWindow/2+g.inFlightCost-g.resumedCost+g.resumed.Len()/resumedRoundTrips:
-			selected = g.resumed.Front().Value.(*waiter)
-		case g.tenants.rotation.Len() > 0:
+		case g.resumed.waitingCost > 0 && g.resumedCost < spareWindow/2+g.inFlightCost-g.resumedCost+g.resumed.waitingCost/resumedRoundTrips:
+			selected = g.resumed.selectWaiter()
+		case g.tenants.waitingCost > 0:
 			selected = g.tenants.selectWaiter()
 		default:
 			return
@@ -178,7 +178,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 	case exitCompleted:
 		elapsed := min(max(now-g.lastCompletionAt, 0), TargetLatency)
 		g.progressTime, g.lastCompletionAt = g.progressTime+elapsed, max(now, g.lastCompletionAt)
-		g.window.addSample(float64(permit.Cost), now-permit.grantedAt, elapsed)
+		g.window.addSample(float64(permit.Cost), permit.others, now-permit.grantedAt, elapsed)
 		g.trend.addSample(g.progressTime, g.waitingCost+g.inFlightCost, g.window.size)
 	case exitOverloaded:
 		g.window.shrink(float64(permit.Cost))
@@ -192,8 +192,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 func (g *Gate) refuseExpiredWaiters() {
 	for g.refusable.Len() > 0 {
 		oldest := g.refusable.Front().Value.(*waiter)
-		// A tenant with a small part of the backlog is below its share, and its turn comes within a round trip.
-		if oldest.share.hasSmallBacklog() || !g.trend.shouldRefuse(g.progressTime, oldest.arrivedAt) {
+		if !g.trend.shouldRefuse(g.progressTime, oldest.arrivedAt) {
 			return
 		}
 		oldest.share.isOverloaded = true

@@ -15,12 +15,13 @@ type Permit struct {
 	Tenant      Tenant
 	// Cost is at least 1, the cost of a small read or write. It must not change while the permit is held.
 	Cost int
-	// IsBelowShare lets the permit exceed a Gate's window, which other tenants may have shrunk through other gates.
-	IsBelowShare bool
 
+	// isBelowShare lets the permit exceed a Gate's window, which other tenants may have shrunk through other gates.
+	isBelowShare bool
 	// gate is set while the permit is held.
 	gate      *Gate
 	grantedAt time.Duration
+	others    load
 	isResumed bool
 	// waitTime is how long the permit last queued in a Gate.
 	waitTime time.Duration
@@ -33,6 +34,7 @@ func (p *Permit) Acquire(deadline time.Duration) error {
 
 // Continue admits the next step of an admitted request, before the tenant's new requests. It is never refused.
 func (p *Permit) Continue(deadline time.Duration) error {
+	p.isBelowShare = false // The share was that of the request's start, and a transfer may last long.
 	return p.Destination.FindGate().acquire(p, entryContinuing, deadline)
 }
 

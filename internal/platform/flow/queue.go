@@ -15,7 +15,6 @@ type waiter struct {
 	err    error
 	isDone bool
 
-	// share is nil for a resumed permit.
 	share *share
 	// element is the waiter's position in queue.
 	queue   *list.List
@@ -83,7 +82,7 @@ func (s *share) selectWaiter() *waiter {
 	}
 }
 
-// addWaitingCost updates the leaf s, which may be nil, and its ancestors. It removes the nodes that become empty.
+// addWaitingCost updates the leaf s and its ancestors. It removes the nodes that become empty.
 func (s *share) addWaitingCost(cost int) {
 	for ; s != nil; s = s.parent {
 		if s.waitingCost += cost; s.waitingCost == 0 && s.parent != nil {
@@ -91,14 +90,4 @@ func (s *share) addWaitingCost(cost int) {
 			delete(s.parent.children, s.name)
 		}
 	}
-}
-
-// hasSmallBacklog reports whether the leaf s or an ancestor has less than half of the mean waiting cost of its siblings.
-func (s *share) hasSmallBacklog() bool {
-	for ; s.parent != nil; s = s.parent {
-		if 2*s.waitingCost*s.parent.rotation.Len() < s.parent.waitingCost {
-			return true
-		}
-	}
-	return false
 }

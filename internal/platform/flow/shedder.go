@@ -13,7 +13,7 @@ import (
 const (
 	// Below idleDelay the process keeps up, and nothing is refused.
 	idleDelay = TargetLatency / 5
-	// sheddingDelay replaces MaxWait once a request has been refused, so that an overload keeps only a short backlog.
+	// sheddingDelay replaces MaxWait for a while after a delay has exceeded it, so that an overload leaves only a short backlog.
 	sheddingDelay = TargetLatency / 2
 )
 
@@ -29,8 +29,8 @@ type Shedder struct {
 	isCounting atomic.Bool
 
 	mutex sync.Mutex
-	// delayedAt is the time of the latest such request, and sheddingUntil is MaxWait after the latest refusal.
-	delayedAt, sheddingUntil time.Duration
+	// countingSince and delayedAt are the times of the first and the latest such request. sheddingUntil is MaxWait after a delay last exceeded it.
+	countingSince, delayedAt, sheddingUntil time.Duration
 	// total is halved every MaxWait. Its usedCost is the capacity.
 	total    usage
 	halvedAt time.Duration
@@ -67,9 +67,19 @@ func (u *usage) scaleCosts(factor float64) {
 // NewShedder returns a Shedder that has refused nothing.
 func NewShedder(runtime sched.Runtime) *Shedder { return &Shedder{runtime: runtime} }
 
-// Admit decides a request that has waited inputDelay for the CPU. It never refuses a tenant that offers less than an
-// equal share. Among the others, the smaller an access key's part of the CPU, the longer the delay that it tolerates.
-func (s *Shedder) Admit(tenant Tenant, cost int, inputDelay time.Duration) (isBelowShare bool, err error) {
+// Admit is Permit.Acquire for a request that has waited inputDelay for the CPU, and needs cpuCost of it.
+// A further step of an admitted request has a cpuCost of 0.
+func (s *Shedder) Admit(permit *Permit, cpuCost int, inputDelay, deadline time.Duration) (err error) {
+	if permit.isBelowShare, err = s.checkShare(permit.Tenant, cpuCost, inputDelay); err == nil {
+		err = permit.Acquire(deadline)
+		s.recordResult(permit, cpuCost, err)
+	}
+	return err
+}
+
+// checkShare never refuses a tenant that offers less than an equal share. Among the others,
+// the smaller an access key's part of the CPU, the longer the delay that it tolerates.
+func (s *Shedder) checkShare(tenant Tenant, cost int, inputDelay time.Duration) (isBelowShare bool, err error) {
 	if inputDelay < idleDelay && !s.isCounting.Load() {
 		return false, nil
 	}
@@ -77,8 +87,10 @@ func (s *Shedder) Admit(tenant Tenant, cost int, inputDelay time.Duration) (isBe
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if inputDelay >= idleDelay {
-		s.delayedAt = now
+		s.recordDelay(now)
 	}
+	// A longer delay stems from a pause of the process, which is no overload.
+	inputDelay = min(inputDelay, idleDelay+now-s.countingSince)
 	if s.isCounting.Store(now-s.delayedAt < MaxWait); now < s.sheddingUntil {
 		limit = sheddingDelay
 	}
@@ -91,10 +103,19 @@ func (s *Shedder) Admit(tenant Tenant, cost int, inputDelay time.Duration) (isBe
 	if part := (accessKey.usedCost + 1) / (s.total.usedCost + 1); isBelowShare || inputDelay <= limit+time.Duration((1-part)*float64(MaxWait)) {
 		return isBelowShare, nil
 	}
-	s.sheddingUntil = now + MaxWait
+	if inputDelay > MaxWait { // Otherwise the cost of refusals and their retries would sustain the shedding below the capacity.
+		s.sheddingUntil = now + MaxWait
+	}
 	s.total.usedCost += refusalCost
 	accessKey.usedCost += refusalCost
-	return false, ErrRefused
+	return false, ErrShed
+}
+
+func (s *Shedder) recordDelay(now time.Duration) {
+	if !s.isCounting.Swap(true) || now-s.delayedAt >= MaxWait {
+		s.countingSince = now
+	}
+	s.delayedAt = now
 }
 
 // addOfferedCost reports whether tenant has a sibling at some level, and offers less than an equal share there.
@@ -109,18 +130,7 @@ func (s *Shedder) addOfferedCost(tenant Tenant, cost int) (isBelowShare bool) {
 	return isBelowShare
 }
 
-// IsBelowShare answers as Admit does, for a later step of a request.
-func (s *Shedder) IsBelowShare(tenant Tenant) bool {
-	if !s.isCounting.Load() {
-		return false
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.addOfferedCost(tenant, 0)
-}
-
-// RecordResult takes the result of Acquire for a request that Admit has passed. cost is as in Admit.
-func (s *Shedder) RecordResult(permit *Permit, cost int, err error) {
+func (s *Shedder) recordResult(permit *Permit, cost int, err error) {
 	isDelayed := err != nil || permit.waitTime >= idleDelay
 	if !isDelayed && !s.isCounting.Load() {
 		return
@@ -128,8 +138,7 @@ func (s *Shedder) RecordResult(permit *Permit, cost int, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if isDelayed {
-		s.delayedAt = s.runtime.Now()
-		s.isCounting.Store(true)
+		s.recordDelay(s.runtime.Now())
 	}
 	if err == nil {
 		s.total.usedCost += float64(cost)

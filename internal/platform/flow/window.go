@@ -6,34 +6,53 @@ const (
 	// spareWindow is the window of an idle Gate. It is also the queue that each sender adds at a saturated
 	// destination, so the windows of competing senders converge to equal sizes, as in FAST TCP.
 	spareWindow = 16
-	// The added queue falls to nothing at maxLatency, so that hundreds of senders do not add seconds.
-	maxLatency = 3 * TargetLatency
-	minWindow  = 2
-	// windowGain is the part of the distance to its equilibrium that a window moves in one round trip.
-	windowGain = 0.5
-	// unusedWindowLifetime is the time constant with which a window shrinks to what its traffic needs.
-	unusedWindowLifetime = 4 * TargetLatency
+	minWindow   = 2
+	// shrinkGain is the part of its excess that a window loses in one round trip.
+	shrinkGain = 0.5
+	// baseLifetime is the time constant with which a base latency decays while the destination is saturated.
+	baseLifetime = 8 * TargetLatency
 )
 
-// window estimates the cost in flight at which work takes TargetLatency.
+// window estimates the cost in flight at which work queues for TargetLatency, on top of a base latency that no smaller window removes.
 type window struct {
 	size float64
-	// recentCost is the cost that completed in the last TargetLatency, as an exponential average. By Little's law
-	// no larger window is of use, and one would let a sudden overload queue for longer than the target.
-	recentCost float64
+	// latency is the mean of the latest round trip, and baseLatency its part that is no queueing. Both are in nanoseconds.
+	latency, baseLatency float64
+	// referenceSize is the size at which latency last met the target.
+	referenceSize float64
 }
 
-// addSample records that cost completed after latency, and elapsed after the previous sample.
-func (w *window) addSample(cost float64, latency, elapsed time.Duration) {
-	w.recentCost = w.recentCost*float64(TargetLatency)/float64(TargetLatency+elapsed) + cost
-	addedQueue := spareWindow * min(1, max(0, float64(maxLatency-latency)/float64(maxLatency-TargetLatency)))
-	step := min(1, windowGain*(float64(TargetLatency)/float64(max(latency, 1))-1+addedQueue/w.size))
-	if unused := w.size - addedQueue - w.recentCost; unused > 0 {
-		w.size -= unused * float64(elapsed) / float64(unusedWindowLifetime)
-		step = min(step, 0)
+// load is the cost that was in flight when a permit was granted, by itself and as a fraction of window.referenceSize.
+type load struct{ cost, fraction float64 }
+
+func (w *window) measureLoad(inFlightCost int) load {
+	return load{float64(inFlightCost), float64(inFlightCost) / w.referenceSize}
+}
+
+// addSample records that cost, which started beside others, completed after latency, and elapsed after the previous sample.
+func (w *window) addSample(cost float64, others load, latency, elapsed time.Duration) {
+	const targetDelay = float64(TargetLatency)
+	w.latency += (float64(latency) - w.latency) * cost / (others.cost + cost)
+	switch {
+	// The gate is mostly unused, or its window has halved. Its own queue then explains only that fraction of the target.
+	case others.fraction < 0.5:
+		w.baseLatency = max(w.baseLatency, w.latency-others.fraction*targetDelay)
+	// A base that includes other senders' queues must not last, or the senders would outbid each other.
+	case w.latency > w.baseLatency+targetDelay/2:
+		w.baseLatency -= w.baseLatency * float64(elapsed) / float64(baseLifetime)
 	}
-	w.size = max(minWindow, w.size+step*cost)
+	w.baseLatency = min(w.baseLatency, w.latency)
+	target := w.baseLatency + targetDelay
+	if w.latency <= target {
+		w.referenceSize = w.size
+	}
+	// The added queue falls to nothing at three times the target delay, so that hundreds of senders do not add seconds.
+	addedQueue := spareWindow * min(1, max(0, 1-(w.latency-target)/(2*targetDelay)))
+	// By Little's law, this is the rate times the target. A larger window would let a sudden overload queue for longer.
+	equilibrium := others.cost*target/max(w.latency, float64(latency), 1) + addedQueue
+	step := equilibrium/w.size - 1
+	w.size = max(minWindow, w.size+cost*min(1, max(step, shrinkGain*step)))
 }
 
 // shrink records that the destination refused cost. A whole window of refusals halves it.
-func (w *window) shrink(cost float64) { w.size = max(minWindow, w.size-windowGain*cost) }
+func (w *window) shrink(cost float64) { w.size = max(minWindow, w.size-shrinkGain*cost) }
