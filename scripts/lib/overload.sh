@@ -1,11 +1,9 @@
 # shellcheck shell=bash
 # The cluster of scripts/bench-overload, whose processes can be restricted and restarted. Source bench.sh first.
 
-declare -A default_quotas=([gateway]=27 [metadata]=6 [storage]=7 [backend]=4)
-quota_percent=${QUOTA:-${default_quotas[$bottleneck_role]}}
 readonly quota_period_microseconds=20000
 cgroup_parent=${CGROUP_PARENT:-/sys/fs/cgroup/cpu$(awk -F: '$2 ~ /(^|,)cpu(,|$)/ { print $3 }' /proc/self/cgroup)}
-is_restricted=
+has_quota=
 
 run_admin() { "${SERVER:-$tenure}" "$@" --config "$config"; }
 
@@ -21,13 +19,14 @@ control_nodes() {
   for node in "${@:2}"; do
     GOMEMLIMIT=${MEMORY_LIMIT:-1GiB} GOMAXPROCS=${MAX_PROCS:-2} taskset -c "$server_cpus" chrt --batch 0 \
       "$repository/scripts/deploy/host" --binary "${SERVER:-$tenure}" --config "$config" --run-dir "$run_directory" "$1" "$node"
-    if [[ $1 == start && -n $is_restricted && $node == "$bottleneck_role"-* ]]; then restrict_node "$node"; fi
+    if [[ $1 == start && -n $has_quota && $node == "$bottleneck_role"-* ]]; then restrict_node "$node"; fi
   done
 }
 
 # restrict_node NODE moves the process to a cgroup of its own, of version 1 or 2.
 restrict_node() {
-  local cgroup=$cgroup_parent/tenure-bench-$$-$1 quota=$((quota_period_microseconds * quota_percent / 100)) period=$quota_period_microseconds
+  local cgroup=$cgroup_parent/tenure-bench-$$-$1 quota_percent=${limit%\%}
+  local quota=$((quota_period_microseconds * quota_percent / 100)) period=$quota_period_microseconds
   # The kernel's smallest quota is 1 ms.
   ((quota >= 1000)) || quota=1000 period=$((100000 / quota_percent))
   mkdir -p "$cgroup"
@@ -40,17 +39,29 @@ restrict_node() {
   cat "$run_directory/$1.pid" >"$cgroup/cgroup.procs"
 }
 
+# limit_bandwidth gives the traffic to each node of the role a queue of its own, on the loopback device of this network namespace.
+limit_bandwidth() {
+  local address class=0
+  tc qdisc add dev lo root handle 1: htb
+  for address in $(awk -F "'" -v prefix="^$bottleneck_role-" '/^name = / { name = $2 } /^address = / && name ~ prefix { print $2 }' "$config"); do
+    tc class add dev lo parent 1: classid "1:$((++class))" htb rate "$limit" burst 128k cburst 128k quantum 65536
+    tc filter add dev lo parent 1: protocol ip u32 match ip dst "${address%:*}" match ip dport "${address#*:}" 0xffff flowid "1:$class"
+  done
+}
+
 restrict_bottleneck() {
   local node
-  is_restricted=1
+  [[ $limit == *% ]] || { limit_bandwidth && return; }
+  has_quota=1
   for node in $(list_nodes "$bottleneck_role"); do restrict_node "$node"; done
 }
 
 # format_hosts COUNT
-format_hosts() { seq -s, -f "127.19.${INSTANCE:-1}.%g" "$1"; }
+format_hosts() { seq -s, -f "127.19.1.%g" "$1"; }
 
 start_deployment() {
-  [[ -w $cgroup_parent ]] || { echo "CGROUP_PARENT $cgroup_parent must be a writable cgroup with the cpu controller" >&2 && exit 2; }
+  [[ $limit != *% || -w $cgroup_parent ]] || { echo "CGROUP_PARENT $cgroup_parent must be a writable cgroup with the cpu controller" >&2 && exit 2; }
+  ip link set lo up
   config=$work_directory/tenure.toml run_directory=$work_directory/run
   cluster_file=$work_directory/cluster.json flood_cluster_file=$work_directory/flood.json
   run_admin init --hosts "$(format_hosts 3)" --gateway-hosts "$(format_hosts "${GATEWAY_COUNT:-2}")" --metadata-hosts "$(format_hosts "${OWNER_COUNT:-3}")" \
