@@ -3,12 +3,14 @@ package s3client
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -17,8 +19,8 @@ import (
 const (
 	readBufferSize      = 16 << 10
 	maximumResponseSize = 1 << 30
-	// maximumIdleTime is below the idle timeouts of common servers, so that a request rarely meets a closed connection.
-	maximumIdleTime = 15 * time.Second
+	// uncheckedIdleTime is below the idle timeouts of common servers, so that a request rarely meets a closed connection.
+	uncheckedIdleTime = 15 * time.Second
 )
 
 // endpoint is a server with its idle connections. Requests are written directly and
@@ -58,17 +60,15 @@ func newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, error) {
 	return &endpoint{host: parsed.Host, tlsConfig: tlsConfig}, nil
 }
 
-// acquireConnection returns the most recently used idle connection, or a new one.
+// acquireConnection returns the most recently used idle connection, or a new one. It keeps old connections that are open:
+// a dial costs more than a request, so a burst that had to replace them all would grow by itself (journal/load-generator.md).
 func (e *endpoint) acquireConnection(now, deadline time.Time) (*connection, error) {
-	e.mutex.Lock()
-	if last := len(e.idle) - 1; last >= 0 && now.Sub(e.idle[last].lastUsedTime) < maximumIdleTime {
-		c := e.idle[last]
-		e.idle = e.idle[:last]
-		e.mutex.Unlock()
-		return c, nil
+	for c := e.takeIdleConnection(); c != nil; c = e.takeIdleConnection() {
+		if now.Sub(c.lastUsedTime) < uncheckedIdleTime || isOpen(c.socket) {
+			return c, nil
+		}
+		_ = c.socket.Close()
 	}
-	e.mutex.Unlock()
-	e.closeIdleConnections()
 	dialer := &net.Dialer{Deadline: deadline, KeepAlive: -1}
 	dial := dialer.Dial
 	if e.tlsConfig != nil {
@@ -79,6 +79,29 @@ func (e *endpoint) acquireConnection(now, deadline time.Time) (*connection, erro
 		return nil, err
 	}
 	return &connection{socket: socket, reader: bufio.NewReaderSize(socket, readBufferSize)}, nil
+}
+
+func (e *endpoint) takeIdleConnection() (c *connection) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if last := len(e.idle) - 1; last >= 0 {
+		c, e.idle = e.idle[last], e.idle[:last]
+	}
+	return c
+}
+
+// isOpen reports whether the peer of an idle socket has neither closed it nor sent anything.
+func isOpen(socket net.Conn) bool {
+	if secured, isTLS := socket.(*tls.Conn); isTLS {
+		socket = secured.NetConn()
+	}
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_, _, err = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		})
+	}
+	return errors.Is(err, syscall.EAGAIN)
 }
 
 func (e *endpoint) releaseConnection(c *connection, now time.Time) {
