@@ -13,6 +13,8 @@ const (
 	agingDivisor = 4
 	// maxSealedDivisor is the ratio of all open volumes to the aging ones that one round seals.
 	maxSealedDivisor = 4
+	// The oldest 1/expiringDivisor of a class's volumes are left to their cutoff, and as many more as the class has open volumes.
+	expiringDivisor = 8
 )
 
 // selectAgingVolumes returns open volumes to seal although they are not full. A volume is freed when its
@@ -30,6 +32,29 @@ func selectAgingVolumes(current *clustermap.Map, counts *volumeCounts, activity 
 		}
 	}
 	return aging[:min(len(aging), max(openCount/maxSealedDivisor, 1))]
+}
+
+// deferExpiring removes the candidates that a cutoff will free next. Refreshes empty them in
+// part, so a full cache would otherwise scan its index and copy objects just before it evicts them.
+func deferExpiring(candidates []candidate, current *clustermap.Map, counts *volumeCounts) []candidate {
+	var openCounts [clustermap.ClassCount]int
+	var sealed [clustermap.ClassCount][]clustermap.VolumeID // Oldest first.
+	for index := range current.Volumes {
+		switch volume := &current.Volumes[index]; {
+		case volume.Class < clustermap.ClassExpiring || volume.Class >= clustermap.ClassCount:
+		case volume.State == clustermap.VolumeOpen:
+			openCounts[volume.Class]++
+		case volume.State == clustermap.VolumeSealed && counts.volumes[volume.ID].Lifetime > 0:
+			sealed[volume.Class] = append(sealed[volume.Class], volume.ID)
+		}
+	}
+	isDeferred := map[clustermap.VolumeID]bool{}
+	for class, ids := range sealed {
+		for _, id := range ids[:min(len(ids), openCounts[class]+len(ids)/expiringDivisor)] {
+			isDeferred[id] = current.IsClassInUse(clustermap.VolumeClass(class))
+		}
+	}
+	return slices.DeleteFunc(candidates, func(listed candidate) bool { return isDeferred[listed.volume.ID] })
 }
 
 // deferScan removes the candidates whose scan of the index would free too little for the entries that it reads.

@@ -100,7 +100,7 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 		}
 	}
 	if !space.isShort(current) {
-		candidates = deferScan(candidates, counts, options)
+		candidates = deferScan(deferExpiring(candidates, current, counts), counts, options)
 	}
 	if len(small) > max(minSmallVolumeCount, len(current.Volumes)/smallVolumeShareDivisor) {
 		candidates = append(candidates, small...)

@@ -172,6 +172,23 @@ func TestRuleRemovedDuringScanAbortsNoUpload(t *testing.T) {
 	}
 }
 
+func TestOldestVolumesOfACacheAreLeftToEviction(t *testing.T) {
+	current, _ := newCache(clustermap.BucketLimits{CacheBytes: 5000})
+	counts, activity := &volumeCounts{volumes: map[clustermap.VolumeID]volumeUsage{}, countedAt: hour}, map[clustermap.VolumeID]volumeActivity{}
+	for id := clustermap.VolumeID(1); id <= 11; id++ {
+		current.Volumes = append(current.Volumes, clustermap.Volume{ID: id, State: clustermap.VolumeSealed, Class: clustermap.ClassExpiring})
+		counts.volumes[id], activity[id] = volumeUsage{LiveBytes: 50, Lifetime: hour}, volumeActivity{storedBytes: 100, isMeasured: true}
+	}
+	counts.volumes[1], current.Volumes[10].State = volumeUsage{}, clustermap.VolumeOpen
+	current.Members = make([]clustermap.Member, 1)
+	listCondemned := func() []clustermap.VolumeID {
+		return buildPlan(current, counts, activity, storageSpace{relocatableBytes: 1 << 20}, new(GetDefaultOptions())).condemned
+	}
+	require.Equal(t, []clustermap.VolumeID{1, 4, 5, 6, 7, 8, 9, 10}, listCondemned())
+	current.StorageFull = true
+	require.Len(t, listCondemned(), 10)
+}
+
 func TestRowWithoutLiveBytesKeepsItsVolume(t *testing.T) {
 	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
 		id := c.fillSealedVolume(1)
