@@ -18,8 +18,10 @@ const (
 	// The refreshes stay ahead of eviction by two rounds of growth, within these bounds.
 	minLeadDivisor = 32
 	maxLeadDivisor = 16
-	// Eviction passes no marked object while the cache exceeds its size by less than 1/overshootDivisor.
-	overshootDivisor = 10
+	// Eviction waits for late refreshes while the cache exceeds its size by less than 1/overshootDivisor.
+	// A saturated cache waits only enough to notice when it no longer is.
+	overshootDivisor          = 10
+	saturatedOvershootDivisor = 20
 	// refreshCreditFactor limits the bytes that become due for a refresh, for each byte by which a cache
 	// grows. Otherwise reads alone would make a full cache copy its contents for ever.
 	refreshCreditFactor = 10
@@ -93,10 +95,12 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	required := slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor))
 	// Without growth or credit, no further refresh would start.
 	isIdle := counted.isComplete && history.recordSize(totalBytes, limitBytes) == 0 && history.creditBytes <= 0 && counted.refreshedBefore >= planned.refreshBefore
-	isForced := history.recordWait(counted, required, planned.refreshBefore, current.ClusterTime)
+	isOverdue := history.recordWait(counted, required, planned.refreshBefore, current.ClusterTime)
 	switch {
 	case isIdle || counted.isSpaceShort:
-	case isForced:
+	case history.isSaturated:
+		required = min(required, max(counted.refreshedBefore, slots.FindCutoff(limitBytes+limitBytes/saturatedOvershootDivisor)))
+	case isOverdue:
 		required = min(required, max(counted.refreshedBefore, slots.FindCutoff(limitBytes+limitBytes/overshootDivisor)))
 	default:
 		required = min(required, counted.refreshedBefore)
@@ -126,16 +130,16 @@ func (h *cacheHistory) recordSize(totalBytes, limitBytes int64) (addedBytes int6
 	return addedBytes
 }
 
-// recordWait reports whether the size limit forces eviction to pass marked objects: the refreshes have kept the cutoff below
-// required for maxEvictionDelay, or every object has been refreshed in that wait, and the copies have been read again.
-func (h *cacheHistory) recordWait(counted cacheUsage, required, refreshBefore, now clustermap.ClusterTime) (isForced bool) {
+// recordWait reports whether the refreshes have kept the cutoff below required for maxEvictionDelay.
+// The cache becomes saturated if every object has been refreshed in that wait, and the copies have been read again.
+func (h *cacheHistory) recordWait(counted cacheUsage, required, refreshBefore, now clustermap.ClusterTime) (isOverdue bool) {
 	if required <= counted.refreshedBefore || !h.isWaiting {
 		h.isWaiting, h.waitingSince = required > counted.refreshedBefore, now
 	}
 	if h.advancedBytes > 0 && counted.refreshedBefore >= refreshBefore {
 		h.isSaturated = h.getUnmarkedShare(counted.slots, refreshBefore) < 1.0/refreshCreditFactor && (h.isSaturated || h.advancedFrom >= h.waitingSince)
 	}
-	return h.isSaturated || now > h.waitingSince.Add(maxEvictionDelay)
+	return now > h.waitingSince.Add(maxEvictionDelay)
 }
 
 // getUnmarkedShare returns the share of its bytes that the latest advance, to refreshBefore, has left behind.

@@ -122,7 +122,7 @@ func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.
 // isCovered reports whether a cutoff has passed entry, which a long scan took from an earlier snapshot.
 func (r *relocator) isCovered(entry *metadatarpc.Entry) bool {
 	cutoff, _ := clustermap.GetCutoff(r.Watcher.GetMap(), entry.Bucket, entry.Key)
-	return entry.UploadID == "" && entry.Object.WrittenAt < cutoff
+	return entry.Object.WrittenAt < cutoff && entry.UploadID == ""
 }
 
 // relocatePiece copies piece and replaces the pointer. A copy whose pointer is not committed is garbage for a later round (R17).
