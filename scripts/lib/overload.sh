@@ -17,7 +17,7 @@ list_nodes() { awk -F "'" -v prefix="^${1:-}" '/^name = / && $2 ~ prefix { print
 control_nodes() {
   local node
   for node in "${@:2}"; do
-    GOMEMLIMIT=${MEMORY_LIMIT:-1GiB} GOMAXPROCS=${MAX_PROCS:-2} taskset -c "$server_cpus" chrt --batch 0 \
+    GOMEMLIMIT=${MEMORY_LIMIT:-1GiB} GOMAXPROCS=${MAX_PROCS:-2} taskset -c "$server_cpus" chrt --batch 0 prlimit --data="${MEMORY_CAP:-unlimited}" \
       "$repository/scripts/deploy/host" --binary "${SERVER:-$tenure}" --config "$config" --run-dir "$run_directory" "$1" "$node"
     if [[ $1 == start && -n $has_quota && $node == "$bottleneck_role"-* ]]; then restrict_node "$node"; fi
   done
@@ -42,9 +42,11 @@ restrict_node() {
 # limit_bandwidth gives the traffic to each node of the role a queue of its own, on the loopback device of this network namespace.
 limit_bandwidth() {
   local address class=0
+  # Each connection may queue two packets, so those of the default 64 KiB would add hundreds of milliseconds.
+  ip link set lo mtu 4096 gso_max_size 8192
   tc qdisc add dev lo root handle 1: htb
   for address in $(awk -F "'" -v prefix="^$bottleneck_role-" '/^name = / { name = $2 } /^address = / && name ~ prefix { print $2 }' "$config"); do
-    tc class add dev lo parent 1: classid "1:$((++class))" htb rate "$limit" burst 128k cburst 128k quantum 65536
+    tc class add dev lo parent 1: classid "1:$((++class))" htb rate "$limit" burst 32k cburst 32k quantum 8192
     tc filter add dev lo parent 1: protocol ip u32 match ip dst "${address%:*}" match ip dport "${address#*:}" 0xffff flowid "1:$class"
   done
 }
@@ -105,8 +107,14 @@ wait_until_settled() {
   done
 }
 
+# read_whole_status repeats read_status, for up to 30 s, until it has a map. A saturated backend can delay that.
+read_whole_status() {
+  local deadline=$((SECONDS + 30))
+  until read_status | jq -e 'select(.map_version > 0 and (.shards | length) > 0)' || ((SECONDS > deadline)); do sleep 0.5; done
+}
+
 start_observation() {
-  read_status >"$work_directory/status.json"
+  read_whole_status >"$work_directory/status.json"
   while sleep 1; do du -sm "$work_directory/data" 2>/dev/null || true; done >"$work_directory/disk" &
   disk_sampler_pid=$!
 }
@@ -114,7 +122,7 @@ start_observation() {
 # finish_observation ends a row's line. A lost lease, a kill and a restart each give a metadata server a new incarnation.
 finish_observation() {
   kill "$disk_sampler_pid"
-  read_status | jq -j --slurpfile before "$work_directory/status.json" '
+  read_whole_status | jq -j --slurpfile before "$work_directory/status.json" '
     def list_incarnations: [.nodes[].metadata.incarnation | values];
     " lost_leases=\(($before[0] | list_incarnations) - list_incarnations | length) moved_shards=\([.shards[]? | select(.epoch > $before[0].map_version)] | length)"'
   echo " peak_disk_mib=$(cut -f1 "$work_directory/disk" | sort -n | tail -n 1)"
