@@ -17,16 +17,13 @@ import (
 // The work that counts as one unit of cost, beside the request itself.
 const (
 	bodyBytesPerCost   = 32 << 10
-	listEntriesPerCost = 250
-	// A gateway hashes and copies this many bytes, or merges and formats this many entries, in the time of one small write.
-	bodyBytesPerCPUCost   = 16 << 10
-	listEntriesPerCPUCost = 25
+	listEntriesPerCost = 25
+	// The limit of a listing of parts is usually far above their number.
+	listPartsPerCost = 250
 )
 
 // computeBodyCost covers the part of a body that one permit transfers.
 func computeBodyCost(size int64) int { return 1 + int(min(size, pacedBytes)/bodyBytesPerCost) }
-
-func computeListCost(entryCount int) int { return 1 + entryCount/listEntriesPerCost }
 
 // entrance is where a gateway admits or refuses requests. Each destination that can
 // saturate or stall by itself has its own flow.Gate, so that it delays no request for another.

@@ -89,7 +89,7 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 	if isAdmitted {
 		return g.continueRequest(&write.permit, write.request.Client)
 	}
-	return g.admitRequest(&write.permit, write.request.Client, 1+int(bodyBytes/bodyBytesPerCPUCost))
+	return g.admitRequest(&write.permit, write.request.Client, 1+int(bodyBytes/bodyBytesPerCost))
 }
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).

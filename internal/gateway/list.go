@@ -15,8 +15,8 @@ const maxSkipsPerEntry = 256
 // ListEntries merges one page from all owners. It includes every write that was acknowledged before it began.
 func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, err error) {
 	err = g.runInBucket(input.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
-		permit := &flow.Permit{Destination: g.entrance.listings, Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, Cost: computeListCost(input.Limit)}
-		if err := g.admitRequest(permit, input.Client, 1+input.Limit/listEntriesPerCPUCost); err != nil {
+		permit := &flow.Permit{Destination: g.entrance.listings, Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, Cost: 1 + input.Limit/listEntriesPerCost}
+		if err := g.admitRequest(permit, input.Client, permit.Cost); err != nil {
 			return false, err
 		}
 		defer permit.Release()

@@ -75,7 +75,7 @@ func (g *Gateway) ListParts(input object.LookupInput, uploadID string, afterNumb
 		PartList: &metadatarpc.PartList{UploadID: uploadID, AfterNumber: afterNumber, Limit: limit}, Client: input.Client, Authorization: input.Authorization,
 	}
 	if limit > 0 { // Without parts, the call is a step of a write.
-		request.Permit = &flow.Permit{Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, Cost: computeListCost(limit)}
+		request.Permit = &flow.Permit{Tenant: flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, Cost: 1 + limit/listPartsPerCost}
 	}
 	reply, err := g.callOwner(input.Name, request)
 	if err == nil {

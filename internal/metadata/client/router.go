@@ -14,6 +14,8 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -98,6 +100,9 @@ func (r *Router) deliverRequest(request *metadatarpc.Request, deadline time.Dura
 	}
 	d.request, d.shards, d.deadline, d.failure = request, append(d.shards, shards...), deadline, errNotSent
 	reply, err := d.run()
+	if errors.Is(err, flow.ErrRefused) {
+		err = object.ErrOverloaded
+	}
 	// The signal of an abandoned attempt, or one that no wait consumed, would wake the next request. That is harmless,
 	// but the simulator would then depend on what the pool keeps.
 	if d.signal.Wait(0); len(d.attempts) == 0 {

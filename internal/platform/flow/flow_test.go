@@ -213,6 +213,15 @@ func TestTenantBelowItsShareIsNotRefusedForAFloodAtAnotherGate(t *testing.T) {
 	})
 }
 
+func TestWindowGrowsForCostsAboveItsSize(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		const cost = 41
+		m.baseLatency = 50 * time.Millisecond
+		r := m.offerLoad(0.7/cost, 10*time.Second, m.newSender(flow.Tenant{}, cost))
+		require.Zero(t, r.refusalCount)
+	})
+}
+
 func TestStallIsNotOverload(t *testing.T) {
 	runModel(t, 2, func(m *model) {
 		m.Schedule(time.Second, func() { m.busyUntil = m.Now() + 3*time.Second })
@@ -288,6 +297,24 @@ func TestResumedBacklogIsServedByTenant(t *testing.T) {
 		resume(lightTenants["access key"])
 		require.Less(t, m.Now()-start, flow.TargetLatency)
 		m.Sleep(holdTimeout)
+	})
+}
+
+func TestResumedBacklogIsRefusedDuringItsTenantsOverload(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		m.Go(func() { m.offerLoad(3, 5*time.Second, m.newSender(heavyTenant, 1)) })
+		backlog := m.offerLoad(100, 50*time.Millisecond, func() error {
+			permit := flow.Permit{Destination: m.gates[0], Tenant: heavyTenant, Cost: 1}
+			defer permit.Release()
+			err := permit.Resume(m.runtime.Now() + holdTimeout)
+			if err == nil {
+				m.execute(1)
+			}
+			return err
+		})
+		m.Sleep(3 * time.Second)
+		require.Positive(t, backlog.refusalCount)
+		require.Zero(t, backlog.pendingCount)
 	})
 }
 

@@ -123,7 +123,7 @@ func (g *Gate) addWaiter(permit *Permit, kind entryKind) *waiter {
 	g.waitingCost += permit.Cost
 	added.share.addWaitingCost(permit.Cost)
 	if kind == entryStarting && added.share.isOverloaded && float64(g.waitingCost) > overloadQueueWindows*g.window.size {
-		g.finishWaiter(added.queue.Front().Value.(*waiter), ErrRefused)
+		g.refuseWaiter(added.queue.Front().Value.(*waiter))
 	}
 	return added
 }
@@ -195,7 +195,19 @@ func (g *Gate) refuseExpiredWaiters() {
 		if !g.trend.shouldRefuse(g.progressTime, oldest.arrivedAt) {
 			return
 		}
-		oldest.share.isOverloaded = true
-		g.finishWaiter(oldest, ErrRefused)
+		g.refuseWaiter(oldest)
 	}
+}
+
+// refuseWaiter also refuses the tenant's backlog from a handoff, for which an overload leaves no capacity.
+func (g *Gate) refuseWaiter(refused *waiter) {
+	refused.share.isOverloaded = true
+	if g.finishWaiter(refused, ErrRefused); g.resumed.waitingCost == 0 {
+		return
+	}
+	leaf := g.resumed.findLeaf(refused.permit.Tenant)
+	for oldest := leaf.continuing.Front(); oldest != nil && g.progressTime-oldest.Value.(*waiter).arrivedAt >= maxBurstWait; oldest = leaf.continuing.Front() {
+		g.finishWaiter(oldest.Value.(*waiter), ErrRefused)
+	}
+	leaf.addWaitingCost(0) // It removes a leaf that findLeaf has just created.
 }

@@ -38,7 +38,8 @@ func (p *Permit) Continue(deadline time.Duration) error {
 	return p.Destination.FindGate().acquire(p, entryContinuing, deadline)
 }
 
-// Resume takes a suspended permit again, at the destination's current Gate. It is never refused, and does nothing while the permit is held.
+// Resume takes a suspended permit again, at the destination's current Gate. It does nothing while the permit
+// is held, and returns ErrRefused only while the tenant's new requests are refused.
 func (p *Permit) Resume(deadline time.Duration) error {
 	if p == nil || p.gate != nil {
 		return nil
