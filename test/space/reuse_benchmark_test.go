@@ -115,13 +115,15 @@ func BenchmarkReuse(b *testing.B) {
 			} else {
 				c.startLoad(ctx, time.Second/objectCount/2, func(int) { c.readObject(fmt.Sprint("cold/", rand.Int64N(c.createdCount.Load()+1))) })
 			}
-			var highestCount float64
-			for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
-				highestCount = max(highestCount, c.countObjects())
+			var highestCounts [2]float64 // Of each half of the run.
+			for start := time.Now(); ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
+				half := min(2*time.Since(start) / *runDuration, 1)
+				highestCounts[half] = max(highestCounts[half], c.countObjects())
 			}
 			c.tasks.Wait()
 			b.ReportMetric(float64(c.missCount.Load()), "misses")
-			b.ReportMetric(highestCount/objectCount, "highest/size")
+			b.ReportMetric(max(highestCounts[0], highestCounts[1])/objectCount, "highest/size")
+			b.ReportMetric(highestCounts[1]/objectCount, "highest-in-second-half/size")
 			b.ReportMetric(float64(c.createdCount.Load())/runDuration.Seconds(), "creates/s")
 			b.ReportMetric(float64(c.readCount.Load())/runDuration.Seconds(), "reads/s")
 			for _, cause := range []string{"refreshed", "relocated"} {

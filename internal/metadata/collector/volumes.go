@@ -41,7 +41,7 @@ func startVolumePlanner(shared *environment) {
 	p.wakeRemoval = sched.RunPeriodically(p.ctx, p.Endpoint.Runtime, p.options.Interval, p.removeVolumes)
 	reportUsage.Handle(p.Endpoint, p.handleUsageReport)
 	reportUploads.Handle(p.Endpoint, p.handleUploadReport)
-	sched.RunPeriodically(p.ctx, p.Endpoint.Runtime, p.options.Interval, p.runRound)
+	notifyOnChange(p.Watcher, getControllerID, sched.RunPeriodically(p.ctx, p.Endpoint.Runtime, p.options.Interval, p.runRound))
 }
 
 func (p *volumePlanner) handleUsageReport(report *usageReport) (*usageReply, error) {
@@ -196,8 +196,10 @@ func (p *volumePlanner) updateActivity(current *clustermap.Map, sizes map[cluste
 			observed.firstActive = current.ClusterTime
 		}
 		hasGrown := storedBytes > observed.storedBytes && (observed.isMeasured || volume.State == clustermap.VolumeOpen && volume.StateSince >= p.startedAt)
-		if hasGrown || uploadVolumes[volume.ID] {
+		if hasGrown && volume.State == clustermap.VolumeOpen || uploadVolumes[volume.ID] {
 			observed.lastActive = current.ClusterTime
+		} else if hasGrown { // It grew before its seal.
+			observed.lastActive = max(observed.lastActive, volume.StateSince)
 		}
 		observed.storedBytes, observed.isMeasured = max(observed.storedBytes, storedBytes), observed.isMeasured || isListed
 		updated[volume.ID] = observed
