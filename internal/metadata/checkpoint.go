@@ -3,7 +3,6 @@ package metadata
 import (
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -13,10 +12,6 @@ import (
 )
 
 const (
-	shardsPerFlushWorker = 16
-	// A round of flushes writes at flushRateFactor times the rate at which the log grew, and at least minFlushBytesPerSecond.
-	flushRateFactor        = 2
-	minFlushBytesPerSecond = 4 << 20
 	// unflushedLimitFactor is the multiple of FlushBytes above which writes are admitted only as fast as flushes proceed.
 	unflushedLimitFactor = 8
 	// garbageIntervalFactor is the multiple of MaintenanceInterval between collections of index garbage.
@@ -90,8 +85,7 @@ func (s *shard) checkpointIfServing(throttle *sched.Throttle) error {
 // loops, so that a long merge never delays the truncation of the log.
 func (o *owner) startMaintenance() {
 	runtime, interval := o.Endpoint.Runtime, o.options.MaintenanceInterval
-	flushes := &flushSchedule{owner: o, startedAt: runtime.Now()}
-	sched.RunPeriodically(o.ctx, runtime, interval, flushes.flushIfDue)
+	sched.RunPeriodically(o.ctx, runtime, interval, newFlushSchedule(o).flushDueShards)
 	sched.RunPeriodically(o.ctx, runtime, garbageIntervalFactor*interval, o.trimCaches)
 	o.startShardTask(interval, (*shard).startMerge)
 	o.startShardTask(garbageIntervalFactor*interval, func(target *shard) {
@@ -170,38 +164,4 @@ func (o *owner) getUnflushedBytes() uint64 {
 
 func (o *owner) isBehindOnFlushes() bool {
 	return o.getUnflushedBytes() > unflushedLimitFactor*o.options.FlushBytes
-}
-
-// flushSchedule holds the start of the last complete flush of all shards.
-type flushSchedule struct {
-	owner     *owner
-	startedAt time.Duration
-	sequence  uint64
-}
-
-// flushIfDue flushes all shards once the log has reached a limit, and otherwise those that need sealed logs.
-func (f *flushSchedule) flushIfDue() {
-	o := f.owner
-	o.updateFlushedBytes()
-	now, statistics := o.Endpoint.Runtime.Now(), o.log.GetStatistics()
-	shards := o.listServingShards()
-	isDue := o.getUnflushedBytes() >= o.options.FlushBytes || statistics.CommittedSequence-f.sequence >= o.options.FlushBatches ||
-		now-f.startedAt >= o.options.FlushInterval
-	if !isDue {
-		shards = slices.DeleteFunc(shards, func(target *shard) bool { return !target.needsSealedLogs.Load() })
-	}
-	// A burst of flushes fills the backend's disk queue, and delays commits. See journal/tail-latency.md.
-	logBytesPerSecond := float64(o.getUnflushedBytes()) / max(now-f.startedAt, o.options.MaintenanceInterval).Seconds()
-	throttle := sched.NewThrottle(o.Endpoint.Runtime, max(minFlushBytesPerSecond, int64(flushRateFactor*logBytesPerSecond)))
-	err := sched.RunParallel(o.Endpoint.Runtime, len(shards), 1+len(shards)/shardsPerFlushWorker, func(position int) error {
-		if o.getUnflushedBytes() >= 2*o.options.FlushBytes {
-			return shards[position].checkpointIfServing(nil)
-		}
-		return shards[position].checkpointIfServing(throttle)
-	})
-	if err == nil && isDue {
-		f.startedAt, f.sequence = now, statistics.CommittedSequence
-	} else if err != nil && o.ctx.Err() == nil {
-		o.logFailure("flushing a shard failed", err)
-	}
 }

@@ -27,7 +27,7 @@ type Options struct {
 	// RequestAgeLimit is the longest time from a request's arrival at a gateway to
 	// its decision. Outcomes are kept for RetryWindow plus this margin (R16). The map's value takes precedence.
 	RequestAgeLimit time.Duration
-	// All shards are flushed after FlushBytes of log, FlushBatches batches or
+	// Each shard is flushed once in FlushBytes of log, FlushBatches batches or
 	// FlushInterval. The first two bound the replay time of a takeover. The last does so on a slow
 	// server, since a replay takes about a quarter of the CPU time of the decisions.
 	FlushBytes    uint64

@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/commitlog"
@@ -57,6 +58,8 @@ type shard struct {
 	flushedBytes atomic.Uint64
 	// needsSealedLogs is set while the committed checkpoint inherits decisions from sealed logs (R10).
 	needsSealedLogs atomic.Bool
+	// flushedAt is when the last periodic flush started, or the shard was assigned. It belongs to the flushSchedule.
+	flushedAt time.Duration
 	// merging is set while a merge is running.
 	merging atomic.Bool
 	// usage is replaced only before state leaves stateOpening.
@@ -81,7 +84,7 @@ type shard struct {
 
 func newShard(owner *owner, id clustermap.ShardID, epoch clustermap.Version) *shard {
 	created := &shard{
-		owner: owner, id: id, epoch: epoch,
+		owner: owner, id: id, epoch: epoch, flushedAt: owner.Endpoint.Runtime.Now(),
 		checkpointLock: sched.NewSemaphore(owner.Endpoint.Runtime, 1), keyQueues: map[uint64][]submission{},
 	}
 	created.transaction.shard = created

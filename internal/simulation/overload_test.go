@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -21,7 +22,8 @@ func runLimitedCluster(t *testing.T, gatewayCount int, bottleneck roleName, body
 		GatewayCount: gatewayCount, MetadataCount: 3, StorageCount: 4, BackendCount: 3,
 	}
 	scenario.Options.Controller.ShardCount = 12
-	scenario.Options.Metadata.FlushInterval = 30 * time.Second // measureCapacity includes no flush, so no later phase may have one.
+	// measureCapacity includes no flush, so no later phase may have one.
+	scenario.Options.Metadata.FlushInterval, scenario.Options.Metadata.FlushBatches = time.Hour, math.MaxUint64
 	var clients *workload
 	require.NoError(t, simulator.Run(*firstSeed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		c := startCluster(s, scenario, newLogger(s, getLogOutput()))
