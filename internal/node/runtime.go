@@ -31,8 +31,11 @@ func takeCores(settings *config.Config, self config.Node, logger *slog.Logger) c
 	plan := cores.Plan{ProcessorCount: cmp.Or(self.MaxProcs, max(runtime.GOMAXPROCS(0), 2))}
 	if os.Getenv("GOMAXPROCS") != "" {
 		plan.ProcessorCount = runtime.GOMAXPROCS(0)
-	} else if shared := cores.ListSharedCores(); shared != nil && self.MaxProcs == 0 {
+	} else if shared := cores.ListSharedCores(); shared != nil && self.MaxProcs == 0 && len(neighbors) > 1 {
 		plan = cores.ComputePlan(neighbors, self, shared)
+	} else if self.Role == config.RoleMetadata && self.MaxProcs == 0 && runtime.GOMAXPROCS(0) == runtime.NumCPU() {
+		// Background work needs a tenth of an owner's time, so each core gets a loop. See journal/owner-loops.md.
+		plan.ProcessorCount = runtime.NumCPU() + 1
 	}
 	runtime.GOMAXPROCS(plan.ProcessorCount)
 	var err error
