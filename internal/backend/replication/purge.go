@@ -8,6 +8,13 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+const (
+	// Each page of a purge is followed by a pause of purgePauseFactor times its duration, and at most maxPurgePause.
+	// The replicas purge at the same moment, so at full speed they would double the latency of log puts.
+	purgePauseFactor = 4
+	maxPurgePause    = 25 * time.Millisecond
+)
+
 // peerProgress is what a replica knows about one peer of a group.
 type peerProgress struct {
 	// Tombstones from before mergedUntil suppress no value on the peer.
@@ -35,8 +42,10 @@ func (s *Server) purgeTombstones(set *replicaSet, replica *group) error {
 		})
 	}
 	for start := ""; ; {
+		startTime := s.endpoint.Runtime.Now()
 		nextStart, purgedCount, err := s.purgePage(replica, start, isPurgeable)
 		s.counters.purgedTombstoneCount.Add(int64(purgedCount))
+		s.endpoint.Runtime.Sleep(min(purgePauseFactor*(s.endpoint.Runtime.Now()-startTime), maxPurgePause))
 		if start = nextStart; start == "" || err != nil {
 			return err
 		}
