@@ -36,12 +36,12 @@ func (f *extentFile) writeStaged(offset int64, buffers [][]byte) error {
 	for _, data := range buffers {
 		size += len(data)
 	}
-	page := stagingPages.acquirePage(size)
-	if page == nil {
+	pool := findStagingPool(size)
+	staged := pool.acquireBuffer()
+	if staged == nil {
 		return f.file.Write(offset, buffers...)
 	}
-	defer stagingPages.releasePage(page)
-	staged := page[:0]
+	defer pool.releaseBuffer(staged)
 	for _, data := range buffers {
 		staged = append(staged, data...)
 	}

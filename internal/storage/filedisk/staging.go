@@ -1,6 +1,7 @@
 package filedisk
 
 import (
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -14,51 +15,61 @@ const (
 	maxStagingPageCount = 32
 )
 
-// stagingPool holds huge pages, through which large direct writes pass. A device takes one descriptor
+// stagingPool holds equal parts of huge pages, through which large direct writes pass. A device takes one descriptor
 // for each physically contiguous range, so a write of 500 KB from ordinary pages needs up to 125. Two of
 // those fill a virtual disk's queue, which halves its bandwidth and delays every sync. See journal/tail-latency.md.
 type stagingPool struct {
+	bufferBytes int
+
 	mutex     sync.Mutex
 	free      [][]byte
 	pageCount int
 	isGrowing bool
 }
 
-// stagingPages belongs to the process, and its pages are never unmapped.
-var stagingPages stagingPool
+// stagingPools belongs to the process, and its pages are never unmapped. Small appends share a page, since each new one is costly.
+var stagingPools = [...]stagingPool{{bufferBytes: hugePageBytes / 4}, {bufferBytes: hugePageBytes}}
 
-// acquirePage returns nil if size does not suit a huge page, or if none is available.
-func (p *stagingPool) acquirePage(size int) (page []byte) {
-	if size < minStagedBytes || size > hugePageBytes {
+// findStagingPool returns nil if size does not suit a huge page.
+func findStagingPool(size int) *stagingPool {
+	for index := range stagingPools {
+		if size >= minStagedBytes && size <= stagingPools[index].bufferBytes {
+			return &stagingPools[index]
+		}
+	}
+	return nil
+}
+
+// acquireBuffer returns an empty buffer, or nil if p is nil or has none.
+func (p *stagingPool) acquireBuffer() (acquired []byte) {
+	if p == nil {
 		return nil
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if last := len(p.free) - 1; last >= 0 {
-		page, p.free = p.free[last], p.free[:last]
+		acquired, p.free = p.free[last], p.free[:last]
 	} else if p.pageCount < maxStagingPageCount && !p.isGrowing {
 		p.pageCount, p.isGrowing = p.pageCount+1, true
 		go p.addPage()
 	}
-	return page
+	return acquired[:0]
 }
 
-// addPage runs in a goroutine, since the fault of a huge page takes several milliseconds in a virtual machine. On the
+// addPage runs in a goroutine, since the fault of a huge page takes 5 to 35 ms in a virtual machine. On the
 // event loop it would delay the writes in progress, so that each of the next would need a new page too.
 func (p *stagingPool) addPage() {
 	page := mapHugePage()
 	clear(page)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isGrowing = false; page != nil {
-		p.free = append(p.free, page)
-	}
+	p.free, p.isGrowing = slices.AppendSeq(p.free, slices.Chunk(page, p.bufferBytes)), false
 }
 
-func (p *stagingPool) releasePage(page []byte) {
+func (p *stagingPool) releaseBuffer(released []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.free = append(p.free, page)
+	p.free = append(p.free, released)
 }
 
 // mapHugePage returns nil if no memory can be mapped. A kernel without huge pages supplies ordinary ones.
