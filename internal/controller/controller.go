@@ -108,7 +108,7 @@ func serveOwner(endpoint rpc.Endpoint, owner Owner) {
 // runCampaign runs an election and, if it is won, the whole term. known is the newest map, or nil.
 func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map) campaignResult {
 	logger, self, startedAt := c.dependencies.Logger, c.detector.getSelf(), c.runtime.Now()
-	writer, err := mapstore.Elect(c.dependencies.Backend, self, known)
+	writer, err := mapstore.Elect(c.runtime, c.dependencies.Backend, self, known)
 	if err != nil {
 		logger.Warn("election failed", "error", err)
 		return campaignResult{}

@@ -185,7 +185,7 @@ func (c *cluster) getStatus() *controllerrpc.Status {
 func (c *cluster) getMap() *clustermap.Map {
 	for {
 		// A listed map reads absent while its put is in flight.
-		loaded, err := mapstore.LoadMap(c.backend.Connect(c.observer), c.newest)
+		loaded, err := mapstore.LoadMap(c.observer, c.backend.Connect(c.observer), c.newest)
 		if errors.Is(err, mapstore.ErrNoMap) {
 			return new(clustermap.Map)
 		}

@@ -45,7 +45,7 @@ func BenchmarkVolumeChange(b *testing.B) {
 			return &draft.Map
 		}
 		store := backendtest.NewMemory()
-		writer, err := Elect(store, 1, nil)
+		writer, err := Elect(inlineRuntime{}, store, 1, nil)
 		require.NoError(b, err)
 		require.NoError(b, writer.Commit(base))
 		require.NoError(b, writer.Commit(draftNext()))
@@ -63,7 +63,7 @@ func BenchmarkVolumeChange(b *testing.B) {
 		})
 		b.Run(fmt.Sprintf("read-delta/volumes=%d", volumeCount), func(b *testing.B) {
 			for b.Loop() {
-				_, err := LoadMap(store, base)
+				_, err := LoadMap(inlineRuntime{}, store, base)
 				require.NoError(b, err)
 			}
 		})

@@ -51,7 +51,7 @@ func newMapAtLimits() *clustermap.Map {
 }
 
 func requireLoadedMap(t *testing.T, store backend.Backend, expected *clustermap.Map) {
-	loaded, err := LoadMap(store, nil)
+	loaded, err := LoadMap(inlineRuntime{}, store, nil)
 	require.NoError(t, err)
 	require.True(t, reflect.DeepEqual(expected, loaded), "the loaded map of version=%d differs from the committed one", loaded.Version)
 }
@@ -65,7 +65,7 @@ func TestMapAtEveryLimitIsCommittedAdoptedAndCompacted(t *testing.T) {
 	require.NoError(t, writer.Commit(largest))
 	requireLoadedMap(t, store, largest)
 
-	writer, err = Elect(store, 2, nil)
+	writer, err = Elect(inlineRuntime{}, store, 2, nil)
 	require.NoError(t, err)
 	for range 3 * snapshotInterval {
 		next := *writer.GetBase()
@@ -80,7 +80,7 @@ func TestMapAtEveryLimitIsCommittedAdoptedAndCompacted(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, keys[len(keys)-1], formatVersionKey(partPrefix, snapshotInterval))
 	require.NoError(t, store.Put(getPartition(), keys[0], []byte("damaged")))
-	_, err = LoadMap(store, nil)
+	_, err = LoadMap(inlineRuntime{}, store, nil)
 	require.ErrorContains(t, err, "decode key")
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +12,16 @@ import (
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/sched"
+	"tenure/internal/simulation/simulator"
 )
+
+// inlineRuntime runs the tasks of sched.RunParallel in sequence, so that a test decides the order of the reads.
+type inlineRuntime struct{ sched.Runtime }
+
+func (inlineRuntime) Go(task func()) { task() }
+
+func (inlineRuntime) NewSignal() sched.Signal { return sched.NewSystem().NewSignal() }
 
 // interceptedStore calls beforeGet, which makes the key absent by returning false.
 type interceptedStore struct {
@@ -38,7 +48,7 @@ func commitBuckets(t *testing.T, writer *Writer, count int) *clustermap.Map {
 
 func electWriter(t *testing.T) (backend.Backend, *Writer) {
 	store := backendtest.NewMemory()
-	writer, err := Elect(store, 1, nil)
+	writer, err := Elect(inlineRuntime{}, store, 1, nil)
 	require.NoError(t, err)
 	return store, writer
 }
@@ -55,7 +65,7 @@ func TestReaderSkipsKeysWhosePutIsInProgress(t *testing.T) {
 	}
 	for prefix, expected := range map[string]clustermap.Version{mapPrefix: newest - 1, snapshotPrefix: newest} {
 		for _, start := range []*clustermap.Map{nil, known} {
-			loaded, err := LoadMap(hideVersion(prefix), start)
+			loaded, err := LoadMap(inlineRuntime{}, hideVersion(prefix), start)
 			require.NoError(t, err, prefix)
 			require.Equal(t, expected, loaded.Version, prefix)
 			require.Len(t, loaded.Buckets, int(expected))
@@ -73,7 +83,7 @@ func TestReaderThatCompactionOvertakesReturnsNoOlderMap(t *testing.T) {
 				known = nil
 			}
 			minimum, getCount := commitBuckets(t, writer, 3).Version, 0
-			loaded, err := LoadMap(interceptedStore{store, func(string) bool {
+			loaded, err := LoadMap(inlineRuntime{}, interceptedStore{store, func(string) bool {
 				if getCount++; getCount == pausedGetIndex+1 {
 					commitBuckets(t, writer, 2*retainedVersionCount)
 				}
@@ -83,6 +93,21 @@ func TestReaderThatCompactionOvertakesReturnsNoOlderMap(t *testing.T) {
 			require.GreaterOrEqual(t, loaded.Version, minimum)
 		}
 	}
+}
+
+func TestNewReaderNeedsFewRoundTrips(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	store, writer := electWriter(t)
+	expected := commitBuckets(t, writer, 2*snapshotInterval-1)
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		loaded, err := LoadMap(s.StartProcess("reader"), interceptedStore{store, func(string) bool {
+			s.Sleep(roundTrip)
+			return true
+		}}, nil)
+		require.NoError(t, err)
+		require.Equal(t, listAncestry(expected), listAncestry(loaded))
+		require.Less(t, s.Now(), 7*roundTrip)
+	}))
 }
 
 func TestReaderAcceptsEachSupportedFormatVersion(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 	// snapshotInterval is the number of versions between snapshots.
 	snapshotInterval = 128
 	loadAttemptCount = 3
+	// readConcurrency is the number of records that are read at once. On a saturated backend each round trip takes over 100 ms.
+	readConcurrency = 32
 )
 
 // ErrNoMap reports that no map has been published yet.
@@ -135,7 +138,7 @@ func findPresentKey(store backend.Backend, prefix, after string, read func(key s
 
 // resolveRecord returns the map that record leads to. known is a published map
 // (or the map at version 0) whose version is not above the record's.
-func resolveRecord(store backend.Backend, known *clustermap.Map, record clustermap.Deltas) (*clustermap.Map, error) {
+func resolveRecord(runtime sched.Runtime, store backend.Backend, known *clustermap.Map, record clustermap.Deltas) (*clustermap.Map, error) {
 	target := record[len(record)-1].Version
 	// Records are collected only up to an older snapshot than the newest, so a short chain is intact.
 	if target-known.Version > snapshotInterval {
@@ -156,11 +159,19 @@ func resolveRecord(store backend.Backend, known *clustermap.Map, record clusterm
 	}
 	records := []clustermap.Deltas{record}
 	for base := record[0].Version - 1; base > known.Version; {
-		parent, err := readRecord(store, formatVersionKey(mapPrefix, base))
-		if err != nil {
-			return nil, err
+		// The versions below base are read at once, although the chain skips those that were never published.
+		highest, count := base, min(int(base-known.Version), readConcurrency)
+		parents, errs := make([]clustermap.Deltas, count), make([]error, count)
+		_ = sched.RunParallel(runtime, count, count, func(index int) error {
+			parents[index], errs[index] = readRecord(store, formatVersionKey(mapPrefix, highest-clustermap.Version(index)))
+			return nil
+		})
+		for index := 0; index < count; index = int(highest - base) {
+			if errs[index] != nil {
+				return nil, errs[index]
+			}
+			records, base = append(records, parents[index]), parents[index][0].Version-1
 		}
-		records, base = append(records, parent), parent[0].Version-1
 	}
 	slices.Reverse(records)
 	return known.ApplyDeltas(slices.Concat(records...))
@@ -168,26 +179,26 @@ func resolveRecord(store backend.Backend, known *clustermap.Map, record clusterm
 
 // LoadMap returns a map at least as new as every map that was published before the call, reading only what known lacks.
 // known may be nil. It returns ErrNoMap if there is none.
-func LoadMap(store backend.Backend, known *clustermap.Map) (loaded *clustermap.Map, err error) {
+func LoadMap(runtime sched.Runtime, store backend.Backend, known *clustermap.Map) (loaded *clustermap.Map, err error) {
 	if known == nil {
 		known = new(clustermap.Map)
 	}
 	// Compact can delete what a slow reader needs. The next attempt starts from the snapshot that replaced it.
 	for range loadAttemptCount {
-		if loaded, err = loadNewestMap(store, known); !errors.Is(err, backend.ErrMissing) {
+		if loaded, err = loadNewestMap(runtime, store, known); !errors.Is(err, backend.ErrMissing) {
 			break
 		}
 	}
 	return loaded, err
 }
 
-func loadNewestMap(store backend.Backend, known *clustermap.Map) (*clustermap.Map, error) {
+func loadNewestMap(runtime sched.Runtime, store backend.Backend, known *clustermap.Map) (*clustermap.Map, error) {
 	record, err := readNewestRecord(store, known.Version)
 	switch {
 	case err != nil:
 		return nil, err
 	case record != nil:
-		return resolveRecord(store, known, record)
+		return resolveRecord(runtime, store, known, record)
 	case known.Version == 0:
 		return nil, ErrNoMap
 	}

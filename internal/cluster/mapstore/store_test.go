@@ -36,8 +36,8 @@ func listAncestry(current *clustermap.Map) (names []string) {
 // runCandidate campaigns and commits until end, and passes each published map to record.
 func runCandidate(s *simulator.Simulator, store backend.Backend, id clustermap.IncarnationID, end time.Duration, record func(*clustermap.Map)) {
 	for s.Now() < end {
-		known, _ := LoadMap(store, nil)
-		writer, err := Elect(store, id, known)
+		known, _ := LoadMap(inlineRuntime{}, store, nil)
+		writer, err := Elect(inlineRuntime{}, store, id, known)
 		for err == nil && s.Now() < end {
 			var next *clustermap.Map
 			if next, err = commitBucket(writer, fmt.Sprintf("%x", s.GetRandom().Uint64())); err == nil {
@@ -99,27 +99,27 @@ func TestPublishedMapsFormOneChainUnderDuelingCandidates(t *testing.T) {
 
 func TestDeposedWriterPublishesNothing(t *testing.T) {
 	store := backendtest.NewMemory()
-	first, err := Elect(store, 1, nil)
+	first, err := Elect(inlineRuntime{}, store, 1, nil)
 	require.NoError(t, err)
-	_, err = Elect(store, 2, nil)
+	_, err = Elect(inlineRuntime{}, store, 2, nil)
 	require.NoError(t, err)
 	_, err = commitBucket(first, "uncommitted")
 	require.ErrorIs(t, err, ErrDeposed)
-	_, err = LoadMap(store, nil)
+	_, err = LoadMap(inlineRuntime{}, store, nil)
 	require.ErrorIs(t, err, ErrNoMap)
 
-	third, err := Elect(store, 3, nil)
+	third, err := Elect(inlineRuntime{}, store, 3, nil)
 	require.NoError(t, err)
 	_, err = commitBucket(third, "committed")
 	require.NoError(t, err)
-	loaded, err := LoadMap(store, nil)
+	loaded, err := LoadMap(inlineRuntime{}, store, nil)
 	require.NoError(t, err)
 	require.Equal(t, []string{"uncommitted", "committed"}, listAncestry(loaded), "version 1 is a gap")
 }
 
 func TestCompactionBoundsKeysAndStrandsNoReader(t *testing.T) {
 	store := backendtest.NewMemory()
-	writer, err := Elect(store, 1, nil)
+	writer, err := Elect(inlineRuntime{}, store, 1, nil)
 	require.NoError(t, err)
 	history := []*clustermap.Map{nil}
 	for index := range 8 * snapshotInterval {
@@ -130,7 +130,7 @@ func TestCompactionBoundsKeysAndStrandsNoReader(t *testing.T) {
 		history = append(history, next)
 	}
 	for _, known := range history {
-		loaded, err := LoadMap(store, known)
+		loaded, err := LoadMap(inlineRuntime{}, store, known)
 		require.NoError(t, err)
 		require.True(t, slices.Equal(listAncestry(writer.GetBase()), listAncestry(loaded)))
 	}
@@ -138,7 +138,7 @@ func TestCompactionBoundsKeysAndStrandsNoReader(t *testing.T) {
 
 func TestDamagedRecordIsAnError(t *testing.T) {
 	store := backendtest.NewMemory()
-	writer, err := Elect(store, 1, nil)
+	writer, err := Elect(inlineRuntime{}, store, 1, nil)
 	require.NoError(t, err)
 	for _, name := range []string{"first", "second"} {
 		_, err = commitBucket(writer, name)
@@ -146,10 +146,10 @@ func TestDamagedRecordIsAnError(t *testing.T) {
 	}
 	key := formatVersionKey(mapPrefix, 1)
 	require.NoError(t, store.Put(getPartition(), key, []byte("not an envelope")))
-	_, err = LoadMap(store, nil)
+	_, err = LoadMap(inlineRuntime{}, store, nil)
 	require.ErrorIs(t, err, envelope.ErrCorrupt)
 	require.NoError(t, store.Delete(getPartition(), key))
-	_, err = LoadMap(store, nil)
+	_, err = LoadMap(inlineRuntime{}, store, nil)
 	require.ErrorIs(t, err, backend.ErrMissing)
 }
 
@@ -160,7 +160,7 @@ func TestWatcherSharesAndLimitsReads(t *testing.T) {
 		watcher := NewWatcher(t.Context(), process, store, GetDefaultOptions(), slog.New(slog.DiscardHandler))
 		_, err := watcher.Refresh()
 		require.ErrorIs(t, err, ErrNoMap)
-		writer, err := Elect(store, 1, nil)
+		writer, err := Elect(inlineRuntime{}, store, 1, nil)
 		require.NoError(t, err)
 		_, err = commitBucket(writer, "bucket")
 		require.NoError(t, err)
@@ -201,7 +201,7 @@ func FuzzLoadMap(f *testing.F) {
 		value, store := envelope.Wrap(formatVersion, payload), backendtest.NewMemory()
 		_ = decodeValue(value, new(clustermap.Map))
 		require.NoError(t, store.Put(getPartition(), formatVersionKey(mapPrefix, 1), value))
-		if loaded, err := LoadMap(store, nil); err == nil {
+		if loaded, err := LoadMap(inlineRuntime{}, store, nil); err == nil {
 			require.EqualValues(t, 1, loaded.Version)
 			require.NotEmpty(t, loaded.Shards)
 		}

@@ -129,7 +129,7 @@ func (w *Watcher) readNewestMap() {
 	w.startedCount++
 	w.mutex.Unlock()
 	known, startedAt := w.GetMap(), w.runtime.Now()
-	loaded, err := LoadMap(w.store, known)
+	loaded, err := LoadMap(w.runtime, w.store, known)
 	if err == nil && loaded != known {
 		w.current.Store(loaded)
 		w.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -37,7 +38,7 @@ type Writer struct {
 
 // Elect puts a ballot above all listed ones and adopts the highest proposal
 // (R12). known is a published map or nil. The caller leads only once Commit has succeeded.
-func Elect(store backend.Backend, candidate clustermap.IncarnationID, known *clustermap.Map) (*Writer, error) {
+func Elect(runtime sched.Runtime, store backend.Backend, candidate clustermap.IncarnationID, known *clustermap.Map) (*Writer, error) {
 	counter, _, err := ReadHighestBallot(store)
 	if err != nil {
 		return nil, err
@@ -50,7 +51,7 @@ func Elect(store backend.Backend, candidate clustermap.IncarnationID, known *clu
 	if known != nil {
 		writer.current = known
 	}
-	if err := writer.adoptHighestProposal(); err != nil {
+	if err := writer.adoptHighestProposal(runtime); err != nil {
 		return nil, fmt.Errorf("adopt the highest proposal: %w", err)
 	}
 	return writer, nil
@@ -68,7 +69,7 @@ func ReadHighestBallot(store backend.Backend) (counter uint64, candidate cluster
 	return counter, clustermap.IncarnationID(incarnation), errors.Join(counterErr, err)
 }
 
-func (w *Writer) adoptHighestProposal() error {
+func (w *Writer) adoptHighestProposal(runtime sched.Runtime) error {
 	proposal, err := listFirstKey(w.store, proposalPrefix)
 	if err != nil {
 		return err
@@ -84,7 +85,7 @@ func (w *Writer) adoptHighestProposal() error {
 	if proposal == "" || w.unpublished[len(w.unpublished)-1].Version < w.current.Version {
 		return fmt.Errorf("no listed proposal reaches published version=%d: %w", w.current.Version, backend.ErrMissing)
 	}
-	w.current, err = resolveRecord(w.store, w.current, w.unpublished)
+	w.current, err = resolveRecord(runtime, w.store, w.current, w.unpublished)
 	return err
 }
 
