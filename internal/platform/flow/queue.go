@@ -73,7 +73,7 @@ func (s *share) selectWaiter() *waiter {
 	for {
 		child := s.rotation.Front().Value.(*share)
 		s.rotation.MoveToBack(child.turn)
-		if child.debt == 0 || s.rotation.Len() == 1 {
+		if child.debt <= 0 || s.rotation.Len() == 1 {
 			selected := child.selectWaiter()
 			child.debt = selected.permit.Cost - 1
 			return selected

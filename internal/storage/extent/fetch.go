@@ -194,6 +194,7 @@ func (r *replicaReader) waitForReplicas(f *fetch) (*buffer.Buffer, []error) {
 		switch {
 		case records != nil:
 			if pendingCount == 0 && errs == nil {
+				f.answered.Wait(0) // A pending notification would make the simulation depend on what the pool retains.
 				r.fetchPool.Put(f)
 			}
 			return records, nil
