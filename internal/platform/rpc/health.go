@@ -41,10 +41,13 @@ type Health struct {
 	listRelays atomic.Pointer[func() []Peer]
 	// startedCount and endedCount count the calls other than probes.
 	startedCount, endedCount atomic.Uint64
+	// usesOtherLanes is set by a call outside LaneLiveness, until the peer owes no reply.
+	usesOtherLanes atomic.Bool
 	// hasReceived, isQueried and answeringRelay report events to the next tick of the monitor.
 	hasReceived, isQueried atomic.Bool
 	answeringRelay         atomic.Pointer[Peer]
 	isMonitored            atomic.Bool
+	isProbePending         atomic.Bool
 	ticks                  tickCounts
 
 	mutex         sync.Mutex
@@ -137,8 +140,11 @@ func (h *Health) Unsubscribe(subscription *Subscription) {
 }
 
 // RecordStart is called by a Transport for each call that it accepts. It notifies no subscriber.
-func (h *Health) RecordStart(method MethodID) {
+func (h *Health) RecordStart(method MethodID, lane Lane) {
 	if !isProbe(method) {
+		if lane != LaneLiveness && !h.usesOtherLanes.Load() {
+			h.usesOtherLanes.Store(true)
+		}
 		h.startedCount.Add(1)
 		h.table.startMonitoring(h)
 	}

@@ -166,7 +166,9 @@ func (h *Health) advanceTick() bool {
 	}
 	ticks.quiet++
 	h.updateRoute(answeringRelay)
-	if ticks.quiet%ticksPerProbe == firstProbeTick && (ticks.unused < idleTick || ticks.quiet%idleTick == firstProbeTick) {
+	// A probe would queue behind the calls of its own lane, and double the messages of a congested peer. So those get one more round.
+	isEarly := ticks.quiet == firstProbeTick && !h.usesOtherLanes.Load() && PeerState(h.state.Load()) == PeerResponsive
+	if ticks.quiet%ticksPerProbe == firstProbeTick && !isEarly && (ticks.unused < idleTick || ticks.quiet%idleTick == firstProbeTick) {
 		h.sendProbes()
 	}
 	return true
@@ -194,6 +196,7 @@ func (h *Health) updateRoute(answeringRelay *Peer) {
 
 // stopMonitoring reports whether a concurrent call or failure keeps the peer monitored after all.
 func (h *Health) stopMonitoring() bool {
+	h.usesOtherLanes.Store(false)
 	h.isMonitored.Store(false)
 	isChanged := h.startedCount.Load() != h.ticks.startedCount || PeerState(h.state.Load()) != PeerResponsive
 	return isChanged && !h.isMonitored.Swap(true)
@@ -209,7 +212,10 @@ func (h *Health) sendProbes() {
 	if PeerState(h.state.Load()) > PeerRelayed && !h.table.drawProbe() {
 		return
 	}
-	probeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &Empty{}, func(*Empty, error) {})
+	// A second probe would wait behind the first. With hundreds of peers, such copies keep a slow link saturated.
+	if !h.isProbePending.Swap(true) {
+		probeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &Empty{}, func(*Empty, error) { h.isProbePending.Store(false) })
+	}
 	listRelays := h.listRelays.Load()
 	if listRelays == nil || h.ticks.unused >= idleTick || PeerState(h.state.Load()) == PeerResponsive {
 		return

@@ -142,7 +142,7 @@ func (p *Process) Send(call rpc.Call) {
 	}
 	c := &callInFlight{caller: p, call: call, request: encodeMessage(call.Message), health: p.GetHealth(call.Peer)}
 	c.call.Message = nil
-	c.health.RecordStart(call.Method)
+	c.health.RecordStart(call.Method, call.Lane)
 	c.timeout.step = step{process: p, callback: func() { c.fail(rpc.ErrTimeout) }}
 	if call.Timeout != sched.Forever {
 		s.startTimer(&c.timeout, p.convertToVirtual(call.Timeout))

@@ -108,7 +108,7 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 		return true, err
 	}
 	c.pending.add(pendingCall{id: callID, deadline: deadline, method: call.Method, done: call.Done})
-	c.peer.health.RecordStart(call.Method)
+	c.peer.health.RecordStart(call.Method, call.Lane)
 	return true, nil
 }
 
