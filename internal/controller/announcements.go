@@ -2,36 +2,32 @@ package controller
 
 import (
 	"slices"
-	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/platform/rpc"
 )
 
-// announcementIntervalPerGateway caps the announcements that no request waits for at 200 per second.
-const announcementIntervalPerGateway = 5 * time.Millisecond
-
 // announcer prompts other processes to read new maps. Only the commit goroutine uses it.
 type announcer struct {
 	endpoint rpc.Endpoint
 	options  *Options
 	gateways *gatewayTable
-	// previous is the last announced map, and gatewaysAnnouncedAt when gateways were last told of one.
-	previous            *clustermap.Map
-	gatewaysAnnouncedAt time.Duration
+	// previous is the last announced map.
+	previous *clustermap.Map
 }
 
-// announceMap tells every member of published. A larger cluster has both more maps and more gateways, so gateways are told of
-// each map only if it moves a shard or the controller. They learn of the others from heartbeats, as storage servers do from status calls.
+// announceMap tells members and gateways of published. A larger cluster has both more maps and more receivers, so a large
+// group of members is told only of changes of ownership, and one of gateways of nothing. Every process also polls for
+// maps, and a gateway reads one as soon as an owner's reply names it.
 func (a *announcer) announceMap(published *clustermap.Map) {
 	var peers []rpc.Peer
-	for _, member := range published.Members {
-		peers = append(peers, member.GetPeer())
+	if len(published.Members) <= controllerrpc.MaxFanOut || a.previous == nil || !hasSameOwnership(a.previous, published) {
+		for _, member := range published.Members {
+			peers = append(peers, member.GetPeer())
+		}
 	}
-	gateways, now := a.gateways.listGateways(), a.endpoint.Runtime.Now()
-	if now-a.gatewaysAnnouncedAt >= time.Duration(len(gateways))*announcementIntervalPerGateway || a.previous == nil || !hasSameRoutes(a.previous, published) {
-		a.gatewaysAnnouncedAt = now
+	if gateways := a.gateways.listGateways(published); len(gateways) <= controllerrpc.MaxFanOut {
 		for _, gateway := range gateways {
 			peers = append(peers, gateway.Heartbeat.Node.GetPeer())
 		}
@@ -43,7 +39,6 @@ func (a *announcer) announceMap(published *clustermap.Map) {
 	}
 }
 
-func hasSameRoutes(left, right *clustermap.Map) bool {
-	return left.Controller == right.Controller &&
-		slices.EqualFunc(left.Shards, right.Shards, func(first, second clustermap.Shard) bool { return first.Owner == second.Owner })
+func hasSameOwnership(left, right *clustermap.Map) bool {
+	return left.Controller == right.Controller && slices.Equal(left.Members, right.Members) && slices.Equal(left.Shards, right.Shards)
 }

@@ -28,6 +28,9 @@ const unreachableProbeCount = 2
 // suspicionTickCount is the number of ticks after which a takeover is prepared. A member renews its lease once per tick.
 const suspicionTickCount = 3
 
+// relaxedProbeTickCount is the number of ticks between the probes of a member that renews its lease, in a large cluster.
+const relaxedProbeTickCount = 4
+
 // health is what one process has observed of one member.
 type health struct {
 	// leaseAge is the observed time that the member's renewals do not cover.
@@ -150,12 +153,13 @@ func (d *detector) runObservations(ctx context.Context) {
 			continue
 		}
 		watched := current.Members
-		if termMap == nil && rankCandidate(current, d.name) >= standbyCount {
+		isStandby := rankCandidate(current, d.name) < standbyCount
+		if termMap == nil && !isStandby {
 			watched = slices.DeleteFunc(slices.Clone(watched), func(member clustermap.Member) bool {
 				return member.Incarnation != current.Controller && member.Incarnation != d.getSelf()
 			})
 		}
-		d.startObservations(current, watched)
+		d.startObservations(current, watched, isStandby)
 		// An early wake keeps the phase of the ticks, so that it delays no expiry.
 		now := d.runtime.Now()
 		if now >= nextTickAt {
@@ -166,7 +170,7 @@ func (d *detector) runObservations(ctx context.Context) {
 }
 
 // startObservations does not wait, so that one stalled call delays no other member's observation.
-func (d *detector) startObservations(current *clustermap.Map, members []clustermap.Member) {
+func (d *detector) startObservations(current *clustermap.Map, members []clustermap.Member, isStandby bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.getBusyTime != nil {
@@ -190,13 +194,29 @@ func (d *detector) startObservations(current *clustermap.Map, members []clusterm
 		}
 		if member.Incarnation == d.getSelf() {
 			observed.activeAt, observed.utilization = d.runtime.Now(), d.utilization
-		} else if !observed.probing {
+		} else if isRelaxed := len(current.Members) > controllerrpc.MaxFanOut && (!isStandby || member.Incarnation != current.Controller); d.isProbeDue(member.Incarnation, observed, isRelaxed) {
 			observed.probing = true
 			controllerrpc.Probe.Send(d.endpoint, member.GetPeer(), d.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
 				d.updateObservation(observed, func() { d.recordProbe(observed, member.Incarnation, reply, err) })
 			})
 		}
 	}
+}
+
+// isProbeDue is true on every tick, unless isRelaxed is set and the member answers and renews its lease.
+func (d *detector) isProbeDue(member clustermap.IncarnationID, observed *observation, isRelaxed bool) bool {
+	tick := d.options.getTickInterval()
+	isHealthy := observed.answered && observed.failedProbeCount == 0 && observed.leaseAge < tick*3/2
+	phase := uint64(d.runtime.Now()/tick) + uint64(member^d.getSelf())
+	return !observed.probing && (!isRelaxed || !isHealthy || phase%relaxedProbeTickCount == 0)
+}
+
+// isCongested reports whether the latest list of this process's own log has taken half of a call's timeout.
+func (d *detector) isCongested() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	own, limit := d.observations[d.getSelf()], d.options.getCallTimeout()/2
+	return own != nil && (own.listDuration > limit || own.listing && d.runtime.Now()-own.listStartedAt > limit)
 }
 
 func (d *detector) updateObservation(observed *observation, update func()) {

@@ -19,6 +19,7 @@ type gatewayTable struct {
 	endpoint  rpc.Endpoint
 	options   *Options
 	latencies latencyTable
+	startedAt time.Duration
 
 	mutex      sync.Mutex
 	heartbeats map[string]receivedHeartbeat
@@ -32,7 +33,7 @@ type receivedHeartbeat struct {
 }
 
 func newGatewayTable(endpoint rpc.Endpoint, options *Options) *gatewayTable {
-	return &gatewayTable{endpoint: endpoint, options: options, heartbeats: map[string]receivedHeartbeat{}}
+	return &gatewayTable{endpoint: endpoint, options: options, startedAt: endpoint.Runtime.Now(), heartbeats: map[string]receivedHeartbeat{}}
 }
 
 // handleHeartbeat rejects a second gateway under the name of one that runs. It may block.
@@ -53,7 +54,12 @@ func (g *gatewayTable) handleHeartbeat(current *clustermap.Map, heartbeat *contr
 		return nil, err
 	}
 	g.latencies.recordPings(heartbeat.Node.Name, heartbeat.Pings, g.endpoint.Runtime.Now())
-	return &controllerrpc.Reply{MapVersion: current.Version, PingTargets: selectPingTargets(current.Members, index, count)}, nil
+	reply := &controllerrpc.Reply{MapVersion: current.Version}
+	// Until all gateways of a large cluster have reported, each would get the targets of many.
+	if g.endpoint.Runtime.Now()-g.startedAt >= getExtraHeartbeatDelay(current) {
+		reply.PingTargets = selectPingTargets(current.Members, index, count)
+	}
+	return reply, nil
 }
 
 // storeHeartbeat returns the sender's index in the order of names, and the number of gateways.
@@ -71,13 +77,23 @@ func (g *gatewayTable) storeHeartbeat(heartbeat *controllerrpc.GatewayHeartbeat)
 	return index, len(g.names), nil
 }
 
-// listGateways returns the gateways with a heartbeat in the last two lease durations, sorted by name.
-func (g *gatewayTable) listGateways() []controllerrpc.GatewayStatus {
-	now := g.endpoint.Runtime.Now()
+// getExtraHeartbeatDelay returns how much longer than in a small cluster a gateway may take to report.
+func getExtraHeartbeatDelay(current *clustermap.Map) time.Duration {
+	return controllerrpc.GetGatewayHeartbeatInterval(current) - controllerrpc.MinGatewayHeartbeatInterval
+}
+
+// getHeartbeatLifetime returns the time after which a gateway without a heartbeat is forgotten.
+func (g *gatewayTable) getHeartbeatLifetime(current *clustermap.Map) time.Duration {
+	return 2 * (g.options.LeaseDuration + getExtraHeartbeatDelay(current))
+}
+
+// listGateways returns the gateways with a recent heartbeat, sorted by name.
+func (g *gatewayTable) listGateways(current *clustermap.Map) []controllerrpc.GatewayStatus {
+	now, lifetime := g.endpoint.Runtime.Now(), g.getHeartbeatLifetime(current)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	maps.DeleteFunc(g.heartbeats, func(_ string, received receivedHeartbeat) bool {
-		return now-received.receivedAt > 2*g.options.LeaseDuration
+		return now-received.receivedAt > lifetime
 	})
 	g.names = slices.DeleteFunc(g.names, func(name string) bool { return g.heartbeats[name].heartbeat == nil })
 	gateways := make([]controllerrpc.GatewayStatus, 0, len(g.names))

@@ -40,9 +40,6 @@ type ownershipManager struct {
 	lastSealedAt clustermap.Version
 	// preparedAt has the time of each recent call of prepareTakeover.
 	preparedAt map[clustermap.IncarnationID]time.Duration
-	// isRoleSuspect is set if the term began while a member was slow, until this process has answered pings in time.
-	// The controller's own work may then be what makes a member late, so a handover would not help.
-	isRoleSuspect bool
 	// predecessors holds the members from before the term, if this process was none of them, until one is found running.
 	predecessors []clustermap.Member
 }
@@ -256,10 +253,6 @@ func (o *ownershipManager) updateSlowMembers(draft *clustermap.Draft, now time.D
 		hasFullWindow:  now-o.startedAt >= latencyWindowSeconds*time.Second, logger: o.logger,
 	}
 	policy.updateMembers(draft)
-	// The first heartbeats of a term count the pings from before it.
-	if o.isRoleSuspect && 2*(now-o.startedAt) >= latencyWindowSeconds*time.Second && policy.isTimely(o.self) {
-		o.isRoleSuspect = false
-	}
 }
 
 // omitUnprobedMembers removes the members that have no shard and have not answered a probe. One that
@@ -299,8 +292,8 @@ func hasPendingRelease(current *clustermap.Map, member clustermap.Member) bool {
 
 // updateIsolation marks the members that most gateways cannot reach, or that neither a gateway nor the controller reaches.
 func (o *ownershipManager) updateIsolation(draft *clustermap.Draft) {
-	gateways := o.gateways.listGateways()
-	if len(gateways) == 0 || o.runtime.Now()-o.startedAt < o.options.LeaseDuration/2 {
+	gateways := o.gateways.listGateways(&draft.Map)
+	if len(gateways) == 0 || o.runtime.Now()-o.startedAt < o.options.LeaseDuration/2+getExtraHeartbeatDelay(&draft.Map) {
 		return // Too few gateways have reported in this term to form a majority.
 	}
 	unreachableReportCounts := map[clustermap.IncarnationID]int{}

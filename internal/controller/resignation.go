@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
@@ -12,10 +13,10 @@ func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffF
 	sets := o.classifyMembers(&draft.Map)
 	unreachableCount := len(sets.live) - sets.reachableCount
 	switch self := draft.FindMember(o.self); {
-	case (!self.CanOwnShards() || self.Slow && !o.isRoleSuspect) && len(o.sealing) == 0 && slices.ContainsFunc(sets.preferred, o.hasAnswered):
+	case (!self.CanOwnShards() || self.Slow && !isRoleSuspect(&draft.Map, self)) && len(o.sealing) == 0 && slices.ContainsFunc(sets.preferred, o.hasAnswered):
 		// A member that was never probed may be dead. Then this process would be elected again, and never seal it.
 		return errHandedOver
-	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && o.isCutOffFromGateways():
+	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && o.isCutOffFromGateways(&draft.Map):
 		// A member that is paused or cut off from the backend also stops answering. Its lease decides that case.
 		if !slices.ContainsFunc(sets.live, func(member clustermap.IncarnationID) bool {
 			return o.detector.getHealth(member).leaseAge > o.options.LeaseDuration/2
@@ -28,6 +29,14 @@ func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffF
 	return nil
 }
 
+// isRoleSuspect reports whether another member was slow shortly before the slow controller self, or since. The
+// controller's own work may then be what makes a member late, so each handover would only cause the next.
+func isRoleSuspect(current *clustermap.Map, self *clustermap.Member) bool {
+	return slices.ContainsFunc(current.Members, func(other clustermap.Member) bool {
+		return other.Incarnation != self.Incarnation && other.SlowCount > 0 && (other.Slow || other.SlowChangedAt.Add(time.Minute) > self.SlowChangedAt)
+	})
+}
+
 func (o *ownershipManager) hasAnswered(member clustermap.IncarnationID) bool {
 	return o.detector.getHealth(member).answered
 }
@@ -35,10 +44,10 @@ func (o *ownershipManager) hasAnswered(member clustermap.IncarnationID) bool {
 // isCutOffFromGateways breaks a tie between the two halves of a partition. A
 // new term has no heartbeats yet, which is no evidence. A report that this
 // process is unreachable shows a partition that lets requests in and no replies out.
-func (o *ownershipManager) isCutOffFromGateways() bool {
-	gateways := o.gateways.listGateways()
+func (o *ownershipManager) isCutOffFromGateways(current *clustermap.Map) bool {
+	gateways := o.gateways.listGateways(current)
 	if len(gateways) == 0 {
-		return o.runtime.Now()-o.startedAt >= 2*o.options.LeaseDuration
+		return o.runtime.Now()-o.startedAt >= o.gateways.getHeartbeatLifetime(current)
 	}
 	return slices.ContainsFunc(gateways, func(gateway controllerrpc.GatewayStatus) bool {
 		return slices.Contains(gateway.Heartbeat.Unreachable, o.self)

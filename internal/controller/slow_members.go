@@ -83,12 +83,6 @@ func (p slowMemberPolicy) isSlow(member clustermap.IncarnationID, medianRatio fl
 	return summary.countSeconds(p.getUtilization(member)+getTimelyLimit(medianRatio)) >= slowSecondCount && summary.isLateForMajority()
 }
 
-// isTimely reports whether member has pings, and would not be slow at any utilization.
-func (p slowMemberPolicy) isTimely(member clustermap.IncarnationID) bool {
-	summary, found := p.summaries[member]
-	return found && summary.total.getLateRatio() < getTimelyLimit(getMedianLateRatio(p.candidates, p.summaries))
-}
-
 func getTimelyLimit(medianRatio float64) float64 {
 	return slowPeerFactor*medianRatio + slowMinLateRatio
 }

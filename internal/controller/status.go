@@ -13,7 +13,7 @@ func (t *term) buildStatus() *controllerrpc.Status {
 	status := &controllerrpc.Status{
 		MapVersion: current.Version, ClusterTime: current.ClusterTime, Controller: t.dependencies.Node.Name,
 		LeaseDuration: t.options.LeaseDuration, Members: t.describeMembers(current), Shards: current.Shards,
-		Gateways: t.gateways.listGateways(), Copies: t.storage.repairs.listCopies(),
+		Gateways: t.gateways.listGateways(current), Copies: t.storage.repairs.listCopies(),
 		Refusals: t.refusals.listRefusals(t.runtime.Now()), DrainedNames: current.DrainedNames, BucketCount: len(current.Buckets),
 	}
 	status.StorageServers, status.Volumes = describeStorage(current, repairPolicy{view: t.storage.getView(current), repairDelay: t.options.RepairDelay})

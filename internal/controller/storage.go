@@ -12,14 +12,15 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/storagerpc"
 )
 
 const (
-	// pollIntervalPerServer caps the controller's status calls at 500 per second.
-	pollIntervalPerServer = 2 * time.Millisecond
+	// pollIntervalPerServer caps the controller's status calls at 250 per second.
+	pollIntervalPerServer = 4 * time.Millisecond
 	// Every process reads each change of the volume list, and copies the list. These pauses limit the rate of both.
 	roundIntervalPerServer = time.Millisecond
 	roundIntervalPerVolume = 5 * time.Microsecond
@@ -40,6 +41,8 @@ type storageManager struct {
 	relaying  rpc.Endpoint
 	wakeRound sched.Signal
 	repairs   *repairer
+	// isCongested reports whether this process's own calls take so long that a timeout says nothing about the peer.
+	isCongested func() bool
 
 	stateMutex sync.Mutex
 	servers    map[string]*serverState
@@ -47,11 +50,11 @@ type storageManager struct {
 	firstAnswerAt time.Duration
 }
 
-func newStorageManager(publisher mapPublisher, dependencies Dependencies, options *Options, moveCount *atomic.Uint64) *storageManager {
+func newStorageManager(publisher mapPublisher, dependencies Dependencies, options *Options, isCongested func() bool, moveCount *atomic.Uint64) *storageManager {
 	runtime := dependencies.Endpoint.Runtime
 	s := &storageManager{
 		maps: publisher, endpoint: dependencies.Endpoint, runtime: runtime, options: options, logger: dependencies.Logger,
-		wakeRound: runtime.NewSignal(), servers: map[string]*serverState{},
+		wakeRound: runtime.NewSignal(), servers: map[string]*serverState{}, isCongested: isCongested,
 	}
 	s.relaying = s.endpoint.WithRelays(s.listRelays)
 	s.repairs = &repairer{
@@ -64,6 +67,7 @@ func newStorageManager(publisher mapPublisher, dependencies Dependencies, option
 // isCutOff reports whether more storage servers run without answering this process than answer it,
 // or whether all that answer have long needed a relay. Repair makes direct calls.
 func (s *storageManager) isCutOff() bool {
+	heartbeatLifetime := s.options.LeaseDuration + controllerrpc.GetStorageHeartbeatInterval(s.maps.getMap())
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	balance, directCount, relayedCount, now := 0, 0, 0, s.runtime.Now()
@@ -74,7 +78,7 @@ func (s *storageManager) isCutOff() bool {
 			} else {
 				directCount++
 			}
-		} else if state.heardAt > state.failingSince+2*downPollCount*s.options.StorageTimeout && now-state.heardAt < 2*s.options.LeaseDuration && state.failedPollCount > 2*downPollCount {
+		} else if state.heardAt > state.failingSince+2*downPollCount*s.options.StorageTimeout && now-state.heardAt < heartbeatLifetime && state.failedPollCount > 2*downPollCount {
 			balance++
 		}
 	}
@@ -106,7 +110,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	maps.DeleteFunc(s.servers, func(name string, _ *serverState) bool { return current.FindStorageServer(name) == nil })
-	now := s.runtime.Now()
+	now, startedCount := s.runtime.Now(), 0
 	interval := max(storagePollInterval, time.Duration(len(current.StorageServers))*pollIntervalPerServer)
 	for index, server := range current.StorageServers {
 		state := s.servers[server.Name]
@@ -115,9 +119,11 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 			s.servers[server.Name] = state
 		}
 		state.StorageServer = server
-		if state.polling || now < state.nextPollAt {
+		// The first polls of a term are all due at once, and each needs a handshake on the event loop.
+		if state.polling || now < state.nextPollAt || state.nextPollAt == 0 && startedCount >= controllerrpc.MaxFanOut {
 			continue
 		}
+		startedCount++
 		// Each server has its own phase, since a burst of calls would delay the requests of this process's shards.
 		phase := interval * time.Duration(index) / time.Duration(len(current.StorageServers))
 		state.polling, state.nextPollAt = true, now+interval-(now+interval-phase)%interval
@@ -130,8 +136,12 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 func (s *storageManager) sendPoll(current *clustermap.Map, state *serverState) {
 	request, peer := &storagerpc.StatusRequest{MapVersion: current.Version}, state.GetPeer()
 	storagerpc.GetStatus.Send(s.relaying, peer, s.options.StorageTimeout, request, func(status *storagerpc.Status, err error) {
+		isInconclusive := errors.Is(err, rpc.ErrTimeout) && s.isCongested()
 		s.stateMutex.Lock()
 		defer s.stateMutex.Unlock()
+		if state.polling = false; isInconclusive {
+			return
+		}
 		state.directCallFailed = err != nil || !s.endpoint.GetHealth(peer).IsResponsive()
 		s.recordPoll(state, status, err)
 	})
@@ -147,7 +157,6 @@ func (s *storageManager) listRelays() (relays []rpc.Peer) {
 // recordPoll requires s.stateMutex.
 func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Status, err error) {
 	wasHealthy, wasDown := state.isHealthy(), state.isDown()
-	state.polling = false
 	if err == nil && status.BootID != state.BootID {
 		err = fmt.Errorf("%w: the process at %s has not registered", rpc.ErrRefused, state.Address)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,7 +90,7 @@ func newTerm(dependencies Dependencies, options *Options, detector *detector, co
 		maps: t, endpoint: endpoint, runtime: runtime, watcher: dependencies.Watcher, options: options, logger: dependencies.Logger,
 		committed: &t.committed, deleting: map[clustermap.BucketID]bool{},
 	}
-	t.storage = newStorageManager(t, dependencies, options, &counters.replicaMoveCount)
+	t.storage = newStorageManager(t, dependencies, options, detector.isCongested, &counters.replicaMoveCount)
 	return t
 }
 
@@ -114,7 +113,6 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 	if known == nil || known.FindMember(t.self) == nil {
 		t.ownership.assignAt = t.ownership.startedAt + startupDelay
 	}
-	t.ownership.isRoleSuspect = slices.ContainsFunc(draft.Members, func(member clustermap.Member) bool { return member.Slow })
 	draft.Controller = t.self
 	return t.commitDraft(draft)
 }

@@ -30,16 +30,18 @@ var (
 	holdDuration     = flag.Duration("hold", 5*time.Second, "how long the controller must keep its role while idle, and again under load")
 	gatewayBatchSize = flag.Int("gateway-batch", 0, "start the gateways last, so many at a time; 0 starts all processes at once")
 	createRate       = flag.Int("rate", 1000, "the creates per second of the load")
+	metadataQuota    = flag.Int("metadata-quota", 0, "the percentage of a core that each metadata server gets once the cluster has formed; 0 sets no limit")
+	usesTLS          = flag.Bool("tls", false, "encrypt the connections between nodes")
 	plotPath         = flag.String("plot", "", "an absolute path that receives an SVG plot")
 )
 
 const (
 	settleDuration = 5 * time.Second
 	// The load starts after loadStartDelay. The fault comes faultDelay after the warm-up.
-	loadStartDelay = time.Second
+	loadStartDelay = 3 * time.Second
 	warmupDuration = 2 * time.Second
 	faultDelay     = time.Second
-	loadDuration   = 4 * time.Second
+	loadDuration   = 12 * time.Second
 )
 
 // BenchmarkManyProcesses forms a cluster, requires that its controller keeps the role and moves
@@ -76,9 +78,14 @@ func BenchmarkManyProcesses(b *testing.B) {
 func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	options := localcluster.Options{
 		Gateways: processCount * 40 / 100, MetadataServers: processCount / 10, BackendServers: processCount * 3 / 100,
-		Configure: func(settings *config.Config) { settings.Cluster.ShardCount = 256 },
+		Configure: func(settings *config.Config) {
+			if settings.Cluster.ShardCount = 256; *usesTLS {
+				require.NoError(b, settings.EnableTLS())
+			}
+		},
 	}
 	options.StorageServers = processCount - options.Gateways - options.MetadataServers - options.BackendServers
+	limitCPU := prepareQuota(b)
 	cluster := clustertest.Create(b, options)
 	start := time.Now()
 	if *gatewayBatchSize > 0 {
@@ -89,9 +96,13 @@ func measureCluster(b *testing.B, processCount int) map[string]float64 {
 	cluster.WaitForBalance()
 	figures := map[string]float64{"formation-s": time.Since(start).Seconds()}
 	time.Sleep(settleDuration)
+	for _, process := range cluster.GetProcesses(config.RoleMetadata) {
+		limitCPU(process)
+	}
 	before := cluster.WaitForBalance()
 	measureIdleCost(b, cluster, figures)
 	measureCost(b, cluster, figures, "loaded", func() { runLoad(b, cluster, *holdDuration) })
+	measureStatus(cluster, figures)
 	after := cluster.WaitForBalance()
 	b.Logf("before the fault: %v\n%s", figures, listDecisions(b, cluster))
 	require.Equal(b, before.Controller, after.Controller)
@@ -128,7 +139,13 @@ func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]
 		}
 		return frameCount
 	}
-	initialCount, initialBackendCount, start := readMetric(b, controller, frameMetric), countBackendFrames(), time.Now()
+	readCounters := func() map[string]float64 {
+		return map[string]float64{
+			"-controller-frames/s": readMetric(b, controller, frameMetric), "-controller-writes/s": readMetric(b, controller, "tenure_rpc_writes_total"),
+			"-controller-kB/s": readMetric(b, controller, "tenure_rpc_sent_bytes_total") / 1e3, "-backend-frames/s": countBackendFrames(),
+		}
+	}
+	initialCounts, start := readCounters(), time.Now()
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
 		for role, used := range bench.SampleUsage(b.Context(), processes, start, start.Add(*holdDuration)).Usage {
@@ -138,16 +155,23 @@ func measureCost(b *testing.B, cluster *clustertest.Cluster, figures map[string]
 	})
 	action()
 	sampler.Wait()
-	figures[phase+"-controller-frames/s"] = (readMetric(b, controller, frameMetric) - initialCount) / time.Since(start).Seconds()
-	figures[phase+"-backend-frames/s"] = (countBackendFrames() - initialBackendCount) / time.Since(start).Seconds()
+	for unit, count := range readCounters() {
+		figures[phase+unit] = (count - initialCounts[unit]) / time.Since(start).Seconds()
+	}
+}
+
+// measureStatus adds the duration of one status, and the number of its problems.
+func measureStatus(cluster *clustertest.Cluster, figures map[string]float64) {
+	start := time.Now()
+	figures["status-problems"] = float64(len(cluster.GetAdminClient().ReadStatus().Problems))
+	figures["status-s"] = time.Since(start).Seconds()
 }
 
 // runLoad requires that no create fails, and that every acknowledged one is stored. It returns the output of tenure bench.
-func runLoad(b *testing.B, cluster *clustertest.Cluster, duration time.Duration) string {
+func runLoad(b *testing.B, cluster *clustertest.Cluster, duration time.Duration, flags ...string) string {
 	reportPath := filepath.Join(b.TempDir(), "report.json")
-	output, err := cluster.RunCommand("bench", "--config", cluster.ConfigPath, "--output", reportPath, "--quiet", "--manifest-ratio", "0",
-		"--rate", strconv.Itoa(*createRate), "--warmup", warmupDuration.String(), "--duration", duration.String(),
-		"--start-time", time.Now().Add(loadStartDelay).Format(time.RFC3339Nano))
+	output, err := cluster.RunCommand(append([]string{"bench", "--config", cluster.ConfigPath, "--output", reportPath, "--quiet", "--manifest-ratio", "0",
+		"--rate", strconv.Itoa(*createRate), "--warmup", warmupDuration.String(), "--duration", duration.String()}, flags...)...)
 	require.NoError(b, err, output)
 	require.Zero(b, findFigure(b, output, `\bunsent=`))
 	checkOutput, err := cluster.RunCommand("bench", "check", "--config", cluster.ConfigPath, "--samples", "1000", reportPath)
@@ -174,11 +198,15 @@ func measureOutage(b *testing.B, cluster *clustertest.Cluster, figures map[strin
 	servers = slices.DeleteFunc(servers, func(process *localcluster.Process) bool { return process == controller })
 	victims := &localcluster.Cluster{Processes: append(servers[:victimCount], controller)}
 	defer time.AfterFunc(loadStartDelay+warmupDuration+faultDelay, victims.KillAll).Stop()
+	defer func() { b.Log(listDecisions(b, cluster)) }()
 
+	countElections := func() int { return strings.Count(listDecisions(b, cluster), "elected as") }
+	initialElectionCount := countElections()
 	faultTime := time.Now().Add(loadStartDelay + warmupDuration + faultDelay)
-	output := runLoad(b, cluster, loadDuration)
-	b.Logf("the fault came at %s\n%s", faultTime.UTC().Format(time.StampMilli), listDecisions(b, cluster))
+	b.Logf("the fault comes at %s", faultTime.UTC().Format(time.StampMilli))
+	output := runLoad(b, cluster, loadDuration, "--start-time", time.Now().Add(loadStartDelay).Format(time.RFC3339Nano))
 	require.False(b, controller.IsRunning())
+	figures["elections-after-fault"] = float64(countElections() - initialElectionCount)
 	figures["outage-ms"] = findFigure(b, output, `\blongest_outage_ms=`)
 	figures["loaded-connections"], figures["loaded-max-connections"] = countConnections(b, cluster)
 	figures["loaded-GB"] = sumMemory(b, cluster) / 1e9

@@ -22,16 +22,15 @@ const (
 	requestIDBytes = 16
 	minRetryDelay  = 10 * time.Millisecond
 	maxRetryDelay  = 200 * time.Millisecond
-	// gatewayHeartbeatInterval must be well below the controller's lease duration.
-	gatewayHeartbeatInterval = 500 * time.Millisecond
-	storageHeartbeatInterval = 2 * time.Second
+	// resendDelay covers a message that was lost without any other evidence.
+	resendDelay = 5 * time.Second
 )
 
 // Options holds the tunables of a Client.
 type Options struct {
 	// RequestTimeout limits an operation with all of its attempts.
 	RequestTimeout time.Duration
-	// AttemptTimeout limits a heartbeat, a probe and an operation's first attempt. Attempts after a timeout get twice as long.
+	// AttemptTimeout limits a heartbeat and a probe.
 	AttemptTimeout time.Duration
 	// PingInterval separates a gateway's pings of the members that the controller assigns to it.
 	PingInterval time.Duration
@@ -143,17 +142,13 @@ func (c *Client) waitForVersion(minimum clustermap.Version, deadline time.Durati
 }
 
 func (c *Client) callUntil(deadline time.Duration, request controllerrpc.Request) (*controllerrpc.Reply, error) {
-	timeout := c.options.AttemptTimeout
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		reply, err := c.router.Call(request, max(minRetryDelay, min(timeout, deadline-c.runtime.Now())))
+		reply, err := c.router.Call(request, max(minRetryDelay, min(resendDelay, deadline-c.runtime.Now())))
 		if err == nil || errors.Is(err, controllerrpc.ErrInvalidRequest) {
 			return reply, err
 		}
 		if c.runtime.Now()+delay >= deadline {
 			return nil, fmt.Errorf("%w: no answer from the controller: %w", object.ErrUnavailable, err)
-		}
-		if errors.Is(err, rpc.ErrTimeout) {
-			timeout = 2 * c.options.AttemptTimeout
 		}
 		c.runtime.Sleep(delay)
 	}

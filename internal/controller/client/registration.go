@@ -26,7 +26,7 @@ func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.N
 			Node: node, MapVersion: current.Version, Unreachable: unreachable, Pings: pings.takeCounts(),
 		}}, nil
 	}
-	c.startHeartbeats(ctx, heartbeatSource{interval: gatewayHeartbeatInterval, buildRequest: buildRequest, receiveReply: pings.setTargets, exit: exit})
+	c.startHeartbeats(ctx, heartbeatSource{getInterval: controllerrpc.GetGatewayHeartbeatInterval, buildRequest: buildRequest, receiveReply: pings.setTargets, exit: exit})
 }
 
 // confirmUnreachable probes suspects and isolated members, which receive no
@@ -50,7 +50,7 @@ func (c *Client) confirmUnreachable(current *clustermap.Map, suspects []clusterm
 
 // heartbeatSource is the part of startHeartbeats that depends on the role.
 type heartbeatSource struct {
-	interval     time.Duration
+	getInterval  func(*clustermap.Map) time.Duration
 	buildRequest func(*clustermap.Map) (controllerrpc.Request, error)
 	// receiveReply may be nil.
 	receiveReply func(*controllerrpc.Reply)
@@ -68,9 +68,10 @@ func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 		for ctx.Err() == nil {
 			current := c.watcher.GetMap()
 			if current == nil {
-				mapChanged.Wait(source.interval)
+				mapChanged.Wait(idleTimeout)
 				continue
 			}
+			interval := source.getInterval(current)
 			request, err := source.buildRequest(current)
 			if err == nil {
 				var reply *controllerrpc.Reply
@@ -81,19 +82,21 @@ func (c *Client) startHeartbeats(ctx context.Context, source heartbeatSource) {
 			settled := source.recordResult == nil || source.recordResult(err)
 			switch {
 			case err == nil && settled:
-				retryDelay = minRetryDelay
-				c.runtime.Sleep(source.interval)
+				// The heartbeats of a large cluster must not arrive at once, nor their retries after an election.
+				extraDelay := interval - source.getInterval(new(clustermap.Map))
+				retryDelay = max(minRetryDelay, time.Duration(c.runtime.Random()%uint64(extraDelay/2+1)))
+				c.runtime.Sleep(interval - time.Duration(c.runtime.Random()%uint64(extraDelay/2+1)))
 			case errors.Is(err, controllerrpc.ErrRejected):
 				source.exit(err)
-				c.runtime.Sleep(source.interval)
+				c.runtime.Sleep(interval)
 			case errors.Is(err, controllerrpc.ErrInvalidRequest) || errors.Is(err, controllerrpc.ErrDeferred):
 				if err.Error() != loggedRefusal {
 					loggedRefusal = err.Error()
 					c.logger.Error("the controller refuses this server's registration", "error", err)
 				}
-				c.runtime.Sleep(source.interval / 2)
+				c.runtime.Sleep(interval / 2)
 			default:
-				retryDelay = min(2*retryDelay, source.interval/2)
+				retryDelay = min(2*retryDelay, interval/2)
 				c.runtime.Sleep(retryDelay)
 			}
 		}

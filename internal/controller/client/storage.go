@@ -42,7 +42,7 @@ func (c *Client) StartStorageRegistration(ctx context.Context, process StoragePr
 	r := &StorageRegistration{process: process, random: c.runtime.Random, initialDisk: process.Disk.GetDisk()}
 	c.watcher.Subscribe(func() { r.observeMap(c.watcher.GetMap()) })
 	c.startHeartbeats(ctx, heartbeatSource{
-		interval: storageHeartbeatInterval, buildRequest: r.buildRequest,
+		getInterval: controllerrpc.GetStorageHeartbeatInterval, buildRequest: r.buildRequest,
 		exit: func(reason error) {
 			// A delayed attempt may have registered the process since the rejected one was decided.
 			if latest, err := c.watcher.Refresh(); err == nil && !r.isListed(latest) {

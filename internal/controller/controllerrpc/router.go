@@ -10,6 +10,9 @@ import (
 	"tenure/internal/platform/rpc"
 )
 
+// checkInterval is how often a pending call looks at the controller's health and at the map. It exceeds the time after which a peer is silent.
+const checkInterval = 750 * time.Millisecond
+
 // Router sends requests to the controller that the map names, through another member if the link to it is cut.
 type Router struct {
 	endpoint rpc.Endpoint
@@ -21,23 +24,34 @@ func NewRouter(endpoint rpc.Endpoint, watcher clustermap.Watcher) *Router {
 	return &Router{endpoint: endpoint.WithRelays(clustermap.ListMemberRelays(watcher)), watcher: watcher}
 }
 
-// Call makes one attempt. After a failure it asks the watcher for a newer map.
+// Call makes one attempt, which ends before timeout if the controller falls silent or is replaced. After a failure it asks the watcher for a newer map.
 func (r *Router) Call(request Request, timeout time.Duration) (*Reply, error) {
 	current := r.watcher.GetMap()
-	if current == nil || current.FindMember(current.Controller) == nil {
+	if current == nil {
+		r.watcher.RequestRefresh()
+		return nil, errors.New("the cluster map, which names it, could not be read from the backend")
+	}
+	if current.FindMember(current.Controller) == nil {
 		r.watcher.RequestRefresh()
 		return nil, fmt.Errorf("%w: no controller is elected", ErrNotController)
 	}
-	method := Execute
-	if request.Status { // Its reply is large.
-		method = method.WithLane(rpc.LaneInteractive)
-	}
-	reply, err := method.Call(r.endpoint, current.FindMember(current.Controller).GetPeer(), timeout, &request)
+	reply, err := r.callController(current.FindMember(current.Controller), &request, timeout)
 	isRefusal := errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrRejected) || errors.Is(err, ErrDeferred) || errors.Is(err, object.ErrUnavailable)
 	if err != nil && !isRefusal || err == nil && reply.MapVersion > r.watcher.GetMap().Version {
 		r.watcher.RequestRefresh()
 	}
 	return reply, err
+}
+
+// callController waits for a controller that is only slow. A second copy of request would add to its load, and take as long.
+func (r *Router) callController(controller *clustermap.Member, request *Request, timeout time.Duration) (*Reply, error) {
+	method, health := Execute, r.endpoint.GetHealth(controller.GetPeer())
+	if request.Status { // Its reply is large.
+		method = method.WithLane(rpc.LaneInteractive)
+	}
+	return method.CallWhile(r.endpoint, controller.GetPeer(), timeout, request, checkInterval, func() bool {
+		return health.IsReachable() && r.watcher.GetMap().Controller == controller.Incarnation
+	})
 }
 
 // HandleAnnouncements makes watcher follow the Announce calls that endpoint receives.

@@ -200,6 +200,7 @@ func (d *delivery) takeAnswer() *metadatarpc.Reply {
 			d.request.Permit.ReportOverload()
 			err = errNotServing
 		case reply.Status == metadatarpc.StatusRetry:
+			d.router.watcher.WaitForVersion(reply.MapVersion, 0) // A map that is known to exist is read without delay.
 			err = errNotServing
 		default:
 			if d.isHeld {

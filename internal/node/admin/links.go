@@ -11,12 +11,15 @@ import (
 
 // A node that answers the administrator may still be cut off from other nodes. So each probe makes it ping
 // a sample of the nodes that it needs, which is all of them in a small cluster, and those to which its calls
-// have recently failed. The cost is linear in the number of nodes.
+// have recently failed.
 const (
 	pingTimeout      = time.Second
 	sampledPeerCount = 24
-	maxPingCount     = 512
-	maxFailureAge    = 30 * time.Second
+	// maxSampledPairCount bounds the connections that one status makes a large cluster open.
+	maxSampledPairCount = 2400
+	minSampledPeerCount = 4
+	maxPingCount        = 512
+	maxFailureAge       = 30 * time.Second
 )
 
 // HandleProbes answers the probes that endpoint receives with buildReport's result.
@@ -61,7 +64,7 @@ func samplePeers(nodes []nodeSnapshot, callerIndex int) []Peer {
 			callees = append(callees, Peer(nodes[index].GetPeer()))
 		}
 	}
-	sample := make([]Peer, min(len(callees), sampledPeerCount))
+	sample := make([]Peer, min(len(callees), sampledPeerCount, max(minSampledPeerCount, maxSampledPairCount/len(nodes))))
 	for index := range sample {
 		sample[index] = callees[(callerIndex+index*len(callees)/len(sample))%len(callees)]
 	}

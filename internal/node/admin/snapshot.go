@@ -20,8 +20,9 @@ import (
 
 const (
 	// probeTimeout includes the node's own pings.
-	probeTimeout      = pingTimeout + time.Second
-	probeConcurrency  = 1024
+	probeTimeout = pingTimeout + time.Second
+	// probeConcurrency keeps the handshakes of a small machine within probeTimeout.
+	probeConcurrency  = 128
 	controllerTimeout = 3 * time.Second
 	mapTimeout        = time.Second
 )

@@ -213,7 +213,7 @@ func TestPeerSampleIsCompleteInASmallClusterAndBoundedInALargeOne(t *testing.T) 
 	large, isSampled := newFixture(t, shape{400, 250, 320, 30, 400}), map[Peer]bool{}
 	for index := range large.nodes {
 		sample := samplePeers(large.nodes, index)
-		require.Len(t, sample, sampledPeerCount)
+		require.Len(t, sample, minSampledPeerCount)
 		for _, peer := range sample {
 			isSampled[peer] = true
 		}
