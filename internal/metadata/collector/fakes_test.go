@@ -59,6 +59,8 @@ type fakeOwner struct {
 	watcher     *clustermaptest.Watcher
 	status      metadata.ShardStatus
 	entries     map[string]metadatarpc.Entry
+	// relocationError, if set, is the result of Relocate.
+	relocationError error
 	// isMapStale stops the delivery of maps.
 	isMapStale bool
 	// afterSnapshot, if set, confirms each report of volumes.
@@ -289,7 +291,9 @@ func (o *fakeOwner) ScanCondemned(_ clustermap.ShardID, condemned []clustermap.V
 
 func (o *fakeOwner) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {
 	current := o.entries[entry.Key]
-	if !slices.Contains(current.Object.Pieces, old) {
+	if o.relocationError != nil {
+		return o.relocationError
+	} else if !slices.Contains(current.Object.Pieces, old) {
 		return metadata.ErrEntryChanged
 	}
 	current.Object.Pieces = replacement

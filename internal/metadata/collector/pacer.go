@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/platform/flow"
 	"tenure/internal/platform/sched"
@@ -119,26 +120,36 @@ func (p *pacer) updateCredit() {
 	p.credit = max(floorCredit, p.credit*math.Exp(-float64(elapsed)/float64(yieldLatency))+addedCount*decay*float64(p.sharePercent)/100)
 }
 
-// taskGroup is the tasks that one goroutine starts, and then waits for.
+// taskGroup is the tasks that the scan of one shard starts, and then waits for.
 type taskGroup struct {
 	pacer        *pacer
 	pendingCount atomic.Int64
 	finished     sched.Signal
+	// shardError is set once a task has found that the server no longer serves the shard.
+	shardError atomic.Pointer[error]
 }
 
 func (p *pacer) newGroup() *taskGroup {
 	return &taskGroup{pacer: p, finished: p.Endpoint.Runtime.NewSignal()}
 }
 
-func (g *taskGroup) startTask(cost int64, spacing time.Duration, task func() (isCommitted bool)) {
+// startTask returns the error that should end the scan, if any. A task that returns nil has committed a change.
+func (g *taskGroup) startTask(cost int64, spacing time.Duration, task func() error) error {
+	if err := g.shardError.Load(); err != nil {
+		return *err
+	}
 	g.pendingCount.Add(1)
 	g.pacer.startTask(cost, spacing, func() bool {
-		isCommitted := task()
+		err := task()
+		if metadata.IsShardUnavailable(err) {
+			g.shardError.Store(&err)
+		}
 		if g.pendingCount.Add(-1) == 0 {
 			g.finished.Notify()
 		}
-		return isCommitted
+		return err == nil
 	})
+	return g.pacer.ctx.Err()
 }
 
 func (g *taskGroup) waitForTasks() {

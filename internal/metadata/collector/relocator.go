@@ -99,17 +99,20 @@ func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.
 			if !isLostVolume(current, piece.Volume) {
 				spacing = time.Duration(max(piece.Length, minRelocationCostBytes)) * time.Second / time.Duration(r.options.RelocationBytesPerSecond)
 			}
-			tasks.startTask(getTaskCost(entry), spacing, func() bool {
+			err := tasks.startTask(getTaskCost(entry), spacing, func() error {
 				err := r.relocatePiece(entry, piece)
 				if !isPointerGone(entry, err) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					isUnfinished[piece.Volume] = true
 				}
-				return err == nil
+				return err
 			})
+			if err != nil {
+				return err
+			}
 		}
-		return r.ctx.Err()
+		return nil
 	})
 	if tasks.waitForTasks(); err != nil {
 		return nil, nil, err
@@ -138,7 +141,7 @@ func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) 
 	} else if errors.Is(err, extent.ErrGone) {
 		err = metadata.ErrEntryChanged // No entry points into a volume that was removed (R19).
 	}
-	if err != nil && !errors.Is(err, metadata.ErrEntryChanged) {
+	if err != nil && !errors.Is(err, metadata.ErrEntryChanged) && !metadata.IsShardUnavailable(err) {
 		r.recordFailure(slog.LevelWarn, "relocation failed; the next scan retries it",
 			fmt.Errorf("relocate bucket=%d key=%q from volume=%d: %w", entry.Bucket, entry.Key, piece.Volume, err))
 	}

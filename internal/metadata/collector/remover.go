@@ -40,16 +40,15 @@ func (r *entryRemover) removeEntries() {
 
 // startRemoval deletes entry in the background, if that version is still current.
 func (r *entryRemover) startRemoval(tasks *taskGroup, entry *metadatarpc.Entry) error {
-	tasks.startTask(getTaskCost(entry), 0, func() bool {
+	return tasks.startTask(getTaskCost(entry), 0, func() error {
 		err := r.Owner.Expire(entry)
 		if err == nil {
 			r.counters.expiredCount.Add(1)
-		} else if !errors.Is(err, metadata.ErrEntryChanged) {
+		} else if !errors.Is(err, metadata.ErrEntryChanged) && !metadata.IsShardUnavailable(err) {
 			r.recordFailure(slog.LevelWarn, "removal failed; the next scan retries it", fmt.Errorf("bucket=%d key=%q: %w", entry.Bucket, entry.Key, err))
 		}
-		return err == nil
+		return err
 	})
-	return r.ctx.Err()
 }
 
 // abortUploads removes the uploads that a lifecycle rule aborts, and those of deleted buckets. No cutoff covers them.

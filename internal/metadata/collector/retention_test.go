@@ -13,6 +13,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
+	"tenure/internal/metadata/commitlog"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/metadata/usage"
 	"tenure/internal/object"
@@ -234,6 +235,21 @@ func TestScanSkipsObjectsThatExpireWhileItRuns(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, finished, 1)
 		require.LessOrEqual(t, shared.counters.relocatedCount.Load(), int64(2))
+	})
+}
+
+func TestScanEndsOnceItsShardHasMoved(t *testing.T) {
+	options := GetDefaultOptions()
+	options.Interval = time.Hour
+	runFakeCluster(t, options, func(c *fakeCluster) {
+		c.Sleep(time.Second)
+		id, shared, copyCount := c.fillSealedVolume(100), c.owners[0].collector.shared, 0
+		c.owners[0].relocationError, c.beforeOpen = commitlog.ErrFenced, func() { copyCount++ }
+		finished, _, err := newRelocator(shared, newScanner(shared), nil).evacuateShard(0, []clustermap.VolumeID{id})
+		require.ErrorIs(t, err, commitlog.ErrFenced)
+		require.Empty(t, finished)
+		require.LessOrEqual(t, copyCount, floorCost+1)
+		require.Zero(t, shared.counters.failureCount.Load())
 	})
 }
 
