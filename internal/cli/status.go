@@ -170,7 +170,7 @@ func printRows[Item any](c adminContext, label string, items []Item, format func
 
 func printRecovery(c adminContext, status *admin.Status) {
 	printRows(c, "Takeover", status.Takeovers, func(takeover admin.Takeover) string {
-		return takeover.Time.Format(time.RFC3339) + ": " + takeover.FormatSummary()
+		return takeover.Time.Format(time.DateTime) + ", " + takeover.FormatSummary()
 	})
 	if move := status.FormatPlannedMove(); move != "" {
 		c.printf("Planned move\t%s\n", move)
