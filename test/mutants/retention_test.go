@@ -76,5 +76,8 @@ func listMaximumMutants() []mutant {
 			setTest(ownerTests, "TestMaximaOfAFlushSurviveATakeover"),
 		newMutant(22, "a part that was completed during a scan counts as relocated", "metadata/collector/relocator.go", `return entry.UploadID == ""`, "return true").
 			setTest(collectorTests, "TestChangedPartLeavesItsVolumeUnproven"),
+		newMutant(22, "an object counts as expired by the write time in a scan's snapshot", "metadata/collector/relocator.go",
+			"r.Owner.ReadEntry(entry.Bucket, entry.Key); errors", "0, metadata.ErrEntryChanged; errors").
+			setTest(collectorTests, "TestScanRelocatesObjectsThatAreCopiedOntoThemselvesWhileItRuns"),
 	}
 }

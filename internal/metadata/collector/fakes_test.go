@@ -289,6 +289,14 @@ func (o *fakeOwner) ScanCondemned(_ clustermap.ShardID, condemned []clustermap.V
 	return evacuation, pause(len(snapshot))
 }
 
+func (o *fakeOwner) ReadEntry(bucket clustermap.BucketID, key string) (*metadatarpc.Entry, error) {
+	entry, isFound := o.entries[key]
+	if cutoff, _ := clustermap.GetCutoff(o.watcher.GetMap(), bucket, key); !isFound || entry.Object.WrittenAt < cutoff {
+		return nil, metadata.ErrEntryChanged
+	}
+	return &entry, nil
+}
+
 func (o *fakeOwner) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {
 	current := o.entries[entry.Key]
 	if o.relocationError != nil {

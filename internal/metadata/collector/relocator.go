@@ -91,12 +91,12 @@ func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.
 	isUnfinished := map[clustermap.VolumeID]bool{}
 	evacuation, err := r.Owner.ScanCondemned(id, condemned, r.scanner.pauseScan, func(entry *metadatarpc.Entry) error {
 		for _, piece := range entry.Object.Pieces {
-			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned || r.isCovered(entry) {
+			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned {
 				continue
 			}
 			// The lost pieces of a volume are tried in every scan, and must not use up the rate of the others.
 			var spacing time.Duration
-			if !isLostVolume(current, piece.Volume) {
+			if !isLostVolume(current, piece.Volume) && !r.mayBeCovered(entry) {
 				spacing = time.Duration(max(piece.Length, minRelocationCostBytes)) * time.Second / time.Duration(r.options.RelocationBytesPerSecond)
 			}
 			err := tasks.startTask(getTaskCost(entry), spacing, func() error {
@@ -122,14 +122,20 @@ func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.
 	return evacuation.Volumes, slices.Sorted(maps.Keys(isUnfinished)), nil
 }
 
-// isCovered reports whether a cutoff has passed entry, which a long scan took from an earlier snapshot.
-func (r *relocator) isCovered(entry *metadatarpc.Entry) bool {
+// mayBeCovered reports whether a cutoff has passed entry, which a long scan took from an earlier snapshot. Only the
+// owner can confirm it: a copy of the key onto itself gives the object a later write time, and keeps its pointers.
+func (r *relocator) mayBeCovered(entry *metadatarpc.Entry) bool {
 	cutoff, _ := clustermap.GetCutoff(r.Watcher.GetMap(), entry.Bucket, entry.Key)
 	return entry.Object.WrittenAt < cutoff && entry.UploadID == ""
 }
 
 // relocatePiece copies piece and replaces the pointer. A copy whose pointer is not committed is garbage for a later round (R17).
 func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) error {
+	if r.mayBeCovered(entry) {
+		if _, err := r.Owner.ReadEntry(entry.Bucket, entry.Key); errors.Is(err, metadata.ErrEntryChanged) {
+			return err
+		}
+	}
 	replacement, err := r.copyPieces(r.Data, entry, []object.Piece{piece}, piece.Length)
 	if err == nil {
 		if err = r.Owner.Relocate(entry, piece, replacement); err == nil {

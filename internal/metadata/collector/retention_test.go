@@ -238,6 +238,31 @@ func TestScanSkipsObjectsThatExpireWhileItRuns(t *testing.T) {
 	})
 }
 
+// A copy of a key onto itself gives the object a new write time, and keeps its pointer into the condemned volume.
+func TestScanRelocatesObjectsThatAreCopiedOntoThemselvesWhileItRuns(t *testing.T) {
+	options := GetDefaultOptions()
+	options.Interval, options.RelocationBytesPerSecond = time.Hour, minRelocationCostBytes
+	runFakeCluster(t, options, func(c *fakeCluster) {
+		c.Sleep(time.Second)
+		id, owner, cutoff := c.fillSealedVolume(20), c.owners[0], c.current.ClusterTime+1
+		c.beforeOpen = func() {
+			c.beforeOpen = nil
+			for _, entry := range owner.entries {
+				entry.Object.WrittenAt = cutoff
+				owner.putEntry(entry)
+			}
+			c.changeMap(func(draft *clustermap.Map) { draft.Buckets[0].Retention.Groups = []clustermap.Group{{Cutoff: cutoff}} })
+		}
+		finished, _, err := newRelocator(owner.collector.shared, newScanner(owner.collector.shared), nil).evacuateShard(0, []clustermap.VolumeID{id})
+		require.NoError(t, err)
+		require.Len(t, finished, 1)
+		require.NotEmpty(t, owner.entries)
+		for key, entry := range owner.entries {
+			require.NotEqual(t, id, entry.Object.Pieces[0].Volume, "key=%q points into the evacuated volume", key)
+		}
+	})
+}
+
 func TestScanEndsOnceItsShardHasMoved(t *testing.T) {
 	options := GetDefaultOptions()
 	options.Interval = time.Hour
