@@ -30,10 +30,14 @@ come from `/proc`. Equal builds differed by 0.5–2% in runs of 10 s. Each cell 
 | Prefetching the next task's stack | Resumed stacks are cold | 0.98, 0.97 | Not kept: assembly that depends on Go's stack layout, for 2% |
 | The same, and everything that the stack points to | So are the requests | 0.975, 0.99 | Not kept |
 | Profile-guided optimization | | 1.00, 1.03 | Not kept |
+| Up to 16 tasks pass each stage together: reading, parsing, authentication, execution, writing | The instruction caches and branch predictors are cold | 0.99 to 1.015 for four choices of stages, with 256 clients | Not kept |
 | `MADV_HUGEPAGE` for the heap's growth, without populating it | 0.15 page faults for each write | 1.00, 0.995, 1.06 | Not kept |
 | Reno in place of BBR | BBR paces with timers | 1.00; 1.025 at 12,000/s | Not kept |
 | `GODEBUG=asyncpreemptoff=1` | A loop is preempted every 10 ms | 1.02, 1.00 | Not kept |
 | The cache of bodies admits only a second miss | Bodies that are read once grow the heap | 0.98, 0.98 for Zipf reads; 1.00, 0.99 for `steady` | Not kept: a third of the page faults, but more reads from storage |
+
+Bodies do not evict the code or its state either: with bodies of 64 bytes at one gateway and of 8 KiB at the other, our own code and the runtime had 4,377 and 4,451 samples.
+They are about 30 µs of a write's 76, against the floor's 5, in some 700 functions. What remains untried is a second, stackless path for small requests, which would repeat the logic of every layer.
 
 A profiler that is attached to a process adds 30% to its CPU time here, at 8,000 samples/s. So an interrupt costs about 35 µs, and so, presumably, does waking a halted core.
 That explains why the following changes of the whole cluster gained nothing. They alternated with the unchanged build in runs of 2 s, with the servers on four cores.
@@ -44,5 +48,7 @@ That explains why the following changes of the whole cluster gained nothing. The
 | Gateways always borrow the servers' cores | 17,900–19,800 against 19,100–21,200 |
 | At least 3 or 5 ms between a gateway's appends | The same CPU time in gateways, owners and backend servers, and 10–14% less in storage servers at 5 ms |
 | No pacer toward owners; turns of 0.5 ms; writers before clients' input; overlapping appends after 1.3 ms | At 15,000/s, median p99s of 21, 23, 24 and 27 ms against 22, in six runs each that ranged from 14 to 55 |
+
+Three gateways on three cores, with all servers on the fourth, gave 10,600–15,200 creates/s against 17,600–26,600, in three runs of 400 clients.
 
 The servers' CPU time is elastic. They used 1.6 to 1.8 of their two cores at any rate from 13,000/s, and with 6,000 clients a write cost them 32 µs against 46 with 256.
