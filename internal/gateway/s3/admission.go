@@ -29,12 +29,14 @@ type memoryBudget struct {
 type reservation struct {
 	budget    *memoryBudget
 	byteCount int64
+	// followsRefusal keeps the request out of the last quarter too, so that the waiting requests of a flood cannot starve other clients.
+	followsRefusal bool
 }
 
 // grow charges byteCount to the budget until release.
 func (r *reservation) grow(byteCount int64) error {
 	limit := r.budget.limitBytes
-	if r.byteCount+byteCount > smallRequestBytes {
+	if r.byteCount+byteCount > smallRequestBytes || r.followsRefusal {
 		limit -= limit / 4
 	}
 	if r.budget.usedBytes.Add(byteCount) > limit {

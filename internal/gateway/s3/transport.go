@@ -31,6 +31,8 @@ type clientConnection struct {
 	peer   peer
 	// isSurplus is set if the connection is beyond MaxConnections.
 	isSurplus bool
+	// wasRefused is set if the latest response was a 503.
+	wasRefused bool
 	// needsHandshake is set until the TLS handshake.
 	needsHandshake bool
 	input          connectionInput
@@ -182,7 +184,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 		r.drainBody()
 	}
 	r.finishResponse(err)
-	if r.response.status == http.StatusServiceUnavailable {
+	if c.wasRefused = r.response.status == http.StatusServiceUnavailable; c.wasRefused {
 		c.socket.SetClass(eventloop.ClassRefused)
 	}
 	mayHaveUnframedBody := err != nil && !r.hasFraming() && (string(r.method) == http.MethodPut || string(r.method) == http.MethodPost)
@@ -202,6 +204,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 // admitRequest makes the decisions that need nothing of the request but its framing.
 func (c *clientConnection) admitRequest(r *request, frame *framing) error {
 	c.socket.SetClass(eventloop.ClassRegular)
+	r.memory.followsRefusal = c.wasRefused
 	if c.isSurplus = c.isSurplus && c.server.connectionCount.Load() > int64(c.server.options.MaxConnections); c.isSurplus {
 		frame.keepsAlive = false
 		return errOverloaded

@@ -93,6 +93,19 @@ func TestLargeReadsLeaveMemoryForSmallOnes(t *testing.T) {
 	f.sendSigned("GET", "/bucket/large", "", "Range: bytes=0-9").requireStatus(t, 206, "")
 }
 
+func TestRefusedClientsLeaveMemoryForOthers(t *testing.T) {
+	const limitBytes = 2 * maxReadBufferBytes
+	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = limitBytes })
+	text, refused := f.encodeSigned("GET", "/bucket/absent", ""), f.openConnection()
+	f.store.setIntercept(func(string, object.Name) error { return object.ErrOverloaded })
+	refused.sendText(text).readReply().requireStatus(t, 503, "SlowDown")
+	f.store.setIntercept(nil)
+	f.server.memory.usedBytes.Add(limitBytes * 3 / 4)
+	defer f.server.memory.usedBytes.Add(-limitBytes * 3 / 4)
+	refused.sendText(text).readReply().requireStatus(t, 503, "SlowDown")
+	f.openConnection().sendText(text).readReply().requireStatus(t, 404, "NoSuchKey")
+}
+
 func TestConnectionLimit(t *testing.T) {
 	f := startFixture(t, func(options *Options) { options.MaxConnections = 1 })
 	release := f.holdKey()

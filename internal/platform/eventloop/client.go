@@ -72,8 +72,8 @@ func (c *Connection) Serve(handler ClientHandler) {
 // joinLoop hands an idle client to c.loop, whose first event reports the input that has arrived meanwhile.
 func (c *Connection) joinLoop() {
 	c.loop.startTask(func() {
-		if c.loop.clientInput[ClassRefused].first != nil { // Most new connections are then those of refused clients.
-			c.class = ClassRefused
+		if c.loop.clientInput[ClassRefused].first != nil {
+			c.class = classNew
 		}
 		if c.moveToList(&c.loop.idleClients, c.pool.Now()); !c.watchEvents() {
 			c.closeClient()

@@ -1,6 +1,9 @@
 package eventloop
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // ClientClass selects the queue in which a client waits for a busy loop. A loop with time to spare serves all classes at once.
 type ClientClass uint8
@@ -13,6 +16,8 @@ const (
 	// ClassRefused is for a client whose latest request was refused. These get refusedShare of the time, so their
 	// backlog waits in the kernel's buffers, where it costs nothing and delays nobody else.
 	ClassRefused
+	// classNew is for a connection that opens while refused clients wait. Most are theirs, so the two classes alternate within refusedShare.
+	classNew
 	classCount
 )
 
@@ -29,7 +34,7 @@ func (c *Connection) SetClass(class ClientClass) { c.class = class }
 // queueInput makes the loop continue the client after those of its class whose input arrived earlier.
 func (c *Connection) queueInput(now time.Duration) {
 	class := c.class
-	if class == ClassRefused && c.task != nil { // The rest of a refused body is discarded.
+	if class >= ClassRefused && c.task != nil { // Such as the rest of a refused body, or a TLS handshake.
 		class = ClassBulk
 	}
 	if list := &c.loop.clientInput[class]; c.list != list {
@@ -52,17 +57,18 @@ func (l *Loop) runClientInput() {
 	for isFirst := true; bulk.first != nil && (isFirst || now < endTime); isFirst = false {
 		now = l.runClient(bulk.first, now)
 	}
-	if refused.first == nil {
+	opened := &l.clientInput[classNew]
+	if refused.first == nil && opened.first == nil {
 		return
 	}
 	l.refusedCredit, l.creditedAt = min(l.refusedCredit+time.Duration(refusedShare*float64(now-l.creditedAt)), maxRefusedCredit), now
 	// The newest input is the only one that can still be answered in time.
-	for refused.last != nil && now < endTime-maxClientInputTime/2 {
-		now = l.runClient(refused.last, now)
+	for (opened.last != nil || refused.last != nil) && now < endTime-maxClientInputTime/2 {
+		now = l.runClient(cmp.Or(opened.last, refused.last), now)
 	}
-	for refused.first != nil && l.refusedCredit > 0 {
+	for ; (opened.first != nil || refused.first != nil) && l.refusedCredit > 0; opened, refused = refused, opened {
 		start := now
-		now = l.runClient(refused.first, now)
+		now = l.runClient(cmp.Or(opened.first, refused.first), now)
 		l.refusedCredit -= now - start
 	}
 }
