@@ -131,12 +131,12 @@ func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client, cpuCos
 	if client != nil {
 		inputDelay = client.GetInputDelay()
 	}
-	return g.convertAdmissionError(g.entrance.shedder.Admit(permit, cpuCost, inputDelay, g.getHoldDeadline()), permit, client)
+	return g.convertAdmissionError(g.entrance.shedder.Admit(permit, cpuCost, inputDelay, holdTimeout), permit, client)
 }
 
 // continueRequest returns nil once permit is held for a further step of an admitted request.
 func (g *Gateway) continueRequest(permit *flow.Permit, client object.Client) error {
-	return g.convertAdmissionError(permit.Continue(g.getHoldDeadline()), permit, client)
+	return g.convertAdmissionError(permit.Continue(holdTimeout), permit, client)
 }
 
 func (g *Gateway) getHoldDeadline() time.Duration {

@@ -22,7 +22,7 @@ type transfer struct {
 // startTransfer returns nil once t holds a permit of gate for the first bytes of a body of size.
 func (g *Gateway) startTransfer(t *transfer, gate *flow.Gate, tenant flow.Tenant, client object.Client, size int64) error {
 	*t = transfer{gateway: g, permit: flow.Permit{Destination: gate, Tenant: tenant, Cost: computeBodyCost(size)}}
-	return g.convertAdmissionError(g.entrance.shedder.Admit(&t.permit, 0, 0, g.getHoldDeadline()), &t.permit, client)
+	return g.convertAdmissionError(g.entrance.shedder.Admit(&t.permit, 0, 0, holdTimeout), &t.permit, client)
 }
 
 // countBytes takes the permit, which must be released, once pacedBytes have passed. It ignores a hang-up,

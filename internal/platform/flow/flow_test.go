@@ -95,7 +95,7 @@ func (m *model) newSender(tenant flow.Tenant, cost int) func() error {
 // sendRequest holds permit for ownLatency after the server's answer.
 func (m *model) sendRequest(gateIndex int, permit flow.Permit, ownLatency time.Duration) error {
 	permit.Destination = m.gates[gateIndex]
-	if err := m.shedder.Admit(&permit, permit.Cost, 0, m.runtime.Now()+holdTimeout); err != nil {
+	if err := m.shedder.Admit(&permit, permit.Cost, 0, holdTimeout); err != nil {
 		return err
 	}
 	defer permit.Release()
@@ -222,6 +222,26 @@ func TestWindowGrowsForCostsAboveItsSize(t *testing.T) {
 	})
 }
 
+func newAdmission() func() {
+	runtime := sched.NewSystem()
+	shedder, permit := flow.NewShedder(runtime), &flow.Permit{Destination: flow.NewGate(runtime), Tenant: heavyTenant, Cost: 1}
+	return func() {
+		if shedder.Admit(permit, 1, 0, sched.Forever) == nil {
+			permit.Release()
+		}
+	}
+}
+
+func TestAdmissionBelowTheCapacityDoesNotAllocate(t *testing.T) {
+	require.Zero(t, testing.AllocsPerRun(100, newAdmission()))
+}
+
+func BenchmarkAdmission(b *testing.B) {
+	for admit := newAdmission(); b.Loop(); {
+		admit()
+	}
+}
+
 func TestStallIsNotOverload(t *testing.T) {
 	runModel(t, 2, func(m *model) {
 		m.Schedule(time.Second, func() { m.busyUntil = m.Now() + 3*time.Second })
@@ -256,6 +276,21 @@ func TestWaiterGivesUpAtItsDeadline(t *testing.T) {
 		holder.Suspend()
 		_, inFlight, waiting := gate.GetCosts()
 		require.Zero(t, inFlight+waiting)
+	})
+}
+
+func TestCrashedTaskLeavesTheQueue(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		process := m.StartProcess("crashing")
+		gate := flow.NewGate(process)
+		for range 100 {
+			process.Go(func() { _ = (&flow.Permit{Destination: gate, Cost: 1}).Acquire(holdTimeout) })
+		}
+		m.Sleep(time.Millisecond)
+		process.Crash()
+		m.Sleep(time.Millisecond)
+		_, _, waiting := gate.GetCosts()
+		require.Zero(t, waiting)
 	})
 }
 
@@ -358,7 +393,7 @@ func (m *model) newLocalSender(input *sched.Semaphore, tenant flow.Tenant) func(
 		defer input.Release(1)
 		permit := flow.Permit{Destination: m.gates[0], Tenant: tenant, Cost: 1}
 		defer permit.Release()
-		err := m.shedder.Admit(&permit, 1, m.Now()-arrivedAt, m.runtime.Now()+holdTimeout)
+		err := m.shedder.Admit(&permit, 1, m.Now()-arrivedAt, holdTimeout)
 		if m.runtime.Sleep(time.Second / capacity / 10); err == nil {
 			m.runtime.Sleep(time.Second / capacity * 9 / 10)
 		}

@@ -69,7 +69,7 @@ const (
 )
 
 // acquire returns nil once permit is in flight.
-func (g *Gate) acquire(permit *Permit, kind entryKind, deadline time.Duration) error {
+func (g *Gate) acquire(permit *Permit, kind entryKind, timeout time.Duration) (err error) {
 	now := g.runtime.Now()
 	permit.isResumed = kind == entryResumed
 	g.mutex.Lock()
@@ -88,13 +88,17 @@ func (g *Gate) acquire(permit *Permit, kind entryKind, deadline time.Duration) e
 	g.grantWaiters(now)
 	g.mutex.Unlock()
 
-	waiting.done.Wait(max(0, deadline-now))
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if permit.waitTime = g.runtime.Now() - now; !waiting.isDone {
-		g.finishWaiter(waiting, ErrDeadline)
-	}
-	return waiting.err
+	// A simulated crash unwinds the task, whose permit must then leave the queue before it is recycled.
+	defer func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if permit.waitTime = g.runtime.Now() - now; !waiting.isDone {
+			g.finishWaiter(waiting, ErrDeadline)
+		}
+		err = waiting.err
+	}()
+	waiting.done.Wait(max(0, timeout))
+	return nil
 }
 
 func (g *Gate) hasRoom() bool { return float64(g.inFlightCost) < g.window.size }

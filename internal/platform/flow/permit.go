@@ -28,14 +28,14 @@ type Permit struct {
 }
 
 // Acquire admits a new request. It returns ErrRefused if the destination completes work, but has no room for it in time.
-func (p *Permit) Acquire(deadline time.Duration) error {
-	return p.Destination.FindGate().acquire(p, entryStarting, deadline)
+func (p *Permit) Acquire(timeout time.Duration) error {
+	return p.Destination.FindGate().acquire(p, entryStarting, timeout)
 }
 
 // Continue admits the next step of an admitted request, before the tenant's new requests. It is never refused.
-func (p *Permit) Continue(deadline time.Duration) error {
+func (p *Permit) Continue(timeout time.Duration) error {
 	p.isBelowShare = false // The share was that of the request's start, and a transfer may last long.
-	return p.Destination.FindGate().acquire(p, entryContinuing, deadline)
+	return p.Destination.FindGate().acquire(p, entryContinuing, timeout)
 }
 
 // Resume takes a suspended permit again, at the destination's current Gate. It does nothing while the permit
@@ -44,7 +44,8 @@ func (p *Permit) Resume(deadline time.Duration) error {
 	if p == nil || p.gate != nil {
 		return nil
 	}
-	return p.Destination.FindGate().acquire(p, entryResumed, deadline)
+	gate := p.Destination.FindGate()
+	return gate.acquire(p, entryResumed, deadline-gate.runtime.Now())
 }
 
 // Release ends the work, whose duration adjusts the Gate. It does nothing unless the permit is held.

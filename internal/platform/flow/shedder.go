@@ -69,9 +69,9 @@ func NewShedder(runtime sched.Runtime) *Shedder { return &Shedder{runtime: runti
 
 // Admit is Permit.Acquire for a request that has waited inputDelay for the CPU, and needs cpuCost of it.
 // A further step of an admitted request has a cpuCost of 0.
-func (s *Shedder) Admit(permit *Permit, cpuCost int, inputDelay, deadline time.Duration) (err error) {
+func (s *Shedder) Admit(permit *Permit, cpuCost int, inputDelay, timeout time.Duration) (err error) {
 	if permit.isBelowShare, err = s.checkShare(permit.Tenant, cpuCost, inputDelay); err == nil {
-		err = permit.Acquire(deadline)
+		err = permit.Acquire(timeout)
 		s.recordResult(permit, cpuCost, err)
 	}
 	return err

@@ -42,14 +42,14 @@ func (w *window) addSample(cost float64, others load, latency, elapsed time.Dura
 		w.baseLatency -= w.baseLatency * float64(elapsed) / float64(baseLifetime)
 	}
 	w.baseLatency = min(w.baseLatency, w.latency)
-	target := w.baseLatency + targetDelay
+	target, addedQueue := w.baseLatency+targetDelay, float64(spareWindow)
 	if w.latency <= target {
 		w.referenceSize = w.size
+	} else { // The added queue falls to nothing at three times the target delay, so that hundreds of senders do not add seconds.
+		addedQueue *= max(0, 1-(w.latency-target)/(2*targetDelay))
 	}
-	// The added queue falls to nothing at three times the target delay, so that hundreds of senders do not add seconds.
-	addedQueue := spareWindow * min(1, max(0, 1-(w.latency-target)/(2*targetDelay)))
 	// By Little's law, this is the rate times the target. A larger window would let a sudden overload queue for longer.
-	equilibrium := (others.cost+cost-1)*target/max(w.latency, float64(latency), 1) + addedQueue
+	equilibrium := (others.cost+cost-1)*target/float64(max(time.Duration(w.latency), latency, 1)) + addedQueue
 	step := equilibrium/w.size - 1
 	w.size = max(minWindow, w.size+cost*min(1, max(step, shrinkGain*step)))
 }
