@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -22,8 +21,8 @@ func runLimitedCluster(t *testing.T, gatewayCount int, bottleneck roleName, body
 		GatewayCount: gatewayCount, MetadataCount: 3, StorageCount: 4, BackendCount: 3,
 	}
 	scenario.Options.Controller.ShardCount = 12
-	// measureCapacity includes no flush, so no later phase may have one.
-	scenario.Options.Metadata.FlushInterval, scenario.Options.Metadata.FlushBatches = time.Hour, math.MaxUint64
+	// The simulated backend has a thousandth of a real one's bandwidth, so a chunk of the default size would block it for 0.3 s.
+	scenario.Options.Metadata.Index.BlockBytes, scenario.Options.Metadata.Index.ChunkBytes = 512, 512
 	var clients *workload
 	require.NoError(t, simulator.Run(*firstSeed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		c := startCluster(s, scenario, newLogger(s, getLogOutput()))
@@ -45,18 +44,20 @@ func (f *flood) offerLoadFor(ratePerSecond float64, duration time.Duration) *flo
 
 // measureCapacity returns the rate of a closed loop that keeps about a tenth of a second of work in flight.
 func (f *flood) measureCapacity() float64 {
-	const duration = 2 * time.Second
-	answerCount, end := 0, f.Now()+duration
+	// Each write is flushed within FlushInterval, which costs the backend as much as its log record.
+	const duration = 4 * time.Second
+	start := f.Now() + f.scenario.Options.Metadata.FlushInterval
+	answerCount, end := 0, start+duration
 	for range 150 {
 		f.startTask(func() {
 			for f.Now() < end {
-				if isDefinite(f.sendRequest()) && f.Now() < end {
+				if isDefinite(f.sendRequest()) && f.Now() >= start && f.Now() < end {
 					answerCount++
 				}
 			}
 		})
 	}
-	f.Sleep(duration + time.Second)
+	f.Sleep(end - f.Now() + time.Second)
 	return float64(answerCount) / duration.Seconds()
 }
 
