@@ -79,3 +79,19 @@ Two results are worse than `6a2e6f6`, and their causes are not isolated. With a 
 
 A first 24-core comparison ran on a host that withheld 3.7 cores on average, and its rates varied sevenfold. There, one writer was 16–26% slower than with `6a2e6f6`, while owners had three loops.
 With one loop for an owner beside gateways (`e7a8b7c`), it is 3–7% slower.
+
+## Reads on 24 cores
+
+The suspects were the state that a gateway's loops share. One running cluster switched each off between closed loops of 1,024 clients and 2 s, in three rounds on an idle machine.
+
+| Build | Thousands of lookups/s | CPU for each, µs |
+|---|---|---|
+| `6a2e6f6` with all loops, two runs a round | 161–222 | 55–74 |
+| `6f0bef6`, three runs a round | 175–215 | 60–77 |
+| Without gates | 176–217 | 57–75 |
+| Without the relay layer | 176–204 | 59–72 |
+| A connection to each owner for each loop | 174–206 | 69–84 |
+| Without the pacer | 175–183 | 78–79 |
+
+None is the cause, and mutexes had 2% of the profile. In every run the load generator used 7 to 8 of its 8 cores, so this benchmark measures the generator, and the two builds' ranges overlap.
+The medians are 194,000 and 211,000.
