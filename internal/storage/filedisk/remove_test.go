@@ -36,7 +36,7 @@ func TestRemovalIsPacedAndKeepsOtherLinks(t *testing.T) {
 
 	require.NoError(t, disk.RemoveVolume(1))
 	require.NoDirExists(t, disk.getVolumePath(1))
-	require.InDelta(t, 2, clock.now.Seconds(), 0.1)
+	require.InDelta(t, 1.92, clock.now.Seconds(), 0.05, "two files of one second each, less the first step of 4 MiB")
 	linked, err := os.Stat(link)
 	require.NoError(t, err)
 	require.EqualValues(t, freeBytesPerSecond, linked.Size())
