@@ -3,6 +3,7 @@ package metadata
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/commitlog"
@@ -10,7 +11,11 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-const openConcurrency = 64
+const (
+	openConcurrency = 64
+	// slowFlushDuration is the duration of the first flushes above which releases take turns.
+	slowFlushDuration = time.Second
+)
 
 // PrefetchLog starts reading the log of another incarnation, whose shards may soon be assigned to successors. It does not block.
 func (s *Server) PrefetchLog(incarnation clustermap.IncarnationID, successors []clustermap.IncarnationID) {
@@ -124,8 +129,20 @@ func (s *shard) release() error {
 	s.releaseRequested.Store(true)
 	s.checkpointLock.Acquire(1, sched.Forever)
 	defer s.checkpointLock.Release(1)
-	// A first flush while the shard still serves keeps the pause short.
+	runtime, slots, slotCount := s.owner.Endpoint.Runtime, s.owner.releaseSlots, int64(len(s.owner.shards))
+	startTime := runtime.Now()
+	// A first flush while the shard still serves keeps the pause short. The pause begins after the first flushes of all concurrent releases.
+	slots.Acquire(1, sched.Forever)
 	err := s.commitCheckpoint(s.index, false, nil)
+	slots.Release(1)
+	slots.Acquire(slotCount, sched.Forever)
+	if err != nil || runtime.Now()-startTime <= slowFlushDuration {
+		slots.Release(slotCount)
+	} else { // The backend is saturated, so much has arrived meanwhile, and concurrent final flushes would each take as long as all together.
+		defer slots.Release(slotCount)
+		err = s.commitCheckpoint(s.index, false, nil)
+	}
+	stopTime := runtime.Now()
 	if err == nil {
 		s.setState(stateReleasing)
 		err = s.commitCheckpoint(s.index, true, nil)
@@ -135,6 +152,7 @@ func (s *shard) release() error {
 	}
 	s.closeIndex()
 	s.setState(stateReleased)
+	s.owner.Logger.Debug("released a shard", "shard", s.id, "flush_ms", (stopTime - startTime).Milliseconds(), "pause_ms", (runtime.Now() - stopTime).Milliseconds())
 	return nil
 }
 

@@ -74,3 +74,40 @@ func TestSuccessorsServeWithoutAFlush(t *testing.T) {
 		requireState(commitlog.MaxInheritedCount + 1)
 	})
 }
+
+// TestReleasesOnASaturatedBackendTakeTurns releases every shard under writes, while the index takes one put each 200 ms.
+func TestReleasesOnASaturatedBackendTakeTurns(t *testing.T) {
+	const putDuration, putsPerFlush = 200 * time.Millisecond, 3
+	runFixture(t, func(options *Options) { options.FlushInterval = time.Hour }, func(f *fixture) {
+		var idleTime, longestPause time.Duration
+		f.store.Intercept = func(call backendtest.Call, execute func() error) error {
+			if call.Method == "put" && call.Partition.Class == backend.ClassIndex {
+				idleTime = max(idleTime, f.Now()) + putDuration
+				f.Sleep(idleTime - f.Now())
+			}
+			return execute()
+		}
+		var servedAt [testShardCount]time.Duration
+		for round := 0; len(f.server.GetReport().Released) < testShardCount; round++ {
+			require.Less(t, round, 1000)
+			f.sendRequests(testShardCount, func(shard int) *metadatarpc.Request { return f.newPut(findKey(shard, round), "body") })
+			f.Sleep(20 * time.Millisecond)
+			if round == 0 {
+				f.server.Watcher.(*clustermaptest.Watcher).UpdateMap(func(next *clustermap.Map) {
+					for id := range next.Shards {
+						next.Shards[id].Releasing = true
+					}
+				})
+			}
+			for id := range servedAt {
+				if state := f.server.owner.Load().shards[id].Load().getState(); state == stateServing {
+					servedAt[id] = f.Now()
+				} else if state == stateReleasing {
+					longestPause = max(longestPause, f.Now()-servedAt[id])
+				}
+			}
+		}
+		require.Positive(t, longestPause)
+		require.Less(t, longestPause, 2*putsPerFlush*putDuration)
+	})
+}

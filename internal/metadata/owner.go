@@ -33,6 +33,8 @@ type owner struct {
 	hotBodies hotBodies
 	// computationSlots is held while patches are applied, pageSlots while a page is read, and preloadSlot while a shard's filters are.
 	computationSlots, pageSlots, preloadSlot *sched.Semaphore
+	// releaseSlots has a slot for each shard. The first flush of a release holds one, and its last flushes on a saturated backend hold all.
+	releaseSlots *sched.Semaphore
 	// flushedBytes is the size that the log had before the oldest decision that a takeover would replay.
 	flushedBytes atomic.Uint64
 }
@@ -45,7 +47,7 @@ func startOwner(ctx context.Context, dependencies Dependencies, state *serverSta
 		shards: make([]atomic.Pointer[shard], shardCount), queues: newQueueBudget(state.options.QueueBytes, shardCount),
 		patches: patchQueues{waiting: map[patchTarget][]*inboundCall{}}, documents: newDocumentCache(runtime, state.options.DocumentBytes),
 		computationSlots: sched.NewSemaphore(runtime, computationConcurrency), pageSlots: sched.NewSemaphore(runtime, pageReadConcurrency),
-		preloadSlot: sched.NewSemaphore(runtime, 1),
+		preloadSlot: sched.NewSemaphore(runtime, 1), releaseSlots: sched.NewSemaphore(runtime, int64(shardCount)),
 	}
 	started.startMaintenance()
 	dependencies.Logger.Info("joined the cluster", "incarnation", incarnation)

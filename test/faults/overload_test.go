@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,12 +31,15 @@ const (
 type bottleneck struct {
 	sender, receiver config.Role
 	bytesPerSecond   int
+	// isPooled makes the senders share the sum of their limits, so that the capacity outlasts the loss of a sender.
+	isPooled bool
 }
 
 var (
-	ownerBottleneck   = bottleneck{config.RoleGateway, config.RoleMetadata, 192 << 10}
-	storageBottleneck = bottleneck{config.RoleGateway, config.RoleStorage, 8 << 20}
-	backendBottleneck = bottleneck{config.RoleMetadata, config.RoleBackend, 192 << 10}
+	ownerBottleneck         = bottleneck{config.RoleGateway, config.RoleMetadata, 192 << 10, false}
+	storageBottleneck       = bottleneck{config.RoleGateway, config.RoleStorage, 8 << 20, false}
+	backendBottleneck       = bottleneck{config.RoleMetadata, config.RoleBackend, 192 << 10, false}
+	pooledBackendBottleneck = bottleneck{config.RoleMetadata, config.RoleBackend, 192 << 10, true}
 )
 
 func init() {
@@ -44,6 +48,7 @@ func init() {
 	}
 	addScenarios("kill during an overload", false, ownerBottleneck.combineWith(runKill), ownerTarget, controllerTarget)
 	addScenarios("kill during an overload", false, storageBottleneck.combineWith(runKill), storageTarget)
+	addScenarios("kill during an overload of the backend", false, pooledBackendBottleneck.combineWith(runKill), ownerTarget, controllerTarget)
 	addScenarios("pause during an overload", false, ownerBottleneck.combineWith(runPause), ownerTarget)
 	addScenarios("pause during an overload", false, backendBottleneck.combineWith(runPause), backendTarget)
 }
@@ -88,7 +93,13 @@ func (b bottleneck) combineWith(fault func(*fixture, *process)) func(*fixture, *
 		options.MaximumInFlight = floodConnectionCount
 		options.Seed, options.Rate, options.RetryPolicy, options.KeyCount = f.random.Uint64(), floodRate, s3client.RetryErrors, 20
 		options.Warmup, options.Duration, options.Sizes = 0, time.Hour, bench.Sizes{MeanBytes: floodBodyBytes, Fixed: true}
-		f.network.limitBandwidth(f.getNames(b.sender), f.getNames(b.receiver), b.bytesPerSecond)
+		senders, groupSize := f.getNames(b.sender), 1
+		if b.isPooled {
+			groupSize = len(senders)
+		}
+		for group := range slices.Chunk(senders, groupSize) {
+			f.network.limitBandwidth(group, f.getNames(b.receiver), groupSize*b.bytesPerSecond)
+		}
 		ctx, stopFlood := context.WithCancel(f.t.Context())
 		defer stopFlood()
 		var report *bench.Report

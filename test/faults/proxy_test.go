@@ -132,12 +132,12 @@ func (n *network) writeBytes(destination net.Conn, remaining []byte, direction l
 	return err
 }
 
-// limitBandwidth limits the sum of what each node in senders sends to the nodes in receivers.
+// limitBandwidth limits the sum of what the nodes in senders send to the nodes in receivers.
 func (n *network) limitBandwidth(senders, receivers []string, bytesPerSecond int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	limit := &bandwidthLimit{bytesPerSecond: bytesPerSecond}
 	for _, from := range senders {
-		limit := &bandwidthLimit{bytesPerSecond: bytesPerSecond}
 		for _, to := range receivers {
 			n.limits[link{from, to}] = limit
 		}

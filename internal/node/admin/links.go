@@ -16,7 +16,7 @@ const (
 	pingTimeout      = time.Second
 	sampledPeerCount = 24
 	// maxSampledPairCount bounds the connections that one status makes a large cluster open.
-	maxSampledPairCount = 2400
+	maxSampledPairCount = 1000
 	minSampledPeerCount = 4
 	maxPingCount        = 512
 	maxFailureAge       = 30 * time.Second

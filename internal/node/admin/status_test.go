@@ -133,8 +133,7 @@ func TestStatusNamesEachFaultAndRefusesTheStopsThatItMakesUnsafe(t *testing.T) {
 				f.getNode("metadata-1").owner.CommitLatency = slowCommitLatency
 				f.getNode("gateway-1").report.Traffic.Overloads = []OverloadRate{{"metadata", "metadata-1", "ci", "cache", 900}}
 			},
-			[]ProblemKind{KindOverloaded}, "the backend role is at its capacity",
-			[]string{"metadata-1", "metadata-2", "metadata-3", "host-1", "host-2", "host-3"},
+			[]ProblemKind{KindOverloaded}, "the backend role is at its capacity", nil,
 		},
 		"no controller": {
 			func(f *fixture) { f.controller, f.controllerErr = nil, errors.New("timeout") },

@@ -148,8 +148,6 @@ func (a *stopAdvisor) findMetadataRisk(stopped stopSet) string {
 		return ""
 	case a.status.FindProblem(KindBackendUnavailable) != nil:
 		return "a takeover needs the backend, which is unavailable"
-	case slices.ContainsFunc(a.status.Overloads, func(overload Overload) bool { return overload.Bottleneck == config.RoleBackend }):
-		return "a takeover writes the unflushed log to the backend, which is at its capacity"
 	case !a.hasSuccessor(stopped, config.RoleMetadata):
 		return "no other metadata server can take its shards"
 	}
