@@ -32,7 +32,7 @@ and three roles would have to grant them. Windows won. Credits were never run on
 
 | Law | Result |
 |---|---|
-| A target above the lowest latency seen, as in Vegas | Rejected on paper. A light gateway learns a congested baseline, and a long overload ratchets it up. The target is a fixed 250 ms, and a cluster slower than that is throttled. |
+| A target above the lowest latency seen, as in Vegas | Rejected on paper. A light gateway learns a congested baseline, and a long overload ratchets it up. So the target was first a fixed 250 ms; see [the base latency](#the-base-latency). |
 | Limit = a constant + the completions of the last 250 ms | Rejected on paper. It needs no latency, but a batch of completions always exceeds it, so it grows without bound. It remains as the cap of an unused window. |
 | FAST TCP: size × target / latency + 16 | Chosen. The 16 makes the gateways' windows converge. |
 | The same with 8, falling to 0 at 500 ms | Simulation with 10 gateways: the light key's p99 fell from 1.3 to 1.1 s. But in the model a key at 0.4 C was refused 207 times, since the windows converged too slowly. |
@@ -49,7 +49,7 @@ to 0.05 C (exploration). With one gate they kept 1.01 C, and reads use a second 
 - First in, first out refuses least below the capacity, but keeps 0.6 s of backlog that takes 3 s to clear at 0.8 C. Serving the newest first after a refusal gives both.
 - A fixed timeout would refuse during every stall of a disk, so a gate's clock advances only with completions.
 - That still refused 542 of 2,000 simultaneous writes during a handoff, on a busy machine. A backlog that does not grow now waits for 1.5 s.
-- With small windows a light tenant's turn could come after 0.6 s (1 to 9 refusals in the simulation). A tenant with a small part of the backlog is no longer refused.
+- With small windows a light tenant's turn could come after 0.6 s (1 to 9 refusals in the simulation). Sparing a tenant with a small part of the backlog fixed that, until the reserve for tenants below a share replaced it.
 
 ## When the gateway is the limit
 
@@ -68,9 +68,9 @@ With 40% only, 37% of the answers took over 2 s, and clients with that timeout r
 
 Holding each refusal for a second was the alternative. It also bounds their rate, but it needs a task and its memory for each, and gives a light key no way past the flood.
 
-## What the clean runs showed
+## What the first clean runs showed
 
-docs/performance.md has the table. Nothing collapses for good any more, except in the first case below, but most rows miss their goal in at least one run.
+These were at `3745afd`. Nothing collapses for good any more, except in the first case below, but most rows miss their goal in at least one run.
 
 - **Clients that time out and reconnect keep a small gateway overloaded.** 18,000 connections before half a core cannot all be answered within 2 s, and a reconnection costs more than a refusal.
   The shares of 40% and 80% both left the p99 at seconds afterwards, or took 7 s to recover (exploration).
@@ -91,3 +91,73 @@ docs/performance.md has the table. Nothing collapses for good any more, except i
 
 Most of the remaining 4% of the first row fell in the first two seconds, so shares are now counted from the first wait, and not from the first refusal. Only the model has tested that.
 Large bodies remain: once admitted, they keep the gateway's CPU, and no share applies to it.
+
+## Why the backend's goodput fell
+
+The following real runs used four or eight pinned cores of a shared machine, with data on tmpfs. Each is one run of 12 to 30 s. The machine's speed varied by a factor of two within minutes.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A wrong set-up | With a quota of 8%, C was 21,000/s, which filled 4.3 of the five server cores and two of the generator's three. It sent 1.5 C of 3 C. With 4%, requests took 150 ms even at 700/s: fixed costs used the quota | Storage and backend servers get a bandwidth limit. Its first version queued 64 KiB packets for hundreds of milliseconds, and cost the light key 20% |
+| The fixed target | With 4%, at 3 C, a trace of the gates showed 550 ms whether a window was 420 or 20. Goodput was 0.24 C | The base latency |
+| Flushes and merges | At 8 Mbit/s the log was 15–45% of a backend server's input. The rate swung between 1,000 and 6,000/s, so a probe of 8 s could pass at twice the lasting rate | Probes of 20 s, and flushes in turn ([tail latency](tail-latency.md)). Flushes and merges also pause while their own puts queue |
+
+That pause raised the goodput at 3 C from 0.97 to 1.09 C, which is within the noise, and the simulation's closed loop from 540 to 800 requests/s, since merges are deferred.
+It does not help if one put is long: a 64 KiB chunk blocks the simulated backend of 200 KB/s for 0.3 s, and the light key's p99 stayed at 1.3–2.1 s. So that test scales chunks down too.
+
+## The base latency
+
+A gate cannot tell a distant cluster from a queue that other gateways keep. It takes for its base what remains while it is under half full, whether it is idle or its window has halved.
+In my first version the base decayed only above the target. Two gates then outbid each other: the one with the lower base was squeezed to half, took the other's queue for its base, and squeezed back.
+
+Model, with the server's queue in the 24 s after a gate joins an overload (250 ms is the target), and the goodput at 1.3 C with a base of 400 ms, for one and eight senders:
+
+| Target after a halving | The base decays while the queue exceeds | Queue, ms | Goodput, in C |
+|---|---|---|---|
+| Latency + 125 ms | 250 ms | 344–600 | 0.86–0.91 |
+| **Latency + 125 ms** | **125 ms** | 268–319 | 0.84–0.87 |
+| Latency + 50 ms | 250 ms | 259–468 | 0.83–0.87 |
+| Latency + 50 ms | 125 ms | 255–295 | 0.18–0.63 |
+| Latency | 250 ms | 256–396 | 0.77–0.83 |
+
+Those decay in 2 s; 6 s changed little. BBR's periodic drain was rejected on paper, since it needs all gateways to drain together.
+Doubling a window while its queue was short overshot, and left 0.75 C with 40 senders. So a cold gate before a distant cluster grows by only a quarter in each round trip.
+
+The window now follows the load that each permit met, which replaced the cap of an unused window. With the smoothed latency alone it overshot at the start of an overload, so the sample's own counts if it is higher.
+
+## The gateway's CPU, again
+
+- **Listings and large bodies** ran at the priority of requests in progress, and made turns long. They now have their own queue. The light key went from 86% to 99.6% beside listings, and from 58% to 99.97% beside large bodies.
+- **The 80% rule is gone.** At 3 C a refusal cost 0.3 requests, and over half of that was the kernel's `read`, `write` and `epoll`. Accepting new connections took a tenth of the CPU.
+  Answering everything at 3 C and a goodput of 0.5 C need at most 0.2. Three attempts at 1.5 C need 1.35 gateways for their refusals alone.
+- **Clients that time out** are now closed unread. That did not bring recovery within 3 s, and neither did any share:
+
+| Share of the refused clients | Goodput at 3 C | At 1.5 C with immediate retries | Within 1 s, 8 s after that |
+|---|---|---|---|
+| 40%, or 80% when overdue (`7a4c9e0`) | 0.48 C | 0.26 C | Not recovered |
+| 25% | | 0.45 C | 61%; 78% after 14 s |
+| **40%** | 0.60 C | 0.28 C | 47% |
+| 65% | 0.43 C | 0.19 C | 36% |
+| 90% | 0.47 C | 0.44 C | 30% |
+
+When such an overload ends, its clients hold about 14,000 requests, which are 3.5 s of these small gateways' time, and each has attempts left. A retry looks like a new request until it is parsed, and takes the same connections.
+A refusal before authentication would save about a sixth of its cost, by the profile, so I did not build it.
+
+- **Shedding latched.** Each refusal renewed the limit of 125 ms, and refusals with their retries kept the wait above it, below the capacity. Only a wait above 0.6 s renews it now.
+
+## Fairness, again
+
+- A listing counted as 5 requests in its gate. The memory budget refused most of a flood of them before they were counted, so the flood seemed light, and its reserve admitted 4 s of listings. At 41, the light key went from 76% to 99.98% with owners as the limit.
+- Under a memory limit of 512 MiB, the light key was refused 11% beside creates. The flood's waiting requests are about as large as the budget, so refused clients now leave it a quarter.
+- The light key's new connections waited up to 10 s behind the refused clients. They now alternate with those.
+
+## The simulation's storage servers
+
+That test failed 3 to 7 of 24 seeds, mostly since the p99 after the overload was a random 30–360 ms. Batches chose a volume by the latency of its servers' last batch, so a burst went to the same servers.
+
+| A second volume is taken if | Failed runs |
+|---|---|
+| Its last latency was lower | 7 of 48 |
+| The same, and a late server is not avoided for a second | 3 of 24 |
+| It has fewer batches in flight, or as many and a lower latency | 5 of 48 |
+| **It has fewer batches in flight** | 0 of 48 |
