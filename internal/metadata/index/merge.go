@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/sched"
 )
 
@@ -42,6 +44,7 @@ func (x *Index) Flush(now clustermap.ClusterTime, throttle func(byteCount int)) 
 		beforePut: func(byteCount int) error {
 			if throttle != nil {
 				throttle(byteCount)
+				x.store.yieldToCommits()
 			}
 			return x.checkOpen()
 		},
@@ -85,7 +88,11 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 		olderRuns:   runs[end:],
 		updateEntry: func(item *entry) { x.expireEntry(item, cutoffs, expireBefore) },
 		beforePut: func(byteCount int) error {
-			x.store.mergeThrottle.WaitForBytes(int64(float64(byteCount) * x.store.getMergeSlowdown()))
+			slowdown := x.store.getMergeSlowdown()
+			x.store.mergeThrottle.WaitForBytes(int64(float64(byteCount) * slowdown))
+			for pauseCount := 1.0; pauseCount < slowdown && ctx.Err() == nil && x.checkOpen() == nil; pauseCount++ {
+				x.store.yieldToCommits()
+			}
 			if err := ctx.Err(); err != nil {
 				return err
 			}
@@ -135,6 +142,15 @@ func (s *Store) getMergeSlowdown() float64 {
 	}
 	ratio := min(4, max(1, float64(s.options.MaxRunCount)/float64(runCount)))
 	return ratio * ratio
+}
+
+// yieldToCommits pauses for as long as the latest puts were queued. The throttles' rates suit an
+// unloaded backend, and would leave the log only a small part of a saturated one.
+func (s *Store) yieldToCommits() {
+	const unloadedPutDuration = flow.TargetLatency / 10
+	if delay := time.Duration(s.putDuration.Load()) - unloadedPutDuration; delay > 0 {
+		s.runtime.Sleep(min(delay, flow.TargetLatency))
+	}
 }
 
 func (x *Index) checkOpen() error {

@@ -185,7 +185,8 @@ func (w *runWriter) putBufferedValues() error {
 	}
 	w.bufferedValues, w.valueCount = nil, firstNumber+uint32(len(values))
 	w.record.ByteCount += int64(byteCount)
-	store := w.index.store
+	store, startTime := w.index.store, w.index.store.runtime.Now()
+	defer func() { store.putDuration.Store(int64(store.runtime.Now() - startTime)) }()
 	return sched.RunParallel(store.runtime, len(values), transferConcurrency, func(index int) error {
 		key := getValueKey(w.record.Name, firstNumber+uint32(index))
 		if err := store.backend.Put(w.index.partition, key, values[index]); err != nil {

@@ -110,6 +110,8 @@ type Store struct {
 	lastCacheID   atomic.Uint64
 	mergeSlots    *sched.Semaphore
 	mergeThrottle *sched.Throttle
+	// putDuration is that of the latest batch of puts of a flush or merge.
+	putDuration atomic.Int64
 
 	mutex sync.Mutex
 	// merging holds the indexes whose merge is running or waits for a slot.
