@@ -110,7 +110,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	maps.DeleteFunc(s.servers, func(name string, _ *serverState) bool { return current.FindStorageServer(name) == nil })
-	now, startedCount := s.runtime.Now(), 0
+	now, firstPollCount := s.runtime.Now(), 0
 	interval := max(storagePollInterval, time.Duration(len(current.StorageServers))*pollIntervalPerServer)
 	for index, server := range current.StorageServers {
 		state := s.servers[server.Name]
@@ -120,10 +120,10 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 		}
 		state.StorageServer = server
 		// The first polls of a term are all due at once, and each needs a handshake on the event loop.
-		if state.polling || now < state.nextPollAt || state.nextPollAt == 0 && startedCount >= controllerrpc.MaxFanOut {
+		if state.polling || now < state.nextPollAt || state.nextPollAt == 0 && firstPollCount >= controllerrpc.MaxFanOut {
 			continue
 		}
-		startedCount++
+		firstPollCount += countIf(state.nextPollAt == 0)
 		// Each server has its own phase, since a burst of calls would delay the requests of this process's shards.
 		phase := interval * time.Duration(index) / time.Duration(len(current.StorageServers))
 		state.polling, state.nextPollAt = true, now+interval-(now+interval-phase)%interval

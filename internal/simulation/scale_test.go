@@ -31,6 +31,7 @@ func TestLargeClusterFormsAndSurvivesLosses(t *testing.T) {
 		require.NoError(t, c.waitForFormation())
 		require.Less(t, s.Now(), 30*time.Second)
 		t.Logf("%d processes formed in %v", len(c.nodes), s.Now())
+		require.NoError(t, c.waitForSuccess("the allocation of volumes", c.checkServersHaveVolumes))
 		s.Sleep(2 * time.Second)
 		t.Log(measureIdleCost(c))
 
@@ -62,6 +63,17 @@ func (c *cluster) checkShardsOpened() error {
 	}
 	if shardCount := len(c.maps.latest.Shards); openedCount != shardCount {
 		return fmt.Errorf("%d of %d shards are open", openedCount, shardCount)
+	}
+	return nil
+}
+
+func (c *cluster) checkServersHaveVolumes() error {
+	hasVolume := map[string]bool{}
+	for _, volume := range c.maps.latest.Volumes {
+		hasVolume[volume.Servers[0]], hasVolume[volume.Servers[1]] = true, true
+	}
+	if serverCount := len(c.listNodes(roleStorage)); len(hasVolume) != serverCount {
+		return fmt.Errorf("%d of %d storage servers have a volume", len(hasVolume), serverCount)
 	}
 	return nil
 }

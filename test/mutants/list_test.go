@@ -73,8 +73,10 @@ func listOwnershipMutants() []mutant {
 			"*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest}}"),
 		newMutant(9, "a sealed log becomes the source without a checkpoint", "cluster/clustermap/ownership.go", "if inLog {", "if inLog || true {"),
 		newMutant(10, "a sealed log is deleted while it is a source", "controller/term.go", "if current.NeedsSealedLogs() {", "if false {"),
-		newMutant(10, "a checkpoint omits the sealed logs that it inherits from", "metadata/checkpoint.go", "Inherited: inherited}", "Inherited: nil}"),
-		newMutant(7, "a sealed log is retired before the flush that replaces it", "metadata/owner.go", "if held.needsSealedLogs.Load() {", "if false {"),
+		newMutant(10, "a checkpoint omits the sealed logs that it inherits from", "metadata/checkpoint.go", "Inherited: inherited}", "Inherited: nil}").
+			setTest("internal/metadata", "TestSuccessorsServeWithoutAFlush"),
+		newMutant(7, "a sealed log is retired before the flush that replaces it", "metadata/owner.go", "if held.needsSealedLogs.Load() {", "if false {").
+			setTest("internal/metadata", "TestSuccessorsServeWithoutAFlush"),
 		newMutant(10, "an owner serves before its checkpoint is committed", "metadata/handoff.go",
 			"	log := s.owner.log\n", "	log := s.owner.log\n	s.checkpointLock.Acquire(1, sched.Forever)\n"+
 				"	s.owner.Endpoint.Runtime.Go(func() { _ = s.commitCheckpoint(opened, false, nil); s.checkpointLock.Release(1) })\n	if true {\n		return nil\n	}\n"),
