@@ -53,11 +53,7 @@ func runCandidate(s *simulator.Simulator, store backend.Backend, id clustermap.I
 func TestPublishedMapsFormOneChainUnderDuelingCandidates(t *testing.T) {
 	const end = 40 * time.Second
 	var highestVersion clustermap.Version
-	seedCount := uint64(15)
-	if testing.Short() {
-		seedCount = 3
-	}
-	for seed := range seedCount {
+	for seed := range uint64(15) {
 		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 			hostile := backendmodel.NewHostile(s)
 			hostile.SetFaults(backendmodel.Faults{FailureProbability: 0.03, DelayProbability: 0.05, MaxDelay: 200 * time.Millisecond, FlickerProbability: 0.5, ReturnProbability: 0.2})

@@ -142,5 +142,8 @@ func TestGrants(t *testing.T) {
 	deleted := f.sendSigned("POST", "/bucket?delete", "<Delete><Object><Key>write/a</Key></Object><Object><Key>read/a</Key></Object></Delete>")
 	require.Contains(t, deleted.body, "<Deleted><Key>write/a</Key></Deleted><Error><Key>read/a</Key><Code>AccessDenied</Code>")
 	authorization := clustermap.Authorization{MapVersion: 1, SecretID: f.store.accessKeys["RUNNER"].GetSecret().GetID("RUNNER")}
-	require.Equal(t, object.Write{Caller: object.Caller{AccessKeyID: "RUNNER", Authorization: authorization}, Name: object.Name{Bucket: "bucket", Key: "write/a"}, Client: &requestClient{}}, f.store.getLastWrite())
+	write := f.store.getLastWrite()
+	require.NotNil(t, write.Client)
+	write.Client = nil // It belongs to a request that the server may be recycling.
+	require.Equal(t, object.Write{Caller: object.Caller{AccessKeyID: "RUNNER", Authorization: authorization}, Name: object.Name{Bucket: "bucket", Key: "write/a"}}, write)
 }
