@@ -37,7 +37,7 @@ func (f *extentFile) writeStaged(offset int64, buffers [][]byte) error {
 		size += len(data)
 	}
 	pool := findStagingPool(size)
-	staged := pool.acquireBuffer()
+	staged := pool.acquireBuffer(f.runtime)
 	if staged == nil {
 		return f.file.Write(offset, buffers...)
 	}

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -41,7 +43,7 @@ func findStagingPool(size int) *stagingPool {
 }
 
 // acquireBuffer returns an empty buffer, or nil if p is nil or has none.
-func (p *stagingPool) acquireBuffer() (acquired []byte) {
+func (p *stagingPool) acquireBuffer(runtime sched.Runtime) (acquired []byte) {
 	if p == nil {
 		return nil
 	}
@@ -51,7 +53,7 @@ func (p *stagingPool) acquireBuffer() (acquired []byte) {
 		acquired, p.free = p.free[last], p.free[:last]
 	} else if p.pageCount < maxStagingPageCount && !p.isGrowing {
 		p.pageCount, p.isGrowing = p.pageCount+1, true
-		go p.addPage()
+		runtime.Go(p.addPage)
 	}
 	return acquired[:0]
 }
