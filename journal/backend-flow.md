@@ -64,7 +64,7 @@ Heartbeats are bounded by the 256 slots, and map reads and fence gets are linear
 The scenarios that limit an owner to 192 KiB/s toward the backend passed on a new cluster, and failed on a used one. We suspected flushes, merges and resends, and logged the size and source of every record and put.
 
 - **Relocations.** One scan appended 150–195 KB within a few milliseconds, which took 3–4 s to put, so the lease expired. The collector yields by the latency of finished copies, which comes too late for a burst, and it counts tasks instead of bytes.
-  `maintenanceWindow` now limits the uncommitted bytes. In the same runs the longest log put fell to about 0.5 s, and the prober's longest request from 3.4–4.2 s to 0.5–1.2 s.
+  `maintenanceWindow` then limited the uncommitted bytes, and the [pacer](space-collection.md#one-pacer) has since replaced it. In the same runs the longest log put fell to about 0.5 s, and the prober's longest request from 3.4–4.2 s to 0.5–1.2 s.
   Its first version also gave credit for the refresher's reads, which log nothing; its test found that. The cost: on a saturated backend some copies wait until their new volume is condemned, and are repeated.
 - **Takeovers.** With that fixed, both runs that also killed an owner still failed. A successor flushes the replayed log before it serves (R10), and its first 339 KB took 7.1 s beside its own commits.
   The status had called that stop safe, and now does not while the backend is at its capacity. An owner that crashes then can still exceed P5's 10 s. To serve before the flush, a checkpoint would have to refer to the sealed log, which we did not build.

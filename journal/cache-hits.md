@@ -23,7 +23,7 @@ A hit in the newest eighth of the cache leaves no mark. A build often reads what
 ## Moving the hand
 
 The planner runs once a second, which is 2.5% of the cache in the test case. With a hot set of 80%, the hand must move five times as fast as the writes, and pass a hot set that was written at once within seconds.
-So each step is the shortfall of unmarked bytes, divided by the share of unmarked bytes that the previous step left behind. Eviction waits for the owners' reports, up to a bounded overshoot.
+So each step is the shortfall of unmarked bytes, divided by the share of unmarked bytes that the previous step left behind. Eviction waits for the owners' reports.
 The old fixed zone of a quarter cannot work: a hot set of 80% does not fit into the other three quarters.
 
 ## What failed
@@ -32,13 +32,31 @@ The old fixed zone of a quarter cannot work: a hot set of 80% does not fit into 
 2. **Detecting a cache in which everything is read,** to stop waiting for refreshes. The detector needed a whole revolution, so the overshoot limit always came first, and each eviction reset it. It was deleted, and the limit made tighter.
 3. When every object is read, refreshes come in bursts, and objects that share a slot are later evicted together. In the simulator's cache of 200 objects the size then fell as low as 62%. That is left as it is.
 
-## Figures
+## When eviction may pass a mark
 
-[docs/scale.md](../docs/scale.md#hits-in-a-cache) has them, from one run each. The cost for a read is from a microbenchmark, and was not compared end to end with the old version.
-Four cores serve 60,000 lookups/s, or 67 µs each, so 1.2 µs is under 2% even if every read is a first hit. On a machine with a load average of 130, the hot set of 80% lost 4% of its reads, since refreshes yield when their latency exceeds 125 ms.
+The first rule was a size: eviction waited for the refreshes up to 3% to 10% over the limit. In a small cache that is a second or two of writes, so the hot set was lost in three ways.
 
-## On an overloaded machine
+| Case | Cause |
+|---|---|
+| A change of controller | The new planner found the cache 20% over its size, and evicted before it had moved the hand |
+| One pass that read every object | A revolution made no room, although the next would have |
+| A machine with a load average over 100: 198,000 misses in one of three runs | Not isolated. Refreshes yielded above 125 ms of latency, and eviction did not wait |
 
-The three reuse cases ran again after the limit on uncommitted maintenance, beside the whole test suite, at a load average of 100 to 250. The cases of 14 s and 22 s had no miss.
-The hot set of 80% had 198,000 misses in one run of 130 s, and none in two runs of 70 s; two runs without that limit had none either. Refreshes yield above 125 ms of latency, and
-eviction waits for them only up to a tenth of the size, which probably explains it. The case that reads every object ran out of descriptors in the benchmark's own proxy.
+Now the cutoff passes a mark only after 15 s of waiting, or once the hand has reached the copies of that wait and finds nine tenths of them marked again. A shard that is
+missing from the reports, or whose marks are not listed yet, holds the cutoff too. `TestSmallCacheKeepsItsHotSet` had 4,668 and 1,310 misses in two of its three cases before, and has none.
+
+The price is the peak of a cache in which everything is read: 1.28 to 1.43 times the size in a cache of 40 s on saturated cores, against 1.18 in one earlier run. It is at most 15 s of writes, so it vanishes in a real cache.
+Once saturated, the simulated cache peaks at these sizes:
+
+| Allowed excess | Peak | Verdict |
+|---|---|---|
+| A tenth | 1.16 to 1.19 | No margin to the test's 1.175 |
+| None | 1.26 at the first seed | Probably the hand had no lead left to measure the marks with, so the planner kept leaving that state |
+| **A twentieth** | 1.09 to 1.16 in 40 seeds | Chosen |
+
+A hit on an object that is already due is refreshed, but does not hold the cutoff: with uniform reads there is always such a hit at the cutoff itself.
+
+## The cost of a mark
+
+[docs/scale.md](../docs/scale.md#hits-in-a-cache) has the figures. The CPU time of one cluster varies between runs by more than the 3% in question, so `FirstHit` runs two clusters side by side.
+The owner's added 4 to 6 µs is more than the microbenchmark's 1.2 µs. At 2,500 reads/s nothing is batched and a read costs 510 µs, so neither the share nor that time carries over to a saturated cluster, which was not compared.

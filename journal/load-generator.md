@@ -57,3 +57,9 @@ racing duplicates sets its p99. `make bench` therefore also reports plain create
 
 The generator's heap grows by 1 GiB before its first collection, which is all of a 20 s run. A first touch of a page costs about 11 µs on these virtual machines. That was 15% of the
 generator's CPU time, and coincided with most long bursts of slow requests. An open loop now populates that part of the heap before it starts (`070cd92`). Figures from before and after are therefore not comparable, unless one generator measured both.
+
+## Idle connections
+
+The pool is a stack, and it closed all of its connections when it reached one that had been idle for 15 s. That happens at the first burst after a quiet spell. A dial costs more than a request, so the generator fell behind, needed more
+connections, and dialed more. In a run of 330 s with the generator on one core, that gave three stalls of 0.6 s, in which its profile shows closes and dials and the servers were partly idle. A run of 20 s rarely gets that far.
+An old connection is now checked with one non-blocking read, and kept if it is open. [retention.md](retention.md#the-tail-of-a-full-cache) has the figures.

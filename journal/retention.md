@@ -116,3 +116,32 @@ and `-run-duration 200s`, a cache took 15,900 writes/s through the same faults w
 the live copies, and the p99 was 49 ms in the first tenth and 410 ms in the last; *busy*.
 
 `scripts/steady CONFIG` runs the same load against a cluster on separate machines.
+
+## The tail of a full cache
+
+**Problem.** `steady` at 16,000 writes/s had a p99 of 598 ms in six minutes, and plain creates about 30 ms in 20 s.
+
+All runs below had the servers on three pinned cores of a shared machine, the generator on a fourth, and the data on tmpfs. One of 330 s, with 6,000 writes/s of 1 KiB, had a p99 of 979 ms.
+But the gateways had counted only 3 of 2.4 million PUTs above 128 ms. **The stalls were the [generator's](load-generator.md#idle-connections):** its dials, one garbage collection, and one start of the profiler on its core.
+With the generator's pool and page faults fixed, and the relocations below gone, the same run had a p99 of 16 ms, and no second above 60 ms. Those three changes were not measured apart. The run at 16,000/s on a disk was not part of this.
+
+| Work of a full cache | Share of the servers' CPU time, in two profiles | Change |
+|---|---|---|
+| Refreshes and their rounds | 0.9% to 1.1% | Spread over three quarters of a second, in place of one burst |
+| Freeing volumes | 0.3% to 0.8%, but 40% of a core for a moment | 50 MiB/s for each volume, where four at a time took 200 MiB/s each |
+| Scans, relocations and reports | 0.1% with 8 KiB objects, and 1.2% with 1 KiB | The oldest volumes are left to the cutoff: no relocation and no scan, against 57,000 pieces and 2.1 million entries. The volumes held 1,191 MB at the end, against 856 |
+| Maps | 0.4% to 0.6% | None |
+| Merges and flushes | 0.4% to 0.7%, up to 2.4 million entries | None |
+| Reads of the index, mostly for lookups of old objects | 1.7% to 3.7% on the owners alone | None |
+
+`7a4c9e0` against the same commit with these changes and the pacer, alternately, with the fixed generator, 4,000 writes/s of 8 KiB and 1,000 lookups/s in a cache of 1 GiB, for 85 s:
+
+| | Median, ms | p99, ms | p99.9, ms | Owners' µs for each write | All servers' |
+|---|---|---|---|---|---|
+| Before | 4.4, 4.2, 4.7 | 20.1, 23.0, 25.0 | 37, 47, 50 | 186, 176, 177 | 686, 667, 669 |
+| After | 4.7, 5.1, 5.4 | 21.5, 22.9, 22.7 | 38, 34, 39 | 187, 185, 185 | 687, 679, 676 |
+| After, with the old pool in the generator; one run | 5.8 | 27.0 | 60 | 184 | 675 |
+| `publish` at the same rate of writes; one run of 40 s | 3.2 | 16.1 | 25 | 160 | 632 |
+
+So smoothing lowers the p99.9 a little and leaves the p99, and it costs about 1% of CPU time and half a millisecond of the median. Most of the distance to `publish` is probably the lookups: they add a quarter to the operations.
+The wrong guess was that a cutoff lowers a volume's live count, so that every volume would be relocated on its way out. Only refreshes, overwrites and padding do.

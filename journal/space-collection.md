@@ -139,3 +139,23 @@ again. It also condemned and removed only in a round in which every shard's late
 
 A condemnation now wakes the relocators and reporters, and the last confirmation wakes the removal. That takes two waits of up to 5 s each out of a volume's life.
 `TestFullCacheIsReclaimedWhileTheControllerKeepsRestarting` repeats the case in the simulator.
+
+The volume planner also starts at once after an election, and dates a sealed volume's last write by its seal. That test then failed for 1 of 60 seeds, against 4 of 40. Its first volumes are allocated before it shrinks the disks, and hold 35 s of writes.
+
+# One pacer
+
+**Problem.** Three mechanisms limited the collector: a rate by the clients' requests, a concurrency by the latency of copies, and a window of uncommitted bytes in the owner. Each had come from one incident.
+Under overload they multiplied, and refreshes had no share at all.
+
+| Option | Verdict |
+|---|---|
+| Only the window | Not built. It grows until commits take 100 ms, which is four times the clients' p99 |
+| A window that yields at twice the lowest latency | Not built. It would make `relocation_percent` meaningless, and large objects have no lowest latency |
+| Refreshes that never yield | Not built. One pass over a large cache would take ten elevenths of the capacity for hours |
+| **Credit that each task spends** | Chosen. The floor, the clients' share and the doubling are three sources of one number |
+
+The floor is closed-loop, at 8 tasks: an open 500/s is more than the fault suite's saturated backend carries. The first version slept for each piece to keep `relocation_rate`, and `BenchmarkRelocation` on four shared cores
+gave 5,062 and 3,878 objects/s against the old 5,661 and 5,404. With that spacing inside the pacer it gave 5,420 and 8,003 against 5,788.
+
+A slow scan tried to copy objects that had been evicted meanwhile. The first fix skipped an entry by the write time in the scan's snapshot, and **could lose data**: a copy of a key onto itself
+gives it a later time and keeps its pointer. The audit found that by reading, before any release. The relocator now asks the owner.
