@@ -39,7 +39,19 @@ Four incarnations are 12–13% faster, for four times the logs, leases, members 
 separate machines, so one log was chosen. A fourth loop gains 4–16%, but needs more processors than cores, which conflicts with nodes that divide a machine. Shorter turns gained nothing
 in the third run, and more puts cost the backend syncs. Neither was kept. The limit of seven loops is a guess: more than four were not measured.
 
-A process with two processors has one loop, so `tenure up` on four cores is unchanged.
+The fourth loop was [added later](#a-loop-for-each-core). A process with two processors has one loop, so `tenure up` on four cores is unchanged.
+
+## A loop for each core
+
+Profiles of one loop and of two, on two pinned cores of a shared machine, have the same shape. Waits for locks take 0.1 µs of a request's 21, and the shared log adds 0.15 µs.
+Everything else slows alike when the host is busy, socket calls included. So sharing is not the cause of the miss. These are:
+
+- **The core without a loop.** Flushes, merges and collection take under a tenth of an owner's time. `fc1bf36` gives an owner with cores of its own one more processor, and so a loop for each.
+  With two cores, the best rate within 25 ms rose from 76,000, 68,000 and 55,000 to 104,000, 79,000 and 94,000, in alternating runs. Four cores could not be measured again; the table above has 2.3–2.9 times for four loops.
+- **A closed loop** leaves each loop idle for a tenth of the time, while its requests wait for a commit.
+- **The benchmark's client** sends about 60,000 requests/s from each of its loops, and has one for two cores. With too few, the owner's batches shrink, and a request costs 30 µs instead of 20.
+
+A pause of 4 ms between log batches, and one of 1 ms between polls, gave 73,000–105,000 beside 80,000–100,000 without (one run each). Huge pages [lengthened the tail](tail-latency.md#tried-and-not-kept).
 
 ## CPU for each write on a full store
 

@@ -68,6 +68,20 @@ seldom a second request to wait for. The cost is in waking processes. In a profi
 Switching and waking others took about a quarter of the time. The poll interval confirms that cause, and nearly meets the goal. It was removed because a lone client would wait
 for it at every step. A rule that enables it only under independent arrivals has not been built.
 
+A later trial scaled the shape down to 6/6/4 at 6,000 writes/s, on five pinned cores of a shared machine with the data on tmpfs. The variants took turns every 0.5 s in one run.
+
+| Variant | Gateways, owners, storage and backend, µs | Median, ms |
+|---|---|---|
+| None | 206, 189, 154, 174 | 5.2 |
+| Gateways poll every 1 ms; every 2 ms | 174, 192, 139, 182; 156, 192, 124, 191 | 6.5; 8.3 |
+| Gateways and storage servers poll every 2 ms | 145, 190, 73, 201 | 11.9 |
+| Gateways poll every 2 ms, and append every 6 ms | 142, 181, 81, 183 | 11.8 |
+| Owners put a batch every 4 ms | 217, 152, 169, 134 | 6.7 |
+
+The variants that save a sixth double the median, and the other roles spend part of the saving on smaller batches. Two rules were considered, and neither was built. A loop could wait while it is mostly
+idle and has several slow requests, but that trades latency for time on a core that nothing else needs. Or it could wait while its machine is busy, but this shape keeps only half of its cores busy,
+and at that threshold the servers of `tenure up` would always wait. There, polls of 2 ms in gateways and 1 ms in storage servers raised the median from 8.0 to 13.6 ms.
+
 ## Allocations
 
 `BenchmarkLookup` shows that a call through the router allocates only its two decoded messages and their fields. Pending calls are in a slice, and a waiting request uses its loop's
