@@ -67,8 +67,11 @@ func (l *Loop) runClientInput() {
 		now = l.runClient(cmp.Or(opened.last, refused.last), now)
 	}
 	for ; (opened.first != nil || refused.first != nil) && l.refusedCredit > 0; opened, refused = refused, opened {
-		start := now
-		now = l.runClient(cmp.Or(opened.first, refused.first), now)
+		oldest, start := cmp.Or(opened.first, refused.first), now
+		if regular.first != nil && regular.first.listedTime <= oldest.listedTime { // A flood would otherwise overtake the clients that it delays.
+			break
+		}
+		now = l.runClient(oldest, now)
 		l.refusedCredit -= now - start
 	}
 }
