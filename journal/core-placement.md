@@ -95,3 +95,16 @@ The suspects were the state that a gateway's loops share. One running cluster sw
 
 None is the cause, and mutexes had 2% of the profile. In every run the load generator used 7 to 8 of its 8 cores, so this benchmark measures the generator, and the two builds' ranges overlap.
 The medians are 194,000 and 211,000.
+
+## Borrowing without idle cores
+
+The servers spend spare time on smaller batches, so their cores are half idle only once a backlog has formed. At 50,000 and 60,000 lookups/s that gave p99s of 672 and 133 ms in one round of three, against 8–16 ms
+when borrowing was forced. So `8ff76fe` borrows whenever the gateway is saturated. It ran alternately with its parent, on four cores of an idle machine with 10 million objects.
+
+| Rule | p99 at 24,000 writes/s for 9 s, ms | Median, ms | p99 at 55,000 lookups/s for 5 s, ms |
+|---|---|---|---|
+| Only idle cores | 169, 20, 20 | 28, 7.6, 7.7 | 32, 76, 16 |
+| Any cores | 37, 43, 32 | 11, 15, 11 | 52, 50, 23 |
+| The floor | 168, 11, 11 | 7.0, 5.9, 5.4 | |
+
+The first round followed the filling of the store, and the disk stalled the floor too. Writes are the main job, and reads gained nothing clear, so the next commit restored the condition.

@@ -89,7 +89,7 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	go p.borrowCores(ctx, plan)
+	go p.borrowIdleCores(ctx, plan)
 	running, err := p.startService(ctx)
 	if err != nil {
 		return err

@@ -87,11 +87,11 @@ func getMaxLoopCount(role config.Role) int {
 	}
 }
 
-func (p *process) borrowCores(ctx context.Context, plan cores.Plan) {
+func (p *process) borrowIdleCores(ctx context.Context, plan cores.Plan) {
 	if len(plan.SpareCores) == 0 {
 		return
 	}
-	if err := cores.BorrowCores(ctx, plan, p.loops); err != nil {
+	if err := cores.BorrowIdleCores(ctx, plan, p.loops); err != nil {
 		p.Logger.Warn("the kernel refused a scheduling setting, which costs only speed", "error", err)
 	}
 }
