@@ -166,3 +166,11 @@ That test failed 3 to 7 of 24 seeds, mostly since the p99 after the overload was
 
 With storage servers as the limit, 256 uploads of 4 MiB were all admitted, and none finished within its 20 s. The gate's trace showed latencies of 0 ms:
 an upload releases its permit at its next read, and waits for the storage servers only after the read that ends a chunk. The permit must instead cover the chunks that are not yet acknowledged.
+
+## Open: the matrix's misses
+
+docs/performance.md has the runs.
+
+- **Refusals at 0.9 C** began 13 s into a run in the three that I examined, and with owners or the backend as the limit they continued. So the short probes overestimate C. Probes of 60 s were not run.
+- **The backend at 3 C** completes more than it answers within 1 s: admitted requests took 0.5–1.2 s. Its second and third runs had the pause of merges, and the first did not. In one run each of 2 C, the goodput was 0.93 C with the pause and 0.97 C without it, so real processes show no gain.
+- **The light key's 11%** came while the two server cores were 92% busy. Refused clients could then overtake older regular input, which is fixed, but I could not reproduce the figure.

@@ -22,6 +22,9 @@ const (
 	listPartsPerCost = 250
 )
 
+// initialListingsWindow holds four full pages.
+const initialListingsWindow = 4 * 1000 / listEntriesPerCost
+
 // computeBodyCost covers the part of a body that one permit transfers.
 func computeBodyCost(size int64) int { return 1 + int(min(size, pacedBytes)/bodyBytesPerCost) }
 
@@ -85,7 +88,7 @@ func (o *ownerGates) isLimitedByStorage() bool {
 func newEntrance(runtime sched.Runtime, watcher clustermap.Watcher) *entrance {
 	return &entrance{
 		runtime: runtime, watcher: watcher, shedder: flow.NewShedder(runtime), owners: map[clustermap.IncarnationID]*ownerGates{},
-		listings: flow.NewGate(runtime), uploads: flow.NewGate(runtime), downloads: flow.NewGate(runtime),
+		listings: flow.NewGateWithWindow(runtime, initialListingsWindow), uploads: flow.NewGate(runtime), downloads: flow.NewGate(runtime),
 		refusals: refusalLog{totals: map[Role]*atomic.Uint64{RoleGateway: {}, RoleStorage: {}, RoleMetadata: {}}},
 	}
 }

@@ -38,8 +38,11 @@ type Gate struct {
 }
 
 // NewGate returns an idle Gate.
-func NewGate(runtime sched.Runtime) *Gate {
-	return &Gate{runtime: runtime, window: window{size: spareWindow, referenceSize: spareWindow}}
+func NewGate(runtime sched.Runtime) *Gate { return NewGateWithWindow(runtime, spareWindow) }
+
+// NewGateWithWindow is NewGate for permits so costly that the usual initial window would hold only one.
+func NewGateWithWindow(runtime sched.Runtime, initialCost float64) *Gate {
+	return &Gate{runtime: runtime, window: window{size: initialCost, referenceSize: initialCost}}
 }
 
 // GetCosts returns the gate's limit, and the costs that are in flight and waiting.
