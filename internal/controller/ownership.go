@@ -272,7 +272,10 @@ func (o *ownershipManager) prepareTakeover(current *clustermap.Map, suspect clus
 	o.preparedAt[suspect] = o.runtime.Now()
 	predicted := clustermap.NewDraft(current)
 	predicted.SealMember(suspect, 0, nil)
-	predicted.AssignShards(slices.DeleteFunc(slices.Clone(targets), func(target clustermap.IncarnationID) bool { return o.detector.getHealth(target).suspected }))
+	// The detector runs concurrently, so targets can predate the failure of any of them, suspect included.
+	predicted.AssignShards(slices.DeleteFunc(slices.Clone(targets), func(target clustermap.IncarnationID) bool {
+		return target == suspect || o.sealing[target] || o.detector.getHealth(target).suspected
+	}))
 	suspicion := &controllerrpc.Suspicion{Member: suspect}
 	for id, shard := range predicted.Shards {
 		if shard.Owner != 0 && current.Shards[id].Owner == suspect && !slices.Contains(suspicion.Successors, shard.Owner) {
