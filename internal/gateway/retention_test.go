@@ -372,6 +372,13 @@ func TestMaximaOfAFlushSurviveATakeover(t *testing.T) {
 
 func TestReplayThatOverlapsItsCheckpointCountsOnce(t *testing.T) {
 	const flushInterval = 10 * time.Second
+	for turn := range time.Duration(shardCount) { // The shards are flushed in turn, and each has stored its rows in the first period.
+		checkOverlappingReplay(t, flushInterval, flushInterval+flushInterval*(turn+1)/shardCount)
+	}
+}
+
+// checkOverlappingReplay deletes a key shortly before flushTime, and then hands its shard over.
+func checkOverlappingReplay(t *testing.T, flushInterval, flushTime time.Duration) {
 	runFixture(t, func(f *fixture) {
 		f.countShards()
 		f.requirePut(newPut("0", "first", "", ifAbsent))
@@ -383,10 +390,10 @@ func TestReplayThatOverlapsItsCheckpointCountsOnce(t *testing.T) {
 		}
 		f.requirePut(newPut(key, "first", "", unconditional))
 		expected := f.readUsage()
-		f.Sleep(flushInterval - time.Second - f.Now())
+		f.Sleep(flushTime - time.Second - f.Now())
 		owner.store.Intercept = func(call backendtest.Call, execute func() error) error {
 			if call.Method == "put" && call.Partition.Class == backend.ClassLog {
-				f.WaitUntil(time.Minute, func() bool { return f.Now() > flushInterval+500*time.Millisecond })
+				f.WaitUntil(time.Minute, func() bool { return f.Now() > flushTime+500*time.Millisecond })
 			}
 			return execute()
 		}
