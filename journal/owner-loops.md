@@ -72,3 +72,9 @@ the benchmark did not.
 
 What remains is the kernel: a third of the time is system calls. A batch of 11 requests costs eight socket writes, for three puts, two fence gets, the replies and the reads' own gets.
 Sending a fence get with the next put would merge two of them, but would start batches sooner and so add syncs. It was not built.
+
+## Four loops on four cores, on an idle machine
+
+`7a93b48` ran alternately with `7a4c9e0`, which has three loops, with `-objects 500000 -duration 2s`. The best rates within a p99 of 25 ms were 218,000, 231,000 and 229,000 requests/s against
+211,000, 233,000 and 218,000. So the fourth loop gained nothing here, although a second one had on two cores. The owner used 3.2 to 3.4 cores against 2.8, and deeper loops only added latency.
+Something other than its cores limits it near 230,000/s, and that is not identified.
