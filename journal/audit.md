@@ -129,3 +129,45 @@ Every request over 10 s fell in an overload with faults. These findings remain:
 4. **A cache of 40 MiB that turned over in 16 s lost nearly all of its 60 hot keys** after a change of controller, and after a pass that read every key. By reading, the first exhausts the 10% by which a cache may exceed its size. At 120 MiB it kept them through all faults.
 
 At `977330f`, missing backend and storage directories with six backend servers, the confirmation of removals, revocation beside a paused gateway, the procedure for lost data, and the README's first steps worked as documented.
+
+## The audit after takeovers without a flush
+
+A model that wrote none of the code read the production changes from `7a4c9e0` to `7a93b48`, and used its own client, signer and checker (Go, with Porcupine; not in the repository). Each local cluster had three gateways, five owners, four storage and
+three or four backend servers, each in its own network namespace, on six pinned cores of a shared machine with the data on tmpfs. About 90 clients sent conditional writes, patches, listings, replays and, in the later runs, self-copies in a cache.
+Bodies had 0 to 256 KiB, in seven framings, and some were truncated or had a wrong digest. The faults were chains of two to four owner failures 30 ms to 2 s apart, crash loops, kills of everything during a takeover, pauses, cut links and wipes.
+For overload, 3,000 closed-loop clients of a second key flooded a role under a CPU quota or a bandwidth limit. Multipart uploads, revocations, quotas and drains were not part of it.
+
+The checker caught all 12 violations that were planted in a record. It also found 378 in a run of a build whose checkpoints omit the logs that they inherit (R10), so the chains reach that rule.
+
+| Runs | Commits | Faults | Operations | Acknowledged writes | Violations of P1–P4 | Longest request of the light key: for a key; a listing |
+|---|---|---|---|---|---|---|
+| Five with chains and mixed faults, both backends | `541b5db` to `7a93b48` | 251 | 5,169,915 | 3,099,704 | 0 | 6.2 s; 6.3 s |
+| Three on a saturated backend, before releases took turns | `541b5db`, `d6191a5` | 23 | 2,715,934 | 1,619,616 | 0 | **13.1 s, with 10 over 10 s**; 18.8 s |
+| Three on a saturated backend, after that | `f0be87d` to `5ba4acd` | 24 | 2,786,206 | 1,941,503 | 0 | 8.0 s; **11.6 s** |
+| Saturated owners; saturated gateways | `f0be87d` | 12 | 2,261,412 | 1,840,565 | 0 | 6.6 s; 8.2 s |
+| Six upgrades under load, from `a7bf9d5`, `6a2e6f6` and `7a4c9e0`, each after SIGTERM and after SIGKILL | `541b5db` to `f0be87d` | 108 | 1,664,831 | 953,043 | 0 | 5.8 s; 5.9 s |
+| 12 machines, with losses of power | `7a93b48` | 14 | 487,698 | 195,511 | 0 | 3.4 s; 3.5 s |
+| 25 machines, beside a doubled load | `7a93b48` | 2 | 188,768 | 67,005 | 0 | 5.7 s; 2.6 s |
+
+The first checks of two upgrades failed by the auditor's mistakes: `6a2e6f6` takes no chunked body, and `a7bf9d5` gives every replace an opaque ETag. One was run again, and the other checked again.
+
+1. **A scan lost objects that were copied onto themselves** (from `4258383`; fixed in `d6191a5`). It skipped an entry whose write time in the snapshot had expired, but a self-copy dates the object anew and keeps its pointer, so the volume was deleted under it.
+   Reading found it. With self-copies added to the client and `relocation_rate = "1MiB"`, a run of 90 s then lost 5 objects without any fault, and none after the fix. The simulation had not caught it.
+2. **The controller panicked when two owners died at once** (fixed in `7a93b48`), once in about 450 faults. The detector found an exit between two reads in one round, so a member was predicted as its own successor. The simulator does not interleave there.
+3. **Goodput under overload has fallen since `7a4c9e0` where the gateways' machines are the limit. It is not fixed.** On the same 25 machines, with `publish` doubled to 36,000 operations/s and no fault, `7a93b48` had a goodput of 16,300/s, and answered or refused 65% within 2 s.
+   `7a4c9e0` had 22,700/s and 100%. Each is one run. In both, a gateway got a fifth of its core, and the machine had no idle time.BISECT
+4. **A listing can exceed 10 s** while shards move in turn on a saturated backend, for a client that abandons an attempt after 3 s. The guarantees now say so.
+5. A scan went on after its shard had moved, with up to 2,900 failed relocations each second. It now ends. Beside a saturated backend, the status also named the storage role as a limit, which it was not; that remains.
+
+### Changed tests, from `3219b04` to `7a93b48`
+
+| Commit | Change | Result |
+|---|---|---|
+| `4a78766`, `481f3ec` | The simulated overloads postponed flushes, and then disabled them. With the defaults, the light key was refused on a saturated backend | Flushes are back (`ca856a0`), and yield to commits. The test now has index chunks of 512 bytes, and measures the capacity after a flush period; with 64 KiB it would still fail |
+| `abd69d8` | The tolerance of the test of paced removal doubled | Restored in `711c0d4` |
+| `84c653d` | The test of partial copies draws more seeds until it reaches its rare path | Kept. Every run is still checked, but the path may be half as frequent |
+| `bb87e89` or shortly before | Two mutants of R7 and R10 are caught by a unit test, in place of the simulation | Kept. The real chains above catch that of R10 |
+| `cba5449`, `836fb22` | Fewer seeds with `-short` | Kept. Only the race detector's run uses it |
+| `889aa9e`, `54ef8f8`, `cc42c5c` | A burst of overwrites no longer runs beside other tests, and three setups are paced | Kept. The assertions are the same |
+
+The tests of the collector's three throttles went with them, and those of the pacer cover the same cases. The pacing of maintenance is now tested against a model of the log, not a real one.
