@@ -173,4 +173,4 @@ docs/performance.md has the runs.
 
 - **Refusals at 0.9 C** began 13 s into a run in the three that I examined, and with owners or the backend as the limit they continued. So the short probes overestimate C. Probes of 60 s were not run.
 - **The backend at 3 C** completes more than it answers within 1 s: admitted requests took 0.5–1.2 s. Its second and third runs had the pause of merges, and the first did not. In one run each of 2 C, the goodput was 0.93 C with the pause and 0.97 C without it, so real processes show no gain.
-- **The light key's 11%** came while the two server cores were 92% busy. Refused clients could then overtake older regular input, which is fixed, but I could not reproduce the figure.
+- **The light key's 11%** came while the two server cores were 92% busy. Refused clients can then overtake older regular input; I could not reproduce the figure. `4c6131b` forbade that, and was reverted: on separate machines it cost a third of the goodput, and delayed refusals by seconds ([audit](audit.md#the-audit-after-takeovers-without-a-flush)).

@@ -67,11 +67,8 @@ func (l *Loop) runClientInput() {
 		now = l.runClient(cmp.Or(opened.last, refused.last), now)
 	}
 	for ; (opened.first != nil || refused.first != nil) && l.refusedCredit > 0; opened, refused = refused, opened {
-		oldest, start := cmp.Or(opened.first, refused.first), now
-		if regular.first != nil && regular.first.listedTime <= oldest.listedTime { // A flood would otherwise overtake the clients that it delays.
-			break
-		}
-		now = l.runClient(oldest, now)
+		start := now
+		now = l.runClient(cmp.Or(opened.first, refused.first), now)
 		l.refusedCredit -= now - start
 	}
 }
