@@ -154,8 +154,10 @@ The first checks of two upgrades failed by the auditor's mistakes: `6a2e6f6` tak
 1. **A scan lost objects that were copied onto themselves** (from `4258383`; fixed in `d6191a5`). It skipped an entry whose write time in the snapshot had expired, but a self-copy dates the object anew and keeps its pointer, so the volume was deleted under it.
    Reading found it. With self-copies added to the client and `relocation_rate = "1MiB"`, a run of 90 s then lost 5 objects without any fault, and none after the fix. The simulation had not caught it.
 2. **The controller panicked when two owners died at once** (fixed in `7a93b48`), once in about 450 faults. The detector found an exit between two reads in one round, so a member was predicted as its own successor. The simulator does not interleave there.
-3. **Goodput under overload has fallen since `7a4c9e0` where the gateways' machines are the limit. It is not fixed.** On the same 25 machines, with `publish` doubled to 36,000 operations/s and no fault, `7a93b48` had a goodput of 16,300/s, and answered or refused 65% within 2 s.
-   `7a4c9e0` had 22,700/s and 100%. Each is one run. In both, a gateway got a fifth of its core, and the machine had no idle time.BISECT
+3. **`4c6131b` cut the goodput where the gateways' machines are the limit, and is reverted.** It let no refused client overtake older regular input. On the same 25 machines, with `publish` doubled to 36,000 operations/s and no fault, `7a93b48` had a goodput of 16,300/s, and answered or refused 65% within 2 s.
+   `7a4c9e0` had 22,700/s and 100%. Each is one run. In both, a gateway got a fifth of its core, and the machine had no idle time.
+   On other machines, with 22 s of overload, `bfcc5a7`, `3dfc27a` and `f0be87d` had 23,400, 20,200 and 22,900/s, and at least 99.97% within 2 s. `7a93b48` without `4c6131b` had 24,400/s and 100% over 30 s, on a third set.
+   The budget did not cover a control on that set, or a repetition of the run with an owner's death. The revert also removes that commit's test, and with it the bound on a light key's wait during long turns.
 4. **A listing can exceed 10 s** while shards move in turn on a saturated backend, for a client that abandons an attempt after 3 s. The guarantees now say so.
 5. A scan went on after its shard had moved, with up to 2,900 failed relocations each second. It now ends. Beside a saturated backend, the status also named the storage role as a limit, which it was not; that remains.
 
@@ -166,7 +168,7 @@ The first checks of two upgrades failed by the auditor's mistakes: `6a2e6f6` tak
 | `4a78766`, `481f3ec` | The simulated overloads postponed flushes, and then disabled them. With the defaults, the light key was refused on a saturated backend | Flushes are back (`ca856a0`), and yield to commits. The test now has index chunks of 512 bytes, and measures the capacity after a flush period; with 64 KiB it would still fail |
 | `abd69d8` | The tolerance of the test of paced removal doubled | Restored in `711c0d4` |
 | `84c653d` | The test of partial copies draws more seeds until it reaches its rare path | Kept. Every run is still checked, but the path may be half as frequent |
-| `bb87e89` or shortly before | Two mutants of R7 and R10 are caught by a unit test, in place of the simulation | Kept. The real chains above catch that of R10 |
+| `bb87e89` | Two mutants of R7 and R10 are caught by a unit test, in place of the simulation | Kept. The real chains above catch that of R10 |
 | `cba5449`, `836fb22` | Fewer seeds with `-short` | Kept. Only the race detector's run uses it |
 | `889aa9e`, `54ef8f8`, `cc42c5c` | A burst of overwrites no longer runs beside other tests, and three setups are paced | Kept. The assertions are the same |
 
