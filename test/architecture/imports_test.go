@@ -36,7 +36,7 @@ var (
 	// publicPackage matches what one role may import from another: contracts, messages and clients, never the server.
 	publicPackage = regexp.MustCompile(`^(backend|storage/(extent|record)|metadata/commitlog|\w+/(client|\w+rpc))$`)
 	// testSupportPackage matches the packages that only tests import.
-	testSupportPackage = regexp.MustCompile(`(test|mock)$`)
+	testSupportPackage = regexp.MustCompile(`(test|mock|knownissue)$`)
 )
 
 func getTopDirectory(packagePath string) string {
