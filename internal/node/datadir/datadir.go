@@ -17,7 +17,7 @@ import (
 )
 
 // FormatVersion is the newest layout of a data directory that this program can open.
-const FormatVersion = 3
+const FormatVersion = 4
 
 const (
 	identityFileName = "identity.json"
