@@ -229,7 +229,7 @@ func TestStatusNamesAnotherProtocolVersionInPlaceOfFailures(t *testing.T) {
 	f.stopNodes("storage-1")
 	status := f.buildStatus()
 	require.Equal(t, []ProblemKind{KindVersionMismatch, KindNodeUnreachable}, listKinds(status))
-	require.Contains(t, status.FormatProblems(), "and 9 more run an older release, with protocol version 2, and this binary has 4")
+	require.Contains(t, status.FormatProblems(), "and 9 more run an older release, with protocol version 2, and this binary has 3")
 	require.Equal(t, "unknown", status.FormatHealth())
 	require.Len(t, listUnsafeNames(status), len(status.Nodes)+len(status.Hosts))
 	require.NotRegexp(t, `No known effect|class="(state )?good"`, renderPage(t, status, "/").Body.String())
