@@ -7,8 +7,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"net"
+	"regexp"
 	"slices"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway/accesskey"
@@ -34,6 +37,9 @@ var (
 		"Set s3.certificate_file, or s3.proxy_terminates_tls if clients connect through an HTTPS proxy.")
 	errBasicFromPage = newError(403, "AccessDenied", "A web page cannot write with Basic authentication, because a browser adds those credentials by itself.")
 )
+
+// plainForwardedPattern matches a Forwarded header (RFC 7239) with the protocol http.
+var plainForwardedPattern = regexp.MustCompile(`(?i)(^|[,;\s])proto="?http\b`)
 
 func newChallenge(message string) *apiError {
 	return newError(401, "AccessDenied", "%s", message).setHeader("WWW-Authenticate", `Basic realm="Tenure"`)
@@ -189,13 +195,21 @@ func (a *authenticator) authenticateSecret(r *request, credentials []byte, misma
 // isConfidential reports whether a secret in r's headers was hidden from the network.
 func (a *authenticator) isConfidential(r *request) bool {
 	switch {
-	case bytes.EqualFold(r.fields[fieldForwardedProtocol], []byte("http")):
+	case hasPlainHop(&r.message):
 		return false
 	case r.peer.usesTLS || a.proxyTerminatesTLS:
 		return true
 	}
 	// A proxy on the gateway's machine does not make its clients local.
 	return r.peer.isLocal && !r.hasField(fieldForwardedFor) && !r.hasField(fieldForwarded)
+}
+
+// hasPlainHop reports whether any of the proxies that relayed m has received it over plain HTTP.
+func hasPlainHop(m *message) bool {
+	if m.hasField(fieldForwardedProtocol) && httpguts.HeaderValuesContainsToken([]string{string(m.fields[fieldForwardedProtocol])}, "http") {
+		return true
+	}
+	return m.hasField(fieldForwarded) && plainForwardedPattern.Match(m.fields[fieldForwarded])
 }
 
 // secretVerifier reports whether a request proves that its sender knows one secret of key.

@@ -67,7 +67,7 @@ func TestPresignedURL(t *testing.T) {
 		return request
 	}
 	hourAgo := time.Now().Add(-time.Hour)
-	const query = "?X-Amz-Expires=7200&x-amz-meta-color=blue&x-amz-checksum-crc32=AAAAAA%3D%3D"
+	const query = "?X-Amz-Expires=7200&x-amz-meta-color=blue&x-amz-checksum-crc32=AAAAAA%3D%3D&x-amz-sdk-checksum-algorithm=CRC32"
 	f.sendRequest(presignRequest("PUT", "/bucket/key"+query, "body", hourAgo, "If-None-Match: *")).requireStatus(t, 200, "")
 	require.Equal(t, "*", f.store.getLastWrite().Conditions.IfNoneMatch)
 

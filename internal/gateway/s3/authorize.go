@@ -51,6 +51,11 @@ func (i *identity) findAuthorization(required permission, name object.Name, stor
 	return i.authorization, newGrantError(i.accessKey, required, name)
 }
 
+// isPublicRead reports whether a public prefix, and no grant, permits an authorized download.
+func (r *request) isPublicRead() bool {
+	return r.identity.accessKey == nil || !r.identity.accessKey.Permits(permitDownload, r.name.Bucket, r.name.Key)
+}
+
 // newGrantError names the permission that key lacks.
 func newGrantError(key *clustermap.AccessKey, required permission, name object.Name) error {
 	missing := fmt.Sprintf("a read or write grant that covers %.200q", name.Bucket+"/"+name.Key)

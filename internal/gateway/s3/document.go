@@ -127,6 +127,9 @@ func readDocument(r *request, hasChecksum bool) ([]byte, error) {
 	if body.size > maxDocumentBytes {
 		return nil, errDocumentTooLarge
 	}
+	if err := r.inviteBody(); err != nil {
+		return nil, err
+	}
 	// Memory is charged as the bytes arrive, so that a slow client holds none for what it has yet to send.
 	var text bytes.Buffer
 	for {

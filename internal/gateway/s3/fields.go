@@ -78,6 +78,8 @@ const (
 	readConditionFields  fieldSet = writeConditionFields | 1<<fieldIfModifiedSince | 1<<fieldIfUnmodifiedSince | 1<<fieldIfRange
 	copySourceFields     fieldSet = 1<<fieldCopyRange - 1<<fieldCopySource
 	attributeFields      fieldSet = 1<<fieldObjectAttributes | 1<<fieldMaxParts | 1<<fieldPartNumberMarker
+	// optionFields are ignored if they are empty, as isIgnorable ignores other x-amz headers.
+	optionFields fieldSet = 1<<fieldDecodedLength | 1<<fieldTrailer | (1<<fieldIfMatch - 1<<fieldChecksumMode) | 1<<fieldObjectSize | attributeFields
 )
 
 const userMetadataPrefix = "x-amz-meta-"

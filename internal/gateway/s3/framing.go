@@ -18,6 +18,7 @@ var (
 	errMalformedHTTP = newError(400, "BadRequest", "The request is not valid HTTP/1.1.")
 	errHeadTooLarge  = newError(400, "RequestHeaderSectionTooLarge", "The request line and headers exceed %d bytes.", maxHeaderBytes)
 	errUnknownCoding = newUnimplementedError("The only implemented Transfer-Encoding is chunked.")
+	errHTTPTrailer   = newUnimplementedError("An x-amz- field or Content-MD5 in an HTTP trailer is not implemented. Send it as a header, or in the trailer of a streaming payload.")
 )
 
 // framing is what a request's head says about its connection (RFC 9112).
@@ -205,6 +206,8 @@ func skipTrailers(reader *bufio.Reader) error {
 			return errMalformedHTTP
 		case len(line) == len("\r\n"):
 			return io.EOF
+		case isAmzHeader(bytes.ToLower(line)) || bytes.HasPrefix(bytes.ToLower(line), []byte(fieldNames[fieldContentMD5])):
+			return errHTTPTrailer
 		}
 	}
 	return errMalformedHTTP

@@ -13,13 +13,14 @@ func describeRequest(r *request, failure *apiError, duration time.Duration) acce
 	entry := accesslog.Entry{
 		Time: r.startedAt, Duration: duration, KeyID: r.identity.claimedKeyID, Authentication: r.identity.method,
 		Address: r.peer.address, ForwardedFor: r.fields[fieldForwardedFor],
-		Operation: r.operation.name, Bucket: r.name.Bucket, Key: r.name.Key,
+		Operation: r.operation.name, Bucket: r.name.Bucket, Key: removeCredentials(r.name.Key),
 		IfMatch: r.fields[fieldIfMatch], IfNoneMatch: r.fields[fieldIfNoneMatch],
 		Status: r.response.status, ETag: r.response.etag, ByteCount: r.payload.readCount,
 		RequestID: r.id[:], IdempotencyKey: r.getIdempotencyKey(),
 	}
-	// A client may mistake a presigned URL for the source, and its query is a credential.
-	entry.CopySource, _, _ = bytes.Cut(r.fields[fieldCopySource], []byte("?"))
+	if source, _, _ := bytes.Cut(r.fields[fieldCopySource], []byte("?")); len(source) > 0 {
+		entry.CopySource = []byte(removeCredentials(string(source)))
+	}
 	if r.response.content != nil {
 		entry.ByteCount = r.response.contentLength
 	}
@@ -36,7 +37,7 @@ func logDeletion(r *request, deletion *deleteEntry, failure *apiError) {
 		return
 	}
 	entry := describeRequest(r, failure, time.Since(r.startedAt))
-	if entry.Key, entry.ByteCount = deletion.Key, 0; failure == nil {
+	if entry.Key, entry.ByteCount = removeCredentials(deletion.Key), 0; failure == nil {
 		entry.Status = http.StatusNoContent
 	}
 	if deletion.ETag != nil {

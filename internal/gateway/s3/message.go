@@ -107,6 +107,7 @@ func trimTrailingSpace(line []byte) []byte {
 func (m *message) classifyHeader(name, value []byte) {
 	id, isField := fieldsByName[string(name)]
 	switch {
+	case isField && len(value) == 0 && optionFields.contains(id):
 	case isField && m.hasField(id):
 		m.fields[id] = slices.Concat(m.fields[id], []byte(","), value)
 	case isField:
@@ -255,7 +256,7 @@ func (m *message) convertParametersToHeaders() error {
 			continue
 		case fieldNames[fieldChecksumCRC32]:
 			// The JavaScript SDK presigns the checksum of an empty body, whatever is uploaded.
-			if string(parameter.Value) == "AAAAAA==" {
+			if string(parameter.Value) == "AAAAAA==" && m.query.hasParameter("X-Amz-Signature") && m.query.hasParameter("x-amz-sdk-checksum-algorithm") {
 				continue
 			}
 		}

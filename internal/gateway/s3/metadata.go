@@ -59,10 +59,16 @@ func collectStoredHeaders(m *message) ([]object.Header, error) {
 
 // removeChunkedEncoding drops aws-chunked, which describes the request and not the object.
 func removeChunkedEncoding(value []byte) []byte {
-	encodings := slices.DeleteFunc(bytes.Split(value, []byte(",")), func(encoding []byte) bool {
-		return bytes.EqualFold(bytes.TrimSpace(encoding), []byte("aws-chunked"))
-	})
+	encodings := slices.DeleteFunc(bytes.Split(value, []byte(",")), isChunkedEncoding)
 	return bytes.TrimSpace(bytes.Join(encodings, []byte(",")))
+}
+
+func hasChunkedEncoding(value []byte) bool {
+	return len(value) > 0 && slices.ContainsFunc(bytes.Split(value, []byte(",")), isChunkedEncoding)
+}
+
+func isChunkedEncoding(encoding []byte) bool {
+	return bytes.EqualFold(bytes.TrimSpace(encoding), []byte("aws-chunked"))
 }
 
 // addStoredHeaders adds an object's headers, with the overrides in the response-* parameters.
@@ -72,8 +78,8 @@ func addStoredHeaders(r *request, headers []object.Header) error {
 		if !isOverride || !slices.Contains(readParameters, string(parameter.Name)) {
 			continue
 		}
-		if r.identity.accessKey == nil {
-			return newRequestError("An anonymous request cannot override response headers.")
+		if r.isPublicRead() {
+			return newRequestError("A request that only a public prefix permits cannot override response headers.")
 		}
 		if !isValidHeader(name, parameter.Value) {
 			return newArgumentError("The parameter %s is not a valid header value.", parameter.Name)

@@ -248,28 +248,41 @@ func convertParts(m *message, listed []completedPart) (parts []object.CompletedP
 	}
 	parts = make([]object.CompletedPart, len(listed))
 	for index, part := range listed {
-		if part.PartNumber < 1 || part.PartNumber > object.MaxPartNumber {
+		// The Store compares the ETag as it does a condition, which may be a wildcard or a list.
+		if part.PartNumber < 1 || part.PartNumber > object.MaxPartNumber || strings.ContainsAny(part.ETag, "*,") {
 			return nil, object.ErrInvalidPart
 		}
 		if index > 0 && part.PartNumber <= listed[index-1].PartNumber {
 			return nil, newError(400, "InvalidPartOrder", "Part %d follows part %d; the numbers must ascend.", part.PartNumber, listed[index-1].PartNumber)
 		}
 		parts[index] = object.CompletedPart{Number: part.PartNumber, ETag: part.ETag}
-		for _, element := range part.Checksums {
-			algorithm, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum")
-			if !isChecksum || element.Text == "" {
-				continue
-			}
-			kind := findChecksumKind(algorithm)
-			if kind == nil {
-				return nil, newAlgorithmError(algorithm)
-			}
-			if parts[index].Checksum, err = parseChecksum(m, kind, []byte(element.Text)); err != nil {
-				return nil, err
-			}
+		if parts[index].Checksum, err = parsePartChecksum(m, &part); err != nil {
+			return nil, err
 		}
 	}
 	return parts, nil
+}
+
+// parsePartChecksum returns the part's only checksum, which may be empty. It refuses every other element.
+func parsePartChecksum(m *message, part *completedPart) (parsed object.Checksum, err error) {
+	for _, element := range part.Checksums {
+		algorithm, isChecksum := strings.CutPrefix(element.XMLName.Local, "Checksum")
+		switch kind := findChecksumKind(algorithm); {
+		case !isChecksum:
+			err = newDocumentError("Part cannot hold the element %.100q.", element.XMLName.Local)
+		case element.Text == "":
+		case kind == nil:
+			err = newAlgorithmError(algorithm)
+		case parsed.Algorithm != "":
+			err = newRequestError("Part %d has more than one checksum.", part.PartNumber)
+		default:
+			parsed, err = parseChecksum(m, kind, []byte(element.Text))
+		}
+		if err != nil {
+			break
+		}
+	}
+	return parsed, err
 }
 
 func (h uploadHandler) listParts(r *request) error {

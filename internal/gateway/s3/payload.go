@@ -66,9 +66,10 @@ func openPayload(r *request, hasChecksum bool) (*payload, error) {
 	if err := p.selectFormat(&r.message, &r.identity.signer); err != nil {
 		return nil, err
 	}
-	// Without this check, aws-chunked framing under a format that declares none would be stored as content.
-	if decodedLength, _ := parseDecimal(r.fields[fieldDecodedLength]); r.hasField(fieldDecodedLength) && p.size >= 0 && decodedLength != p.size {
-		return nil, newRequestError("x-amz-decoded-content-length differs from Content-Length, but x-amz-content-sha256 names no streaming format.")
+	if p.source != &p.chunks {
+		if err := p.applyDecodedLength(&r.message); err != nil {
+			return nil, err
+		}
 	}
 	if r.hasField(fieldContentMD5) {
 		if p.expectedMD5 = r.decodeBase64(r.fields[fieldContentMD5], md5.Size); p.expectedMD5 == nil {
@@ -79,6 +80,22 @@ func openPayload(r *request, hasChecksum bool) (*payload, error) {
 		return p, p.selectChecksum(&r.message)
 	}
 	return p, nil
+}
+
+// applyDecodedLength is for a format without aws-chunked framing. It keeps such framing, and a short body, from being stored as content.
+func (p *payload) applyDecodedLength(m *message) error {
+	if !m.hasField(fieldDecodedLength) {
+		if p.size != 0 && hasChunkedEncoding(m.fields[fieldContentEncoding]) {
+			return newRequestError("Content-Encoding has aws-chunked, but x-amz-content-sha256 names no streaming format.")
+		}
+		return nil
+	}
+	decodedLength, isValid := parseDecimal(m.fields[fieldDecodedLength])
+	if !isValid || p.size >= 0 && decodedLength != p.size {
+		return newRequestError("x-amz-decoded-content-length is not the body's length, but x-amz-content-sha256 names no streaming format.")
+	}
+	p.size = decodedLength
+	return nil
 }
 
 // selectFormat uses seed, which has no key unless the request is signed, to verify signed chunks.

@@ -79,7 +79,7 @@ func (h readHandler) readCurrentVersion(r *request) error {
 	}
 	addExpiration(r, h.store, version.ModifiedAt)
 	output.addHeader("Accept-Ranges", "bytes")
-	if !r.identity.isSigned() {
+	if !r.identity.isSigned() || r.isPublicRead() {
 		// A browser resends Basic credentials by itself, so a stored page must not run scripts with the gateway's origin.
 		output.addHeader("Content-Security-Policy", "sandbox")
 	}

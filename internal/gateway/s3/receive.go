@@ -37,6 +37,11 @@ func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) err
 		return errMissingLength
 	case body.size > maxBytes:
 		return tooLarge
+	}
+	if err := r.inviteBody(); err != nil {
+		return err
+	}
+	switch {
 	case body.size >= minPipelinedBytes:
 		body.pipeline = r.server.startPipeline(body.md5Hash)
 		return nil
@@ -116,6 +121,8 @@ func (r *request) readConnection(data []byte) (int, error) {
 		return count, io.EOF
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return count, errRequestTimeout
+	case errors.Is(err, errHTTPTrailer):
+		return count, err
 	}
 	return count, errIncompleteBody
 }

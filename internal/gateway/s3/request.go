@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"time"
 
 	"tenure/internal/object"
@@ -30,6 +31,8 @@ type requestState struct {
 	peer   *peer
 	client requestClient
 	body   io.Reader
+	// invitee is the client's connection while the client waits for "100 Continue".
+	invitee net.Conn
 	// isBodyBroken is set once a read of body has failed.
 	isBodyBroken          bool
 	output                *bufio.Writer
@@ -122,7 +125,7 @@ func (r *request) finishResponse(err error) {
 			r.server.counters.rejectedRequests.Add(1)
 		case failure == errUnavailable && !errors.Is(err, object.ErrClientGone):
 			r.server.logFailure("S3 request failed", "operation", r.operation.name,
-				"bucket", r.name.Bucket, "key", r.name.Key, "request_id", string(r.id[:]), "error", err)
+				"bucket", r.name.Bucket, "key", removeCredentials(r.name.Key), "request_id", string(r.id[:]), "error", err)
 		}
 		r.recordFailure(failure)
 		r.response.setError(failure, r.id[:])

@@ -71,6 +71,7 @@ type openElement struct {
 // repeated element, and text or elements where the other belongs. A skipped filter or condition would select other objects.
 type validatingTokenReader struct {
 	decoder      *xml.Decoder
+	escaper      restrictedEscaper
 	stack        []openElement
 	elementCount int
 }
@@ -85,7 +86,9 @@ func (v *validatingTokenReader) Token() (xml.Token, error) {
 		v.stack = v.stack[:max(len(v.stack)-1, 1)]
 	case xml.CharData:
 		if text := bytes.TrimSpace(token); parent.schema.children != nil && len(text) > 0 {
-			err = newDocumentError("%s holds the text %.100q, and may hold only elements.", parent.name, text)
+			err = newDocumentError("%s holds the text %.100q, and may hold only elements.", parent.name, v.escaper.unescapeText(text))
+		} else if bytes.Contains(token, []byte(v.escaper.marker)) {
+			return v.restoreKey(parent, token)
 		}
 	case xml.Directive:
 		err = newDocumentError("The XML body has a directive, such as DOCTYPE.")
@@ -94,6 +97,14 @@ func (v *validatingTokenReader) Token() (xml.Token, error) {
 		return nil, err
 	}
 	return token, nil
+}
+
+// restoreKey returns text with the characters that the escaper has replaced. Only a key may hold them.
+func (v *validatingTokenReader) restoreKey(parent *openElement, text []byte) (xml.Token, error) {
+	if parent.name != "Key" {
+		return nil, newDocumentError("The element %.100q holds a character that XML does not allow.", parent.name)
+	}
+	return xml.CharData(v.escaper.unescapeText(text)), nil
 }
 
 func (v *validatingTokenReader) enterElement(parent *openElement, start *xml.StartElement) error {
@@ -127,13 +138,15 @@ func (v *validatingTokenReader) enterElement(parent *openElement, start *xml.Sta
 // It does so in a goroutine, since a large document would stall the event loop for about 100 ms.
 func decodeDocument(runtime sched.Runtime, text []byte, target any) error {
 	root := &elementSchema{children: map[string]*elementSchema{"": deriveSchema(reflect.TypeOf(target))}}
-	decoder := xml.NewTokenDecoder(&validatingTokenReader{
-		decoder: xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte(byteOrderMark)))), stack: []openElement{{name: "The XML body", schema: root}},
-	})
 	if len(bytes.TrimSpace(text)) == 0 {
 		return newDocumentError("The request needs an XML body, and has none.")
 	}
 	err := sched.RunInGoroutine(runtime, func() (err error) {
+		escaper := newRestrictedEscaper()
+		escaped := escaper.escapeDocument(bytes.TrimPrefix(text, []byte(byteOrderMark)))
+		decoder := xml.NewTokenDecoder(&validatingTokenReader{
+			decoder: xml.NewDecoder(bytes.NewReader(escaped)), escaper: escaper, stack: []openElement{{name: "The XML body", schema: root}},
+		})
 		if err = decoder.Decode(target); err != nil {
 			return err
 		}

@@ -171,17 +171,21 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 		err = r.prepare()
 	}
 	if frame.expectsContinue {
-		if err = c.inviteBody(r, err); err != nil { // The client may or may not send the body now.
-			frame.keepsAlive = false
-		}
+		r.invitee = c.Conn
+	}
+	if err == nil && r.invitee != nil && r.contentLength > maxFramedBytes {
+		err = errTooLarge
 	}
 	if err == nil {
 		err = r.execute()
 	}
 	// An error is sent before the rest of the body is discarded, so that a client which reads meanwhile stops its upload.
 	r.payload.stopHashing()
-	if r.releaseReceived(); err == nil {
+	if r.releaseReceived(); err == nil && r.inviteBody() == nil {
 		r.drainBody()
+	}
+	if r.invitee != nil { // The client may or may not send the body now.
+		frame.keepsAlive = false
 	}
 	r.finishResponse(err)
 	if c.wasRefused = r.response.status == http.StatusServiceUnavailable; c.wasRefused {
@@ -216,18 +220,16 @@ func (c *clientConnection) admitRequest(r *request, frame *framing) error {
 	return r.memory.grow(requestBytes)
 }
 
-// inviteBody sends "100 Continue", unless the request can be refused without its body.
-func (c *clientConnection) inviteBody(r *request, refusal error) error {
-	if refusal != nil {
-		return refusal
+// inviteBody sends "100 Continue" if the client waits for it. A handler calls it once it has checked the headers, before it reads the body.
+func (r *request) inviteBody() error {
+	if r.invitee == nil {
+		return nil
 	}
-	if r.contentLength > maxFramedBytes {
-		return errTooLarge
-	}
-	_ = c.SetWriteDeadline(r.startedAt.Add(c.server.options.StallTimeout))
-	if _, err := io.WriteString(c.Conn, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {
+	_ = r.invitee.SetWriteDeadline(time.Now().Add(r.server.options.StallTimeout))
+	if _, err := io.WriteString(r.invitee, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {
 		return errIncompleteBody
 	}
+	r.invitee = nil
 	return nil
 }
 

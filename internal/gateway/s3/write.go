@@ -136,5 +136,20 @@ func parseCopySource(r *request) (*object.CopySource, error) {
 		}
 		source.Offset, source.Length = first, last-first+1
 	}
-	return source, nil
+	return source, checkEmptyBody(r)
+}
+
+// checkEmptyBody refuses a copy that has content of its own, which would be discarded.
+func checkEmptyBody(r *request) error {
+	if r.contentLength == 0 {
+		return nil
+	}
+	body, err := openPayload(r, false)
+	if err == nil {
+		err = r.receiveBody(body, 0, newRequestError("A request with x-amz-copy-source cannot have a body."))
+	}
+	if err == nil {
+		_, err = io.Copy(io.Discard, body)
+	}
+	return err
 }
