@@ -18,7 +18,7 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 	if err != nil {
 		return err
 	}
-	write := &metadatarpc.Write{Operation: metadatarpc.OperationRecordStatus, Stamp: latest.ClusterTime, Details: &metadatarpc.WriteDetails{Status: metadatarpc.StatusOK}}
+	write := &metadatarpc.Write{Operation: metadatarpc.OperationRecordStatus, Stamp: caller.GetStamp(latest), Details: &metadatarpc.WriteDetails{Status: metadatarpc.StatusOK}}
 	if latest.IsRevoked(caller.Authorization, clustermap.PermitAdministrator, name, "") {
 		write.Details.Status = metadatarpc.StatusAccessRevoked
 	} else if latest.FindBucketByName(name) != nil {

@@ -62,7 +62,8 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 	if err != nil && (!mayBeRetry || !errors.Is(err, object.ErrNoSuchBucket)) {
 		return nil, err
 	}
-	write.Stamp = g.watcher.GetMap().ClusterTime
+	current := g.watcher.GetMap()
+	write.Stamp, write.BegunAt = input.GetStamp(current), current.ClusterTime
 	if bucket == nil {
 		// Only a retry goes on, to compare its fingerprint.
 		g.rebindWrite(write, clustermap.NoBucket)
@@ -156,6 +157,10 @@ func (g *Gateway) rebindWrite(write *pendingWrite, bucket clustermap.BucketID) {
 // findEarlierOutcome returns nil if none of write.deletedBuckets holds an outcome of write.
 // A deleted bucket accepts no decision, so that answer stays true.
 func (g *Gateway) findEarlierOutcome(write *pendingWrite) (*metadatarpc.Reply, error) {
+	// For an older request, the map may have dropped a bucket that belongs in the list. An owner's map can be older than this one.
+	if g.watcher.GetMap().IsStampExpired(write.Stamp) {
+		return nil, metadatarpc.StatusStampExpired.GetError()
+	}
 	if len(write.deletedBuckets) == 0 {
 		return nil, nil
 	}

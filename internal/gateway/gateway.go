@@ -121,6 +121,17 @@ func (g *Gateway) GetStatistics() Statistics {
 	return Statistics{HeldRequests: heldCount, RetryCount: retryCount, RefusalCounts: refusalCounts, RecentRefusals: recentRefusals}
 }
 
+// SubscribeClusterTime calls listener with the cluster time of the known map, if there is one, and of each later map.
+func (g *Gateway) SubscribeClusterTime(listener func(clustermap.ClusterTime)) {
+	notifyListener := func() {
+		if current := g.watcher.GetMap(); current != nil {
+			listener(current.ClusterTime)
+		}
+	}
+	g.watcher.Subscribe(notifyListener)
+	notifyListener()
+}
+
 // GetBucket returns the bucket's settings from the latest map (R13).
 func (g *Gateway) GetBucket(name string) (*clustermap.Bucket, error) {
 	latest, err := g.refreshMap()

@@ -30,7 +30,7 @@ func (w *clientWrite) decideIdenticalPut() metadatarpc.Outcome {
 	}
 	// The version keeps its creator, so that racing puts do not invalidate each other's comparisons.
 	version := *w.current
-	version.Pieces, version.WrittenAt = w.Object.Pieces, max(version.WrittenAt, w.getWriteTime(w.bucket, w.Stamp))
+	version.Pieces, version.WrittenAt = w.Object.Pieces, max(version.WrittenAt, w.getWriteTime(w.bucket, w.BegunAt))
 	w.stageValue(index.KindSet, w.getObjectKey(w.bucket.ID, w.key), &version)
 	result := object.WriteResult{ETag: version.ETag, ModifiedAt: version.ModifiedAt, Checksum: w.Object.Attributes.Checksum}
 	return w.recordOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOK, Result: result})

@@ -39,7 +39,7 @@ func (w *clientWrite) stageVersion(content object.Object) (metadatarpc.Outcome, 
 func (w *clientWrite) stampVersion(version *object.Object) {
 	version.Creator = w.Object.Creator
 	version.ModifiedAt = w.shard.owner.Endpoint.Runtime.GetWallTime().UnixMilli()
-	version.WrittenAt = w.getWriteTime(w.bucket, w.Stamp)
+	version.WrittenAt = w.getWriteTime(w.bucket, w.BegunAt)
 }
 
 // selectETag returns the tag of a version that displaces the current one. That is

@@ -120,7 +120,7 @@ func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metad
 // isStampExpired reports whether a request that arrived at stamp is too old, at now, for its outcome to be known (R16).
 func (o *owner) isStampExpired(stamp, now clustermap.ClusterTime) bool {
 	current := o.Watcher.GetMap()
-	return stamp.Add(o.getAgeLimit(current)) < now || stamp < current.MinStamp
+	return stamp.Add(o.getAgeLimit(current)) < now || current.IsStampExpired(stamp)
 }
 
 func (o *owner) getAgeLimit(current *clustermap.Map) time.Duration {

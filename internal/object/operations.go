@@ -22,6 +22,16 @@ type Caller struct {
 	Authorization clustermap.Authorization
 	// IdempotencyKey is the client's request ID, or empty if it sent none.
 	IdempotencyKey string
+	// ArrivedAt is no later than the cluster time at which the request reached its gateway. 0 means that the request begins with the call.
+	ArrivedAt clustermap.ClusterTime
+}
+
+// GetStamp returns the time from which the request's age counts (R16). current is the latest known map.
+func (c Caller) GetStamp(current *clustermap.Map) clustermap.ClusterTime {
+	if c.ArrivedAt == 0 {
+		return current.ClusterTime
+	}
+	return min(c.ArrivedAt, current.ClusterTime)
 }
 
 // Name identifies a key.

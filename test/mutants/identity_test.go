@@ -3,7 +3,7 @@ package mutants
 func init() {
 	const admissionTest = "TestBackendServerStartsOnlyWithinItsCreation"
 	registerMutants(
-		newMutant(16, "a raised age limit admits requests that were too old", "metadata/write.go", " || stamp < current.MinStamp", "").
+		newMutant(16, "a raised age limit admits requests that were too old", "cluster/clustermap/agelimit.go", " || stamp < m.MinStamp", "").
 			setTest("internal/gateway", "TestRaisedAgeLimitAdmitsNoRetryWhoseOutcomeHasExpired"),
 		newMutant(23, "a process executes the calls for another node", "platform/rpc/tcp/handshake.go", "case found.nodeName == expected.nodeName:", "case true:").
 			setTest("internal/platform/rpc/tcp", "TestProcessAtReusedAddressExecutesNoCall"),

@@ -10,3 +10,9 @@ func (d *Draft) SetRequestAgeLimit(limit time.Duration) {
 	}
 	d.RequestAgeLimit = limit
 }
+
+// IsStampExpired reports whether a request that arrived at stamp is too old, at m's time, for its outcome to be known (R16).
+// The zero RequestAgeLimit of format 1 expires nothing.
+func (m *Map) IsStampExpired(stamp ClusterTime) bool {
+	return m.RequestAgeLimit != 0 && stamp.Add(m.RequestAgeLimit) < m.ClusterTime || stamp < m.MinStamp
+}

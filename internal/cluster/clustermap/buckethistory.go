@@ -3,6 +3,7 @@ package clustermap
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // CompleteETagHistory is the Bucket.ETagHistoryStart of a bucket whose displaced ETags have always been recorded.
@@ -23,6 +24,15 @@ func (m *Map) ListDeletedBuckets(name string) (ids []BucketID) {
 func (d *Draft) recordDeletion(bucket *Bucket) {
 	outcome := Outcome{Request: bucket.Deletion, DecidedAt: d.ClusterTime, DeletedBucketID: bucket.ID, DeletedBucketName: bucket.Name}
 	putSorted(&d.Outcomes, d.base.Outcomes, outcome, getOutcomeKey)
+}
+
+// getExtraRetention returns how much longer outcome lasts than the controller's other outcomes. A deleted
+// bucket's ID leads to outcomes of objects, which a request may need until it exceeds the age limit (R16).
+func (m *Map) getExtraRetention(outcome *Outcome) time.Duration {
+	if outcome.DeletedBucketID == NoBucket {
+		return 0
+	}
+	return m.RequestAgeLimit
 }
 
 // UpdateBucketHistories removes the predecessors whose deletion outcomes have

@@ -114,9 +114,9 @@ func (d *Draft) RecordOutcome(request Request, errorCode string) {
 	}
 }
 
-// ExpireOutcomes removes the outcomes that were decided before cutoff.
+// ExpireOutcomes removes the outcomes that were decided before cutoff. That of a bucket's deletion lasts longer.
 func (d *Draft) ExpireOutcomes(cutoff ClusterTime) {
-	isExpired := func(outcome Outcome) bool { return outcome.DecidedAt < cutoff }
+	isExpired := func(outcome Outcome) bool { return outcome.DecidedAt.Add(d.getExtraRetention(&outcome)) < cutoff }
 	if slices.ContainsFunc(d.Outcomes, isExpired) {
 		d.Outcomes = slices.DeleteFunc(unshareList(&d.Outcomes, d.base.Outcomes), isExpired)
 	}

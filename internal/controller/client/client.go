@@ -122,7 +122,7 @@ func (c *Client) applyChange(caller object.Caller, change controllerrpc.Change) 
 	if err != nil {
 		return err
 	}
-	change.StampedAt = current.ClusterTime
+	change.StampedAt = caller.GetStamp(current)
 	reply, err := c.callUntil(deadline, controllerrpc.Request{Change: &change})
 	if err != nil {
 		return err

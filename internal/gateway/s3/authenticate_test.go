@@ -145,5 +145,5 @@ func TestGrants(t *testing.T) {
 	write := f.store.getLastWrite()
 	require.NotNil(t, write.Client)
 	write.Client = nil // It belongs to a request that the server may be recycling.
-	require.Equal(t, object.Write{Caller: object.Caller{AccessKeyID: "RUNNER", Authorization: authorization}, Name: object.Name{Bucket: "bucket", Key: "write/a"}}, write)
+	require.Equal(t, object.Write{Caller: object.Caller{AccessKeyID: "RUNNER", ArrivedAt: initialClusterTime, Authorization: authorization}, Name: object.Name{Bucket: "bucket", Key: "write/a"}}, write)
 }

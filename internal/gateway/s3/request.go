@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 )
 
@@ -38,6 +39,8 @@ type requestState struct {
 	output                *bufio.Writer
 	timer                 transferTimer
 	startedAt, finishedAt time.Time
+	// arrivedAt is no later than the cluster time at which the request's head reached this machine (R16).
+	arrivedAt clustermap.ClusterTime
 
 	// id is the value of x-amz-request-id.
 	id         [16]byte
@@ -144,7 +147,10 @@ func (r *request) finishResponse(err error) {
 // getCaller identifies the authenticated sender and its request ID (P4).
 func (r *request) getCaller() object.Caller {
 	key := r.identity.accessKey
-	return object.Caller{AccessKeyID: key.ID, Administrator: key.Administrator, Authorization: r.identity.authorization, IdempotencyKey: string(r.getIdempotencyKey())}
+	return object.Caller{
+		AccessKeyID: key.ID, Administrator: key.Administrator, Authorization: r.identity.authorization,
+		IdempotencyKey: string(r.getIdempotencyKey()), ArrivedAt: max(r.arrivedAt, 1),
+	}
 }
 
 func (r *request) getLookup() object.LookupInput {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/logging"
 	"tenure/internal/platform/md5batch"
@@ -51,6 +52,7 @@ func NewServer(store Store, loops *eventloop.Pool, options Options, logger *slog
 	server.memory.limitBytes = options.MaxBufferedBytes
 	server.authenticator = newAuthenticator(store, &options)
 	server.operations = newOperations(store, loops, &options)
+	store.SubscribeClusterTime(func(now clustermap.ClusterTime) { loops.SetLogicalTime(int64(now)) })
 	return server
 }
 

@@ -20,6 +20,8 @@ type Store interface {
 	deleteStore
 	listStore
 	uploadStore
+	// SubscribeClusterTime calls listener with the latest known cluster time, now and after each change.
+	SubscribeClusterTime(listener func(clustermap.ClusterTime))
 }
 
 type publicPrefixStore interface {

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/eventloop"
 )
 
@@ -153,7 +154,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 	s := c.server
 	r := s.acquireRequest(c, &c.peer)
 	defer r.release()
-	r.client = requestClient{c.socket, r.startedAt}
+	r.client, r.arrivedAt = requestClient{c.socket, r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
 	var frame framing
 	if err = refusal; err == nil {
 		frame, err = r.parseHead(head)

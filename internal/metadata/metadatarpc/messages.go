@@ -103,7 +103,7 @@ const (
 // Write is a client's mutation of one key.
 type Write struct {
 	Operation Operation
-	// Stamp is the cluster time at which the request reached the gateway (R16).
+	// Stamp is no later than the cluster time at which the request reached the gateway (R16).
 	Stamp         clustermap.ClusterTime
 	AccessKeyID   string
 	Administrator bool
@@ -115,6 +115,8 @@ type Write struct {
 	// HotBody holds the bytes of Object if the key changes often, and Reader is then the sender.
 	HotBody []byte `msg:",limit=131072"`
 	Reader  ReaderID
+	// BegunAt is the gateway's cluster time when it began the write. A new version is dated no earlier.
+	BegunAt clustermap.ClusterTime
 }
 
 // WriteDetails holds the parameters of copies, multipart uploads and patches.

@@ -1950,8 +1950,8 @@ func (z *VersionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendInt64(o, int64(z.Stamp))
 	o = msgp.AppendString(o, z.AccessKeyID)
@@ -1977,6 +1977,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.HotBody)
 	o = msgp.AppendUint16(o, uint16(z.Reader))
+	o = msgp.AppendInt64(o, int64(z.BegunAt))
 	return
 }
 
@@ -2100,6 +2101,18 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 int64
+			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BegunAt")
+				return
+			}
+			z.BegunAt = clustermap.ClusterTime(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2120,7 +2133,7 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Details.Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.HotBody) + msgp.Uint16Size
+	s += msgp.BytesPrefixSize + len(z.HotBody) + msgp.Uint16Size + msgp.Int64Size
 	return
 }
 

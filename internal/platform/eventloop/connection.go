@@ -57,6 +57,7 @@ type Connection struct {
 
 	// The remaining fields, apart from those that are atomic, belong to the loop.
 	clientState
+	arrival          arrivalState
 	reading, writing direction
 	vectors          []unix.Iovec
 	// isHungUp is set once no further event will report the end of the stream.
@@ -125,11 +126,12 @@ func (c *Connection) closeDescriptor() {
 func (c *Connection) SetUrgent() { c.loop.current.Load().wakePriority.Store(uint32(priorityUrgent)) }
 
 func (c *Connection) watchEvents() (isSuccessful bool) {
-	c.isWatched = true
+	c.isWatched, c.arrival.hasHadEvent = true, false
 	return c.loop.addWatcher(c.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP, c) == nil
 }
 
 func (c *Connection) handleEvents(events uint32) {
+	c.recordEvent()
 	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 		c.isHungUp.Store(true)
 	}
@@ -230,6 +232,9 @@ func (c *Connection) Read(data []byte) (int, error) {
 	count, err := c.transferBytes("read", unix.SYS_RECVFROM, &c.reading, unsafe.Pointer(&data[0]), len(data))
 	if err == nil && count == 0 {
 		return 0, io.EOF
+	}
+	if err == nil {
+		c.arrival.readSince = c.arrival.unreadSince
 	}
 	// A short read has emptied the buffer, and more data brings a new event. That saves a failing read for each request.
 	if err == nil && count < len(data) && !c.isHungUp.Load() {

@@ -51,7 +51,7 @@ func (l *Listener) Accept() (*Connection, error) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 		loopCount := pool.clientLoopCount.Load()
 		accepted := pool.selectClientLoop().newConnection(descriptor, convertAddress(local), convertAddress(remote))
-		accepted.loopCount = loopCount
+		accepted.loopCount, accepted.arrival.unreadSince = loopCount, l.socket.arrival.unreadSince
 		accepted.reading.isReady = false // The first event also tells whether the client has hung up.
 		// The first request may have waited in the listener's backlog.
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_received > 0 {

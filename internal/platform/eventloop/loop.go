@@ -47,6 +47,8 @@ type Loop struct {
 	// serveClient is the function of every client's task.
 	serveClient func()
 	turnStart   time.Duration
+	// polledTime is the pool's logical time before the latest poll that returned all ready events.
+	polledTime int64
 }
 
 // GetIndex returns the position of the loop in its Pool.
@@ -180,7 +182,8 @@ func (l *Loop) pollEvents() bool {
 		l.mutex.Unlock()
 		return false
 	}
-	if len(l.postponed) > 0 || l.hasClientInput() || l.findRunnablePriority() < priorityCount {
+	logicalTime := l.pool.logicalTime.Load()
+	if logicalTime != l.polledTime || len(l.postponed) > 0 || l.hasClientInput() || l.findRunnablePriority() < priorityCount {
 		timeout = 0
 	}
 	l.isWaiting = timeout > 0
@@ -194,6 +197,9 @@ func (l *Loop) pollEvents() bool {
 		if int(event.Fd) < len(l.watchers) && l.watchers[event.Fd] != nil {
 			l.watchers[event.Fd].handleEvents(event.Events)
 		}
+	}
+	if events != nil && len(events) < maxEventsPerPoll {
+		l.polledTime = logicalTime
 	}
 	for len(l.timers) > 0 && l.timers[0].wakeTime <= l.turnStart {
 		heap.Pop(&l.timers).(*task).wake()

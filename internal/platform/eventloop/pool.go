@@ -40,6 +40,7 @@ type Pool struct {
 	// referenceCount counts the open clients, and the other tasks that have not returned.
 	referenceCount atomic.Int64
 	isClosed       atomic.Bool
+	logicalTime    atomic.Int64
 }
 
 // Start returns a Pool of loopCount loops. An idle loop has no thread.

@@ -1,0 +1,17 @@
+package mutants
+
+func init() {
+	const eventLoopPackage, pauseTest, slowPutTest = "internal/platform/eventloop", "TestInputThatWaitsThroughAPauseKeepsItsArrivalTime", "TestSlowPutNeverOutlastsTheHistoryOfItsBucket"
+	registerMutants(
+		newMutant(16, "a request's age counts from when its gateway reads it", "object/operations.go", "min(c.ArrivedAt, current.ClusterTime)", "current.ClusterTime").
+			setTest(gatewayPackage, "TestAgeCountsFromTheArrivalOfARequest"),
+		newMutant(16, "a bucket operation's age counts from when it is sent", "controller/client/client.go", "caller.GetStamp(current)", "current.ClusterTime").
+			setTest("internal/controller", "TestAgeOfABucketOperationCountsFromItsArrival"),
+		newMutant(16, "the wait in the accept backlog does not count", "platform/eventloop/arrival.go", "c.arrival.hasHadEvent && ", "").setTest(eventLoopPackage, pauseTest),
+		newMutant(16, "a full poll counts as complete", "platform/eventloop/loop.go", "len(events) < maxEventsPerPoll", "true").setTest(eventLoopPackage, pauseTest),
+		newMutant(16, "a deleted bucket's ID ends before its outcomes", "cluster/clustermap/buckethistory.go", "return m.RequestAgeLimit", "return 0").
+			setTest(gatewayPackage, slowPutTest),
+		newMutant(16, "a gateway trusts its list of deleted buckets for a request of any age", "gateway/commit.go", "g.watcher.GetMap().IsStampExpired(write.Stamp)", "false").
+			setTest(gatewayPackage, slowPutTest),
+	)
+}
