@@ -39,6 +39,8 @@ type health struct {
 	failedProbeCount int
 	// answered is set once a probe has succeeded.
 	answered bool
+	// isRelayed is set if the member answered only through a relay when it was last probed.
+	isRelayed bool
 	// exited is set once the incarnation is known, or very likely, to have ended.
 	exited bool
 	// suspected is set while the member has neither renewed its lease nor answered a probe for suspicionTickCount ticks.
@@ -74,6 +76,8 @@ type observation struct {
 // detector observes leases in the backend, and probes members over the network.
 type detector struct {
 	endpoint rpc.Endpoint
+	// relaying carries no probe, since a relay hides a refused connection. It only starts the search for a silent member's relay.
+	relaying rpc.Endpoint
 	runtime  sched.Runtime
 	backend  backend.Backend
 	watcher  clustermap.Watcher
@@ -104,7 +108,8 @@ func newDetector(dependencies Dependencies, options *Options, findTermMap func()
 	runtime := dependencies.Endpoint.Runtime
 	d := &detector{
 		endpoint: dependencies.Endpoint, runtime: runtime, backend: dependencies.Backend, watcher: dependencies.Watcher, options: options,
-		name: dependencies.Node.Name, getBusyTime: dependencies.GetBusyTime, findTermMap: findTermMap, notifyChange: notifyChange, wake: runtime.NewSignal(),
+		relaying: dependencies.Endpoint.WithRelays(clustermap.ListRelays(dependencies.Watcher)),
+		name:     dependencies.Node.Name, getBusyTime: dependencies.GetBusyTime, findTermMap: findTermMap, notifyChange: notifyChange, wake: runtime.NewSignal(),
 		observations: map[clustermap.IncarnationID]*observation{}, answeredMembers: map[clustermap.IncarnationID]bool{},
 	}
 	d.self.Store(uint64(dependencies.Owner.GetReport().Incarnation))
@@ -195,7 +200,7 @@ func (d *detector) startObservations(current *clustermap.Map, members []clusterm
 		if member.Incarnation == d.getSelf() {
 			observed.activeAt, observed.utilization = d.runtime.Now(), d.utilization
 		} else if isRelaxed := len(current.Members) > controllerrpc.MaxFanOut && (!isStandby || member.Incarnation != current.Controller); d.isProbeDue(member.Incarnation, observed, isRelaxed) {
-			observed.probing = true
+			observed.probing, observed.isRelayed = true, d.relaying.GetHealth(member.GetPeer()).GetState() == rpc.PeerRelayed
 			controllerrpc.Probe.Send(d.endpoint, member.GetPeer(), d.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
 				d.updateObservation(observed, func() { d.recordProbe(observed, member.Incarnation, reply, err) })
 			})

@@ -33,6 +33,8 @@ type ownershipManager struct {
 	sealCount *atomic.Uint64
 	self      clustermap.IncarnationID
 	startedAt time.Duration
+	// followsResignation is set if the map before the term's first named no controller.
+	followsResignation bool
 
 	// Only the commit goroutine uses these fields.
 	assignAt     time.Duration // No shard is assigned before this time.

@@ -6,12 +6,16 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
 )
 
 // findReasonToResign returns nil unless another member would be a better controller.
-func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffFromStorage func() bool) error {
+func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffFromStorage func(isCutInherited func(rpc.Peer) bool) bool) error {
 	sets := o.classifyMembers(&draft.Map)
-	unreachableCount := len(sets.live) - sets.reachableCount
+	unreachableCount := 0
+	for _, member := range sets.live {
+		unreachableCount += countIf(!o.detector.getHealth(member).isReachable() && !o.isCutInherited(draft.FindMember(member).GetPeer()))
+	}
 	switch self := draft.FindMember(o.self); {
 	case (!self.CanOwnShards() || self.Slow && !isRoleSuspect(&draft.Map, self)) && len(o.sealing) == 0 && slices.ContainsFunc(sets.preferred, o.hasAnswered):
 		// A member that was never probed may be dead. Then this process would be elected again, and never seal it.
@@ -23,10 +27,17 @@ func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffF
 		}) {
 			return errCutOff
 		}
-	case len(sets.preferred) > 1 && isCutOffFromStorage():
+	case len(sets.preferred) > 1 && isCutOffFromStorage(o.isCutInherited):
 		return errCutOff
 	}
 	return nil
+}
+
+// isCutInherited reports whether peer has needed a relay since about the start of a term whose predecessor resigned.
+// The next controller may then be no better placed either, and each election would only cause another.
+func (o *ownershipManager) isCutInherited(peer rpc.Peer) bool {
+	health := o.endpoint.GetHealth(peer)
+	return o.followsResignation && health.GetState() == rpc.PeerRelayed && o.runtime.Now()-health.GetFailureDuration() < o.startedAt+o.options.LeaseDuration
 }
 
 // isRoleSuspect reports whether another member was slow shortly before the slow controller self, or since. The

@@ -37,7 +37,7 @@ type storageManager struct {
 	runtime  sched.Runtime
 	options  *Options
 	logger   *slog.Logger
-	// relaying is endpoint with the storage servers as relays.
+	// relaying is endpoint with relays.
 	relaying  rpc.Endpoint
 	wakeRound sched.Signal
 	repairs   *repairer
@@ -56,24 +56,24 @@ func newStorageManager(publisher mapPublisher, dependencies Dependencies, option
 		maps: publisher, endpoint: dependencies.Endpoint, runtime: runtime, options: options, logger: dependencies.Logger,
 		wakeRound: runtime.NewSignal(), servers: map[string]*serverState{}, isCongested: isCongested,
 	}
-	s.relaying = s.endpoint.WithRelays(s.listRelays)
+	s.relaying = s.endpoint.WithRelays(clustermap.ListRelays(dependencies.Watcher))
 	s.repairs = &repairer{
-		endpoint: s.endpoint, options: s.options, logger: s.logger, jobEnded: s.wakeRound,
+		endpoint: s.relaying, options: s.options, logger: s.logger, jobEnded: s.wakeRound,
 		moveCount: moveCount, jobs: map[clustermap.VolumeID]*copyJob{},
 	}
 	return s
 }
 
 // isCutOff reports whether more storage servers run without answering this process than answer it,
-// or whether all that answer have long needed a relay. Repair makes direct calls.
-func (s *storageManager) isCutOff() bool {
+// or whether all that answer have long needed a relay, for a cut that isCutInherited does not accept.
+func (s *storageManager) isCutOff(isCutInherited func(rpc.Peer) bool) bool {
 	heartbeatLifetime := s.options.LeaseDuration + controllerrpc.GetStorageHeartbeatInterval(s.maps.getMap())
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	balance, directCount, relayedCount, now := 0, 0, 0, s.runtime.Now()
 	for _, state := range s.servers {
 		if !state.isDown() {
-			if balance--; s.endpoint.GetHealth(state.GetPeer()).GetFailureDuration() > 2*downPollCount*s.options.StorageTimeout {
+			if balance--; s.endpoint.GetHealth(state.GetPeer()).GetFailureDuration() > 2*downPollCount*s.options.StorageTimeout && !isCutInherited(state.GetPeer()) {
 				relayedCount++
 			} else {
 				directCount++
@@ -131,7 +131,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 	}
 }
 
-// sendPoll asks through another storage server if the link to this one is cut. So a cut
+// sendPoll asks through a relay if the link to this one is cut. So a cut
 // link does not close the server's volumes, which may be the only ones that some gateway reaches.
 func (s *storageManager) sendPoll(current *clustermap.Map, state *serverState) {
 	request, peer := &storagerpc.StatusRequest{MapVersion: current.Version}, state.GetPeer()
@@ -145,13 +145,6 @@ func (s *storageManager) sendPoll(current *clustermap.Map, state *serverState) {
 		state.directCallFailed = err != nil || !s.endpoint.GetHealth(peer).IsResponsive()
 		s.recordPoll(state, status, err)
 	})
-}
-
-func (s *storageManager) listRelays() (relays []rpc.Peer) {
-	for _, server := range s.maps.getMap().StorageServers {
-		relays = append(relays, server.GetPeer())
-	}
-	return relays
 }
 
 // recordPoll requires s.stateMutex.

@@ -113,6 +113,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 	if known == nil || known.FindMember(t.self) == nil {
 		t.ownership.assignAt = t.ownership.startedAt + startupDelay
 	}
+	t.ownership.followsResignation = draft.Controller == 0 && t.writer.GetBase().Version > 0
 	draft.Controller = t.self
 	return t.commitDraft(draft)
 }

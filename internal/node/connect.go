@@ -71,6 +71,7 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 	if connection.BackendClient, err = backendclient.New(endpoint, buildTopology(settings), backendclient.GetDefaultOptions()); err != nil {
 		return nil, err
 	}
+	connection.Transport.SetFallbackRelays(connection.BackendClient.GetDirectory().ListPeers)
 	connection.Environment = role.Environment{
 		Endpoint: endpoint, Backend: connection.BackendClient, Logger: logger,
 		Node: clustermap.Node{Name: self.Name, Address: self.Address, Host: self.Host, Zone: self.Zone},

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -133,7 +134,7 @@ func (g *gatewayService) checkReadiness() error {
 	if err := *g.probeErr.Load(); err != nil {
 		return err
 	}
-	return g.Watcher.CheckFreshness()
+	return cmp.Or(g.Watcher.CheckFreshness(), g.Reachability.CheckOwners())
 }
 
 // stop, with handOver, first keeps serving until load balancers have noticed that the gateway is not ready.

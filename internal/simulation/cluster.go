@@ -178,6 +178,7 @@ func (c *cluster) connectBackend(process *simulator.Process) (backend.Backend, b
 	if err != nil {
 		return nil, backend.Hints{}, err
 	}
+	process.SetFallbackRelays(client.GetDirectory().ListPeers)
 	return c.monitor.Wrap(process, client), client.GetHints(max(0, slices.IndexFunc(c.nodes, func(n *node) bool { return n.process == process }))), nil
 }
 

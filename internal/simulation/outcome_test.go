@@ -21,7 +21,7 @@ func TestBodySurvivesAnUnknownOutcome(t *testing.T) {
 		c := startCluster(s, scenario, slog.New(slog.DiscardHandler))
 		require.NoError(t, c.waitForFormation())
 		writer, reader := c.listNodes(roleGateway)[0], &client{workload: &workload{cluster: c, etags: map[string]string{}}, gatewayIndex: 1}
-		heal := c.cutLinks(c.listAddresses(roleMetadata), []string{writer.name}, true)
+		heal := c.cutLinks(c.listAddresses(roleMetadata), append(c.listAddresses(roleStorage), writer.name), true) // Storage servers would relay the reply.
 		require.ErrorIs(t, c.callGateway(writer, time.Minute, func(gateway *role.Gateway) error {
 			_, err := gateway.Store.PutObject(reader.newPayload().newInput(object.Write{Name: getName("key")}))
 			return err

@@ -99,6 +99,14 @@ func (d *Directory) GetPeer(serverIndex int) rpc.Peer {
 	return d.routing.Load().servers[serverIndex].destination.Load().peer
 }
 
+// ListPeers returns a new slice with the destination of each server of the latest known layout.
+func (d *Directory) ListPeers() (peers []rpc.Peer) {
+	for _, server := range d.routing.Load().servers {
+		peers = append(peers, server.destination.Load().peer)
+	}
+	return peers
+}
+
 // AdoptLayout replaces the known layout by a committed one, unless that is older, invalid or of another backend.
 func (d *Directory) AdoptLayout(layout *backendrpc.Layout) {
 	d.mutex.Lock()

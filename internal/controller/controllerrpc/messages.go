@@ -239,7 +239,7 @@ type StorageStatus struct {
 	UnreadVolumeCount int
 	// DiskError is the failure of the server's disk probe, or is empty. While it is set, no replica on the server counts as a copy.
 	DiskError string
-	// Relayed is set while the controller reaches the server only through another storage server.
+	// Relayed is set while the controller reaches the server only through a relay.
 	Relayed bool
 	// RepairStartsIn is the rest of repair_delay for a server that is down or has a DiskError, and otherwise 0.
 	RepairStartsIn time.Duration

@@ -13,7 +13,7 @@ import (
 // checkInterval is how often a pending call looks at the controller's health and at the map. It exceeds the time after which a peer is silent.
 const checkInterval = 750 * time.Millisecond
 
-// Router sends requests to the controller that the map names, through another member if the link to it is cut.
+// Router sends requests to the controller that the map names, through a relay if the link to it is cut.
 type Router struct {
 	endpoint rpc.Endpoint
 	watcher  clustermap.Watcher
@@ -21,7 +21,7 @@ type Router struct {
 
 // NewRouter returns a Router.
 func NewRouter(endpoint rpc.Endpoint, watcher clustermap.Watcher) *Router {
-	return &Router{endpoint: endpoint.WithRelays(clustermap.ListMemberRelays(watcher)), watcher: watcher}
+	return &Router{endpoint: endpoint.WithRelays(clustermap.ListRelays(watcher)), watcher: watcher}
 }
 
 // Call makes one attempt, which ends before timeout if the controller falls silent or is replaced. After a failure it asks the watcher for a newer map.

@@ -50,7 +50,7 @@ type Router struct {
 
 // NewRouter returns a Router. watcher must know a map before the first call.
 func NewRouter(endpoint rpc.Endpoint, watcher clustermap.Watcher) *Router {
-	return &Router{endpoint: endpoint.WithRelays(clustermap.ListMemberRelays(watcher)), watcher: watcher}
+	return &Router{endpoint: endpoint.WithRelays(clustermap.ListRelays(watcher)), watcher: watcher}
 }
 
 // GetCounts returns the number of requests being held, and the number of resends so far.

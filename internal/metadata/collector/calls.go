@@ -56,13 +56,13 @@ func getLastCondemnation(current *clustermap.Map) (version uint64) {
 	return version
 }
 
-// callPlanner calls the server that runs the controller.
+// callPlanner calls the server that runs the controller, through a relay if the link to it is cut. A planner may receive any report twice, or late.
 func callPlanner[Request, Reply any](method rpc.Method[Request, Reply], endpoint rpc.Endpoint, watcher clustermap.Watcher, request *Request, timeout time.Duration) (*Reply, error) {
 	leader := findController(watcher.GetMap())
 	if leader == nil {
 		return nil, errNoController
 	}
-	return method.Call(endpoint, leader.GetPeer(), timeout, request)
+	return method.Call(endpoint.WithRelays(clustermap.ListRelays(watcher)), leader.GetPeer(), timeout, request)
 }
 
 // findController returns the member that runs the controller, or nil. current may be nil.

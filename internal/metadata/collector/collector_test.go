@@ -68,7 +68,11 @@ func TestRemovalWaitsForEveryShard(t *testing.T) {
 		},
 		"partition": func(c *fakeCluster) func() {
 			c.BlockLink("metadata-1", "metadata-0")
-			return func() { c.UnblockLink("metadata-1", "metadata-0") }
+			c.BlockLink("metadata-1", "storage") // It would relay the confirmation.
+			return func() {
+				c.UnblockLink("metadata-1", "metadata-0")
+				c.UnblockLink("metadata-1", "storage")
+			}
 		},
 		"new epoch": func(c *fakeCluster) func() {
 			c.changeMap(func(draft *clustermap.Map) { draft.Shards[1].Epoch = draft.Version })

@@ -142,9 +142,10 @@ func (p *volumePlanner) publishPlan(current *clustermap.Map, counts *volumeCount
 func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clustermap.VolumeID]int64, space storageSpace) {
 	statuses := make([]*storagerpc.Status, len(current.StorageServers))
 	request := &storagerpc.StatusRequest{MapVersion: current.Version, AllVolumes: true}
+	endpoint := p.Endpoint.WithRelays(clustermap.ListRelays(p.Watcher))
 	err := sched.RunParallel(p.Endpoint.Runtime, len(statuses), statusConcurrency, func(index int) (err error) {
 		statuses[index], err = storagerpc.GetStatus.WithLane(rpc.LaneBackground).
-			Call(p.Endpoint, current.StorageServers[index].GetPeer(), p.options.CallTimeout, request)
+			Call(endpoint, current.StorageServers[index].GetPeer(), p.options.CallTimeout, request)
 		return err
 	})
 	if err != nil {

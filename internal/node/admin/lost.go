@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/collector"
 	"tenure/internal/platform/sched"
 )
@@ -29,7 +30,7 @@ func (c *Client) DeleteLost(lost []PieceProblem, concurrency int) (int64, error)
 	err := sched.RunParallel(runtime, len(lost), concurrency, func(index int) error {
 		problem := &lost[index]
 		for deadline := runtime.Now() + ownerTimeout; !hasFailed.Load(); runtime.Sleep(deleteRetryInterval) {
-			isDeleted, err := collector.DeleteLost(c.Endpoint, c.Watcher.GetMap(), problem.entry, problem.pointer, ownerTimeout)
+			isDeleted, err := collector.DeleteLost(c.Endpoint.WithRelays(clustermap.ListRelays(c.Watcher)), c.Watcher.GetMap(), problem.entry, problem.pointer, ownerTimeout)
 			if isDeleted {
 				deletedCount.Add(1)
 			}

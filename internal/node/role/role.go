@@ -91,6 +91,11 @@ func StartFollower(ctx context.Context, environment Environment, options Options
 	return newFollower(environment, mapstore.NewWatcher(ctx, environment.Endpoint.Runtime, environment.Backend, options.Watcher, environment.Logger), options)
 }
 
+// startRelayingFollower is StartFollower for a role that can work while only the metadata servers reach the backend.
+func startRelayingFollower(ctx context.Context, environment Environment, options Options) Follower {
+	return newFollower(environment, mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, options.Watcher, environment.Logger), options)
+}
+
 func newFollower(environment Environment, watcher *mapstore.Watcher, options Options) Follower {
 	return Follower{Watcher: watcher, ControllerClient: controllerclient.New(environment.Endpoint, watcher, options.ControllerClient, environment.Logger)}
 }
@@ -149,11 +154,12 @@ type Storage struct {
 
 // StartStorage starts a storage server on disk, which runs until ctx is canceled.
 func StartStorage(ctx context.Context, environment Environment, disk storage.Disk, diskIdentity identity.Store, options Options) *Storage {
-	started := &Storage{Follower: StartFollower(ctx, environment, options)}
+	started := &Storage{Follower: startRelayingFollower(ctx, environment, options)}
 	bootID := clustermap.BootID(max(1, environment.Endpoint.Runtime.Random()))
 	identity.ServeDisk(environment.Endpoint, diskIdentity)
 	started.Server = storage.Start(ctx, storage.Dependencies{
-		Endpoint: environment.Endpoint, Watcher: started.Watcher, Disk: disk, Name: environment.Node.Name, BootID: bootID, Logger: environment.Logger,
+		Endpoint: environment.Endpoint.WithRelays(clustermap.ListRelays(started.Watcher)), // Seals, reads and restores are safe to repeat.
+		Watcher:  started.Watcher, Disk: disk, Name: environment.Node.Name, BootID: bootID, Logger: environment.Logger,
 	}, options.Storage)
 	started.Registration = started.ControllerClient.StartStorageRegistration(ctx, controllerclient.StorageProcess{
 		Node: environment.Node, BootID: bootID, Disk: diskIdentity, Exit: environment.Exit,
@@ -164,20 +170,21 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 // Gateway is a running gateway, without its S3 front end.
 type Gateway struct {
 	Follower
-	Data  *extent.Client
-	Store *gateway.Gateway
+	Data         *extent.Client
+	Store        *gateway.Gateway
+	Reachability *controllerclient.Reachability
 }
 
 // StartGateway starts a gateway, which runs until ctx is canceled.
 func StartGateway(ctx context.Context, environment Environment, options Options) *Gateway {
-	watcher := mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, options.Watcher, environment.Logger)
-	started := &Gateway{Follower: newFollower(environment, watcher, options)}
+	started := &Gateway{Follower: startRelayingFollower(ctx, environment, options)}
 	started.Data = extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger)
 	started.Store = gateway.New(gateway.Dependencies{
 		Endpoint: environment.Endpoint, Watcher: started.Watcher, Data: started.Data, Buckets: started.ControllerClient,
 	}, options.Gateway)
+	started.Reachability = started.ControllerClient.StartReachabilityChecks(ctx)
 	started.ControllerClient.StartGatewayRegistration(ctx, environment.Node, started.Store.GetUnreachableOwners, environment.Exit)
-	identity.ServeWatcher(environment.Endpoint, watcher)
+	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	collector.StartUploadReports(ctx, environment.Endpoint, started.Watcher, started.Data.GetStreamingVolumes, options.Collector, environment.Logger)
 	return started
 }

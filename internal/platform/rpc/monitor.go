@@ -28,6 +28,8 @@ const (
 	// for a dead peer at once, so the ticks between two rounds double up to maxSearchTicks.
 	relayProbeCount = 3
 	maxSearchTicks  = 32
+	// The fallback relays are tried once the rounds are fallbackSearchTicks apart, which is from the third round on.
+	fallbackSearchTicks = 16
 	// Beyond fullRatePeerCount unresponsive peers, the probes of all of them together do not increase, and the searches
 	// for relays decrease. So many suggest an overload, which probes and the connections of relays would sustain.
 	fullRatePeerCount = 8
@@ -43,6 +45,8 @@ type HealthTable struct {
 	peers        atomic.Pointer[map[Peer]*Health]
 	isClosed     atomic.Bool
 	relayedCount atomic.Uint64
+	// listFallbackRelays may be nil.
+	listFallbackRelays atomic.Pointer[func() []Peer]
 	// latestRelay is the relay that most recently answered for any peer. It belongs to the monitor.
 	latestRelay Peer
 	// unresponsiveCount is the number of peers that were silent or refused at the last tick. It belongs to the monitor.
@@ -66,6 +70,11 @@ func NewHealthTable(runtime sched.Runtime, transport Transport) *HealthTable {
 
 func (t *HealthTable) getEndpoint() Endpoint {
 	return Endpoint{Runtime: t.runtime, Transport: t.transport}
+}
+
+// SetFallbackRelays adds relays that a search tries only after those of Endpoint.WithRelays have failed. listRelays follows the same rules.
+func (t *HealthTable) SetFallbackRelays(listRelays func() []Peer) {
+	t.listFallbackRelays.Store(&listRelays)
 }
 
 // Close ends the probes.
@@ -232,7 +241,15 @@ func (h *Health) sendProbes() {
 	if !h.table.drawProbe() {
 		return
 	}
-	relays := slices.DeleteFunc((*listRelays)(), func(relay Peer) bool {
+	h.probeThroughSome((*listRelays)())
+	if listFallbacks := h.table.listFallbackRelays.Load(); listFallbacks != nil && h.ticks.searchInterval >= fallbackSearchTicks {
+		h.probeThroughSome((*listFallbacks)())
+	}
+}
+
+// probeThroughSome probes the peer through up to relayProbeCount of the responsive candidates.
+func (h *Health) probeThroughSome(candidates []Peer) {
+	relays := slices.DeleteFunc(candidates, func(relay Peer) bool {
 		known := (*h.table.peers.Load())[relay]
 		return known != nil && PeerState(known.state.Load()) != PeerResponsive
 	})
