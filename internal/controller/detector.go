@@ -41,6 +41,8 @@ type health struct {
 	answered bool
 	// isRelayed is set if the member answered only through a relay when it was last probed.
 	isRelayed bool
+	// cannotCallBack is set if the member's latest answer said that it has no route to this process.
+	cannotCallBack bool
 	// exited is set once the incarnation is known, or very likely, to have ended.
 	exited bool
 	// suspected is set while the member has neither renewed its lease nor answered a probe for suspicionTickCount ticks.
@@ -143,9 +145,15 @@ func (d *detector) buildProbeReply(isLeading bool) *controllerrpc.ProbeReply {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	own := d.observations[d.getSelf()]
-	return &controllerrpc.ProbeReply{
+	reply := &controllerrpc.ProbeReply{
 		Incarnation: d.getSelf(), Leading: isLeading, ReachesBackend: own == nil || own.listed && d.isRecent(own.listedAt), Utilization: d.utilization,
 	}
+	if current := d.watcher.GetMap(); current != nil {
+		if observed := d.observations[current.Controller]; observed != nil && observed.failedProbeCount >= unreachableProbeCount && !observed.isRelayed {
+			reply.UnreachableController = current.Controller
+		}
+	}
+	return reply
 }
 
 func (d *detector) runObservations(ctx context.Context) {
@@ -291,6 +299,7 @@ func (d *detector) recordProbe(observed *observation, incarnation clustermap.Inc
 		d.firstAnswerAt, observed.hasEverAnswered, d.answeredMembers[incarnation] = d.runtime.Now(), true, true
 	}
 	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
+	observed.cannotCallBack = reply.UnreachableController == d.getSelf()
 	if reply.ReachesBackend {
 		observed.activeAt = d.runtime.Now()
 	} else if observed.listed && d.isRecent(observed.listedAt) && observed.listDuration < d.options.getTickInterval()/4 {

@@ -227,7 +227,9 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
 	}
 	sets = o.classifyMembers(&draft.Map)
 	// A shard goes to the best set that is not empty; AssignShards leaves none for the others.
+	draft.AssignShards(o.omitSilentMembers(&draft.Map, sets.preferred))
 	draft.AssignShards(sets.preferred)
+	draft.AssignShards(sets.usable)
 	draft.AssignShards(sets.eligible)
 	draft.AssignShards(sets.live)
 	if len(o.sealing) == 0 {
@@ -263,6 +265,14 @@ func (o *ownershipManager) omitUnprobedMembers(current *clustermap.Map, members 
 	shardCounts := current.CountShards()
 	return slices.DeleteFunc(slices.Clone(members), func(member clustermap.IncarnationID) bool {
 		return member != o.self && shardCounts[member] == 0 && !o.hasAnswered(member)
+	})
+}
+
+// omitSilentMembers removes the members that have not answered a probe, and whose address is known not to answer.
+// A new incarnation has no failed probe yet, but lies behind the same cut link as its predecessor.
+func (o *ownershipManager) omitSilentMembers(current *clustermap.Map, members []clustermap.IncarnationID) []clustermap.IncarnationID {
+	return slices.DeleteFunc(slices.Clone(members), func(member clustermap.IncarnationID) bool {
+		return member != o.self && !o.hasAnswered(member) && !o.endpoint.GetHealth(current.FindMember(member).GetPeer()).IsResponsive()
 	})
 }
 

@@ -12,9 +12,11 @@ import (
 // findReasonToResign returns nil unless another member would be a better controller.
 func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffFromStorage func(isCutInherited func(rpc.Peer) bool) bool) error {
 	sets := o.classifyMembers(&draft.Map)
-	unreachableCount := 0
+	unreachableCount, oneWayCount := 0, 0
 	for _, member := range sets.live {
-		unreachableCount += countIf(!o.detector.getHealth(member).isReachable() && !o.isCutInherited(draft.FindMember(member).GetPeer()))
+		observed := o.detector.getHealth(member)
+		unreachableCount += countIf(!observed.isReachable() && !o.isCutInherited(draft.FindMember(member).GetPeer()))
+		oneWayCount += countIf(observed.isReachable() && observed.cannotCallBack)
 	}
 	switch self := draft.FindMember(o.self); {
 	case (!self.CanOwnShards() || self.Slow && !isRoleSuspect(&draft.Map, self)) && len(o.sealing) == 0 && slices.ContainsFunc(sets.preferred, o.hasAnswered):
@@ -27,6 +29,9 @@ func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffF
 		}) {
 			return errCutOff
 		}
+	case 2*oneWayCount > sets.reachableCount-1 && oneWayCount > 0:
+		// Most other members answer this process and cannot call it. The gateways' reports cannot arrive then either.
+		return errCutOff
 	case len(sets.preferred) > 1 && isCutOffFromStorage(o.isCutInherited):
 		return errCutOff
 	}

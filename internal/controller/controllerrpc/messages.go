@@ -171,6 +171,8 @@ type ProbeReply struct {
 	ReachesBackend bool
 	// Utilization is the share of the last seconds for which the server's event loop was busy.
 	Utilization float64
+	// UnreachableController is the controller of the server's map, if that answers it neither directly nor through a relay.
+	UnreachableController clustermap.IncarnationID
 }
 
 // Announcement names a published map.

@@ -1510,9 +1510,9 @@ func (z PingCounts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Incarnation"
-	o = append(o, 0x84, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x85, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	// string "Leading"
 	o = append(o, 0xa7, 0x4c, 0x65, 0x61, 0x64, 0x69, 0x6e, 0x67)
@@ -1523,6 +1523,9 @@ func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Utilization"
 	o = append(o, 0xab, 0x55, 0x74, 0x69, 0x6c, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendFloat64(o, z.Utilization)
+	// string "UnreachableController"
+	o = append(o, 0xb5, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
+	o = msgp.AppendUint64(o, uint64(z.UnreachableController))
 	return
 }
 
@@ -1572,6 +1575,16 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Utilization")
 				return
 			}
+		case "UnreachableController":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnreachableController")
+					return
+				}
+				z.UnreachableController = clustermap.IncarnationID(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1586,7 +1599,7 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProbeReply) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize + 15 + msgp.BoolSize + 12 + msgp.Float64Size
+	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.BoolSize + 15 + msgp.BoolSize + 12 + msgp.Float64Size + 22 + msgp.Uint64Size
 	return
 }
 

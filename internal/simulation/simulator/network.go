@@ -21,6 +21,9 @@ type network struct {
 	degradations []*Degradation
 }
 
+// AnyCaller as the source of BlockLink stops the requests to the destination, as a firewall does, and not the replies to its own.
+const AnyCaller = "*"
+
 type link struct{ source, destination string }
 
 type blockedLink struct {
@@ -152,7 +155,11 @@ func (p *Process) Send(call rpc.Call) {
 	}
 	call.Attachment.Retain()
 	s.MixTrace(uint64(call.Method)<<32 | uint64(len(c.request)))
-	s.transmit(c, link{p.name, call.Peer.Address}, c.deliverRequest)
+	route := link{p.name, call.Peer.Address}
+	if route.destination != route.source && s.IsLinkBlocked(AnyCaller, route.destination) {
+		route.source = AnyCaller
+	}
+	s.transmit(c, route, c.deliverRequest)
 }
 
 func (c *callInFlight) deliverRequest() {
