@@ -35,6 +35,19 @@ type pendingWrite struct {
 	permit       flow.Permit
 }
 
+// ensureDetails returns write.Details, which it allocates if they are nil.
+func (write *pendingWrite) ensureDetails() *metadatarpc.WriteDetails {
+	if write.Details == nil {
+		write.Details = new(metadatarpc.WriteDetails)
+	}
+	return write.Details
+}
+
+// setRefusal makes the owner record status instead of applying write, unless the request has an outcome.
+func (write *pendingWrite) setRefusal(status metadatarpc.Status) {
+	write.Operation, write.ensureDetails().Status = metadatarpc.OperationRecordStatus, status
+}
+
 // recycleWrite releases the permit. Nothing may refer to write afterwards: rpc has encoded each of its calls.
 func (g *Gateway) recycleWrite(write *pendingWrite) {
 	write.permit.Release()
@@ -144,6 +157,20 @@ func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err 
 		return earlier, nil
 	}
 	return reply, err
+}
+
+// replayOutcome returns the outcome of write, or else cause. It decides and records nothing.
+func (g *Gateway) replayOutcome(write *pendingWrite, cause error) (metadatarpc.Outcome, error) {
+	query := *write
+	query.Operation, query.request.Write, query.request.Permit = metadatarpc.OperationFindOutcome, &query.Write, nil
+	reply, err := g.sendWrite(&query)
+	switch {
+	case errors.Is(err, object.ErrNoSuchBucket) || err == nil && reply.Status == metadatarpc.StatusUndecided:
+		return metadatarpc.Outcome{Status: metadatarpc.StatusUndecided}, cause
+	case err != nil:
+		return metadatarpc.Outcome{}, err
+	}
+	return reply.Outcome, reply.Status.GetError()
 }
 
 // rebindWrite directs write to bucket, after the bucket that it was directed to has been deleted.

@@ -55,6 +55,7 @@ func (g *Gateway) UploadPartCopy(input *object.PartCopyInput) (object.WriteResul
 
 // commitCopy copies the bytes of source and commits them. An empty algorithm selects the source's checksum.
 func (g *Gateway) commitCopy(write *pendingWrite, source *object.CopySource, algorithm string) (object.WriteResult, error) {
+	write.Details.SourceBucket, write.Details.SourceKey, write.Details.SourceAuthorization = source.Bucket, source.Key, source.Authorization
 	for range maxCopyAttempts {
 		err := g.copyCurrentVersion(write, source, algorithm)
 		if errors.Is(err, object.ErrSuperseded) {
@@ -72,11 +73,15 @@ func (g *Gateway) commitCopy(write *pendingWrite, source *object.CopySource, alg
 
 // commitRefusal has the owner consult the request's outcome before the refusal in cause is returned (R15).
 func (g *Gateway) commitRefusal(write *pendingWrite, cause error) (object.WriteResult, error) {
+	if errors.Is(cause, object.ErrDataLost) { // It is no outcome, since the disk may return.
+		outcome, err := g.replayOutcome(write, cause)
+		return outcome.Result, err
+	}
 	refusal, refused := metadatarpc.FindRefusal(cause)
 	if !refused {
 		return object.WriteResult{}, cause
 	}
-	write.Operation, write.Details.Status = metadatarpc.OperationRecordStatus, refusal
+	write.setRefusal(refusal)
 	outcome, err := g.commitWrite(write)
 	return outcome.Result, err
 }

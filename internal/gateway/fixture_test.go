@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,6 +46,8 @@ type memoryData struct {
 	// Open calls waitForTimeout and fails for the body that equals unreachableBody.
 	unreachableBody string
 	waitForTimeout  func()
+	// lostExtents holds the indexes of the bodies for which Open returns object.ErrDataLost.
+	lostExtents []uint64
 }
 
 func (d *memoryData) IsReachable(pieces []object.Piece) bool {
@@ -83,6 +86,9 @@ func (d *memoryData) Open(pieces []object.Piece, offset, length int64) (io.ReadC
 	for _, piece := range pieces {
 		if d.watcher.GetMap().FindVolume(piece.Volume) == nil {
 			return nil, errors.New("volume is deleted")
+		}
+		if slices.Contains(d.lostExtents, piece.Extent) {
+			return nil, object.ErrDataLost
 		}
 		content = append(content, d.bodies[piece.Extent]...)
 	}

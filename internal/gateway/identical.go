@@ -19,17 +19,21 @@ func (g *Gateway) commitComparedPut(write *pendingWrite) (metadatarpc.Outcome, e
 	cause := "it keeps changing"
 	for range maxComparisonAttempts {
 		// Even after a failure the owner may decide the put, as it does if the key is now absent.
-		if err := g.compareWithCurrent(write); err != nil {
-			cause = err.Error()
+		comparisonErr := g.compareWithCurrent(write)
+		if comparisonErr != nil {
+			cause = comparisonErr.Error()
 		}
 		if outcome, err := g.commitPointer(write); outcome.Status != metadatarpc.StatusNeedsComparison {
 			return outcome, err
+		}
+		if errors.Is(comparisonErr, object.ErrDataLost) { // An equal MD5 does not prove that the lost bytes were the same.
+			return metadatarpc.Outcome{}, comparisonErr
 		}
 	}
 	return metadatarpc.Outcome{}, fmt.Errorf("%w: compare the body with the key's current version: %s", object.ErrUnavailable, cause)
 }
 
-// compareWithCurrent sets write.Details to the key's current version and the result of the comparison, unless it fails.
+// compareWithCurrent adds the key's current version and the result of the comparison to write.Details, unless it fails.
 func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
 	if write.Object.Size > pacedBytes {
 		write.permit.Suspend()
@@ -41,7 +45,8 @@ func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
 	g.suspendIfUnreachable(write, current)
 	isEqual, err := g.hasEqualBytes(&write.Object, current)
 	if err == nil {
-		write.Details = &metadatarpc.WriteDetails{ComparedVersion: metadatarpc.GetVersionID(current), HasEqualBytes: isEqual}
+		details := write.ensureDetails()
+		details.ComparedVersion, details.HasEqualBytes = metadatarpc.GetVersionID(current), isEqual
 	}
 	return err
 }

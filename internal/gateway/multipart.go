@@ -50,7 +50,7 @@ func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResul
 		return object.WriteResult{}, err
 	}
 	defer write.permit.Release()
-	write.Details.Parts = input.Parts
+	write.Details.Parts, write.Details.HasClientID = input.Parts, input.IdempotencyKey != ""
 	write.Object.Size, write.Object.Attributes.Checksum = input.ExpectedSize, input.ExpectedChecksum
 	write.Object.Creator.Fingerprint = computeFingerprint(&input.Write, nil, encodeCompletionContent(input))
 	outcome, err := g.commitWrite(write)

@@ -109,6 +109,6 @@ func (g *Gateway) storeLargeConditionalBody(write *pendingWrite, body io.Reader,
 	if err := g.storePieces(write, source, size); !errors.Is(err, errConditionFalse) {
 		return err
 	}
-	write.Operation, write.Details = metadatarpc.OperationRecordStatus, &metadatarpc.WriteDetails{Status: metadatarpc.Status(source.refusal.Load())}
+	write.setRefusal(metadatarpc.Status(source.refusal.Load()))
 	return drainBody(body)
 }

@@ -139,3 +139,49 @@ func TestAnonymousReadThatWasAuthorizedBeforeItsPrefixWasClosedIsRefused(t *test
 		})
 	}
 }
+
+func TestCopyIsRefusedIfItsSourceIsRevokedAfterTheRead(t *testing.T) {
+	setPublicPrefixes := func(f *fixture, prefixes ...string) {
+		f.publishDraft(func(draft *clustermap.Draft) {
+			bucket := draft.Buckets[0]
+			bucket.PublicPrefixes = prefixes
+			draft.UpdateBucket(bucket)
+		})
+	}
+	for _, kind := range []string{"object", "identical object", "part"} {
+		for _, isPublic := range []bool{false, true} {
+			for _, expected := range []error{object.ErrAccessRevoked, nil} {
+				runFixture(t, func(f *fixture) {
+					part := object.PartName{UploadID: f.prepareWrites().UploadID, PartNumber: 2}
+					write, source := *newWrite("key", "id", unconditional), object.CopySource{Name: getName("source")}
+					setPublicPrefixes(f, "source")
+					write.Authorization = f.authorizeKey(newRunnerKey("first", "", true))
+					if source.Authorization = write.Authorization; isPublic {
+						source.Authorization.SecretID = 0
+					}
+					revokeSource := func() {
+						if f.authorizeKey(newRunnerKey("first", "key", true)); expected != nil {
+							setPublicPrefixes(f)
+						}
+					}
+					if kind == "identical object" {
+						f.requirePut(newPut("key", "source", "", unconditional))
+						f.publishMap(func(next *clustermap.Map) {
+							next.Buckets[0].WriteRules = []clustermap.WriteRule{{Kind: clustermap.RuleCreateOnly}}
+						})
+						f.data.afterWrite = func() { f.data.beforeOpen = revokeSource }
+					} else {
+						f.data.afterWrite = revokeSource
+					}
+					var err error
+					if kind == "part" {
+						_, err = f.UploadPartCopy(&object.PartCopyInput{Write: write, PartName: part, Source: source})
+					} else {
+						_, err = f.CopyObject(&object.CopyInput{Write: write, Source: source})
+					}
+					require.ErrorIs(t, err, expected, "kind=%s isPublic=%t", kind, isPublic)
+				})
+			}
+		}
+	}
+}

@@ -23,9 +23,7 @@ func (g *Gateway) discardBody(write *pendingWrite, body io.Reader, size int64, c
 
 // needsSpace reports whether write is known to have no outcome, and no condition that fails.
 func (g *Gateway) needsSpace(write *pendingWrite) bool {
-	query := *write
-	query.Operation, query.request.Write, query.request.Permit = metadatarpc.OperationFindOutcome, &query.Write, nil
-	if reply, err := g.sendWrite(&query); err != nil || reply.Status != metadatarpc.StatusUndecided {
+	if outcome, _ := g.replayOutcome(write, nil); outcome.Status != metadatarpc.StatusUndecided {
 		return false
 	}
 	if write.Operation == metadatarpc.OperationPutPart {

@@ -236,6 +236,9 @@ func (o *owner) recordRequestError(err error) metadatarpc.Status {
 		o.counters.overloaded.Add(1)
 		return metadatarpc.StatusOverloaded
 	}
+	if errors.Is(err, object.ErrDataLost) {
+		return metadatarpc.StatusDataLost
+	}
 	if !slices.ContainsFunc(expectedErrors, func(expected error) bool { return errors.Is(err, expected) }) {
 		o.logFailure("request failed", err)
 	}

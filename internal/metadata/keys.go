@@ -14,7 +14,7 @@ import (
 // The first byte of an index key selects its range. Objects, parts and uploads
 // are adjacent, so that one scan covers them.
 const (
-	rangeCompletion    = 'c' // Upload ID. Value: storedOutcome.
+	rangeCompletion    = 'c' // Upload ID. Value: storedCompletion.
 	rangeDisplacedETag = 'e' // Hash of bucket ID, key and ETag. Value: displacedETagValue.
 	rangeUsage         = 'l' // Epoch, sequence. Value: a map version or 0, and a usage.Table.
 	rangeObject        = 'o' // Bucket ID, key. Value: object.Object.

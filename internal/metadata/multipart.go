@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/md5"
+	"errors"
 	"slices"
 
 	"tenure/internal/metadata/index"
@@ -109,20 +110,31 @@ func (w *clientWrite) decideCompleteUpload() (metadatarpc.Outcome, error) {
 	if status != metadatarpc.StatusOK {
 		return w.recordStatus(status), nil
 	}
+	if err := w.checkPiecesSurvive(version.Pieces); errors.Is(err, object.ErrDataLost) {
+		return w.recordStatus(metadatarpc.StatusInvalidPart), nil
+	} else if err != nil {
+		return metadatarpc.Outcome{}, err
+	}
 	w.stageUploadRemoval(upload, stored)
 	outcome, err := w.stageVersion(version)
-	w.stageValue(index.KindSetExpiring, getCompletionKey(upload.UploadID), &storedOutcome{Fingerprint: w.Object.Creator.Fingerprint, Outcome: outcome})
+	w.stageValue(index.KindSetExpiring, getCompletionKey(upload.UploadID), &storedCompletion{
+		Fingerprint: w.Object.Creator.Fingerprint, Outcome: outcome, UploadConditions: upload.Conditions,
+	})
 	return outcome, err
 }
 
-// decideRepeatedCompletion answers a client that repeats a successful Complete
-// without its request ID. The fingerprint covers the bucket, key and parts.
+// decideRepeatedCompletion answers a client that repeats a successful Complete without its
+// request ID, while that answer is still true. The fingerprint covers the bucket, key and parts.
 func (w *clientWrite) decideRepeatedCompletion() (metadatarpc.Outcome, error) {
-	recorded, err := w.loadOutcome(getCompletionKey(w.Details.UploadID))
+	var recorded storedCompletion
+	found, err := w.load(getCompletionKey(w.Details.UploadID), &recorded)
 	if err != nil {
 		return metadatarpc.Outcome{}, err
 	}
-	if recorded == nil || recorded.Fingerprint != w.Object.Creator.Fingerprint {
+	isCurrent := found && w.current != nil && w.current.Creator.Fingerprint == recorded.Fingerprint
+	// A request with an ID of its own is no retry, and a condition has only one winner (P2).
+	isSecondWinner := w.Details.HasClientID && (w.Conditions != object.Conditions{} || recorded.UploadConditions != object.Conditions{})
+	if !isCurrent || isSecondWinner || recorded.Fingerprint != w.Object.Creator.Fingerprint || !meetsExpectation(w.current, &w.Object) {
 		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
 	}
 	return w.recordOutcome(recorded.Outcome), nil
@@ -217,6 +229,11 @@ func satisfiesChecksum(actual, expected object.Checksum) bool {
 	return expected.Algorithm == "" || expected.Algorithm == actual.Algorithm && bytes.Equal(expected.Value, actual.Value)
 }
 
+// meetsExpectation reports whether version has the size and the checksum that a completion declares in expected.
+func meetsExpectation(version, expected *object.Object) bool {
+	return satisfiesChecksum(version.Attributes.Checksum, expected.Attributes.Checksum) && (expected.Size == 0 || expected.Size == version.Size)
+}
+
 // assembleVersion joins parts, and verifies the size and checksum that expected declares.
 func assembleVersion(attributes object.Attributes, parts []object.Part, expected *object.Object) (object.Object, metadatarpc.Status) {
 	version := object.Object{Attributes: attributes}
@@ -237,8 +254,7 @@ func assembleVersion(attributes object.Attributes, parts []object.Part, expected
 	}
 	var err error
 	version.Attributes.Checksum, err = checksum.CombineParts(requested.Algorithm, requested.Composite, parts)
-	if err != nil || !satisfiesChecksum(version.Attributes.Checksum, expected.Attributes.Checksum) ||
-		expected.Size != 0 && expected.Size != version.Size {
+	if err != nil || !meetsExpectation(&version, expected) {
 		return version, metadatarpc.StatusChecksumMismatch
 	}
 	version.Parts = summarizeParts(parts, version.Attributes.Checksum.Composite)

@@ -11,12 +11,20 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple storedOutcome
+//msgp:vartuple storedOutcome storedCompletion
 
 // storedOutcome is the index value that answers the retries of a request (R15).
 type storedOutcome struct {
 	Fingerprint uint64
 	Outcome     metadatarpc.Outcome
+}
+
+// storedCompletion is the index value that answers the repetitions of a successful Complete under other request IDs.
+type storedCompletion struct {
+	Fingerprint uint64
+	Outcome     metadatarpc.Outcome
+	// UploadConditions is absent before format 4.
+	UploadConditions object.Conditions
 }
 
 // getCreatorOutcome returns the outcome of the request that wrote version. The

@@ -5,9 +5,12 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 )
 
-// isRevoked reports whether current has withdrawn the permission with which a gateway admitted request (R30).
+// isRevoked reports whether current has withdrawn a permission with which a gateway admitted request (R30).
 // A write passes the map of its decision, and a read a map that was taken after its answer was computed.
 func isRevoked(current *clustermap.Map, request *metadatarpc.Request) bool {
+	if isSourceRevoked(current, request.Write) {
+		return true
+	}
 	if !current.MayRevoke(request.Authorization) {
 		return false
 	}
@@ -26,4 +29,12 @@ func isRevoked(current *clustermap.Map, request *metadatarpc.Request) bool {
 		required, key = clustermap.PermitList, request.List.Prefix
 	}
 	return current.IsRevoked(request.Authorization, required, bucket.Name, key)
+}
+
+// isSourceRevoked reports whether write, which may be nil, is a copy that may no longer read its source.
+func isSourceRevoked(current *clustermap.Map, write *metadatarpc.Write) bool {
+	if write == nil || write.Details == nil {
+		return false
+	}
+	return current.IsRevoked(write.Details.SourceAuthorization, clustermap.PermitDownload, write.Details.SourceBucket, write.Details.SourceKey)
 }

@@ -75,7 +75,7 @@ func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outc
 	if t.shard.owner.getBackendSpaceLevel() > handler.maxSpaceLevel {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusStorageFull}, nil
 	}
-	if isRevoked(t.clusterMap, request) {
+	if write.Operation != metadatarpc.OperationFindOutcome && isRevoked(t.clusterMap, request) {
 		return write.recordStatus(metadatarpc.StatusAccessRevoked), nil
 	}
 	write.current = t.hideCovered(request.Bucket, request.Key, write.current)
@@ -238,6 +238,9 @@ func (w *clientWrite) decideCopyInPlace() (metadatarpc.Outcome, error) {
 	if status := w.checkConditions(); status != metadatarpc.StatusOK {
 		return w.recordStatus(status), nil
 	}
+	if err := w.checkPiecesSurvive(w.current.Pieces); err != nil {
+		return metadatarpc.Outcome{}, err
+	}
 	version := *w.current
 	if !w.Details.KeepHeaders {
 		version.Attributes.Headers = w.Object.Attributes.Headers
@@ -249,6 +252,11 @@ func (w *clientWrite) decideCopyInPlace() (metadatarpc.Outcome, error) {
 func (w *clientWrite) decideRewrite() (metadatarpc.Outcome, error) {
 	if w.current == nil || metadatarpc.GetVersionID(w.current) != w.Details.SourceVersion {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusSourceChanged}, nil
+	}
+	// The bytes are the same, so their MD5 would end a multipart ETag, or revive the one that an opaque ETag replaced (R28).
+	w.Object.ETag, w.Object.Parts = w.current.ETag, nil
+	for _, part := range w.current.Parts {
+		w.Object.Parts = append(w.Object.Parts, object.PartSummary{Size: part.Size})
 	}
 	return w.decidePut()
 }

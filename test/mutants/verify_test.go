@@ -20,8 +20,8 @@ var (
 	emptyLogMutant = newMutant(4, "a batch holds no records", "metadata/commitlog/commit.go",
 		"encodeBatch(batchHeader, closed.records)", "encodeBatch(batchHeader, nil)")
 	unconditionalCompletionMutant = newMutant(15, "a completion ignores its conditions", "metadata/multipart.go",
-		"		status = w.checkConditions()\n	}\n	if status != metadatarpc.StatusOK {\n		return w.recordStatus(status), nil\n	}\n	w.stageUploadRemoval(upload, stored)",
-		"	}\n	if status != metadatarpc.StatusOK {\n		return w.recordStatus(status), nil\n	}\n	w.stageUploadRemoval(upload, stored)")
+		"		status = w.checkConditions()\n	}\n	if status != metadatarpc.StatusOK {\n		return w.recordStatus(status), nil\n	}\n	if err := w.checkPiecesSurvive(",
+		"	}\n	if status != metadatarpc.StatusOK {\n		return w.recordStatus(status), nil\n	}\n	if err := w.checkPiecesSurvive(")
 )
 
 func init() { registerMutants(emptyLogMutant, unconditionalCompletionMutant) }

@@ -135,6 +135,11 @@ type WriteDetails struct {
 	// ComparedVersion and HasEqualBytes answer StatusNeedsComparison.
 	ComparedVersion VersionID
 	HasEqualBytes   bool
+	// HasClientID is set for a completion whose request ID comes from its client.
+	HasClientID bool
+	// SourceBucket and SourceKey name what a copy has read, and SourceAuthorization permitted that (R30).
+	SourceBucket, SourceKey string
+	SourceAuthorization     clustermap.Authorization
 }
 
 // VersionID distinguishes a version from the other versions of its key. A relocation keeps it.

@@ -2140,8 +2140,8 @@ func (z *Write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.PartNumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -2190,6 +2190,14 @@ func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasEqualBytes)
+	o = msgp.AppendBool(o, z.HasClientID)
+	o = msgp.AppendString(o, z.SourceBucket)
+	o = msgp.AppendString(o, z.SourceKey)
+	o, err = z.SourceAuthorization.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SourceAuthorization")
+		return
+	}
 	return
 }
 
@@ -2379,6 +2387,38 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasClientID, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasClientID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SourceBucket, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceBucket")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SourceKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.SourceAuthorization.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceAuthorization")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2397,6 +2437,6 @@ func (z *WriteDetails) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize
+	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize()
 	return
 }

@@ -62,6 +62,8 @@ const (
 	StatusStorageFull
 	// StatusNeedsComparison means that a put succeeds only if its bytes equal those of the current version, which the gateway must check.
 	StatusNeedsComparison
+	// StatusDataLost means that the write needs the bytes of a lost version (R2).
+	StatusDataLost
 )
 
 var refusalErrors = [...]error{
@@ -99,6 +101,8 @@ func (s Status) GetError() error {
 		return refusalErrors[s]
 	case s == StatusStorageFull:
 		return object.ErrInsufficientStorage
+	case s == StatusDataLost:
+		return object.ErrDataLost
 	default:
 		return fmt.Errorf("%w: the owner answered status %d", object.ErrUnavailable, s)
 	}

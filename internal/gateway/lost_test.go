@@ -1,0 +1,65 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
+)
+
+// loseVolume marks the first volume as lost. Only the stored bodies that equal one of contents become unreadable.
+func (f *fixture) loseVolume(contents ...string) {
+	for extent, body := range f.data.bodies {
+		if slices.Contains(contents, string(body)) {
+			f.data.lostExtents = append(f.data.lostExtents, uint64(extent))
+		}
+	}
+	f.publishMap(func(next *clustermap.Map) {
+		next.Volumes[0].State, next.Volumes[0].Lost = clustermap.VolumeCondemned, true
+	})
+}
+
+func TestNoWriteIsAcknowledgedOnLostBytes(t *testing.T) {
+	for name, expected := range map[string]error{
+		"patch": object.ErrDataLost, "copy": object.ErrDataLost, "copy-part": object.ErrDataLost, "complete": object.ErrInvalidPart,
+		"self-copy": object.ErrDataLost, "self-copy with a checksum": object.ErrDataLost, "put": nil, "replace": nil, "delete": nil, "abort": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			write, contents := *newWrite("key", "id", unconditional), []string{"{}", "source", "part"}
+			runFixture(t, func(f *fixture) {
+				upload := f.prepareWrites()
+				f.loseVolume(contents...)
+				require.ErrorIs(t, getError(writeKinds[name](f, write, upload)), expected)
+			})
+			runFixture(t, func(f *fixture) {
+				upload := f.prepareWrites()
+				f.loseVolume()
+				first, err := writeKinds[name](f, write, upload)
+				require.NoError(t, err, "a lost volume may hold intact bytes")
+				f.loseVolume(contents...)
+				retried, err := writeKinds[name](f, write, upload)
+				require.NoError(t, err, "a retry needs no bytes")
+				require.Equal(t, first, retried)
+			})
+		})
+	}
+}
+
+func TestIdenticalPutOfALostObjectReportsTheLoss(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.publishMap(func(next *clustermap.Map) {
+			next.Buckets[0].WriteRules = []clustermap.WriteRule{{Kind: clustermap.RuleCreateOnly}}
+		})
+		f.requirePut(newPut("key", "artifact", "", unconditional))
+		f.loseVolume("artifact")
+		f.requirePutError(object.ErrDataLost, newPut("key", "artifact", "restore", unconditional))
+		deletion := newWrite("key", "", unconditional)
+		deletion.Administrator = true
+		require.NoError(t, f.DeleteObject(deletion))
+		f.requirePut(newPut("key", "artifact", "restore", unconditional))
+		f.requireContent("key", "artifact")
+	})
+}
