@@ -6,6 +6,9 @@ import "sync/atomic"
 const (
 	// requestBytes covers the stack and the state of any request in progress.
 	requestBytes = 24 << 10
+	// includedBufferBytes is the part of requestBytes for the buffers that a request keeps in its pool, and pairBytes is the size of a header in those.
+	includedBufferBytes = 8 << 10
+	pairBytes           = 48
 	// maxReadBufferBytes is what the read of a large object holds, apart from the Store's bounded read-ahead.
 	maxReadBufferBytes = 1 << 20
 	// documentExpansionFactor is the ratio of an XML body's parsed size to its length.
@@ -18,6 +21,14 @@ const (
 	// MaxBufferedBytes, so that large transfers cannot starve small requests.
 	smallRequestBytes = smallBodyBytes + readBufferBytes + requestBytes
 )
+
+// estimateMemory returns requestBytes, and more for a large head or response. The buffers of an earlier request count too, since r keeps them.
+// The arena counts twice, because decoding the head makes copies.
+func (r *request) estimateMemory() int64 {
+	pairCount := cap(r.headers) + cap(r.query) + cap(r.userMetadata) + cap(r.signedHeaders)
+	bufferBytes := 2*cap(r.arena) + pairBytes*pairCount + cap(r.response.values) + cap(r.response.document.text) + cap(r.logLine)
+	return requestBytes + int64(max(0, bufferBytes-includedBufferBytes))
+}
 
 // memoryBudget bounds the estimated memory of the requests in flight.
 type memoryBudget struct {

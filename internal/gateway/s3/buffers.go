@@ -10,8 +10,6 @@ const (
 	// The head and a small body arrive in one read, and leave in one write.
 	readBufferBytes  = 2 * maxHeaderBytes
 	writeBufferBytes = 32 << 10
-	// minDirectReadBytes keeps the small reads of a chunk header from each costing a system call.
-	minDirectReadBytes = 1 << 10
 )
 
 // A connection holds a buffer only while it has bytes in it. So consecutive requests of
@@ -44,11 +42,11 @@ func (c *connectionInput) releaseIfEmpty() {
 	}
 }
 
-// Read fills a large data directly once the buffered bytes are consumed.
+// Read fills data directly once the buffered bytes are consumed, so it holds no buffer while it waits.
 func (c *connectionInput) Read(data []byte) (int, error) {
-	if c.reader == nil && len(data) >= minDirectReadBytes {
+	if c.reader == nil {
 		return c.source.Read(data)
 	}
 	defer c.releaseIfEmpty()
-	return c.acquireReader().Read(data)
+	return c.reader.Read(data)
 }

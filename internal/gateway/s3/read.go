@@ -27,12 +27,13 @@ type readHandler struct{ store readStore }
 
 // getObject serves GetObject and HeadObject.
 func (h readHandler) getObject(r *request) (err error) {
+	initialBytes := r.memory.byteCount
 	for range maxReadAttempts {
 		if err = h.readCurrentVersion(r); !errors.Is(err, object.ErrSuperseded) {
 			break
 		}
 		r.response.reset()
-		r.memory.release()
+		r.memory.shrink(r.memory.byteCount - initialBytes)
 	}
 	return err
 }

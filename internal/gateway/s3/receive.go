@@ -11,6 +11,8 @@ import (
 const (
 	// smallBodyBytes is the largest declared size of a body that is received whole before the Store is called.
 	smallBodyBytes = 256 << 10
+	// maxSmallEncodedBytes limits such a body with its framing. It admits unsigned chunks of one byte.
+	maxSmallEncodedBytes = 8 * smallBodyBytes
 	// maxUnsizedBytes limits a body that declares no length. It is received whole, since the Store needs its size.
 	maxUnsizedBytes = 16 << 20
 	// The buffer of a received body starts at this size at most, and grows by this factor when
@@ -47,10 +49,8 @@ func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) err
 		return nil
 	case body.size > smallBodyBytes:
 		return nil
-	case body.size >= 0 && r.contentLength >= 0:
-		return r.receiveBytes(int(min(r.contentLength, 2*smallBodyBytes)))
-	case body.size >= 0: // The length of the aws-chunked framing is unknown.
-		return r.receiveBytes(int(body.size + body.size/8 + chunkBufferBytes))
+	case body.size >= 0:
+		return r.receiveSmallBody(body.size)
 	}
 	if err := r.receiveBytes(int(min(maxBytes, maxUnsizedBytes)) + 1); err != nil {
 		return err
@@ -63,9 +63,25 @@ func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) err
 	return nil
 }
 
+// receiveSmallBody receives all of a body that has size bytes after decoding, however long its aws-chunked framing is.
+func (r *request) receiveSmallBody(size int64) error {
+	expectedBytes := r.contentLength
+	if expectedBytes < 0 {
+		expectedBytes = size + size/8 + chunkBufferBytes
+	}
+	err := r.receiveBytes(int(min(expectedBytes, maxSmallEncodedBytes)))
+	if err == nil && r.contentLength < 0 {
+		err = r.receiveBytes(maxSmallEncodedBytes)
+	}
+	if err == nil && r.body != nil && len(r.received.data.GetBytes()) == maxSmallEncodedBytes {
+		return newRequestError("A body with an x-amz-decoded-content-length of %d must have less than %d bytes with its framing.", size, maxSmallEncodedBytes)
+	}
+	return err
+}
+
 // receiveBytes reads into r.received until it has byteCount bytes, or the body ends.
 func (r *request) receiveBytes(byteCount int) error {
-	for filled := 0; r.body != nil && filled < byteCount; {
+	for filled := len(r.received.data.GetBytes()); r.body != nil && filled < byteCount; {
 		if filled == cap(r.received.data.GetBytes()) {
 			if err := r.growReceived(min(byteCount, max(initialReceiveBytes, filled*receiveGrowthFactor))); err != nil {
 				return err
@@ -112,6 +128,10 @@ func (r *request) readConnection(data []byte) (int, error) {
 	count, err := r.body.Read(data)
 	if mayWait {
 		r.timer.endTransfer(count)
+	}
+	if r.holdsReadBuffer && framed.input.reader == nil {
+		r.holdsReadBuffer = false
+		r.memory.shrink(readBufferBytes)
 	}
 	switch r.isBodyBroken = err != nil && !errors.Is(err, io.EOF); {
 	case err == nil:

@@ -34,6 +34,8 @@ type requestState struct {
 	body   io.Reader
 	// invitee is the client's connection while the client waits for "100 Continue".
 	invitee net.Conn
+	// holdsReadBuffer is set while memory includes the connection's read buffer.
+	holdsReadBuffer bool
 	// isBodyBroken is set once a read of body has failed.
 	isBodyBroken          bool
 	output                *bufio.Writer

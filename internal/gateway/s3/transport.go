@@ -16,13 +16,6 @@ import (
 	"tenure/internal/platform/eventloop"
 )
 
-const (
-	// maxDrainBytes is the largest unread body that is discarded so that its connection can be reused.
-	maxDrainBytes = 32 << 20
-	// lingerTimeout limits the wait for a client to close its side after the last response.
-	lingerTimeout = 500 * time.Millisecond
-)
-
 // clientConnection serves the HTTP/1.1 requests of one connection, one at a time. It implements eventloop.ClientHandler.
 // Errors from its deadline calls are ignored, since they recur in the next transfer.
 type clientConnection struct {
@@ -38,6 +31,7 @@ type clientConnection struct {
 	needsHandshake bool
 	input          connectionInput
 	body           framedBody
+	discard        inputDiscard
 }
 
 func (s *Server) newConnection(socket *eventloop.Connection) *clientConnection {
@@ -65,7 +59,7 @@ func (c *clientConnection) ServeInput() (keepsOpen bool) {
 
 // serveRequests returns when the connection has no more input, or must close.
 func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
-	if c.socket.IsHungUp() && c.socket.GetInputDelay() >= halfCloseStartGrace {
+	if c.discard.remainingBytes == 0 && c.socket.IsHungUp() && c.socket.GetInputDelay() >= halfCloseStartGrace {
 		return false, nil
 	}
 	if c.needsHandshake {
@@ -74,6 +68,11 @@ func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
 		}
 	}
 	for {
+		if c.discard.remainingBytes > 0 {
+			if keepsOpen, err := c.discardInput(); !keepsOpen || c.discard.remainingBytes > 0 {
+				return keepsOpen, err
+			}
+		}
 		if hasInput, err := c.pollInput(); !hasInput {
 			return err == nil, err
 		}
@@ -84,7 +83,7 @@ func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
 		} else if head == nil && err == nil {
 			continue
 		}
-		if keepsAlive, err := c.serveRequest(head, err); !keepsAlive || err != nil {
+		if keepsOpen, err := c.serveRequest(head, err); !keepsOpen || err != nil {
 			return false, err
 		}
 		c.input.releaseIfEmpty()
@@ -131,26 +130,8 @@ func (c *clientConnection) receiveHead() ([]byte, error) {
 	})
 }
 
-// closeGracefully ends the output, and discards input until the client closes (RFC 9112, section 9.6). Closing
-// a socket with unread input would reset it, and discard the part of the response that the kernel has not sent yet.
-func (c *clientConnection) closeGracefully(r *request) {
-	if encrypted, isTLS := c.Conn.(*tls.Conn); isTLS {
-		_ = encrypted.CloseWrite()
-	}
-	if c.socket.CloseWrite() != nil {
-		return
-	}
-	r.drainBody()
-	deadline := time.Now().Add(lingerTimeout)
-	_ = c.socket.SetReadDeadline(deadline)
-	// A read checks the deadline only if it must wait.
-	for err := error(nil); err == nil && time.Now().Before(deadline); {
-		_, err = io.CopyN(io.Discard, c.socket, readBufferBytes)
-	}
-}
-
 // serveRequest answers the request that head begins, or else answers with refusal.
-func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive bool, err error) {
+func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen bool, err error) {
 	s := c.server
 	r := s.acquireRequest(c, &c.peer)
 	defer r.release()
@@ -193,17 +174,29 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsAlive 
 		c.socket.SetClass(eventloop.ClassRefused)
 	}
 	mayHaveUnframedBody := err != nil && !r.hasFraming() && (string(r.method) == http.MethodPut || string(r.method) == http.MethodPost)
-	if mayHaveUnframedBody || r.body != nil && (r.contentLength > maxDrainBytes || r.isBodyBroken || err == nil) || s.isDraining.Load() {
+	if mayHaveUnframedBody || r.body != nil && (r.contentLength < 0 || r.contentLength > maxDrainBytes || r.isBodyBroken || err == nil) || s.isDraining.Load() {
 		frame.keepsAlive = false
 	}
-	if err = c.sendResponse(r, frame); err != nil {
+	if err = c.sendResponse(r, frame, c.reserveResponseMemory(r, &frame)); err != nil {
 		return false, err
 	}
-	if r.memory.shrink(max(0, r.memory.byteCount-requestBytes)); frame.keepsAlive && r.drainBody() {
-		return true, nil
+	return c.startDiscard(r, frame.keepsAlive), nil
+}
+
+// reserveResponseMemory returns how long r may wait for its client to read the response. That is 0 if the budget lacks
+// the memory that r would hold meanwhile. Pipelined requests hold the read buffer, so their connection then closes.
+func (c *clientConnection) reserveResponseMemory(r *request, frame *framing) time.Duration {
+	neededBytes := r.estimateMemory() + writeBufferBytes
+	if c.input.reader != nil {
+		neededBytes += readBufferBytes
 	}
-	c.closeGracefully(r)
-	return false, nil
+	if neededBytes <= r.memory.byteCount || r.memory.grow(neededBytes-r.memory.byteCount) == nil {
+		return c.server.options.StallTimeout
+	}
+	if c.input.reader != nil && (r.body == nil || int64(c.input.reader.Buffered()) > c.body.remainingBytes) {
+		frame.keepsAlive = false
+	}
+	return 0
 }
 
 // admitRequest makes the decisions that need nothing of the request but its framing.
@@ -214,11 +207,13 @@ func (c *clientConnection) admitRequest(r *request, frame *framing) error {
 		frame.keepsAlive = false
 		return errOverloaded
 	}
-	if r.contentLength < 0 || r.contentLength > smallBodyBytes { // Such a request keeps the read buffer while it waits.
+	if r.contentLength < 0 || r.contentLength > smallBodyBytes {
 		r.client.markBulk()
-		return r.memory.grow(requestBytes + readBufferBytes)
 	}
-	return r.memory.grow(requestBytes)
+	if r.holdsReadBuffer = c.input.reader != nil; r.holdsReadBuffer {
+		return r.memory.grow(r.estimateMemory() + readBufferBytes)
+	}
+	return r.memory.grow(r.estimateMemory())
 }
 
 // inviteBody sends "100 Continue" if the client waits for it. A handler calls it once it has checked the headers, before it reads the body.
@@ -234,17 +229,15 @@ func (r *request) inviteBody() error {
 	return nil
 }
 
-// drainBody discards the rest of the body, and reports whether it reached the end. It allows as much time as for an upload,
-// since many clients read no response before they have sent everything, and would see a broken pipe instead of the refusal.
-func (r *request) drainBody() bool {
+// drainBody discards the rest of the body of a request that has succeeded without it.
+func (r *request) drainBody() {
 	for remaining := int64(maxFramedBytes); r.body != nil && !r.isBodyBroken && remaining > 0 && !r.server.isStopping.Load(); remaining -= readBufferBytes {
 		_, _ = io.CopyN(io.Discard, (*wireReader)(r), readBufferBytes) // The reader sets r.body and r.isBodyBroken.
 	}
-	return r.body == nil
 }
 
 // sendResponse returns an error if the response is incomplete. The client learns of that when the connection closes.
-func (c *clientConnection) sendResponse(r *request, frame framing) (err error) {
+func (c *clientConnection) sendResponse(r *request, frame framing, timeout time.Duration) (err error) {
 	output := writerPool.Get().(*bufio.Writer)
 	output.Reset(c.Conn)
 	defer func() {
@@ -255,7 +248,7 @@ func (c *clientConnection) sendResponse(r *request, frame framing) (err error) {
 	if r.response.content == nil && !isHead {
 		length = int64(len(r.response.document.text))
 	}
-	_ = c.SetWriteDeadline(now.Add(c.server.options.StallTimeout))
+	_ = c.SetWriteDeadline(now.Add(timeout))
 	// An error of output is permanent, so Flush reports it.
 	_, _ = output.Write(r.response.appendHead(output.AvailableBuffer(), now, length, frame))
 	if r.response.content != nil {

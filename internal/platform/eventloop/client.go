@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"container/heap"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +34,8 @@ type clientState struct {
 	previous, next *Connection
 	listedTime     time.Duration
 	class          ClientClass
+	// idleTimer is nil or an entry for Loop.timers that never runs. Its wakeTime is 0 unless SetIdleDeadline applies.
+	idleTimer *task
 }
 
 // clientList is a queue of clients that can remove any of them.
@@ -75,15 +78,40 @@ func (c *Connection) joinLoop() {
 		if c.loop.clientInput[ClassRefused].first != nil {
 			c.class = classNew
 		}
-		if c.moveToList(&c.loop.idleClients, c.pool.Now()); !c.watchEvents() {
+		if c.becomeIdle(c.pool.Now()); !c.watchEvents() {
 			c.closeClient()
 		}
 	}, priorityRunning, priorityRunning)
 }
 
+// SetIdleDeadline makes the loop call ServeInput again at deadline, unless input arrives first. Only ServeInput may call it.
+func (c *Connection) SetIdleDeadline(deadline time.Time) {
+	if c.idleTimer == nil {
+		c.idleTimer = &task{client: c, timerIndex: -1}
+	}
+	c.idleTimer.wakeTime = max(1, c.pool.ConvertTime(deadline))
+}
+
+func (c *Connection) becomeIdle(now time.Duration) {
+	if c.moveToList(&c.loop.idleClients, now); c.idleTimer != nil && c.idleTimer.wakeTime != 0 {
+		heap.Push(&c.loop.timers, c.idleTimer)
+	}
+}
+
+func (c *Connection) cancelIdleDeadline() {
+	if c.idleTimer == nil {
+		return
+	}
+	if c.idleTimer.timerIndex >= 0 {
+		heap.Remove(&c.loop.timers, c.idleTimer.timerIndex)
+	}
+	c.idleTimer.wakeTime = 0
+}
+
 func (c *Connection) serveInput() {
+	c.cancelIdleDeadline()
 	keepsOpen := c.handler.ServeInput()
-	c.task = nil
+	c.task, c.reading.turnBytes, c.writing.turnBytes = nil, 0, 0
 	switch {
 	case !keepsOpen || c.isClosed.Load():
 		c.closeClient()
@@ -91,8 +119,7 @@ func (c *Connection) serveInput() {
 	case c.reading.isReady:
 		c.queueInput(c.pool.Now())
 	default:
-		c.reading.turnBytes, c.writing.turnBytes = 0, 0
-		c.moveToList(&c.loop.idleClients, c.loop.turnStart)
+		c.becomeIdle(c.loop.turnStart)
 	}
 }
 
@@ -113,6 +140,7 @@ func (c *Connection) changeLoop() bool {
 }
 
 func (c *Connection) closeClient() {
+	c.cancelIdleDeadline()
 	c.moveToList(nil, 0)
 	c.closeDescriptor()
 	c.loop.clientCount.Add(-1)

@@ -202,7 +202,11 @@ func (l *Loop) pollEvents() bool {
 		l.polledTime = logicalTime
 	}
 	for len(l.timers) > 0 && l.timers[0].wakeTime <= l.turnStart {
-		heap.Pop(&l.timers).(*task).wake()
+		if expired := heap.Pop(&l.timers).(*task); expired.client != nil && expired == expired.client.idleTimer {
+			expired.client.queueInput(l.turnStart)
+		} else {
+			expired.wake()
+		}
 	}
 	for _, resumed := range l.postponed {
 		if resumed.client != nil {

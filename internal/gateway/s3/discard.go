@@ -1,0 +1,79 @@
+package s3
+
+import (
+	"crypto/tls"
+	"time"
+)
+
+const (
+	// maxDrainBytes is the largest unread body that is discarded so that its connection can be reused.
+	maxDrainBytes = 32 << 20
+	// lingerTimeout limits the wait for a client to close its side after the last response.
+	lingerTimeout = 500 * time.Millisecond
+	// maxDiscardReadCount is the count of reads after which a connection gives up its task, although it has more input to discard.
+	maxDiscardReadCount = 4
+)
+
+// inputDiscard describes the input that a connection discards after a response. Between its reads the connection is idle,
+// and has no task, request or buffer. So refused clients need no memory budget, however many they are and however slowly they send.
+type inputDiscard struct {
+	// remainingBytes is 0 if the next input is a request.
+	remainingBytes int64
+	// isLast is set if no request follows.
+	isLast   bool
+	timer    transferTimer
+	deadline time.Time
+}
+
+// startDiscard follows the response to r. The rest of its body gets as much time as an upload, since many clients
+// read no response before they have sent everything, and would see a broken pipe instead of the refusal.
+//
+// Unless keepsAlive is set, it ends the output, and input is discarded until the client closes (RFC 9112, section 9.6).
+// Closing a socket with unread input would reset it, and discard the part of the response that the kernel has not sent yet.
+func (c *clientConnection) startDiscard(r *request, keepsAlive bool) (keepsOpen bool) {
+	if keepsAlive && r.body == nil {
+		return true
+	}
+	c.discard = inputDiscard{remainingBytes: c.body.remainingBytes, isLast: !keepsAlive, timer: r.timer}
+	if !keepsAlive {
+		if c.discard.remainingBytes = maxFramedBytes; r.body == nil || r.isBodyBroken {
+			c.discard.timer.expiresAt = time.Now().Add(lingerTimeout)
+		}
+		if encrypted, isTLS := c.Conn.(*tls.Conn); isTLS {
+			_ = encrypted.CloseWrite()
+		}
+		if c.socket.CloseWrite() != nil {
+			return false
+		}
+	}
+	c.discard.deadline = c.discard.timer.beginTransfer()
+	return true
+}
+
+// discardInput consumes the input that has arrived. c.discard.remainingBytes is then 0 if a request may follow.
+func (c *clientConnection) discardInput() (keepsOpen bool, err error) {
+	discard, totalBytes := &c.discard, 0
+	for readCount := 0; discard.remainingBytes > 0 && (readCount < maxDiscardReadCount || !c.socket.MayHaveInput()); readCount++ {
+		hasInput, err := c.pollInput()
+		if err != nil {
+			return false, err
+		} else if !hasInput {
+			break
+		}
+		byteCount, _ := c.input.reader.Discard(int(min(discard.remainingBytes, int64(c.input.reader.Buffered()))))
+		discard.remainingBytes, totalBytes = discard.remainingBytes-int64(byteCount), totalBytes+byteCount
+		c.input.releaseIfEmpty()
+	}
+	if c.socket.ResetInputDelay(); discard.remainingBytes == 0 {
+		return !discard.isLast, nil
+	}
+	if totalBytes > 0 {
+		discard.timer.endTransfer(totalBytes)
+		discard.deadline = discard.timer.beginTransfer()
+	}
+	if c.server.isStopping.Load() && discard.timer.expiresAt.Sub(discard.timer.beganAt) > lingerTimeout {
+		discard.timer.expiresAt = discard.timer.beganAt.Add(lingerTimeout)
+	}
+	c.socket.SetIdleDeadline(discard.deadline)
+	return time.Now().Before(discard.deadline), nil
+}
