@@ -67,7 +67,8 @@ func (d *cachedDocument) load(version *object.Object, o *owner) error {
 }
 
 // applyPatch returns nil if d now holds the result of text, and so no longer the body of a version.
-func (d *cachedDocument) applyPatch(text []byte, quotaBytes int64) *jsonpatch.Refusal {
+func (d *cachedDocument) applyPatch(text []byte, quotaBytes int64, meter *patchMeter) *jsonpatch.Refusal {
+	meter.AddWork(parsingWorkFactor * len(text))
 	patch, refusal := jsonpatch.ParsePatch(text)
 	if refusal != nil {
 		return refusal
@@ -79,16 +80,27 @@ func (d *cachedDocument) applyPatch(text []byte, quotaBytes int64) *jsonpatch.Re
 	if d.refusal != nil {
 		return d.refusal
 	}
+	reservedBytes := d.memoryBytes
+	d.parsed.Meter = meter
 	if refusal = d.parsed.Apply(patch, int(quotaBytes)); refusal == nil {
 		d.version = metadatarpc.VersionID{}
 	}
+	// A rebuilt document returns the memory that the patch has reserved.
+	if keptBytes := max(reservedBytes, d.addOverhead(d.parsed.GetMemoryBytes())); 2*keptBytes < d.memoryBytes {
+		d.cache.releaseMemory(&d.cache.parsed, d.memoryBytes-keptBytes)
+		d.memoryBytes = keptBytes
+	}
 	return refusal
+}
+
+// addOverhead returns the memory of d and of one encoding, if d.parsed holds parsedBytes.
+func (d *cachedDocument) addOverhead(parsedBytes int64) int64 {
+	return documentOverheadBytes + parsedBytes + int64(d.parsed.GetSize())
 }
 
 // encode returns the document's text in a new slice. It drops a document that has outgrown the free memory.
 func (d *cachedDocument) encode() ([]byte, error) {
 	text := d.parsed.AppendText(nil)
-	// The parsed values refer to the text that was loaded, however much the document has shrunk since.
 	if err := d.cache.growDocument(d, documentOverheadBytes+jsonpatch.EstimateMemory(text)); err != nil {
 		d.drop()
 		return nil, err

@@ -58,6 +58,8 @@ type patchMember struct {
 	isNew bool
 	// isAnswered is set if answerRetries has taken over call.
 	isAnswered bool
+	// isDeferred is set if the group has done too much work to apply the patch, which then joins a later group.
+	isDeferred bool
 	// original is the earlier member of the group that has the same request ID, if any.
 	original *patchMember
 }
@@ -244,9 +246,14 @@ func (g *patchGroup) applyPatches() error {
 	if !isSizeKnown {
 		freeBytes = -object.MaxDocumentBytes
 	}
+	meter := &patchMeter{document: g.document, slots: owner.computationSlots}
 	for index := range g.members {
 		member := &g.members[index]
 		if !member.isNew {
+			continue
+		}
+		if member.isDeferred = meter.workBytes >= maxGroupWorkBytes; member.isDeferred {
+			member.leaveUndecided(metadatarpc.StatusRetry)
 			continue
 		}
 		if isRevoked(g.clusterMap, member.call.request) {
@@ -266,7 +273,11 @@ func (g *patchGroup) applyPatches() error {
 		}
 		// Like any write, a patch needs quota only if it adds bytes to the version before it.
 		quotaBytes := max(write.current.Size, g.base.Size+min(freeBytes, object.MaxDocumentBytes))
-		if refusal := g.document.applyPatch(member.Details.Patch, quotaBytes); refusal != nil {
+		if refusal := g.document.applyPatch(member.Details.Patch, quotaBytes, meter); refusal != nil {
+			if errors.Is(refusal, object.ErrOverloaded) {
+				member.leaveUndecided(owner.recordRequestError(errOverloaded))
+				continue
+			}
 			member.outcome.Status, _ = metadatarpc.FindRefusal(refusal)
 			member.outcome.Message = refusal.Message
 			if member.outcome.Status == metadatarpc.StatusQuotaExceeded && !isSizeKnown {
@@ -359,6 +370,8 @@ func (g *patchGroup) finish(err error) {
 			case member.isAnswered:
 			case err != nil || g.isBucketUnavailable:
 				member.call.finishWithOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusBucketUnavailable}, err)
+			case member.isDeferred:
+				member.call.dispatchAgain()
 			case member.original != nil:
 				g.replayDuplicate(member, member.original)
 				fallthrough

@@ -7,15 +7,15 @@ import (
 )
 
 // isEqual compares as the operation "test" does: objects in any order, strings by their characters, and numbers by their value.
-func isEqual(actual, expected *value) bool {
+func isEqual(actual, expected *value, budget *costs) bool {
 	if actual.container == nil && bytes.Equal(actual.text, expected.text) {
 		return true
 	}
-	actualChildren, expectedChildren := actual.expand(), expected.expand()
+	actualChildren, expectedChildren := actual.expand(budget), expected.expand(budget)
 	switch {
 	case actualChildren != nil && expectedChildren != nil:
-		return hasEqualChildren(actualChildren, expectedChildren)
-	case actualChildren != nil || expectedChildren != nil:
+		return hasEqualChildren(actualChildren, expectedChildren, budget)
+	case actualChildren != nil || expectedChildren != nil || !budget.chargeRead(len(actual.text)):
 		return false
 	case actual.text[0] == '"' && expected.text[0] == '"':
 		return unquote(actual.text) == unquote(expected.text)
@@ -26,16 +26,16 @@ func isEqual(actual, expected *value) bool {
 }
 
 // hasEqualChildren requires that no member of expected has been removed.
-func hasEqualChildren(actual, expected *container) bool {
+func hasEqualChildren(actual, expected *container, budget *costs) bool {
 	if actual.isObject() != expected.isObject() || actual.getCount() != expected.getCount() {
 		return false
 	}
-	for index, entry := range expected.children {
-		actualIndex, found := index, true
+	for index := range expected.getCount() {
+		entry, actualIndex, found := expected.getChild(index), index, true
 		if expected.isObject() {
 			actualIndex, found = actual.indexes[unquote(entry.quotedName)]
 		}
-		if !found || !isEqual(actual.children[actualIndex].value, entry.value) {
+		if !found || !isEqual(actual.getChild(actualIndex).value, entry.value, budget) {
 			return false
 		}
 	}

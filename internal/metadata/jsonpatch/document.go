@@ -9,14 +9,23 @@ import (
 	"tenure/internal/object"
 )
 
-// childMemoryBytes estimates the memory of one expanded child.
-const childMemoryBytes = 160
+const (
+	// childMemoryBytes bounds the memory of one expanded child, apart from its name.
+	childMemoryBytes = 160
+	// A document becomes plain text again once its memory exceeds rebuildFactor times EstimateMemory by rebuildSlackBytes.
+	rebuildFactor     = 2
+	rebuildSlackBytes = 64 << 10
+)
 
 // Document is a JSON value that patches change. It is not safe for concurrent use.
 type Document struct {
 	root *value
 	// size is the length of the document's text.
 	size int
+	costs
+	// rebuildBytes is the memoryBytes above which the tree is replaced by its text. isRebuilt is set until the next patch.
+	rebuildBytes int64
+	isRebuilt    bool
 
 	// The remaining fields describe the patch that is being applied.
 	rollback []func()
@@ -37,13 +46,24 @@ func ParseDocument(text []byte) (*Document, *Refusal) {
 	if depth := measureDepth(compact); depth > object.MaxDocumentDepth {
 		return nil, newRefusal(object.ErrPatchLimit, "the document is nested %d deep; the limit is %d", depth, object.MaxDocumentDepth)
 	}
-	return &Document{root: &value{text: compact}, size: len(compact)}, nil
+	document := &Document{}
+	document.setText(compact)
+	return document, nil
 }
+
+// setText frees the tree, and everything that earlier patches have left in it.
+func (d *Document) setText(text []byte) {
+	d.root, d.size, d.memoryBytes, d.isRebuilt = &value{text: text}, len(text), int64(cap(text)), true
+	d.rebuildBytes = rebuildFactor*EstimateMemory(text) + rebuildSlackBytes
+}
+
+// GetMemoryBytes returns an upper bound of the memory that the document holds.
+func (d *Document) GetMemoryBytes() int64 { return d.memoryBytes }
 
 // EstimateMemory returns the memory of a Document with this text once all of its values are expanded, and of one encoding.
 func EstimateMemory(text []byte) int64 {
 	childCount := bytes.Count(text, []byte(",")) + bytes.Count(text, []byte("[")) + bytes.Count(text, []byte("{"))
-	return int64(3*len(text) + childMemoryBytes*childCount)
+	return min(int64(3*len(text)+childMemoryBytes*childCount), object.MaxPatchMemoryBytes)
 }
 
 // AppendText appends the document as compact JSON.
@@ -55,10 +75,28 @@ func (d *Document) AppendText(text []byte) []byte {
 func (d *Document) GetSize() int { return d.size }
 
 // Apply applies every operation of patch, or returns a refusal and leaves the document unchanged.
-// A result of more than quotaBytes is refused with object.ErrQuotaExceeded.
+// A result of more than quotaBytes is refused with object.ErrQuotaExceeded, and memory that d.Meter denies with object.ErrOverloaded.
 func (d *Document) Apply(patch *Patch, quotaBytes int) *Refusal {
+	for {
+		wasRebuilt := d.isRebuilt
+		refusal := d.applyOnce(patch, quotaBytes)
+		hasExceeded := d.exceeded != nil
+		if d.exceeded, d.readBytes, d.isRebuilt = nil, 0, false; hasExceeded || d.memoryBytes > d.rebuildBytes {
+			d.setText(d.AppendText(nil))
+		}
+		// What earlier patches have left is no reason to refuse this one.
+		if !hasExceeded || wasRebuilt {
+			return refusal
+		}
+	}
+}
+
+func (d *Document) applyOnce(patch *Patch, quotaBytes int) *Refusal {
 	root, size := d.root, d.size
 	defer func() { d.rollback, d.shrunk, d.copiedBytes = nil, nil, 0 }()
+	if !d.chargeMemory(patch.getMemoryBytes()) {
+		return d.exceeded
+	}
 	refusal := d.applyOperations(patch)
 	if refusal == nil && d.size > quotaBytes {
 		refusal = newRefusal(object.ErrQuotaExceeded, "the document would have %d bytes; the bucket's quota leaves room for %d", d.size, quotaBytes)
@@ -80,6 +118,9 @@ func (d *Document) applyOperations(patch *Patch) *Refusal {
 	for index := range patch.operations {
 		current := &patch.operations[index]
 		refusal := d.applyOperation(current)
+		if d.exceeded != nil {
+			refusal = d.exceeded
+		}
 		if refusal == nil && d.size > object.MaxDocumentBytes {
 			refusal = newRefusal(object.ErrPatchLimit, "the document would have %d bytes; the limit is %d", d.size, object.MaxDocumentBytes)
 		}
@@ -120,14 +161,14 @@ func (d *Document) findValue(path []string) *value {
 		return d.root
 	}
 	if parent, index := d.findChild(path); parent != nil {
-		return parent.children[index].value
+		return parent.getChild(index).value
 	}
 	return nil
 }
 
 // findParent returns the container that the last token of path refers into, or nil. path is not empty.
 func (d *Document) findParent(path []string) *container {
-	parent := d.root.expand()
+	parent := d.root.expand(&d.costs)
 	for _, token := range path[:len(path)-1] {
 		if parent == nil {
 			return nil
@@ -136,7 +177,7 @@ func (d *Document) findParent(path []string) *container {
 		if !found {
 			return nil
 		}
-		parent = parent.children[index].value.expand()
+		parent = parent.getChild(index).value.expand(&d.costs)
 	}
 	return parent
 }
@@ -158,6 +199,15 @@ func checkDepth(path []string, text []byte) *Refusal {
 	return nil
 }
 
+// measureValue returns the length of target's text. It visits every expanded child for that.
+func (d *Document) measureValue(target *value) int {
+	size := target.getSize()
+	if target.container != nil {
+		d.chargeRead(size)
+	}
+	return size
+}
+
 func (d *Document) replaceValue(path []string, text []byte) *Refusal {
 	target := d.findValue(path)
 	if target == nil {
@@ -168,7 +218,7 @@ func (d *Document) replaceValue(path []string, text []byte) *Refusal {
 	}
 	previous := *target
 	d.rollback = append(d.rollback, func() { *target = previous })
-	d.size += len(text) - target.getSize()
+	d.size += len(text) - d.measureValue(target)
 	*target = value{text: text}
 	return nil
 }
@@ -181,7 +231,7 @@ func (d *Document) addValue(path []string, text []byte) *Refusal {
 	if parent == nil {
 		return newRefusal(object.ErrPatchPathNotFound, `the parent of "path" is not an object or an array of the document`)
 	}
-	index, entry := len(parent.children), child{value: &value{text: text}}
+	index, entry := parent.getCount(), child{value: &value{text: text}}
 	switch _, exists := parent.indexes[token]; {
 	case exists:
 		return d.replaceValue(path, text)
@@ -189,18 +239,21 @@ func (d *Document) addValue(path []string, text []byte) *Refusal {
 		entry.quotedName, _ = jsontext.AppendQuote(nil, token) // A valid pointer is valid UTF-8.
 	case token != "-":
 		var isIndex bool
-		if index, isIndex = parseArrayIndex(token); !isIndex || index > len(parent.children) {
-			return newRefusal(object.ErrPatchPathNotFound, `the index must be "-" or from 0 to %d`, len(parent.children))
+		if index, isIndex = parseArrayIndex(token); !isIndex || index > parent.getCount() {
+			return newRefusal(object.ErrPatchPathNotFound, `the index must be "-" or from 0 to %d`, parent.getCount())
 		}
 	}
 	if refusal := checkDepth(path, text); refusal != nil {
 		return refusal
 	}
 	d.size += parent.getFramingSize(entry, parent.getCount()) + len(text)
-	parent.children = slices.Insert(parent.children, index, entry)
-	if parent.isObject() {
-		parent.indexes[token] = index
+	if !parent.isObject() {
+		parent.elements.insertElement(index, entry.value)
+		d.rollback = append(d.rollback, func() { parent.elements.removeElement(index) })
+		return nil
 	}
+	index = len(parent.children)
+	parent.children, parent.indexes[token] = append(parent.children, entry), index
 	d.rollback = append(d.rollback, func() {
 		parent.children = slices.Delete(parent.children, index, index+1)
 		delete(parent.indexes, token)
@@ -214,11 +267,11 @@ func (d *Document) removeValue(path []string) *Refusal {
 	if parent == nil {
 		return newPathRefusal("path")
 	}
-	entry, token := parent.children[index], path[len(path)-1]
-	d.size -= parent.getFramingSize(entry, parent.getCount()-1) + entry.value.getSize()
+	entry, token := parent.getChild(index), path[len(path)-1]
+	d.size -= parent.getFramingSize(entry, parent.getCount()-1) + d.measureValue(entry.value)
 	if !parent.isObject() {
-		parent.children = slices.Delete(parent.children, index, index+1)
-		d.rollback = append(d.rollback, func() { parent.children = slices.Insert(parent.children, index, entry) })
+		parent.elements.removeElement(index)
+		d.rollback = append(d.rollback, func() { parent.elements.insertElement(index, entry.value) })
 		return nil
 	}
 	parent.children[index] = child{}
@@ -232,7 +285,7 @@ func (d *Document) testValue(path []string, text []byte) *Refusal {
 	switch actual := d.findValue(path); {
 	case actual == nil:
 		return newRefusal(object.ErrPreconditionFailed, `the document has no value at "path"`)
-	case !isEqual(actual, &value{text: text}):
+	case !isEqual(actual, &value{text: text}, &d.costs):
 		return newRefusal(object.ErrPreconditionFailed, `the document's value differs from "value"`)
 	}
 	return nil
@@ -247,10 +300,14 @@ func (d *Document) transferValue(o *operation) *Refusal {
 	case o.kind == kindMove && slices.Equal(o.from, o.path):
 		return nil
 	}
-	if d.copiedBytes += source.getSize(); d.copiedBytes > object.MaxPatchCopiedBytes {
+	size := source.getSize()
+	if d.copiedBytes += size; d.copiedBytes > object.MaxPatchCopiedBytes {
 		return newRefusal(object.ErrPatchLimit, "the patch would move and copy %d bytes; the limit is %d", d.copiedBytes, object.MaxPatchCopiedBytes)
 	}
-	text := source.appendText(nil)
+	if !d.chargeRead(size) || !d.chargeMemory(getAllocatedBytes(size)) {
+		return d.exceeded
+	}
+	text := source.appendText(make([]byte, 0, size))
 	if o.kind == kindMove {
 		if refusal := d.removeValue(o.from); refusal != nil {
 			return refusal

@@ -227,7 +227,7 @@ func BenchmarkPatch(b *testing.B) {
 	})
 	b.Run("encode", func(b *testing.B) {
 		document := parseText(b, text)
-		document.root.expand()
+		document.root.expand(&document.costs)
 		var encoded []byte
 		for b.Loop() {
 			encoded = document.AppendText(encoded[:0])

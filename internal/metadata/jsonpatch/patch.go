@@ -49,6 +49,8 @@ type operation struct {
 	// pointer is the text of path, for messages.
 	pointer    jsontext.Pointer
 	path, from []string
+	// pointerBytes is the encoded length of both pointers.
+	pointerBytes int
 	// text is the compact member "value".
 	text []byte
 }
@@ -85,7 +87,7 @@ func ParsePatch(text []byte) (*Patch, *Refusal) {
 }
 
 func (o *operation) decode(encoded *encodedOperation) (err error) {
-	o.kind = encoded.Kind
+	o.kind, o.pointerBytes = encoded.Kind, len(encoded.Path)+len(encoded.From)
 	switch o.kind {
 	case kindAdd, kindReplace, kindTest:
 		if len(encoded.Value) == 0 {

@@ -18,7 +18,8 @@ type value struct {
 
 // container is an expanded object or array.
 type container struct {
-	// children holds an array's elements, or an object's members in order. A removed member has a nil value.
+	elements elementList
+	// children holds an object's members in order. A removed member has a nil value.
 	children []child
 	// indexes is nil for an array. It maps each decoded member name to its index in children.
 	indexes map[string]int
@@ -37,9 +38,9 @@ func newDecoder(text []byte) *jsontext.Decoder {
 
 func isContainerText(text []byte) bool { return text[0] == '{' || text[0] == '[' }
 
-// expand returns nil if v is neither an object nor an array.
-func (v *value) expand() *container {
-	if v.container != nil || !isContainerText(v.text) {
+// expand returns nil if v is neither an object nor an array, or if it exceeds a bound of budget.
+func (v *value) expand(budget *costs) *container {
+	if v.container != nil || !isContainerText(v.text) || !budget.chargeRead(len(v.text)) || !budget.chargeMemory(containerMemoryBytes) {
 		return v.container
 	}
 	expanded, decoder := &container{}, newDecoder(v.text)
@@ -55,12 +56,16 @@ func (v *value) expand() *container {
 		expanded.indexes = map[string]int{}
 	}
 	for kind := decoder.PeekKind(); kind != '}' && kind != ']'; kind = decoder.PeekKind() {
-		var quotedName []byte
+		text, memoryBytes := readText(), elementMemoryBytes
 		if expanded.isObject() {
-			quotedName = readText()
-			expanded.indexes[unquote(quotedName)] = len(expanded.children)
+			expanded.indexes[unquote(text)], memoryBytes = len(expanded.children), childMemoryBytes+getAllocatedBytes(len(text))
+			expanded.children = append(expanded.children, child{quotedName: text, value: &value{text: readText()}})
+		} else {
+			expanded.elements.insertElement(expanded.elements.count, &value{text: text})
 		}
-		expanded.children = append(expanded.children, child{quotedName: quotedName, value: &value{text: readText()}})
+		if !budget.chargeMemory(memoryBytes) {
+			return nil
+		}
 	}
 	v.text, v.container = nil, expanded
 	return expanded
@@ -72,17 +77,40 @@ func (c *container) getCount() int {
 	if c.isObject() {
 		return len(c.indexes)
 	}
-	return len(c.children)
+	return c.elements.count
 }
 
-// findIndex returns the index in c.children that a pointer's token names.
+func (c *container) getChild(index int) child {
+	if c.isObject() {
+		return c.children[index]
+	}
+	return child{value: c.elements.getElement(index)}
+}
+
+// iterateChildren is an iterator over the elements, or over the members that are not removed.
+func (c *container) iterateChildren(yield func(child) bool) {
+	for _, entry := range c.children {
+		if entry.value != nil && !yield(entry) {
+			return
+		}
+	}
+	for _, block := range c.elements.blocks {
+		for _, element := range block {
+			if !yield(child{value: element}) {
+				return
+			}
+		}
+	}
+}
+
+// findIndex returns the index for getChild that a pointer's token names.
 func (c *container) findIndex(token string) (index int, found bool) {
 	if c.isObject() {
 		index, found = c.indexes[token]
 		return index, found
 	}
 	index, found = parseArrayIndex(token)
-	return index, found && index < len(c.children)
+	return index, found && index < c.elements.count
 }
 
 // parseArrayIndex accepts neither a sign nor a leading zero (RFC 6901).
@@ -106,11 +134,9 @@ func (v *value) getSize() int {
 		return len(v.text)
 	}
 	size, count := len("[]"), 0
-	for _, entry := range v.container.children {
-		if entry.value != nil {
-			size += v.container.getFramingSize(entry, count) + entry.value.getSize()
-			count++
-		}
+	for entry := range v.container.iterateChildren {
+		size += v.container.getFramingSize(entry, count) + entry.value.getSize()
+		count++
 	}
 	return size
 }
@@ -125,10 +151,7 @@ func (v *value) appendText(text []byte) []byte {
 	}
 	text = append(text, brackets[0])
 	start := len(text)
-	for _, entry := range v.container.children {
-		if entry.value == nil {
-			continue
-		}
+	for entry := range v.container.iterateChildren {
 		if len(text) > start {
 			text = append(text, ',')
 		}
