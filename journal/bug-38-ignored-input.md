@@ -1,0 +1,17 @@
+# Bug 38: input that was ignored, or refused wrongly
+
+**Found by** two independent models, which compared the S3 API with the manual. The tests are in `internal/gateway/s3/ignored_test.go`.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `x-amz-checksum-crc32=AAAAAA==` in a query was never verified | An exception for the JavaScript SDK, which presigns the checksum of an empty body | The exception needs that SDK's form: a presigned URL with `x-amz-sdk-checksum-algorithm`. The manual lists it | `TestChecksumOfAnEmptyBodyInTheQueryIsVerified` |
+| An empty checksum, trailer or decoded length got 400 | Only unknown headers were ignored when empty | Every empty option is ignored. An empty condition or source still gets 400 | `TestEmptyAmzHeaderIsIgnoredUnlessItSelectsACopy` |
+| Complete ignored an unknown element of a part, and all but its last checksum. It took ` *` or a list as an ETag | `convertParts` skipped them, and the owner matches ETags as conditions | Each gets 400 | `TestNoElementOfAPartIsIgnored` |
+| `100 Continue` preceded the refusal of a header | It was sent before the handler had checked its own headers | It is sent when the handler first needs the body | `TestBodyIsRequestedOnlyAfterEveryHeaderIsChecked` |
+| A copy discarded its body, and got 200 | Nothing checked for one | 400 | `TestCopyWithABodyIsRefused` |
+| DeleteObjects refused `&#1;`, which listings write | `encoding/xml` accepts only the characters of XML 1.0 | Such characters of a key pass the decoder as a random marker | `TestDeleteObjectsAcceptsEveryKeyAsAListingWritesIt` |
+
+**Not changed.** Complete with a correct checksum of the whole object still gets `BadDigest` if the parts have no checksum of that algorithm. Verifying it would take a read of the whole
+object, and ignoring it would acknowledge unchecked bytes. The message now names the cause and the remedy.
+
+**Cost.** An upload with `Expect` that its handler refuses now closes its connection, as one with wrong credentials always did.

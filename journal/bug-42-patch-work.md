@@ -1,0 +1,18 @@
+# Bug 42: patches of a large array stopped all patches of their owner
+
+**Found by** two independent models, one testing patches and one reviewing the code.
+
+**Symptom.** Patches with 1,000 insertions at the start of an array of 400,000 elements took seconds each. Another access key's patch in another bucket got 503 for over a minute.
+
+**Cause.** Each insertion shifted the whole array. A group held one of four computation slots, and all of its answers, until its last patch had run.
+
+**Fix.**
+
+- An array is a list of blocks of up to 1,024 elements. A limit on shifted elements would instead have refused a real index that lists its newest entry first.
+- Other costly operations remained: a comparison with a number of 4 MiB, and a deep path, which reads the text once for each level. A patch may read 64 MiB.
+- A group gives up its slot after each MiB that it reads or allocates. After 32 MiB it ends, and its remaining patches join the key's queue again, unless their senders have left.
+
+**Tests.** `TestCostlyPatchesDelayNeitherOtherDocumentsNorTheirOwnAnswers` in `internal/metadata`; `TestPatchBeyondABoundIsRefused` and `TestLongArrayAgreesWithASlice` in `jsonpatch`.
+On real processes, the 120 patches of the symptom succeed in 1.1 s together.
+
+**Cost.** None was found. `BenchmarkLargeIndex`, a small patch of an index of nearly 4 MiB, went from 107 to 14 µs, rebuilds included, in one run each on a busy machine.
