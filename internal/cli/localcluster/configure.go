@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
@@ -24,7 +25,7 @@ const (
 )
 
 // prepareConfig writes the configuration at path. It keeps an existing file's
-// secrets and settings, and generates its nodes anew apart from their zones and quotas.
+// secrets and settings, and generates its nodes anew apart from their names, zones and quotas.
 // Only a new file comes with the permit to create the cluster (R24).
 func prepareConfig(path string, options Options) (*config.Config, error) {
 	settings, err := config.Load(path)
@@ -46,7 +47,7 @@ func prepareConfig(path string, options Options) (*config.Config, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	previousNodes := settings.Nodes
-	settings.Nodes = buildNodes(counts, cmp.Or(options.BasePort, getBasePort(settings)))
+	settings.Nodes = buildNodes(settings, counts, cmp.Or(options.BasePort, getBasePort(settings)))
 	for _, previous := range previousNodes {
 		if index := slices.IndexFunc(settings.Nodes, func(node config.Node) bool { return node.Name == previous.Name }); index >= 0 {
 			settings.Nodes[index].DiskQuota, settings.Nodes[index].Zone = previous.DiskQuota, previous.Zone
@@ -92,12 +93,26 @@ func checkCompatibility(existing *config.Config, backend string, counts map[conf
 	return nil
 }
 
-func buildNodes(counts map[config.Role]int, basePort int) []config.Node {
+// listNodeNames returns the first count names of existing, and after those new ones. A new name is numbered
+// above all existing ones, since a missing number belongs to a removed node, which the cluster keeps drained.
+func listNodeNames(existing []config.Node, role config.Role, count int) (names []string) {
+	highestNumber := 0
+	for _, node := range existing {
+		number, _ := strconv.Atoi(strings.TrimPrefix(node.Name, string(role)+"-"))
+		names, highestNumber = append(names, node.Name), max(highestNumber, number)
+	}
+	for index := highestNumber; len(names) < count; index++ {
+		names = append(names, config.FormatNodeName(role, index))
+	}
+	return names[:count]
+}
+
+func buildNodes(existing *config.Config, counts map[config.Role]int, basePort int) []config.Node {
 	const ip = "127.0.0.1"
 	var nodes []config.Node
 	for _, role := range config.GetRoles() {
-		for index := range counts[role] {
-			name, port := config.FormatNodeName(role, index), basePort+counts[config.RoleGateway]+2*len(nodes)
+		for index, name := range listNodeNames(existing.GetNodes(role), role, counts[role]) {
+			port := basePort+counts[config.RoleGateway]+2*len(nodes)
 			node := config.Node{
 				Name: name, Role: role, Host: name, DataDirectory: name,
 				Address: config.JoinAddress(ip, port), MonitoringAddress: config.JoinAddress(ip, port+1),
