@@ -45,7 +45,7 @@ func FuzzRequests(f *testing.F) {
 		{"offer_layout", callWithRawRequest[rpc.Empty], layout.Layout},
 		{"probe_group", callWithRawRequest[backendrpc.ProbeReply], &backendrpc.ProbeRequest{Set: set, Group: 767, PhaseVersion: 1}},
 		{"exclude", callWithRawRequest[rpc.Empty], &backendrpc.ExcludeRequest{Name: "backend-01"}},
-		{"drain", callWithRawRequest[rpc.Empty], &backendrpc.DrainRequest{Name: "backend-01", IsDrained: true}},
+		{"drain", callWithRawRequest[backendrpc.Layout], &backendrpc.DrainRequest{Name: "backend-01", IsDrained: true}},
 		{"exchange_heartbeats", callWithRawRequest[backendrpc.Heartbeat], &backendrpc.Heartbeat{Fingerprint: layout.Fingerprint, Set: set, Position: 1}},
 		{"get_digests", callWithRawRequest[backendrpc.DigestsReply], &backendrpc.DigestsRequest{Route: peerRoute, Groups: []uint16{767}}},
 		{"diff", callWithRawRequest[backendrpc.DiffReply], &backendrpc.DiffRequest{Route: peerRoute, Group: uint16(layout.LocateGroup(key))}},

@@ -25,7 +25,7 @@ var (
 // Calls from an operator.
 var (
 	Exclude = rpc.NewMethod[ExcludeRequest, rpc.Empty]("backend.exclude", rpc.LaneInteractive)
-	Drain   = rpc.NewMethod[DrainRequest, rpc.Empty]("backend.drain", rpc.LaneInteractive)
+	Drain   = rpc.NewMethod[DrainRequest, Layout]("backend.drain", rpc.LaneInteractive)
 )
 
 // Calls between replicas. A replica answers them while it catches up.

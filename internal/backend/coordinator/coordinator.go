@@ -96,7 +96,7 @@ func (c *coordinator) takeStep() time.Duration {
 		}
 		return idleInterval
 	}
-	if err := c.commit(next); err != nil {
+	if _, err := c.commit(next); err != nil {
 		c.Logger.Debug("backend layout was not committed", "version", next.Version, "error", err)
 		return c.drawRetryDelay()
 	}
@@ -125,14 +125,14 @@ func (c *coordinator) planRegistration(latest *backendrpc.Layout) *backendrpc.La
 	return next
 }
 
-// commit decides the version of preferred, and offers the result to every server.
-func (c *coordinator) commit(preferred *backendrpc.Layout) error {
+// commit decides the version of preferred, and offers the result to every server. That may be another proposal, also one of this coordinator's.
+func (c *coordinator) commit(preferred *backendrpc.Layout) (*backendrpc.Layout, error) {
 	if _, err := placement.Load(preferred); err != nil {
-		return err
+		return nil, err
 	}
 	committed, err := commitLayout(c.Client, c.Endpoint.Runtime.Random(), preferred)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if committed.Slots == preferred.Slots && slices.Equal(committed.Servers, preferred.Servers) {
 		c.ownVersion.Store(committed.Version)
@@ -142,11 +142,11 @@ func (c *coordinator) commit(preferred *backendrpc.Layout) error {
 	for index := range committed.Servers {
 		backendrpc.OfferLayout.Send(c.Endpoint, c.directory.GetPeer(index), callTimeout, committed, func(*rpc.Empty, error) {})
 	}
-	return nil
+	return committed, nil
 }
 
-// handleDrain returns once a layout that it has committed has the requested state. So the answer is never from a stale layout.
-func (c *coordinator) handleDrain(request *backendrpc.DrainRequest) (*rpc.Empty, error) {
+// handleDrain returns a layout that has the requested state. It must have committed that itself, since another's may be stale.
+func (c *coordinator) handleDrain(request *backendrpc.DrainRequest) (*backendrpc.Layout, error) {
 	err := errors.New("other changes of the layout came first")
 	for range maxDrainAttempts {
 		latest, isCommitted := c.directory.GetPlacement()
@@ -161,9 +161,9 @@ func (c *coordinator) handleDrain(request *backendrpc.DrainRequest) (*rpc.Empty,
 		if _, err := placement.PlanTargets(next); err != nil && request.IsDrained {
 			return nil, fmt.Errorf("%w: without %s, %w; add a server first", backendrpc.ErrRefused, request.Name, err)
 		}
-		commitErr := c.commit(next)
-		if commitErr == nil && c.ownVersion.Load() == next.Version {
-			return &rpc.Empty{}, nil
+		committed, commitErr := c.commit(next)
+		if commitErr == nil && c.ownVersion.Load() == next.Version && committed.Servers[index].IsDrained == request.IsDrained {
+			return committed, nil
 		} else if commitErr != nil && !errors.Is(commitErr, errPreempted) {
 			return nil, commitErr
 		} else if commitErr != nil {

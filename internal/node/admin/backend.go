@@ -19,7 +19,7 @@ const layoutChangeTimeout = 15 * time.Second
 // probeLayout takes the newest layout that a backend server has reported. It then probes
 // the servers of that layout that the configuration lacks, except for drained ones.
 func (c *Client) probeLayout(s *snapshot) {
-	var newest *backendrpc.Layout
+	newest := c.committedLayout
 	for _, node := range s.nodes {
 		if status := node.backend; status != nil && status.Layout != nil && (newest == nil || status.LayoutVersion > newest.Version) {
 			newest = status.Layout
@@ -100,7 +100,7 @@ func (c *Client) SetBackendDrain(status *Status, name string, isDrained bool) er
 			continue
 		}
 		request := &backendrpc.DrainRequest{Name: name, IsDrained: isDrained}
-		if _, err = backendrpc.Drain.Call(c.Endpoint, rpc.Peer{Name: node.Name, Address: node.Address}, layoutChangeTimeout, request); err == nil {
+		if c.committedLayout, err = backendrpc.Drain.Call(c.Endpoint, rpc.Peer{Name: node.Name, Address: node.Address}, layoutChangeTimeout, request); err == nil {
 			return nil
 		} else if refusal, ok := errors.AsType[*rpc.Error](err); ok && errors.Is(refusal, backendrpc.ErrRefused) {
 			return refusal

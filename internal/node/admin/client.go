@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
 	"tenure/internal/cluster/clustermap"
 	metadataclient "tenure/internal/metadata/client"
@@ -24,6 +25,8 @@ type Client struct {
 	Settings  *config.Config
 	Placement *placement.Placement
 	Data      *extent.Client
+	// committedLayout is from the latest SetBackendDrain. Backend servers report it only once they have stored it.
+	committedLayout *backendrpc.Layout
 }
 
 // ReadMap returns the latest published map.

@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
+	"tenure/internal/node/config"
+	"tenure/internal/node/role"
+	"tenure/internal/simulation/simulator"
+)
+
+// A server reports a layout only once it has stored it, which is after it has acknowledged the drain.
+func TestStatusShowsADrainBeforeTheServersReportIt(t *testing.T) {
+	topology, s := backend.Topology{Model: backend.ModelOrdered}, &snapshot{}
+	for index := range 4 {
+		name := config.FormatNodeName(config.RoleBackend, index)
+		topology.Servers = append(topology.Servers, backend.Server{Name: name, Address: name, Host: name})
+	}
+	reported, err := placement.New(topology)
+	require.NoError(t, err)
+	reportedStatus := &backendrpc.Status{Layout: reported.Layout, LayoutVersion: reported.Version}
+	for _, server := range topology.Servers {
+		s.nodes = append(s.nodes, nodeSnapshot{Node: config.Node{Name: server.Name}, backend: reportedStatus})
+	}
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(simulation *simulator.Simulator) {
+		backendrpc.Drain.Handle(simulation.StartProcess("backend-1").GetEndpoint(), func(*backendrpc.DrainRequest) (*backendrpc.Layout, error) {
+			committed := reported.NewSuccessor()
+			committed.Servers[3].IsDrained = true
+			return committed, nil
+		})
+		client := &Client{Environment: role.Environment{Endpoint: simulation.StartProcess("operator").GetEndpoint()}}
+		status := &Status{Nodes: []NodeStatus{{Name: "backend-1", Address: "backend-1", Role: config.RoleBackend, State: StateReady, Backend: reportedStatus}}}
+		require.NoError(t, client.SetBackendDrain(status, "backend-4", true))
+		client.probeLayout(s)
+		require.True(t, s.placement.Servers[3].IsDrained)
+	}))
+}
