@@ -27,8 +27,12 @@ NODE catches up and counts again whenever it starts, with any disk.`,
 	return bindAdminAction(command, func(c adminContext) error {
 		name := c.arguments[0]
 		peers, err := c.ExcludeBackendServer(name)
+		var awaited string
 		if err == nil && *timeout > 0 {
 			_, err = pollStatus(c, *timeout, func(status *admin.Status) (string, error) {
+				if awaited = findOtherAwaitedServer(status, peers, name); awaited != "" {
+					return "", nil
+				}
 				for _, peer := range peers {
 					if node := status.FindNode(peer); node != nil && (node.Backend == nil || !node.Backend.IsCaughtUp()) {
 						return peer + ": " + node.Detail, nil
@@ -40,6 +44,23 @@ NODE catches up and counts again whenever it starts, with any disk.`,
 		if err == nil {
 			c.printf("%s is excluded. Its keys have two copies until you start it, replace it or drain it.\n", name)
 		}
+		if awaited != "" {
+			c.printf("The backend still waits for %s. Start it, or if it stays down, run 'tenure exclude %[1]s'.\n", awaited)
+		}
 		return err
 	})
+}
+
+// findOtherAwaitedServer returns a server other than excluded that does not answer, and without which one of peers cannot catch up, or "".
+func findOtherAwaitedServer(status *admin.Status, peers []string, excluded string) string {
+	for _, peer := range peers {
+		if node := status.FindNode(peer); node != nil && node.Backend != nil {
+			for _, name := range node.Backend.AwaitedPeers {
+				if other := status.FindNode(name); name != excluded && (other == nil || !other.IsRunning()) {
+					return name
+				}
+			}
+		}
+	}
+	return ""
 }

@@ -86,7 +86,13 @@ rules. Reads of those keys then get 404, and creates succeed.`,
 			printCheckReport(c, report)
 		}
 		if lost := report.ListLost(); *deletesLost && len(lost) > 0 {
-			return deleteLost(c, lost, *concurrency, confirm)
+			if err := deleteLost(c, lost, *concurrency, confirm); err != nil {
+				return err
+			}
+			if remainingCount := report.CountOtherProblems(lost); remainingCount > 0 {
+				return fmt.Errorf("%d other pieces lack a second copy or have no good copy", remainingCount)
+			}
+			return nil
 		}
 		if report.DegradedCount+report.LostCount > 0 {
 			return fmt.Errorf("%d pieces lack a verified second copy, and %d have no good copy", report.DegradedCount, report.LostCount)

@@ -83,6 +83,7 @@ func (f *verifyFlags) runVerification(command *cobra.Command) error {
 		f.options.CheckCopies, f.options.ReadStatus = verify.NewCopyCheck(adminClient, f.copyTimeout), adminClient.ReadStatus
 	}
 	f.options.RequestTimeout = f.target.options.Timeout
+	f.options.FailoverTimeout = f.options.History.MaxOutage / 5 // P5 assumes that a client leaves a gateway that is down.
 	if !f.isQuiet {
 		f.options.Progress = command.ErrOrStderr()
 	}

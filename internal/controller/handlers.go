@@ -179,6 +179,7 @@ func deleteAccessKey(draft *clustermap.Draft, change *controllerrpc.Change, _ ti
 func applyDrainChange(draft *clustermap.Draft, change *controllerrpc.Change, _ time.Time) *rpc.Error {
 	isStorageServer, drained := draft.FindStorageServer(change.Name) != nil, draft.IsDrained(change.Name)
 	switch {
+	case !isStorageServer && drained && change.Kind == controllerrpc.DeclareLost: // An earlier declaration has already removed it from the map.
 	case !isStorageServer && (change.Kind == controllerrpc.DeclareLost || !drained && draft.FindMemberByName(change.Name) == nil):
 		return controllerrpc.ErrNoSuchServer
 	case change.Kind != controllerrpc.CancelDrain && !drained && len(draft.DrainedNames) >= controllerrpc.MaxDrainedNameCount:

@@ -152,14 +152,10 @@ func runPowerLossWithoutReturn(f *fixture, processes []*process) {
 	}
 	f.waitUntilNamed(f.affectedName)
 	lostServers := slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return p.Role != config.RoleBackend })
-	for index, lost := range lostServers {
-		arguments := []string{"exclude", lost.Name}
-		if index < len(lostServers)-1 { // Its peers may also wait for a server that is not yet excluded.
-			arguments = append(arguments, "--wait", "0")
-		}
+	for _, lost := range lostServers {
 		// The command is refused until the other backend servers answer.
 		f.waitUntil("tenure exclude succeeds", func() bool {
-			_, err := f.RunCommand(arguments...)
+			_, err := f.RunCommand("exclude", lost.Name)
 			return err == nil
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/collector"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/platform/sched"
 )
 
@@ -20,6 +21,20 @@ func (r *CheckReport) ListLost() (lost []PieceProblem) {
 		}
 	}
 	return lost
+}
+
+// CountOtherProblems returns the number of pieces with fewer than two good copies outside the versions of lost, which ListLost has returned.
+func (r *CheckReport) CountOtherProblems(lost []PieceProblem) int64 {
+	count, isLost := r.DegradedCount+r.LostCount, map[*metadatarpc.Entry]bool{}
+	for _, problem := range lost {
+		isLost[problem.entry] = true
+	}
+	for _, problem := range r.Problems {
+		if isLost[problem.entry] {
+			count--
+		}
+	}
+	return count
 }
 
 // DeleteLost deletes the versions of lost, which CheckReport.ListLost has returned, unless they have been replaced (R2). It returns their number.

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // ListInput selects a page of ListObjectsV2. Zero fields are not sent.
@@ -19,6 +20,8 @@ type ListInput struct {
 	ContinuationToken string
 	MaximumKeyCount   int
 	EndpointIndex     int
+	// Timeout is Request.Timeout.
+	Timeout time.Duration
 }
 
 // ListEntry is one object of a listing. ETag has no quotes.
@@ -45,7 +48,7 @@ func (i ListInput) BuildRequest() *Request {
 	if i.MaximumKeyCount > 0 {
 		query.Set("max-keys", strconv.Itoa(i.MaximumKeyCount))
 	}
-	return &Request{Method: http.MethodGet, Query: query, EndpointIndex: i.EndpointIndex}
+	return &Request{Method: http.MethodGet, Query: query, EndpointIndex: i.EndpointIndex, Timeout: i.Timeout}
 }
 
 // ListObjects calls visit for every object from the page that input selects to the last page.

@@ -21,6 +21,8 @@ const (
 	// shortTimeoutRatio is the share of attempts that end after shortTimeout, so that some are retried during a takeover.
 	shortTimeoutRatio = 0.25
 	shortTimeout      = 700 * time.Millisecond
+	// attemptsPerTimeoutStep is the number of attempts after which Options.FailoverTimeout grows, so that a slow store still answers.
+	attemptsPerTimeoutStep = 4
 
 	// listPageSize is small, so that most listings have several pages.
 	listPageSize = 16
@@ -73,11 +75,14 @@ func (v *Verifier) sendRequest(ctx context.Context, clientIndex, endpointIndex i
 	result := sample{start: time.Since(v.startTime), isWrite: r.api != ""}
 	for attempt := 0; ; attempt++ {
 		var timeout time.Duration
+		failoverTimeout := v.options.FailoverTimeout * time.Duration(1+attempt/attemptsPerTimeoutStep)
 		isAbandoned := attempt == 0 && r.id != "" && rand.Float64() < abandonRatio
 		if isAbandoned {
 			timeout = 1 + rand.N(maximumAbandonTime)
 		} else if r.isRetryable() && rand.Float64() < shortTimeoutRatio {
 			timeout = shortTimeout
+		} else if r.isRetryable() {
+			timeout = failoverTimeout
 		}
 		operations := make([]history.Operation, len(r.targets))
 		for index, t := range r.targets {
@@ -86,7 +91,7 @@ func (v *Verifier) sendRequest(ctx context.Context, clientIndex, endpointIndex i
 		first := &operations[0]
 		var err error
 		if first.Kind == history.KindList {
-			err = v.sendListing(ctx, first, endpointIndex+attempt)
+			err = v.sendListing(ctx, first, endpointIndex+attempt, failoverTimeout)
 		} else {
 			err = v.sendAttempt(ctx, operations, r, endpointIndex+attempt, timeout)
 		}
@@ -133,9 +138,9 @@ func (v *Verifier) sendAttempt(ctx context.Context, operations []history.Operati
 	return err
 }
 
-func (v *Verifier) sendListing(ctx context.Context, operation *history.Operation, endpointIndex int) error {
+func (v *Verifier) sendListing(ctx context.Context, operation *history.Operation, endpointIndex int, timeout time.Duration) error {
 	var entries []history.Entry
-	input := s3client.ListInput{Prefix: operation.Key, MaximumKeyCount: listPageSize, EndpointIndex: endpointIndex}
+	input := s3client.ListInput{Prefix: operation.Key, MaximumKeyCount: listPageSize, EndpointIndex: endpointIndex, Timeout: timeout}
 	operation.Start = time.Since(v.startTime)
 	err := v.store.ListObjects(ctx, input, func(entry s3client.ListEntry) {
 		entries = append(entries, history.Entry{Key: entry.Key, ETag: entry.ETag})

@@ -74,7 +74,7 @@ func (r *Report) listMissingEvidence(promise history.Promise) (missing []string)
 	case history.PromiseExactlyOnce:
 		addIf(!r.AreRequestIDsTested, "request IDs")
 	case history.PromiseAvailability:
-		addIf(r.TakeoverCount == 0 && len(r.Events) == 0, "a fault, since --events lists none and no takeover was observed")
+		addIf(r.TakeoverCount == 0 && len(r.Events) == 0, "a fault, since --events lists none during the run, and no takeover was observed")
 	default:
 	}
 	return missing

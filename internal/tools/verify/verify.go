@@ -38,6 +38,8 @@ type Options struct {
 	Rate float64
 	// RequestTimeout is how long a request is retried before its outcome stays unknown.
 	RequestTimeout time.Duration
+	// FailoverTimeout, if positive, is how long an attempt that can be repeated waits before the next endpoint is tried. It grows with a request's attempts.
+	FailoverTimeout time.Duration
 	// MaximumReplayAge must be below the store's retry window.
 	MaximumReplayAge time.Duration
 	// IgnoresRequestIDs is for stores without exactly-once retries. P4 is then not tested.
@@ -159,6 +161,10 @@ func (v *Verifier) Finish(ctx context.Context) *Report {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	report.Outages, report.Failures = report.History.Outages, v.failures
+	// A file of events may cover several runs, and only a fault under this run's load has tested it.
+	v.events = slices.DeleteFunc(v.events, func(event bench.Event) bool {
+		return event.Time.Before(v.startTime.Truncate(time.Second)) || event.Time.After(v.startTime.Add(loadDuration))
+	})
 	report.Events = slices.SortedStableFunc(slices.Values(v.events), func(a, b bench.Event) int { return a.Time.Compare(b.Time) })
 	report.buildTimeline(v.samples)
 	report.Verdicts = report.computeVerdicts()

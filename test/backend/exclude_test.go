@@ -1,0 +1,45 @@
+package backend
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
+)
+
+func TestEachServerOfALostHostCanBeExcludedInTurn(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{Gateways: 1, MetadataServers: 2, BackendServers: 4, Configure: func(settings *config.Config) {
+		for index := range settings.Nodes {
+			if node := &settings.Nodes[index]; node.Name == "backend-4" {
+				node.Host = "backend-3"
+			}
+		}
+	}}))
+	for _, process := range f.GetProcesses(config.RoleBackend) {
+		process.Pause()
+	}
+	f.KillAll()
+	for _, process := range f.Processes {
+		if process.Host != "backend-3" {
+			require.NoError(t, process.Start())
+		}
+	}
+	f.waitForStatus("both survivors wait for exactly the lost servers", func(status *admin.Status) bool {
+		first, second := status.FindNode("backend-1").Backend, status.FindNode("backend-2").Backend
+		return first != nil && second != nil && len(first.FailingPeers) == 2 && len(second.FailingPeers) == 2
+	})
+	var output string
+	f.waitUntil("the first exclusion succeeds", func() bool {
+		var err error
+		output, err = f.RunCommand("exclude", "backend-3", "--wait", "20s")
+		return err == nil
+	})
+	require.Contains(t, output, "tenure exclude backend-4")
+	f.runCommand("exclude", "backend-4")
+	f.requireObjects(0)
+}
