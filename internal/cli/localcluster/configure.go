@@ -112,7 +112,7 @@ func buildNodes(existing *config.Config, counts map[config.Role]int, basePort in
 	var nodes []config.Node
 	for _, role := range config.GetRoles() {
 		for index, name := range listNodeNames(existing.GetNodes(role), role, counts[role]) {
-			port := basePort+counts[config.RoleGateway]+2*len(nodes)
+			port := basePort + counts[config.RoleGateway] + 2*len(nodes)
 			node := config.Node{
 				Name: name, Role: role, Host: name, DataDirectory: name,
 				Address: config.JoinAddress(ip, port), MonitoringAddress: config.JoinAddress(ip, port+1),
