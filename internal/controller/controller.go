@@ -228,7 +228,7 @@ func (c *Controller) buildReport() *controllerrpc.MemberReport {
 }
 
 func (c *Controller) handleRequest(request *controllerrpc.Request) (*controllerrpc.Reply, error) {
-	if term := c.term.Load(); term != nil {
+	if term := c.term.Load(); term != nil && (request.Controller == 0 || request.Controller == term.self) {
 		return term.handleRequest(request)
 	}
 	return nil, controllerrpc.ErrNotController

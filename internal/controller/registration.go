@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
@@ -39,17 +40,20 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 			return nil, refusal
 		}
 	}
+	mayTakeNewDiskID := false
 	published, err := s.maps.submitTransition(func(draft *clustermap.Draft) {
 		if holder := draft.FindStorageServer(claim.Node.Name); holder != nil && holder.BootID != claim.PreviousBootID {
 			refusal = nil // It concerns a former holder. An earlier attempt of the sender may have succeeded meanwhile.
-		} else if refusal = cmp.Or(refusal, s.checkDiskChange(&draft.Map, claim)); refusal == nil {
+		} else if refusal = cmp.Or(refusal, s.checkDiskHistory(&draft.Map, claim), s.checkDiskChange(&draft.Map, claim)); refusal == nil && claim.IsRolledBack {
+			mayTakeNewDiskID = true
+		} else if refusal == nil {
 			draft.RegisterStorageServer(clustermap.StorageServer{Node: claim.Node, DiskID: claim.DiskID, DiskVersion: claim.DiskVersion, BootID: claim.BootID}, claim.PreviousBootID)
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &controllerrpc.Reply{MapVersion: published.Version}, refusal
+	return &controllerrpc.Reply{MapVersion: published.Version, MayTakeNewDiskID: mayTakeNewDiskID}, refusal
 }
 
 // checkPredecessorStopped keeps a second process from displacing one that works. Safety does not depend on it.
@@ -71,6 +75,29 @@ func (v storageView) isServerDown(name string) bool {
 	return v.byName[name] == nil || v.byName[name].isDown()
 }
 
+// checkDiskHistory defers a disk that would delete what a map of its own history lists (R32). One that was only rolled
+// back joins while every other host shows a current disk: two old disks may be the first part of a restore.
+func (s *storageManager) checkDiskHistory(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
+	if !current.AdmitsDisk(claim.DiskPosition) {
+		return fmt.Errorf("%w: data_dir has used map version %d of another history of the cluster, so the backend disks were restored or rolled back without it; mount the disks that belong together. "+
+			"To give up the writes of that history instead, restart a metadata server with --accept-loss", controllerrpc.ErrDeferred, claim.DiskPosition.Version)
+	}
+	if !claim.IsRolledBack {
+		return nil
+	}
+	view := s.getView(current)
+	if listed := view.byName[claim.Node.Name]; listed == nil || listed.Lost {
+		return nil
+	}
+	for _, other := range view.servers {
+		if other.Name != claim.Node.Name && other.Host != claim.Node.Host && !other.Lost && (other.status == nil || other.isDown()) {
+			return fmt.Errorf("%w: data_dir was rolled back, and %s does not run on its current disk either; start it, mount the current disks, or restore every directory from the same backup. "+
+				"If the current disks are lost, run 'tenure drain --lost' for the servers of unavailable volumes, and start any other on an empty directory", controllerrpc.ErrDeferred, other.Name)
+		}
+	}
+	return nil
+}
+
 // checkDiskChange refuses an empty disk in place of a volume's last copy, which a failed mount may
 // only hide. It also refuses a replaced disk, unless that is at the name's present address or is needed.
 func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
@@ -80,27 +107,31 @@ func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *control
 		return nil
 	}
 	view := s.getView(current)
+	if claim.WasRegistered {
+		// A disk of an abandoned history may be the one that replaced the listed disk.
+		if !current.Includes(claim.DiskPosition) || slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return view.mayNeedReplacedDisk(&volume, name) }) {
+			return nil
+		}
+		return fmt.Errorf("%w: its disk was replaced by that of %s, and each of its volumes has a complete copy elsewhere; keep data_dir until 'tenure fsck' passes, and then start this machine with an empty one",
+			controllerrpc.ErrRejected, listed.GetPeer())
+	}
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
 		if !volume.HasServer(name) {
 			continue
 		}
-		partner := view.byName[volume.GetPartner(name)]
-		if partner.Lost || volume.IsAssignedTo(partner.Name, partner.DiskID) && !(claim.WasRegistered && partner.isDown()) || partner.isReplicaComplete(volume.ID) {
-			continue
-		}
-		if !claim.WasRegistered {
+		if partner := view.byName[volume.GetPartner(name)]; !partner.Lost && !volume.IsAssignedTo(partner.Name, partner.DiskID) && !partner.isReplicaComplete(volume.ID) {
 			return fmt.Errorf("%w: data_dir is empty or was rolled back, and %s has no complete copy of volume %d either; mount the current disk of either server, or run 'tenure drain %s %s --lost' if both are lost",
 				controllerrpc.ErrDeferred, partner.Name, volume.ID, name, partner.Name)
 		}
-		if volume.IsAssignedTo(name, claim.DiskID) {
-			return nil
-		}
-	}
-	if claim.WasRegistered {
-		return fmt.Errorf("%w: its disk was replaced by that of %s; to use this machine again, empty its data_dir", controllerrpc.ErrRejected, listed.GetPeer())
 	}
 	return nil
+}
+
+// mayNeedReplacedDisk reports whether an earlier disk of the stopped server name may hold the last reachable copy of records of volume.
+// The map does not record every such disk: a replacement has caught up without it, and a lost volume lists only its new, empty replicas.
+func (v storageView) mayNeedReplacedDisk(volume *clustermap.Volume, name string) bool {
+	return volume.Lost || volume.FormerServer == name || volume.HasServer(name) && !v.byName[volume.GetPartner(name)].isReplicaComplete(volume.ID)
 }
 
 func (s *storageManager) recordHeartbeat(name string) {

@@ -43,13 +43,20 @@ func TestRegistrationRefusesWrongDisks(t *testing.T) {
 		require.NoError(t, c.sendClaim(delayed))
 		require.Equal(t, replacement.BootID, c.getMap().FindStorageServer("storage-0").BootID)
 
-		// The replaced disk may return only while it has the only reachable copy of a volume.
+		// The replaced disk has the only reachable copy of a volume.
 		returned := c.newClaim("storage-0", "storage-0")
-		returned.DiskID, returned.WasRegistered = original.DiskID+2, true
-		require.ErrorContains(t, c.sendClaim(returned), "its disk was replaced")
-		returned.DiskID = original.DiskID
+		returned.DiskID, returned.WasRegistered = original.DiskID, true
 		require.NoError(t, c.sendClaim(returned))
 		require.Equal(t, original.DiskID, c.getMap().FindStorageServer("storage-0").DiskID)
+
+		// No disk returns while every volume has a complete copy elsewhere.
+		c.startStorage("storage-0")
+		c.startStorage("storage-1")
+		c.Sleep(5 * time.Second)
+		c.storage["storage-0"].Crash()
+		returned = c.newClaim("storage-0", "elsewhere")
+		returned.DiskID, returned.WasRegistered = replacement.DiskID, true
+		require.ErrorContains(t, c.sendClaim(returned), "its disk was replaced")
 	})
 }
 

@@ -47,6 +47,12 @@ func (s *Server) handleRequest(request *metadatarpc.Request, respond func(*metad
 		respond(newStatusReply(metadatarpc.StatusRetry), nil)
 		return
 	}
+	if request.Owner != 0 && request.Owner != current.incarnation {
+		reply := newStatusReply(metadatarpc.StatusRetry)
+		reply.MapVersion = s.Watcher.GetMap().Version
+		respond(reply, nil)
+		return
+	}
 	(&inboundCall{owner: current, request: request, respond: respond, keyHash: clustermap.HashKey(request.Bucket, request.Key)}).dispatch()
 }
 

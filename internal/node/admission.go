@@ -7,9 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
-	"tenure/internal/cluster/mapstore"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/node/role"
@@ -71,13 +69,8 @@ func (p *process) startMetadataAfterAdmission(ctx context.Context) service {
 	getClient := sync.OnceValue(func() *admin.Client { return p.newAdminClient(role.StartFollower(ctx, p.Environment, p.Options)) })
 	p.statusPage = admin.NewStatusPage(func() *admin.Status { return getClient().ReadStatus() })
 	return p.startAfterAdmission(func(reportDelay func(error)) error {
-		if p.arguments.AcceptLoss {
-			return nil
-		}
-		check := &identity.RollbackCheck{
-			Endpoint: p.Endpoint, MetadataServers: p.listOtherNodes(config.RoleMetadata), StorageServers: p.listOtherNodes(config.RoleStorage),
-			ReadProposedVersion: func() (clustermap.Version, error) { return mapstore.ReadProposedVersion(p.Backend) }, ReportDelay: reportDelay,
-		}
+		check := role.NewRollbackCheck(p.Environment, p.listOtherNodes(config.RoleMetadata), p.listOtherNodes(config.RoleStorage))
+		check.AcceptsLoss, check.ReportDelay = p.arguments.AcceptLoss, reportDelay
 		return check.Wait(ctx)
 	}, func() (service, error) { return p.startMetadata(ctx), nil })
 }

@@ -88,3 +88,20 @@ func TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords(t *testing.T) 
 		require.True(t, c.HasTwoCopies(c.Bodies...))
 	})
 }
+
+// The disk has a sealed replica under an ID that a rolled-back map allocates again.
+func TestStoredReplicaIsNeverOpenedAsANewVolume(t *testing.T) {
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		volume, server := c.AddVolume(0, 1), c.Servers[0]
+		c.Write(5000)
+		c.SealVolume(volume)
+		c.Sleep(10 * time.Second)
+		server.Process.Crash()
+		c.PublishMap(func(next *clustermap.Map) { next.Volumes, next.NextVolumeID = nil, volume })
+		c.StartServer(server)
+		c.Sleep(time.Second)
+		require.Equal(t, volume, c.AddVolume(0, 1))
+		c.Sleep(time.Second)
+		require.ErrorIs(t, sendAppend(c, server, createAppend(c, volume, 0)), storagerpc.ErrSealed)
+	})
+}

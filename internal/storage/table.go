@@ -127,9 +127,10 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 		if entry.Servers[0] != t.name && entry.Servers[1] != t.name {
 			continue
 		}
+		_, isStored := t.searchVolumes(entry.ID) // A replica that precedes its volume is from another history (R32).
 		v := t.addVolume(entry.ID)
 		v.entry, v.listed, v.assignedAt = entry, true, max(v.assignedAt, entry.ChangedAt)
-		if entry.ID >= firstNewVolumeID && v.loadState == loaded {
+		if entry.ID >= firstNewVolumeID && !isStored {
 			v.caughtUp, v.sealed, v.openAt = true, entry.State != clustermap.VolumeOpen, now
 		}
 	}

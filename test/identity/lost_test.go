@@ -162,7 +162,7 @@ func TestLostDisksAfterARollbackOfAllStorageServers(t *testing.T) {
 	f, _, _ := startLossFixture(t, 3)
 	earlierCount := len(f.keys)
 	f.rollBackDisks(config.RoleStorage)
-	f.waitForProblem(admin.KindNameRefused, "data_dir is empty or was rolled back")
+	f.waitForProblem(admin.KindNameRefused, "data_dir was rolled back")
 	f.waitUntil("the status names all servers", func() (bool, any) {
 		unread := f.GetAdminClient().ReadStatus().ListUnreadServers()
 		return len(unread) == 3, unread

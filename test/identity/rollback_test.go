@@ -36,7 +36,7 @@ func TestRolledBackDisksOfOneRoleAreRefused(t *testing.T) {
 	t.Parallel()
 	for role, expected := range map[config.Role]admin.Problem{
 		config.RoleBackend: {Kind: admin.KindNodeNotReady, Message: "the backend disks were rolled back"},
-		config.RoleStorage: {Kind: admin.KindNameRefused, Message: "data_dir is empty or was rolled back"},
+		config.RoleStorage: {Kind: admin.KindNameRefused, Message: "data_dir was rolled back"},
 	} {
 		t.Run(string(role), func(t *testing.T) {
 			t.Parallel()

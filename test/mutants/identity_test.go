@@ -13,9 +13,9 @@ func init() {
 			setTest("internal/storage", "TestTwoReplacementDisksNeverCatchUpFromEachOther"),
 		newMutant(23, "a moved replica is deleted without a handover", "storage/table.go", " && v.handedOverAt == v.entry.ChangedAt", "").
 			setTest("internal/storage", "TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords"),
-		newMutant(23, "an empty disk replaces the last copy", "controller/registration.go", "		if !claim.WasRegistered {", "		if false {").
+		newMutant(23, "an empty disk replaces the last copy", "controller/registration.go", "; !partner.Lost && ", "; false && !partner.Lost && ").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
-		newMutant(23, "a replaced disk regains its name", "controller/registration.go", "	if claim.WasRegistered {", "	if false {").
+		newMutant(23, "a replaced disk regains its name", "controller/registration.go", "if !current.Includes(claim.DiskPosition) || ", "if true || ").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
 		newMutant(23, "the answer of a superseded process rejects its successor", "controller/registration.go", "refusal = nil //", "_ = refusal //").
 			setTest("internal/controller", "TestAnswerOfSupersededProcessRejectsNoSuccessor"),
@@ -35,7 +35,7 @@ func init() {
 			setTest("internal/controller", "TestLogThatLacksAnOpenedShardIsNotSealed"),
 		newMutant(24, "a backend disk serves another creation", "cluster/identity/admission.go", "1 + backends.countMembers(own)", "1 + len(backends.joined)").
 			setTest("internal/cluster/identity", admissionTest),
-		newMutant(24, "a metadata server starts on a rolled-back backend", "cluster/identity/rollback.go", "return version > proposed", "return false").
+		newMutant(24, "a metadata server starts on a rolled-back backend", "cluster/identity/rollback.go", "return position.Version > proposed", "return false").
 			setTest("internal/cluster/identity", "TestMetadataServerWaitsForBackendThatCoversStorage"),
 		newMutant(24, "every backend server draws a creation ID", "cluster/identity/admission.go", "return peer.Name < a.Name", "return false").
 			setTest("internal/cluster/identity", "TestNewClusterAgreesOnOneCreationDespiteRestarts"),

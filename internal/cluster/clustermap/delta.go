@@ -14,6 +14,7 @@ func ComputeDelta(previous, next *Map) Delta {
 		CreationID: next.CreationID, Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
 		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)), StorageFull: next.StorageFull,
 		RequestAgeLimit: next.RequestAgeLimit, MinStamp: next.MinStamp, DayLength: next.DayLength, RevokedAt: next.RevokedAt,
+		SkippedVersionCount: next.Version - previous.Version - 1, TermID: next.getTermID(), BaseTermID: previous.getTermID(), LossAcceptedAt: next.LossAcceptedAt,
 	}
 	for index, shard := range next.Shards {
 		if index >= len(previous.Shards) || previous.Shards[index] != shard {
@@ -34,8 +35,12 @@ func ComputeDelta(previous, next *Map) Delta {
 
 // ApplyDeltas returns the map that results from deltas, skipping those that m
 // already includes. It copies each changed list once, and shares the others with m.
+// It returns ErrOtherHistory unless deltas and m belong to one history (R32).
 func (m *Map) ApplyDeltas(deltas Deltas) (*Map, error) {
 	for len(deltas) > 0 && deltas[0].Version <= m.Version {
+		if err := m.CheckIncludes(deltas[0].GetPosition()); err != nil {
+			return nil, err
+		}
 		deltas = deltas[1:]
 	}
 	next := *m
@@ -57,8 +62,8 @@ func (m *Map) ApplyDeltas(deltas Deltas) (*Map, error) {
 }
 
 func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
-	if delta.Version != m.Version+1 {
-		return fmt.Errorf("delta version=%d does not follow map version=%d", delta.Version, m.Version)
+	if err := m.checkBase(delta); err != nil {
+		return err
 	}
 	if m.Version == 0 {
 		m.CreationID, m.DayLength, m.Shards = delta.CreationID, delta.DayLength, make([]Shard, delta.ShardCount)
@@ -69,7 +74,8 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 	if delta.ShardCount == 0 || int(delta.ShardCount) != len(m.Shards) {
 		return fmt.Errorf("delta version=%d has shard_count=%d, and the map has %d", delta.Version, delta.ShardCount, len(m.Shards))
 	}
-	m.Version, m.ClusterTime, m.Controller = delta.Version, delta.ClusterTime, delta.Controller
+	m.SetTerm(delta.TermID, m.Version)
+	m.Version, m.ClusterTime, m.Controller, m.LossAcceptedAt = delta.Version, delta.ClusterTime, delta.Controller, delta.LossAcceptedAt
 	m.NextVolumeID, m.NextBucketID, m.StorageFull = delta.NextVolumeID, delta.NextBucketID, delta.StorageFull
 	m.RequestAgeLimit, m.MinStamp, m.RevokedAt = delta.RequestAgeLimit, delta.MinStamp, delta.RevokedAt
 	for _, change := range delta.Shards {

@@ -4,7 +4,7 @@ package clustermap
 import "time"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Volume Outcome Shard Source
+//msgp:vartuple Request Volume Outcome Shard Source Term
 //msgp:limit arrays:1048576 maps:65536
 
 // Version numbers published maps. Versions increase, and may have gaps.
@@ -19,6 +19,23 @@ type IncarnationID uint64
 
 // CreationID identifies one creation of a cluster (R24). It is random, or 0 if the cluster was created with data directory format 1.
 type CreationID uint64
+
+// TermID identifies the maps that were committed under one ballot (R32). It is random, or 0 in a map of data directory format 3 or earlier.
+type TermID uint64
+
+// Term is a part of a map's history: the versions above BaseVersion, up to the next term's BaseVersion.
+type Term struct {
+	ID          TermID
+	BaseVersion Version
+}
+
+// Position identifies one map among all histories of a creation by Version and TermID (R32), and has the IDs that were unused in it.
+type Position struct {
+	Version      Version
+	TermID       TermID
+	NextVolumeID VolumeID
+	NextBucketID BucketID
+}
 
 // DiskID identifies a storage server's disk (R23). It is random, or 0 if the disk was first used with data directory format 1.
 type DiskID uint32
@@ -70,6 +87,10 @@ type Map struct {
 	Outcomes     []Outcome // Sorted by Request.ID.
 	// Handoffs is the recent history of ownership, for operators. It is sorted by Number, and no decision depends on it.
 	Handoffs []Handoff `msg:",omitempty"`
+	// Terms lists the latest terms from which this map derives, and ends with its own (R32).
+	Terms []Term `msg:",omitempty"`
+	// LossAcceptedAt is the version of the last map with which an operator gave up another history.
+	LossAcceptedAt Version `msg:",omitempty"`
 }
 
 // HandoffKind is the cause of a Handoff.
@@ -332,11 +353,15 @@ type OwnerReport struct {
 	Released []Checkpoint
 }
 
-// Delta is the difference between the map at Version-1 and the map at Version.
+// Delta is the difference between the map at Version and its base, which is at Version-1-SkippedVersionCount.
 // A list holds the added and changed items, and its Removed list the keys of the removed ones.
 type Delta struct {
 	CreationID            CreationID `msg:",omitempty"`
 	Version               Version
+	SkippedVersionCount   Version `msg:",omitempty"`
+	TermID                TermID  `msg:",omitempty"`
+	BaseTermID            TermID  `msg:",omitempty"`
+	LossAcceptedAt        Version `msg:",omitempty"`
 	ClusterTime           ClusterTime
 	Controller            IncarnationID
 	NextVolumeID          VolumeID
@@ -374,5 +399,5 @@ type ShardChange struct {
 	Shard Shard
 }
 
-// Deltas is a sequence of deltas with consecutive versions.
+// Deltas is a sequence of deltas, each of which applies to the result of the previous one.
 type Deltas []Delta

@@ -943,108 +943,124 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1
 	}
+	if z.SkippedVersionCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.TermID == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.BaseTermID == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.LossAcceptedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
 	if z.RequestAgeLimit == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
-	if z.MinStamp == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x100
-	}
-	if z.RevokedAt == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x200
-	}
-	if z.DayLength == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x400
-	}
-	if z.StorageFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Shards == nil {
+	if z.MinStamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Members == nil {
+	if z.RevokedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.RemovedMembers == nil {
+	if z.DayLength == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.StorageServers == nil {
+	if z.StorageFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.RemovedStorageServers == nil {
+	if z.Shards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Volumes == nil {
+	if z.Members == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.RemovedVolumes == nil {
+	if z.RemovedMembers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Buckets == nil {
+	if z.StorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.RemovedBuckets == nil {
+	if z.RemovedStorageServers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.AccessKeys == nil {
+	if z.Volumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.RemovedAccessKeys == nil {
+	if z.RemovedVolumes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.SealedLogs == nil {
+	if z.Buckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.RemovedSealedLogs == nil {
+	if z.RemovedBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.DrainedNames == nil {
+	if z.AccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.RemovedDrainedNames == nil {
+	if z.RemovedAccessKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Outcomes == nil {
+	if z.SealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.RemovedOutcomes == nil {
+	if z.RemovedSealedLogs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Handoffs == nil {
+	if z.DrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.RemovedHandoffs == nil {
+	if z.RemovedDrainedNames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.Outcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
+	}
+	if z.RemovedOutcomes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
+	}
+	if z.Handoffs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
+	}
+	if z.RemovedHandoffs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1059,6 +1075,26 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Version"
 		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint64(o, uint64(z.Version))
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "SkippedVersionCount"
+			o = append(o, 0xb3, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.SkippedVersionCount))
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "TermID"
+			o = append(o, 0xa6, 0x54, 0x65, 0x72, 0x6d, 0x49, 0x44)
+			o = msgp.AppendUint64(o, uint64(z.TermID))
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "BaseTermID"
+			o = append(o, 0xaa, 0x42, 0x61, 0x73, 0x65, 0x54, 0x65, 0x72, 0x6d, 0x49, 0x44)
+			o = msgp.AppendUint64(o, uint64(z.BaseTermID))
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "LossAcceptedAt"
+			o = append(o, 0xae, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.LossAcceptedAt))
+		}
 		// string "ClusterTime"
 		o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 		o = msgp.AppendInt64(o, int64(z.ClusterTime))
@@ -1074,32 +1110,32 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ShardCount"
 		o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 		o = msgp.AppendUint16(o, z.ShardCount)
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "RequestAgeLimit"
 			o = append(o, 0xaf, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x41, 0x67, 0x65, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 			o = msgp.AppendDuration(o, z.RequestAgeLimit)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "MinStamp"
 			o = append(o, 0xa8, 0x4d, 0x69, 0x6e, 0x53, 0x74, 0x61, 0x6d, 0x70)
 			o = msgp.AppendInt64(o, int64(z.MinStamp))
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "RevokedAt"
 			o = append(o, 0xa9, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.RevokedAt))
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "DayLength"
 			o = append(o, 0xa9, 0x44, 0x61, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68)
 			o = msgp.AppendDuration(o, z.DayLength)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "StorageFull"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x46, 0x75, 0x6c, 0x6c)
 			o = msgp.AppendBool(o, z.StorageFull)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Shards"
 			o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
@@ -1117,7 +1153,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Members"
 			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -1129,7 +1165,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "RemovedMembers"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedMembers)))
@@ -1137,7 +1173,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedMembers[za0003]))
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "StorageServers"
 			o = append(o, 0xae, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StorageServers)))
@@ -1149,7 +1185,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "RemovedStorageServers"
 			o = append(o, 0xb5, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x74, 0x6f, 0x72, 0x61, 0x67, 0x65, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedStorageServers)))
@@ -1157,7 +1193,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedStorageServers[za0005])
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Volumes"
 			o = append(o, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
@@ -1169,7 +1205,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "RemovedVolumes"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedVolumes)))
@@ -1177,7 +1213,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedVolumes[za0007]))
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Buckets"
 			o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
@@ -1189,7 +1225,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "RemovedBuckets"
 			o = append(o, 0xae, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedBuckets)))
@@ -1197,7 +1233,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, uint32(z.RemovedBuckets[za0009]))
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "AccessKeys"
 			o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
@@ -1209,7 +1245,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "RemovedAccessKeys"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedAccessKeys)))
@@ -1217,7 +1253,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedAccessKeys[za0011])
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "SealedLogs"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealedLogs)))
@@ -1225,7 +1261,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.SealedLogs[za0012]))
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "RemovedSealedLogs"
 			o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedSealedLogs)))
@@ -1233,7 +1269,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.RemovedSealedLogs[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "DrainedNames"
 			o = append(o, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
@@ -1241,7 +1277,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.DrainedNames[za0014])
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "RemovedDrainedNames"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedDrainedNames)))
@@ -1249,7 +1285,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedDrainedNames[za0015])
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Outcomes"
 			o = append(o, 0xa8, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Outcomes)))
@@ -1261,7 +1297,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "RemovedOutcomes"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x75, 0x74, 0x63, 0x6f, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedOutcomes)))
@@ -1269,7 +1305,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.RemovedOutcomes[za0017])
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Handoffs"
 			o = append(o, 0xa8, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
@@ -1281,7 +1317,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "RemovedHandoffs"
 			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedHandoffs)))
@@ -1335,45 +1371,85 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Version = Version(zb0003)
 			}
-		case "ClusterTime":
+		case "SkippedVersionCount":
 			{
-				var zb0004 int64
-				zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClusterTime")
+					err = msgp.WrapError(err, "SkippedVersionCount")
 					return
 				}
-				z.ClusterTime = ClusterTime(zb0004)
+				z.SkippedVersionCount = Version(zb0004)
 			}
-		case "Controller":
+		case "TermID":
 			{
 				var zb0005 uint64
 				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "TermID")
+					return
+				}
+				z.TermID = TermID(zb0005)
+			}
+		case "BaseTermID":
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BaseTermID")
+					return
+				}
+				z.BaseTermID = TermID(zb0006)
+			}
+		case "LossAcceptedAt":
+			{
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LossAcceptedAt")
+					return
+				}
+				z.LossAcceptedAt = Version(zb0007)
+			}
+		case "ClusterTime":
+			{
+				var zb0008 int64
+				zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClusterTime")
+					return
+				}
+				z.ClusterTime = ClusterTime(zb0008)
+			}
+		case "Controller":
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "Controller")
 					return
 				}
-				z.Controller = IncarnationID(zb0005)
+				z.Controller = IncarnationID(zb0009)
 			}
 		case "NextVolumeID":
 			{
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "NextVolumeID")
 					return
 				}
-				z.NextVolumeID = VolumeID(zb0006)
+				z.NextVolumeID = VolumeID(zb0010)
 			}
 		case "NextBucketID":
 			{
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "NextBucketID")
 					return
 				}
-				z.NextBucketID = BucketID(zb0007)
+				z.NextBucketID = BucketID(zb0011)
 			}
 		case "ShardCount":
 			z.ShardCount, bts, err = msgp.ReadUint16Bytes(bts)
@@ -1389,23 +1465,23 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "MinStamp":
 			{
-				var zb0008 int64
-				zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0012 int64
+				zb0012, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MinStamp")
 					return
 				}
-				z.MinStamp = ClusterTime(zb0008)
+				z.MinStamp = ClusterTime(zb0012)
 			}
 		case "RevokedAt":
 			{
-				var zb0009 uint64
-				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0013 uint64
+				zb0013, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RevokedAt")
 					return
 				}
-				z.RevokedAt = Version(zb0009)
+				z.RevokedAt = Version(zb0013)
 			}
 		case "DayLength":
 			z.DayLength, bts, err = msgp.ReadDurationBytes(bts)
@@ -1420,34 +1496,34 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Shards":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if zb0010 > zaffed733limitArrays {
+			if zb0014 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shards) >= int(zb0010) {
-				z.Shards = (z.Shards)[:zb0010]
+			if cap(z.Shards) >= int(zb0014) {
+				z.Shards = (z.Shards)[:zb0014]
 			} else {
-				z.Shards = make([]ShardChange, zb0010)
+				z.Shards = make([]ShardChange, zb0014)
 			}
 			for za0001 := range z.Shards {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Shards", za0001)
 					return
 				}
-				if zb0011 > zaffed733limitMaps {
+				if zb0015 > zaffed733limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Shards", za0001)
@@ -1456,13 +1532,13 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "ID":
 						{
-							var zb0012 uint16
-							zb0012, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0016 uint16
+							zb0016, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Shards", za0001, "ID")
 								return
 							}
-							z.Shards[za0001].ID = ShardID(zb0012)
+							z.Shards[za0001].ID = ShardID(zb0016)
 						}
 					case "Shard":
 						bts, err = z.Shards[za0001].Shard.UnmarshalMsg(bts)
@@ -1480,20 +1556,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Members":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Members")
 				return
 			}
-			if zb0013 > zaffed733limitArrays {
+			if zb0017 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Members) >= int(zb0013) {
-				z.Members = (z.Members)[:zb0013]
+			if cap(z.Members) >= int(zb0017) {
+				z.Members = (z.Members)[:zb0017]
 			} else {
-				z.Members = make([]Member, zb0013)
+				z.Members = make([]Member, zb0017)
 			}
 			for za0002 := range z.Members {
 				bts, err = z.Members[za0002].UnmarshalMsg(bts)
@@ -1503,47 +1579,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedMembers":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedMembers")
 				return
 			}
-			if zb0014 > zaffed733limitArrays {
+			if zb0018 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedMembers) >= int(zb0014) {
-				z.RemovedMembers = (z.RemovedMembers)[:zb0014]
+			if cap(z.RemovedMembers) >= int(zb0018) {
+				z.RemovedMembers = (z.RemovedMembers)[:zb0018]
 			} else {
-				z.RemovedMembers = make([]IncarnationID, zb0014)
+				z.RemovedMembers = make([]IncarnationID, zb0018)
 			}
 			for za0003 := range z.RemovedMembers {
 				{
-					var zb0015 uint64
-					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0019 uint64
+					zb0019, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedMembers", za0003)
 						return
 					}
-					z.RemovedMembers[za0003] = IncarnationID(zb0015)
+					z.RemovedMembers[za0003] = IncarnationID(zb0019)
 				}
 			}
 		case "StorageServers":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StorageServers")
 				return
 			}
-			if zb0016 > zaffed733limitArrays {
+			if zb0020 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.StorageServers) >= int(zb0016) {
-				z.StorageServers = (z.StorageServers)[:zb0016]
+			if cap(z.StorageServers) >= int(zb0020) {
+				z.StorageServers = (z.StorageServers)[:zb0020]
 			} else {
-				z.StorageServers = make([]StorageServer, zb0016)
+				z.StorageServers = make([]StorageServer, zb0020)
 			}
 			for za0004 := range z.StorageServers {
 				bts, err = z.StorageServers[za0004].UnmarshalMsg(bts)
@@ -1553,20 +1629,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedStorageServers":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedStorageServers")
 				return
 			}
-			if zb0017 > zaffed733limitArrays {
+			if zb0021 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedStorageServers) >= int(zb0017) {
-				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0017]
+			if cap(z.RemovedStorageServers) >= int(zb0021) {
+				z.RemovedStorageServers = (z.RemovedStorageServers)[:zb0021]
 			} else {
-				z.RemovedStorageServers = make([]string, zb0017)
+				z.RemovedStorageServers = make([]string, zb0021)
 			}
 			for za0005 := range z.RemovedStorageServers {
 				z.RemovedStorageServers[za0005], bts, err = msgp.ReadStringBytes(bts)
@@ -1576,20 +1652,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Volumes":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Volumes")
 				return
 			}
-			if zb0018 > zaffed733limitArrays {
+			if zb0022 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Volumes) >= int(zb0018) {
-				z.Volumes = (z.Volumes)[:zb0018]
+			if cap(z.Volumes) >= int(zb0022) {
+				z.Volumes = (z.Volumes)[:zb0022]
 			} else {
-				z.Volumes = make([]Volume, zb0018)
+				z.Volumes = make([]Volume, zb0022)
 			}
 			for za0006 := range z.Volumes {
 				bts, err = z.Volumes[za0006].UnmarshalMsg(bts)
@@ -1599,47 +1675,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedVolumes":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedVolumes")
 				return
 			}
-			if zb0019 > zaffed733limitArrays {
+			if zb0023 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedVolumes) >= int(zb0019) {
-				z.RemovedVolumes = (z.RemovedVolumes)[:zb0019]
+			if cap(z.RemovedVolumes) >= int(zb0023) {
+				z.RemovedVolumes = (z.RemovedVolumes)[:zb0023]
 			} else {
-				z.RemovedVolumes = make([]VolumeID, zb0019)
+				z.RemovedVolumes = make([]VolumeID, zb0023)
 			}
 			for za0007 := range z.RemovedVolumes {
 				{
-					var zb0020 uint32
-					zb0020, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0024 uint32
+					zb0024, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedVolumes", za0007)
 						return
 					}
-					z.RemovedVolumes[za0007] = VolumeID(zb0020)
+					z.RemovedVolumes[za0007] = VolumeID(zb0024)
 				}
 			}
 		case "Buckets":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Buckets")
 				return
 			}
-			if zb0021 > zaffed733limitArrays {
+			if zb0025 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0021) {
-				z.Buckets = (z.Buckets)[:zb0021]
+			if cap(z.Buckets) >= int(zb0025) {
+				z.Buckets = (z.Buckets)[:zb0025]
 			} else {
-				z.Buckets = make([]Bucket, zb0021)
+				z.Buckets = make([]Bucket, zb0025)
 			}
 			for za0008 := range z.Buckets {
 				bts, err = z.Buckets[za0008].UnmarshalMsg(bts)
@@ -1649,47 +1725,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedBuckets":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedBuckets")
 				return
 			}
-			if zb0022 > zaffed733limitArrays {
+			if zb0026 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedBuckets) >= int(zb0022) {
-				z.RemovedBuckets = (z.RemovedBuckets)[:zb0022]
+			if cap(z.RemovedBuckets) >= int(zb0026) {
+				z.RemovedBuckets = (z.RemovedBuckets)[:zb0026]
 			} else {
-				z.RemovedBuckets = make([]BucketID, zb0022)
+				z.RemovedBuckets = make([]BucketID, zb0026)
 			}
 			for za0009 := range z.RemovedBuckets {
 				{
-					var zb0023 uint32
-					zb0023, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0027 uint32
+					zb0027, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RemovedBuckets", za0009)
 						return
 					}
-					z.RemovedBuckets[za0009] = BucketID(zb0023)
+					z.RemovedBuckets[za0009] = BucketID(zb0027)
 				}
 			}
 		case "AccessKeys":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AccessKeys")
 				return
 			}
-			if zb0024 > zaffed733limitArrays {
+			if zb0028 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AccessKeys) >= int(zb0024) {
-				z.AccessKeys = (z.AccessKeys)[:zb0024]
+			if cap(z.AccessKeys) >= int(zb0028) {
+				z.AccessKeys = (z.AccessKeys)[:zb0028]
 			} else {
-				z.AccessKeys = make([]AccessKey, zb0024)
+				z.AccessKeys = make([]AccessKey, zb0028)
 			}
 			for za0010 := range z.AccessKeys {
 				bts, err = z.AccessKeys[za0010].UnmarshalMsg(bts)
@@ -1699,20 +1775,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedAccessKeys":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedAccessKeys")
 				return
 			}
-			if zb0025 > zaffed733limitArrays {
+			if zb0029 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedAccessKeys) >= int(zb0025) {
-				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0025]
+			if cap(z.RemovedAccessKeys) >= int(zb0029) {
+				z.RemovedAccessKeys = (z.RemovedAccessKeys)[:zb0029]
 			} else {
-				z.RemovedAccessKeys = make([]string, zb0025)
+				z.RemovedAccessKeys = make([]string, zb0029)
 			}
 			for za0011 := range z.RemovedAccessKeys {
 				z.RemovedAccessKeys[za0011], bts, err = msgp.ReadStringBytes(bts)
@@ -1722,74 +1798,74 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SealedLogs":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SealedLogs")
-				return
-			}
-			if zb0026 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.SealedLogs) >= int(zb0026) {
-				z.SealedLogs = (z.SealedLogs)[:zb0026]
-			} else {
-				z.SealedLogs = make([]IncarnationID, zb0026)
-			}
-			for za0012 := range z.SealedLogs {
-				{
-					var zb0027 uint64
-					zb0027, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "SealedLogs", za0012)
-						return
-					}
-					z.SealedLogs[za0012] = IncarnationID(zb0027)
-				}
-			}
-		case "RemovedSealedLogs":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RemovedSealedLogs")
-				return
-			}
-			if zb0028 > zaffed733limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.RemovedSealedLogs) >= int(zb0028) {
-				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0028]
-			} else {
-				z.RemovedSealedLogs = make([]IncarnationID, zb0028)
-			}
-			for za0013 := range z.RemovedSealedLogs {
-				{
-					var zb0029 uint64
-					zb0029, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "RemovedSealedLogs", za0013)
-						return
-					}
-					z.RemovedSealedLogs[za0013] = IncarnationID(zb0029)
-				}
-			}
-		case "DrainedNames":
 			var zb0030 uint32
 			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DrainedNames")
+				err = msgp.WrapError(err, "SealedLogs")
 				return
 			}
 			if zb0030 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DrainedNames) >= int(zb0030) {
-				z.DrainedNames = (z.DrainedNames)[:zb0030]
+			if cap(z.SealedLogs) >= int(zb0030) {
+				z.SealedLogs = (z.SealedLogs)[:zb0030]
 			} else {
-				z.DrainedNames = make([]string, zb0030)
+				z.SealedLogs = make([]IncarnationID, zb0030)
+			}
+			for za0012 := range z.SealedLogs {
+				{
+					var zb0031 uint64
+					zb0031, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SealedLogs", za0012)
+						return
+					}
+					z.SealedLogs[za0012] = IncarnationID(zb0031)
+				}
+			}
+		case "RemovedSealedLogs":
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedSealedLogs")
+				return
+			}
+			if zb0032 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedSealedLogs) >= int(zb0032) {
+				z.RemovedSealedLogs = (z.RemovedSealedLogs)[:zb0032]
+			} else {
+				z.RemovedSealedLogs = make([]IncarnationID, zb0032)
+			}
+			for za0013 := range z.RemovedSealedLogs {
+				{
+					var zb0033 uint64
+					zb0033, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedSealedLogs", za0013)
+						return
+					}
+					z.RemovedSealedLogs[za0013] = IncarnationID(zb0033)
+				}
+			}
+		case "DrainedNames":
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrainedNames")
+				return
+			}
+			if zb0034 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DrainedNames) >= int(zb0034) {
+				z.DrainedNames = (z.DrainedNames)[:zb0034]
+			} else {
+				z.DrainedNames = make([]string, zb0034)
 			}
 			for za0014 := range z.DrainedNames {
 				z.DrainedNames[za0014], bts, err = msgp.ReadStringBytes(bts)
@@ -1799,20 +1875,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedDrainedNames":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedDrainedNames")
 				return
 			}
-			if zb0031 > zaffed733limitArrays {
+			if zb0035 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedDrainedNames) >= int(zb0031) {
-				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0031]
+			if cap(z.RemovedDrainedNames) >= int(zb0035) {
+				z.RemovedDrainedNames = (z.RemovedDrainedNames)[:zb0035]
 			} else {
-				z.RemovedDrainedNames = make([]string, zb0031)
+				z.RemovedDrainedNames = make([]string, zb0035)
 			}
 			for za0015 := range z.RemovedDrainedNames {
 				z.RemovedDrainedNames[za0015], bts, err = msgp.ReadStringBytes(bts)
@@ -1822,20 +1898,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Outcomes":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0036 uint32
+			zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Outcomes")
 				return
 			}
-			if zb0032 > zaffed733limitArrays {
+			if zb0036 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Outcomes) >= int(zb0032) {
-				z.Outcomes = (z.Outcomes)[:zb0032]
+			if cap(z.Outcomes) >= int(zb0036) {
+				z.Outcomes = (z.Outcomes)[:zb0036]
 			} else {
-				z.Outcomes = make([]Outcome, zb0032)
+				z.Outcomes = make([]Outcome, zb0036)
 			}
 			for za0016 := range z.Outcomes {
 				bts, err = z.Outcomes[za0016].UnmarshalMsg(bts)
@@ -1845,20 +1921,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedOutcomes":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedOutcomes")
 				return
 			}
-			if zb0033 > zaffed733limitArrays {
+			if zb0037 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedOutcomes) >= int(zb0033) {
-				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0033]
+			if cap(z.RemovedOutcomes) >= int(zb0037) {
+				z.RemovedOutcomes = (z.RemovedOutcomes)[:zb0037]
 			} else {
-				z.RemovedOutcomes = make([]string, zb0033)
+				z.RemovedOutcomes = make([]string, zb0037)
 			}
 			for za0017 := range z.RemovedOutcomes {
 				z.RemovedOutcomes[za0017], bts, err = msgp.ReadStringBytes(bts)
@@ -1868,20 +1944,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Handoffs":
-			var zb0034 uint32
-			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0038 uint32
+			zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Handoffs")
 				return
 			}
-			if zb0034 > zaffed733limitArrays {
+			if zb0038 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Handoffs) >= int(zb0034) {
-				z.Handoffs = (z.Handoffs)[:zb0034]
+			if cap(z.Handoffs) >= int(zb0038) {
+				z.Handoffs = (z.Handoffs)[:zb0038]
 			} else {
-				z.Handoffs = make([]Handoff, zb0034)
+				z.Handoffs = make([]Handoff, zb0038)
 			}
 			for za0018 := range z.Handoffs {
 				bts, err = z.Handoffs[za0018].UnmarshalMsg(bts)
@@ -1891,20 +1967,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RemovedHandoffs":
-			var zb0035 uint32
-			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0039 uint32
+			zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedHandoffs")
 				return
 			}
-			if zb0035 > zaffed733limitArrays {
+			if zb0039 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedHandoffs) >= int(zb0035) {
-				z.RemovedHandoffs = (z.RemovedHandoffs)[:zb0035]
+			if cap(z.RemovedHandoffs) >= int(zb0039) {
+				z.RemovedHandoffs = (z.RemovedHandoffs)[:zb0039]
 			} else {
-				z.RemovedHandoffs = make([]uint64, zb0035)
+				z.RemovedHandoffs = make([]uint64, zb0039)
 			}
 			for za0019 := range z.RemovedHandoffs {
 				z.RemovedHandoffs[za0019], bts, err = msgp.ReadUint64Bytes(bts)
@@ -1927,7 +2003,7 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delta) Msgsize() (s int) {
-	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.Uint64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 3 + 11 + msgp.Uint64Size + 8 + msgp.Uint64Size + 20 + msgp.Uint64Size + 7 + msgp.Uint64Size + 11 + msgp.Uint64Size + 15 + msgp.Uint64Size + 12 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size + 11 + msgp.Uint16Size + 16 + msgp.DurationSize + 9 + msgp.Int64Size + 10 + msgp.Uint64Size + 10 + msgp.DurationSize + 12 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += 1 + 3 + msgp.Uint16Size + 6 + z.Shards[za0001].Shard.Msgsize()
 	}
@@ -2577,8 +2653,8 @@ func (z *LifecycleRule) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.RevokedAt == 0 {
 		zb0001Len--
@@ -2587,6 +2663,14 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Handoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Terms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
+	}
+	if z.LossAcceptedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2721,6 +2805,23 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Terms"
+			o = append(o, 0xa5, 0x54, 0x65, 0x72, 0x6d, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
+			for za0011 := range z.Terms {
+				o, err = z.Terms[za0011].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Terms", za0011)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "LossAcceptedAt"
+			o = append(o, 0xae, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.LossAcceptedAt))
 		}
 	}
 	return
@@ -3080,6 +3181,39 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Terms":
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Terms")
+				return
+			}
+			if zb0021 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Terms) >= int(zb0021) {
+				z.Terms = (z.Terms)[:zb0021]
+			} else {
+				z.Terms = make([]Term, zb0021)
+			}
+			for za0011 := range z.Terms {
+				bts, err = z.Terms[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Terms", za0011)
+					return
+				}
+			}
+		case "LossAcceptedAt":
+			{
+				var zb0022 uint64
+				zb0022, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LossAcceptedAt")
+					return
+				}
+				z.LossAcceptedAt = Version(zb0022)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3130,6 +3264,11 @@ func (z *Map) Msgsize() (s int) {
 	for za0010 := range z.Handoffs {
 		s += z.Handoffs[za0010].Msgsize()
 	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0011 := range z.Terms {
+		s += z.Terms[za0011].Msgsize()
+	}
+	s += 15 + msgp.Uint64Size
 	return
 }
 
@@ -3667,6 +3806,105 @@ func (z *OwnerReport) Msgsize() (s int) {
 	for za0003 := range z.Released {
 		s += z.Released[za0003].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Position) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Version"
+	o = append(o, 0x84, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	// string "TermID"
+	o = append(o, 0xa6, 0x54, 0x65, 0x72, 0x6d, 0x49, 0x44)
+	o = msgp.AppendUint64(o, uint64(z.TermID))
+	// string "NextVolumeID"
+	o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
+	o = msgp.AppendUint32(o, uint32(z.NextVolumeID))
+	// string "NextBucketID"
+	o = append(o, 0xac, 0x4e, 0x65, 0x78, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint32(o, uint32(z.NextBucketID))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zaffed733limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Version")
+					return
+				}
+				z.Version = Version(zb0002)
+			}
+		case "TermID":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TermID")
+					return
+				}
+				z.TermID = TermID(zb0003)
+			}
+		case "NextVolumeID":
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NextVolumeID")
+					return
+				}
+				z.NextVolumeID = VolumeID(zb0004)
+			}
+		case "NextBucketID":
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NextBucketID")
+					return
+				}
+				z.NextBucketID = BucketID(zb0005)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Position) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint32Size + 13 + msgp.Uint32Size
 	return
 }
 
@@ -4262,6 +4500,95 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageServer) Msgsize() (s int) {
 	s = 1 + 5 + z.Node.Msgsize() + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 14 + msgp.Uint32Size + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Term) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.ID))
+	o = msgp.AppendUint64(o, uint64(z.BaseVersion))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Term) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = TermID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BaseVersion")
+				return
+			}
+			z.BaseVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Term) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TermID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TermID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = TermID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TermID) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 

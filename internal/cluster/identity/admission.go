@@ -106,9 +106,9 @@ func waitForNextPoll(runtime sched.Runtime, interval time.Duration, nodeCount in
 // pollResult groups the names of the polled nodes by their answers.
 type pollResult struct {
 	joined, empty, silent []string
-	// creations and versions are parallel to joined.
+	// creations and positions are parallel to joined.
 	creations []clustermap.CreationID
-	versions  []clustermap.Version
+	positions []clustermap.Position
 }
 
 func pollNodes(endpoint rpc.Endpoint, peers []rpc.Peer) (result pollResult) {
@@ -123,7 +123,7 @@ func pollNodes(endpoint rpc.Endpoint, peers []rpc.Peer) (result pollResult) {
 			result.silent = append(result.silent, name)
 		case reply.Joined:
 			result.joined, result.creations = append(result.joined, name), append(result.creations, reply.CreationID)
-			result.versions = append(result.versions, reply.MapVersion)
+			result.positions = append(result.positions, reply.Position)
 		default:
 			result.empty = append(result.empty, name)
 		}

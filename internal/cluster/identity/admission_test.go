@@ -163,6 +163,7 @@ func TestMetadataServerWaitsForBackendThatCoversStorage(t *testing.T) {
 		check := &identity.RollbackCheck{
 			Endpoint: process.GetEndpoint(), StorageServers: listPeers(storage, nil),
 			ReadProposedVersion: func() (clustermap.Version, error) { return proposed, nil },
+			LoadMap:             func() (*clustermap.Map, error) { return &clustermap.Map{Version: 9}, nil },
 			ReportDelay:         func(reason error) { result = reason.Error() },
 		}
 		process.Go(func() { result = fmt.Sprint("returned ", check.Wait(t.Context())) })

@@ -17,6 +17,20 @@ type Disk struct {
 	Registered bool `json:"registered"`
 	// MapVersion is that of a recent map which a storage server has read. It exposes a rollback of this disk, or of the backend.
 	MapVersion clustermap.Version `json:"map_version,omitempty"`
+	// TermID, NextVolumeID and NextBucketID complete the position of that map (R32). They are 0 on a disk of format 3 or earlier.
+	TermID       clustermap.TermID   `json:"term_id,string,omitempty"`
+	NextVolumeID clustermap.VolumeID `json:"next_volume_id,omitempty"`
+	NextBucketID clustermap.BucketID `json:"next_bucket_id,omitempty"`
+}
+
+// GetPosition returns the position that d records.
+func (d *Disk) GetPosition() clustermap.Position {
+	return clustermap.Position{Version: d.MapVersion, TermID: d.TermID, NextVolumeID: d.NextVolumeID, NextBucketID: d.NextBucketID}
+}
+
+// SetPosition replaces the position that d records.
+func (d *Disk) SetPosition(position clustermap.Position) {
+	d.MapVersion, d.TermID, d.NextVolumeID, d.NextBucketID = position.Version, position.TermID, position.NextVolumeID, position.NextBucketID
 }
 
 // Store keeps a Disk on the disk that it describes. It is safe for concurrent use.

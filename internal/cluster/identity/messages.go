@@ -7,7 +7,6 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:replace clustermap.CreationID with:uint64
-//msgp:replace clustermap.Version with:uint64
 
 var (
 	getMembership = rpc.NewMethod[rpc.Empty, membership]("identity.get_membership", rpc.LaneInteractive)
@@ -18,22 +17,27 @@ var (
 // membership states whether a node holds state of some creation: on its disk, or as a map in its memory.
 type membership struct {
 	Joined bool
-	// CreationID and MapVersion are set only by a node with a disk.
+	// CreationID is set only by a node with a disk.
 	CreationID clustermap.CreationID
-	MapVersion clustermap.Version
+	// Position is that of the map in memory, or the one that a storage disk records.
+	Position clustermap.Position
 }
 
 // ServeDisk reports the creation of store's disk to starting backend servers.
 func ServeDisk(endpoint rpc.Endpoint, store Store) {
 	getMembership.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*membership, error)) {
 		disk := store.GetDisk()
-		respond(&membership{Joined: disk.Joined, CreationID: disk.CreationID, MapVersion: disk.MapVersion}, nil)
+		respond(&membership{Joined: disk.Joined, CreationID: disk.CreationID, Position: disk.GetPosition()}, nil)
 	})
 }
 
 // ServeWatcher is ServeDisk for a node without a disk, which would apply its map to a new creation.
 func ServeWatcher(endpoint rpc.Endpoint, watcher clustermap.Watcher) {
 	getMembership.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*membership, error)) {
-		respond(&membership{Joined: watcher.GetMap() != nil}, nil)
+		reply := new(membership)
+		if current := watcher.GetMap(); current != nil {
+			reply.Joined, reply.Position = true, current.GetPosition()
+		}
+		respond(reply, nil)
 	})
 }

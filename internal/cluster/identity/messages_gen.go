@@ -9,7 +9,7 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z membership) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
 	// string "Joined"
@@ -18,9 +18,13 @@ func (z membership) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CreationID"
 	o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.CreationID))
-	// string "MapVersion"
-	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.MapVersion))
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
 	return
 }
 
@@ -58,15 +62,11 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.CreationID = clustermap.CreationID(zb0002)
 			}
-		case "MapVersion":
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "MapVersion")
-					return
-				}
-				z.MapVersion = clustermap.Version(zb0003)
+		case "Position":
+			bts, err = z.Position.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -81,7 +81,7 @@ func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z membership) Msgsize() (s int) {
-	s = 1 + 7 + msgp.BoolSize + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size
+func (z *membership) Msgsize() (s int) {
+	s = 1 + 7 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + z.Position.Msgsize()
 	return
 }

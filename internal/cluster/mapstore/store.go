@@ -112,7 +112,7 @@ func readRecord(store backend.Backend, key string) (clustermap.Deltas, error) {
 	if err := readValue(store, key, &record); err != nil {
 		return nil, err
 	}
-	if len(record) == 0 || record[0].Version == 0 || !strings.HasSuffix(key, backend.EncodeDescending(uint64(record[0].Version)+uint64(len(record))-1)) {
+	if len(record) == 0 || record[0].GetBaseVersion() >= record[0].Version || !strings.HasSuffix(key, backend.EncodeDescending(uint64(record[len(record)-1].Version))) {
 		return nil, fmt.Errorf("the %d deltas in key=%q do not end at its version", len(record), key)
 	}
 	return record, nil
@@ -147,10 +147,11 @@ func resolveRecord(runtime sched.Runtime, store backend.Backend, known *clusterm
 				return nil
 			}
 			snapshot := new(clustermap.Map)
-			err := readValue(store, key, snapshot)
-			if err == nil {
-				known = snapshot
+			if err := readValue(store, key, snapshot); err != nil {
+				return err
 			}
+			err := snapshot.CheckIncludes(known.GetPosition())
+			known = snapshot
 			return err
 		})
 		if err != nil {
@@ -158,7 +159,7 @@ func resolveRecord(runtime sched.Runtime, store backend.Backend, known *clusterm
 		}
 	}
 	records := []clustermap.Deltas{record}
-	for base := record[0].Version - 1; base > known.Version; {
+	for base := record[0].GetBaseVersion(); base > known.Version; {
 		// The versions below base are read at once, although the chain skips those that were never published.
 		highest, count := base, min(int(base-known.Version), readConcurrency)
 		parents, errs := make([]clustermap.Deltas, count), make([]error, count)
@@ -170,7 +171,7 @@ func resolveRecord(runtime sched.Runtime, store backend.Backend, known *clusterm
 			if errs[index] != nil {
 				return nil, errs[index]
 			}
-			records, base = append(records, parents[index]), parents[index][0].Version-1
+			records, base = append(records, parents[index]), parents[index][0].GetBaseVersion()
 		}
 	}
 	slices.Reverse(records)
@@ -178,7 +179,7 @@ func resolveRecord(runtime sched.Runtime, store backend.Backend, known *clusterm
 }
 
 // LoadMap returns a map at least as new as every map that was published before the call, reading only what known lacks.
-// known may be nil. It returns ErrNoMap if there is none.
+// known may be nil. It returns ErrNoMap if there is none, and clustermap.ErrOtherHistory if the backend has a map that contradicts known (R32).
 func LoadMap(runtime sched.Runtime, store backend.Backend, known *clustermap.Map) (loaded *clustermap.Map, err error) {
 	if known == nil {
 		known = new(clustermap.Map)
@@ -197,19 +198,24 @@ func loadNewestMap(runtime sched.Runtime, store backend.Backend, known *clusterm
 	switch {
 	case err != nil:
 		return nil, err
-	case record != nil:
+	case record != nil && record[len(record)-1].Version > known.Version:
 		return resolveRecord(runtime, store, known, record)
+	case record != nil:
+		// A lower version proves nothing, since the put of known may be in progress. Another term at that version does.
+		if err := known.CheckIncludes(record[len(record)-1].GetPosition()); err != nil {
+			return nil, err
+		}
 	case known.Version == 0:
 		return nil, ErrNoMap
 	}
 	return known, nil
 }
 
-// readNewestRecord returns the record of the newest published map, or nil if that is not above knownVersion.
+// readNewestRecord returns the record of the newest published map, or nil if there is none or it has knownVersion.
 func readNewestRecord(store backend.Backend, knownVersion clustermap.Version) (record clustermap.Deltas, err error) {
 	isSkipping, version := false, clustermap.Version(0)
 	key, err := findPresentKey(store, mapPrefix, "", func(key string) (err error) {
-		if version, err = parseVersion(strings.TrimPrefix(key, mapPrefix)); err != nil || version <= knownVersion {
+		if version, err = parseVersion(strings.TrimPrefix(key, mapPrefix)); err != nil || version == knownVersion {
 			return err
 		}
 		record, err = readRecord(store, key)

@@ -2,6 +2,7 @@ package mapstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -30,6 +31,8 @@ type Options struct {
 	StartupInterval time.Duration
 	// MaxStaleness is the time since the last successful read after which a failed read makes CheckFreshness fail.
 	MaxStaleness time.Duration
+	// Exit, if set, is called with clustermap.ErrOtherHistory once the backend has a map that contradicts the known one (R32). It does not block.
+	Exit func(reason error)
 }
 
 // GetDefaultOptions returns the default Options.
@@ -130,6 +133,9 @@ func (w *Watcher) readNewestMap() {
 	w.mutex.Unlock()
 	known, startedAt := w.GetMap(), w.runtime.Now()
 	loaded, err := LoadMap(w.runtime, w.store, known)
+	if errors.Is(err, clustermap.ErrOtherHistory) && w.options.Exit != nil {
+		w.options.Exit(fmt.Errorf("%w; start this node again", err))
+	}
 	if err == nil && loaded != known {
 		w.current.Store(loaded)
 		w.mutex.Lock()

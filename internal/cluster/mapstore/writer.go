@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"tenure/internal/backend"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
@@ -93,12 +95,14 @@ func (w *Writer) adoptHighestProposal(runtime sched.Runtime) error {
 // first Commit it may be uncommitted, so nobody may act on it; its Version is 0 in a new cluster.
 func (w *Writer) GetBase() *clustermap.Map { return w.current }
 
-// Commit proposes, commits and publishes next, which is derived from GetBase.
+// Commit proposes, commits and publishes next, which is derived from GetBase. It adds the ballot's term to next (R32).
 // After an error, next may still be adopted by a later ballot.
 func (w *Writer) Commit(next *clustermap.Map) error {
-	if next.Version != w.current.Version+1 {
+	if next.Version <= w.current.Version {
 		panic(fmt.Sprintf("mapstore: version=%d does not follow base version=%d", next.Version, w.current.Version))
 	}
+	// The ballot names a random incarnation, so no other history has it.
+	next.SetTerm(clustermap.TermID(max(1, xxh3.HashString(w.ballot))), w.current.Version)
 	record := slices.Concat(w.unpublished, clustermap.Deltas{clustermap.ComputeDelta(w.current, next)})
 	value, err := prepareValue(w.store, next.Version, record, new(clustermap.Deltas))
 	if err != nil {
@@ -167,4 +171,17 @@ func ReadProposedVersion(store backend.Backend) (clustermap.Version, error) {
 		return 0, err
 	}
 	return parseVersion(path.Base(proposal))
+}
+
+// CommitLoss wins an election under a random candidate ID, and commits the map that gives up the histories abandoned (R32).
+func CommitLoss(runtime sched.Runtime, store backend.Backend, abandoned []clustermap.Position) error {
+	writer, err := Elect(runtime, store, clustermap.IncarnationID(max(1, runtime.Random())), nil)
+	if err != nil {
+		return err
+	} else if writer.GetBase().Version == 0 {
+		return ErrNoMap
+	}
+	draft := clustermap.NewDraft(writer.GetBase())
+	draft.AcceptLoss(abandoned)
+	return writer.Commit(&draft.Map)
 }

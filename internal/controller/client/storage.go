@@ -11,7 +11,7 @@ import (
 	"tenure/internal/controller/controllerrpc"
 )
 
-// versionRecordInterval is the number of maps between two writes of identity.Disk.MapVersion: about 10 s in an idle cluster.
+// versionRecordInterval is the number of maps after which a disk records its position, even if no term, volume or bucket is new: about 10 s in an idle cluster.
 const versionRecordInterval = 5
 
 // ErrSuperseded means that another process has taken this storage server's name.
@@ -35,6 +35,8 @@ type StorageRegistration struct {
 	// wasListed is set once a map has listed the process. It never claims the name from another process afterwards.
 	wasListed atomic.Bool
 	lastError atomic.Pointer[error]
+	// mayTakeNewID is from the controller's latest reply. Only the heartbeats use it.
+	mayTakeNewID bool
 }
 
 // StartStorageRegistration claims the name of process, and sends heartbeats until ctx is canceled.
@@ -43,6 +45,7 @@ func (c *Client) StartStorageRegistration(ctx context.Context, process StoragePr
 	c.watcher.Subscribe(func() { r.observeMap(c.watcher.GetMap()) })
 	c.startHeartbeats(ctx, heartbeatSource{
 		getInterval: controllerrpc.GetStorageHeartbeatInterval, buildRequest: r.buildRequest,
+		receiveReply: func(reply *controllerrpc.Reply) { r.mayTakeNewID = reply.MayTakeNewDiskID },
 		exit: func(reason error) {
 			// A delayed attempt may have registered the process since the rejected one was decided.
 			if latest, err := c.watcher.Refresh(); err == nil && !r.isListed(latest) {
@@ -80,16 +83,21 @@ func (r *StorageRegistration) observeMap(current *clustermap.Map) {
 	}
 }
 
-// updateDisk gives an empty or rolled-back disk a new ID, to which no volume is assigned (R23), and records the map's version (R24).
-func (r *StorageRegistration) updateDisk(current *clustermap.Map) error {
-	store, listed, wasListed := r.process.Disk, current.FindStorageServer(r.process.Node.Name), r.wasListed.Load()
-	disk := store.GetDisk()
-	if disk.Joined && disk.CreationID != current.CreationID {
-		return nil // The controller rejects the disk, which stays unchanged.
-	}
-	isRolledBack := listed != nil && listed.BootID != r.process.BootID && listed.DiskID == disk.ID &&
+// isRolledBack reports whether the disk is older than its last registration, and has not taken a new ID yet.
+func (r *StorageRegistration) isRolledBack(current *clustermap.Map) bool {
+	listed, disk := current.FindStorageServer(r.process.Node.Name), r.process.Disk.GetDisk()
+	return listed != nil && listed.BootID != r.process.BootID && listed.DiskID == disk.ID && !r.wasListed.Load() &&
 		r.initialDisk.Joined && r.initialDisk.ID == disk.ID && r.initialDisk.MapVersion < listed.DiskVersion
-	if !disk.Joined || isRolledBack && !wasListed {
+}
+
+// updateDisk gives an empty or rolled-back disk a new ID, to which no volume is assigned (R23), and records the map's position (R24, R32).
+func (r *StorageRegistration) updateDisk(current *clustermap.Map) error {
+	store, isRolledBack, wasListed := r.process.Disk, r.isRolledBack(current), r.wasListed.Load()
+	disk := store.GetDisk()
+	if disk.Joined && (disk.CreationID != current.CreationID || !current.AdmitsDisk(disk.GetPosition())) || isRolledBack && !r.mayTakeNewID {
+		return nil // The disk stays unchanged while the controller refuses it.
+	}
+	if !disk.Joined || isRolledBack {
 		if err := identity.Join(store, current.CreationID, r.random()); err != nil {
 			return err
 		}
@@ -97,10 +105,9 @@ func (r *StorageRegistration) updateDisk(current *clustermap.Map) error {
 	}
 	next := disk
 	next.Registered = disk.Registered || wasListed
-	// Only a registration lowers the version: on a rolled-back backend, it shows that an operator has accepted the loss.
-	if !wasListed && current.Version > disk.MapVersion && disk.MapVersion <= r.initialDisk.MapVersion ||
-		wasListed && (current.Version < disk.MapVersion || current.Version >= disk.MapVersion+versionRecordInterval) {
-		next.MapVersion = current.Version
+	hasNewIDs := current.GetPosition().TermID != disk.TermID || current.NextVolumeID != disk.NextVolumeID || current.NextBucketID != disk.NextBucketID
+	if !wasListed && disk.MapVersion <= r.initialDisk.MapVersion || wasListed && (hasNewIDs || current.Version >= disk.MapVersion+versionRecordInterval) {
+		next.SetPosition(current.GetPosition())
 	}
 	if next != disk {
 		_ = store.SaveDisk(next) // A full or failing disk must still register. The next heartbeat tries again.
@@ -115,7 +122,10 @@ func (r *StorageRegistration) buildRequest(current *clustermap.Map) (controllerr
 	disk := r.process.Disk.GetDisk()
 	claim := &controllerrpc.StorageRegistration{
 		Node: r.process.Node, CreationID: disk.CreationID, DiskID: disk.ID, DiskVersion: min(disk.MapVersion, current.Version), WasRegistered: disk.Registered,
-		BootID: r.process.BootID, PreviousBootID: r.process.BootID,
+		BootID: r.process.BootID, PreviousBootID: r.process.BootID, DiskPosition: disk.GetPosition(), IsRolledBack: r.isRolledBack(current),
+	}
+	if claim.IsRolledBack {
+		claim.DiskID, claim.WasRegistered = clustermap.NoDisk, false // The claim is judged as that of the new disk.
 	}
 	if listed := current.FindStorageServer(claim.Node.Name); listed != nil && !r.wasListed.Load() {
 		claim.PreviousBootID = listed.BootID

@@ -40,6 +40,8 @@ type Request struct {
 	Storage *StorageRegistration `msg:",omitempty"`
 	Change  *Change              `msg:",omitempty"`
 	Status  bool                 `msg:",omitempty"`
+	// Controller, unless it is 0, is the only incarnation that may execute the request. No other history has it (R32).
+	Controller clustermap.IncarnationID `msg:",omitempty"`
 }
 
 // Reply answers a Request.
@@ -51,6 +53,8 @@ type Reply struct {
 	Status  *Status `msg:",omitempty"`
 	// PingTargets answers a GatewayHeartbeat with the members whose latency the gateway measures.
 	PingTargets []clustermap.IncarnationID `msg:",omitempty"`
+	// MayTakeNewDiskID grants a StorageRegistration with IsRolledBack.
+	MayTakeNewDiskID bool `msg:",omitempty"`
 }
 
 // MemberReport joins an incarnation, and reports its opened and released shards.

@@ -1607,8 +1607,8 @@ func (z *ProbeReply) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Refusal == "" {
 		zb0001Len--
@@ -1621,6 +1621,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PingTargets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.MayTakeNewDiskID == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1655,6 +1659,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0001 := range z.PingTargets {
 				o = msgp.AppendUint64(o, uint64(z.PingTargets[za0001]))
 			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "MayTakeNewDiskID"
+			o = append(o, 0xb0, 0x4d, 0x61, 0x79, 0x54, 0x61, 0x6b, 0x65, 0x4e, 0x65, 0x77, 0x44, 0x69, 0x73, 0x6b, 0x49, 0x44)
+			o = msgp.AppendBool(o, z.MayTakeNewDiskID)
 		}
 	}
 	return
@@ -1738,6 +1747,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.PingTargets[za0001] = clustermap.IncarnationID(zb0004)
 				}
 			}
+		case "MayTakeNewDiskID":
+			z.MayTakeNewDiskID, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayTakeNewDiskID")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1758,7 +1773,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Status.Msgsize()
 	}
-	s += 12 + msgp.ArrayHeaderSize + (len(z.PingTargets) * (msgp.Uint64Size))
+	s += 12 + msgp.ArrayHeaderSize + (len(z.PingTargets) * (msgp.Uint64Size)) + 17 + msgp.BoolSize
 	return
 }
 
@@ -1766,8 +1781,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -1788,6 +1803,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Status == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Controller == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1863,6 +1882,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Status"
 			o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x75, 0x73)
 			o = msgp.AppendBool(o, z.Status)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Controller"
+			o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
+			o = msgp.AppendUint64(o, uint64(z.Controller))
 		}
 	}
 	return
@@ -1995,6 +2019,16 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Status")
 				return
 			}
+		case "Controller":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Controller")
+					return
+				}
+				z.Controller = clustermap.IncarnationID(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2033,7 +2067,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Change.Msgsize()
 	}
-	s += 7 + msgp.BoolSize
+	s += 7 + msgp.BoolSize + 11 + msgp.Uint64Size
 	return
 }
 

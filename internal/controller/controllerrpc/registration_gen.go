@@ -76,9 +76,9 @@ func (z *Refusal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageRegistration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 9
 	// string "Node"
-	o = append(o, 0x87, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = append(o, 0x89, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -102,6 +102,16 @@ func (z *StorageRegistration) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "WasRegistered"
 	o = append(o, 0xad, 0x57, 0x61, 0x73, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.WasRegistered)
+	// string "DiskPosition"
+	o = append(o, 0xac, 0x44, 0x69, 0x73, 0x6b, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.DiskPosition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "DiskPosition")
+		return
+	}
+	// string "IsRolledBack"
+	o = append(o, 0xac, 0x49, 0x73, 0x52, 0x6f, 0x6c, 0x6c, 0x65, 0x64, 0x42, 0x61, 0x63, 0x6b)
+	o = msgp.AppendBool(o, z.IsRolledBack)
 	return
 }
 
@@ -185,6 +195,18 @@ func (z *StorageRegistration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WasRegistered")
 				return
 			}
+		case "DiskPosition":
+			bts, err = z.DiskPosition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskPosition")
+				return
+			}
+		case "IsRolledBack":
+			z.IsRolledBack, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRolledBack")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -199,6 +221,6 @@ func (z *StorageRegistration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageRegistration) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 15 + msgp.Uint64Size + 14 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 11 + msgp.Uint64Size + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 15 + msgp.Uint64Size + 14 + msgp.BoolSize + 13 + z.DiskPosition.Msgsize() + 13 + msgp.BoolSize
 	return
 }

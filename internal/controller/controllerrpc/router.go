@@ -35,6 +35,7 @@ func (r *Router) Call(request Request, timeout time.Duration) (*Reply, error) {
 		r.watcher.RequestRefresh()
 		return nil, fmt.Errorf("%w: no controller is elected", ErrNotController)
 	}
+	request.Controller = current.Controller
 	reply, err := r.callController(current.FindMember(current.Controller), &request, timeout)
 	isRefusal := errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrRejected) || errors.Is(err, ErrDeferred) || errors.Is(err, object.ErrUnavailable)
 	if err != nil && !isRefusal || err == nil && reply.MapVersion > r.watcher.GetMap().Version {

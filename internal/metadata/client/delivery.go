@@ -174,7 +174,7 @@ func (d *delivery) sendAttempt(current *clustermap.Map, owner *clustermap.Member
 	if request.Write == nil && request.Lookup == nil {
 		method = method.WithLane(rpc.LaneData)
 	}
-	request.MapVersion, request.Timeout = current.Version, min(d.deadline-now, pageTimeout)
+	request.Owner, request.MapVersion, request.Timeout = owner.Incarnation, current.Version, min(d.deadline-now, pageTimeout)
 	call := method.Start(endpoint, owner.GetPeer(), d.deadline-now, request, d.signal)
 	d.attempts, d.failure, d.failedOwner = append(d.attempts, attempt{call: call, owner: owner.Incarnation, sentAt: now}), errNoReply, 0
 	return maxCheckInterval, nil

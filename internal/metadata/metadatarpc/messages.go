@@ -37,6 +37,8 @@ type Request struct {
 	Timeout time.Duration
 	// Authorization is checked against the owner's map (R30).
 	Authorization clustermap.Authorization
+	// Owner, unless it is 0, is the only incarnation that may execute the request. No other history has it (R32).
+	Owner clustermap.IncarnationID
 	// Deadline is set by the receiver's transport.
 	rpc.Deadline `msg:"-"`
 	// Client, if set, lets the sender stop resending. It is not transmitted.

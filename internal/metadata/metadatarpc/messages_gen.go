@@ -1077,8 +1077,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	o = msgp.AppendUint32(o, uint32(z.Bucket))
 	o = msgp.AppendString(o, z.Key)
@@ -1135,6 +1135,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Authorization")
 		return
 	}
+	o = msgp.AppendUint64(o, uint64(z.Owner))
 	return
 }
 
@@ -1425,6 +1426,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+			z.Owner = clustermap.IncarnationID(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1465,7 +1478,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.BytesPrefixSize + len(z.Scan.Cursor) + msgp.IntSize
 	}
-	s += msgp.DurationSize + z.Authorization.Msgsize()
+	s += msgp.DurationSize + z.Authorization.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -43,6 +43,8 @@ type Identity struct {
 	Layout string `json:"layout,omitempty"`
 	// Disk is not compared with the expected value: the cluster verifies it.
 	Disk identity.Disk `json:"disk,omitzero"`
+	// Checksum is the CRC-32C of the compact encoding without it. Files before checksumFormatVersion have none.
+	Checksum string `json:"checksum,omitempty"`
 }
 
 // Directory is a locked data directory.
@@ -92,8 +94,8 @@ func (d *Directory) verifyIdentity(path string, expected Identity) error {
 	switch err := json.Unmarshal(encoded, &found); {
 	case found.FormatVersion > FormatVersion:
 		return fmt.Errorf("%w: found version %d, and this program supports up to %d; run the newer release", ErrNewerFormat, found.FormatVersion, FormatVersion)
-	case err != nil || found.FormatVersion < 1:
-		return fmt.Errorf("%s is corrupt; restore it, or empty the directory so that the node copies its data from its peers", identityFileName)
+	case err != nil || found.FormatVersion < 1 || !found.hasValidChecksum():
+		return fmt.Errorf("%s is corrupt; restore it, or set the directory aside and start on an empty one, so that the node copies its data from its peers", identityFileName)
 	case found.ClusterID != expected.ClusterID || found.Node != expected.Node || found.Role != expected.Role:
 		return fmt.Errorf("%w: it belongs to %s node %q of cluster %q, not to %s node %q of cluster %q; correct data_dir or --name",
 			ErrForeign, found.Role, found.Node, found.ClusterID, expected.Role, expected.Node, expected.ClusterID)
@@ -104,7 +106,7 @@ func (d *Directory) verifyIdentity(path string, expected Identity) error {
 	if expected.Disk, err = d.migrateDisk(found); err != nil {
 		return err
 	}
-	if expected != found {
+	if expected.Checksum = expected.computeChecksum(); expected != found {
 		// The role's files of every earlier format are readable. The new version excludes the releases that cannot read what follows.
 		return d.saveIdentity(expected)
 	}

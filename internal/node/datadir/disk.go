@@ -20,6 +20,7 @@ func (d *Directory) SaveDisk(disk identity.Disk) error {
 }
 
 func (d *Directory) saveIdentity(next Identity) error {
+	next.Checksum = next.computeChecksum()
 	if err := WriteJSON(d.identityPath, next); err != nil {
 		return err
 	}

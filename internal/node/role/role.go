@@ -35,7 +35,7 @@ type Environment struct {
 	Backend  backend.Backend
 	Node     clustermap.Node
 	Logger   *slog.Logger
-	// Exit ends a process that has lost its name, or was refused it (R23). It does not block.
+	// Exit ends a process that has lost its name, or was refused it (R23), or whose history was abandoned (R32). It does not block.
 	Exit func(reason error)
 	// BackendHints and GetBusyTime are used by a metadata server. See controller.Dependencies for the second.
 	BackendHints backend.Hints
@@ -88,12 +88,17 @@ type Follower struct {
 
 // StartFollower starts a Follower that runs until ctx is canceled.
 func StartFollower(ctx context.Context, environment Environment, options Options) Follower {
-	return newFollower(environment, mapstore.NewWatcher(ctx, environment.Endpoint.Runtime, environment.Backend, options.Watcher, environment.Logger), options)
+	return newFollower(environment, mapstore.NewWatcher(ctx, environment.Endpoint.Runtime, environment.Backend, getWatcherOptions(environment, options), environment.Logger), options)
+}
+
+func getWatcherOptions(environment Environment, options Options) mapstore.Options {
+	options.Watcher.Exit = environment.Exit
+	return options.Watcher
 }
 
 // startRelayingFollower is StartFollower for a role that can work while only the metadata servers reach the backend.
 func startRelayingFollower(ctx context.Context, environment Environment, options Options) Follower {
-	return newFollower(environment, mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, options.Watcher, environment.Logger), options)
+	return newFollower(environment, mapstore.NewRelayingWatcher(ctx, environment.Endpoint, environment.Backend, getWatcherOptions(environment, options), environment.Logger), options)
 }
 
 func newFollower(environment Environment, watcher *mapstore.Watcher, options Options) Follower {

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,9 @@ func (c *Cluster) GetAdminClient() *admin.Client {
 	})
 	return c.adminClient
 }
+
+// ResetAdminClient makes GetAdminClient connect again. A client that has read a map never follows another history (R32).
+func (c *Cluster) ResetAdminClient() { c.connectOnce = sync.Once{} }
 
 // WaitForHealth returns the status once it lists no problem other than recent refusals and stalls.
 func (c *Cluster) WaitForHealth() *admin.Status {

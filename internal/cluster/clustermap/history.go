@@ -1,0 +1,98 @@
+package clustermap
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	// maxTermCount limits Map.Terms.
+	maxTermCount = 1024
+	// lossMargin is how many versions and IDs AcceptLoss skips beyond the highest known ones. It covers
+	// what the abandoned history used after its disks last recorded a position, and the disks that are offline.
+	lossMargin = 1 << 20
+)
+
+// ErrOtherHistory means that neither of two maps precedes the other, so the backend was rolled back between them (R32).
+var ErrOtherHistory = errors.New("the cluster was restored or rolled back, and has continued in another history")
+
+// GetPosition returns the position of m.
+func (m *Map) GetPosition() Position {
+	return Position{Version: m.Version, TermID: m.getTermID(), NextVolumeID: m.NextVolumeID, NextBucketID: m.NextBucketID}
+}
+
+func (m *Map) getTermID() TermID {
+	if len(m.Terms) == 0 {
+		return 0
+	}
+	return m.Terms[len(m.Terms)-1].ID
+}
+
+// Includes reports whether position is that of m, or of a map from which m derives (R32).
+// A position from before the oldest of maxTermCount terms cannot be verified, and counts as included.
+func (m *Map) Includes(position Position) bool {
+	if position.Version > m.Version {
+		return false
+	}
+	laterIndex, _ := slices.BinarySearchFunc(m.Terms, position.Version, func(term Term, version Version) int { return cmp.Compare(term.BaseVersion, version) })
+	if laterIndex == 0 {
+		return position.TermID == 0 || len(m.Terms) == maxTermCount
+	}
+	return m.Terms[laterIndex-1].ID == position.TermID
+}
+
+// CheckIncludes returns ErrOtherHistory unless m includes position.
+func (m *Map) CheckIncludes(position Position) error {
+	if !m.Includes(position) {
+		return fmt.Errorf("%w: map version %d of term %016x does not derive from version %d of term %016x", ErrOtherHistory, m.Version, m.getTermID(), position.Version, position.TermID)
+	}
+	return nil
+}
+
+// AdmitsDisk reports whether a storage disk that has recorded position may act on m (R32).
+func (m *Map) AdmitsDisk(position Position) bool {
+	return m.Includes(position) || position.Version < m.LossAcceptedAt
+}
+
+// SetTerm records that the term id derives m from the map at baseVersion. m must not be published yet.
+func (m *Map) SetTerm(id TermID, baseVersion Version) {
+	if id != m.getTermID() {
+		m.Terms = slices.Concat(m.Terms[max(0, len(m.Terms)+1-maxTermCount):], []Term{{ID: id, BaseVersion: baseVersion}})
+	}
+}
+
+// AcceptLoss gives up the histories that have reached the positions abandoned, and reuses none of their versions and IDs (R32).
+// Every volume counts as changed, so a server to which such a history has moved a replica hands it back.
+func (d *Draft) AcceptLoss(abandoned []Position) {
+	for _, position := range abandoned {
+		d.Version = max(d.Version, position.Version)
+		d.NextVolumeID, d.NextBucketID = max(d.NextVolumeID, position.NextVolumeID), max(d.NextBucketID, position.NextBucketID)
+	}
+	d.Version, d.NextVolumeID, d.NextBucketID = d.Version+lossMargin, d.NextVolumeID+lossMargin, d.NextBucketID+lossMargin
+	d.LossAcceptedAt, d.Controller = d.Version, 0
+	for _, volume := range d.base.Volumes {
+		d.DiscardCopies(volume.ID)
+	}
+}
+
+// GetBaseVersion returns the version of the map to which d applies.
+func (d *Delta) GetBaseVersion() Version { return d.Version - 1 - d.SkippedVersionCount }
+
+// GetPosition returns the position of the map that results from d.
+func (d *Delta) GetPosition() Position {
+	return Position{Version: d.Version, TermID: d.TermID, NextVolumeID: d.NextVolumeID, NextBucketID: d.NextBucketID}
+}
+
+// checkBase returns nil if delta, whose version is above m's, was computed from m.
+func (m *Map) checkBase(delta *Delta) error {
+	switch base := delta.GetBaseVersion(); {
+	case base > m.Version:
+		return fmt.Errorf("delta version=%d does not follow map version=%d", delta.Version, m.Version)
+	case base < m.Version || delta.BaseTermID != m.getTermID():
+		return fmt.Errorf("%w: map version %d derives from version %d of term %016x, and this process has version %d of term %016x",
+			ErrOtherHistory, delta.Version, base, delta.BaseTermID, m.Version, m.getTermID())
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package controller_test
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
+	"tenure/internal/cluster/mapstore"
+	"tenure/internal/controller/client"
+	"tenure/internal/gateway"
+	"tenure/internal/object"
+	"tenure/internal/storage/extent"
+	"tenure/internal/storage/record"
+	"tenure/internal/storage/storagetest"
+)
+
+// listStoredAddresses returns the addresses of the written objects that the disk of the server name holds.
+func (c *cluster) listStoredAddresses(name string) (addresses []record.Address) {
+	for _, key := range c.written {
+		if address := c.getAddress(key); c.devices[name].HasRecord(address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+func (c *cluster) isRegistered(name string) bool {
+	return findStorageStatus(c.getStatus(), name).Reachable
+}
+
+func (c *cluster) removeAllVolumes() {
+	_, err := c.metadata[c.findMember(true)].Submit(func(draft *clustermap.Draft) {
+		for _, volume := range slices.Clone(draft.Volumes) {
+			draft.SealVolume(volume.ID)
+			draft.CondemnVolume(volume.ID)
+			draft.RemoveVolumes(volume.ID)
+		}
+	})
+	require.NoError(c.t, err)
+}
+
+// The map lists none of the volumes on the old disks, as after a deletion that a restore is to undo.
+func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		rolledBack []string
+		hosts      map[string]string
+		mayJoin    bool
+	}{
+		"one":             {rolledBack: []string{"storage-0"}, mayJoin: true},
+		"two of one host": {rolledBack: []string{"storage-0", "storage-1"}, hosts: map[string]string{"storage-1": "storage-0"}, mayJoin: true},
+		"two":             {rolledBack: []string{"storage-0", "storage-1"}},
+		"all":             {rolledBack: []string{"storage-0", "storage-1", "storage-2", "storage-3"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runEmptyCluster(t, 1, func(c *cluster) {
+				c.hosts = test.hosts
+				c.startProcesses(shape{metadataCount: 1, storageCount: 4, gatewayCount: 1})
+				c.waitUntilBalanced(2*time.Second, 1)
+				require.NoError(t, c.getClient().CreateBucket(object.Caller{}, bucketName))
+				c.writeObjects(40)
+				snapshots, addresses := map[string]storagetest.Snapshot{}, map[string][]record.Address{}
+				for _, name := range test.rolledBack {
+					c.storage[name].Crash()
+					snapshots[name], addresses[name] = c.devices[name].TakeSnapshot(), c.listStoredAddresses(name)
+				}
+				c.Sleep(3 * time.Second)
+				for _, name := range test.rolledBack {
+					c.startStorage(name)
+				}
+				c.Sleep(3 * time.Second)
+				for _, name := range test.rolledBack {
+					c.storage[name].Crash()
+					c.devices[name].RollBack(snapshots[name])
+				}
+				c.Sleep(2 * time.Second)
+				c.removeAllVolumes()
+				for _, name := range test.rolledBack {
+					restored := c.devices[name].GetDisk()
+					c.startStorage(name)
+					c.Sleep(4 * c.options.RepairDelay)
+					require.Equal(t, test.mayJoin, c.isRegistered(name), name)
+					require.Equal(t, test.mayJoin, c.devices[name].GetDisk() != restored, name)
+				}
+				for _, name := range test.rolledBack {
+					require.NotEmpty(t, addresses[name])
+					require.Equal(t, !test.mayJoin, slices.ContainsFunc(addresses[name], c.devices[name].HasRecord), name)
+				}
+			})
+		})
+	}
+}
+
+func TestDiskOfAnotherHistoryWaitsUnchangedUntilTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	// The first disk is ahead of the map throughout, and the map overtakes the second.
+	for _, versionLead := range []clustermap.Version{1000, 2} {
+		runCluster(t, shape{metadataCount: 1, storageCount: 3, gatewayCount: 1}, func(c *cluster) {
+			c.writeObjects(20)
+			const name = "storage-0"
+			addresses, disk := c.listStoredAddresses(name), c.devices[name].GetDisk()
+			c.storage[name].Crash()
+			disk.MapVersion, disk.TermID, disk.NextVolumeID = c.getMap().Version+versionLead, disk.TermID+1, 1<<30
+			require.NoError(t, c.devices[name].SaveDisk(disk))
+			c.removeAllVolumes()
+			c.startStorage(name)
+			c.Sleep(4 * c.options.RepairDelay)
+			require.Contains(t, c.getStatus().Refusals[0].Reason, "another history")
+			require.Equal(t, disk, c.devices[name].GetDisk())
+			require.True(t, slices.ContainsFunc(addresses, c.devices[name].HasRecord))
+
+			require.NoError(t, mapstore.CommitLoss(c.observer, c.backend.Connect(c.observer), []clustermap.Position{disk.GetPosition()}))
+			c.Sleep(5 * time.Second)
+			require.True(t, c.isRegistered(name))
+			require.False(t, slices.ContainsFunc(addresses, c.devices[name].HasRecord))
+			c.written = nil
+			c.removeAllVolumes()
+			c.Sleep(2 * time.Second)
+			c.writeObjects(1)
+			require.GreaterOrEqual(t, c.getMap().Volumes[0].ID, disk.NextVolumeID)
+		})
+	}
+}
+
+// A gateway that has not read the backend since a restore has the addresses of the present servers, and other incarnations.
+func TestRequestFromAnotherHistoryIsNotExecuted(t *testing.T) {
+	t.Parallel()
+	runCluster(t, shape{metadataCount: 1, storageCount: 2, gatewayCount: 1}, func(c *cluster) {
+		c.writeObjects(1)
+		abandoned := *c.getMap()
+		abandoned.Members, abandoned.Shards = slices.Clone(abandoned.Members), slices.Clone(abandoned.Shards)
+		abandoned.Members[0].Incarnation++
+		abandoned.Controller++
+		for index := range abandoned.Shards {
+			abandoned.Shards[index].Owner++
+		}
+		process, logger := c.StartProcess("abandoned"), slog.New(slog.DiscardHandler)
+		endpoint, watcher := process.GetEndpoint(), clustermaptest.NewWatcher(process, &abandoned)
+		caller := client.New(endpoint, watcher, client.GetDefaultOptions(), logger)
+		data := extent.NewClient(context.Background(), endpoint, watcher, extent.GetDefaultOptions(), logger)
+		store := gateway.New(gateway.Dependencies{Endpoint: endpoint, Watcher: watcher, Data: data, Buckets: caller}, gateway.GetDefaultOptions())
+		_, err := store.HeadObject(object.Name{Bucket: bucketName, Key: c.written[0]})
+		require.ErrorIs(t, err, object.ErrUnavailable)
+		require.Error(t, caller.CreateBucket(object.Caller{}, "other"))
+		require.Nil(t, c.getMap().FindBucketByName("other"))
+	})
+}
+
+func TestReplacedDiskReturnsAtAnyAddressWhileRecordsAreMissing(t *testing.T) {
+	t.Parallel()
+	for _, declaresLoss := range []bool{false, true} {
+		runLossScenarios(t, func(c *cluster, first, second string, _ func()) {
+			if declaresLoss {
+				require.NoError(c.t, c.getClient().DeclareServerLost(first))
+				require.NoError(c.t, c.getClient().DeclareServerLost(second))
+				c.Sleep(2 * c.options.RepairDelay)
+				require.NoError(c.t, c.getClient().CancelDrain(second))
+			}
+			c.storage[second].Crash()
+			c.devices[second].Wipe()
+			c.startStorage(second)
+			c.Sleep(2 * time.Second)
+			c.storage[second].Crash()
+			returned := c.newClaim(second, "elsewhere")
+			returned.WasRegistered = true
+			require.NoError(c.t, c.sendClaim(returned), "declaresLoss=%t", declaresLoss)
+		})
+	}
+}
