@@ -24,6 +24,10 @@ func init() {
 			setTest("internal/controller", rollbackTest),
 		newMutant(32, "a stored replica is opened as a new volume", "storage/table.go", " && !isStored", " && (!isStored || v.loadState == loaded)").
 			setTest("internal/storage", "TestStoredReplicaIsNeverOpenedAsANewVolume"),
+		newMutant(24, "a corrupt identity is trusted", "node/datadir/datadir.go", " || !found.hasValidChecksum()", "").
+			setTest("internal/node/datadir", "TestNoFlippedBitChangesWhatTheDiskRecords"),
+		newMutant(24, "a disk of another creation stops the metadata servers", "cluster/identity/rollback.go", "published != nil && storage.creations[index]", "false && storage.creations[index]").
+			setTest("internal/cluster/identity", "TestMetadataServerStartsUnlessItsWitnessesContradictTheBackend"),
 		newMutant(23, "the disk of a lost volume is refused", "controller/registration.go", "return volume.Lost || ", "return ").
 			setTest("internal/controller", "TestReplacedDiskReturnsAtAnyAddressWhileRecordsAreMissing"),
 	)
