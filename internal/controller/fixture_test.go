@@ -263,6 +263,8 @@ type stringBody struct {
 	content string
 }
 
+func (stringBody) GetFingerprint() uint64 { return 0 }
+
 func (b stringBody) GetDigests() ([16]byte, object.Checksum) {
 	return md5.Sum([]byte(b.content)), object.Checksum{}
 }

@@ -295,6 +295,8 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 		return reply, err
 	case request.Change != nil:
 		return t.changes.handleChange(request.Change)
+	case request.Placeholder != "":
+		return t.changes.handlePlaceholder(request.Placeholder)
 	case request.Status:
 		return &controllerrpc.Reply{MapVersion: t.getMap().Version, Status: t.buildStatus()}, nil
 	}

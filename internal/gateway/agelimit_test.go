@@ -63,9 +63,9 @@ func TestSlowPutNeverOutlastsTheHistoryOfItsBucket(t *testing.T) {
 				require.NoError(t, f.DeleteObject(newWrite("key", "", unconditional)))
 				recreateBucket("second")
 				f.requirePut(newPut("key", "later", "", unconditional))
-				// Only the gateway gets this map, so no owner takes the request for too old.
+				// The time passes only for the gateway, so no owner takes the request for too old.
 				draft := clustermap.NewDraft(f.watcher.GetMap())
-				draft.ClusterTime = draft.ClusterTime.Add(delay)
+				draft.Version, draft.ClusterTime = draft.Version-1, draft.ClusterTime.Add(delay)
 				draft.ExpireOutcomes(draft.ClusterTime.Add(-10 * time.Second))
 				draft.UpdateBucketHistories()
 				f.watcher.SetMap(&draft.Map)

@@ -19,7 +19,9 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 		return err
 	}
 	write := &metadatarpc.Write{Operation: metadatarpc.OperationRecordStatus, Stamp: caller.GetStamp(latest), Details: &metadatarpc.WriteDetails{Status: metadatarpc.StatusOK}}
-	if latest.IsRevoked(caller.Authorization, clustermap.PermitAdministrator, name, "") {
+	if caller.Denial != nil {
+		write.Operation = metadatarpc.OperationFindOutcome
+	} else if latest.IsRevoked(caller.Authorization, clustermap.PermitAdministrator, name, "") {
 		write.Details.Status = metadatarpc.StatusAccessRevoked
 	} else if latest.FindBucketByName(name) != nil {
 		write.Details.Status = metadatarpc.StatusBucketExists
@@ -29,6 +31,9 @@ func (g *Gateway) CreateBucket(caller object.Caller, name string) error {
 	reply, err := g.router.Call(latest.GetShardID(request.Bucket, name), request, g.getHoldDeadline())
 	if err != nil {
 		return err
+	}
+	if reply.Status == metadatarpc.StatusUndecided {
+		return caller.Denial
 	}
 	if err := reply.Status.GetError(); err != nil {
 		return err

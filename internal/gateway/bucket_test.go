@@ -14,6 +14,12 @@ import (
 type creationCounter struct {
 	gateway.BucketAdministrator
 	callCount int
+	fixture   *fixture
+}
+
+func (c *creationCounter) OpenPlaceholder(name string) error {
+	c.fixture.editDraft(func(draft *clustermap.Draft) { draft.OpenPlaceholder(name, true) })
+	return nil
 }
 
 func (c *creationCounter) CreateBucket(object.Caller, string) error {

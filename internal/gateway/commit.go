@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,6 +32,17 @@ type pendingWrite struct {
 	// discardCause is set if the body was not stored. See omitBody.
 	discardCause error
 	permit       flow.Permit
+	// mayBeRetry is set if the request's ID comes from its client.
+	mayBeRetry bool
+	// isBucketAbsent is set if the bucket did not exist when the write began.
+	isBucketAbsent bool
+	// denial is the Denial of the request's Caller.
+	denial error
+}
+
+// isRefused reports whether write is certain to store nothing, so that its body is read only for its fingerprint.
+func (write *pendingWrite) isRefused() bool {
+	return write.denial != nil || write.isBucketAbsent
 }
 
 // ensureDetails returns write.Details, which it allocates if they are nil.
@@ -59,7 +69,7 @@ func (g *Gateway) recycleWrite(write *pendingWrite) {
 // release the write's permit. bodyBytes is the size of the body that the request has sent or will send.
 func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operation, scope requestScope, bodyBytes int64) (*pendingWrite, error) {
 	write := g.pendingWrites.Get().(*pendingWrite)
-	*write = pendingWrite{name: input.Name, Write: metadatarpc.Write{
+	*write = pendingWrite{name: input.Name, mayBeRetry: input.IdempotencyKey != "", denial: input.Denial, Write: metadatarpc.Write{
 		Operation: operation, AccessKeyID: input.AccessKeyID, Administrator: input.Administrator, Conditions: input.Conditions,
 	}}
 	write.request.Key, write.request.Write, write.request.Client, write.request.Authorization = input.Key, &write.Write, input.Client, input.Authorization
@@ -71,19 +81,14 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 		}
 	}
 	bucket, err := g.resolveBucket(input.Bucket)
-	mayBeRetry := input.IdempotencyKey != ""
-	if err != nil && (!mayBeRetry || !errors.Is(err, object.ErrNoSuchBucket)) {
+	if err != nil && (!write.mayBeRetry || !errors.Is(err, object.ErrNoSuchBucket)) {
 		return nil, err
 	}
 	current := g.watcher.GetMap()
 	write.Stamp, write.BegunAt = input.GetStamp(current), current.ClusterTime
 	if bucket == nil {
-		// Only a retry goes on, to compare its fingerprint.
-		g.rebindWrite(write, clustermap.NoBucket)
-		if reply, queryErr := g.findEarlierOutcome(write); reply == nil {
-			return nil, cmp.Or(queryErr, err)
-		}
-	} else if write.request.Bucket = bucket.ID; mayBeRetry {
+		write.isBucketAbsent = true
+	} else if write.request.Bucket = bucket.ID; write.mayBeRetry {
 		write.deletedBuckets = bucket.Predecessors
 	}
 	if err := g.admitWrite(write, input.IsAdmitted, bodyBytes); err != nil {
@@ -97,7 +102,9 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 		Destination: (*writeDestination)(g.entrance.findShard(write.request.Bucket, write.name.Key)),
 		Tenant:      flow.Tenant{AccessKey: write.AccessKeyID, Bucket: write.name.Bucket}, Cost: computeBodyCost(bodyBytes),
 	}
-	if write.Operation == metadatarpc.OperationPatch {
+	if write.isRefused() { // Otherwise a sender could take a share for each name that it invents.
+		write.permit.Tenant.Bucket = ""
+	} else if write.Operation == metadatarpc.OperationPatch {
 		write.permit.Tenant.Document = write.name.Key
 	}
 	if isAdmitted {
@@ -108,6 +115,12 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
 func (g *Gateway) commitWrite(write *pendingWrite) (metadatarpc.Outcome, error) {
+	if write.denial != nil { // Owners trust the gateway's authorization, so they must not get the write itself.
+		return g.replayOutcome(write, write.denial)
+	}
+	if write.isBucketAbsent {
+		write.setRefusal(metadatarpc.StatusNoSuchCopyBucket)
+	}
 	outcome, err := g.commitPointer(write)
 	if outcome.Status == metadatarpc.StatusNeedsComparison {
 		return g.commitComparedPut(write)
@@ -139,24 +152,31 @@ func (g *Gateway) commitPointer(write *pendingWrite) (metadatarpc.Outcome, error
 
 // sendWrite returns the outcome that a deleted bucket of the same name holds for write (R15), or else the reply of its key's owner.
 func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err error) {
-	err = g.runInBucket(write.name.Bucket, func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error) {
-		if bucket != write.request.Bucket {
-			g.rebindWrite(write, bucket)
+	for deadline := g.getHoldDeadline(); ; {
+		bucket, err := g.resolveBucket(write.name.Bucket)
+		if errors.Is(err, object.ErrNoSuchBucket) {
+			reply, err = g.refuseAbsentBucket(write, deadline)
+		} else if err == nil {
+			if bucket.ID != write.request.Bucket {
+				g.rebindWrite(write, bucket.ID)
+			}
+			reply, err = g.sendToBucket(write, deadline)
 		}
-		if reply, err = g.findEarlierOutcome(write); reply == nil && err == nil {
-			reply, err = g.router.Call(g.watcher.GetMap().GetShardID(bucket, write.name.Key), &write.request, deadline)
+		if err != nil || reply.Status != metadatarpc.StatusBucketUnavailable {
+			return reply, err
 		}
-		return err == nil && reply.Status != metadatarpc.StatusBucketUnavailable, err
-	})
-	if errors.Is(err, object.ErrNoSuchBucket) {
-		g.rebindWrite(write, clustermap.NoBucket)
-		earlier, queryErr := g.findEarlierOutcome(write)
-		if earlier == nil {
-			return nil, cmp.Or(queryErr, err)
+		if err := g.waitForBucketChange(write.name.Bucket, deadline); err != nil {
+			return nil, err
 		}
-		return earlier, nil
 	}
-	return reply, err
+}
+
+// sendToBucket is one attempt of sendWrite, in the bucket that write is bound to.
+func (g *Gateway) sendToBucket(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
+	if reply, err := g.findEarlierOutcome(write); reply != nil || err != nil {
+		return reply, err
+	}
+	return g.router.Call(g.watcher.GetMap().GetShardID(write.request.Bucket, write.name.Key), &write.request, deadline)
 }
 
 // replayOutcome returns the outcome of write, or else cause. It decides and records nothing.
@@ -182,7 +202,7 @@ func (g *Gateway) rebindWrite(write *pendingWrite, bucket clustermap.BucketID) {
 }
 
 // findEarlierOutcome returns nil if none of write.deletedBuckets holds an outcome of write.
-// A deleted bucket accepts no decision, so that answer stays true.
+// A deleted bucket accepts no decision, and neither does a placeholder with a successor, so that answer stays true.
 func (g *Gateway) findEarlierOutcome(write *pendingWrite) (*metadatarpc.Reply, error) {
 	// For an older request, the map may have dropped a bucket that belongs in the list. An owner's map can be older than this one.
 	if g.watcher.GetMap().IsStampExpired(write.Stamp) {
@@ -191,7 +211,7 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite) (*metadatarpc.Reply, e
 	if len(write.deletedBuckets) == 0 {
 		return nil, nil
 	}
-	query := metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Details: write.Details}
+	query := metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Format3Fingerprint: write.Format3Fingerprint, Details: write.Details}
 	query.Object.Creator = write.Object.Creator
 	runtime, replies := g.endpoint.Runtime, make([]*metadatarpc.Reply, len(write.deletedBuckets))
 	deadline := g.getHoldDeadline()

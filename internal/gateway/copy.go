@@ -23,9 +23,9 @@ func (g *Gateway) CopyObject(input *object.CopyInput) (object.WriteResult, error
 		return object.WriteResult{}, err
 	}
 	defer write.permit.Release()
-	write.Object.Creator.Fingerprint = computeCopyFingerprint(input, object.PartName{})
 	write.Object.Attributes.Headers = input.Headers
 	write.Details = &metadatarpc.WriteDetails{SourceConditions: input.Source.Conditions, KeepHeaders: input.KeepSourceHeaders}
+	write.setCopyFingerprint(*input, object.PartName{})
 	switch {
 	case input.Source.Name != input.Name:
 	case input.ChecksumAlgorithm != "":
@@ -45,7 +45,7 @@ func (g *Gateway) UploadPartCopy(input *object.PartCopyInput) (object.WriteResul
 		return object.WriteResult{}, err
 	}
 	defer write.permit.Release()
-	write.Object.Creator.Fingerprint = computeCopyFingerprint(&object.CopyInput{Write: input.Write, Source: input.Source}, input.PartName)
+	write.setCopyFingerprint(object.CopyInput{Write: input.Write, Source: input.Source}, input.PartName)
 	upload, _, _, err := g.ListParts(object.LookupInput{Name: input.Name}, input.UploadID, 0, 0)
 	if err != nil {
 		return g.commitRefusal(write, err)
@@ -55,6 +55,10 @@ func (g *Gateway) UploadPartCopy(input *object.PartCopyInput) (object.WriteResul
 
 // commitCopy copies the bytes of source and commits them. An empty algorithm selects the source's checksum.
 func (g *Gateway) commitCopy(write *pendingWrite, source *object.CopySource, algorithm string) (object.WriteResult, error) {
+	if write.isRefused() {
+		outcome, err := g.commitWrite(write)
+		return outcome.Result, err
+	}
 	write.Details.SourceBucket, write.Details.SourceKey, write.Details.SourceAuthorization = source.Bucket, source.Key, source.Authorization
 	for range maxCopyAttempts {
 		err := g.copyCurrentVersion(write, source, algorithm)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
@@ -108,6 +109,8 @@ func (b stringBody) GetDigests() ([16]byte, object.Checksum) {
 	return md5.Sum([]byte(b.content)), object.Checksum{}
 }
 
+func (b stringBody) GetFingerprint() uint64 { return xxh3.HashString(b.content) }
+
 type testServer struct {
 	*metadata.Server
 	process *simulator.Process
@@ -138,7 +141,7 @@ func runFixture(t *testing.T, test func(*fixture), edits ...func(*metadata.Optio
 			Version: 1, Shards: make([]clustermap.Shard, shardCount),
 			Volumes: []clustermap.Volume{{ID: 1}, {ID: 2}}, Buckets: []clustermap.Bucket{{ID: 1, Name: bucketName, ETagHistoryStart: clustermap.CompleteETagHistory}},
 		})
-		f.data = &memoryData{watcher: f.watcher}
+		f.data, f.buckets.fixture = &memoryData{watcher: f.watcher}, f
 		f.Gateway = f.newGateway(f.watcher)
 		f.startServer("metadata-0", edits...)
 		f.startServer("metadata-1", edits...)

@@ -58,6 +58,8 @@ type BucketAdministrator interface {
 	CreateBucket(caller object.Caller, name string) error
 	DeleteBucket(caller object.Caller, name string) error
 	SetLifecycleRules(caller object.Caller, bucket string, rules []clustermap.LifecycleRule) error
+	// OpenPlaceholder returns once the gateway's map has a bucket or an open placeholder for name.
+	OpenPlaceholder(name string) error
 }
 
 // Dependencies is a Gateway's access to the cluster.
@@ -174,7 +176,6 @@ func (g *Gateway) resolveBucket(name string) (*clustermap.Bucket, error) {
 
 // runInBucket calls attempt until the owners accept the bucket ID that it is given.
 func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.BucketID, deadline time.Duration) (accepted bool, err error)) error {
-	runtime := g.endpoint.Runtime
 	deadline := g.getHoldDeadline()
 	for {
 		bucket, err := g.resolveBucket(name)
@@ -184,12 +185,20 @@ func (g *Gateway) runInBucket(name string, attempt func(bucket clustermap.Bucket
 		if accepted, err := attempt(bucket.ID, deadline); accepted || err != nil {
 			return err
 		}
-		if runtime.Now() >= deadline {
-			return fmt.Errorf("%w: bucket %q is being deleted", object.ErrUnavailable, name)
+		if err := g.waitForBucketChange(name, deadline); err != nil {
+			return err
 		}
-		g.watcher.RequestRefresh()
-		runtime.Sleep(bucketRetryDelay)
 	}
+}
+
+// waitForBucketChange precedes the next attempt after StatusBucketUnavailable.
+func (g *Gateway) waitForBucketChange(name string, deadline time.Duration) error {
+	if g.endpoint.Runtime.Now() >= deadline {
+		return fmt.Errorf("%w: bucket %q is being deleted, or an owner lacks the latest map", object.ErrUnavailable, name)
+	}
+	g.watcher.RequestRefresh()
+	g.endpoint.Runtime.Sleep(bucketRetryDelay)
+	return nil
 }
 
 // callOwner sends a read to the owner of name. It first admits the read, if request has a Permit.

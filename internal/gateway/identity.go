@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -20,6 +21,7 @@ const (
 	nameCopyPart       operationName = "copy-part"
 	namePatch          operationName = "patch"
 	nameDelete         operationName = "delete"
+	nameDeleteBatch    operationName = "delete-batch"
 	nameCreateUpload   operationName = "create-upload"
 	nameCompleteUpload operationName = "complete-upload"
 	nameAbortUpload    operationName = "abort-upload"
@@ -32,6 +34,8 @@ type requestScope struct {
 	operation operationName
 	// part.UploadID is empty unless the operation names an upload, and part.PartNumber is 0 unless it names a part.
 	part object.PartName
+	// variantIndex is that of an object.BatchEntry.
+	variantIndex int
 }
 
 // deriveRequestID binds the client's ID to scope. Without one, it generates an ID for the gateway's own retries.
@@ -45,6 +49,9 @@ func (g *Gateway) deriveRequestID(write *object.Write, scope requestScope) (id o
 	if scope.part.UploadID != "" {
 		encoded = appendPartName(encoded, scope.part)
 	}
+	if scope.variantIndex != 0 {
+		encoded = binary.AppendUvarint(encoded, uint64(scope.variantIndex))
+	}
 	digest := sha256.Sum256(encoded)
 	return object.RequestID(digest[:len(id)])
 }
@@ -56,8 +63,32 @@ func appendStrings(encoded []byte, values ...string) []byte {
 	return encoded
 }
 
-// computeFingerprint summarizes a request's parameters (R15). content stands
-// for the operation's own parameters, and holds no pointer, date or signature.
+// setFingerprint gives write a fingerprint of all of its parameters (R15). format3 is the one that formats 1 to 3
+// stored, which an outcome from before an upgrade has, and extension encodes the parameters that it omits.
+func (write *pendingWrite) setFingerprint(format3 uint64, extension []byte) {
+	write.Format3Fingerprint = format3
+	write.Object.Creator.Fingerprint = xxh3.Hash(append(binary.LittleEndian.AppendUint64(make([]byte, 0, 64), format3), extension...))
+}
+
+// setPutFingerprint requires that describeBody has run.
+func (write *pendingWrite) setPutFingerprint(input *object.PutInput) {
+	extension := appendStrings(binary.AppendUvarint(make([]byte, 0, 32), input.Body.GetFingerprint()), write.Object.Attributes.Checksum.Algorithm)
+	write.setFingerprint(computeBodyFingerprint(&input.Write, input.Headers, write.Object.ETag, object.PartName{}), extension)
+}
+
+// setCopyFingerprint does not depend on whether the source's date is still in the future. part is zero for a copy to an object.
+func (write *pendingWrite) setCopyFingerprint(input object.CopyInput, part object.PartName) {
+	conditions := &input.Source.Conditions
+	if sentDate := cmp.Or(input.Source.SentIfModifiedSince, conditions.IfModifiedSince); sentDate != 0 {
+		conditions.IfModifiedSince = 0
+		write.Details.UndatedFingerprint = computeCopyFingerprint(&input, part)
+		conditions.IfModifiedSince = sentDate
+	}
+	write.setFingerprint(computeCopyFingerprint(&input, part), nil)
+}
+
+// computeFingerprint summarizes the parameters that formats 1 to 3 covered, and must not change.
+// content stands for the operation's own parameters, and holds no pointer, date or signature.
 func computeFingerprint(write *object.Write, headers []object.Header, content []byte) uint64 {
 	encoded := appendStrings(make([]byte, 0, 384), write.Bucket, write.Key, write.Conditions.IfMatch, write.Conditions.IfNoneMatch)
 	encoded = binary.AppendUvarint(encoded, uint64(len(headers)))
@@ -93,4 +124,17 @@ func encodeCompletionContent(input *object.CompleteInput) []byte {
 		content = binary.AppendVarint(appendStrings(content, part.ETag), int64(part.Number))
 	}
 	return content
+}
+
+// encodeExpectations returns the sizes and checksums that a completion declares.
+func encodeExpectations(input *object.CompleteInput) []byte {
+	encoded := appendChecksum(binary.AppendVarint(nil, input.ExpectedSize), input.ExpectedChecksum)
+	for _, part := range input.Parts {
+		encoded = appendChecksum(encoded, part.Checksum)
+	}
+	return encoded
+}
+
+func appendChecksum(encoded []byte, checksum object.Checksum) []byte {
+	return msgp.AppendBool(appendStrings(encoded, checksum.Algorithm, string(checksum.Value)), checksum.Composite)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"tenure/internal/metadata/metadatarpc"
@@ -21,8 +22,8 @@ func (g *Gateway) CreateUpload(input *object.Write, attributes object.Attributes
 		UploadID: fmt.Sprintf("%012x%016x%016x", runtime.GetWallTime().UnixMilli()&(1<<48-1), runtime.Random(), runtime.Random()),
 	}
 	write.Object.Attributes = attributes
-	// The fingerprint omits the conditions, as in format 1. The owner compares them with the upload's.
-	write.Object.Creator.Fingerprint = computeFingerprint(&object.Write{Name: input.Name}, attributes.Headers, []byte(attributes.Checksum.Algorithm))
+	write.setFingerprint(computeFingerprint(&object.Write{Name: input.Name}, attributes.Headers, []byte(attributes.Checksum.Algorithm)),
+		appendChecksum(appendStrings(nil, input.Conditions.IfMatch, input.Conditions.IfNoneMatch), attributes.Checksum))
 	outcome, err := g.commitWrite(write)
 	return outcome.UploadID, err
 }
@@ -37,7 +38,8 @@ func (g *Gateway) UploadPart(input *object.PartInput) (object.WriteResult, error
 	if err := g.storeBody(write, input.Body, input.Size); err != nil {
 		return object.WriteResult{}, err
 	}
-	write.Object.Creator.Fingerprint = computeBodyFingerprint(&input.Write, nil, write.Object.ETag, input.PartName)
+	// The part's own checksum is omitted: a retry after the upload's end computes none with the upload's algorithm.
+	write.setFingerprint(computeBodyFingerprint(&input.Write, nil, write.Object.ETag, input.PartName), binary.AppendUvarint(nil, input.Body.GetFingerprint()))
 	outcome, err := g.commitWrite(write)
 	return outcome.Result, err
 }
@@ -50,9 +52,9 @@ func (g *Gateway) CompleteUpload(input *object.CompleteInput) (object.WriteResul
 		return object.WriteResult{}, err
 	}
 	defer write.permit.Release()
-	write.Details.Parts, write.Details.HasClientID = input.Parts, input.IdempotencyKey != ""
+	write.Details.Parts, write.Details.HasClientID = input.Parts, write.mayBeRetry
 	write.Object.Size, write.Object.Attributes.Checksum = input.ExpectedSize, input.ExpectedChecksum
-	write.Object.Creator.Fingerprint = computeFingerprint(&input.Write, nil, encodeCompletionContent(input))
+	write.setFingerprint(computeFingerprint(&input.Write, nil, encodeCompletionContent(input)), encodeExpectations(input))
 	outcome, err := g.commitWrite(write)
 	return outcome.Result, err
 }
@@ -64,7 +66,7 @@ func (g *Gateway) AbortUpload(input *object.Write, uploadID string) error {
 		return err
 	}
 	defer write.permit.Release()
-	write.Object.Creator.Fingerprint = computeFingerprint(input, nil, []byte(uploadID))
+	write.setFingerprint(computeFingerprint(input, nil, []byte(uploadID)), nil)
 	_, err = g.commitWrite(write)
 	return err
 }

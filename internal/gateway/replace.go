@@ -40,7 +40,7 @@ func (g *Gateway) putReplace(write *pendingWrite, input *object.PutInput) (outco
 	}
 	defer body.Release()
 	describeBody(write, input.Body, input.Size)
-	write.Object.Creator.Fingerprint = computeBodyFingerprint(&input.Write, input.Headers, write.Object.ETag, object.PartName{})
+	write.setPutFingerprint(input)
 	predicted := g.contention.predictReplace(clustermap.HashKey(write.request.Bucket, write.name.Key), input.Conditions.IfMatch)
 	defer func() { predicted.release(err == nil || errors.Is(err, object.ErrPreconditionFailed)) }()
 	if predicted.isStale {

@@ -138,7 +138,7 @@ func TestOutcomesOutlastTheirBucket(t *testing.T) {
 		}
 
 		f.editDraft(func(draft *clustermap.Draft) {
-			draft.ExpireOutcomes(draft.ClusterTime + 1)
+			draft.ExpireOutcomes(draft.ClusterTime.Add(time.Hour))
 			draft.UpdateBucketHistories()
 			require.Empty(t, draft.FindBucketByName(bucketName).Predecessors)
 		})

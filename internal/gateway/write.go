@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -25,23 +26,33 @@ func (g *Gateway) PutObject(input *object.PutInput) (object.WriteResult, error) 
 	}
 	defer g.recycleWrite(write)
 	write.Object.Attributes.Headers = input.Headers
-	if g.reserveReplaceBuffer(input) {
+	if !write.isRefused() && g.reserveReplaceBuffer(input) {
 		outcome, err := g.putReplace(write, input)
 		return outcome.Result, err
 	}
 	if err := g.storeBody(write, input.Body, input.Size); err != nil {
 		return object.WriteResult{}, err
 	}
-	write.Object.Creator.Fingerprint = computeBodyFingerprint(&input.Write, input.Headers, write.Object.ETag, object.PartName{})
+	write.setPutFingerprint(input)
 	outcome, err := g.commitWrite(write)
 	return outcome.Result, err
 }
 
+// digestedBody is the body of a request or of a copy.
+type digestedBody interface {
+	io.Reader
+	GetDigests() (md5 [16]byte, checksum object.Checksum)
+}
+
 // storeBody returns once body is verified and has two synced copies (P1), or was discarded because write will not be accepted.
-func (g *Gateway) storeBody(write *pendingWrite, body object.Body, size int64) (err error) {
-	if size > maxBufferedBytes && write.Conditions != (object.Conditions{}) {
+func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) (err error) {
+	switch {
+	case write.isRefused():
+		write.permit.Suspend()
+		err = drainBody(body)
+	case size > maxBufferedBytes && write.Conditions != (object.Conditions{}):
 		err = g.storeLargeConditionalBody(write, body, size)
-	} else {
+	default:
 		err = g.storePieces(write, body, size)
 	}
 	if err == nil {
@@ -76,7 +87,7 @@ func (g *Gateway) writePieces(write *pendingWrite, body io.Reader, size int64) (
 }
 
 // describeBody requires that body has been read to its end.
-func describeBody(write *pendingWrite, body object.Body, size int64) {
+func describeBody(write *pendingWrite, body digestedBody, size int64) {
 	write.Object.Size = size
 	write.Object.ETag.Digest, write.Object.Attributes.Checksum = body.GetDigests()
 }
@@ -95,13 +106,27 @@ func (write *pendingWrite) omitBody(size int64, cause error) {
 }
 
 // DeleteObject deletes a key, if its conditions hold.
-func (g *Gateway) DeleteObject(input *object.Write) error {
-	write, err := g.beginWrite(input, metadatarpc.OperationDelete, requestScope{operation: nameDelete}, 0)
+func (g *Gateway) DeleteObject(input *object.Write) error { return g.deleteKey(input, nil) }
+
+// DeleteBatchEntry is DeleteObject for an entry of DeleteObjects.
+func (g *Gateway) DeleteBatchEntry(input *object.Write, entry object.BatchEntry) error {
+	return g.deleteKey(input, &entry)
+}
+
+func (g *Gateway) deleteKey(input *object.Write, entry *object.BatchEntry) error {
+	scope, extension := requestScope{operation: nameDelete}, []byte(nil)
+	if entry != nil {
+		scope, extension = requestScope{operation: nameDeleteBatch, variantIndex: entry.VariantIndex}, binary.AppendUvarint(nil, entry.Fingerprint)
+	}
+	write, err := g.beginWrite(input, metadatarpc.OperationDelete, scope, 0)
 	if err != nil {
 		return err
 	}
 	defer write.permit.Release()
-	write.Object.Creator.Fingerprint = computeFingerprint(input, nil, nil)
+	if entry != nil && write.mayBeRetry {
+		write.ensureDetails().Format1RequestID = g.deriveRequestID(input, requestScope{operation: nameDelete})
+	}
+	write.setFingerprint(computeFingerprint(input, nil, nil), extension)
 	_, err = g.commitWrite(write)
 	return err
 }

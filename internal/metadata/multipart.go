@@ -23,7 +23,7 @@ func (w *clientWrite) decideCreateUpload() (metadatarpc.Outcome, error) {
 	return w.recordOutcome(metadatarpc.Outcome{Status: metadatarpc.StatusOK, UploadID: upload.UploadID}), nil
 }
 
-// replayCreateUpload compares the conditions of a retry, which its fingerprint does not
+// replayCreateUpload compares the conditions of a retry, which the fingerprints of formats 1 to 3 do not
 // cover. Format 1 stored no conditions, so an upload that has none takes those of the retry.
 func (w *clientWrite) replayCreateUpload(recorded metadatarpc.Outcome) (metadatarpc.Outcome, error) {
 	upload, err := w.loadUpload(recorded.UploadID)
@@ -132,9 +132,10 @@ func (w *clientWrite) decideRepeatedCompletion() (metadatarpc.Outcome, error) {
 		return metadatarpc.Outcome{}, err
 	}
 	isCurrent := found && w.current != nil && w.current.Creator.Fingerprint == recorded.Fingerprint
+	isSameRequest := recorded.Fingerprint == w.Object.Creator.Fingerprint || w.matchesFormat3Fingerprint(recorded.Fingerprint)
 	// A request with an ID of its own is no retry, and a condition has only one winner (P2).
 	isSecondWinner := w.Details.HasClientID && (w.Conditions != object.Conditions{} || recorded.UploadConditions != object.Conditions{})
-	if !isCurrent || isSecondWinner || recorded.Fingerprint != w.Object.Creator.Fingerprint || !meetsExpectation(w.current, &w.Object) {
+	if !isCurrent || isSecondWinner || !isSameRequest || !meetsExpectation(w.current, &w.Object) {
 		return w.recordStatus(metadatarpc.StatusNoSuchUpload), nil
 	}
 	return w.recordOutcome(recorded.Outcome), nil

@@ -59,10 +59,16 @@ func isValidWrite(write *metadatarpc.Write) bool {
 	return handler.decide != nil && (write.Details != nil || !handler.needsDetails)
 }
 
-// needsBucket reports whether request can be decided only in a bucket that exists.
-func needsBucket(request *metadatarpc.Request) bool {
-	operation := request.Write.Operation
-	return operation != metadatarpc.OperationFindOutcome && (operation != metadatarpc.OperationRecordStatus || request.Bucket != clustermap.NoBucket)
+// needsBucket reports whether request can be decided only in a bucket that exists in current.
+func needsBucket(current *clustermap.Map, request *metadatarpc.Request) bool {
+	isQuery, isRefusal := request.Write.Operation == metadatarpc.OperationFindOutcome, request.Write.Operation == metadatarpc.OperationRecordStatus
+	return !isQuery && (!isRefusal || request.Bucket != clustermap.NoBucket && !current.IsOpenPlaceholder(request.Bucket))
+}
+
+// needsNewerMap reports whether request must wait for its sender's map. The sender of a query relies on no later
+// decision's contradicting the answer, because its map has closed a placeholder or has revoked a permission.
+func needsNewerMap(current *clustermap.Map, request *metadatarpc.Request) bool {
+	return current.Version < request.MapVersion && (request.Write.Operation == metadatarpc.OperationFindOutcome || current.IsOpenPlaceholder(request.Bucket))
 }
 
 // decideWrite applies R15 and R16 to request, and then its operation.
@@ -86,7 +92,7 @@ func decideWrite(t *transaction, request *metadatarpc.Request) (metadatarpc.Outc
 // must be decided now, and otherwise its answer or an error.
 func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metadatarpc.Outcome, error) {
 	*w = clientWrite{transaction: t, Write: request.Write, bucket: findServableBucket(t.clusterMap, request.Bucket), key: request.Key, authorization: request.Authorization}
-	if w.bucket == nil && needsBucket(request) {
+	if w.bucket == nil && needsBucket(t.clusterMap, request) || needsNewerMap(t.clusterMap, request) {
 		return metadatarpc.Outcome{Status: metadatarpc.StatusBucketUnavailable}, nil
 	}
 	if t.shard.owner.isStampExpired(w.Stamp, t.clusterMap.ClusterTime) {
@@ -104,11 +110,12 @@ func (w *clientWrite) begin(t *transaction, request *metadatarpc.Request) (metad
 		return metadatarpc.Outcome{}, err
 	case recorded == nil:
 		return metadatarpc.Outcome{Status: metadatarpc.StatusUndecided}, nil
+	case w.matchesFormat3Fingerprint(recorded.Fingerprint):
 	case recorded.Fingerprint != w.Object.Creator.Fingerprint:
 		return metadatarpc.Outcome{Status: metadatarpc.StatusRequestMismatch}, nil
 	}
 	outcome := recorded.Outcome
-	if w.Operation == metadatarpc.OperationCreateUpload && outcome.Status == metadatarpc.StatusOK {
+	if w.Operation == metadatarpc.OperationCreateUpload && outcome.Status == metadatarpc.StatusOK && w.matchesFormat3Fingerprint(recorded.Fingerprint) {
 		outcome, err = w.replayCreateUpload(outcome)
 	}
 	if outcome.Status == recorded.Outcome.Status {
@@ -186,12 +193,17 @@ func (w *clientWrite) findRecordedOutcome() (*storedOutcome, error) {
 	if recorded != nil || err != nil || w.Details == nil || w.Details.Format1RequestID == (object.RequestID{}) {
 		return recorded, err
 	}
-	// Other parts and uploads share a format-1 ID, so only the fingerprint shows whose outcome this is.
+	// Other parts, uploads and deletions share a format-1 ID, so only the fingerprint shows whose outcome this is.
 	w.keyScratch = appendOutcomeKey(w.keyScratch[:0], w.Details.Format1RequestID)
-	if recorded, err = w.loadOutcome(w.keyScratch); recorded != nil && recorded.Fingerprint != w.Object.Creator.Fingerprint {
+	if recorded, err = w.loadOutcome(w.keyScratch); recorded != nil && !w.matchesFormat3Fingerprint(recorded.Fingerprint) {
 		recorded = nil
 	}
 	return recorded, err
+}
+
+// matchesFormat3Fingerprint reports whether a release before format 4 would have recorded the request with that fingerprint.
+func (w *clientWrite) matchesFormat3Fingerprint(recorded uint64) bool {
+	return recorded != 0 && (recorded == w.Format3Fingerprint || w.Details != nil && recorded == w.Details.UndatedFingerprint)
 }
 
 // recordOutcome stages outcome for the request's retries, and returns it.

@@ -13,6 +13,8 @@ const (
 	MaxPutBytes    = 5 << 30
 	MaxObjectBytes = 5 << 40
 	MaxPartNumber  = 10000
+	// MaxBucketNameBytes has applied to every release.
+	MaxBucketNameBytes = 63
 )
 
 // Caller describes who sent a write.
@@ -24,6 +26,9 @@ type Caller struct {
 	IdempotencyKey string
 	// ArrivedAt is no later than the cluster time at which the request reached its gateway. 0 means that the request begins with the call.
 	ArrivedAt clustermap.ClusterTime
+	// Denial is set if the sender lacks a permission that the write needs. The write is then not
+	// applied, and its body not stored: it gets the outcome of an earlier attempt, or else this error.
+	Denial error
 }
 
 // GetStamp returns the time from which the request's age counts (R16). current is the latest known map.
@@ -46,6 +51,8 @@ type Body interface {
 	io.Reader
 	// GetDigests is valid after Read has returned io.EOF.
 	GetDigests() (md5 [16]byte, checksum Checksum)
+	// GetFingerprint is valid then too. It covers the declared checksum, and the bytes without their MD5, which two bodies can share.
+	GetFingerprint() uint64
 }
 
 // CopySource selects the bytes that a copy reads.
@@ -56,6 +63,8 @@ type CopySource struct {
 	// Offset and Length select a range for a part. A Length of 0 selects the whole object.
 	Offset, Length int64
 	Authorization  clustermap.Authorization
+	// SentIfModifiedSince is the date that the client sent. Conditions omits one that is in the future.
+	SentIfModifiedSince int64
 }
 
 // NamesETag reports whether If-Match names the version that a write replaces.
@@ -90,6 +99,14 @@ type Write struct {
 	Client     Client
 	// IsAdmitted marks one of the writes of a request that the flow control has admitted. It waits for capacity, and is not refused.
 	IsAdmitted bool
+}
+
+// BatchEntry places a deletion within its DeleteObjects request.
+type BatchEntry struct {
+	// Fingerprint summarizes all entries of the request.
+	Fingerprint uint64
+	// VariantIndex numbers the different conditions with which the request names the key.
+	VariantIndex int
 }
 
 // PutInput writes an object from a request body.

@@ -55,6 +55,9 @@ type payloadReader struct {
 	digest [md5.Size]byte
 }
 
+// GetFingerprint adds nothing to the MD5, since no two payloads share one.
+func (payloadReader) GetFingerprint() uint64 { return 0 }
+
 func (r payloadReader) GetDigests() ([md5.Size]byte, object.Checksum) {
 	return r.digest, object.Checksum{}
 }

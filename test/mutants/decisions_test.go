@@ -6,7 +6,7 @@ func init() {
 	registerMutants(
 		newMutant(15, "a retry does not consult a deleted bucket", "gateway/commit.go", "write.deletedBuckets = bucket.Predecessors", "_ = bucket").
 			setTest(gatewayPackage, "TestOutcomesOutlastTheirBucket"),
-		newMutant(15, "a retry does not consult a bucket that is deleted while it waits", "gateway/commit.go", "g.rebindWrite(write, bucket)", "write.request.Bucket = bucket").
+		newMutant(15, "a retry does not consult a bucket that is deleted while it waits", "gateway/commit.go", "g.rebindWrite(write, bucket.ID)", "write.request.Bucket = bucket.ID").
 			setTest(gatewayPackage, "TestRetryThatSpansABucketDeletionGetsItsOutcome"),
 		newMutant(28, "a replace revives a displaced ETag", "metadata/version.go", "return value != nil, err", "return value != nil && false, err").
 			setTest(gatewayPackage, "TestReplaceGetsPlainETagUnlessItIsRecent"),

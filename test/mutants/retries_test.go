@@ -19,5 +19,12 @@ func init() {
 			setTest(gatewayPackage, "TestCopyIsRefusedIfItsSourceIsRevokedAfterTheRead"),
 		newMutant(2, "a write makes a version of lost pieces", "metadata/lostpieces.go", "return values.lossErr", "return nil").
 			setTest(gatewayPackage, "TestNoWriteIsAcknowledgedOnLostBytes"),
+		newMutant(15, "a denied write is applied", "gateway/commit.go", "if write.denial != nil {", "if false {").setTest(gatewayPackage, "TestDeniedWriteOnlyGetsAnEarlierOutcome"),
+		newMutant(15, "the refusal for an absent bucket is not recorded", "gateway/absentbucket.go", "!write.mayBeRetry", "true").
+			setTest(gatewayPackage, "TestRefusalForAnAbsentBucketIsAnOutcome"),
+		newMutant(15, "an owner answers a query with an older map than its sender", "metadata/write.go", " || needsNewerMap(t.clusterMap, request)", "").
+			setTest(gatewayPackage, "TestPlaceholderRecordsNothingAfterAQueryHasPassedIt"),
+		newMutant(15, "a placeholder accepts refusals beside a bucket", "cluster/clustermap/placeholder.go", "placeholderCode || m.FindBucketByName(name) != nil", "placeholderCode").
+			setTest(gatewayPackage, "TestPlaceholderRecordsNothingAfterAQueryHasPassedIt"),
 	)
 }

@@ -33,7 +33,7 @@ var (
 	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneLiveness)
 )
 
-// Request holds exactly one of Member, Gateway, Storage, Change and Status.
+// Request holds exactly one of Member, Gateway, Storage, Change, Status and Placeholder.
 type Request struct {
 	Member  *MemberReport        `msg:",omitempty"`
 	Gateway *GatewayHeartbeat    `msg:",omitempty"`
@@ -42,6 +42,8 @@ type Request struct {
 	Status  bool                 `msg:",omitempty"`
 	// Controller, unless it is 0, is the only incarnation that may execute the request. No other history has it (R32).
 	Controller clustermap.IncarnationID `msg:",omitempty"`
+	// Placeholder names an absent bucket whose refusals a gateway must record.
+	Placeholder string `msg:",omitempty"`
 }
 
 // Reply answers a Request.

@@ -1781,8 +1781,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -1807,6 +1807,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Controller == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Placeholder == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1887,6 +1891,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Controller"
 			o = append(o, 0xaa, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72)
 			o = msgp.AppendUint64(o, uint64(z.Controller))
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Placeholder"
+			o = append(o, 0xab, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x68, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+			o = msgp.AppendString(o, z.Placeholder)
 		}
 	}
 	return
@@ -2029,6 +2038,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Controller = clustermap.IncarnationID(zb0003)
 			}
+		case "Placeholder":
+			z.Placeholder, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placeholder")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2067,7 +2082,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Change.Msgsize()
 	}
-	s += 7 + msgp.BoolSize + 11 + msgp.Uint64Size
+	s += 7 + msgp.BoolSize + 11 + msgp.Uint64Size + 12 + msgp.StringPrefixSize + len(z.Placeholder)
 	return
 }
 

@@ -46,7 +46,7 @@ func validateBucketName(name string) error {
 }
 
 func (h bucketHandler) createBucket(r *request) error {
-	if refusal := validateBucketName(r.name.Bucket); refusal != nil {
+	if refusal := validateBucketName(r.name.Bucket); refusal != nil && r.denial == nil {
 		// An earlier release accepted more names, and some clients create their bucket at every start.
 		buckets, _ := h.store.ListBuckets()
 		if slices.ContainsFunc(buckets, func(bucket clustermap.Bucket) bool { return bucket.Name == r.name.Bucket }) {
@@ -62,15 +62,23 @@ func (h bucketHandler) createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
-	if r.identity.accessKey.Administrator {
-		r.response.addHeader("Location", "/"+r.name.Bucket)
-		return h.store.CreateBucket(r.getCaller(), r.name.Bucket)
+	if !r.identity.accessKey.Administrator && r.denial == nil {
+		if err := r.deferDenial(h.refuseCreation(r)); err != nil {
+			return err
+		}
 	}
+	r.response.addHeader("Location", "/"+r.name.Bucket)
+	return h.store.CreateBucket(r.getCaller(), r.name.Bucket)
+}
+
+// refuseCreation returns the answer to a CreateBucket of a key that is no administrator.
+func (h bucketHandler) refuseCreation(r *request) error {
 	// rclone creates its bucket before every upload, and accepts only this refusal.
-	if _, err = h.store.GetBucket(r.name.Bucket); errors.Is(err, object.ErrNoSuchBucket) {
+	_, err := h.store.GetBucket(r.name.Bucket)
+	if errors.Is(err, object.ErrNoSuchBucket) {
 		return newGrantError(r.identity.accessKey, permitAdministrator, r.name)
 	}
-	return cmp.Or[error](err, object.ErrBucketExists)
+	return cmp.Or[error](err, convertError(object.ErrBucketExists))
 }
 
 func (h bucketHandler) deleteBucket(r *request) error {

@@ -3,8 +3,13 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
@@ -70,15 +75,18 @@ func (h deleteHandler) deleteObjects(r *request) error {
 // deleteEntries returns each entry's refusal, or nil. If any outcome is unknown the
 // whole request fails, because SDKs retry a 503 with its request ID but never retry an entry.
 func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiError, error) {
-	if _, err := h.store.GetBucket(r.name.Bucket); err != nil {
-		return nil, err
+	caller := r.getCaller()
+	// With an ID, only the entries show whether the request has outcomes in a deleted bucket (R15).
+	if caller.IdempotencyKey == "" {
+		if _, err := h.store.GetBucket(r.name.Bucket); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.memory.grow(int64(min(len(entries), deleteConcurrency)) * deletionBytes); err != nil {
 		return nil, err
 	}
-	caller := r.getCaller()
-	results := make([]*apiError, len(entries))
-	var failed atomic.Bool
+	results, batch := make([]*apiError, len(entries)), describeBatch(entries)
+	var failed, isDecided, isBucketAbsent atomic.Bool
 	isAdmitted := false
 	deleteEntry := func(index int) error {
 		if failed.Load() {
@@ -90,7 +98,11 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 			if !isAdmitted {
 				write.Client, isAdmitted = &r.client, true
 			}
-			err = h.store.DeleteObject(&write)
+			if err = h.store.DeleteBatchEntry(&write, batch[index]); errors.Is(err, object.ErrNoSuchBucket) {
+				isBucketAbsent.Store(true)
+			} else if write.Denial == nil || !errors.Is(err, write.Denial) {
+				isDecided.Store(true)
+			}
 		}
 		if err != nil {
 			results[index] = convertError(err)
@@ -109,16 +121,46 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 			return nil, err
 		}
 	}
-	return results, sched.RunParallel(h.runtime, len(entries)-next, deleteConcurrency, func(offset int) error { return deleteEntry(next + offset) })
+	err := sched.RunParallel(h.runtime, len(entries)-next, deleteConcurrency, func(offset int) error { return deleteEntry(next + offset) })
+	switch {
+	case err != nil || isDecided.Load():
+		return results, err
+	case isBucketAbsent.Load():
+		return nil, object.ErrNoSuchBucket
+	}
+	return results, r.denial
 }
 
-// checkDeletion validates entry, and sets the condition of write.
+// describeBatch returns what distinguishes each entry from those of another request, and from the other entries of its key.
+func describeBatch(entries []deleteEntry) []object.BatchEntry {
+	batch, conditionsByKey, hash := make([]object.BatchEntry, len(entries)), map[string][]string{}, xxh3.New()
+	for index, entry := range entries {
+		condition := ""
+		if entry.ETag != nil {
+			condition = "=" + *entry.ETag
+		}
+		_, _ = fmt.Fprintf(hash, "%q%q", entry.Key, condition)
+		if !slices.Contains(conditionsByKey[entry.Key], condition) {
+			conditionsByKey[entry.Key] = append(conditionsByKey[entry.Key], condition)
+		}
+		batch[index].VariantIndex = slices.Index(conditionsByKey[entry.Key], condition)
+	}
+	fingerprint := hash.Sum64()
+	for index := range batch {
+		batch[index].Fingerprint = fingerprint
+	}
+	return batch
+}
+
+// checkDeletion validates entry, and sets the condition and the denial of write.
 func checkDeletion(r *request, entry *deleteEntry, write *object.Write) error {
 	if err := cmp.Or(validateKey(entry.Key), checkVersionID(entry.VersionID)); err != nil {
 		return err
 	}
 	if !r.identity.accessKey.Permits(permitWrite, write.Bucket, write.Key) {
-		return newGrantError(r.identity.accessKey, permitWrite, write.Name)
+		if write.Denial = newGrantError(r.identity.accessKey, permitWrite, write.Name); write.IdempotencyKey == "" {
+			return write.Denial
+		}
 	}
 	if entry.ETag != nil {
 		if *entry.ETag == "" || len(*entry.ETag) > maxKeyBytes {

@@ -3,6 +3,7 @@ package s3
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -153,6 +154,14 @@ func (m *memoryStore) DeleteObject(input *object.Write) error { return m.recordW
 func (*memoryStore) CreateBucket(object.Caller, string) error { return nil }
 func (*memoryStore) DeleteBucket(object.Caller, string) error { return nil }
 func (*memoryStore) AbortUpload(*object.Write, string) error  { return nil }
+
+func (m *memoryStore) DeleteBatchEntry(input *object.Write, _ object.BatchEntry) error {
+	return cmp.Or(input.Denial, m.recordWrite("delete", input))
+}
+
+func (*memoryStore) CheckOutcome(write *object.Write, _ string, _ object.PartName) error {
+	return write.Denial
+}
 
 func (*memoryStore) GetBucket(name string) (*clustermap.Bucket, error) {
 	return &clustermap.Bucket{Name: name}, nil

@@ -11,6 +11,8 @@ import (
 	"io"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"tenure/internal/gateway/sigv4"
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
@@ -33,6 +35,7 @@ type payload struct {
 	chunks              chunkReader
 	digest              [sha256.Size]byte
 	md5Job              md5batch.Job
+	contentHash         xxh3.Hasher
 }
 
 type payloadState struct {
@@ -63,6 +66,7 @@ func openPayload(r *request, hasChecksum bool) (*payload, error) {
 	}
 	p.md5Hash.Reset()
 	p.sha256Hash.Reset()
+	p.contentHash.Reset()
 	if err := p.selectFormat(&r.message, &r.identity.signer); err != nil {
 		return nil, err
 	}
@@ -258,6 +262,7 @@ func (p *payload) decodeReceived() []byte {
 }
 
 func (p *payload) updateHashes(data []byte) {
+	_, _ = p.contentHash.Write(data)
 	if p.pipeline != nil {
 		p.pipeline.addBytes(data)
 	} else if p.md5Queue == nil {
@@ -312,4 +317,9 @@ func (p *payload) GetDigests() ([md5.Size]byte, object.Checksum) {
 		return p.md5Queue.GetDigest(&p.md5Job), result
 	}
 	return [md5.Size]byte(p.md5Hash.Sum(p.digest[:0])), result
+}
+
+// GetFingerprint implements object.Body.
+func (p *payload) GetFingerprint() uint64 {
+	return xxh3.HashSeed(p.expectedChecksum, p.contentHash.Sum64())
 }

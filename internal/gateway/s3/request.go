@@ -45,9 +45,11 @@ type requestState struct {
 	arrivedAt clustermap.ClusterTime
 
 	// id is the value of x-amz-request-id.
-	id         [16]byte
-	operation  *operation
-	identity   identity
+	id        [16]byte
+	operation *operation
+	identity  identity
+	// denial is the result of deferDenial.
+	denial     error
 	isAdmitted bool
 	memory     reservation
 	received   receivedBody
@@ -92,7 +94,7 @@ func (r *request) prepare() error {
 	if err := r.operation.checkMessage(&r.message); err != nil {
 		return err
 	}
-	return r.identity.authorize(r.operation.permission, &r.message, r.server.authenticator.store)
+	return r.deferDenial(r.identity.authorize(r.operation.permission, &r.message, r.server.authenticator.store))
 }
 
 // route selects the operation. It precedes authentication, so that a refused request is logged with its operation and key.
@@ -114,6 +116,9 @@ func (r *request) route() error {
 func (r *request) execute() error {
 	r.isAdmitted = true
 	r.server.requestCount.Add(1)
+	if r.denial != nil {
+		return r.serveDenied()
+	}
 	return r.serveAuthorized()
 }
 
@@ -151,7 +156,7 @@ func (r *request) getCaller() object.Caller {
 	key := r.identity.accessKey
 	return object.Caller{
 		AccessKeyID: key.ID, Administrator: key.Administrator, Authorization: r.identity.authorization,
-		IdempotencyKey: string(r.getIdempotencyKey()), ArrivedAt: max(r.arrivedAt, 1),
+		IdempotencyKey: string(r.getIdempotencyKey()), ArrivedAt: max(r.arrivedAt, 1), Denial: r.denial,
 	}
 }
 

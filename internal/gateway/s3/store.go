@@ -37,6 +37,7 @@ type revocationChecker interface {
 type accessStore interface {
 	publicPrefixStore
 	revocationChecker
+	outcomeChecker
 	// FindAccessKey returns a key and the version of its map, or nil if no key has the given ID.
 	FindAccessKey(id string) (*clustermap.AccessKey, clustermap.Version, error)
 	// ReloadAccessKey is FindAccessKey with every change that was acknowledged before the call.
@@ -66,6 +67,7 @@ type writeStore interface {
 type deleteStore interface {
 	bucketGetter
 	DeleteObject(input *object.Write) error
+	DeleteBatchEntry(input *object.Write, entry object.BatchEntry) error
 }
 
 type readStore interface {

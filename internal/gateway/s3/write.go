@@ -122,10 +122,11 @@ func parseCopySource(r *request) (*object.CopySource, error) {
 	if err != nil || source.Bucket == "" || validateKey(source.Key) != nil {
 		return nil, newArgumentError("x-amz-copy-source must be a percent-encoded <bucket>/<key>.")
 	}
-	if source.Authorization, err = r.identity.findAuthorization(permitDownload, source.Name, r.server.authenticator.store); err != nil {
+	if source.Authorization, err = r.identity.findAuthorization(permitDownload, source.Name, r.server.authenticator.store); r.deferDenial(err) != nil {
 		return nil, err
 	}
 	source.Conditions = parseReadConditions(&r.fields, fieldCopyIfMatch, r.startedAt)
+	source.SentIfModifiedSince = parseDate(r.fields[fieldCopyIfModifiedSince])
 	if r.hasField(fieldCopyRange) {
 		specification, hasUnit := cutPrefixFold(r.fields[fieldCopyRange], rangeUnit)
 		firstText, lastText, _ := bytes.Cut(specification, []byte("-"))

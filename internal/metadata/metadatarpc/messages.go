@@ -91,9 +91,9 @@ const (
 	OperationCopyInPlace // Replaces the headers and dates of the current version.
 	OperationRewrite     // Stores Object, a copy of the current version, if that is still Details.SourceVersion.
 	// OperationRecordStatus records Details.Status, which the gateway has determined,
-	// unless the request already has an outcome. It accepts clustermap.NoBucket.
+	// unless the request already has an outcome. It accepts clustermap.NoBucket, and an open placeholder.
 	OperationRecordStatus
-	// OperationFindOutcome returns the request's outcome, or StatusUndecided. It accepts a deleted bucket.
+	// OperationFindOutcome returns the request's outcome, or StatusUndecided. It accepts a deleted bucket, and records nothing.
 	OperationFindOutcome
 	OperationCreateUpload
 	OperationPutPart
@@ -119,6 +119,8 @@ type Write struct {
 	Reader  ReaderID
 	// BegunAt is the gateway's cluster time when it began the write. A new version is dated no earlier.
 	BegunAt clustermap.ClusterTime
+	// Format3Fingerprint, unless it is 0, is the fingerprint with which formats 1 to 3 recorded the request. It covers fewer parameters.
+	Format3Fingerprint uint64
 }
 
 // WriteDetails holds the parameters of copies, multipart uploads and patches.
@@ -131,6 +133,7 @@ type WriteDetails struct {
 	SourceVersion    VersionID
 	Status           Status
 	// Format1RequestID is the ID under which format 1, whose scopes had no upload and part number, recorded the request.
+	// Formats 1 to 3 recorded an entry of DeleteObjects under the ID of a DeleteObject.
 	Format1RequestID object.RequestID
 	// Patch is an RFC 6902 JSON Patch of at most object.MaxPatchBytes.
 	Patch []byte `msg:",limit=262144"`
@@ -142,6 +145,8 @@ type WriteDetails struct {
 	// SourceBucket and SourceKey name what a copy has read, and SourceAuthorization permitted that (R30).
 	SourceBucket, SourceKey string
 	SourceAuthorization     clustermap.Authorization
+	// UndatedFingerprint, unless it is 0, is the Format3Fingerprint that a copy had while its If-Modified-Since was in the future.
+	UndatedFingerprint uint64
 }
 
 // VersionID distinguishes a version from the other versions of its key. A relocation keeps it.

@@ -1963,8 +1963,8 @@ func (z *VersionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendInt64(o, int64(z.Stamp))
 	o = msgp.AppendString(o, z.AccessKeyID)
@@ -1991,6 +1991,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.HotBody)
 	o = msgp.AppendUint16(o, uint16(z.Reader))
 	o = msgp.AppendInt64(o, int64(z.BegunAt))
+	o = msgp.AppendUint64(o, z.Format3Fingerprint)
 	return
 }
 
@@ -2126,6 +2127,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Format3Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Format3Fingerprint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2146,15 +2155,15 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Details.Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.HotBody) + msgp.Uint16Size + msgp.Int64Size
+	s += msgp.BytesPrefixSize + len(z.HotBody) + msgp.Uint16Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.PartNumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -2211,6 +2220,7 @@ func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SourceAuthorization")
 		return
 	}
+	o = msgp.AppendUint64(o, z.UndatedFingerprint)
 	return
 }
 
@@ -2432,6 +2442,14 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UndatedFingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndatedFingerprint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2446,10 +2464,10 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteDetails) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int32Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int32Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize()
+	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -29,7 +29,7 @@ const (
 	StatusTooLarge
 	StatusInvalidRange
 	StatusChecksumMismatch
-	StatusNoSuchCopyBucket
+	StatusNoSuchCopyBucket // The bucket of the write, or of a copy's source.
 	StatusBucketExists
 	StatusMalformedPatch
 	StatusPatchPathNotFound
