@@ -60,8 +60,8 @@ type cluster struct {
 	devices  map[string]*storagetest.Device
 	gateways []gatewayNode
 	// hosts overrides the host of a process, which is otherwise its name. diskHooks injects disk faults.
-	hosts     map[string]string
-	diskHooks map[string]storagetest.Hook
+	hosts, zones map[string]string
+	diskHooks    map[string]storagetest.Hook
 	// written holds the keys whose writes were acknowledged. Each key's body is its name.
 	written []string
 }
@@ -76,7 +76,7 @@ func runEmptyCluster(t testing.TB, seed uint64, test func(*cluster)) {
 		c := &cluster{
 			Simulator: s, t: t, options: controller.GetDefaultOptions(), backend: backendmodel.NewHostile(s), observer: s.StartProcess("observer"),
 			metadata: map[string]metadataNode{}, storage: map[string]*simulator.Process{}, devices: map[string]*storagetest.Device{},
-			hosts: map[string]string{}, diskHooks: map[string]storagetest.Hook{},
+			hosts: map[string]string{}, zones: map[string]string{}, diskHooks: map[string]storagetest.Hook{},
 		}
 		c.options.ShardCount, c.options.RepairDelay, c.options.VolumeCapacityBytes = shardCount, 5*time.Second, 1<<20
 		test(c)
@@ -128,7 +128,7 @@ func (c *cluster) startProcess(name string) (*simulator.Process, clustermap.Node
 		}})).With("process", name)
 	}
 	watcher := mapstore.NewWatcher(c.t.Context(), process, c.backend.Connect(process), mapstore.GetDefaultOptions(), logger)
-	return process, clustermap.Node{Name: name, Address: name, Host: cmp.Or(c.hosts[name], name)}, watcher, logger
+	return process, clustermap.Node{Name: name, Address: name, Host: cmp.Or(c.hosts[name], name), Zone: c.zones[name]}, watcher, logger
 }
 
 func (c *cluster) isLarge() bool { return c.options.ShardCount > shardCount }

@@ -23,7 +23,40 @@ func (v storageView) isUnread(volume *clustermap.Volume, holder *serverState) bo
 	replica := holder.findReplica(volume.ID)
 	// A replica that no disk was assigned has replaced none.
 	hasAssignedDisk := volume.IsAssignedTo(holder.Name, holder.DiskID) || volume.IsAssignedTo(holder.Name, clustermap.NoDisk)
-	return !hasAssignedDisk && replica != nil && !replica.CaughtUp
+	return !hasAssignedDisk && replica != nil && (!replica.CaughtUp || replica.HasLostRecords)
+}
+
+// listUnreadHolders returns the servers that an operator must declare lost to give up the missing records of volume.
+// If no disk is absent, those are the two on which the records are corrupt.
+func (v storageView) listUnreadHolders(volume *clustermap.Volume) []*serverState {
+	unread := slices.DeleteFunc(v.listHolders(volume), func(holder *serverState) bool { return !v.isUnread(volume, holder) })
+	if first, second := v.getReplicas(volume); len(unread) == 0 && first.hasLostRecords(volume.ID) && second.hasLostRecords(volume.ID) {
+		return []*serverState{first, second}
+	}
+	return unread
+}
+
+// listHandovers returns for each volume the running servers that do not hold a listed replica, and may have records
+// which one lacks. A server that cannot read them counts only while they may be the last copy, and it is not declared lost.
+func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.VolumeID][]*serverState {
+	senders := map[clustermap.VolumeID][]*serverState{}
+	for _, server := range v.servers {
+		if !server.isReady() {
+			continue
+		}
+		for _, handover := range server.status.Handovers {
+			volume := current.FindVolume(handover.Volume)
+			if volume == nil || volume.HasServer(server.Name) {
+				continue
+			}
+			first, second := v.getReplicas(volume)
+			mayBeLastCopy := volume.Lost || !first.isReplicaComplete(volume.ID) && !second.isReplicaComplete(volume.ID)
+			if !handover.Unreadable && !server.hasFailedDisk() || mayBeLastCopy && !server.Lost {
+				senders[volume.ID] = append(senders[volume.ID], server)
+			}
+		}
+	}
+	return senders
 }
 
 // planLostVolume returns nil unless volume has no complete replica, and every unread server is declared lost (R2).
@@ -33,20 +66,20 @@ func (v storageView) planLostVolume(volume *clustermap.Volume, drawRandom func()
 	if volume.State == clustermap.VolumeOpen || first.isReplicaComplete(volume.ID) || second.isReplicaComplete(volume.ID) {
 		return nil
 	}
-	var unread []clustermap.StorageServer
 	for _, holder := range v.listHolders(volume) {
-		if !holder.isDown() && (!holder.isReady() || holder.status.MapVersion < volume.ChangedAt) {
+		if !holder.isOffline() && (!holder.isReady() || holder.status.MapVersion < volume.ChangedAt) {
 			return nil
 		}
-		if v.isUnread(volume, holder) {
-			unread = append(unread, holder.StorageServer)
-		}
+	}
+	var unread []clustermap.StorageServer
+	for _, holder := range v.listUnreadHolders(volume) {
+		unread = append(unread, holder.StorageServer)
 	}
 	if len(unread) == 0 && !volume.Lost || slices.ContainsFunc(unread, func(server clustermap.StorageServer) bool { return !server.Lost }) {
 		return nil
 	}
 	replicas := [2]clustermap.StorageServer{first.StorageServer, second.StorageServer}
-	if first.isDown() && second.isDown() {
+	if first.isOffline() && second.isOffline() {
 		targets := slices.DeleteFunc(slices.Clone(v.usable), func(server *serverState) bool { return volume.RefersTo(server.Name) })
 		if spansTwoHosts(targets) {
 			target := drawByFreeSpace(targets, drawRandom)

@@ -33,6 +33,8 @@ func isOpenVolume(current *clustermap.Map, id clustermap.VolumeID) bool {
 
 // planVolumes seals the open volumes that cannot take appends, and allocates their replacements.
 func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) (transitions []transition) {
+	view = view.withholdFreeSpace(s.repairs.reservedHosts)
+	policy, zones := repairPolicy{view: view, repairDelay: s.options.RepairDelay}, view.listZonesWithSpace()
 	refusing := map[clustermap.VolumeID]bool{}
 	for _, server := range view.servers {
 		if server.status != nil {
@@ -41,14 +43,14 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 			}
 		}
 	}
-	if isFull := isStorageFull(current, repairPolicy{view: view, repairDelay: s.options.RepairDelay}); isFull != current.StorageFull {
+	if isFull := isStorageFull(current, policy); isFull != current.StorageFull {
 		transitions = append(transitions, func(draft *clustermap.Draft) { draft.StorageFull = isFull })
 	}
-	writable := selectWritable(view)
+	writable := selectWritable(current, view)
 	// Gateways may reach a server that the controller cannot, so its volumes stay open unless others can replace them.
 	canReplace, closing := spansTwoHosts(writable), map[string]bool{}
 	for _, server := range view.servers {
-		closing[server.Name] = canReplace && (server.Draining || server.isDown() || server.isReady())
+		closing[server.Name] = canReplace && (server.Draining || server.hasFailedDisk() || server.isDown() || server.isReady() || policy.isRepairDue(server))
 	}
 	for _, server := range writable {
 		closing[server.Name] = false
@@ -59,6 +61,8 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 		switch volume := &current.Volumes[index]; {
 		case volume.State != clustermap.VolumeOpen:
 		case refusing[volume.ID] || partnerCounts[volume.Class] == 0 || closing[volume.Servers[0]] || closing[volume.Servers[1]] || view.byName[volume.Servers[0]].Host == view.byName[volume.Servers[1]].Host:
+			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
+		case policy.holdsDataInOneZone(current, volume, zones):
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.SealVolume(volume.ID) })
 		default:
 			open = append(open, *volume)
@@ -76,12 +80,26 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 	return transitions
 }
 
+// holdsDataInOneZone reports whether an open volume should be sealed so that a replica can move to one of zones. Gateways
+// use such a volume only while they reach no other. Its minimum age limits the number that are sealed meanwhile.
+func (p repairPolicy) holdsDataInOneZone(current *clustermap.Map, volume *clustermap.Volume, zones []string) bool {
+	first, second := p.view.getReplicas(volume)
+	if !canSpanZones(first, second, zones) || !first.isReady() || current.ClusterTime < volume.StateSince.Add(p.repairDelay) {
+		return false
+	}
+	replica := first.findReplica(volume.ID)
+	return replica != nil && replica.UsedBytes > 0
+}
+
 // isStorageFull reports whether it is space, and not a running server, that writes lack on a second host.
 // A server that has just failed counts with its last status, so that writes wait for its restart.
 func isStorageFull(current *clustermap.Map, policy repairPolicy) bool {
 	var counted, withSpace []*serverState
 	for _, server := range policy.view.servers {
-		isStarting := !server.isReady() && !server.isDown()
+		if current.IsDrainFinished(&server.StorageServer) {
+			continue
+		}
+		isStarting := !server.isReady() && !server.isOffline() && !policy.isRepairDue(server)
 		if isStarting || server.status == nil && policy.getRemainingDelay(server) > 0 {
 			// The server's space is unknown, so the flag is not set. It is cleared if the others suffice.
 			return current.StorageFull && !spansTwoHosts(policy.view.usable)
@@ -111,14 +129,14 @@ func computeVolumeCapacity(first, second *serverState, maxBytes int64) int64 {
 }
 
 // selectWritable returns the servers that should hold open volumes. If the usable
-// ones are not on two hosts, draining servers are better than refusing every write.
-func selectWritable(view storageView) []*serverState {
+// ones are not on two hosts, those whose drain has not finished are better than refusing every write.
+func selectWritable(current *clustermap.Map, view storageView) []*serverState {
 	isUnobserved := func(server *serverState) bool { return server.status == nil && !server.isDown() }
 	if spansTwoHosts(view.usable) || slices.ContainsFunc(view.servers, isUnobserved) {
 		return view.usable
 	}
 	withHeadroom := slices.DeleteFunc(slices.Clone(view.servers), func(server *serverState) bool {
-		return !server.isHealthy() || server.Lost || server.getAvailableBytes() <= 0
+		return !server.isHealthy() || server.Lost || server.getAvailableBytes() <= 0 || current.IsDrainFinished(&server.StorageServer)
 	})
 	withSpace := slices.DeleteFunc(slices.Clone(withHeadroom), func(server *serverState) bool { return server.status.FreeBytes <= 0 })
 	if spansTwoHosts(withSpace) {

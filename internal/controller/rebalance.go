@@ -76,7 +76,7 @@ func (r *rebalancer) planMoves(current *clustermap.Map, isCopying func(clusterma
 	// Only the emptiest servers are tried, which bounds the work for each volume.
 	const maxTargetCount = 8
 	targets := slices.DeleteFunc(slices.Clone(r.sorted), func(load *serverLoad) bool {
-		return load.freeBytes <= 0 || load.targetCount >= r.maxCopyCount || load.server.directCallFailed
+		return load.freeBytes <= 0 || load.targetCount >= r.maxCopyCount || load.server.directCallFailed || load.server.status.RefillBytes > 0
 	})
 	targets = targets[:min(len(targets), maxTargetCount)]
 	for index := len(current.Volumes) - 1; index >= 0 && len(targets) > 0; index-- {

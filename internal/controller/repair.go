@@ -20,6 +20,9 @@ import (
 // copyRetryPollCount is the delay before a failed copy is tried again, in poll intervals.
 const copyRetryPollCount = 8
 
+// maxPollWait exceeds the poll interval of the largest cluster.
+const maxPollWait = 20 * time.Second
+
 var errPartialCopy = errors.New("the copy is partial, and the replaced server has not failed")
 
 // copyJob moves one replica of volume from the server previous to the server target (R18).
@@ -33,7 +36,17 @@ type copyJob struct {
 
 	// repairer.mutex protects these fields.
 	progress storagerpc.CopyReply
-	failedAt time.Duration // 0 unless the job has failed.
+	// progressAt is when progress was received.
+	progressAt time.Duration
+	failedAt   time.Duration // 0 unless the job has failed.
+}
+
+// isAheadOfPoll reports whether the job has made a partial copy that no poll of its target has
+// shown yet. A replica that a status omits counts as complete, so the copy is not published until then.
+func (j *copyJob) isAheadOfPoll(current *clustermap.Map, view storageView) bool {
+	volume, target := current.FindVolume(j.volume.ID), view.byName[j.target.Name]
+	return j.progress.Partial && volume != nil && *volume == j.volume && target != nil &&
+		target.isReplicaComplete(j.volume.ID) && view.now-j.progressAt < maxPollWait
 }
 
 // repairer runs the copies of repair, drain and rebalance. One goroutine calls planRound, and each copy has a goroutine that polls its target.
@@ -46,6 +59,8 @@ type repairer struct {
 	moveCount *atomic.Uint64
 	// nextScanAt limits the time that rounds spend on a long list of volumes.
 	nextScanAt time.Duration
+	// reservedHosts holds the hosts whose free space the pending repairs need, as of the last scan.
+	reservedHosts map[string]bool
 
 	mutex sync.Mutex
 	// jobs holds the running jobs, the finished ones until they are published, and the failed ones until their retry.
@@ -61,11 +76,15 @@ func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view 
 		policy := repairPolicy{view: view, repairDelay: r.options.RepairDelay}
 		moves := policy.listPendingMoves(current)
 		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves), policy.planUnmergedVolumes(current, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
+		r.reservedHosts = policy.findReservedHosts(moves)
 		r.startCopies(ctx, current, policy, moves)
 		r.startRebalance(ctx, current, view)
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
 		job := r.jobs[id]
+		if job.isAheadOfPoll(current, view) {
+			continue
+		}
 		if job.progress.Done {
 			transitions = append(transitions, func(draft *clustermap.Draft) { r.publishCopy(draft, job) })
 		}
@@ -112,7 +131,7 @@ func (r *repairer) discardAbandonedCopies(current *clustermap.Map, view storageV
 // removeDrainedServers removes the drained servers that are empty and have been stopped.
 func removeDrainedServers(current *clustermap.Map, view storageView) (transitions []transition) {
 	for _, server := range view.servers {
-		if server.Draining && server.isDown() && !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.RefersTo(server.Name) }) {
+		if server.isDown() && current.IsDrainFinished(&server.StorageServer) {
 			transitions = append(transitions, func(draft *clustermap.Draft) { draft.RemoveStorageServer(server.Name) })
 		}
 	}
@@ -129,6 +148,9 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 		}
 	}
 	targets := slices.DeleteFunc(slices.Clone(policy.view.usable), func(server *serverState) bool { return server.directCallFailed })
+	withHeadroom := slices.DeleteFunc(slices.Clone(policy.view.servers), func(server *serverState) bool {
+		return !server.isHealthy() || server.Draining || server.directCallFailed
+	})
 	partnersByServer := map[*serverState][]*serverState{}
 	for _, move := range moves {
 		source := policy.selectSource(move)
@@ -142,6 +164,11 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 			return targetCounts[server.Name] >= maxCopiesPerServer
 		})
 		candidates := slices.DeleteFunc(slices.Clone(partnersByServer[move.kept]), func(server *serverState) bool { return !move.acceptsTarget(server) })
+		if len(candidates) == 0 && move.reason.isRepair() && !slices.ContainsFunc(policy.view.usable, move.acceptsTarget) {
+			candidates = slices.DeleteFunc(slices.Clone(withHeadroom), func(server *serverState) bool {
+				return !move.acceptsTarget(server) || server.status.RepairHeadroomBytes < move.volume.CapacityBytes || targetCounts[server.Name] >= maxCopiesPerServer
+			})
+		}
 		candidates = preferServers(candidates, func(server *serverState) bool { return server.status.FreeBytes >= move.volume.CapacityBytes })
 		if target := drawByFreeSpace(candidates, r.endpoint.Runtime.Random); target != nil {
 			r.startCopy(ctx, current, move, source, target)
@@ -180,16 +207,16 @@ func (r *repairer) startCopy(ctx context.Context, current *clustermap.Map, move 
 
 // runCopy polls the target until the copy is done or fails.
 func (r *repairer) runCopy(ctx context.Context, job *copyJob) error {
-	request := &storagerpc.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, Source: job.source}
+	request := &storagerpc.CopyRequest{Volume: job.volume.ID, MapVersion: job.mapVersion, ChangedAt: job.volume.ChangedAt, Source: job.source, IsRepair: job.reason.isRepair()}
 	failureCount := 0
 	for delay := minRoundInterval; ctx.Err() == nil; delay = min(2*delay, storagePollInterval) {
 		reply, err := storagerpc.Copy.Call(r.endpoint, job.target.GetPeer(), r.options.StorageTimeout, request)
 		switch {
-		case err == nil && reply.Partial && job.reason < moveForFailedDisk:
+		case err == nil && reply.Partial && job.reason < moveForUnrepairableReplica:
 			return errPartialCopy
 		case err == nil:
 			failureCount = 0
-			if r.updateJob(func() { job.progress = *reply }); reply.Done {
+			if r.updateJob(func() { job.progress, job.progressAt = *reply, r.endpoint.Runtime.Now() }); reply.Done {
 				return nil
 			}
 		case failureCount < copyRetryPollCount && (errors.Is(err, rpc.ErrTimeout) || errors.Is(err, storagerpc.ErrNotReady)):

@@ -115,7 +115,7 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 	for index, server := range current.StorageServers {
 		state := s.servers[server.Name]
 		if state == nil || state.BootID != server.BootID {
-			state = &serverState{}
+			state = newServerState(state)
 			s.servers[server.Name] = state
 		}
 		state.StorageServer = server
@@ -169,6 +169,7 @@ func (s *storageManager) recordPoll(state *serverState, status *storagerpc.Statu
 			state.failedPollCount = max(state.failedPollCount, downPollCount)
 		}
 	}
+	state.downtime.recordPoll(state, s.runtime.Now(), s.options.RepairDelay)
 	if state.isDown() != wasDown {
 		s.logger.Warn("a storage server's state changed", "name", state.Name, "down", state.isDown(), "error", err)
 	}

@@ -19,6 +19,8 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 	stateCounts := [...]*int{clustermap.VolumeOpen: &summary.OpenCount, clustermap.VolumeSealed: &summary.SealedCount, clustermap.VolumeCondemned: &summary.CondemnedCount}
 	// These count the volumes that have no complete, reachable copy outside a server, and outside a host.
 	serverRiskCounts, hostRiskCounts := map[string]int{}, map[string]int{}
+	spansZones := slices.ContainsFunc(view.servers, func(server *serverState) bool { return server.Zone != view.servers[0].Zone })
+	handovers := view.listHandovers(current)
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
 		*stateCounts[volume.State]++
@@ -42,10 +44,20 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 		summary.UnavailableCount += countIf(copyCount == 0)
 		summary.DelayedCopyCount += countIf(byName[first.Name].RepairStartsIn > 0 || byName[second.Name].RepairStartsIn > 0)
 		summary.LostCount += countIf(volume.Lost)
+		summary.SharedZoneCount += countIf(spansZones && first.Zone == second.Zone && volume.State == clustermap.VolumeSealed)
+		summary.DamagedCount += countIf(first.hasLostRecords(volume.ID) && second.hasLostRecords(volume.ID))
 		if !first.isReplicaComplete(volume.ID) && !second.isReplicaComplete(volume.ID) {
-			for _, holder := range view.listHolders(volume) {
-				byName[holder.Name].UnreadVolumeCount += countIf(view.isUnread(volume, holder))
+			for _, holder := range view.listUnreadHolders(volume) {
+				byName[holder.Name].UnreadVolumeCount++
 			}
+		} else if volume.Lost && volume.FormerServer != "" {
+			byName[volume.FormerServer].UnreadVolumeCount++
+		}
+		for _, sender := range handovers[volume.ID] {
+			byName[sender.Name].HandoverCount++
+			byName[sender.Name].VolumeCount += countIf(sender.Name != volume.FormerServer)
+			serverRiskCounts[sender.Name] += countIf(sender.Name != volume.FormerServer || !sender.isHealthy())
+			hostRiskCounts[sender.Host]++
 		}
 		if volume.FormerServer != "" {
 			summary.UnmergedCount++
@@ -53,8 +65,12 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 			serverRiskCounts[volume.FormerServer] += countIf(view.byName[volume.FormerServer].isHealthy())
 		}
 	}
-	writable := selectWritable(view)
+	writable := selectWritable(current, view)
 	for index, state := range view.servers {
+		if state.Draining && state.isHealthy() {
+			// The server reports the handover of a replica only once it has the map that has moved it.
+			servers[index].VolumeCount = max(servers[index].VolumeCount, state.status.ListedVolumeCount)
+		}
 		servers[index].StopRisk = findStopRisk(writable, serverRiskCounts[state.Name], func(other *serverState) bool { return other == state })
 		servers[index].HostStopRisk = findStopRisk(writable, hostRiskCounts[state.Host], func(other *serverState) bool { return other.Host == state.Host })
 	}

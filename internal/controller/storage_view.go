@@ -16,8 +16,8 @@ type serverState struct {
 	status          *storagerpc.Status
 	failedPollCount int
 	failingSince    time.Duration
-	// diskFailingSince is when status first had its DiskError.
-	diskFailingSince time.Duration
+	// downtime outlives the server's process.
+	downtime downtimeCounter
 	// incompleteSince has the time from which each replica has been damaged or not caught up. A poll replaces it, and never changes it.
 	incompleteSince map[clustermap.VolumeID]time.Duration
 	// directCallFailed is set if the last status call failed, or needed a relay.
@@ -26,6 +26,14 @@ type serverState struct {
 	nextPollAt       time.Duration
 	// heardAt is the time of the latest heartbeat, which may have been relayed.
 	heardAt time.Duration
+}
+
+// newServerState returns the state of a new process. previous is that of the name's last process, or nil.
+func newServerState(previous *serverState) *serverState {
+	if previous == nil {
+		return &serverState{}
+	}
+	return &serverState{downtime: previous.downtime}
 }
 
 func (s *serverState) isDown() bool { return s.failedPollCount >= downPollCount }
@@ -37,13 +45,11 @@ func (s *serverState) hasFailedDisk() bool { return s.status != nil && s.status.
 // isHealthy reports whether the replicas on the server count as copies.
 func (s *serverState) isHealthy() bool { return s.isReady() && !s.hasFailedDisk() }
 
-// getFailureTime returns the time from which the server has been down or has had a failed disk.
-func (s *serverState) getFailureTime() (since time.Duration, isFailed bool) {
-	if s.hasFailedDisk() {
-		return s.diskFailingSince, true
-	}
-	return s.failingSince, s.isDown()
-}
+// hasFailed reports whether a poll has shown that the server is down, has a failed disk, or is not ready.
+func (s *serverState) hasFailed() bool { return s.isDown() || s.status != nil && !s.isHealthy() }
+
+// isOffline reports whether the server is down, or cannot start on its disk.
+func (s *serverState) isOffline() bool { return s.isDown() || !s.isReady() && s.hasFailedDisk() }
 
 func (s *serverState) acceptsVolumes() bool {
 	return s.isHealthy() && !s.Draining && s.status.FreeBytes > 0
@@ -62,6 +68,20 @@ func (s *serverState) findReplica(volume clustermap.VolumeID) *storagerpc.Volume
 	return &s.status.Volumes[index]
 }
 
+// isUnrepairable reports whether the server's own disk keeps its replica of volume incomplete. It requires s.status.
+func (s *serverState) isUnrepairable(volume clustermap.VolumeID) bool {
+	replica := s.findReplica(volume)
+	return replica != nil && replica.Unrepairable
+}
+
+// hasLostRecords reports whether the server is healthy, and lacks records of volume that no other server could supply.
+func (s *serverState) hasLostRecords(volume clustermap.VolumeID) bool {
+	if _, isIncomplete := s.incompleteSince[volume]; !isIncomplete || !s.isHealthy() {
+		return false
+	}
+	return s.findReplica(volume).HasLostRecords
+}
+
 // isReplicaComplete reports whether the server is healthy and has every record of volume.
 func (s *serverState) isReplicaComplete(volume clustermap.VolumeID) bool {
 	_, isIncomplete := s.incompleteSince[volume]
@@ -75,9 +95,6 @@ func (s *serverState) countsAsCopy(volume clustermap.VolumeID) bool {
 
 // recordStatus stores the reply to a poll.
 func (s *serverState) recordStatus(status *storagerpc.Status, now time.Duration) {
-	if !s.hasFailedDisk() {
-		s.diskFailingSince = now
-	}
 	var incompleteSince map[clustermap.VolumeID]time.Duration
 	for _, replica := range status.Volumes {
 		if replica.CaughtUp && !replica.Damaged {

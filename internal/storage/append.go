@@ -102,11 +102,10 @@ func (w *recordWriter) admitAppend(appended write) error {
 
 // enqueueWrite requires w.table.mutex. It calls added.respond later only if it returns nil.
 func (w *recordWriter) enqueueWrite(v *volume, added write) error {
-	size := int64(len(added.records))
 	if v.removed {
 		return fmt.Errorf("%w: volume=%d", storagerpc.ErrUnknownVolume, v.id)
 	}
-	if !w.table.space.allocateBytes(size, added.mayUseHeadroom) {
+	if !w.table.allocateSpace(v, &added) {
 		return fmt.Errorf("%w: ReserveBytes=%d MaxUsedBytes=%d", storagerpc.ErrDiskFull, w.options.ReserveBytes, w.options.MaxUsedBytes)
 	}
 	extent := added.address.Extent
@@ -160,8 +159,11 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 		w.table.statistics.DiskErrorCount++
 		w.logger.Error("write failed; the replica is sealed", "volume", v.id, "error", err)
 		v.sealed = true
-		if w.health.recordError(err); isOutOfSpace(err) {
-			w.table.space.freeBytes, w.table.space.headroomBytes, err = 0, 0, fmt.Errorf("%w: %w", storagerpc.ErrDiskFull, err)
+		if !errors.Is(err, ErrUnlinked) {
+			w.health.recordError(err)
+		}
+		if isOutOfSpace(err) {
+			w.table.space, err = diskSpace{capacityBytes: w.table.space.capacityBytes}, fmt.Errorf("%w: %w", storagerpc.ErrDiskFull, err)
 		}
 	}
 	for _, finished := range writes {

@@ -14,16 +14,17 @@ import (
 //msgp:limit arrays:1048576
 
 const (
-	catalogVersion = 2
-	// oldestCatalogVersion lacks VerifiedAt.
+	catalogVersion = 3
+	// oldestCatalogVersion lacks VerifiedAt. It and version 2 lack Damaged.
 	oldestCatalogVersion = 1
 )
 
-// catalog states that a sealed replica holds every acknowledged record of Volume within Ranges.
+// catalog states that Ranges includes every acknowledged record of Volume, and that a sealed replica holds those outside Damaged.
 type catalog struct {
 	Volume     clustermap.VolumeID
 	AssignedAt clustermap.Version
 	Ranges     []record.Range
+	Damaged    []record.Range
 	// VerifiedAt is when the records were written or last scrubbed, in Unix milliseconds, or 0 if that is unknown.
 	VerifiedAt int64
 }
@@ -33,11 +34,11 @@ func encodeCatalog(contents *catalog) ([]byte, error) {
 	return envelope.Wrap(catalogVersion, payload), err
 }
 
-// decodeCatalog returns a catalog whose Ranges form a record.Set.
+// decodeCatalog returns a catalog whose Ranges and Damaged each form a record.Set.
 func decodeCatalog(encoded []byte) (*catalog, error) {
 	payload, err := envelope.Unwrap(catalogVersion, encoded)
-	if errors.Is(err, envelope.ErrUnsupportedVersion) && encoded[0] == oldestCatalogVersion {
-		payload, err = envelope.Unwrap(oldestCatalogVersion, encoded)
+	if errors.Is(err, envelope.ErrUnsupportedVersion) && oldestCatalogVersion <= encoded[0] && encoded[0] < catalogVersion {
+		payload, err = envelope.Unwrap(encoded[0], encoded)
 	}
 	if err != nil {
 		return nil, err
@@ -46,6 +47,9 @@ func decodeCatalog(encoded []byte) (*catalog, error) {
 	if _, err := contents.UnmarshalMsg(payload); err != nil {
 		return nil, err
 	}
-	contents.Ranges, err = record.NewSet(contents.Ranges)
+	if contents.Ranges, err = record.NewSet(contents.Ranges); err != nil {
+		return nil, err
+	}
+	contents.Damaged, err = record.NewSet(contents.Damaged)
 	return contents, err
 }

@@ -17,9 +17,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Volume"
-	o = append(o, 0x84, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
+	o = append(o, 0x85, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
 	o = msgp.AppendUint32(o, uint32(z.Volume))
 	// string "AssignedAt"
 	o = append(o, 0xaa, 0x41, 0x73, 0x73, 0x69, 0x67, 0x6e, 0x65, 0x64, 0x41, 0x74)
@@ -31,6 +31,16 @@ func (z *catalog) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Ranges[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Ranges", za0001)
+			return
+		}
+	}
+	// string "Damaged"
+	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0002 := range z.Damaged {
+		o, err = z.Damaged[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged", za0002)
 			return
 		}
 	}
@@ -101,6 +111,29 @@ func (z *catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Damaged":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged")
+				return
+			}
+			if zb0005 > z597e1446limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Damaged) >= int(zb0005) {
+				z.Damaged = (z.Damaged)[:zb0005]
+			} else {
+				z.Damaged = make([]record.Range, zb0005)
+			}
+			for za0002 := range z.Damaged {
+				bts, err = z.Damaged[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Damaged", za0002)
+					return
+				}
+			}
 		case "VerifiedAt":
 			z.VerifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -124,6 +157,10 @@ func (z *catalog) Msgsize() (s int) {
 	s = 1 + 7 + msgp.Uint32Size + 11 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Damaged {
+		s += z.Damaged[za0002].Msgsize()
 	}
 	s += 11 + msgp.Int64Size
 	return

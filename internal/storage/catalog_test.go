@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tinylib/msgp/msgp"
 
 	"tenure/internal/platform/envelope"
 	"tenure/internal/storage/record"
@@ -24,4 +25,15 @@ func FuzzDecodeCatalog(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, decoded, again)
 	})
+}
+
+func TestCatalogsOfEarlierVersionsListNoDamage(t *testing.T) {
+	ranges := []record.Range{{Extent: 2, Start: 4, End: 8}}
+	payload, err := ranges[0].MarshalMsg(msgp.AppendArrayHeader(msgp.AppendString(msgp.AppendMapHeader(nil, 1), "Ranges"), 1))
+	require.NoError(t, err)
+	for version := byte(oldestCatalogVersion); version < catalogVersion; version++ {
+		decoded, err := decodeCatalog(envelope.Wrap(version, payload))
+		require.NoError(t, err)
+		require.Equal(t, &catalog{Ranges: ranges}, decoded)
+	}
 }

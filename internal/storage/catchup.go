@@ -1,10 +1,10 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"tenure/internal/platform/rpc"
@@ -25,6 +25,11 @@ func (p peerErrors) hasAnswered(name string) bool {
 }
 
 func (p peerErrors) getError() error {
+	for _, name := range slices.Sorted(maps.Keys(p)) {
+		if errors.Is(p[name], errLocalFault) {
+			return p[name]
+		}
+	}
 	return fmt.Errorf("%w: %v", storagerpc.ErrNoSource, map[string]error(p))
 }
 
@@ -34,6 +39,8 @@ type replicator struct {
 	endpoint  rpc.Endpoint
 	logger    *slog.Logger
 	options   *Options
+	health    *diskHealth
+	files     *fileCache
 	table     *replicaTable
 	reader    *recordReader
 	loader    *replicaLoader
@@ -65,49 +72,83 @@ func (r *replicator) handleSeal(request *storagerpc.SealRequest) (*storagerpc.Se
 		if v.loadState != loaded || v.pendingAppendCount > 0 {
 			return false
 		}
-		reply, err = &storagerpc.SealReply{Assigned: r.table.isAssigned(v), CaughtUp: v.caughtUp, Ranges: slices.Clone(v.stored)}, nil
+		reply, err = &storagerpc.SealReply{
+			Assigned: r.table.isAssigned(v), CaughtUp: v.caughtUp, DiskFailed: r.health.getFailure(r.runtime.Now()) != nil,
+			Ranges: slices.Clone(v.stored), Damaged: slices.Clone(v.damaged), Lost: slices.Clone(v.lost),
+		}, nil
 		return true
 	})
 	return reply, err
 }
 
-// mergeReplicas seals peers in order, and copies the records that v lacks (R18). It returns no
-// errors if v then has every acknowledged record that still exists. That holds after a complete copy of one
+// sealPeer seals the replica of v on peer, and returns a reply whose ranges each form a record.Set.
+func (r *replicator) sealPeer(v *volume, peer rpc.Peer) (*storagerpc.SealReply, error) {
+	r.table.mutex.Lock()
+	request := &storagerpc.SealRequest{Volume: v.id, MapVersion: r.table.getMapVersion()}
+	r.table.mutex.Unlock()
+	reply, err := storagerpc.Seal.Call(r.endpoint, peer, r.options.PeerTimeout, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, ranges := range []*[]record.Range{&reply.Ranges, &reply.Damaged, &reply.Lost} {
+		if *ranges, err = record.NewSet(*ranges); err != nil {
+			return nil, err
+		}
+	}
+	return reply, nil
+}
+
+// mergeReplicas seals peers in order, and copies the records that v lacks (R18). It returns no errors if v then
+// lists every acknowledged record, and holds all that still exist. That holds after a complete copy of one
 // caught-up peer, or after all peers were read: each acknowledged record is on at least one of them, or on v,
 // provided that one of these replicas is on a disk that was assigned the volume (R23).
 func (r *replicator) mergeReplicas(v *volume, peers []rpc.Peer) peerErrors {
 	r.table.mutex.Lock()
-	request := &storagerpc.SealRequest{Volume: v.id, MapVersion: r.table.getMapVersion()}
 	hasAssignedDisk := r.table.isAssigned(v)
 	r.table.mutex.Unlock()
 	if len(peers) == 0 {
 		return peerErrors{"": fmt.Errorf("the map lists no other server for volume %d", v.id)}
 	}
 	failures := peerErrors{}
-	var listed record.Set
+	var unfetched record.Set
 	for _, peer := range peers {
-		reply, err := storagerpc.Seal.Call(r.endpoint, peer, r.options.PeerTimeout, request)
-		var ranges, unfetched record.Set
+		reply, err := r.sealPeer(v, peer)
 		if err == nil {
-			ranges, err = record.NewSet(reply.Ranges)
-		}
-		if err == nil {
-			listed.AddAll(ranges)
 			hasAssignedDisk = hasAssignedDisk || reply.Assigned || reply.CaughtUp
-			unfetched, err = r.transfers.fetchRecords(v, peer, r.transfers.findLackingRecords(v, ranges))
+			lacking := r.transfers.findLackingRecords(v, reply.Ranges)
+			var fetched record.Set
+			fetched, err = r.transfers.fetchRecords(v, peer, lacking.Subtract(reply.Lost))
+			unfetched.AddAll(lacking)
+			unfetched = unfetched.Subtract(fetched)
+			if err == nil && reply.DiskFailed && len(unfetched.Intersect(lacking)) > 0 {
+				err = fmt.Errorf("%w: the disk of %s has failed", errUnreadable, peer.Name)
+			}
 		}
 		if err != nil {
 			failures[peer.Name] = err
-		} else if reply.CaughtUp && len(unfetched) == 0 {
+		} else if reply.CaughtUp && len(unfetched.Intersect(reply.Ranges)) == 0 {
 			return nil
 		}
 	}
 	if failures[peers[0].Name] == nil && !hasAssignedDisk {
 		failures[peers[0].Name] = fmt.Errorf("%w: volume=%d", errReplacedDisks, v.id)
 	} else if len(failures) == 0 {
-		r.reportLostRecords(v, r.transfers.findLackingRecords(v, listed))
+		r.reportLostRecords(v, unfetched)
 	}
 	return failures
+}
+
+// measureVolume learns from the partner how much space the catch-up of v will need.
+func (r *replicator) measureVolume(v *volume) error {
+	peers := r.listSources(v, "")
+	if len(peers) == 0 {
+		return nil
+	}
+	reply, err := r.sealPeer(v, peers[0])
+	if err == nil {
+		r.transfers.findLackingRecords(v, reply.Ranges)
+	}
+	return err
 }
 
 // catchUpVolume gives a listed replica the records that only its partner or the volume's former server has.
@@ -120,45 +161,6 @@ func (r *replicator) catchUpVolume(v *volume) error {
 	defer r.table.mutex.Unlock()
 	v.caughtUp = true
 	return nil
-}
-
-// repairVolume replaces the damaged records with those of the other replicas.
-func (r *replicator) repairVolume(v *volume) error {
-	r.table.mutex.Lock()
-	damaged := slices.Clone(v.damaged)
-	r.table.mutex.Unlock()
-	peers, failures, unfetched := r.listSources(v, ""), peerErrors{}, damaged
-	for _, peer := range peers {
-		var err error
-		if unfetched, err = r.transfers.fetchRecords(v, peer, unfetched); err != nil {
-			failures[peer.Name] = err
-		}
-	}
-	// A read error may have been transient, and a rewritten record may still be unreadable.
-	var invalid record.Set
-	var readErr error
-	for _, chunk := range damaged.Split(chunkRecordCount) {
-		records, chunkInvalid, err := r.reader.salvageRecords(v, chunk)
-		records.Release()
-		invalid.AddAll(chunkInvalid)
-		readErr = cmp.Or(readErr, err)
-	}
-	r.table.mutex.Lock()
-	r.table.statistics.RepairedRecordCount += uint64(damaged.Subtract(unfetched).Subtract(invalid).GetCount())
-	v.damaged = v.damaged.Subtract(damaged)
-	isSettled := len(invalid) == 0 || readErr == nil && len(failures) == 0
-	if !isSettled {
-		v.damaged.AddAll(invalid)
-	}
-	r.table.mutex.Unlock()
-	switch {
-	case isSettled:
-		r.reportLostRecords(v, invalid)
-		return nil
-	case len(failures) > 0:
-		return r.recordPeerErrors(v, peers, failures)
-	}
-	return readErr
 }
 
 // listSources returns the other servers that may hold records of v, with the one named first at index 0.
@@ -182,14 +184,16 @@ func (r *replicator) recordPeerErrors(v *volume, peers []rpc.Peer, failures peer
 	return failures.getError()
 }
 
-// reportLostRecords counts the records that are invalid on every replica. A lost record may belong to no object.
+// reportLostRecords records that no server could supply lost. The replica keeps listing them, and
+// trying them again, since the cause may be temporary (R33). A lost record may belong to no object.
 func (r *replicator) reportLostRecords(v *volume, lost record.Set) {
-	if len(lost) == 0 {
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
+	if lost = lost.Subtract(v.lost); len(lost) == 0 {
 		return
 	}
-	r.table.mutex.Lock()
+	r.table.markMissing(v, lost)
 	v.lost.AddAll(lost)
 	r.table.statistics.LostRecordCount += uint64(lost.GetCount())
-	r.table.mutex.Unlock()
 	r.logger.Error("records are invalid on both replicas", "volume", v.id, "record_count", lost.GetCount(), "first", lost[0].GetAddress(v.id))
 }

@@ -44,8 +44,9 @@ func (r *replicator) handleCopy(request *storagerpc.CopyRequest) (*storagerpc.Co
 	if progress.err != nil {
 		return nil, progress.err
 	}
-	done := progress.doneAt == request.ChangedAt && (progress.partial || v.caughtUp && len(v.damaged) == 0)
+	done := progress.doneAt == request.ChangedAt && (progress.partial || v.caughtUp && !v.awaitsRepair())
 	if !done && !v.taskRunning && v.loadState == loaded {
+		v.isRepairCopy = request.IsRepair
 		r.tasks.startTask(v, task{"copy", copyPool, func(v *volume) error { return r.runCopy(v, request) }})
 	}
 	return &storagerpc.CopyReply{Done: done, Partial: done && progress.partial, CopiedBytes: v.usedBytes, TotalBytes: max(v.expectedBytes, v.usedBytes)}, nil
@@ -55,7 +56,7 @@ func (r *replicator) runCopy(v *volume, request *storagerpc.CopyRequest) error {
 	partial, err := r.copyVolume(v, request)
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
-	if v.copyProgress = (copyProgress{err: err}); err == nil {
+	if v.isRepairCopy, v.copyProgress = false, (copyProgress{err: err}); err == nil {
 		v.copyProgress = copyProgress{doneAt: request.ChangedAt, partial: partial}
 	}
 	return err
@@ -73,6 +74,10 @@ func (r *replicator) copyVolume(v *volume, request *storagerpc.CopyRequest) (par
 	}
 	r.table.mutex.Lock()
 	v.caughtUp, v.catalogSaved = true, false
+	awaitsRepair := v.awaitsRepair()
 	r.table.mutex.Unlock()
+	if awaitsRepair {
+		return false, r.repairVolume(v)
+	}
 	return false, r.loader.saveCatalog(v)
 }

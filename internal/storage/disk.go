@@ -1,9 +1,17 @@
 package storage
 
-import "tenure/internal/cluster/clustermap"
+import (
+	"errors"
+
+	"tenure/internal/cluster/clustermap"
+)
+
+// ErrUnlinked means that an open extent was deleted or renamed, so that a later process would not find it.
+var ErrUnlinked = errors.New("the extent's file was deleted or renamed")
 
 // Disk holds one server's volumes. Its methods may block their thread, so the event loop never calls
 // them. They may be called concurrently. An absent extent or catalog is reported as fs.ErrNotExist.
+// While the disk itself is absent, every method fails with another error.
 type Disk interface {
 	// ListVolumes returns the IDs of the stored volumes in ascending order.
 	ListVolumes() ([]clustermap.VolumeID, error)
@@ -35,10 +43,12 @@ type File interface {
 	// Read fills data, with zeros where the file has a hole or has ended.
 	Read(offset int64, data []byte) error
 	// Write stores the concatenation of buffers, and returns once that and the file's name
-	// are durable. After an error or a crash, any part of it may be stored.
+	// are durable. After an error or a crash, any part of it may be stored. It returns ErrUnlinked for a deleted file.
 	Write(offset int64, buffers ...[]byte) error
 	// Sync makes the file's name and the interrupted writes of an earlier process durable.
 	// After an error those writes may be lost, even if a later call succeeds.
 	Sync() error
+	// CheckName returns ErrUnlinked if the extent's name no longer leads to this file. It may block its thread, and may follow Close.
+	CheckName() error
 	Close() error
 }

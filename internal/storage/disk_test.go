@@ -3,6 +3,8 @@ package storage_test
 import (
 	"bytes"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,11 +20,7 @@ import (
 )
 
 func TestDiskContract(t *testing.T) {
-	loops := eventlooptest.Start(t)
-	queue := diskio.NewQueue(loops)
-	defer queue.Close()
-	files, err := filedisk.Open(loops, queue, t.TempDir())
-	require.NoError(t, err)
+	files, _ := openFileDisk(t)
 	for name, disk := range map[string]storage.Disk{"files": files, "memory": storagetest.NewDevice(1 << 20).Mount(nil)} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, disk.Probe())
@@ -30,6 +28,60 @@ func TestDiskContract(t *testing.T) {
 			checkVolumeContract(t, disk)
 		})
 	}
+}
+
+func openFileDisk(t *testing.T) (disk storage.Disk, dataDirectory string) {
+	loops, dataDirectory := eventlooptest.Start(t), filepath.Join(t.TempDir(), "data")
+	queue := diskio.NewQueue(loops)
+	t.Cleanup(func() { queue.Close() })
+	disk, err := filedisk.Open(loops, queue, dataDirectory)
+	require.NoError(t, err)
+	return disk, dataDirectory
+}
+
+func TestFilesOfAnUnmountedDiskAreNotReportedAsAbsent(t *testing.T) {
+	for name, hasMountPoint := range map[string]bool{"the directory is missing": false, "another directory has its name": true} {
+		t.Run(name, func(t *testing.T) {
+			disk, directory := openFileDisk(t)
+			file, err := disk.OpenExtent(1, 1, true)
+			require.NoError(t, err)
+			defer file.Close()
+			require.NoError(t, os.Rename(directory, directory+".hidden"))
+			if hasMountPoint {
+				require.NoError(t, os.MkdirAll(filepath.Join(directory, "volumes"), 0o700))
+			}
+			_, listErr := disk.ListVolumes()
+			_, extentsErr := disk.ListExtents(1)
+			_, openErr := disk.OpenExtent(1, 1, false)
+			_, createErr := disk.OpenExtent(1, 2, true)
+			_, catalogErr := disk.ReadCatalog(1)
+			for index, err := range []error{listErr, extentsErr, openErr, createErr, catalogErr, disk.WriteCatalog(1, nil), disk.Probe(), file.CheckName()} {
+				require.Error(t, err, "index=%d", index)
+				require.NotErrorIs(t, err, fs.ErrNotExist, "index=%d", index)
+				require.NotErrorIs(t, err, storage.ErrUnlinked, "index=%d", index)
+			}
+			require.NoDirExists(t, filepath.Join(directory, "volumes", "0000000001"))
+		})
+	}
+}
+
+func TestDeletedExtentAcceptsNoWriteAndStaysReadable(t *testing.T) {
+	disk, directory := openFileDisk(t)
+	file, err := disk.OpenExtent(1, 1, true)
+	require.NoError(t, err)
+	defer file.Close()
+	data := buffer.Allocate(record.Size).Bytes
+	data[0] = 7
+	require.NoError(t, file.Write(0, data))
+	require.NoError(t, file.CheckName())
+	volumePath := filepath.Join(directory, "volumes", "0000000001")
+	require.NoError(t, os.Rename(volumePath, volumePath+".moved"))
+	require.ErrorIs(t, file.CheckName(), storage.ErrUnlinked)
+	require.NoError(t, os.RemoveAll(volumePath+".moved"))
+	require.ErrorIs(t, file.Write(record.Size, data), storage.ErrUnlinked)
+	clear(data)
+	require.NoError(t, file.Read(0, data))
+	require.EqualValues(t, 7, data[0])
 }
 
 func checkExtentContract(t *testing.T, disk storage.Disk) {

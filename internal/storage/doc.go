@@ -6,13 +6,15 @@
 //   - An append is acknowledged only after its records are synced (P1).
 //   - Only a volume that was allocated after this process registered
 //     accepts appends. A seal therefore needs no durable state: a restart seals everything (R18).
-//   - A replica is caught up if it has received every record that both replicas
+//   - A replica is caught up if it lists every record that both replicas
 //     acknowledged. A copy is caught up if its source was, or if it has merged every server that may hold records.
+//   - A listed record that the replica does not hold intact is marked as damaged, in the catalog
+//     too, until a read from the disk has verified it. An error or a missing file is never an empty answer (R33).
 //   - A catalog is written only for a replica that is sealed and caught up. No
 //     append can be acknowledged afterwards, so the catalog proves completeness even on an old disk.
 //   - A replica is deleted only when a published map drops the volume, or has
 //     changed the volume since giving it to this server and names it neither as a replica nor as the former server.
-//     In the second case, both listed replicas first receive every record that they lack (R23).
+//     In the second case, both listed replicas first receive every record that they do not hold intact (R23).
 //
 // # The path of a write
 //
@@ -45,8 +47,8 @@
 //   - The event loop runs the transport, the inline handlers, and the tasks of write queues and
 //     reads. A queue's task alone uses its group and its extentTail.
 //   - The maintenance goroutine applies maps, and starts at most one goroutine for each replica: to
-//     load, scan, catch up, repair, hand over, save the catalog or delete. A copy excludes those too.
-//   - The probe's goroutine checks the disk and measures its free space. The scrub's verifies records.
+//     load, scan, measure, catch up, repair, hand over, save the catalog or delete. A copy excludes those too.
+//   - The probe's goroutine checks the disk and the names of the open files, and measures the free space. The scrub's verifies records.
 //   - A short-lived goroutine opens an extent that is not in fileCache, syncs a new file's name, waits
 //     for a newer map, or serves a Seal, Restore or Copy call.
 //
@@ -62,7 +64,7 @@
 //
 // The loop must not wait for the disk, or a stalled disk would silence the status calls that report it. It
 // may call File.Read and File.Write, which suspend only the calling task. Every method of Disk,
-// File.Sync and File.Close block their thread, and belong in a goroutine.
+// File.Sync, File.CheckName and File.Close block their thread, and belong in a goroutine.
 //
 // journal/disk-io.md and journal/extent-syncing.md have the measurements.
 package storage

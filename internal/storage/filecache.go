@@ -2,10 +2,12 @@ package storage
 
 import (
 	"container/list"
+	"errors"
 	"sync"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/sched"
+	"tenure/internal/storage/record"
 )
 
 type fileKey struct {
@@ -13,11 +15,15 @@ type fileKey struct {
 	extent uint64
 }
 
+// getRecords returns every record that the extent can have.
+func (k fileKey) getRecords() record.Set { return record.Set{{Extent: k.extent, End: record.MaxIndex}} }
+
 type cachedFile struct {
 	File
 	key       fileKey
 	userCount int
-	element   *list.Element
+	// element is nil once the file is detached from the cache. Its last user then closes it.
+	element *list.Element
 }
 
 // fileCache keeps the most recently used extents open. It exceeds capacity
@@ -42,10 +48,51 @@ func (c *fileCache) useFile(key fileKey, create bool, operation func(File) error
 		}
 	}
 	err := operation(file.File)
-	c.mutex.Lock()
-	file.userCount--
-	c.mutex.Unlock()
+	if c.releaseFile(file) {
+		c.runtime.Go(func() { _ = file.Close() })
+	}
 	return err
+}
+
+// releaseFile ends one use of file, and reports whether the caller must close it.
+func (c *fileCache) releaseFile(file *cachedFile) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	file.userCount--
+	return file.userCount == 0 && file.element == nil
+}
+
+// detachUnlinkedFiles removes the files that have lost their names from the cache. They stay open
+// until the caller passes them to closeDetachedFiles, because they may hold the only copy of a record.
+func (c *fileCache) detachUnlinkedFiles() (detached []*cachedFile) {
+	c.mutex.Lock()
+	files := make([]*cachedFile, 0, len(c.files))
+	for element := c.recency.Front(); element != nil; element = element.Next() {
+		files = append(files, element.Value.(*cachedFile))
+	}
+	c.mutex.Unlock()
+	for _, file := range files {
+		if !errors.Is(file.CheckName(), ErrUnlinked) {
+			continue
+		}
+		c.mutex.Lock()
+		if c.files[file.key] == file { // Otherwise it was closed meanwhile.
+			c.recency.Remove(file.element)
+			delete(c.files, file.key)
+			file.element, file.userCount, detached = nil, file.userCount+1, append(detached, file)
+		}
+		c.mutex.Unlock()
+	}
+	return detached
+}
+
+// closeDetachedFiles releases files, which detachUnlinkedFiles has returned.
+func (c *fileCache) closeDetachedFiles(files ...*cachedFile) {
+	for _, file := range files {
+		if c.releaseFile(file) {
+			_ = file.Close()
+		}
+	}
 }
 
 // openFile acquires a file that is not cached. Opening and closing may wait for the disk, so they run in a goroutine.

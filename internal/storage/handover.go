@@ -10,30 +10,49 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-// handOverVolume gives both listed replicas every record that only v, a replica
-// which the map has moved elsewhere, can read. Only then may v be deleted (R23).
+// awaitsHandover reports whether v is an unlisted replica that may hold records which a listed one lacks. The
+// former server of a lost volume hands over too, since the listed replicas have caught up without it. It requires t.mutex.
+func (t *replicaTable) awaitsHandover(v *volume) bool {
+	if v.entry == nil || v.listed || v.removed || v.handedOverAt > v.assignedAt || v.loadState == loaded && len(v.stored) == 0 {
+		return false
+	}
+	if t.isFormerServer(v.entry) {
+		return v.entry.Lost
+	}
+	return v.loadState == catalogUnread || t.isMoved(v)
+}
+
+// handOverVolume gives both listed replicas every record that v, a replica which the map has
+// moved elsewhere, can read and that they do not hold intact. Only then may v be deleted (R23).
 func (r *replicator) handOverVolume(v *volume) error {
 	r.table.mutex.Lock()
-	entry, peers, held := v.entry, r.table.listPeers(v), v.stored.Subtract(v.damaged)
-	request := &storagerpc.SealRequest{Volume: v.id, MapVersion: r.table.getMapVersion()}
+	entry, peers, held := v.entry, r.table.listPeers(v), slices.Clone(v.stored)
 	r.table.mutex.Unlock()
 	if entry == nil {
 		return nil
 	}
+	// unique holds the records that neither listed replica holds intact, and unreadable those that the disk failed to read.
+	unique, unreadable := held, record.Set(nil)
 	for _, peer := range slices.DeleteFunc(peers, func(peer rpc.Peer) bool { return len(held) == 0 || !entry.HasServer(peer.Name) }) {
-		reply, err := storagerpc.Seal.Call(r.endpoint, peer, r.options.PeerTimeout, request)
+		reply, err := r.sealPeer(v, peer)
 		if err != nil {
 			return err
 		}
-		listed, err := record.NewSet(reply.Ranges)
-		if err != nil {
-			return err
+		if reply.DiskFailed {
+			return fmt.Errorf("%w: the disk of %s has failed", storagerpc.ErrNotReady, peer.Name)
 		}
-		for _, chunk := range held.Subtract(listed).Split(chunkRecordCount) {
-			if err := r.transfers.sendRecords(v, peer, chunk); err != nil {
+		intact := record.Set(reply.Ranges).Subtract(reply.Damaged)
+		unique = unique.Subtract(intact)
+		for _, chunk := range held.Subtract(intact).Split(chunkRecordCount) {
+			skipped, err := r.transfers.sendRecords(v, peer, chunk)
+			if err != nil {
 				return err
 			}
+			unreadable.AddAll(skipped)
 		}
+	}
+	if unreadable = unreadable.Intersect(unique); len(unreadable) > 0 {
+		return newLocalFault(fmt.Errorf("cannot read the only copy of %v", unreadable[0].GetAddress(v.id)))
 	}
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
@@ -68,16 +87,17 @@ func (r *replicator) handleRestore(request *storagerpc.AppendRequest) (*rpc.Empt
 	return &rpc.Empty{}, err
 }
 
+// restoreRecords succeeds only if the replica then holds the valid ones of records intact.
 func (r *replicator) restoreRecords(v *volume, address record.Address, records []byte) error {
-	if _, err := r.transfers.storeValidRecords(v, address, records); err != nil {
+	valid, err := r.transfers.storeValidRecords(v, address, records)
+	if err != nil {
 		return err
 	}
 	r.table.mutex.Lock()
 	v.catalogSaved = false
-	isFinal := v.caughtUp && v.pendingAppendCount == 0
 	r.table.mutex.Unlock()
-	if !isFinal {
-		return nil
+	if err := r.loader.updateCatalog(v); err != nil {
+		return err
 	}
-	return r.loader.saveCatalog(v)
+	return r.checkRetained(v, valid)
 }

@@ -46,6 +46,7 @@ func (m *maintainer) startTasks() {
 			m.tasks.startTask(v, next)
 		}
 	}
+	m.table.reserveRefillSpace()
 }
 
 func (p taskPool) getTaskLimit() int {
@@ -66,19 +67,28 @@ func (m *maintainer) selectTask(v *volume) task {
 		return task{"load the catalog", catalogPool, m.loader.loadCatalog}
 	case v.loadState == scanRequired:
 		return task{"scan", scanPool, m.loader.scanVolume}
-	case m.table.isMoved(v):
+	case len(v.unlinkedFiles) > 0:
+		return task{"rewrite the deleted files", repairPool, m.replicator.rewriteUnlinkedFiles}
+	case m.table.isMoved(v) || m.table.awaitsHandover(v):
 		return task{"hand over", handoverPool, m.replicator.handOverVolume}
+	case m.table.isUnmeasured(v) && m.tasks.taskCounts[catchUpPool] >= catchUpPool.getTaskLimit():
+		return task{"measure", measurePool, m.replicator.measureVolume}
 	case v.listed && !v.caughtUp:
 		return task{"catch up", catchUpPool, m.replicator.catchUpVolume}
-	case v.entry != nil && len(v.damaged) > 0:
+	case v.entry != nil && (v.awaitsRepair() || len(v.lost) > 0 && m.runtime.Now() >= v.lostRetryAt):
 		return task{"repair", repairPool, m.replicator.repairVolume}
-	case v.sealed && v.caughtUp && !v.catalogSaved && v.pendingAppendCount == 0:
+	case v.isFinal() && !v.catalogSaved:
 		return task{"save the catalog", catalogPool, m.loader.saveCatalog}
 	}
 	return task{}
 }
 
 func (m *maintainer) deleteVolume(v *volume) error {
+	m.table.mutex.Lock()
+	unlinked := v.unlinkedFiles
+	v.unlinkedFiles = nil
+	m.table.mutex.Unlock()
+	m.files.closeDetachedFiles(unlinked...)
 	m.files.closeFiles(func(file *cachedFile) bool { return file.key.volume == v.id }, false)
 	if err := m.disk.RemoveVolume(v.id); err != nil {
 		return err

@@ -24,6 +24,7 @@ type diskProber struct {
 	options *Options
 	disk    Disk
 	health  *diskHealth
+	files   *fileCache
 	table   *replicaTable
 	reader  *recordReader
 	// probeFileLock serializes Disk.Probe between the rounds and the calls.
@@ -36,6 +37,7 @@ func (p *diskProber) probeDisk() {
 	p.health.startRound(p.runtime.Now())
 	err := p.probeFile(sched.Forever)
 	p.health.recordError(err)
+	p.checkFileNames()
 	p.health.finishProbe(errors.Join(p.readSamples(), p.updateSpace()))
 	failure := p.health.getFailure(p.runtime.Now())
 	if failure != nil && !wasFailed {
@@ -61,6 +63,23 @@ func (p *diskProber) probeFile(timeout time.Duration) error {
 	}
 	defer p.probeFileLock.Release(1)
 	return p.disk.Probe()
+}
+
+// checkFileNames seals the replicas whose open extents were deleted or renamed, and schedules the repair of those extents.
+func (p *diskProber) checkFileNames() {
+	for _, file := range p.files.detachUnlinkedFiles() {
+		p.table.mutex.Lock()
+		v := p.table.findVolume(file.key.volume)
+		if v != nil {
+			v.sealed, v.unlinkedFiles = true, append(v.unlinkedFiles, file)
+			p.table.markDamaged(v, file.key.getRecords())
+			p.table.maintenanceWake.Notify()
+		}
+		p.table.mutex.Unlock()
+		if v == nil {
+			p.files.closeDetachedFiles(file)
+		}
+	}
 }
 
 // readSamples verifies one random record of consecutive volumes until a read succeeds.
@@ -100,6 +119,12 @@ func (p *diskProber) updateSpace() error {
 	p.table.mutex.Lock()
 	defer p.table.mutex.Unlock()
 	usedBytes, condemnedBytes := p.table.sumUsedBytes()
+	for _, v := range p.table.volumes {
+		if v.awaitsRepair() { // The file system counts a missing record as free.
+			freeBytes -= (v.damaged.GetCount() - v.lost.GetCount()) * record.Size
+		}
+	}
 	p.table.space = computeSpace(capacityBytes, freeBytes, usedBytes, condemnedBytes, p.options)
+	p.table.reserveRefillSpace()
 	return nil
 }

@@ -82,7 +82,12 @@ func (r *recordReader) serveRead(v *volume, request *storagerpc.ReadRequest) (*b
 		return records, nil
 	}
 	r.table.mutex.Lock()
-	r.table.markDamaged(v, invalid)
+	if !request.Unverified && v.listed && v.caughtUp && !v.entry.Lost {
+		// The caller has a pointer to the records. A scan cannot tell a corrupt record from one that was never written (R33).
+		r.table.markMissing(v, invalid)
+	} else {
+		r.table.markDamaged(v, invalid)
+	}
 	cause := storagerpc.ErrDamaged
 	if v.hasLostRecords(invalid) {
 		cause = storagerpc.ErrLost

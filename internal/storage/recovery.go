@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"tenure/internal/platform/sched"
@@ -50,6 +51,7 @@ func (l *replicaLoader) loadCatalog(v *volume) error {
 		v.verifiedAt = l.runtime.Now() - max(0, l.runtime.GetWallTime().Sub(time.UnixMilli(contents.VerifiedAt)))
 	}
 	v.loadState, v.caughtUp, v.catalogSaved, v.assignedAt = loaded, true, true, max(v.assignedAt, contents.AssignedAt)
+	v.damaged = v.stored.Intersect(contents.Damaged)
 	l.table.markDamaged(v, v.stored.Subtract(present))
 	return nil
 }
@@ -69,7 +71,8 @@ func (l *replicaLoader) readCatalog(v *volume) (*catalog, error) {
 func (l *replicaLoader) saveCatalog(v *volume) error {
 	l.table.mutex.Lock()
 	verifiedAt := l.runtime.GetWallTime().Add(v.verifiedAt - l.runtime.Now())
-	encoded, err := encodeCatalog(&catalog{Volume: v.id, AssignedAt: v.assignedAt, Ranges: v.stored, VerifiedAt: verifiedAt.UnixMilli()})
+	damaged := slices.Clone(v.damaged)
+	encoded, err := encodeCatalog(&catalog{Volume: v.id, AssignedAt: v.assignedAt, Ranges: v.stored, Damaged: damaged, VerifiedAt: verifiedAt.UnixMilli()})
 	l.table.mutex.Unlock()
 	if err != nil {
 		return err
@@ -79,9 +82,20 @@ func (l *replicaLoader) saveCatalog(v *volume) error {
 	}
 	l.table.mutex.Lock()
 	defer l.table.mutex.Unlock()
-	v.catalogSaved = true
+	v.catalogSaved = slices.Equal(damaged, v.damaged) // A read may have found more meanwhile.
 	maps.DeleteFunc(v.writeQueues, func(_ uint64, queue *writeQueue) bool { return !queue.isDraining })
 	return nil
+}
+
+// updateCatalog saves the catalog if the replica is final, and has changed since the last one.
+func (l *replicaLoader) updateCatalog(v *volume) error {
+	l.table.mutex.Lock()
+	isDue := v.isFinal() && !v.catalogSaved
+	l.table.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	return l.saveCatalog(v)
 }
 
 // listFileRanges returns the records that the sizes of the replica's files permit.
@@ -93,7 +107,7 @@ func (l *replicaLoader) listFileRanges(v *volume) (record.Set, error) {
 			present.Add(record.Range{Extent: extent.ID, End: count})
 		}
 	}
-	return present, err
+	return present, newLocalFault(err)
 }
 
 // scanVolume finds the valid records of a replica that has no catalog.

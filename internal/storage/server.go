@@ -53,13 +53,16 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 		transferThrottle: sched.NewThrottle(runtime, options.TransferBytesPerSecond),
 	}
 	replication := &replicator{
-		runtime: runtime, endpoint: endpoint, logger: logger, options: &options, table: table, reader: reader, loader: loader, transfers: transfers, tasks: tasks,
+		runtime: runtime, endpoint: endpoint, logger: logger, options: &options, health: health, files: files,
+		table: table, reader: reader, loader: loader, transfers: transfers, tasks: tasks,
 	}
 	maintenance := &maintainer{
 		runtime: runtime, options: &options, disk: disk, files: files, table: table, loader: loader, tasks: tasks, replicator: replication,
 	}
 	scrub := &scrubber{ctx: ctx, runtime: runtime, options: &options, table: table, reader: reader}
-	prober := &diskProber{runtime: runtime, logger: logger, options: &options, disk: disk, health: health, table: table, reader: reader, probeFileLock: sched.NewSemaphore(runtime, 1)}
+	prober := &diskProber{
+		runtime: runtime, logger: logger, options: &options, disk: disk, health: health, files: files, table: table, reader: reader, probeFileLock: sched.NewSemaphore(runtime, 1),
+	}
 	s := &Server{dependencies: dependencies, options: &options, ctx: ctx, runtime: runtime, table: table, health: health, prober: prober}
 
 	storagerpc.Append.HandleInline(endpoint, writer.handleAppend)
@@ -104,8 +107,10 @@ func (s *Server) retryUntilSuccess(action string, attempt func() error) bool {
 }
 
 // listStoredVolumes makes the stored volumes readable. Records verify
-// themselves, so reads wait for neither the map nor catch-up.
-func (s *Server) listStoredVolumes() error {
+// themselves, so reads wait for neither the map nor catch-up. Each attempt counts as a round of the probe.
+func (s *Server) listStoredVolumes() (err error) {
+	s.health.startRound(s.runtime.Now())
+	defer func() { s.health.finishProbe(err) }()
 	if err := s.prober.updateSpace(); err != nil {
 		return err
 	}

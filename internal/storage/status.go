@@ -17,6 +17,7 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 	status := storagerpc.Status{
 		BootID: s.dependencies.BootID, Ready: s.table.clusterMap != nil, MapVersion: s.table.getMapVersion(),
 		CapacityBytes: s.table.space.capacityBytes, FreeBytes: s.table.space.freeBytes, HeadroomBytes: s.table.space.headroomBytes, ScrubPeriod: s.options.ScrubPeriod,
+		RepairHeadroomBytes: s.table.space.getRepairHeadroomBytes(), RefillBytes: s.table.space.refillBytes,
 	}
 	now := s.runtime.Now()
 	if err := s.health.getFailure(now); err != nil {
@@ -25,14 +26,22 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 	for _, v := range s.table.volumes {
 		status.UsedBytes += v.usedBytes
 		status.ScrubAge = max(status.ScrubAge, now-v.verifiedAt)
+		if v.listed || s.table.isFormerServer(v.entry) {
+			status.ListedVolumeCount++
+		}
+		if s.table.awaitsHandover(v) {
+			status.Handovers = append(status.Handovers, storagerpc.Handover{Volume: v.id, Unreadable: v.hasLocalFault})
+		}
 		if v.entry == nil || v.removed || s.table.isFormerServer(v.entry) || s.table.isMoved(v) {
 			continue
 		}
-		if allVolumes || v.isOpenInMap() || !v.caughtUp || len(v.damaged) > 0 || !v.listed {
+		isDamaged := v.isDamaged()
+		if allVolumes || v.isOpenInMap() || !v.caughtUp || isDamaged || !v.listed {
 			status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{
 				ID: v.id, UsedBytes: v.usedBytes, Full: v.usedBytes >= v.entry.CapacityBytes,
-				Sealed: v.sealed, CaughtUp: v.caughtUp, Damaged: len(v.damaged) > 0, Unlisted: !v.listed,
-				AwaitsFormerServer: v.matchesPartner && v.entry.FormerServer != "",
+				Sealed: v.sealed, CaughtUp: v.caughtUp, Damaged: isDamaged, Unlisted: !v.listed,
+				AwaitsFormerServer: v.matchesPartner && v.entry.FormerServer != "" && !v.hasLocalFault,
+				HasLostRecords:     len(v.lost) > 0 && !v.entry.Lost, Unrepairable: v.hasLocalFault && (!v.caughtUp || isDamaged),
 			})
 		}
 	}
@@ -52,7 +61,7 @@ func (s *Server) GetStatistics() Statistics {
 		if v.listed && !v.caughtUp && (!v.matchesPartner || v.entry.FormerServer == "") {
 			statistics.CatchingUpVolumes++
 		}
-		if len(v.damaged) > 0 {
+		if v.entry != nil && v.isDamaged() {
 			statistics.DamagedVolumes++
 		}
 	}

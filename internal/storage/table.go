@@ -191,11 +191,25 @@ func (t *replicaTable) releaseVolume(v *volume) {
 
 // markDamaged schedules the repair of those of the invalid records that the replica should hold.
 func (t *replicaTable) markDamaged(v *volume, invalid record.Set) {
-	if added := invalid.Subtract(invalid.Subtract(v.stored)).Subtract(v.damaged); len(added) > 0 {
+	if added := invalid.Intersect(v.stored).Subtract(v.damaged); len(added) > 0 {
 		t.logger.Warn("stored records are missing or corrupt", "volume", v.id, "record_count", added.GetCount())
 		v.damaged.AddAll(added)
-		v.matchesPartner = false
+		v.matchesPartner, v.catalogSaved = false, false
 		t.maintenanceWake.Notify()
+	}
+}
+
+// markMissing is markDamaged for records that belong to the volume, even if the replica has never received them.
+func (t *replicaTable) markMissing(v *volume, missing record.Set) {
+	v.stored.AddAll(missing)
+	v.setStored(v.stored)
+	t.markDamaged(v, missing)
+}
+
+// markIntact records that a read from the disk has verified valid.
+func (t *replicaTable) markIntact(v *volume, valid record.Set) {
+	if len(valid.Intersect(v.damaged)) > 0 {
+		v.damaged, v.lost, v.catalogSaved = v.damaged.Subtract(valid), v.lost.Subtract(valid), false
 	}
 }
 

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -14,6 +16,17 @@ const (
 	failuresPerWarning = 20
 )
 
+// errLocalFault marks the error of a task that this server's disk has caused, and not a peer.
+var errLocalFault = errors.New("local disk")
+
+// newLocalFault wraps err, which may be nil, with errLocalFault.
+func newLocalFault(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errLocalFault, err)
+}
+
 // taskPool is a class of tasks with its own concurrency limit, so that a task
 // that waits for a dead partner or a long scan delays no other class.
 type taskPool uint8
@@ -22,6 +35,7 @@ const (
 	catalogPool taskPool = iota
 	scanPool
 	catchUpPool
+	measurePool
 	repairPool
 	copyPool
 	handoverPool
@@ -53,7 +67,7 @@ func (r *taskRunner) startTask(v *volume, started task) {
 		err := started.run(v)
 		r.table.mutex.Lock()
 		defer r.table.mutex.Unlock()
-		v.taskRunning = false
+		v.taskRunning, v.hasLocalFault = false, errors.Is(err, errLocalFault)
 		r.taskCounts[started.pool]--
 		if err == nil {
 			v.failureCount = 0

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
@@ -33,16 +34,15 @@ type transferClient struct {
 func (c *transferClient) findLackingRecords(v *volume, listed record.Set) record.Set {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
-	v.expectedBytes = v.usedBytes + listed.Subtract(v.stored).GetCount()*record.Size
-	return listed.Subtract(v.stored.Subtract(v.damaged))
+	v.expectedBytes, v.isMeasured = max(v.expectedBytes, v.usedBytes+listed.Subtract(v.stored).GetCount()*record.Size), true
+	return listed.Subtract(v.getIntactRecords())
 }
 
 // fetchRecords copies the selected records from source, and
-// syncs them. It returns those that it did not get. It continues after errUnreadable, and stops at any other error.
-func (c *transferClient) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (invalid record.Set, err error) {
+// syncs them. It returns those that it got. It continues after errUnreadable, and stops at any other error.
+func (c *transferClient) fetchRecords(v *volume, source rpc.Peer, selected record.Set) (fetched record.Set, err error) {
 	chunks := selected.Split(chunkRecordCount)
 	var mutex sync.Mutex
-	var fetched record.Set
 	var firstErr error
 	_ = sched.RunParallel(c.runtime, len(chunks), transferConcurrency, func(index int) error {
 		mutex.Lock()
@@ -60,7 +60,7 @@ func (c *transferClient) fetchRecords(v *volume, source rpc.Peer, selected recor
 		}
 		return nil
 	})
-	return selected.Subtract(fetched), firstErr
+	return fetched, firstErr
 }
 
 func (c *transferClient) fetchChunk(v *volume, source rpc.Peer, chunk record.Range) (record.Set, error) {
@@ -93,16 +93,18 @@ func (c *transferClient) storeValidRecords(v *volume, address record.Address, re
 	valid := record.FindValid(records, address)
 	for _, run := range valid {
 		if err := c.storeFetchedRecords(v, run, records[(run.Start-address.Index)*record.Size:(run.End-address.Index)*record.Size]); err != nil {
-			return nil, err
+			return nil, newLocalFault(err)
 		}
 	}
 	return valid, nil
 }
 
+// storeFetchedRecords syncs run. It reads back the records that were damaged, since the disk may not retain them.
 func (c *transferClient) storeFetchedRecords(v *volume, run record.Range, records []byte) error {
 	var writeErr error
 	written := c.runtime.NewSignal()
 	c.table.mutex.Lock()
+	rewritten := record.Set{run}.Intersect(v.damaged)
 	err := c.writer.enqueueWrite(v, write{address: run.GetAddress(v.id), records: records, respond: func(_ *storagerpc.AppendReply, err error) {
 		writeErr = err
 		written.Notify()
@@ -115,21 +117,34 @@ func (c *transferClient) storeFetchedRecords(v *volume, run record.Range, record
 	if writeErr != nil {
 		return writeErr
 	}
+	var invalid record.Set
+	if len(rewritten) > 0 {
+		var stored *buffer.Buffer
+		stored, invalid, _ = c.reader.salvageRecords(v, run) // An unreadable record is invalid.
+		stored.Release()
+	}
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
 	c.table.statistics.TransferredBytes += uint64(len(records))
-	v.damaged = v.damaged.Subtract(record.Set{run})
+	c.table.statistics.RepairedRecordCount += uint64(rewritten.Subtract(invalid).GetCount())
+	v.lost = v.lost.Subtract(rewritten)
+	c.table.markIntact(v, rewritten.Subtract(invalid))
+	c.table.markDamaged(v, invalid)
 	return nil
 }
 
-func (c *transferClient) sendRecords(v *volume, peer rpc.Peer, chunk record.Range) error {
-	c.transferThrottle.WaitForBytes(chunk.GetCount() * record.Size)
-	records, _, err := c.reader.readRecords(v, chunk)
-	if err != nil {
-		return err
-	}
+// sendRecords gives peer the valid records of chunk. After a read error it returns the others.
+func (c *transferClient) sendRecords(v *volume, peer rpc.Peer, chunk record.Range) (unreadable record.Set, err error) {
+	records, invalid, readErr := c.reader.salvageRecords(v, chunk)
 	defer records.Release()
+	if readErr != nil {
+		unreadable = invalid
+	}
+	if invalid.GetCount() == chunk.GetCount() {
+		return unreadable, nil
+	}
+	c.transferThrottle.WaitForBytes(chunk.GetCount() * record.Size)
 	request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: chunk.GetAddress(v.id)}
 	_, err = storagerpc.Restore.Call(c.endpoint, peer, c.options.PeerTimeout, request)
-	return err
+	return unreadable, err
 }

@@ -42,14 +42,23 @@ type volume struct {
 	// removed is set once deletion has begun. No disk operation starts afterwards.
 	removed bool
 
-	// stored holds the records that were synced, and damaged those of them that have since failed to verify.
+	// stored holds the records that the replica should hold, and damaged those of them that it does not hold intact.
+	// A record leaves damaged only when a read from the disk has verified it (R33).
 	stored    record.Set
 	damaged   record.Set
 	usedBytes int64
-	// lost holds the stored records that a repair has found invalid on every replica.
-	lost record.Set
-	// expectedBytes is the size that the running copy or catch-up leads to.
+	// lost holds the damaged records that no server could supply. A repair tries them again at lostRetryAt.
+	lost        record.Set
+	lostRetryAt time.Duration
+	// hasLocalFault is set if the last task has failed with errLocalFault.
+	hasLocalFault bool
+	// unlinkedFiles holds the open extents that have lost their names, until a repair has copied their records.
+	unlinkedFiles []*cachedFile
+	// expectedBytes is the size that the running copy or catch-up leads to. It is valid if isMeasured is set.
 	expectedBytes int64
+	isMeasured    bool
+	// isRepairCopy is set while a copy with CopyRequest.IsRepair runs.
+	isRepairCopy bool
 
 	// writeQueues holds the extents that have queued writes, and until the catalog is saved those that have had appends.
 	writeQueues        map[uint64]*writeQueue
@@ -69,6 +78,18 @@ func (v *volume) isOpenInMap() bool { return v.listed && v.entry.State == cluste
 func (v *volume) setStored(stored record.Set) {
 	v.stored, v.usedBytes = stored, stored.GetCount()*record.Size
 }
+
+// getIntactRecords returns the stored records that are not known to be damaged.
+func (v *volume) getIntactRecords() record.Set { return v.stored.Subtract(v.damaged) }
+
+// awaitsRepair reports whether the replica has damaged records that some server may be able to supply.
+func (v *volume) awaitsRepair() bool { return v.damaged.GetCount() > v.lost.GetCount() }
+
+// isDamaged reports whether the replica lacks records whose loss no operator has accepted (R2). It requires v.entry.
+func (v *volume) isDamaged() bool { return v.awaitsRepair() || len(v.lost) > 0 && !v.entry.Lost }
+
+// isFinal reports whether a catalog may be written.
+func (v *volume) isFinal() bool { return v.sealed && v.caughtUp && v.pendingAppendCount == 0 }
 
 // hasLostRecords reports whether no server can supply some of the invalid records, except one that is declared lost (R2).
 func (v *volume) hasLostRecords(invalid record.Set) bool {

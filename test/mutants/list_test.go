@@ -149,7 +149,7 @@ func listDataMutants() []mutant {
 			setTest(simulationPackage, "TestBodySurvivesAnUnknownOutcome"),
 		newMutant(18, "a restarted storage server trusts its disk", "storage/table.go", "firstNewVolumeID = self.FirstVolumeID", "firstNewVolumeID = 0").
 			setTest("internal/storage", "TestRestartSealsBothReplicasAndCatchesUp"),
-		newMutant(18, "a replica that has not caught up is a copy source", "storage/catchup.go", "reply.CaughtUp && len(unfetched) == 0", "len(unfetched) == 0").
+		newMutant(18, "a replica that has not caught up is a copy source", "storage/catchup.go", "reply.CaughtUp && len(unfetched.", "len(unfetched.").
 			setTest("internal/storage", "TestReplicaIsNoSourceUntilCaughtUp"),
 		newMutant(18, "a seal does not wait for appends in progress", "storage/catchup.go", "v.loadState != loaded || v.pendingAppendCount > 0", "v.loadState != loaded").
 			setTest("internal/storage", "TestSealWaitsForAppendsInProgress"),

@@ -29,6 +29,11 @@ func (v *Volume) IsAssignedTo(name string, disk DiskID) bool {
 	return index >= 0 && v.Disks[index] == disk
 }
 
+// IsDrainFinished reports whether server is draining, and no volume refers to it. An operator may remove its disk at any time.
+func (m *Map) IsDrainFinished(server *StorageServer) bool {
+	return server.Draining && !slices.ContainsFunc(m.Volumes, func(volume Volume) bool { return volume.RefersTo(server.Name) })
+}
+
 // RegisterStorageServer gives server.Name to the process with server.BootID, if
 // the name is free or belongs to the process previous (R23).
 func (d *Draft) RegisterStorageServer(server StorageServer, previous BootID) {
@@ -63,7 +68,7 @@ func (d *Draft) putStorageServer(server StorageServer) {
 // RemoveStorageServer removes a draining storage server to which no volume refers.
 func (d *Draft) RemoveStorageServer(name string) {
 	server := d.FindStorageServer(name)
-	if server != nil && server.Draining && !slices.ContainsFunc(d.Volumes, func(volume Volume) bool { return volume.RefersTo(name) }) {
+	if server != nil && d.IsDrainFinished(server) {
 		removeSorted(&d.StorageServers, d.base.StorageServers, name, getStorageServerKey)
 	}
 }
@@ -74,9 +79,9 @@ func (d *Draft) isValidPair(servers [2]string) bool {
 	return first != nil && second != nil && first.Host != second.Host
 }
 
-// AddVolume adds an open volume on two storage servers on different hosts.
+// AddVolume adds an open volume on two storage servers on different hosts, unless the drain of one has finished.
 func (d *Draft) AddVolume(class VolumeClass, servers [2]string, capacityBytes int64) {
-	if d.isValidPair(servers) {
+	if d.isValidPair(servers) && !d.IsDrainFinished(d.FindStorageServer(servers[0])) && !d.IsDrainFinished(d.FindStorageServer(servers[1])) {
 		d.NextVolumeID++
 		disks := [2]DiskID{d.FindStorageServer(servers[0]).DiskID, d.FindStorageServer(servers[1]).DiskID}
 		d.putVolume(Volume{ID: d.NextVolumeID - 1, Class: class, Servers: servers, Disks: disks, CapacityBytes: capacityBytes})
@@ -152,6 +157,15 @@ func (d *Draft) ReplaceUnreadReplica(copied Volume, previous, next string) bool 
 	}
 	d.putVolume(replaced)
 	return true
+}
+
+// SetFormerServer makes the server named name, which has returned with records of the lost volume
+// observed, its former server, unless the volume has changed. No record counts as lost until it is released (R2).
+func (d *Draft) SetFormerServer(observed Volume, name string) {
+	if volume := d.FindVolume(observed.ID); volume != nil && *volume == observed && !observed.RefersTo(name) && d.FindStorageServer(name) != nil {
+		observed.FormerServer = name
+		d.putVolume(observed)
+	}
 }
 
 // ReleaseFormerServer lets the former server of observed delete its replica, unless the volume has changed.

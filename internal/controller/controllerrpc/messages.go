@@ -238,9 +238,10 @@ type StorageStatus struct {
 	CapacityBytes int64
 	FreeBytes     int64
 	UsedBytes     int64
-	// VolumeCount falls to 0 during a drain.
+	// VolumeCount falls to 0 during a drain. It includes HandoverCount, the unlisted replicas that may hold records which a listed one lacks.
 	VolumeCount     int
 	OpenVolumeCount int
+	HandoverCount   int
 	// IncompleteVolumeCount counts the replicas that are catching up or damaged.
 	IncompleteVolumeCount int
 	// UnreadVolumeCount counts the volumes without a complete replica whose missing records may be on the server, or on a disk that it has replaced.
@@ -270,6 +271,10 @@ type VolumeSummary struct {
 	UnavailableCount int
 	// SharedHostCount counts the volumes whose two servers are on one host. DegradedCount includes them.
 	SharedHostCount int
+	// SharedZoneCount counts the sealed volumes whose two servers are in one zone, if there are several zones.
+	SharedZoneCount int
+	// DamagedCount counts the volumes with records that are invalid in both replicas, and that are not marked as lost.
+	DamagedCount int
 	// UnmergedCount counts the volumes that have a FormerServer, which may hold records that both replicas lack.
 	UnmergedCount int
 	// LostCount counts the volumes that are marked as lost, and that collection has not emptied.

@@ -2690,9 +2690,9 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
+	// map header, size 18
 	// string "Server"
-	o = append(o, 0xde, 0x0, 0x11, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = append(o, 0xde, 0x0, 0x12, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 	o, err = z.Server.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Server")
@@ -2719,6 +2719,9 @@ func (z *StorageStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "OpenVolumeCount"
 	o = append(o, 0xaf, 0x4f, 0x70, 0x65, 0x6e, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.OpenVolumeCount)
+	// string "HandoverCount"
+	o = append(o, 0xad, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x76, 0x65, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.HandoverCount)
 	// string "IncompleteVolumeCount"
 	o = append(o, 0xb5, 0x49, 0x6e, 0x63, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.IncompleteVolumeCount)
@@ -2815,6 +2818,12 @@ func (z *StorageStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OpenVolumeCount")
 				return
 			}
+		case "HandoverCount":
+			z.HandoverCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HandoverCount")
+				return
+			}
 		case "IncompleteVolumeCount":
 			z.IncompleteVolumeCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -2883,7 +2892,7 @@ func (z *StorageStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageStatus) Msgsize() (s int) {
-	s = 3 + 7 + z.Server.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.DurationSize + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 12 + msgp.IntSize + 16 + msgp.IntSize + 22 + msgp.IntSize + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 8 + msgp.BoolSize + 15 + msgp.DurationSize + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 9 + msgp.StringPrefixSize + len(z.StopRisk) + 13 + msgp.StringPrefixSize + len(z.HostStopRisk)
+	s = 3 + 7 + z.Server.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.DurationSize + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 12 + msgp.IntSize + 16 + msgp.IntSize + 14 + msgp.IntSize + 22 + msgp.IntSize + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 8 + msgp.BoolSize + 15 + msgp.DurationSize + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 9 + msgp.StringPrefixSize + len(z.StopRisk) + 13 + msgp.StringPrefixSize + len(z.HostStopRisk)
 	return
 }
 
@@ -2979,9 +2988,9 @@ func (z *Suspicion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VolumeSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 13
 	// string "OpenCount"
-	o = append(o, 0x8b, 0xa9, 0x4f, 0x70, 0x65, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = append(o, 0x8d, 0xa9, 0x4f, 0x70, 0x65, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.OpenCount)
 	// string "SealedCount"
 	o = append(o, 0xab, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -2998,6 +3007,12 @@ func (z *VolumeSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "SharedHostCount"
 	o = append(o, 0xaf, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x48, 0x6f, 0x73, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.SharedHostCount)
+	// string "SharedZoneCount"
+	o = append(o, 0xaf, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x5a, 0x6f, 0x6e, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.SharedZoneCount)
+	// string "DamagedCount"
+	o = append(o, 0xac, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.DamagedCount)
 	// string "UnmergedCount"
 	o = append(o, 0xad, 0x55, 0x6e, 0x6d, 0x65, 0x72, 0x67, 0x65, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.UnmergedCount)
@@ -3070,6 +3085,18 @@ func (z *VolumeSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SharedHostCount")
 				return
 			}
+		case "SharedZoneCount":
+			z.SharedZoneCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SharedZoneCount")
+				return
+			}
+		case "DamagedCount":
+			z.DamagedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DamagedCount")
+				return
+			}
 		case "UnmergedCount":
 			z.UnmergedCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -3114,6 +3141,6 @@ func (z *VolumeSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VolumeSummary) Msgsize() (s int) {
-	s = 1 + 10 + msgp.IntSize + 12 + msgp.IntSize + 15 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 16 + msgp.IntSize + 14 + msgp.IntSize + 10 + msgp.IntSize + 17 + msgp.IntSize + 17 + msgp.IntSize + 19 + msgp.IntSize
+	s = 1 + 10 + msgp.IntSize + 12 + msgp.IntSize + 15 + msgp.IntSize + 14 + msgp.IntSize + 17 + msgp.IntSize + 16 + msgp.IntSize + 16 + msgp.IntSize + 13 + msgp.IntSize + 14 + msgp.IntSize + 10 + msgp.IntSize + 17 + msgp.IntSize + 17 + msgp.IntSize + 19 + msgp.IntSize
 	return
 }

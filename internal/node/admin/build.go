@@ -38,6 +38,7 @@ func (s *snapshot) buildStatus() *Status {
 	status.markBackendStates(s.placement)
 	status.addRolesAndHosts()
 	status.addProblems(s)
+	status.addZoneWarning()
 	status.addStopAdvice(s)
 	status.Healthy = len(status.Problems) == 0
 	return status
@@ -163,6 +164,7 @@ func (s *Status) addStorage(controller *controllerrpc.Status) {
 			VolumeCount: server.VolumeCount, OpenVolumeCount: server.OpenVolumeCount, IncompleteVolumeCount: server.IncompleteVolumeCount,
 			DiskError: server.DiskError, RepairStartsInSeconds: int64((server.RepairStartsIn + time.Second - 1) / time.Second),
 			ScrubAgeSeconds: int64(server.ScrubAge.Seconds()), UnreadVolumeCount: server.UnreadVolumeCount, Lost: server.Server.Lost,
+			HandoverCount: server.HandoverCount, isReported: server.Reachable || server.DiskError != "",
 		}
 		switch {
 		case !node.IsRunning():
@@ -187,6 +189,8 @@ func (s *Status) markDrains(drainedNames []string) {
 			node.State, node.Detail = StateDraining, formatCount(node.Metadata.ShardCount, "shard remains", "shards remain")
 		case node.Storage != nil && node.Storage.VolumeCount > 0:
 			node.State, node.Detail = StateDraining, formatCount(node.Storage.VolumeCount, "volume remains", "volumes remain")
+		case node.mayHoldUnreportedVolumes():
+			node.State, node.Detail = StateDraining, cmp.Or(node.Detail, "it has not reported its volumes yet")
 		default:
 			node.State, node.Detail = StateDrained, ""
 		}

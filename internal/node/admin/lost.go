@@ -1,13 +1,16 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/collector"
 	"tenure/internal/metadata/metadatarpc"
+	"tenure/internal/node/config"
 	"tenure/internal/platform/sched"
 )
 
@@ -39,6 +42,9 @@ func (r *CheckReport) CountOtherProblems(lost []PieceProblem) int64 {
 
 // DeleteLost deletes the versions of lost, which CheckReport.ListLost has returned, unless they have been replaced (R2). It returns their number.
 func (c *Client) DeleteLost(lost []PieceProblem, concurrency int) (int64, error) {
+	if err := c.waitForHandovers(); err != nil {
+		return 0, err
+	}
 	runtime := c.Endpoint.Runtime
 	var deletedCount atomic.Int64
 	var hasFailed atomic.Bool
@@ -62,6 +68,27 @@ func (c *Client) DeleteLost(lost []PieceProblem, concurrency int) (int64, error)
 	return deletedCount.Load(), err
 }
 
+// waitForHandovers fails unless, within ownerTimeout, every running storage server has reported that it has no records to hand over.
+func (c *Client) waitForHandovers() error {
+	runtime := c.Endpoint.Runtime
+	for deadline := runtime.Now() + ownerTimeout; ; runtime.Sleep(deleteRetryInterval) {
+		names := c.ReadStatus().listNodeNames(func(node *NodeStatus) bool {
+			return node.mayHoldUnreportedVolumes() || node.Storage != nil && node.Storage.HandoverCount > 0
+		})
+		if len(names) == 0 {
+			return nil
+		}
+		if runtime.Now() >= deadline {
+			return fmt.Errorf("nothing was deleted, because %s may hold copies of lost objects that are not handed over yet; see 'tenure status'", formatNames(names))
+		}
+	}
+}
+
+// mayHoldUnreportedVolumes reports whether the node is a running storage server whose disk the controller knows nothing of.
+func (n *NodeStatus) mayHoldUnreportedVolumes() bool {
+	return n.Role == config.RoleStorage && n.IsRunning() && (n.Storage == nil || !n.Storage.isReported)
+}
+
 // ListUnreadServers returns the storage servers that may hold the only copy of some records, cannot supply it, and are not declared lost.
 func (s *Status) ListUnreadServers() []string {
 	return s.listNodeNames(func(node *NodeStatus) bool {
@@ -70,6 +97,11 @@ func (s *Status) ListUnreadServers() []string {
 }
 
 func (s *Status) addLossProblem() {
+	if damagedCount := s.Volumes.DamagedCount; damagedCount > 0 {
+		names := s.ListUnreadServers()
+		s.addProblem(KindVolumesDamaged, names, "objects may be lost: %s records that are invalid in both copies; list the keys with 'tenure fsck', and "+
+			"overwrite or delete them, or give the records up with 'tenure drain %s --lost'", formatCount(damagedCount, "volume has", "volumes have"), cmp.Or(strings.Join(names, " "), "NODE"))
+	}
 	if lostCount := s.Volumes.LostCount; lostCount > 0 {
 		s.addProblem(KindVolumesLost, nil, "objects may be lost: %s no complete copy when a server was declared lost; "+
 			"list the keys with 'tenure fsck', and remove them with 'tenure fsck --delete-lost'", formatCount(lostCount, "volume had", "volumes had"))

@@ -39,6 +39,7 @@ var (
 	KindNoGateway          = newProblemKind(CategoryImpact, "no_gateway")
 	KindShardsUnavailable  = newProblemKind(CategoryImpact, "shards_unavailable")
 	KindVolumesUnavailable = newProblemKind(CategoryImpact, "volumes_unavailable")
+	KindVolumesDamaged     = newProblemKind(CategoryImpact, "volumes_damaged")
 	KindVolumesLost        = newProblemKind(CategoryImpact, "volumes_lost")
 	KindWritesUnavailable  = newProblemKind(CategoryImpact, "writes_unavailable")
 	KindOverloaded         = newProblemKind(CategoryImpact, "overloaded")

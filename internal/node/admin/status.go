@@ -136,6 +136,10 @@ type StorageStatus struct {
 	OpenVolumeCount       int    `json:"open_volume_count"`
 	IncompleteVolumeCount int    `json:"incomplete_volume_count"`
 	DiskError             string `json:"disk_error,omitempty"`
+	// HandoverCount counts the volumes that have moved away, and of which the server may still hold the only copy of some records.
+	HandoverCount int `json:"handover_count"`
+	// isReported is set if the counts include the volumes that only the server knows of, or if it cannot read its disk.
+	isReported bool
 	// UnreadVolumeCount counts the volumes without a complete copy whose missing records may be on this server, or on a disk that it has replaced.
 	UnreadVolumeCount int `json:"unread_volume_count"`
 	// Lost is set once an operator has declared the server's disk lost.
@@ -164,6 +168,8 @@ type VolumeCounts struct {
 	DegradedCount      int `json:"one_copy"`
 	UnavailableCount   int `json:"no_copy"`
 	SharedHostCount    int `json:"shared_host"`
+	SharedZoneCount    int `json:"shared_zone"`
+	DamagedCount       int `json:"damaged"`
 	UnmergedCount      int `json:"unmerged"`
 	LostCount          int `json:"lost"`
 	PendingCopyCount   int `json:"pending_copies"`

@@ -118,6 +118,9 @@ func (a *stopAdvisor) findStorageRisk(stopped stopSet) string {
 		} else if server != nil && server.HostStopRisk != "" && len(stopped) > 1 {
 			return server.HostStopRisk
 		}
+		if node.mayHoldUnreportedVolumes() && node.State == StateDraining {
+			return node.Name + " has not reported its volumes yet, and may hold the only copy of some"
+		}
 		for _, partner := range a.partners[node.Name] {
 			if stopped.hasNode(partner) {
 				return fmt.Sprintf("%s and %s hold both copies of some volumes", node.Name, partner.Name)

@@ -1,19 +1,26 @@
 package filedisk
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 
 	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/sched"
+	"tenure/internal/storage"
 )
 
 // extentFile is a storage.File.
 type extentFile struct {
-	runtime      sched.Runtime
-	file         *diskio.File
-	directory    string
+	disk *Disk
+	file *diskio.File
+	// opened identifies the file that path named when it was opened.
+	opened       fs.FileInfo
+	path         string
 	isNameSynced atomic.Bool
 }
 
@@ -24,11 +31,25 @@ func (f *extentFile) Read(offset int64, data []byte) error {
 }
 
 func (f *extentFile) Write(offset int64, buffers ...[]byte) error {
-	err := f.writeStaged(offset, buffers)
+	if err := f.writeStaged(offset, buffers); err != nil {
+		return err
+	}
+	isLinked, err := f.file.IsLinked()
+	if err == nil && !isLinked {
+		return fmt.Errorf("write %s: %w", f.path, storage.ErrUnlinked)
+	}
 	if err != nil || f.isNameSynced.Load() {
 		return err
 	}
-	return sched.RunInGoroutine(f.runtime, f.syncName)
+	return sched.RunInGoroutine(f.disk.runtime, f.syncName)
+}
+
+func (f *extentFile) CheckName() error {
+	current, err := os.Stat(f.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(current, f.opened) {
+		return cmp.Or(f.disk.checkDirectory(), storage.ErrUnlinked)
+	}
+	return err
 }
 
 func (f *extentFile) writeStaged(offset int64, buffers [][]byte) error {
@@ -37,7 +58,7 @@ func (f *extentFile) writeStaged(offset int64, buffers [][]byte) error {
 		size += len(data)
 	}
 	pool := findStagingPool(size)
-	staged := pool.acquireBuffer(f.runtime)
+	staged := pool.acquireBuffer(f.disk.runtime)
 	if staged == nil {
 		return f.file.Write(offset, buffers...)
 	}
@@ -56,7 +77,7 @@ func (f *extentFile) Sync() error {
 }
 
 func (f *extentFile) syncName() error {
-	err := errors.Join(diskio.SyncDirectory(f.directory), diskio.SyncDirectory(filepath.Dir(f.directory)))
+	err := errors.Join(diskio.SyncDirectory(filepath.Dir(f.path)), diskio.SyncDirectory(f.disk.directory))
 	f.isNameSynced.Store(err == nil)
 	return err
 }

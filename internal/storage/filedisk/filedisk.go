@@ -3,6 +3,7 @@ package filedisk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -55,6 +56,35 @@ func (d *Disk) getVolumePath(volume clustermap.VolumeID) string {
 	return filepath.Join(d.directory, fmt.Sprintf("%010d", volume))
 }
 
+// checkDirectory fails if the directory is no longer the one that was opened. Its error
+// never matches fs.ErrNotExist, since the files of an unmounted disk still exist.
+func (d *Disk) checkDirectory() error {
+	current, err := os.Stat(d.directory)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(current, d.opened) {
+		return fmt.Errorf("the directory %s was removed, replaced or unmounted", d.directory)
+	}
+	return err
+}
+
+// confirmAbsence returns err, unless that is fs.ErrNotExist and checkDirectory fails.
+func (d *Disk) confirmAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(d.checkDirectory(), err)
+	}
+	return err
+}
+
+// createVolumeDirectory never creates a directory in place of a disk that is unmounted.
+func (d *Disk) createVolumeDirectory(volume clustermap.VolumeID) error {
+	if err := d.checkDirectory(); err != nil {
+		return err
+	}
+	if err := os.Mkdir(d.getVolumePath(volume), 0o700); !errors.Is(err, fs.ErrExist) {
+		return d.confirmAbsence(err)
+	}
+	return nil
+}
+
 // ListVolumes implements storage.Disk.
 func (d *Disk) ListVolumes() ([]clustermap.VolumeID, error) {
 	entries, err := os.ReadDir(d.directory)
@@ -64,13 +94,13 @@ func (d *Disk) ListVolumes() ([]clustermap.VolumeID, error) {
 			volumes = append(volumes, clustermap.VolumeID(id))
 		}
 	}
-	return volumes, err
+	return volumes, cmp.Or(d.checkDirectory(), err)
 }
 
 // ListExtents implements storage.Disk.
 func (d *Disk) ListExtents(volume clustermap.VolumeID) ([]storage.ExtentInfo, error) {
 	entries, err := os.ReadDir(d.getVolumePath(volume))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err = d.confirmAbsence(err); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var extents []storage.ExtentInfo
@@ -94,26 +124,32 @@ func (d *Disk) OpenExtent(volume clustermap.VolumeID, extent uint64, create bool
 	directory, flags := d.getVolumePath(volume), 0
 	if create {
 		flags = os.O_CREATE
-		if err := os.MkdirAll(directory, 0o700); err != nil {
+		if err := d.createVolumeDirectory(volume); err != nil {
 			return nil, err
 		}
 	}
-	file, err := d.queue.OpenFile(filepath.Join(directory, fmt.Sprintf("%016x%s", extent, extentSuffix)), flags)
+	path := filepath.Join(directory, fmt.Sprintf("%016x%s", extent, extentSuffix))
+	file, err := d.queue.OpenFile(path, flags)
 	if err != nil {
-		return nil, err
+		return nil, d.confirmAbsence(err)
 	}
-	return &extentFile{runtime: d.runtime, file: file, directory: directory}, nil
+	opened, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &extentFile{disk: d, file: file, opened: opened, path: path}, nil
 }
 
 // ReadCatalog implements storage.Disk.
 func (d *Disk) ReadCatalog(volume clustermap.VolumeID) ([]byte, error) {
-	return os.ReadFile(filepath.Join(d.getVolumePath(volume), catalogName))
+	catalog, err := os.ReadFile(filepath.Join(d.getVolumePath(volume), catalogName))
+	return catalog, d.confirmAbsence(err)
 }
 
 // WriteCatalog implements storage.Disk.
 func (d *Disk) WriteCatalog(volume clustermap.VolumeID, catalog []byte) error {
 	directory := d.getVolumePath(volume)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := d.createVolumeDirectory(volume); err != nil {
 		return err
 	}
 	path := filepath.Join(directory, catalogName)
@@ -142,10 +178,8 @@ func (d *Disk) GetSpace() (capacityBytes, freeBytes int64, err error) {
 
 // Probe implements storage.Disk. It also fails if the directory is no longer the one that was opened.
 func (d *Disk) Probe() error {
-	if current, err := os.Stat(d.directory); err != nil {
+	if err := d.checkDirectory(); err != nil {
 		return err
-	} else if !os.SameFile(current, d.opened) {
-		return fmt.Errorf("the directory %s was replaced or unmounted", d.directory)
 	}
 	path := filepath.Join(d.directory, probeName)
 	file, err := d.queue.OpenFile(path, os.O_CREATE)

@@ -73,6 +73,9 @@ func (s Set) Subtract(other Set) Set {
 	return result
 }
 
+// Intersect returns the records of s that are also in other.
+func (s Set) Intersect(other Set) Set { return s.Subtract(s.Subtract(other)) }
+
 // Split returns the ranges of s, divided so that none has more than maxCount records.
 func (s Set) Split(maxCount int64) []Range {
 	var chunks []Range

@@ -112,8 +112,14 @@ type Status struct {
 	FreeBytes     int64
 	// HeadroomBytes is the space beyond FreeBytes that only relocation may use.
 	HeadroomBytes int64
+	// RepairHeadroomBytes is the part of HeadroomBytes that repair may use too.
+	RepairHeadroomBytes int64
+	// RefillBytes is the space beyond both that is reserved for the records which the server has yet to fetch.
+	RefillBytes int64
 	// UsedBytes is the sum over all of the server's replicas.
 	UsedBytes int64
+	// ListedVolumeCount counts the volumes that refer to the server in its map.
+	ListedVolumeCount int
 	// DiskError is why the disk counts as failed, or is empty.
 	DiskError string
 	// ScrubAge is the longest time for which a replica has not been verified. ScrubPeriod is its intended limit.
@@ -121,6 +127,15 @@ type Status struct {
 	ScrubPeriod time.Duration
 	// Volumes is sorted by ID.
 	Volumes []VolumeStatus
+	// Handovers is sorted by Volume.
+	Handovers []Handover
+}
+
+// Handover is a replica that the map does not list, and that may hold records which a listed replica lacks.
+type Handover struct {
+	Volume clustermap.VolumeID
+	// Unreadable is set if the last attempt failed to read such records.
+	Unreadable bool
 }
 
 // VolumeStatus is the state of one replica.
@@ -134,12 +149,16 @@ type VolumeStatus struct {
 	Sealed bool
 	// CaughtUp is set if the replica has received every acknowledged record.
 	CaughtUp bool
-	// Damaged is set while records that are missing or corrupt await repair from the partner.
+	// Damaged is set while records are missing or corrupt, unless they are lost and the map marks the volume as lost.
 	Damaged bool
 	// Unlisted is set for a copy that the server's map does not list yet.
 	Unlisted bool
 	// AwaitsFormerServer is set if the replica has every record that its partner can read, and the volume has a FormerServer.
 	AwaitsFormerServer bool
+	// HasLostRecords is set with Damaged if no server could supply some of the records.
+	HasLostRecords bool
+	// Unrepairable is set if the server's own disk keeps the replica incomplete: it has no space, cannot list the files, or does not retain a record.
+	Unrepairable bool
 }
 
 // SealRequest names a volume that the map of MapVersion lists.
@@ -148,12 +167,16 @@ type SealRequest struct {
 	MapVersion clustermap.Version
 }
 
-// SealReply lists the records that a sealed replica has stored.
+// SealReply lists the records of a sealed replica.
 type SealReply struct {
 	// Assigned is set if the replica is on a disk that was given the volume, and not on a replacement of that disk.
 	Assigned bool
 	CaughtUp bool
-	Ranges   []record.Range
+	// DiskFailed is set if the disk counts as failed, so that any record may be damaged without being listed as such.
+	DiskFailed bool
+	// Ranges holds the records that the replica should hold, and Damaged those of them that it does not hold intact.
+	// Lost holds the damaged records that no server could supply.
+	Ranges, Damaged, Lost []record.Range
 }
 
 // CopyRequest names a volume that the map of MapVersion lists as sealed or condemned.
@@ -165,6 +188,8 @@ type CopyRequest struct {
 	ChangedAt clustermap.Version
 	// Source names the replica to read first.
 	Source string
+	// IsRepair is set if the volume lacks a second copy, which gives the copy space before the appends of clients.
+	IsRepair bool
 }
 
 // CopyReply is the progress of a copy.

@@ -214,9 +214,9 @@ func (z *CopyReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Volume"
-	o = append(o, 0x84, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
+	o = append(o, 0x85, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
 	o = msgp.AppendUint32(o, uint32(z.Volume))
 	// string "MapVersion"
 	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -227,6 +227,9 @@ func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Source"
 	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
 	o = msgp.AppendString(o, z.Source)
+	// string "IsRepair"
+	o = append(o, 0xa8, 0x49, 0x73, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72)
+	o = msgp.AppendBool(o, z.IsRepair)
 	return
 }
 
@@ -284,6 +287,12 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Source")
 				return
 			}
+		case "IsRepair":
+			z.IsRepair, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRepair")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -298,7 +307,72 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyRequest) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint32Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Source)
+	s = 1 + 7 + msgp.Uint32Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Source) + 9 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Handover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Volume"
+	o = append(o, 0x82, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
+	o = msgp.AppendUint32(o, uint32(z.Volume))
+	// string "Unreadable"
+	o = append(o, 0xaa, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.Unreadable)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Handover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Volume":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Volume")
+					return
+				}
+				z.Volume = clustermap.VolumeID(zb0002)
+			}
+		case "Unreadable":
+			z.Unreadable, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreadable")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Handover) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 11 + msgp.BoolSize
 	return
 }
 
@@ -491,13 +565,16 @@ func (z *ReadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SealReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 6
 	// string "Assigned"
-	o = append(o, 0x83, 0xa8, 0x41, 0x73, 0x73, 0x69, 0x67, 0x6e, 0x65, 0x64)
+	o = append(o, 0x86, 0xa8, 0x41, 0x73, 0x73, 0x69, 0x67, 0x6e, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Assigned)
 	// string "CaughtUp"
 	o = append(o, 0xa8, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 	o = msgp.AppendBool(o, z.CaughtUp)
+	// string "DiskFailed"
+	o = append(o, 0xaa, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.DiskFailed)
 	// string "Ranges"
 	o = append(o, 0xa6, 0x52, 0x61, 0x6e, 0x67, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
@@ -505,6 +582,26 @@ func (z *SealReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Ranges[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Ranges", za0001)
+			return
+		}
+	}
+	// string "Damaged"
+	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0002 := range z.Damaged {
+		o, err = z.Damaged[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged", za0002)
+			return
+		}
+	}
+	// string "Lost"
+	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0003 := range z.Lost {
+		o, err = z.Lost[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0003)
 			return
 		}
 	}
@@ -541,6 +638,12 @@ func (z *SealReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CaughtUp")
 				return
 			}
+		case "DiskFailed":
+			z.DiskFailed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskFailed")
+				return
+			}
 		case "Ranges":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -564,6 +667,52 @@ func (z *SealReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Damaged":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged")
+				return
+			}
+			if zb0003 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Damaged) >= int(zb0003) {
+				z.Damaged = (z.Damaged)[:zb0003]
+			} else {
+				z.Damaged = make([]record.Range, zb0003)
+			}
+			for za0002 := range z.Damaged {
+				bts, err = z.Damaged[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Damaged", za0002)
+					return
+				}
+			}
+		case "Lost":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+			if zb0004 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lost) >= int(zb0004) {
+				z.Lost = (z.Lost)[:zb0004]
+			} else {
+				z.Lost = make([]record.Range, zb0004)
+			}
+			for za0003 := range z.Lost {
+				bts, err = z.Lost[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -578,9 +727,17 @@ func (z *SealReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SealReply) Msgsize() (s int) {
-	s = 1 + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s = 1 + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Ranges {
 		s += z.Ranges[za0001].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Damaged {
+		s += z.Damaged[za0002].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Lost {
+		s += z.Lost[za0003].Msgsize()
 	}
 	return
 }
@@ -657,9 +814,9 @@ func (z SealRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 15
 	// string "BootID"
-	o = append(o, 0x8b, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = append(o, 0x8f, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.BootID))
 	// string "Ready"
 	o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
@@ -676,9 +833,18 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "HeadroomBytes"
 	o = append(o, 0xad, 0x48, 0x65, 0x61, 0x64, 0x72, 0x6f, 0x6f, 0x6d, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.HeadroomBytes)
+	// string "RepairHeadroomBytes"
+	o = append(o, 0xb3, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72, 0x48, 0x65, 0x61, 0x64, 0x72, 0x6f, 0x6f, 0x6d, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.RepairHeadroomBytes)
+	// string "RefillBytes"
+	o = append(o, 0xab, 0x52, 0x65, 0x66, 0x69, 0x6c, 0x6c, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.RefillBytes)
 	// string "UsedBytes"
 	o = append(o, 0xa9, 0x55, 0x73, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.UsedBytes)
+	// string "ListedVolumeCount"
+	o = append(o, 0xb1, 0x4c, 0x69, 0x73, 0x74, 0x65, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.ListedVolumeCount)
 	// string "DiskError"
 	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
 	o = msgp.AppendString(o, z.DiskError)
@@ -697,6 +863,18 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Volumes", za0001)
 			return
 		}
+	}
+	// string "Handovers"
+	o = append(o, 0xa9, 0x48, 0x61, 0x6e, 0x64, 0x6f, 0x76, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Handovers)))
+	for za0002 := range z.Handovers {
+		// map header, size 2
+		// string "Volume"
+		o = append(o, 0x82, 0xa6, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65)
+		o = msgp.AppendUint32(o, uint32(z.Handovers[za0002].Volume))
+		// string "Unreadable"
+		o = append(o, 0xaa, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendBool(o, z.Handovers[za0002].Unreadable)
 	}
 	return
 }
@@ -763,10 +941,28 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HeadroomBytes")
 				return
 			}
+		case "RepairHeadroomBytes":
+			z.RepairHeadroomBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepairHeadroomBytes")
+				return
+			}
+		case "RefillBytes":
+			z.RefillBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefillBytes")
+				return
+			}
 		case "UsedBytes":
 			z.UsedBytes, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "UsedBytes")
+				return
+			}
+		case "ListedVolumeCount":
+			z.ListedVolumeCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ListedVolumeCount")
 				return
 			}
 		case "DiskError":
@@ -810,6 +1006,62 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Handovers":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handovers")
+				return
+			}
+			if zb0005 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Handovers) >= int(zb0005) {
+				z.Handovers = (z.Handovers)[:zb0005]
+			} else {
+				z.Handovers = make([]Handover, zb0005)
+			}
+			for za0002 := range z.Handovers {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Handovers", za0002)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Handovers", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Volume":
+						{
+							var zb0007 uint32
+							zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Handovers", za0002, "Volume")
+								return
+							}
+							z.Handovers[za0002].Volume = clustermap.VolumeID(zb0007)
+						}
+					case "Unreadable":
+						z.Handovers[za0002].Unreadable, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Handovers", za0002, "Unreadable")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Handovers", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -824,10 +1076,11 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
+	s = 1 + 7 + msgp.Uint64Size + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 20 + msgp.Int64Size + 12 + msgp.Int64Size + 10 + msgp.Int64Size + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Volumes {
 		s += z.Volumes[za0001].Msgsize()
 	}
+	s += 10 + msgp.ArrayHeaderSize + (len(z.Handovers) * (19 + msgp.Uint32Size + msgp.BoolSize))
 	return
 }
 
@@ -899,8 +1152,8 @@ func (z StatusRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VolumeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.UsedBytes)
 	o = msgp.AppendBool(o, z.Full)
@@ -909,6 +1162,8 @@ func (z *VolumeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Damaged)
 	o = msgp.AppendBool(o, z.Unlisted)
 	o = msgp.AppendBool(o, z.AwaitsFormerServer)
+	o = msgp.AppendBool(o, z.HasLostRecords)
+	o = msgp.AppendBool(o, z.Unrepairable)
 	return
 }
 
@@ -989,6 +1244,22 @@ func (z *VolumeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasLostRecords, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostRecords")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unrepairable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unrepairable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1003,6 +1274,6 @@ func (z *VolumeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VolumeStatus) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

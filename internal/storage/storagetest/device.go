@@ -43,14 +43,16 @@ type Device struct {
 }
 
 type volumeState struct {
-	catalog []byte
-	extents map[uint64]*extentState
+	catalog      []byte
+	extents      map[uint64]*extentState
+	isUnlistable bool
 }
 
 // extentState maps record indexes to immutable byte slices.
 type extentState struct {
-	synced, unsynced map[int64][]byte
-	unreadable       map[int64]bool
+	synced, unsynced  map[int64][]byte
+	unreadable, stuck map[int64]bool
+	isUnlinked        bool
 }
 
 // Snapshot is the synced contents of a Device at one time.
@@ -157,12 +159,56 @@ func (d *Device) SetUnreadable(address record.Address) {
 	extent.unreadable[address.Index] = true
 }
 
+// SetStuckBit makes every read of the stored record at address return a flipped bit while isStuck is set, even after it is written again.
+func (d *Device) SetStuckBit(address record.Address, isStuck bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	extent := d.volumes[address.Volume].extents[address.Extent]
+	if extent.stuck == nil {
+		extent.stuck = map[int64]bool{}
+	}
+	extent.stuck[address.Index] = isStuck
+}
+
+// SetUnlistable makes the listing of the volume's extents fail.
+func (d *Device) SetUnlistable(id clustermap.VolumeID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.addVolume(id).isUnlistable = true
+}
+
+// DeleteFiles deletes the files of every volume. Those that are open stay readable.
+func (d *Device) DeleteFiles() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.visitExtents(func(extent *extentState) { extent.isUnlinked = true })
+	clear(d.volumes)
+}
+
 // HasRecord reports whether a valid record is synced at address.
 func (d *Device) HasRecord(address record.Address) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	volume := d.volumes[address.Volume]
 	return volume != nil && volume.extents[address.Extent] != nil && record.AreValid(volume.extents[address.Extent].synced[address.Index], address, 1)
+}
+
+// CanReadRecord reports whether a valid record is synced at address, in a directory that can be listed, and a read returns it.
+func (d *Device) CanReadRecord(address record.Address) bool {
+	if !d.HasRecord(address) {
+		return false
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	extent := d.volumes[address.Volume].extents[address.Extent]
+	return !d.volumes[address.Volume].isUnlistable && !extent.unreadable[address.Index] && !extent.stuck[address.Index]
+}
+
+// EraseRecord overwrites the stored record at address with zeros.
+func (d *Device) EraseRecord(address record.Address) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.volumes[address.Volume].extents[address.Extent].synced[address.Index] = make([]byte, record.Size)
 }
 
 // SetCapacity changes the size of the device. Writes fail while its contents exceed it.

@@ -56,6 +56,9 @@ func (d *disk) ListExtents(volumeID clustermap.VolumeID) (extents []storage.Exte
 		if volume == nil {
 			return nil
 		}
+		if volume.isUnlistable {
+			return syscall.EBADMSG
+		}
 		for _, id := range slices.Sorted(maps.Keys(volume.extents)) {
 			info := storage.ExtentInfo{ID: id}
 			for _, records := range []map[int64][]byte{volume.extents[id].synced, volume.extents[id].unsynced} {
@@ -142,6 +145,9 @@ func (f *file) Read(offset int64, data []byte) error {
 			}
 			copy(data, f.extent.synced[index])
 			copy(data, f.extent.unsynced[index])
+			if f.extent.stuck[index] {
+				data[0] ^= 1
+			}
 		}
 		return nil
 	})
@@ -162,7 +168,19 @@ func (f *file) Write(offset int64, buffers ...[]byte) error {
 	if err != nil {
 		return err
 	}
-	return f.Sync()
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return f.CheckName()
+}
+
+func (f *file) CheckName() error {
+	return f.disk.runLocked(func(*Device) error {
+		if f.extent.isUnlinked {
+			return storage.ErrUnlinked
+		}
+		return nil
+	})
 }
 
 // Sync drops the unsynced writes when it fails, as Linux does, so a retry would succeed without them.

@@ -1,0 +1,34 @@
+package controller
+
+import "time"
+
+// downtimeCounter adds up the time for which a storage server has failed. A start of
+// the server does not reset it, so the volumes of a server in a crash loop are repaired too.
+type downtimeCounter struct {
+	isFailed bool
+	// changedAt is when isFailed last changed, and earlierDowntime the sum until then.
+	changedAt, earlierDowntime time.Duration
+}
+
+// recordPoll notes the state that a poll has shown. The sum is reset once the server has worked for resetDelay without a failure.
+func (c *downtimeCounter) recordPoll(state *serverState, now, resetDelay time.Duration) {
+	switch {
+	case !c.isFailed && state.hasFailed():
+		if now-c.changedAt >= resetDelay {
+			c.earlierDowntime = 0
+		}
+		if c.isFailed, c.changedAt = true, now; state.isDown() {
+			c.changedAt = state.failingSince
+		}
+	case c.isFailed && state.isHealthy():
+		c.isFailed, c.changedAt, c.earlierDowntime = false, now, c.getDowntime(now)
+	}
+}
+
+// getDowntime returns the sum, including the failure in progress.
+func (c *downtimeCounter) getDowntime(now time.Duration) time.Duration {
+	if !c.isFailed {
+		return c.earlierDowntime
+	}
+	return c.earlierDowntime + now - c.changedAt
+}

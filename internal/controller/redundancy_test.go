@@ -1,0 +1,92 @@
+package controller_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+)
+
+func TestCopiesReturnToAZoneAfterItsOutage(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		for index, zone := range []string{"east", "east", "west"} {
+			name := fmt.Sprint("storage-", index)
+			c.zones[name] = zone
+			c.storage[name].Crash()
+			c.startStorage(name)
+		}
+		c.Sleep(2 * time.Second)
+		c.writeObjects(300)
+		c.storage["storage-2"].Crash()
+		c.waitUntilEmpty("storage-2", 3*c.options.RepairDelay)
+		c.writeObjects(50) // Some of these stay in open volumes.
+		c.startStorage("storage-2")
+		c.Sleep(3 * c.options.RepairDelay)
+		current := c.getMap()
+		for _, key := range c.written {
+			require.True(t, current.FindVolume(c.getAddress(key).Volume).HasServer("storage-2"), "key=%s", key)
+		}
+		c.requireCopiesOutside("", c.written)
+		c.Sleep(3 * c.options.RepairDelay)
+		require.Equal(t, current.Volumes, c.getMap().Volumes, "the moves must end")
+	})
+}
+
+func TestDrainedServersGetNoVolumeWhileOthersAreDown(t *testing.T) {
+	t.Parallel()
+	runCluster(t, shape{metadataCount: 1, storageCount: 4, gatewayCount: 1}, func(c *cluster) {
+		c.writeObjects(20)
+		for _, name := range []string{"storage-2", "storage-3"} {
+			require.NoError(t, c.getClient().DrainServer(name))
+			c.waitUntilEmpty(name, 10*time.Second)
+		}
+		require.NotEmpty(t, findStorageStatus(c.getStatus(), "storage-0").StopRisk, "writes need both remaining servers")
+		c.storage["storage-0"].Crash()
+		c.Sleep(2 * c.options.RepairDelay)
+		require.Zero(t, countVolumes(c.getMap(), func(volume *clustermap.Volume) bool {
+			return volume.RefersTo("storage-2") || volume.RefersTo("storage-3")
+		}))
+		require.NoError(t, c.getClient().CancelDrain("storage-2"))
+		c.writeObjects(20)
+	})
+}
+
+func TestPartialCopyNeverCountsAsComplete(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		c.writeObjects(20)
+		c.storage["storage-0"].Crash()
+		c.storage["storage-1"].Crash()
+		c.devices["storage-1"].Wipe()
+		c.startStorage("storage-1")
+		c.Sleep(c.options.RepairDelay - time.Second)
+		expectedCount := findStorageStatus(c.getStatus(), "storage-0").UnreadVolumeCount
+		require.Positive(t, expectedCount)
+		for range 200 {
+			c.Sleep(20 * time.Millisecond)
+			require.Equal(t, expectedCount, findStorageStatus(c.getStatus(), "storage-0").UnreadVolumeCount)
+		}
+		require.Positive(t, c.getStatus().Volumes.UnmergedCount)
+	})
+}
+
+func TestRestartsFarApartEachGetTheWholeRepairDelay(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		c.writeObjects(20)
+		for range 3 {
+			c.storage["storage-0"].Crash()
+			c.Sleep(c.options.RepairDelay / 2)
+			c.waitForStatus(0, func(status *controllerrpc.Status) bool {
+				return findStorageStatus(status, "storage-0").RepairStartsIn > c.options.RepairDelay/3
+			})
+			c.startStorage("storage-0")
+			c.Sleep(2 * c.options.RepairDelay)
+		}
+	})
+}

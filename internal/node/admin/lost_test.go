@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/controller/controllerrpc"
+)
+
+func TestRunningServerIsDrainedOnlyOnceItHasReportedItsVolumes(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit      func(*fixture)
+		isDrained bool
+	}{
+		"it has reported": {func(*fixture) {}, true},
+		"it is stopped":   {func(f *fixture) { f.stopNodes("storage-4") }, true},
+		"it has no map":   {func(f *fixture) { f.getStorage("storage-4").Reachable = false }, false},
+		"it has not registered": {func(f *fixture) {
+			f.controller.StorageServers = slices.DeleteFunc(f.controller.StorageServers, func(server controllerrpc.StorageStatus) bool { return server.Server.Name == "storage-4" })
+		}, false},
+	} {
+		f := newFixture(t, shape{3, 3, 4, 3, 4})
+		f.current.Volumes, f.controller.DrainedNames, f.getStorage("storage-4").VolumeCount = nil, []string{"storage-4"}, 0
+		test.edit(f)
+		node := f.buildStatus().FindNode("storage-4")
+		require.Equal(t, test.isDrained, node.State == StateDrained, name)
+		require.Equal(t, test.isDrained, node.SafeToStop, name)
+	}
+}
+
+func TestRecordsThatAreInvalidInBothCopiesNameTheCommand(t *testing.T) {
+	f := newFixture(t, getThreeHostShape())
+	f.controller.Volumes.DamagedCount, f.getStorage("storage-2").UnreadVolumeCount = 1, 1
+	require.Contains(t, f.buildStatus().FindProblem(KindVolumesDamaged).Message, "tenure drain storage-2 --lost")
+}

@@ -1,0 +1,292 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/node/role"
+	"tenure/internal/object"
+	"tenure/internal/storage/record"
+)
+
+// copyFault removes some copies from n, which holds the record at address.
+type copyFault struct {
+	name string
+	// needsMove is set if another server must take the copies.
+	needsMove bool
+	inject    func(f *copyFixture, n *node, address record.Address)
+}
+
+func listCopyFaults() []copyFault {
+	return []copyFault{
+		{"replaced disk", false, func(f *copyFixture, n *node, _ record.Address) { f.replaceDisk(n) }},
+		{"corrupt record", false, func(_ *copyFixture, n *node, address record.Address) { n.device.EraseRecord(address) }},
+		{"deleted files", false, func(_ *copyFixture, n *node, _ record.Address) { n.device.DeleteFiles() }},
+		{"stuck bit", true, func(_ *copyFixture, n *node, address record.Address) { n.device.SetStuckBit(address, true) }},
+		{"unreadable record", true, func(_ *copyFixture, n *node, address record.Address) { n.device.SetUnreadable(address) }},
+		{"smaller replacement disk", true, func(f *copyFixture, n *node, _ record.Address) {
+			n.device.SetCapacity(smallDiskBytes / 8)
+			f.replaceDisk(n)
+		}},
+		{"unreadable directory after a power loss", true, func(f *copyFixture, n *node, address record.Address) {
+			n.device.SetUnlistable(address.Volume)
+			f.restartServers(slices.DeleteFunc(slices.Clone(f.servers), func(other *node) bool { return !other.isRunning() })...)
+		}},
+		{"start on an unreadable disk", true, func(f *copyFixture, n *node, _ record.Address) {
+			n.diskErrorProbability = 1
+			f.restartServers(n)
+		}},
+		{"dead server", true, func(f *copyFixture, n *node, _ record.Address) { f.cutPower(n) }},
+	}
+}
+
+func TestSecondCopyReturnsAfterEachFault(t *testing.T) {
+	t.Parallel()
+	for _, fault := range listCopyFaults() {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			runCopyTest(t, 1, 3, func(f *copyFixture) {
+				f.fillStore(5) // The volumes are still open.
+				address, holder, _ := f.locateObject(f.keys[len(f.keys)-1])
+				fault.inject(f, holder, address)
+				f.requireTwoCopies()
+			})
+		})
+	}
+}
+
+// TestSecondCopyUnderRandomDiskFaults injects one or two faults into a store of any fill, while a client
+// may write. One fault must be repaired if the store has space for that. Whatever remains must be in the status.
+func TestSecondCopyUnderRandomDiskFaults(t *testing.T) {
+	t.Parallel()
+	runCount := uint64(max(*seedCount/16, 24))
+	if testing.Short() {
+		runCount = 6
+	}
+	for seed := *firstSeed; seed < *firstSeed+runCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runCopyTest(t, seed, 3+int(seed%2), func(f *copyFixture) {
+				random := f.GetRandom()
+				percent, faultCount, isWriting := chooseOne(random, 10, 40, 70, 90, 100), chooseOne(random, 1, 1, 2), f.DrawChance(0.5)
+				f.fillStore(percent)
+				address, first, second := f.locateObject(chooseOne(random, f.keys...))
+				stopWriter := func() {}
+				if isWriting {
+					stopWriter = f.startWriter()
+				}
+				needsMove := false
+				for _, n := range []*node{first, second}[:faultCount] {
+					fault := chooseOne(random, listCopyFaults()...)
+					t.Logf("percent=%d is_writing=%t server=%s fault=%q", percent, isWriting, n.name, fault.name)
+					fault.inject(f, n, address)
+					needsMove = needsMove || fault.needsMove
+				}
+				f.Sleep(f.DrawDuration(0, 10*time.Second))
+				stopWriter()
+				if faultCount == 1 && (!needsMove || percent <= 40 && !isWriting) {
+					f.requireTwoCopies()
+					return
+				}
+				if f.Sleep(2 * shortScrubPeriod); faultCount == 2 {
+					f.verifyObjects(f.keys...) // Only a pointer shows that a record existed of which neither disk has a trace.
+					f.Sleep(2 * shortRepairDelay)
+				}
+				f.requireAccurateStatus()
+			})
+		})
+	}
+}
+
+func TestRefillGetsSpaceBeforeNewWrites(t *testing.T) {
+	t.Parallel()
+	for _, percent := range []int{65, 90} {
+		runCopyTest(t, 1, 3, func(f *copyFixture) {
+			f.fillStore(percent)
+			f.replaceDisk(f.servers[0])
+			defer f.startWriter()()
+			f.Sleep(30 * time.Second)
+			f.requireTwoCopies()
+		})
+	}
+}
+
+func TestRepairOfADeadServerGetsSpaceBeforeNewWrites(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 3, func(f *copyFixture) {
+		f.fillStore(55)
+		f.cutPower(f.servers[0])
+		f.Sleep(shortRepairDelay)
+		defer f.startWriter()()
+		f.Sleep(20 * time.Second)
+		f.requireTwoCopies()
+		for _, n := range f.servers[1:] {
+			require.GreaterOrEqual(t, n.storage.Server.GetStatus(false).HeadroomBytes, int64(smallDiskBytes/16), "collection needs its half of the headroom")
+		}
+	})
+}
+
+func TestFullServerRepairsACorruptRecord(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 2, func(f *copyFixture) {
+		f.fillStore(200)
+		address, holder, _ := f.locateObject(f.keys[0])
+		require.Zero(t, f.getServerStatus(holder).FreeBytes)
+		holder.device.EraseRecord(address)
+		f.verifyObjects(f.keys[0])
+		f.Sleep(time.Second)
+		require.True(t, holder.device.CanReadRecord(address))
+	})
+}
+
+func TestServerInACrashLoopIsRepaired(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 3, func(f *copyFixture) {
+		f.fillStore(5)
+		for range 10 {
+			restart := f.crashNode(f.servers[0])
+			f.Sleep(shortRepairDelay / 2)
+			restart()
+			f.Sleep(shortRepairDelay / 4)
+		}
+		f.crashNode(f.servers[0])
+		require.Empty(t, f.listDegradedRecords())
+	})
+}
+
+// With two servers no replica can move, so collection must rewrite the objects.
+func TestUnrepairableReplicaWithoutATargetIsCollected(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 2, func(f *copyFixture) {
+		f.fillStore(10)
+		address, holder, partner := f.locateObject(f.keys[0])
+		holder.device.SetStuckBit(address, true)
+		f.verifyObjects(f.keys[0])
+		f.Sleep(shortRepairDelay / 2)
+		require.Contains(t, f.getServerStatus(partner).StopRisk, "no other complete")
+		f.requireTwoCopies()
+	})
+}
+
+func TestRecordThatARefillCouldNotFetchIsReportedAndFetchedLater(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 3, func(f *copyFixture) {
+		f.fillStore(20)
+		f.Sleep(5 * time.Second) // The full volumes get their catalogs.
+		address, holder, refilled := f.locateObject(f.keys[0])
+		holder.device.SetStuckBit(address, true)
+		f.replaceDisk(refilled)
+		for range 2 {
+			f.Sleep(2 * shortScrubPeriod)
+			require.False(t, f.isStatusHealthy())
+			require.NotEmpty(t, f.getServerStatus(holder).StopRisk)
+			require.Zero(t, refilled.storage.Server.GetStatistics().CatchingUpVolumes)
+			require.Len(t, f.listDegradedRecords(), 1)
+			f.restartServers(holder, refilled)
+		}
+		f.crashNode(holder)
+		f.Sleep(time.Second)
+		require.EqualValues(t, 1, refilled.storage.Server.GetStatistics().DamagedVolumes)
+		holder.device.SetStuckBit(address, false)
+		f.startNode(holder)
+		f.requireTwoCopies()
+	})
+}
+
+func TestLossOfBothCopiesIsReportedUntilItIsResolved(t *testing.T) {
+	t.Parallel()
+	for name, isReplaced := range map[string]bool{"both are corrupt": false, "one is corrupt, and one replaced": true} {
+		for _, isDeclared := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", is_declared=", isDeclared), func(t *testing.T) {
+				runCopyTest(t, 1, 3, func(f *copyFixture) {
+					f.fillStore(5)
+					key := f.keys[len(f.keys)-1]
+					address, first, second := f.locateObject(key)
+					first.device.EraseRecord(address)
+					second.device.EraseRecord(address)
+					declared := []*node{first, second}
+					if f.restartServers(first); isReplaced {
+						f.Sleep(time.Second)
+						f.replaceDisk(second)
+						declared = declared[1:]
+					}
+					f.Sleep(10 * time.Second)
+					require.Error(t, f.readObject(key))
+					f.Sleep(2 * shortScrubPeriod)
+					require.Equal(t, 1, f.getStatus().Volumes.UnavailableCount)
+					require.NotErrorIs(t, f.readObject(key), object.ErrDataLost)
+					if isDeclared {
+						require.Positive(t, f.getServerStatus(second).UnreadVolumeCount)
+						f.declareLost(declared...)
+						f.waitForCondition("the object is lost", func() bool {
+							return f.getStatus().Volumes.LostCount == 1 && f.getServerStatus(second).UnreadVolumeCount == 0
+						})
+						require.NoError(t, f.cancelDrains())
+						f.Sleep(5 * time.Second)
+						require.ErrorIs(t, f.readObject(key), object.ErrDataLost)
+					}
+					f.requireCall(func(gateway *role.Gateway) error {
+						return gateway.Store.DeleteObject(&object.Write{Name: getName(key)})
+					})
+					f.keys = f.keys[:len(f.keys)-1]
+					f.requireTwoCopies()
+				})
+			})
+		}
+	}
+}
+
+func TestFilesThatAreDeletedOnBothServersAreRewrittenFromTheirDescriptors(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 2, func(f *copyFixture) {
+		f.fillStore(20)
+		for _, n := range f.servers {
+			n.device.DeleteFiles()
+		}
+		f.fillStore(30)
+		f.requireTwoCopies()
+	})
+}
+
+func TestReturnedDiskIsNeededUntilItHasHandedOver(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 4, func(f *copyFixture) {
+		f.fillStore(30)
+		_, returned, other := f.locateObject(f.keys[0])
+		keys := slices.DeleteFunc(slices.Clone(f.keys), func(key string) bool {
+			_, first, second := f.locateObject(key)
+			return first != returned || second != other
+		})
+		f.keys = keys
+		f.cutPower(returned)
+		f.cutPower(other)
+		f.declareLost(returned, other)
+		f.waitForCondition("both servers are removed", func() bool { return len(f.maps.latest.StorageServers) == 2 })
+		f.Sleep(time.Second)
+		require.ErrorIs(t, f.readObject(keys[0]), object.ErrDataLost)
+
+		f.scenario.Options.Storage.TransferBytesPerSecond = 64 << 10
+		f.startNode(returned)
+		f.waitForCondition("the server has reported", func() bool { return len(f.maps.latest.StorageServers) == 3 && f.getServerStatus(returned).Reachable })
+		f.Sleep(time.Second)
+		status := f.getServerStatus(returned)
+		require.NotEmpty(t, f.listDegradedRecords())
+		require.Positive(t, status.VolumeCount)
+		require.NotEmpty(t, status.StopRisk)
+		f.crashNode(returned)
+		f.Sleep(2 * shortRepairDelay)
+		for _, key := range keys {
+			require.NotErrorIs(t, f.readObject(key), object.ErrDataLost)
+		}
+
+		f.startNode(returned)
+		f.waitForCondition("the server is drained", func() bool { status := f.getServerStatus(returned); return status.Reachable && status.VolumeCount == 0 })
+		f.cutPower(returned)
+		require.Empty(t, f.listDegradedRecords())
+		f.requireTwoCopies()
+	})
+}
