@@ -234,6 +234,11 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite) (*metadatarpc.Reply, e
 // movePieces uploads the body again from its first copy, since the client's stream is consumed (R19).
 func (g *Gateway) movePieces(write *pendingWrite, ownerVersion clustermap.Version) error {
 	g.watcher.WaitForVersion(ownerVersion, holdTimeout)
+	memory, err := g.reserveReaders(write, 1)
+	if err != nil {
+		return err
+	}
+	defer memory.release()
 	reader, err := g.data.Open(write.Object.Pieces, 0, write.Object.Size)
 	if err != nil {
 		return err

@@ -14,13 +14,18 @@ import (
 // maxComparisonAttempts limits how often a put is compared again, because the version changed or moved meanwhile.
 const maxComparisonAttempts = 4
 
+// comparisonReaderCount is the memory of a comparison, in readers: those of both bodies, and as much as a third for its scratch buffer.
+const comparisonReaderCount = 3
+
 // commitComparedPut commits a put that a create-only rule admits only if its bytes equal the current version's (R31).
 func (g *Gateway) commitComparedPut(write *pendingWrite) (metadatarpc.Outcome, error) {
 	cause := "it keeps changing"
 	for range maxComparisonAttempts {
 		// Even after a failure the owner may decide the put, as it does if the key is now absent.
 		comparisonErr := g.compareWithCurrent(write)
-		if comparisonErr != nil {
+		if errors.Is(comparisonErr, object.ErrOverloaded) {
+			return metadatarpc.Outcome{}, comparisonErr
+		} else if comparisonErr != nil {
 			cause = comparisonErr.Error()
 		}
 		if outcome, err := g.commitPointer(write); outcome.Status != metadatarpc.StatusNeedsComparison {
@@ -43,6 +48,11 @@ func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
 		return err
 	}
 	g.suspendIfUnreachable(write, current)
+	memory, err := g.reserveReaders(write, comparisonReaderCount)
+	if err != nil {
+		return err
+	}
+	defer memory.release()
 	isEqual, err := g.hasEqualBytes(&write.Object, current)
 	if err == nil {
 		details := write.ensureDetails()

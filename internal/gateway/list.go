@@ -20,7 +20,14 @@ func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, er
 			return false, err
 		}
 		defer permit.Release()
+		// A listing that waits for its permit holds no memory, and one that has its page keeps only that of the entries.
+		memory, err := g.reservePage(input, permit, deadline)
+		if err != nil {
+			return false, err
+		}
 		page, accepted, err = g.collectPage(bucket, input, deadline)
+		memory.byteCount -= int64(len(page.Entries)) * object.ListEntryBytes
+		memory.release()
 		return accepted, err
 	})
 	return page, err

@@ -41,6 +41,9 @@ type uploadReader struct {
 	source io.Reader
 }
 
+// GetAccessKey lets the DataStore divide its memory between the senders.
+func (r *uploadReader) GetAccessKey() string { return r.permit.Tenant.AccessKey }
+
 func (r *uploadReader) Read(data []byte) (int, error) {
 	r.permit.Release()
 	count, err := r.source.Read(data)

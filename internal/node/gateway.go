@@ -69,6 +69,7 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 	}
 	options.Domain, options.Region, options.ProxyTerminatesTLS, options.AccessLog = settings.Domain, settings.Region, settings.ProxyTerminatesTLS, gateway.accessLog
 	gateway.Gateway = role.StartGateway(ctx, p.Environment, p.Options)
+	options.RecordRefusal = gateway.Store.RecordOwnRefusal
 	gateway.server = s3.NewServer(gateway.Store, p.loops, options, p.Logger)
 	gateway.traffic = startTrafficRecorder(ctx, p.Endpoint.Runtime, gateway.server, gateway.Store)
 	p.statusPage = admin.NewStatusPage(p.newAdminClient(gateway.Follower).ReadStatus)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,17 +136,26 @@ func TestReportsOfAGatewayThatWaitsForItsOwner(t *testing.T) {
 	f.requireValues("gateway", bounds{"tenure_s3_requests_in_flight": expectExactly(7), "tenure_gateway_held_requests": expectExactly(7)})
 	f.requireIncrease("gateway", gateway, bounds{`tenure_rpc_failed_calls_total{cause="timeout"}`: expectAtLeast(1), "tenure_gateway_owner_retries_total": expectExactly(0)})
 
-	// Each listing reserves memory for its page, so these exceed the gateway's budget.
-	countListings := f.startRequests(600, s3client.Request{Method: http.MethodGet, Query: url.Values{"list-type": {"2"}}})
-	f.requireIncrease("gateway", gateway, bounds{"tenure_s3_rejected_requests_total": expectAtLeast(100)})
-	owner.Resume()
-	require.Equal(t, map[int]int{http.StatusNotFound: 7}, countStatuses())
-	rejectedCount := 600 - countListings()[http.StatusOK]
+	// Each DeleteObjects reserves memory for its keys, so these exceed the gateway's budget.
+	const deletionCount = 120
+	document := "<Delete>" + strings.Repeat("<Object><Key>absent</Key></Object>", 1000) + "</Delete>"
+	countDeletions := f.startRequests(deletionCount, s3client.Request{Method: http.MethodPost, Query: url.Values{"delete": {""}}, Body: []byte(document)})
+	const ownRefusalSeries = `tenure_gateway_refusals_total{bottleneck="gateway"}`
 	f.requireIncrease("gateway", gateway, bounds{
-		"tenure_s3_rejected_requests_total": expectExactly(rejectedCount), formatRequestSeries("ListObjectsV2", 503): expectExactly(rejectedCount),
-		"tenure_s3_requests_in_flight": expectExactly(0), "tenure_gateway_held_requests": expectExactly(0),
+		"tenure_s3_rejected_requests_total": expectAtLeast(20), ownRefusalSeries: expectAtLeast(20), "tenure_s3_server_errors_total": expectExactly(0),
 	})
-	require.Contains(t, f.waitForProblem(admin.KindServerErrors).FormatProblems(), "most of them ListObjectsV2")
+	require.Contains(t, f.waitForProblem(admin.KindOverloaded).FormatProblems(), fmt.Sprintf("access key %q", f.Config.S3.AccessKey))
+
+	// The other requests are held until their timeout.
+	require.Equal(t, map[int]int{http.StatusServiceUnavailable: 7}, countStatuses())
+	require.Equal(t, map[int]int{http.StatusServiceUnavailable: deletionCount}, countDeletions())
+	rejectedCount := int(f.scrape("gateway")["tenure_s3_rejected_requests_total"])
+	f.requireIncrease("gateway", gateway, bounds{
+		ownRefusalSeries: expectExactly(rejectedCount), "tenure_s3_server_errors_total": expectExactly(7 + deletionCount - rejectedCount),
+		formatRequestSeries("DeleteObjects", 503): expectExactly(deletionCount), "tenure_s3_requests_in_flight": expectExactly(0), "tenure_gateway_held_requests": expectExactly(0),
+	})
+	require.Contains(t, f.waitForProblem(admin.KindServerErrors).FormatProblems(), "most of them DeleteObjects")
+	owner.Resume()
 }
 
 func TestMetricsOfARequestThatIsSentToASuccessor(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"tenure/internal/object"
 	"tenure/internal/platform/eventloop"
 )
 
@@ -27,6 +28,8 @@ const (
 
 // requestClient implements object.Client for one request. Its zero value is never gone.
 type requestClient struct {
+	// MemoryHolder is the request's reservation.
+	object.MemoryHolder
 	socket    *eventloop.Connection
 	startedAt time.Time
 }

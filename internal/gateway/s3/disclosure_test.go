@@ -5,11 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
-	"tenure/internal/gateway/accesskey"
 )
 
 func formatLogLine(t *testing.T, target, headers string) string {
@@ -41,11 +39,7 @@ func TestPublicPrefixGivesAKeyWithoutAGrantNoMoreThanAnAnonymousReader(t *testin
 	f := startFixture(t)
 	f.sendSigned("PUT", "/bucket/public/key", "content").requireStatus(t, 200, "")
 	require.Empty(t, f.sendSigned("GET", "/bucket/public/key?response-content-type=text/html", "").requireStatus(t, 200, "").header.Get("Content-Security-Policy"))
-	key := &clustermap.AccessKey{ID: "outsider", Salt: []byte("salt")}
-	f.store.runLocked(func() { f.store.accessKeys[key.ID] = key })
-	secret, err := accesskey.ResolveSecret(getTestOptions().ClusterSecret, key.ID, key.GetSecret())
-	require.NoError(t, err)
-	f.credentials = aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: secret}
+	f.credentials = f.createKey(&clustermap.AccessKey{ID: "outsider"})
 	for _, parameter := range readParameters {
 		if strings.HasPrefix(parameter, "response-") {
 			f.sendSigned("GET", "/bucket/public/key?"+parameter+"=text/html", "").requireStatus(t, 400, "InvalidRequest")

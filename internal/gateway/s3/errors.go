@@ -61,7 +61,7 @@ func (e apiError) setHeader(name, value string) *apiError {
 var (
 	errSignatureMismatch = newError(403, "SignatureDoesNotMatch", "The signature does not match the request. Check the secret key.")
 	errUnavailable       = newError(503, "SlowDown", "The resource is temporarily unavailable. Retry with the same request ID.")
-	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections or memory. Retry later.")
+	errOverloaded        = newError(503, "SlowDown", "The gateway is at its limit of connections or memory. Retry later.").setReason(RefusalOverload)
 	errRefused           = newError(503, "SlowDown", "The load exceeds the cluster's capacity. Retry later, with the same request ID.").setReason(RefusalOverload).prepareDocument()
 	errRequestTimeout    = newError(400, "RequestTimeout", "The request was not received within the timeout.")
 	errIncompleteBody    = newError(400, "IncompleteBody", "The body's length differs from its declared length.")

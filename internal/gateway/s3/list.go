@@ -39,9 +39,6 @@ func (h listHandler) startListing(r *request, root, limitParameter string, input
 		return nil, newArgumentError(`encoding-type must be "url", not %.100q.`, encoding)
 	}
 	r.client.markBulk()
-	if err := r.memory.grow(int64(input.Limit) * listEntryBytes); err != nil {
-		return nil, err
-	}
 	page = &listing{input: input, isEncoded: encoding != ""}
 	if input.Limit == 0 {
 		_, err = h.store.GetBucket(input.Bucket)

@@ -51,6 +51,12 @@ func (r *request) recordFailure(failure *apiError) {
 		return
 	}
 	r.operation.counters.refusalCounts[key.Reason].Add(1)
+	if record := r.server.options.RecordRefusal; failure == errOverloaded && record != nil {
+		if key.AccessKey = r.memory.account.AccessKey; key.AccessKey != "" {
+			key.Bucket = strings.Clone(r.name.Bucket)
+		}
+		record(key.AccessKey, key.Bucket)
+	}
 	if key.Reason == RefusalOverload {
 		return // The Store records these, with their bottleneck.
 	}

@@ -49,7 +49,7 @@ type Server struct {
 // Requests run on loops, so store must block only through loops as its sched.Runtime.
 func NewServer(store Store, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
 	server := &Server{loops: loops, options: options, logger: logger, startedAt: time.Now()}
-	server.memory.limitBytes = options.MaxBufferedBytes
+	server.memory.limitBytes, server.memory.runtime = options.MaxBufferedBytes, loops
 	server.authenticator = newAuthenticator(store, &options)
 	server.operations = newOperations(store, loops, &options)
 	store.SubscribeClusterTime(func(now clustermap.ClusterTime) { loops.SetLogicalTime(int64(now)) })

@@ -92,7 +92,7 @@ func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
 }
 
 func (c *clientConnection) completeHandshake() error {
-	memory := reservation{budget: &c.server.memory}
+	memory := reservation{budget: &c.server.memory, isIdentified: true}
 	defer memory.release()
 	if err := memory.grow(requestBytes + readBufferBytes); err != nil {
 		return err
@@ -119,7 +119,7 @@ func (c *clientConnection) pollInput() (bool, error) {
 }
 
 func (c *clientConnection) receiveHead() ([]byte, error) {
-	memory := reservation{budget: &c.server.memory}
+	memory := reservation{budget: &c.server.memory, isIdentified: true}
 	defer memory.release()
 	return peekHead(c.input.reader, func() error {
 		if memory.byteCount > 0 {
@@ -135,7 +135,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	s := c.server
 	r := s.acquireRequest(c, &c.peer)
 	defer r.release()
-	r.client, r.arrivedAt = requestClient{c.socket, r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
+	r.client, r.arrivedAt = requestClient{&r.memory, c.socket, r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
 	var frame framing
 	if err = refusal; err == nil {
 		frame, err = r.parseHead(head)
@@ -151,6 +151,9 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	}
 	if err == nil {
 		err = r.prepare()
+	}
+	if err == nil {
+		err = r.memory.identifySender(r.identity.accessKey, r.operation.permission == permitList)
 	}
 	if frame.expectsContinue {
 		r.invitee = c.Conn

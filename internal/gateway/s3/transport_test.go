@@ -100,8 +100,8 @@ func TestRefusedClientsLeaveMemoryForOthers(t *testing.T) {
 	f.store.setIntercept(func(string, object.Name) error { return object.ErrOverloaded })
 	refused.sendText(text).readReply().requireStatus(t, 503, "SlowDown")
 	f.store.setIntercept(nil)
-	f.server.memory.usedBytes.Add(limitBytes * 3 / 4)
-	defer f.server.memory.usedBytes.Add(-limitBytes * 3 / 4)
+	f.server.memory.usedBytes.Add(limitBytes * 7 / 8)
+	defer f.server.memory.usedBytes.Add(-limitBytes * 7 / 8)
 	refused.sendText(text).readReply().requireStatus(t, 503, "SlowDown")
 	f.openConnection().sendText(text).readReply().requireStatus(t, 404, "NoSuchKey")
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -29,6 +30,7 @@ type stagingArea struct {
 	runtime        sched.Runtime
 	arrivingMemory *sched.Semaphore
 	slowMemory     *sched.Semaphore
+	slowShares     flow.MemoryShares
 	timeout        time.Duration
 }
 
@@ -38,6 +40,7 @@ type stagedBytes struct {
 	segments []*buffer.Buffer
 	// arrivingBytes and slowBytes are the transfer's shares of the two budgets.
 	arrivingBytes, slowBytes int64
+	account                  flow.MemoryAccount
 }
 
 // fill reads length bytes of body into staged. The caller releases staged, even after an error.
@@ -49,7 +52,7 @@ func (a *stagingArea) fill(staged *stagedBytes, body io.Reader, length int) erro
 		case offset == 0 || staged.slowBytes > 0:
 		case a.runtime.Now()-startedAt < slowArrivalThreshold && a.arrivingMemory.Acquire(segmentBytes, 0):
 			staged.arrivingBytes += segmentBytes
-		case a.slowMemory.Acquire(int64(length), a.timeout):
+		case a.acquireSlowMemory(staged, body, int64(length)):
 			a.arrivingMemory.Release(staged.arrivingBytes)
 			staged.arrivingBytes, staged.slowBytes = 0, int64(length)
 		default:
@@ -64,10 +67,25 @@ func (a *stagingArea) fill(staged *stagedBytes, body io.Reader, length int) erro
 	return nil
 }
 
+// acquireSlowMemory waits within the share of body's access key, since stalled transfers can fill arrivingMemory too.
+func (a *stagingArea) acquireSlowMemory(staged *stagedBytes, body io.Reader, byteCount int64) bool {
+	if owned, hasOwner := body.(interface{ GetAccessKey() string }); hasOwner {
+		staged.account.AccessKey = owned.GetAccessKey()
+	}
+	return a.slowShares.Reserve(a.runtime, flow.MemoryRequest{Account: staged.account, ByteCount: byteCount, Take: func(headroomBytes int64) bool {
+		isAcquired := a.slowMemory.Acquire(byteCount+headroomBytes, 0)
+		if isAcquired {
+			a.slowMemory.Release(headroomBytes)
+		}
+		return isAcquired
+	}}, a.timeout)
+}
+
 func (a *stagingArea) release(staged *stagedBytes) {
 	for _, segment := range staged.segments {
 		segment.Release()
 	}
 	a.arrivingMemory.Release(staged.arrivingBytes)
 	a.slowMemory.Release(staged.slowBytes)
+	a.slowShares.Release(staged.account, staged.slowBytes)
 }

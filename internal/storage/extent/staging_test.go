@@ -81,3 +81,34 @@ func TestFastBodiesBeyondTheArrivalBudgetAllFinish(t *testing.T) {
 		}))
 	})
 }
+
+// ownedBody is the body of an access key's upload.
+type ownedBody struct {
+	io.Reader
+	accessKey string
+}
+
+func (b ownedBody) GetAccessKey() string { return b.accessKey }
+
+func TestStalledBodiesOfOneAccessKeyDoNotDelayAnother(t *testing.T) {
+	for _, sentBytes := range []int{40 << 10, 1_000_000} {
+		extenttest.Run(t, 13, 3, func(c *extenttest.Cluster) {
+			addAllPairs(c)
+			c.ConfigureClient(func(options *extent.Options) { options.MemoryBytes = 32 << 20 })
+			for range 200 {
+				c.Gateway.Go(func() {
+					body := io.MultiReader(bytes.NewReader(make([]byte, sentBytes)), &throttledReader{bytes.NewReader(nil), c.Gateway, time.Minute})
+					_, _ = c.Client.Write(ownedBody{body, "stalled"}, 8<<20, clustermap.ClassStable)
+				})
+			}
+			c.Sleep(time.Second)
+			require.NoError(t, sched.RunParallel(c.Gateway, 4, 2, func(int) error {
+				startedAt := c.Now()
+				_, err := c.Client.Write(ownedBody{bytes.NewReader(make([]byte, 2<<20)), "other"}, 2<<20, clustermap.ClassStable)
+				require.Less(t, c.Now()-startedAt, 200*time.Millisecond)
+				return err
+			}))
+			c.Sleep(2 * time.Minute)
+		})
+	}
+}
