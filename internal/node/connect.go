@@ -131,6 +131,11 @@ func ConnectAdmin(ctx context.Context, settings *config.Config) (client *admin.C
 	if err != nil {
 		return nil, nil, err
 	}
+	var addresses []string
+	for _, node := range settings.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	connection.Transport.ResolveAddresses(addresses) // A slow nameserver must not make the nodes look unreachable.
 	connection.Options.ControllerClient.Operator = describeOperator()
 	ctx, cancel := context.WithCancel(ctx)
 	client = connection.newAdminClient(role.StartFollower(ctx, connection.Environment, connection.Options))

@@ -182,7 +182,7 @@ func (c *clientConnection) dialPeer() (net.Conn, error) {
 			_ = transport.dialLimiter.Wait(transport.ctx) // If ctx is canceled, the dial fails.
 		}
 		transport.counters.dials.Add(1)
-		dialed, err := dialer.DialContext(transport.ctx, "tcp", c.peer.target.Address)
+		dialed, err := transport.dialAddress(&dialer, c.peer.target.Address)
 		c.mutex.Lock()
 		isNeeded := c.pending.getCount() > 0
 		c.mutex.Unlock()

@@ -134,6 +134,7 @@ type Transport struct {
 	acceptedCounts [sched.MaxLoopCount]atomic.Int64
 	handshakeCount atomic.Int64
 	dialLimiter    *rate.Limiter
+	resolver       resolver
 	warnings       logging.Limiter
 	counters       counters
 }
@@ -148,6 +149,7 @@ func New(loops *eventloop.Pool, options Options, logger *slog.Logger) *Transport
 	ctx, cancel := context.WithCancel(context.Background())
 	transport := &Transport{options: options, loops: loops, logger: logger, ctx: ctx, cancel: cancel}
 	transport.dialLimiter = rate.NewLimiter(rate.Every(options.DialInterval), dialBurstCount)
+	transport.resolver.lookUpHost = net.DefaultResolver.LookupHost
 	transport.HealthTable = rpc.NewHealthTable(loops, transport)
 	return transport
 }
