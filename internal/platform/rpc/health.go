@@ -39,8 +39,9 @@ type Health struct {
 	relay atomic.Pointer[Peer]
 	// listRelays is that of the latest Endpoint with relays that has used the peer.
 	listRelays atomic.Pointer[func() []Peer]
-	// startedCount and endedCount count the calls other than probes.
-	startedCount, endedCount atomic.Uint64
+	// lanes counts the calls other than probes.
+	lanes [LaneCount]struct{ startedCount, endedCount atomic.Uint64 }
+	path  pathCheck
 	// usesOtherLanes is set by a call outside LaneLiveness, until the peer owes no reply.
 	usesOtherLanes atomic.Bool
 	// hasReceived, isQueried and answeringRelay report events to the next tick of the monitor.
@@ -94,7 +95,8 @@ func (h *Health) GetFailureDuration() time.Duration {
 func (h *Health) TryHedge() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	now, startedCount := h.table.runtime.Now(), h.startedCount.Load()
+	now := h.table.runtime.Now()
+	startedCount, _ := h.countCalls()
 	growth := float64(startedCount-h.hedgeStartedCount)/callsPerHedge + float64(now-h.hedgeTime)/float64(hedgeInterval)
 	h.hedgeBudget, h.hedgeTime, h.hedgeStartedCount = min(h.hedgeBudget+growth, maxHedgeBudget), now, startedCount
 	if h.hedgeBudget < 1 {
@@ -102,6 +104,14 @@ func (h *Health) TryHedge() bool {
 	}
 	h.hedgeBudget--
 	return true
+}
+
+// countCalls sums the lanes.
+func (h *Health) countCalls() (startedCount, endedCount uint64) {
+	for lane := range h.lanes {
+		startedCount, endedCount = startedCount+h.lanes[lane].startedCount.Load(), endedCount+h.lanes[lane].endedCount.Load()
+	}
+	return startedCount, endedCount
 }
 
 // Notifier receives the changes of a Health. Notify must not block. It may be called spuriously, even after Unsubscribe.
@@ -145,13 +155,16 @@ func (h *Health) RecordStart(method MethodID, lane Lane) {
 		if lane != LaneLiveness && !h.usesOtherLanes.Load() {
 			h.usesOtherLanes.Store(true)
 		}
-		h.startedCount.Add(1)
+		h.lanes[lane].startedCount.Add(1)
 		h.table.startMonitoring(h)
 	}
 }
 
 // RecordFrame is called by a Transport, with no lock held, for each reply. One that comes too late for its call counts too.
 func (h *Health) RecordFrame() {
+	if h.path.isBypassed.Load() {
+		return
+	}
 	if !h.hasReceived.Load() {
 		h.hasReceived.Store(true)
 	}
@@ -161,11 +174,12 @@ func (h *Health) RecordFrame() {
 }
 
 // RecordEnd is called by a Transport, with no lock held, once for each RecordStart and before Call.Done. err is nil if the peer replied.
-func (h *Health) RecordEnd(method MethodID, err error) {
+func (h *Health) RecordEnd(method MethodID, lane Lane, err error) {
 	if err != nil {
 		h.updateState(func() {
 			if !isProbe(method) {
 				h.hasReceived.Store(false)
+				h.path.isRequested.Store(true)
 				h.hasFailed, h.lastFailureTime = true, h.table.runtime.Now()
 			}
 			if errors.Is(err, ErrRefused) {
@@ -174,7 +188,7 @@ func (h *Health) RecordEnd(method MethodID, err error) {
 		})
 	}
 	if !isProbe(method) {
-		h.endedCount.Add(1)
+		h.lanes[lane].endedCount.Add(1)
 	}
 }
 

@@ -63,6 +63,7 @@ func NewHealthTable(runtime sched.Runtime, transport Transport) *HealthTable {
 	table := &HealthTable{runtime: runtime, transport: transport}
 	table.peers.Store(&map[Peer]*Health{})
 	probeMethod.HandleInline(table.getEndpoint(), func(request *Empty, respond func(*Empty, error)) { respond(request, nil) })
+	paddedProbeMethod.HandleInline(table.getEndpoint(), func(request *padding, respond func(*padding, error)) { respond(request, nil) })
 	transport.Handle(relayCallID, table.forwardCall)
 	transport.Handle(relayProbeID, table.forwardCall)
 	return table
@@ -153,22 +154,28 @@ type tickCounts struct {
 	quiet, relayQuiet, unused int
 	// The next round of the search for a relay is when quiet reaches nextSearch, searchInterval after the previous one.
 	nextSearch, searchInterval int
-	// startedCount is Health.startedCount at the previous tick.
+	// startedCount is the number of started calls at the previous tick.
 	startedCount uint64
 }
 
 // advanceTick reports whether the peer needs another tick.
 func (h *Health) advanceTick() bool {
-	ticks, startedCount := &h.ticks, h.startedCount.Load()
-	isPending := startedCount != h.endedCount.Load()
+	startedCount, endedCount := h.countCalls()
+	ticks, isPending := &h.ticks, startedCount != endedCount
 	if ticks.unused++; h.isQueried.Swap(false) || isPending || startedCount != ticks.startedCount {
 		ticks.unused = 0
 	}
 	ticks.startedCount = startedCount
 	if ticks.unused >= expiryTick {
+		h.endPathCheck()
 		h.RecordFrame()
 	}
 	answeringRelay := h.answeringRelay.Swap(nil)
+	if listRelays := h.listRelays.Load(); listRelays != nil && PeerState(h.state.Load()) == PeerResponsive {
+		h.checkPath(*listRelays, answeringRelay)
+	} else if h.relay.Load() == nil {
+		h.endPathCheck() // Without a relay, a link that carries small packets is the best route.
+	}
 	if h.hasReceived.Swap(false) {
 		*ticks = tickCounts{startedCount: startedCount}
 		return isPending || h.stopMonitoring()
@@ -207,7 +214,8 @@ func (h *Health) updateRoute(answeringRelay *Peer) {
 func (h *Health) stopMonitoring() bool {
 	h.usesOtherLanes.Store(false)
 	h.isMonitored.Store(false)
-	isChanged := h.startedCount.Load() != h.ticks.startedCount || PeerState(h.state.Load()) != PeerResponsive
+	startedCount, _ := h.countCalls()
+	isChanged := startedCount != h.ticks.startedCount || PeerState(h.state.Load()) != PeerResponsive
 	return isChanged && !h.isMonitored.Swap(true)
 }
 
@@ -222,7 +230,9 @@ func (h *Health) sendProbes() {
 		return
 	}
 	// A second probe would wait behind the first. With hundreds of peers, such copies keep a slow link saturated.
-	if !h.isProbePending.Swap(true) {
+	if h.path.isBypassed.Load() {
+		h.sendPaddedProbe()
+	} else if !h.isProbePending.Swap(true) {
 		probeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &Empty{}, func(*Empty, error) { h.isProbePending.Store(false) })
 	}
 	listRelays := h.listRelays.Load()

@@ -17,7 +17,9 @@ var (
 	relayProbeID = computeMethodID("rpc.relay_probe")
 )
 
-func isProbe(method MethodID) bool { return method == probeMethod.id || method == relayProbeID }
+func isProbe(method MethodID) bool {
+	return method == probeMethod.id || method == paddedProbeMethod.id || method == relayProbeID
+}
 
 // WithRelays returns an Endpoint whose calls survive a cut link. While a peer is not responsive, it is probed through
 // some of the processes that listRelays returns. Once one of them reaches it, the pending calls are sent again through
@@ -141,14 +143,18 @@ func (c *routedCall) finishCopy(relay *Peer, message []byte, attachment *buffer.
 
 // probeThrough reports relay to the monitor if the peer answers through it.
 func (h *Health) probeThrough(relay Peer) {
-	h.sendThrough(relay, Call{
+	probe := Call{
 		Peer: h.peer, Method: probeMethod.id, Lane: probeMethod.lane, Timeout: probeTimeout, Message: &Empty{},
 		Done: func(_ []byte, _ *buffer.Buffer, err error) {
-			if err == nil && PeerState(h.state.Load()) != PeerResponsive {
+			if err == nil && (PeerState(h.state.Load()) != PeerResponsive || h.path.isFailing()) {
 				h.answeringRelay.CompareAndSwap(nil, &relay)
 			}
 		},
-	})
+	}
+	if h.path.isFailing() {
+		probe.Method, probe.Lane, probe.Message = paddedProbeMethod.id, paddedProbeMethod.lane, &padding{}
+	}
+	h.sendThrough(relay, probe)
 }
 
 // sendThrough has relay make call. The relay's own connection names call.Peer, so it checks the destination (R23).

@@ -249,7 +249,7 @@ func (c *callInFlight) finish(err error) bool {
 	}
 	c.isFinished = true
 	c.caller.simulator.timers.remove(&c.timeout)
-	c.health.RecordEnd(c.call.Method, err)
+	c.health.RecordEnd(c.call.Method, c.call.Lane, err)
 	return true
 }
 

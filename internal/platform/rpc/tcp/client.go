@@ -133,7 +133,7 @@ func (c *clientConnection) expireCalls() {
 }
 
 func (c *clientConnection) failCall(call pendingCall, err error) {
-	c.peer.health.RecordEnd(call.method, err)
+	c.peer.health.RecordEnd(call.method, c.peer.lane, err)
 	call.done(nil, nil, err)
 }
 
@@ -223,7 +223,7 @@ func (c *clientConnection) completeCall(reply frame) error {
 		reply.attachment.Release()
 		return nil
 	}
-	c.peer.health.RecordEnd(call.method, nil)
+	c.peer.health.RecordEnd(call.method, c.peer.lane, nil)
 	if reply.tag == tagError {
 		call.done(nil, nil, decodeError(reply.message))
 	} else {

@@ -1,0 +1,89 @@
+package rpc
+
+import "sync/atomic"
+
+const (
+	// paddingBytes fills a packet of any usual MTU, jumbo frames included.
+	paddingBytes = 9000
+	// A lane that owes a reply, and on which no call ends for stalledTick ticks, starts a check of the path.
+	stalledTick = 20
+	// failedPathProbeCount padded probes that fail in sequence start the search for a relay.
+	failedPathProbeCount = 2
+)
+
+// paddedProbeMethod is large in both directions. It avoids LaneLiveness, since a lost packet stalls its whole connection.
+var paddedProbeMethod = NewMethod[padding, padding]("rpc.padded_probe", LaneInteractive)
+
+type padding struct{}
+
+func (*padding) MarshalMsg(data []byte) ([]byte, error) {
+	return append(data, make([]byte, paddingBytes)...), nil
+}
+
+func (*padding) UnmarshalMsg([]byte) ([]byte, error) { return nil, nil }
+
+// pathCheck detects a link that drops only large packets, as one with a wrong MTU does. Small probes pass it, so the peer is never silent.
+// The peer counts as responsive until a relay has carried a padded probe, so an overloaded one is not avoided.
+type pathCheck struct {
+	// isRequested asks the monitor for a padded probe.
+	isRequested, isProbePending atomic.Bool
+	failedCount                 atomic.Int32
+	// isBypassed is set while the peer is relayed for this reason. Only a padded probe's answer then shows that the link works.
+	isBypassed atomic.Bool
+
+	// These fields belong to the monitor.
+	endedCounts  [LaneCount]uint64
+	stalledTicks [LaneCount]int
+}
+
+func (p *pathCheck) isFailing() bool { return p.failedCount.Load() >= failedPathProbeCount }
+
+// checkPath is the monitor's tick for a responsive peer with relays. answeringRelay may be nil.
+func (h *Health) checkPath(listRelays func() []Peer, answeringRelay *Peer) {
+	path := &h.path
+	if path.isFailing() && answeringRelay != nil {
+		path.isBypassed.Store(true)
+		h.hasReceived.Store(false)
+		h.updateState(func() {
+			h.directState = PeerSilent
+			h.relay.Store(answeringRelay)
+		})
+		return
+	}
+	for lane := range h.lanes {
+		endedCount := h.lanes[lane].endedCount.Load()
+		if path.stalledTicks[lane]++; endedCount != path.endedCounts[lane] || endedCount == h.lanes[lane].startedCount.Load() {
+			path.stalledTicks[lane], path.endedCounts[lane] = 0, endedCount
+		} else if path.stalledTicks[lane]%stalledTick == 0 {
+			path.isRequested.Store(true)
+		}
+	}
+	if !path.isProbePending.Load() && path.isRequested.Swap(false) {
+		if h.sendPaddedProbe(); path.isFailing() {
+			h.probeThroughSome(listRelays())
+		}
+	}
+}
+
+func (h *Health) sendPaddedProbe() {
+	path := &h.path
+	if path.isProbePending.Swap(true) {
+		return
+	}
+	paddedProbeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &padding{}, func(_ *padding, err error) {
+		if err == nil {
+			h.endPathCheck()
+			h.RecordFrame()
+		} else if path.isBypassed.Load() || PeerState(h.state.Load()) == PeerResponsive {
+			path.failedCount.Add(1)
+			path.isRequested.Store(true)
+		}
+		path.isProbePending.Store(false)
+	})
+}
+
+func (h *Health) endPathCheck() {
+	h.path.failedCount.Store(0)
+	h.path.isRequested.Store(false)
+	h.path.isBypassed.Store(false)
+}

@@ -1,0 +1,64 @@
+package tcp
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/rpc"
+)
+
+const maxPacketBytes = 1400
+
+// forwardSmallPackets stalls a connection at its first large packet while isDropping is set, as TCP does if every retransmission is lost.
+func forwardSmallPackets(destination, source net.Conn, isDropping *atomic.Bool) {
+	for packet := make([]byte, 64<<10); ; {
+		count, err := source.Read(packet)
+		for count > maxPacketBytes && isDropping.Load() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if _, writeErr := destination.Write(packet[:count]); err != nil || writeErr != nil {
+			return
+		}
+	}
+}
+
+func TestLinkThatDropsLargePacketsIsAvoidedUntilItHeals(t *testing.T) {
+	for _, direction := range []string{"requests", "replies"} {
+		t.Run(direction, func(t *testing.T) {
+			t.Parallel()
+			// Only the client's link to the server is faulty. The proxy recognizes it by its source address.
+			client := startNode(t, func(options *Options) { options.SourceIP = net.IPv4(127, 0, 0, 2) })
+			server, relay := startNode(t), startNode(t)
+			isDropping := map[string]*atomic.Bool{"requests": {}, "replies": {}, "none": {}}
+			isDropping[direction].Store(true)
+			defer isDropping[direction].Store(false)
+			peer := listenRaw(t, func(caller net.Conn) {
+				callee, err := net.Dial("tcp", server.peer.Address)
+				if err != nil {
+					return
+				}
+				defer callee.Close()
+				dropsRequests, dropsReplies := isDropping["none"], isDropping["none"]
+				if caller.RemoteAddr().(*net.TCPAddr).IP.Equal(client.transport.options.SourceIP) {
+					dropsRequests, dropsReplies = isDropping["requests"], isDropping["replies"]
+				}
+				go forwardSmallPackets(callee, caller, dropsRequests)
+				forwardSmallPackets(caller, callee, dropsReplies)
+			})
+			endpoint := client.WithRelays(func() []rpc.Peer { return []rpc.Peer{relay.peer} })
+			callLargeEcho := func() error {
+				_, err := echoMethod.WithLane(rpc.LaneData).Call(endpoint, peer, 10*time.Second, &testMessage{payload: make([]byte, 4*maxPacketBytes)})
+				return err
+			}
+			for end := time.Now().Add(6 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+				require.NoError(t, callLargeEcho())
+			}
+			isDropping[direction].Store(false)
+			require.Eventually(t, func() bool { return callLargeEcho() == nil && client.GetHealth(peer).IsResponsive() }, testTimeout, 20*time.Millisecond)
+		})
+	}
+}
