@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 	"tenure/internal/node/admin"
 	"tenure/internal/node/certificate"
 	"tenure/internal/node/role"
+	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
 )
 
@@ -122,10 +124,17 @@ func (g *gatewayService) probeWritePath() error {
 	if err := metadataclient.WaitForOwners(g.Endpoint, g.Watcher, 0, writeProbeTimeout); err != nil {
 		return fmt.Errorf("a shard is not served: %w", err)
 	}
-	if _, err := g.Data.Write(strings.NewReader("0"), 1, clustermap.ClassStable); err != nil {
+	if _, err := g.Data.Write(strings.NewReader("0"), 1, clustermap.ClassStable); err != nil && !isReadOnly(g.Watcher.GetMap(), err) {
 		return fmt.Errorf("no pair of storage servers accepts data: %w", err)
 	}
 	return nil
+}
+
+// isReadOnly reports whether a write failed with err because the cluster has data and no room for more. That holds
+// for every gateway, and reads and deletes still work, so a load balancer must not remove a gateway for it.
+func isReadOnly(current *clustermap.Map, err error) bool {
+	hasOpenVolume := slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.State == clustermap.VolumeOpen })
+	return errors.Is(err, object.ErrInsufficientStorage) || len(current.Volumes) > 0 && !hasOpenVolume
 }
 
 // checkReadiness does not repeat the probe after its first success: the loss of an
