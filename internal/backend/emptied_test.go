@@ -100,8 +100,10 @@ func TestAcceptLossNeedsOneDiskOfEachReplicaSet(t *testing.T) {
 		c.options.AcceptsLoss = true
 		c.restartWithEmptyDisks(replicas[:2])
 		c.waitForCatchUp(3 * time.Second)
+		c.client, _ = c.startClient("reader", client.GetDefaultOptions())
 		requireValue(t, c.client, logPartition, "key", "key")
 		c.restartWithEmptyDisks(replicas[:])
+		c.client, _ = c.startClient("second reader", client.GetDefaultOptions())
 		c.requireNoQuorum()
 	})
 }

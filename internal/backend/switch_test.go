@@ -105,6 +105,9 @@ func TestCatchUpWaitsForThePeersLayout(t *testing.T) {
 				request.Position, request.BootID, request.LayoutVersion = position, request.Membership.Boots[position].ID, layoutVersion
 				return request, nil
 			})
+			backendrpc.GetLineage.Handle(endpoint, func(*backendrpc.LineageRequest) (*backendrpc.LineageReply, error) {
+				return &backendrpc.LineageReply{}, nil
+			})
 			backendrpc.GetDigests.Handle(endpoint, func(request *backendrpc.DigestsRequest) (*backendrpc.DigestsReply, error) {
 				return &backendrpc.DigestsReply{Digests: make([]uint64, len(request.Groups))}, nil
 			})

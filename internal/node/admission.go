@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/identity"
+	"tenure/internal/cluster/witness"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/node/role"
@@ -70,9 +71,20 @@ func (p *process) startMetadataAfterAdmission(ctx context.Context) service {
 	p.statusPage = admin.NewStatusPage(func() *admin.Status { return getClient().ReadStatus() })
 	return p.startAfterAdmission(func(reportDelay func(error)) error {
 		check := role.NewRollbackCheck(p.Environment, p.listOtherNodes(config.RoleMetadata), p.listOtherNodes(config.RoleStorage))
-		check.AcceptsLoss, check.ReportDelay = p.arguments.AcceptLoss, reportDelay
+		witnesses := p.newWitnessCheck()
+		check.CheckBackend = func() (bool, error) { return witnesses.AdoptObservations(p.arguments.AcceptLoss) }
+		check.AcceptsLoss, check.ReportDelay = p.arguments.AcceptLoss, func(reason error) {
+			p.BackendClient.ForgetObservations() // The next attempt may find other disks.
+			reportDelay(reason)
+		}
 		return check.Wait(ctx)
 	}, func() (service, error) { return p.startMetadata(ctx), nil })
+}
+
+func (p *process) newWitnessCheck() *witness.Check {
+	return &witness.Check{
+		Endpoint: p.Endpoint, Client: p.BackendClient, MetadataServers: p.listOtherNodes(config.RoleMetadata), StorageServers: p.listOtherNodes(config.RoleStorage),
+	}
 }
 
 func (p *process) listOtherNodes(roles ...config.Role) (peers []rpc.Peer) {

@@ -33,12 +33,11 @@ const sendQueueShareDivisor = 4
 // Connection is a process's access to the cluster that a configuration describes.
 type Connection struct {
 	role.Environment
-	Options       role.Options
-	Transport     *tcp.Transport
-	BackendClient *backendclient.Client
-	loops         *eventloop.Pool
-	settings      *config.Config
-	placement     *placement.Placement
+	Options   role.Options
+	Transport *tcp.Transport
+	loops     *eventloop.Pool
+	settings  *config.Config
+	placement *placement.Placement
 }
 
 // Connect returns a Connection without contacting any node. self is the zero
@@ -68,12 +67,16 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 		return nil, err
 	}
 	endpoint := rpc.Endpoint{Runtime: loops, Transport: connection.Transport}
-	if connection.BackendClient, err = backendclient.New(endpoint, buildTopology(settings), backendclient.GetDefaultOptions()); err != nil {
+	clientOptions := backendclient.GetDefaultOptions()
+	if self.Name != "" {
+		clientOptions.OnLossAccepted = func(reason error) { connection.Exit(reason) }
+	}
+	if connection.BackendClient, err = backendclient.New(endpoint, buildTopology(settings), clientOptions); err != nil {
 		return nil, err
 	}
 	connection.Transport.SetFallbackRelays(connection.BackendClient.GetDirectory().ListPeers)
 	connection.Environment = role.Environment{
-		Endpoint: endpoint, Backend: connection.BackendClient, Logger: logger,
+		Endpoint: endpoint, Backend: connection.BackendClient, BackendClient: connection.BackendClient, Logger: logger,
 		Node: clustermap.Node{Name: self.Name, Address: self.Address, Host: self.Host, Zone: self.Zone},
 	}
 	if self.Role == config.RoleMetadata {

@@ -147,6 +147,9 @@ func (p *process) checkReadiness(running service) error {
 	if p.stopping.Load() {
 		return errStopping
 	}
+	if refusal := p.BackendClient.GetRefusal(); refusal != nil {
+		return refusal.Err
+	}
 	return running.checkReadiness()
 }
 
@@ -168,6 +171,9 @@ func (p *process) handleProbes(running service) {
 
 func (p *process) startService(ctx context.Context) (service, error) {
 	p.fitDataMemory()
+	if p.self.Role == config.RoleGateway || p.self.Role == config.RoleStorage {
+		p.newWitnessCheck().StartFollowing(ctx)
+	}
 	switch p.self.Role {
 	case config.RoleGateway:
 		return p.startGateway(ctx)

@@ -57,6 +57,7 @@ func (p *process) startStorage(ctx context.Context) (service, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.WitnessStore = p.directory
 	started := role.StartStorage(ctx, p.Environment, disk, p.directory, p.Options)
 	go p.checkFirstMap(ctx, started.Watcher)
 	return &storageService{p, started}, nil

@@ -42,9 +42,11 @@ func (c *cluster) startReplica(ctx context.Context, n *node, environment role.En
 			c.Schedule(supervisorDelay, func() { c.startNode(n) })
 		}
 	}
+	options := replication.GetDefaultOptions()
+	options.AcceptsLoss = n.acceptsLoss
 	n.replica, err = replication.Start(ctx, replication.Dependencies{
 		Endpoint: environment.Endpoint, Topology: c.topology, Name: n.name, Store: n.replicaDisk.Open(process, diskLatency), Logger: environment.Logger, Exit: exit,
-	}, replication.GetDefaultOptions())
+	}, options)
 	if errors.Is(err, localstore.ErrInjected) {
 		exit(err)
 		return nil
@@ -145,14 +147,14 @@ func (c *cluster) hideReplicaSetDisks(target *node) func() {
 func (c *cluster) hasHiddenBackendDisks() (hasHidden bool) {
 	for _, n := range c.listNodes(roleBackend) {
 		n.wasDiskHidden = n.isDiskHidden || n.wasDiskHidden && !n.isCaughtUp()
-		hasHidden = hasHidden || n.wasDiskHidden
+		hasHidden, n.acceptsLoss = hasHidden || n.wasDiskHidden, n.acceptsLoss && n.wasDiskHidden
 	}
 	return hasHidden
 }
 
 // addBackendServer changes the configuration only of the processes that start later (R26).
 func (c *cluster) addBackendServer(*node) func() {
-	if len(c.topology.Servers) >= maxBackendCount || c.lostHost != "" {
+	if len(c.topology.Servers) >= maxBackendCount || c.lostHost != "" || c.delayedStarts != nil {
 		return nil
 	}
 	added := &node{name: fmt.Sprintf("%s-%d", roleBackend, len(c.topology.Servers)), role: roleBackend, replicaDisk: localstore.NewMemoryDisk()}

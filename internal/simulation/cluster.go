@@ -55,6 +55,11 @@ type node struct {
 	replicaDisk          *localstore.MemoryDisk
 	// busyTime is the CPU time that limitCPU has charged.
 	busyTime time.Duration
+	// backendClient belongs to the latest process, and is nil with a hostile backend.
+	backendClient *backendclient.Client
+	witnessStore  memoryWitnessStore
+	// acceptsLoss is set from the end of rollBackBackend until the disk has caught up.
+	acceptsLoss bool
 	// restoreSnapshot rolls the node's disk back to an earlier state.
 	restoreSnapshot func()
 }
@@ -81,6 +86,8 @@ type cluster struct {
 	lossyBackendNode *node
 	// lostHost, if set, never runs again.
 	lostHost string
+	// delayedStarts is not nil while the backend disks are rolled back, and lists the nodes that start afterwards.
+	delayedStarts []*node
 	// clients is set once the workload has started, and isFlooded once the run has had its overload.
 	clients   *workload
 	isFlooded bool
@@ -134,8 +141,12 @@ func (c *cluster) startNode(n *node) {
 	if n.process != nil && n.isRunning() || n.getHost() == c.lostHost {
 		return
 	}
+	if c.delayedStarts != nil && n.role != roleBackend {
+		c.delayedStarts = append(c.delayedStarts, n)
+		return
+	}
 	process := c.StartPeer(n.getPeer())
-	n.process, n.gateway, n.metadata, n.storage, n.replica = process, nil, nil, nil, nil
+	n.process, n.gateway, n.metadata, n.storage, n.replica, n.backendClient = process, nil, nil, nil, nil, nil
 	process.Go(func() {
 		if err := c.startRole(n); err != nil {
 			c.Fail(fmt.Errorf("start %s: %w", n.name, err))
@@ -155,6 +166,9 @@ func (c *cluster) startRole(n *node) (err error) {
 	}
 	if environment.Backend, environment.BackendHints, err = c.connectBackend(process); err != nil {
 		return err
+	}
+	if c.hostile == nil {
+		c.connectWitnesses(n, &environment)
 	}
 	switch n.role {
 	case roleMetadata:

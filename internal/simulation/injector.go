@@ -92,7 +92,7 @@ func (i *injector) runFaults() {
 	i.setBackgroundFaults()
 	for end := i.Now() + i.scenario.FaultDuration; i.Now() < end && (i.scenario.Mode != ModeSingle || i.lostHost == ""); {
 		for _, n := range i.listNodes(roleStorage, roleBackend) {
-			if n.restoreSnapshot == nil || i.DrawChance(0.1) {
+			if (n.restoreSnapshot == nil || i.DrawChance(0.1)) && i.delayedStarts == nil {
 				n.takeSnapshot()
 			}
 		}

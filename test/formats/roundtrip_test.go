@@ -15,6 +15,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/witness"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/metadata/collector"
 	"tenure/internal/metadata/commitlog"
@@ -65,6 +66,7 @@ func listMessages() []codec {
 		&backendrpc.LayoutRequest{}, &backendrpc.ListRequest{}, &backendrpc.SpaceRequest{}, &backendrpc.WriteReply{},
 		&storagerpc.AppendReply{}, &storagerpc.CopyReply{}, &storagerpc.HoldRequest{}, &storagerpc.ReadReply{}, &storagerpc.StatusRequest{},
 		&clustermap.Deltas{}, &controllerrpc.ProbeReply{}, &controllerrpc.ShardLoads{}, &controllerrpc.Suspicion{},
+		&backendrpc.LineageRequest{}, &backendrpc.LineageReply{}, &backendrpc.AcceptLossRequest{}, &witness.Record{}, &witness.ExchangeRequest{}, &witness.ExchangeReply{},
 		&backendrpc.ScrubPosition{}, &collector.Usage{}, &commitlog.Checkpoint{}, &usage.BucketSize{}, &usage.Histogram{}, &usage.Table{},
 		&admin.NodeReport{}, &admin.ProbeRequest{},
 	}

@@ -3,7 +3,7 @@ package backendrpc
 import "tenure/internal/platform/rpc"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Stamp Entry Record Route PutRequest DeleteRequest WriteReply GetRequest GetReply ListRequest ListReply Slot
+//msgp:vartuple Stamp Entry Record Route PutRequest DeleteRequest WriteReply GetRequest GetReply ListRequest ListReply Slot Progress BootProgress
 //msgp:limit arrays:1024
 
 // ReplicaCount is the number of replicas of every key.
@@ -22,6 +22,63 @@ type BootIDs [ReplicaCount]uint64
 // CanFormQuorum reports whether two replies agree on the boot IDs at both repliers' positions (R3).
 func CanFormQuorum(left BootIDs, leftPosition int, right BootIDs, rightPosition int) bool {
 	return left[leftPosition] == right[leftPosition] && left[rightPosition] == right[rightPosition]
+}
+
+// CommitCounts holds the number of durable commits of a disk, by class. A snapshot of the disk has lower counts.
+type CommitCounts [ClassCount]uint64
+
+// Progress is the part of a reply that, with its BootIDs, identifies the replica's history (R32).
+type Progress struct {
+	// LossCount is that of the replica's Lineage.
+	LossCount    uint64
+	CommitCounts CommitCounts
+}
+
+// BootProgress names what one boot of a replica held when its disk had CommitCounts.
+type BootProgress struct {
+	BootID       uint64
+	CommitCounts CommitCounts
+}
+
+// Lineage lists the boots of a replica set whose writes one disk holds (R32).
+type Lineage struct {
+	// Boots holds, by position, the last MaxLineageBoots in ascending order of their IDs.
+	Boots [ReplicaCount][]BootProgress
+	// LossCount rises when an operator accepts the loss of acknowledged writes.
+	LossCount uint64
+	// EndedBootID is the last boot on this disk whose final CommitCounts are in Boots.
+	EndedBootID uint64
+}
+
+// Observation summarizes the quorums that two boots of a replica set have formed (R32).
+type Observation struct {
+	Set ReplicaSet
+	// OmittedPosition is that of the third replica, whose CommitCounts are zero.
+	OmittedPosition int
+	BootIDs         BootIDs
+	CommitCounts    [ReplicaCount]CommitCounts
+	LossCount       uint64
+	// Epoch is the highest of the slots that were used. Once Set has only slots of later epochs, it holds none of the writes.
+	Epoch uint64
+}
+
+// LineageRequest asks the boot that Route names, or any boot if its BootID is 0.
+type LineageRequest struct {
+	Route PeerRoute
+	// IsForMerge omits what a replica holds only for the groups that it has caught up on.
+	IsForMerge bool
+}
+
+// LineageReply has a Lineage that includes the replier's own boot.
+type LineageReply struct {
+	BootID  uint64
+	Lineage Lineage
+}
+
+// AcceptLossRequest raises the Lineage.LossCount of Set.
+type AcceptLossRequest struct {
+	Set       ReplicaSet
+	LossCount uint64
 }
 
 // Stamp identifies one state of a key. Its zero value means that the key is absent.
@@ -55,10 +112,12 @@ type Route struct {
 
 // PutRequest carries its value as the attachment.
 type PutRequest struct {
-	Route          Route
-	Entry          Entry
-	rpc.Attachment `msg:"-"`
-	rpc.Deadline   `msg:"-"`
+	Route Route
+	Entry Entry
+	// VerifiedBootIDs names the boots that may store the write, which would damage another history (R32). All may if it is zero.
+	VerifiedBootIDs BootIDs
+	rpc.Attachment  `msg:"-"`
+	rpc.Deadline    `msg:"-"`
 }
 
 // DeleteRequest stores tombstones for Keys, which belong to one group.
@@ -66,9 +125,11 @@ type DeleteRequest struct {
 	Route   Route
 	Version uint64
 	Keys    []string
+	// VerifiedBootIDs is that of a PutRequest.
+	VerifiedBootIDs BootIDs
 }
 
-// WriteReply states that the replica durably holds the written state or a greater one.
+// WriteReply states that the replica durably holds the written state or a greater one, unless IsSkipped.
 type WriteReply struct {
 	BootIDs BootIDs
 	// ConflictVersion is the highest version of a different state that the
@@ -76,6 +137,9 @@ type WriteReply struct {
 	ConflictVersion uint64
 	// SpaceLevel is the backend.SpaceLevel of the replica set.
 	SpaceLevel uint8
+	Progress   Progress
+	// IsSkipped means that the replica has stored nothing, because its boot is not in VerifiedBootIDs.
+	IsSkipped bool
 }
 
 // GetRequest asks for one key. Offset and Length are those of backend.GetOptions.
@@ -91,6 +155,7 @@ type GetRequest struct {
 type GetReply struct {
 	BootIDs        BootIDs
 	Stamp          Stamp
+	Progress       Progress
 	rpc.Attachment `msg:"-"`
 }
 
@@ -107,6 +172,7 @@ type ListReply struct {
 	BootIDs   BootIDs
 	Entries   []Entry
 	Truncated bool
+	Progress  Progress
 }
 
 // SpaceRequest asks for the WriteReply.SpaceLevel of Group.
@@ -205,6 +271,9 @@ type Heartbeat struct {
 	IsDiskStalled bool
 	// IsSilent marks the positions that the sender is ready to exclude.
 	IsSilent [ReplicaCount]bool
+	// Progress holds the sender's own, and the highest that it has heard of each peer. Until it has chosen a boot, its own is that of its disk's last one.
+	Progress  [ReplicaCount]BootProgress
+	LossCount uint64
 }
 
 // ExcludeRequest states that the server with Name is down, and that its peers' disks are intact.

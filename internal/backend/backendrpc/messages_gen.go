@@ -12,6 +12,82 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AcceptLossRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Set"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Set {
+		o = msgp.AppendInt(o, z.Set[za0001])
+	}
+	// string "LossCount"
+	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.LossCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AcceptLossRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Set":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Set")
+				return
+			}
+			if zb0002 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0002}
+				return
+			}
+			for za0001 := range z.Set {
+				z.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Set", za0001)
+					return
+				}
+			}
+		case "LossCount":
+			z.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LossCount")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AcceptLossRequest) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 10 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -112,10 +188,117 @@ func (z *BootIDs) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BootProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.BootID)
+	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+	for za0001 := range z.CommitCounts {
+		o = msgp.AppendUint64(o, z.CommitCounts[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BootProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BootID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CommitCounts")
+			return
+		}
+		if zb0002 != uint32(ClassCount) {
+			err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0002}
+			return
+		}
+		for za0001 := range z.CommitCounts {
+			z.CommitCounts[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CommitCounts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BootProgress) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CommitCounts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+	for za0001 := range z {
+		o = msgp.AppendUint64(o, z[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommitCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != uint32(ClassCount) {
+		err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0001}
+		return
+	}
+	for za0001 := range z {
+		z[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommitCounts) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DeleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Route.Fingerprint)
@@ -124,6 +307,10 @@ func (z *DeleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
 		o = msgp.AppendString(o, z.Keys[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0002 := range z.VerifiedBootIDs {
+		o = msgp.AppendUint64(o, z.VerifiedBootIDs[za0002])
 	}
 	return
 }
@@ -204,6 +391,26 @@ func (z *DeleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VerifiedBootIDs")
+			return
+		}
+		if zb0004 != uint32(ReplicaCount) {
+			err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0004}
+			return
+		}
+		for za0002 := range z.VerifiedBootIDs {
+			z.VerifiedBootIDs[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VerifiedBootIDs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -222,6 +429,7 @@ func (z *DeleteRequest) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
+	s += msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size))
 	return
 }
 
@@ -1136,8 +1344,8 @@ func (z *FetchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.BootIDs {
 		o = msgp.AppendUint64(o, z.BootIDs[za0001])
@@ -1147,6 +1355,13 @@ func (z *GetReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Stamp.Version)
 	o = msgp.AppendUint64(o, z.Stamp.Checksum)
 	o = msgp.AppendBool(o, z.Stamp.Deleted)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Progress.LossCount)
+	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+	for za0002 := range z.Progress.CommitCounts {
+		o = msgp.AppendUint64(o, z.Progress.CommitCounts[za0002])
+	}
 	return
 }
 
@@ -1221,6 +1436,52 @@ func (z *GetReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
+		for zb0004 > 0 {
+			z.Progress.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "LossCount")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "CommitCounts")
+				return
+			}
+			if zb0005 != uint32(ClassCount) {
+				err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0005}
+				return
+			}
+			for za0002 := range z.Progress.CommitCounts {
+				z.Progress.CommitCounts[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", "CommitCounts", za0002)
+					return
+				}
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1235,7 +1496,7 @@ func (z *GetReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size))
 	return
 }
 
@@ -1342,9 +1603,9 @@ func (z *GetRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 12
 	// string "Fingerprint"
-	o = append(o, 0x8a, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
+	o = append(o, 0x8c, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	// string "Set"
 	o = append(o, 0xa3, 0x53, 0x65, 0x74)
@@ -1383,6 +1644,21 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.IsSilent {
 		o = msgp.AppendBool(o, z.IsSilent[za0002])
 	}
+	// string "Progress"
+	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0003 := range z.Progress {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Progress[za0003].BootID)
+		o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+		for za0004 := range z.Progress[za0003].CommitCounts {
+			o = msgp.AppendUint64(o, z.Progress[za0003].CommitCounts[za0004])
+		}
+	}
+	// string "LossCount"
+	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.LossCount)
 	return
 }
 
@@ -1488,6 +1764,68 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Progress":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress")
+				return
+			}
+			if zb0004 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0004}
+				return
+			}
+			for za0003 := range z.Progress {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", za0003)
+					return
+				}
+				for zb0005 > 0 {
+					z.Progress[za0003].BootID, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Progress", za0003, "BootID")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Progress", za0003, "CommitCounts")
+						return
+					}
+					if zb0006 != uint32(ClassCount) {
+						err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0006}
+						return
+					}
+					for za0004 := range z.Progress[za0003].CommitCounts {
+						z.Progress[za0003].CommitCounts[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Progress", za0003, "CommitCounts", za0004)
+							return
+						}
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "LossCount":
+			z.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LossCount")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1502,7 +1840,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Uint8Size + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize))
+	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Uint8Size + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size)))) + 10 + msgp.Uint64Size
 	return
 }
 
@@ -1870,10 +2208,339 @@ func (z *LayoutServer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Boots"
+	o = append(o, 0x83, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Boots {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Boots[za0001])))
+		for za0002 := range z.Boots[za0001] {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Boots[za0001][za0002].BootID)
+			o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+			for za0003 := range z.Boots[za0001][za0002].CommitCounts {
+				o = msgp.AppendUint64(o, z.Boots[za0001][za0002].CommitCounts[za0003])
+			}
+		}
+	}
+	// string "LossCount"
+	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.LossCount)
+	// string "EndedBootID"
+	o = append(o, 0xab, 0x45, 0x6e, 0x64, 0x65, 0x64, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.EndedBootID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Boots":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Boots")
+				return
+			}
+			if zb0002 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0002}
+				return
+			}
+			for za0001 := range z.Boots {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Boots", za0001)
+					return
+				}
+				if zb0003 > z2c18a699limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Boots[za0001]) >= int(zb0003) {
+					z.Boots[za0001] = (z.Boots[za0001])[:zb0003]
+				} else {
+					z.Boots[za0001] = make([]BootProgress, zb0003)
+				}
+				for za0002 := range z.Boots[za0001] {
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Boots", za0001, za0002)
+						return
+					}
+					for zb0004 > 0 {
+						z.Boots[za0001][za0002].BootID, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Boots", za0001, za0002, "BootID")
+							return
+						}
+						if zb0004--; zb0004 == 0 {
+							break
+						}
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Boots", za0001, za0002, "CommitCounts")
+							return
+						}
+						if zb0005 != uint32(ClassCount) {
+							err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0005}
+							return
+						}
+						for za0003 := range z.Boots[za0001][za0002].CommitCounts {
+							z.Boots[za0001][za0002].CommitCounts[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Boots", za0001, za0002, "CommitCounts", za0003)
+								return
+							}
+						}
+						if zb0004--; zb0004 == 0 {
+							break
+						}
+						for ; zb0004 > 0; zb0004-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+			}
+		case "LossCount":
+			z.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LossCount")
+				return
+			}
+		case "EndedBootID":
+			z.EndedBootID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndedBootID")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Lineage) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Boots {
+		s += msgp.ArrayHeaderSize + (len(z.Boots[za0001]) * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size))))
+	}
+	s += 10 + msgp.Uint64Size + 12 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LineageReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "BootID"
+	o = append(o, 0x82, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.BootID)
+	// string "Lineage"
+	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LineageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "BootID":
+			z.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BootID")
+				return
+			}
+		case "Lineage":
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LineageReply) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 8 + z.Lineage.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LineageRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Route"
+	o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+	// map header, size 2
+	// string "Set"
+	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Route.Set {
+		o = msgp.AppendInt(o, z.Route.Set[za0001])
+	}
+	// string "BootID"
+	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.Route.BootID)
+	// string "IsForMerge"
+	o = append(o, 0xaa, 0x49, 0x73, 0x46, 0x6f, 0x72, 0x4d, 0x65, 0x72, 0x67, 0x65)
+	o = msgp.AppendBool(o, z.IsForMerge)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LineageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Route":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Route")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Route")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Set":
+					var zb0003 uint32
+					zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "Set")
+						return
+					}
+					if zb0003 != uint32(ReplicaCount) {
+						err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
+						return
+					}
+					for za0001 := range z.Route.Set {
+						z.Route.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Route", "Set", za0001)
+							return
+						}
+					}
+				case "BootID":
+					z.Route.BootID, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route", "BootID")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Route")
+						return
+					}
+				}
+			}
+		case "IsForMerge":
+			z.IsForMerge, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsForMerge")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LineageRequest) Msgsize() (s int) {
+	s = 1 + 6 + 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ListReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.BootIDs {
 		o = msgp.AppendUint64(o, z.BootIDs[za0001])
@@ -1887,6 +2554,13 @@ func (z *ListReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Truncated)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Progress.LossCount)
+	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+	for za0003 := range z.Progress.CommitCounts {
+		o = msgp.AppendUint64(o, z.Progress.CommitCounts[za0003])
+	}
 	return
 }
 
@@ -1952,6 +2626,52 @@ func (z *ListReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
+		for zb0004 > 0 {
+			z.Progress.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "LossCount")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "CommitCounts")
+				return
+			}
+			if zb0005 != uint32(ClassCount) {
+				err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0005}
+				return
+			}
+			for za0003 := range z.Progress.CommitCounts {
+				z.Progress.CommitCounts[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", "CommitCounts", za0003)
+					return
+				}
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1970,7 +2690,7 @@ func (z *ListReply) Msgsize() (s int) {
 	for za0002 := range z.Entries {
 		s += z.Entries[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size))
 	return
 }
 
@@ -2228,6 +2948,163 @@ func (z *Membership) Msgsize() (s int) {
 		s += 1 + 3 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Boots[za0001].Address)
 	}
 	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "Set"
+	o = append(o, 0x86, 0xa3, 0x53, 0x65, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.Set {
+		o = msgp.AppendInt(o, z.Set[za0001])
+	}
+	// string "OmittedPosition"
+	o = append(o, 0xaf, 0x4f, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendInt(o, z.OmittedPosition)
+	// string "BootIDs"
+	o = append(o, 0xa7, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0002 := range z.BootIDs {
+		o = msgp.AppendUint64(o, z.BootIDs[za0002])
+	}
+	// string "CommitCounts"
+	o = append(o, 0xac, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0003 := range z.CommitCounts {
+		o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+		for za0004 := range z.CommitCounts[za0003] {
+			o = msgp.AppendUint64(o, z.CommitCounts[za0003][za0004])
+		}
+	}
+	// string "LossCount"
+	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendUint64(o, z.LossCount)
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint64(o, z.Epoch)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Set":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Set")
+				return
+			}
+			if zb0002 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0002}
+				return
+			}
+			for za0001 := range z.Set {
+				z.Set[za0001], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Set", za0001)
+					return
+				}
+			}
+		case "OmittedPosition":
+			z.OmittedPosition, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OmittedPosition")
+				return
+			}
+		case "BootIDs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BootIDs")
+				return
+			}
+			if zb0003 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
+				return
+			}
+			for za0002 := range z.BootIDs {
+				z.BootIDs[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BootIDs", za0002)
+					return
+				}
+			}
+		case "CommitCounts":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CommitCounts")
+				return
+			}
+			if zb0004 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0004}
+				return
+			}
+			for za0003 := range z.CommitCounts {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CommitCounts", za0003)
+					return
+				}
+				if zb0005 != uint32(ClassCount) {
+					err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0005}
+					return
+				}
+				for za0004 := range z.CommitCounts[za0003] {
+					z.CommitCounts[za0003][za0004], bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CommitCounts", za0003, za0004)
+						return
+					}
+				}
+			}
+		case "LossCount":
+			z.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LossCount")
+				return
+			}
+		case "Epoch":
+			z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Observation) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 16 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (ReplicaCount * (ClassCount * (msgp.Uint64Size))) + 10 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }
 
@@ -2497,10 +3374,78 @@ func (z *ProbeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.LossCount)
+	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+	for za0001 := range z.CommitCounts {
+		o = msgp.AppendUint64(o, z.CommitCounts[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LossCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CommitCounts")
+			return
+		}
+		if zb0002 != uint32(ClassCount) {
+			err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0002}
+			return
+		}
+		for za0001 := range z.CommitCounts {
+			z.CommitCounts[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CommitCounts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Progress) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Route.Fingerprint)
@@ -2509,6 +3454,10 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0001 := range z.VerifiedBootIDs {
+		o = msgp.AppendUint64(o, z.VerifiedBootIDs[za0001])
 	}
 	return
 }
@@ -2564,6 +3513,26 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VerifiedBootIDs")
+			return
+		}
+		if zb0003 != uint32(ReplicaCount) {
+			err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
+			return
+		}
+		for za0001 := range z.VerifiedBootIDs {
+			z.VerifiedBootIDs[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VerifiedBootIDs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2578,7 +3547,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Entry.Msgsize()
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Entry.Msgsize() + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size))
 	return
 }
 
@@ -3547,14 +4516,22 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.BootIDs {
 		o = msgp.AppendUint64(o, z.BootIDs[za0001])
 	}
 	o = msgp.AppendUint64(o, z.ConflictVersion)
 	o = msgp.AppendUint8(o, z.SpaceLevel)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Progress.LossCount)
+	o = msgp.AppendArrayHeader(o, uint32(ClassCount))
+	for za0002 := range z.Progress.CommitCounts {
+		o = msgp.AppendUint64(o, z.Progress.CommitCounts[za0002])
+	}
+	o = msgp.AppendBool(o, z.IsSkipped)
 	return
 }
 
@@ -3603,6 +4580,60 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
+		for zb0003 > 0 {
+			z.Progress.LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "LossCount")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress", "CommitCounts")
+				return
+			}
+			if zb0004 != uint32(ClassCount) {
+				err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0004}
+				return
+			}
+			for za0002 := range z.Progress.CommitCounts {
+				z.Progress.CommitCounts[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", "CommitCounts", za0002)
+					return
+				}
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSkipped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSkipped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3617,6 +4648,6 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint8Size
+	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }

@@ -19,13 +19,15 @@ var (
 	List       = rpc.NewMethod[ListRequest, ListReply]("backend.list", rpc.LaneInteractive)
 	CheckSpace = rpc.NewMethod[SpaceRequest, WriteReply]("backend.check_space", rpc.LaneInteractive)
 	GetLayout  = rpc.NewMethod[LayoutRequest, LayoutReply]("backend.get_layout", rpc.LaneInteractive)
+	GetLineage = rpc.NewMethod[LineageRequest, LineageReply]("backend.get_lineage", rpc.LaneInteractive)
 	GetStatus  = rpc.NewMethod[rpc.Empty, Status]("backend.get_status", rpc.LaneInteractive)
 )
 
 // Calls from an operator.
 var (
-	Exclude = rpc.NewMethod[ExcludeRequest, rpc.Empty]("backend.exclude", rpc.LaneInteractive)
-	Drain   = rpc.NewMethod[DrainRequest, Layout]("backend.drain", rpc.LaneInteractive)
+	Exclude    = rpc.NewMethod[ExcludeRequest, rpc.Empty]("backend.exclude", rpc.LaneInteractive)
+	Drain      = rpc.NewMethod[DrainRequest, Layout]("backend.drain", rpc.LaneInteractive)
+	AcceptLoss = rpc.NewMethod[AcceptLossRequest, rpc.Empty]("backend.accept_loss", rpc.LaneInteractive)
 )
 
 // Calls between replicas. A replica answers them while it catches up.

@@ -19,7 +19,7 @@ func (s *Status) DescribeCatchUp() string {
 		return "joining the backend's layout, which needs a backend quorum"
 	case len(s.BlockingServers) > 0:
 		return fmt.Sprintf("%s share keys, and each has an empty data_dir or an old copy; mount their disks and restart them. "+
-			"If only one disk of three is left, start the other two servers with --accept-loss", strings.Join(s.BlockingServers, " and "))
+			"If no newer disks exist, start those servers with --accept-loss", strings.Join(s.BlockingServers, " and "))
 	case len(s.AwaitedPeers) > 0:
 		return fmt.Sprintf("cannot catch up without %s; start it, or if it stays down, run 'tenure exclude %s'",
 			strings.Join(s.AwaitedPeers, " and "), s.AwaitedPeers[0])

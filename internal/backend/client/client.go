@@ -27,6 +27,8 @@ const (
 	maxLivenessBytes = 32 << 10
 	// maxPacketBytes is the size up to which the copy of a log batch costs no more than a probe, so a lost renewal is sent again within its lease.
 	maxPacketBytes = 1 << 10
+	// lineageTimeoutDivisor leaves a call the time to repeat a lost request for a lineage.
+	lineageTimeoutDivisor = 4
 	// refreshInterval is the shortest period between two requests for the layout, or for the space level, that have one cause.
 	refreshInterval = 250 * time.Millisecond
 )
@@ -42,6 +44,8 @@ type Options struct {
 	SelfName string
 	// OnLayoutChange, if set, runs after the Directory has adopted a layout. It must not block.
 	OnLayoutChange func()
+	// OnLossAccepted, if set, must end the process: an operator has given up writes that the Client has seen (R32). It must not block.
+	OnLossAccepted func(reason error)
 }
 
 // GetDefaultOptions returns the production Options.
@@ -69,6 +73,8 @@ type Client struct {
 	options   Options
 	// spaceReports is indexed by SpaceLevel - 1.
 	spaceReports [backend.SpaceExhausted]spaceReport
+	// publishObservations is set by SetPublisher.
+	publishObservations atomic.Pointer[func() bool]
 
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }
@@ -124,7 +130,7 @@ func (c *Client) Put(partition backend.Partition, key string, value []byte) erro
 	}
 	return c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[backendrpc.PutRequest, backendrpc.WriteReply]{
 		method: backendrpc.Put, lane: lane, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
-		getBootIDs: getWriteBootIDs, initialCount: backendrpc.ReplicaCount,
+		verifiedBootIDs: &request.VerifiedBootIDs, getOrigin: getWriteOrigin, initialCount: backendrpc.ReplicaCount,
 		isBulky: partition.Class == backend.ClassIndex || partition.Class == backend.ClassLog && len(value) > maxPacketBytes,
 	})
 }
@@ -141,7 +147,7 @@ func (c *Client) Delete(partition backend.Partition, keys ...string) error {
 		}
 		err := c.writeVersion(&request.Version, true, &quorumCall[backendrpc.DeleteRequest, backendrpc.WriteReply]{
 			method: backendrpc.Delete, lane: rpc.LaneBackground, group: c.placement.LocateGroup(request.Keys[0]), request: request, route: &request.Route,
-			getBootIDs: getWriteBootIDs, initialCount: backendrpc.ReplicaCount, isBulky: true,
+			verifiedBootIDs: &request.VerifiedBootIDs, getOrigin: getWriteOrigin, initialCount: backendrpc.ReplicaCount, isBulky: true,
 		})
 		if err != nil {
 			return err
@@ -151,7 +157,10 @@ func (c *Client) Delete(partition backend.Partition, keys ...string) error {
 	return nil
 }
 
-func getWriteBootIDs(reply *backendrpc.WriteReply) backendrpc.BootIDs { return reply.BootIDs }
+func getWriteOrigin(reply *backendrpc.WriteReply) origin {
+	return origin{bootIDs: reply.BootIDs, progress: reply.Progress, isSkipped: reply.IsSkipped}
+
+}
 
 type quorumWrite interface {
 	waitForQuorum(client *Client) (first, second *backendrpc.WriteReply, err error)
@@ -200,7 +209,9 @@ func (c *Client) Get(partition backend.Partition, key string, options backend.Ge
 	}
 	call := quorumCall[backendrpc.GetRequest, backendrpc.GetReply]{
 		method: backendrpc.Get, lane: selectReadLane(partition, options), group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
-		getBootIDs: func(reply *backendrpc.GetReply) backendrpc.BootIDs { return reply.BootIDs }, initialCount: quorumSize,
+		getOrigin: func(reply *backendrpc.GetReply) origin {
+			return origin{bootIDs: reply.BootIDs, progress: reply.Progress}
+		}, initialCount: quorumSize,
 	}
 	call.isBulky = call.lane == rpc.LaneData || call.lane == rpc.LaneBackground
 	if options.KnownToExist {

@@ -26,6 +26,8 @@ type Directory struct {
 
 	mutex   sync.Mutex
 	servers map[string]*serverState
+	// histories only grows, and outlives the layouts that name its replica sets.
+	histories []*setHistory
 }
 
 // routing is immutable.
@@ -35,6 +37,8 @@ type routing struct {
 	isConfigured bool
 	// servers parallels Placement.Servers.
 	servers []*serverState
+	// histories parallels Placement.Slots.
+	histories [backendrpc.SlotCount]*setHistory
 }
 
 // serverState outlives the layouts that name its server.
@@ -82,6 +86,7 @@ func (d *Directory) installPlacement(next *placement.Placement, isConfigured boo
 		}
 		installed.servers = append(installed.servers, state)
 	}
+	d.installHistories(installed)
 	d.routing.Store(installed)
 }
 

@@ -85,7 +85,9 @@ func (c *Client) listEncodedKeys(start, end string, limit int) ([]string, error)
 		request := &backendrpc.ListRequest{Start: start, End: pageEnd, Limit: limit - len(keys)}
 		call := quorumCall[backendrpc.ListRequest, backendrpc.ListReply]{
 			method: backendrpc.List, lane: lane, group: c.placement.LocateGroup(start), request: request, route: &request.Route,
-			getBootIDs: func(reply *backendrpc.ListReply) backendrpc.BootIDs { return reply.BootIDs }, initialCount: quorumSize, isBulky: lane == rpc.LaneData,
+			getOrigin: func(reply *backendrpc.ListReply) origin {
+				return origin{bootIDs: reply.BootIDs, progress: reply.Progress}
+			}, initialCount: quorumSize, isBulky: lane == rpc.LaneData,
 		}
 		first, second, err := call.waitForQuorum(c)
 		if err != nil {

@@ -28,6 +28,7 @@ var ErrNoQuorum = errors.New("no quorum of backend replicas answered")
 
 var (
 	errBootIDsDiffer = errors.New("replies disagree on a boot ID")
+	errWriteSkipped  = errors.New("the write arrived before the replica's boot was verified")
 	errSlotMoved     = errors.New("the slot has moved")
 )
 
@@ -37,9 +38,10 @@ type quorumCall[Request, Reply any] struct {
 	lane    rpc.Lane
 	group   placement.GroupID
 	request *Request
-	// route points into request.
-	route      *backendrpc.Route
-	getBootIDs func(*Reply) backendrpc.BootIDs
+	// route points into request, and so does verifiedBootIDs for a write.
+	verifiedBootIDs *backendrpc.BootIDs
+	route           *backendrpc.Route
+	getOrigin       func(*Reply) origin
 	// initialCount replicas are asked at once. It is backendrpc.ReplicaCount for a write.
 	initialCount int
 	// isBulky means that the request or the reply may be large, so a late reply may only be waiting for its bytes.
@@ -67,6 +69,7 @@ type quorumState[Request, Reply any] struct {
 	client   *Client
 	routing  *routing
 	replicas backendrpc.ReplicaSet
+	history  *setHistory
 	wake     sched.Signal
 	// No request outlasts deadline.
 	startTime, deadline time.Duration
@@ -74,6 +77,8 @@ type quorumState[Request, Reply any] struct {
 	mutex         sync.Mutex
 	attempts      [backendrpc.ReplicaCount]attempt[Reply]
 	first, second *Reply
+	// unwitnessedBootIDs is set with first, by setHistory.recordQuorum.
+	unwitnessedBootIDs *backendrpc.BootIDs
 	// isDegraded means that the replicas that were asked at first cannot answer the call.
 	isDegraded bool
 }
@@ -100,17 +105,23 @@ func (q *quorumCall[Request, Reply]) callReplicaSet(client *Client, now, deadlin
 	runtime, current := client.endpoint.Runtime, client.directory.routing.Load()
 	s := &quorumState[Request, Reply]{
 		quorumCall: *q, client: client, routing: current, replicas: current.GetReplicas(q.group), wake: runtime.NewSignal(), startTime: now, deadline: deadline,
+		history: current.histories[q.group.GetSlot()],
 	}
 	*q.route = current.GetRoute(q.group)
 	wakeTime := now + s.sendInitialRequests(now)
 	for {
 		s.wake.Wait(min(wakeTime, deadline) - now)
 		if first, second = s.getResult(); first != nil {
+			if s.unwitnessedBootIDs != nil {
+				client.waitForWitnesses(s.history, *s.unwitnessedBootIDs)
+			}
 			return first, second, nil
 		}
 		if now = runtime.Now(); now >= deadline || now-s.startTime >= client.options.Timeout && s.isRefused() {
 			client.failedCallCount.Add(1)
-			return nil, nil, s.describeFailure(now)
+			err = s.describeFailure(now)
+			s.history.recordFailure(now, err)
+			return nil, nil, err
 		}
 		if client.directory.routing.Load().GetRoute(q.group) != *q.route {
 			return nil, nil, errSlotMoved
@@ -165,18 +176,31 @@ func (s *quorumState[Request, Reply]) sendInitialRequests(now time.Duration) tim
 func (s *quorumState[Request, Reply]) sendRequest(position int, now time.Duration) {
 	server := s.getServer(position)
 	server.backlogs[s.lane].recordStart(now)
+	if s.verifiedBootIDs != nil {
+		*s.verifiedBootIDs = s.history.listVerifiedBootIDs()
+	}
 	s.method.WithLane(s.lane).Send(s.client.endpoint, server.destination.Load().peer, s.deadline-now, s.request, func(reply *Reply, err error) {
 		s.receiveReply(position, now, reply, err)
 	})
 }
 
-// receiveReply wakes the caller only if the call is decided or needs more requests.
+// receiveReply lets the reply of a boot count only if that boot holds what the Client has seen (R32).
 func (s *quorumState[Request, Reply]) receiveReply(position int, sendTime time.Duration, reply *Reply, err error) {
 	now := s.client.endpoint.Runtime.Now()
 	s.getServer(position).backlogs[s.lane].recordEnd(sendTime, now, err)
 	if err != nil {
 		s.client.directory.handleFailure(s.getServer(position), s.findHelper(position), err)
+	} else if bootIDs := s.getOrigin(reply).bootIDs; !s.history.isVerified(position, bootIDs[position]) {
+		s.client.verifyBoot(s.history, position, bootIDs, s.getServer(position).destination.Load().peer, func(err error) {
+			s.recordResult(position, s.client.endpoint.Runtime.Now(), reply, err)
+		})
+		return
 	}
+	s.recordResult(position, now, reply, err)
+}
+
+// recordResult wakes the caller only if the call is decided or needs more requests.
+func (s *quorumState[Request, Reply]) recordResult(position int, now time.Duration, reply *Reply, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.first != nil {
@@ -184,6 +208,9 @@ func (s *quorumState[Request, Reply]) receiveReply(position int, sendTime time.D
 	}
 	current := &s.attempts[position]
 	current.pendingCount--
+	if err == nil && s.getOrigin(reply).isSkipped {
+		err = errWriteSkipped
+	}
 	current.retryTime, current.err = now+max(s.client.options.RetryInterval, min((now-s.startTime)/backoffDivisor, maxCheckInterval)), err
 	if err == nil {
 		current.reply = reply
@@ -223,12 +250,14 @@ func (s *quorumState[Request, Reply]) evaluateReply(position int) {
 		}
 		s.isDegraded = true
 	}
-	bootIDs := s.getBootIDs(reply)
+	replyOrigin := s.getOrigin(reply)
 	for otherPosition, other := range s.attempts {
 		if otherPosition == position || other.reply == nil {
 			continue
 		}
-		if backendrpc.CanFormQuorum(bootIDs, position, s.getBootIDs(other.reply), otherPosition) {
+		otherOrigin := s.getOrigin(other.reply)
+		if backendrpc.CanFormQuorum(replyOrigin.bootIDs, position, otherOrigin.bootIDs, otherPosition) {
+			s.unwitnessedBootIDs = s.history.recordQuorum(s.routing.Slots[s.group.GetSlot()].Epoch, replyOrigin, position, otherOrigin, otherPosition)
 			s.first, s.second = other.reply, reply
 			return
 		}

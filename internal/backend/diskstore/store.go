@@ -217,6 +217,9 @@ func (s *Store) Commit(class backend.Class, mutations []localstore.Mutation) err
 	return s.logs[class].Commit(mutations)
 }
 
+// GetCommitCount implements localstore.Store.
+func (s *Store) GetCommitCount(class backend.Class) uint64 { return s.logs[class].GetCommitCount() }
+
 // CheckSpace implements localstore.Store.
 func (s *Store) CheckSpace(class backend.Class) error { return s.space.checkSpace(class) }
 

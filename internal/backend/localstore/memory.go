@@ -22,13 +22,14 @@ const stallPollInterval = 50 * time.Millisecond
 // MemoryDisk is a deterministic disk for tests and simulation. It outlives the
 // Stores that are opened on it.
 type MemoryDisk struct {
-	mutex      sync.Mutex
-	classes    [backendrpc.ClassCount]map[string][]byte
-	usedBytes  int64
-	generation int
-	isFull     bool
-	spaceLevel backend.SpaceLevel
-	faults     DiskFaults
+	mutex        sync.Mutex
+	classes      [backendrpc.ClassCount]map[string][]byte
+	usedBytes    int64
+	commitCounts backendrpc.CommitCounts
+	generation   int
+	isFull       bool
+	spaceLevel   backend.SpaceLevel
+	faults       DiskFaults
 }
 
 // DiskFaults makes a MemoryDisk misbehave under its open Store.
@@ -86,11 +87,18 @@ func (d *MemoryDisk) Crash() {
 func (d *MemoryDisk) Clone() *MemoryDisk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	clone := &MemoryDisk{usedBytes: d.usedBytes}
+	clone := &MemoryDisk{usedBytes: d.usedBytes, commitCounts: d.commitCounts}
 	for class, values := range d.classes {
 		clone.classes[class] = maps.Clone(values)
 	}
 	return clone
+}
+
+// GetCommitCount returns what Store.GetCommitCount does.
+func (d *MemoryDisk) GetCommitCount(class backend.Class) uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.commitCounts[class]
 }
 
 // SetFull sets whether CheckSpace fails.
@@ -187,6 +195,7 @@ func (s *memoryStore) Commit(class backend.Class, mutations []Mutation) error {
 		return ErrInjected
 	}
 	err := s.accessClass(class, func(values map[string][]byte) {
+		s.disk.commitCounts[class]++
 		for _, mutation := range mutations {
 			if previous, exists := values[string(mutation.Key)]; exists {
 				s.disk.usedBytes -= int64(len(mutation.Key) + len(previous))
@@ -205,6 +214,8 @@ func (s *memoryStore) Commit(class backend.Class, mutations []Mutation) error {
 	}
 	return err
 }
+
+func (s *memoryStore) GetCommitCount(class backend.Class) uint64 { return s.disk.GetCommitCount(class) }
 
 func (s *memoryStore) CheckSpace(backend.Class) error {
 	s.disk.mutex.Lock()

@@ -48,6 +48,8 @@ type Store interface {
 	// Commit applies mutations in order and atomically, and returns after they are synced.
 	// It blocks only through the sched.Runtime, so a task of an event loop may call it.
 	Commit(class backend.Class, mutations []Mutation) error
+	// GetCommitCount returns the number of synced commits of class since the disk was empty. It never blocks.
+	GetCommitCount(class backend.Class) uint64
 	// CheckSpace returns backendrpc.ErrDiskFull if class may store no more values. It never blocks.
 	CheckSpace(class backend.Class) error
 	// GetUsage returns a recent measurement. It never blocks.

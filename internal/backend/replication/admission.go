@@ -36,6 +36,17 @@ func (s *Server) admitRequest(route backendrpc.Route, replica *group) (admission
 	return admitted, nil
 }
 
+// confirmReply is confirmRequest that also returns the Progress. It reads that first, so a
+// boot that is announced too late to show in the reply merges at least that Progress (R32).
+func (s *Server) confirmReply(admitted admission) (backendrpc.BootIDs, backendrpc.Progress, error) {
+	progress := backendrpc.Progress{LossCount: admitted.set.getLossCount(), CommitCounts: s.getCommitCounts()}
+	if admitted.set.membership.Load().Boots[admitted.set.position].ID != admitted.bootID {
+		return backendrpc.BootIDs{}, progress, backendrpc.ErrCatchingUp // The lineage may already have this boot's final counts.
+	}
+	bootIDs, err := s.confirmRequest(admitted)
+	return bootIDs, progress, err
+}
+
 // confirmRequest returns the boot IDs of a reply. It must be called after the request's read, or after its
 // write is visible to merges: whoever announced a boot or moved the slot earlier is then noticed here (R3, R26).
 func (s *Server) confirmRequest(admitted admission) (backendrpc.BootIDs, error) {

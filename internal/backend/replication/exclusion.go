@@ -49,7 +49,14 @@ func (r *replicaSet) coverExclusion(membership *backendrpc.Membership) error {
 	if confirmation := survivor.getConfirmation(membership); confirmation == nil || !confirmation.IsCaughtUp {
 		return errAwaitingPeers
 	}
+	lineage, err := r.fetchLineages(membership, survivor)
+	if err != nil {
+		return err
+	}
 	if err := survivor.mergeGroups(membership, r.server.view.Load().setGroups[r.members], func(*group) {}); err != nil {
+		return err
+	}
+	if err := r.extendLineage(lineage); err != nil {
 		return err
 	}
 	return r.updateMembership(func(next *backendrpc.Membership) {
@@ -95,7 +102,7 @@ func (r *replicaSet) waivePeer(remote *peer) error {
 		return fmt.Errorf(lostDiskFormat, selfName, remote.name)
 	case !survivorState.heartbeat.Membership.HasCaughtUp:
 		return fmt.Errorf(lostDiskFormat, survivor.name, remote.name)
-	case isOldDisk(membership, membership, r.position) && !r.server.options.AcceptsLoss:
+	case (isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot()) && !r.server.options.AcceptsLoss:
 		return fmt.Errorf("the disk of %s is older than its last start, so writes that only it and %s held would be lost; "+
 			"mount its current disk, bring %[2]s back, or start %[1]s with --accept-loss", selfName, remote.name)
 	}

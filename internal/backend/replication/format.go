@@ -58,6 +58,8 @@ func getMembershipKey(set backendrpc.ReplicaSet) string {
 	return fmt.Sprintf("%sset/%d/%d/%d", recordPrefix, set[0], set[1], set[2])
 }
 
+func getLineageKey(set backendrpc.ReplicaSet) string { return getMembershipKey(set) + "/lineage" }
+
 func encodeRecord(key string, record msgp.Marshaler) localstore.Mutation {
 	encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.
 	return localstore.Mutation{Key: []byte(key), Value: envelope.Wrap(formatVersion, encoded)}

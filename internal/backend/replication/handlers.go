@@ -51,8 +51,8 @@ func (s *Server) validateRecords(records []backendrpc.Record) (*group, error) {
 }
 
 // submitClientWrite stores records even while the group catches up, which
-// shortens the next merge, but it acknowledges them only if it had caught up.
-func (s *Server) submitClientWrite(route backendrpc.Route, request write, value *buffer.Buffer, respond func(*backendrpc.WriteReply, error)) {
+// shortens the next merge, but it acknowledges them only if it had caught up. A boot that the client has not verified stores nothing (R32).
+func (s *Server) submitClientWrite(route backendrpc.Route, verified backendrpc.BootIDs, request write, value *buffer.Buffer, respond func(*backendrpc.WriteReply, error)) {
 	replica, err := s.validateRecords(request.records)
 	var admitted admission
 	if err == nil {
@@ -63,22 +63,27 @@ func (s *Server) submitClientWrite(route backendrpc.Route, request write, value 
 		respond(nil, err)
 		return
 	}
+	isSkipped := verified != backendrpc.BootIDs{} && verified[admitted.set.position] != admitted.set.bootID.Load()
 	request.group, request.done = replica, func(conflictVersion uint64, err error) {
 		value.Release()
-		reply := &backendrpc.WriteReply{ConflictVersion: conflictVersion, SpaceLevel: uint8(admitted.set.getSpaceLevel())}
+		reply := &backendrpc.WriteReply{ConflictVersion: conflictVersion, SpaceLevel: uint8(admitted.set.getSpaceLevel()), IsSkipped: isSkipped}
 		if err == nil {
-			reply.BootIDs, err = s.confirmRequest(admitted)
+			reply.BootIDs, reply.Progress, err = s.confirmReply(admitted)
 		}
 		respond(reply, err)
 	}
-	s.submitWrite(request)
+	if isSkipped {
+		request.done(0, nil)
+	} else {
+		s.submitWrite(request)
+	}
 }
 
 func (s *Server) handlePut(request *backendrpc.PutRequest, respond func(*backendrpc.WriteReply, error)) {
 	s.counters.putCount.Add(1)
 	s.counters.putBytes.Add(int64(len(request.Data.GetBytes())))
 	records := []backendrpc.Record{{Entry: request.Entry, Value: request.Data.GetBytes()}}
-	s.submitClientWrite(request.Route, write{records: records, deadline: request.Deadline}, request.Data, respond)
+	s.submitClientWrite(request.Route, request.VerifiedBootIDs, write{records: records, deadline: request.Deadline}, request.Data, respond)
 }
 
 func (s *Server) handleDelete(request *backendrpc.DeleteRequest, respond func(*backendrpc.WriteReply, error)) {
@@ -87,7 +92,7 @@ func (s *Server) handleDelete(request *backendrpc.DeleteRequest, respond func(*b
 	for index, key := range request.Keys {
 		records[index].Entry = backendrpc.Entry{Key: key, Stamp: backendrpc.Stamp{Version: request.Version, Deleted: true}}
 	}
-	s.submitClientWrite(request.Route, write{records: records}, nil, respond)
+	s.submitClientWrite(request.Route, request.VerifiedBootIDs, write{records: records}, nil, respond)
 }
 
 func (s *Server) admitRead(route backendrpc.Route, key string) (admitted admission, err error) {
@@ -120,8 +125,8 @@ func (s *Server) answerGet(get pendingGet, stamp backendrpc.Stamp, value *buffer
 		value = extractRange(value, backend.GetOptions{Offset: int(request.Offset), Length: int(request.Length)})
 		stamp.Checksum = backendrpc.ComputeChecksum(value.Bytes)
 	}
-	bootIDs, err := s.confirmRequest(get.admitted)
-	get.respond(&backendrpc.GetReply{BootIDs: bootIDs, Stamp: stamp, Attachment: rpc.Attachment{Data: value}}, err)
+	bootIDs, progress, err := s.confirmReply(get.admitted)
+	get.respond(&backendrpc.GetReply{BootIDs: bootIDs, Stamp: stamp, Progress: progress, Attachment: rpc.Attachment{Data: value}}, err)
 	value.Release()
 }
 
@@ -146,7 +151,7 @@ func (s *Server) handleList(request *backendrpc.ListRequest) (*backendrpc.ListRe
 	}
 	reply := &backendrpc.ListReply{}
 	reply.Entries, reply.Truncated = admitted.group.listEntries(request.Start, request.End, request.Limit)
-	reply.BootIDs, err = s.confirmRequest(admitted)
+	reply.BootIDs, reply.Progress, err = s.confirmReply(admitted)
 	return reply, err
 }
 

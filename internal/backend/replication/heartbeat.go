@@ -87,6 +87,7 @@ func (r *replicaSet) buildHeartbeat() *backendrpc.Heartbeat {
 	heartbeat := &backendrpc.Heartbeat{
 		Fingerprint: current.Fingerprint, Set: r.members, Position: r.position, BootID: bootID, Membership: *membership, LayoutVersion: current.Version,
 		IsCaughtUp: r.isCaughtUp(membership), SpaceLevel: uint8(s.store.GetUsage().Level), IsDiskStalled: s.store.isStalled(),
+		Progress: r.listProgress(bootID), LossCount: r.getLossCount(),
 	}
 	for _, remote := range r.peers {
 		heartbeat.IsSilent[remote.position] = remote.isSilent(membership)
@@ -108,6 +109,7 @@ func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat) error {
 	if err != nil {
 		return err
 	}
+	r.recordProgress(heartbeat)
 	membership := r.membership.Load()
 	isRecorded := isFromRecordedBoot(heartbeat, membership)
 	sender.contactTime.Store(int64(s.endpoint.Runtime.Now()))
@@ -143,6 +145,7 @@ func (p *peer) runHeartbeats() {
 		}
 		r.excludeSilentPeers()
 		r.updateSpaceLevel()
+		p.adoptLossCount()
 		if r.isCaughtUp(r.membership.Load()) {
 			p.wake.Wait(heartbeatInterval)
 		} else {

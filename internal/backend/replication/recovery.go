@@ -73,12 +73,16 @@ func (r *replicaSet) chooseBoot(membership *backendrpc.Membership) error {
 	if slices.Contains(r.listBlockingDisks(membership, s.view.Load()), s.self.Name) {
 		return errAwaitingPeers
 	}
+	isBehind := r.isBehindOwnBoot()
+	if err := r.endBoot(s.getCommitCounts()); err != nil {
+		return err
+	}
 	boot := backendrpc.Boot{Address: s.self.Address}
 	boot.ID = (recorded.ID>>generationShift+1)<<generationShift | uint64(uint32(s.endpoint.Runtime.Random()))&^1
 	r.bootID.Store(boot.ID)
 	return r.updateMembership(func(next *backendrpc.Membership) {
 		if next.Boots[r.position].GetRunID() == recorded.GetRunID() {
-			next.IsOld = isOldDisk(next, next, r.position)
+			next.IsOld = isBehind || isOldDisk(next, next, r.position)
 			raiseBoot(next, r.position, boot)
 			next.OwnBootID = boot.ID
 		}
@@ -141,22 +145,32 @@ func isOldDisk(stored, latest *backendrpc.Membership, position int) bool {
 
 // listBlockingDisks returns the names of the members whose disks have never caught up or are known to be old, if they keep
 // the set from catching up. Two such disks may replace the only two that hold an acknowledged write (R24).
-func (r *replicaSet) listBlockingDisks(membership *backendrpc.Membership, current *view) (names []string) {
+func (r *replicaSet) listBlockingDisks(membership *backendrpc.Membership, current *view) []string {
+	names := r.listIncompleteDisks(membership, current)
+	hasUsedDisk := membership.HasCaughtUp || slices.ContainsFunc(r.peers[:], func(remote *peer) bool {
+		heartbeat := remote.getState().heartbeat
+		return heartbeat == nil || heartbeat.Membership.HasCaughtUp
+	})
+	if len(names) <= 1 || r.server.options.AcceptsLoss && hasUsedDisk {
+		return nil
+	}
+	return names
+}
+
+// listIncompleteDisks returns the names of the members whose disks have never caught up or are known to be old.
+func (r *replicaSet) listIncompleteDisks(membership *backendrpc.Membership, current *view) (names []string) {
 	if len(current.setGroups[r.members]) == 0 {
 		return nil
 	}
-	if !membership.HasCaughtUp || isOldDisk(membership, membership, r.position) {
+	if !membership.HasCaughtUp || isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot() {
 		names = append(names, r.server.self.Name)
 	}
 	for _, remote := range r.peers {
 		if heartbeat := remote.getState().heartbeat; heartbeat == nil || r.canSkipPeer(membership, remote) {
 			continue
-		} else if !heartbeat.Membership.HasCaughtUp || isOldDisk(&heartbeat.Membership, membership, remote.position) {
+		} else if !heartbeat.Membership.HasCaughtUp || isOldDisk(&heartbeat.Membership, membership, remote.position) || r.isPeerBehindOwnBoot(heartbeat) {
 			names = append(names, remote.name)
 		}
-	}
-	if len(names) <= 1 || r.server.options.AcceptsLoss && len(names) < backendrpc.ReplicaCount {
-		return nil
 	}
 	return names
 }
@@ -172,6 +186,14 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	if len(r.listBlockingDisks(membership, current)) > 0 {
 		return errAwaitingPeers
 	}
+	lineage, err := r.fetchLineages(membership, required...)
+	if err != nil {
+		return err
+	}
+	if r.isAcceptingLoss(membership, current, required) {
+		lineage.LossCount++
+	}
+	r.pendingLineage.Store(&backendrpc.LineageReply{BootID: bootID, Lineage: *lineage})
 	groups := current.setGroups[r.members]
 	var pending [backendrpc.ClassCount][]*group
 	for _, replica := range r.server.groups {
@@ -195,6 +217,9 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 		}
 	}
 	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	if err := r.extendLineage(lineage); err != nil {
 		return err
 	}
 	if err := r.updateMembership(func(next *backendrpc.Membership) { next.HasCaughtUp, next.IsOld = true, false }); err != nil {
@@ -225,7 +250,7 @@ func (p *peer) mergeGroups(membership *backendrpc.Membership, groups []*group, o
 func (r *replicaSet) runAntiEntropy(membership *backendrpc.Membership) {
 	groups := r.server.view.Load().setGroups[r.members]
 	for _, remote := range slices.DeleteFunc(slices.Clone(r.peers[:]), func(remote *peer) bool { return remote.getState().isAbsent }) {
-		if err := remote.mergeGroups(membership, groups, func(*group) {}); err != nil {
+		if err := remote.mergeWithLineage(membership, groups); err != nil {
 			r.server.logger.Debug("anti-entropy failed", "peer", remote.name, "error", err)
 		}
 	}

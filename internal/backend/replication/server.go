@@ -61,6 +61,8 @@ type Server struct {
 	awaitedServers atomic.Pointer[[]string]
 	// isFounder means that the disk is older than the first layout, and so lacks no write of that layout's replica sets.
 	isFounder atomic.Bool
+	// startCommitCounts is what the disk had when this process started.
+	startCommitCounts backendrpc.CommitCounts
 	// These end the waits of their goroutines.
 	layoutWake, copyWake, importWake sched.Signal
 
@@ -88,6 +90,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s.store = &monitoredStore{Store: dependencies.Store, runtime: runtime, stallTimeout: options.StallTimeout, onWriteError: s.stop}
 	clientOptions := client.GetDefaultOptions()
 	clientOptions.SelfName, clientOptions.OnLayoutChange = s.self.Name, s.layoutWake.Notify
+	clientOptions.OnLossAccepted = s.stop
 	backendClient, err := client.New(s.endpoint, topology, clientOptions)
 	if err != nil {
 		return nil, err
@@ -100,6 +103,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s.registerClientHandlers()
 	s.registerPeerHandlers()
 	s.registerLayoutHandlers()
+	s.registerLineageHandlers()
 	backendrpc.Exclude.Handle(s.endpoint, s.handleExclude)
 	runtime.Go(s.waitForFirstLayout)
 	runtime.Go(s.runLayoutUpdates)
@@ -129,6 +133,7 @@ func (s *Server) loadStore() error {
 	for index := range s.groups {
 		s.groups[index] = newGroup(placement.GroupID(index))
 	}
+	s.startCommitCounts = s.getCommitCounts()
 	if err := s.checkIdentity(); err != nil {
 		return fmt.Errorf("check the identity of the backend disk: %w", err)
 	}

@@ -28,6 +28,11 @@ type replicaSet struct {
 	caughtUpBootID atomic.Uint64
 	// spaceLevel is the backend.SpaceLevel of the quorum that has the most space.
 	spaceLevel atomic.Uint32
+	// lineage is on the disk, and changes under updateLock. pendingLineage is set by each attempt to catch up (R32).
+	lineage        atomic.Pointer[backendrpc.Lineage]
+	pendingLineage atomic.Pointer[backendrpc.LineageReply]
+	// heardProgress holds, by position, the highest progress in any heartbeat.
+	heardProgress [backendrpc.ReplicaCount]atomic.Pointer[backendrpc.BootProgress]
 }
 
 func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrpc.ReplicaSet) (*replicaSet, error) {
@@ -43,7 +48,10 @@ func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrp
 	}
 	membership := &backendrpc.Membership{HasCaughtUp: server.isFounder.Load() && isFirstSet(layout, members)}
 	r.membership.Store(membership)
-	return r, server.loadRecord(getMembershipKey(members), membership)
+	if err := server.loadRecord(getMembershipKey(members), membership); err != nil {
+		return nil, err
+	}
+	return r, r.loadLineage()
 }
 
 func (r *replicaSet) start() {

@@ -63,7 +63,9 @@ type Log struct {
 	// salt is random, so that no value can imitate a frame.
 	salt      uint64
 	usedBytes atomic.Int64
-	closing   chan struct{}
+	// commitCount is a copy of nextSequence.
+	commitCount atomic.Uint64
+	closing     chan struct{}
 	// users counts the background goroutines and the reads in progress.
 	users sync.WaitGroup
 	// spares passes the next segment to a commit.
@@ -107,6 +109,7 @@ func Open(directory Directory, runtime sched.Runtime, monitor Monitor, options O
 	if err := l.recoverState(); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
+	l.commitCount.Store(l.nextSequence)
 	// A process that is restarted again and again may never reach its first maintenance, and each start takes new segments.
 	if err := errors.Join(l.writeCheckpointIfDue(), l.retireSegments()); err != nil {
 		monitor.ReportError(err)
@@ -136,6 +139,9 @@ func (l *Log) Close() (err error) {
 
 // GetUsedBytes returns the size of the Log's files.
 func (l *Log) GetUsedBytes() int64 { return l.usedBytes.Load() }
+
+// GetCommitCount returns the number of durable commits since the Log was created. It takes no lock.
+func (l *Log) GetCommitCount() uint64 { return l.commitCount.Load() }
 
 // ListKeys returns all keys, in no particular order. It delays commits, so it is for the start of a server.
 func (l *Log) ListKeys() []string {
@@ -174,6 +180,7 @@ func (l *Log) commitLocked(mutations []localstore.Mutation) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.applyFrame(written, l.active.number, l.activeOffset)
+	l.commitCount.Store(l.nextSequence)
 	l.activeOffset += size
 	l.active.writtenBytes = l.activeOffset
 	l.growSegment(l.active, l.activeOffset)

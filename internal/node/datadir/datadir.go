@@ -120,7 +120,7 @@ func (d *Directory) claimDirectory(path string, owner Identity) error {
 		return err
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); name != lockFileName && name != permitFileName && name != "lost+found" && !strings.HasPrefix(name, identityFileName) {
+		if name := entry.Name(); name != lockFileName && name != permitFileName && name != "lost+found" && !strings.HasPrefix(name, identityFileName) && !strings.HasPrefix(name, witnessFileName) {
 			return fmt.Errorf("%w: it holds %q and no %s; set data_dir to an empty directory", ErrForeign, name, identityFileName)
 		}
 	}

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"tenure/internal/backend"
+	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/mapstore"
+	"tenure/internal/cluster/witness"
 	"tenure/internal/controller"
 	controllerclient "tenure/internal/controller/client"
 	"tenure/internal/gateway"
@@ -35,6 +37,9 @@ type Environment struct {
 	Backend  backend.Backend
 	Node     clustermap.Node
 	Logger   *slog.Logger
+	// BackendClient is the client behind Backend, and WitnessStore the disk of a storage server. Without them a node keeps no observations for others (R32).
+	BackendClient *backendclient.Client
+	WitnessStore  witness.Store
 	// Exit ends a process that has lost its name, or was refused it (R23), or whose history was abandoned (R32). It does not block.
 	Exit func(reason error)
 	// BackendHints and GetBusyTime are used by a metadata server. See controller.Dependencies for the second.
@@ -125,6 +130,12 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		Endpoint: environment.Endpoint, Backend: environment.Backend, BackendHints: environment.BackendHints, Watcher: started.Watcher, Logger: environment.Logger,
 		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger),
 	}, options.Metadata)
+	if environment.BackendClient != nil {
+		witness.StartPublisher(ctx, witness.PublisherDependencies{
+			Endpoint: environment.Endpoint, Watcher: started.Watcher, Client: environment.BackendClient,
+			GetIncarnation: func() clustermap.IncarnationID { return started.Server.GetReport().Incarnation },
+		})
+	}
 	options.Controller.RequestAgeLimit = options.Metadata.RequestAgeLimit
 	started.Controller = controller.Start(ctx, controller.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
@@ -162,6 +173,11 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 	started := &Storage{Follower: startRelayingFollower(ctx, environment, options)}
 	bootID := clustermap.BootID(max(1, environment.Endpoint.Runtime.Random()))
 	identity.ServeDisk(environment.Endpoint, diskIdentity)
+	if environment.WitnessStore != nil {
+		witness.Serve(witness.ServerDependencies{
+			Endpoint: environment.Endpoint, Watcher: started.Watcher, Store: environment.WitnessStore, BootID: bootID, Logger: environment.Logger,
+		})
+	}
 	started.Server = storage.Start(ctx, storage.Dependencies{
 		Endpoint: environment.Endpoint.WithRelays(clustermap.ListRelays(started.Watcher)), // Seals, reads and restores are safe to repeat.
 		Watcher:  started.Watcher, Disk: disk, Name: environment.Node.Name, BootID: bootID, Logger: environment.Logger,

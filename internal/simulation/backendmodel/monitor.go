@@ -20,6 +20,9 @@ func (m *Monitor) Wrap(process *simulator.Process, client backend.Backend) backe
 	return &monitoredClient{Monitor: m, process: process, client: client}
 }
 
+// Unwrap returns the client that was passed to Wrap, of which wrapped is the result.
+func Unwrap(wrapped backend.Backend) backend.Backend { return wrapped.(*monitoredClient).client }
+
 type monitoredClient struct {
 	*Monitor
 	process *simulator.Process

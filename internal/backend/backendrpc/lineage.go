@@ -1,0 +1,98 @@
+package backendrpc
+
+import (
+	"cmp"
+	"slices"
+)
+
+// MaxLineageBoots limits the boots of one position in a Lineage.
+const MaxLineageBoots = 128
+
+// Includes reports whether no count of other is higher.
+func (c CommitCounts) Includes(other CommitCounts) bool { return c.Merge(other) == c }
+
+// Merge returns the higher count of each class.
+func (c CommitCounts) Merge(other CommitCounts) CommitCounts {
+	for class := range c {
+		c[class] = max(c[class], other[class])
+	}
+	return c
+}
+
+func (l *Lineage) findBoot(position int, bootID uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(l.Boots[position], bootID, func(boot BootProgress, id uint64) int { return cmp.Compare(boot.BootID, id) })
+}
+
+// GetBoot returns the entry of bootID, which has zero counts if the Lineage lacks it.
+func (l *Lineage) GetBoot(position int, bootID uint64) BootProgress {
+	if index, isFound := l.findBoot(position, bootID); isFound {
+		return l.Boots[position][index]
+	}
+	return BootProgress{BootID: bootID}
+}
+
+// AddBoot records that the disk holds boot. It modifies no memory that a copy of the Lineage shares.
+func (l *Lineage) AddBoot(position int, boot BootProgress) {
+	boots := slices.Clone(l.Boots[position])
+	if index, isFound := l.findBoot(position, boot.BootID); isFound {
+		boots[index].CommitCounts = boots[index].CommitCounts.Merge(boot.CommitCounts)
+	} else {
+		boots = slices.Insert(boots, index, boot)
+	}
+	l.Boots[position] = boots[max(0, len(boots)-MaxLineageBoots):]
+}
+
+// Merge records that the disk holds all that the disk of other holds.
+func (l *Lineage) Merge(other *Lineage) {
+	l.LossCount = max(l.LossCount, other.LossCount)
+	for position, boots := range other.Boots {
+		for _, boot := range boots {
+			if l.GetBoot(position, boot.BootID) != boot {
+				l.AddBoot(position, boot)
+			}
+		}
+	}
+}
+
+// Includes reports whether the disk holds the writes of observation. Each of the two boots had all of them, so one suffices.
+// A boot that is older than a full list counts as included.
+func (l *Lineage) Includes(observation *Observation) bool {
+	for position, boots := range l.Boots {
+		index, isFound := l.findBoot(position, observation.BootIDs[position])
+		isIncluded := isFound && boots[index].CommitCounts.Includes(observation.CommitCounts[position]) || !isFound && index == 0 && len(boots) == MaxLineageBoots
+		if isIncluded && position != observation.OmittedPosition {
+			return true
+		}
+	}
+	return false
+}
+
+// IsEmpty reports whether the Observation describes no quorum.
+func (o *Observation) IsEmpty() bool { return o.BootIDs == BootIDs{} }
+
+// IsValid reports whether a received Observation can be used.
+func (o *Observation) IsValid() bool {
+	return !o.IsEmpty() && o.OmittedPosition >= 0 && o.OmittedPosition < ReplicaCount
+}
+
+// HasSameBoots reports whether the two boots that formed the quorums are those in bootIDs.
+func (o *Observation) HasSameBoots(bootIDs BootIDs) bool {
+	return CanFormQuorum(o.BootIDs, (o.OmittedPosition+1)%ReplicaCount, bootIDs, (o.OmittedPosition+2)%ReplicaCount)
+}
+
+// Merge takes another Observation of the same Set and OmittedPosition. One of later boots replaces the receiver, since those have merged the earlier ones.
+func (o *Observation) Merge(other *Observation) {
+	if !o.HasSameBoots(other.BootIDs) {
+		left, right := (other.OmittedPosition+1)%ReplicaCount, (other.OmittedPosition+2)%ReplicaCount
+		isLater := other.BootIDs[left] >= o.BootIDs[left] && other.BootIDs[right] >= o.BootIDs[right]
+		if other.LossCount > o.LossCount || other.LossCount == o.LossCount && (isLater || other.Epoch > o.Epoch) {
+			*o = *other
+		}
+		return
+	}
+	o.LossCount, o.Epoch = max(o.LossCount, other.LossCount), max(o.Epoch, other.Epoch)
+	for position := range ReplicaCount {
+		o.BootIDs[position] = max(o.BootIDs[position], other.BootIDs[position])
+		o.CommitCounts[position] = o.CommitCounts[position].Merge(other.CommitCounts[position])
+	}
+}

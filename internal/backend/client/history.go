@@ -1,0 +1,205 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/rpc"
+)
+
+// Errors of a replica that lacks writes which the Client has seen (R32).
+var (
+	ErrRolledBack = errors.New("its disk lacks writes that the cluster has used, so the backend disks were rolled back; mount the current ones. " +
+		"After a restore of all directories, restart the nodes that kept running. To give up every later write instead, start a metadata server with --accept-loss")
+	ErrLossAccepted = errors.New("an operator has accepted the loss of backend writes that this process has used, so it must start again")
+)
+
+// origin is the part of a reply that identifies its history.
+type origin struct {
+	bootIDs  backendrpc.BootIDs
+	progress backendrpc.Progress
+	// isSkipped is that of a backendrpc.WriteReply.
+	isSkipped bool
+}
+
+// refusal is the error of a reply whose boot has failed its verification.
+type refusal struct {
+	error
+	bootIDs backendrpc.BootIDs
+}
+
+func (r *refusal) Unwrap() error { return r.error }
+
+// setHistory is what a Client has seen of one replica set. A running replica loses no write, so each boot is verified once (R32).
+type setHistory struct {
+	set             backendrpc.ReplicaSet
+	verifiedBootIDs [backendrpc.ReplicaCount]atomic.Uint64
+	hasObservations atomic.Bool
+
+	mutex sync.Mutex
+	// own has the Client's quorums, and adopted those of other processes, by OmittedPosition.
+	own, adopted [backendrpc.ReplicaCount]backendrpc.Observation
+	// firstEpoch is the lowest epoch of the set's slots, in the last layout that gave it any.
+	firstEpoch uint64
+	// lineages holds the last reply of each position.
+	lineages [backendrpc.ReplicaCount]backendrpc.LineageReply
+	// waiters holds the verifications that share a call for the lineage, by boot ID.
+	waiters map[uint64][]func(error)
+	// lastRefusal has failed a call since the last quorum, or is nil.
+	lastRefusal *refusal
+	refusalTime time.Duration
+	// witnessedBootIDs are those of the last quorum for which no call needs to wait for the witnesses.
+	witnessedBootIDs backendrpc.BootIDs
+}
+
+// getHistoryLocked needs Directory.mutex.
+func (d *Directory) getHistoryLocked(set backendrpc.ReplicaSet) *setHistory {
+	if index := slices.IndexFunc(d.histories, func(history *setHistory) bool { return history.set == set }); index >= 0 {
+		return d.histories[index]
+	}
+	history := &setHistory{set: set, waiters: map[uint64][]func(error){}}
+	d.histories = append(d.histories, history)
+	return history
+}
+
+// installHistories needs Directory.mutex.
+func (d *Directory) installHistories(installed *routing) {
+	firstEpochs := map[backendrpc.ReplicaSet]uint64{}
+	for _, slot := range &installed.Slots {
+		firstEpochs[slot.Replicas] = min(cmp.Or(firstEpochs[slot.Replicas], slot.Epoch), slot.Epoch)
+	}
+	for index, slot := range &installed.Slots {
+		history := d.getHistoryLocked(slot.Replicas)
+		history.mutex.Lock()
+		installed.histories[index], history.firstEpoch = history, firstEpochs[slot.Replicas]
+		history.mutex.Unlock()
+	}
+}
+
+func (h *setHistory) isVerified(position int, bootID uint64) bool {
+	return h.verifiedBootIDs[position].Load() == bootID
+}
+
+// listVerifiedBootIDs returns the VerifiedBootIDs of a write.
+func (h *setHistory) listVerifiedBootIDs() (bootIDs backendrpc.BootIDs) {
+	const noBootID = 1 // An odd ID names no run.
+	if h.hasObservations.Load() {
+		for position := range bootIDs {
+			bootIDs[position] = max(h.verifiedBootIDs[position].Load(), noBootID)
+		}
+	}
+	return bootIDs
+}
+
+// lacksWritesLocked reports whether the boot at position contradicts observation. A boot that the observation
+// names was running then, so it has either acknowledged the writes, or has no quorum without a replica that has.
+func (h *setHistory) lacksWritesLocked(observation *backendrpc.Observation, position int, bootID uint64, lineage *backendrpc.Lineage) bool {
+	isNamed := backendrpc.Boot{ID: observation.BootIDs[position]}.GetRunID() == bootID
+	return !observation.IsEmpty() && observation.Epoch >= h.firstEpoch && !isNamed && !lineage.Includes(observation)
+}
+
+// checkBootLocked compares a boot with every observation. Without the boot's lineage, only success is final.
+func (h *setHistory) checkBootLocked(position int, bootID uint64) (err error) {
+	lineage := &backendrpc.Lineage{}
+	if h.lineages[position].BootID == bootID {
+		lineage = &h.lineages[position].Lineage
+	}
+	for index := range backendrpc.ReplicaCount {
+		own, adopted := &h.own[index], &h.adopted[index]
+		switch lacksOwn := h.lacksWritesLocked(own, position, bootID, lineage); {
+		case lacksOwn && lineage.LossCount > own.LossCount:
+			return ErrLossAccepted
+		case lacksOwn, h.lacksWritesLocked(adopted, position, bootID, lineage) && lineage.LossCount <= adopted.LossCount:
+			err = ErrRolledBack
+		}
+	}
+	if err == nil {
+		h.verifiedBootIDs[position].Store(bootID)
+	}
+	return err
+}
+
+// verifyBoot calls done with nil if replies of the boot at position of bootIDs may count. It never blocks.
+// A failure is not remembered, so a late reply of an ended boot costs one retry.
+func (c *Client) verifyBoot(h *setHistory, position int, bootIDs backendrpc.BootIDs, peer rpc.Peer, done func(error)) {
+	bootID := bootIDs[position]
+	h.mutex.Lock()
+	isVerified, isFetching := h.checkBootLocked(position, bootID) == nil, len(h.waiters[bootID]) > 0
+	if !isVerified {
+		h.waiters[bootID] = append(h.waiters[bootID], done)
+	}
+	h.mutex.Unlock()
+	if isVerified {
+		done(nil)
+	}
+	if isVerified || isFetching {
+		return
+	}
+	request := &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: h.set, BootID: bootID}}
+	backendrpc.GetLineage.Send(c.endpoint, peer, c.options.Timeout/lineageTimeoutDivisor, request, func(reply *backendrpc.LineageReply, err error) {
+		h.mutex.Lock()
+		if err == nil {
+			h.lineages[position] = *reply
+			if err = h.checkBootLocked(position, bootID); err != nil {
+				err = &refusal{error: fmt.Errorf("backend server %s: %w", peer.Name, err), bootIDs: bootIDs}
+			}
+		}
+		waiters := h.waiters[bootID]
+		delete(h.waiters, bootID)
+		h.mutex.Unlock()
+		if errors.Is(err, ErrLossAccepted) && c.options.OnLossAccepted != nil {
+			c.options.OnLossAccepted(err)
+		}
+		for _, waiter := range waiters {
+			waiter(err)
+		}
+	})
+}
+
+// recordQuorum returns the quorum's boot IDs if no disk but the two repliers' may know of these boots, and otherwise nil.
+func (h *setHistory) recordQuorum(epoch uint64, left origin, leftPosition int, right origin, rightPosition int) (unwitnessed *backendrpc.BootIDs) {
+	const positionSum = backendrpc.ReplicaCount * (backendrpc.ReplicaCount - 1) / 2
+	omitted := positionSum - leftPosition - rightPosition
+	observation := backendrpc.Observation{
+		Set: h.set, OmittedPosition: omitted, BootIDs: left.bootIDs, LossCount: max(left.progress.LossCount, right.progress.LossCount), Epoch: epoch,
+	}
+	observation.BootIDs[omitted] = max(left.bootIDs[omitted], right.bootIDs[omitted])
+	observation.CommitCounts[leftPosition], observation.CommitCounts[rightPosition] = left.progress.CommitCounts, right.progress.CommitCounts
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.own[omitted].Merge(&observation)
+	h.hasObservations.Store(true)
+	h.lastRefusal = nil
+	third := backendrpc.Boot{ID: observation.BootIDs[omitted]}
+	if !third.IsExcluded() && !h.isVerified(omitted, third.ID) {
+		_ = h.checkBootLocked(omitted, third.ID) // A success lets it store the next write. Otherwise its next reply fetches its lineage.
+	}
+	if third.IsExcluded() && !observation.HasSameBoots(h.witnessedBootIDs) {
+		return new(observation.BootIDs)
+	}
+	h.witnessedBootIDs = observation.BootIDs
+	return nil
+}
+
+// waitForWitnesses keeps a call from returning before other disks know of its quorum. Two old disks could otherwise skip the excluded third unnoticed.
+func (c *Client) waitForWitnesses(h *setHistory, bootIDs backendrpc.BootIDs) {
+	if publish := c.publishObservations.Load(); publish != nil && (*publish)() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.witnessedBootIDs = bootIDs
+	}
+}
+
+// recordFailure takes the error of a call that found no quorum.
+func (h *setHistory) recordFailure(now time.Duration, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lastRefusal, _ = errors.AsType[*refusal](err)
+	h.refusalTime = now
+}

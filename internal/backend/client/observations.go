@@ -1,0 +1,144 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tenure/internal/backend/backendrpc"
+)
+
+// This file passes a Client's observations to and from other processes (R32).
+
+// refusalLifetime is how long GetRefusal reports a failed call. A process that depends on the replica set repeats it sooner.
+const refusalLifetime = 10 * time.Second
+
+// Refusal describes a replica that lacks writes which the Client has seen.
+type Refusal struct {
+	Set backendrpc.ReplicaSet
+	// BootIDs is from the replica's reply.
+	BootIDs backendrpc.BootIDs
+	Err     error
+}
+
+// visitHistories calls visit with the mutex of each setHistory.
+func (c *Client) visitHistories(visit func(h *setHistory)) {
+	c.directory.mutex.Lock()
+	histories := c.directory.histories
+	c.directory.mutex.Unlock()
+	for _, h := range histories {
+		h.mutex.Lock()
+		visit(h)
+		h.mutex.Unlock()
+	}
+}
+
+// adoptObservation withdraws the verification of each boot that may lack observation.
+func (h *setHistory) adoptObservation(observation *backendrpc.Observation) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.adopted[observation.OmittedPosition].Merge(observation)
+	h.hasObservations.Store(true)
+	for position := range h.verifiedBootIDs {
+		if h.checkBootLocked(position, h.verifiedBootIDs[position].Load()) != nil {
+			h.verifiedBootIDs[position].Store(0)
+		}
+	}
+}
+
+// ListObservations returns what the Client has seen or adopted.
+func (c *Client) ListObservations() (observations []backendrpc.Observation) {
+	c.visitHistories(func(h *setHistory) {
+		for omitted, merged := range h.adopted {
+			if merged.Merge(&h.own[omitted]); !merged.IsEmpty() {
+				observations = append(observations, merged)
+			}
+		}
+	})
+	return observations
+}
+
+// AdoptObservations makes the Client refuse replicas that lack what another process has seen, unless that loss has been accepted.
+func (c *Client) AdoptObservations(observations []backendrpc.Observation) {
+	for _, observation := range observations {
+		if !observation.IsValid() {
+			continue
+		}
+		c.directory.mutex.Lock()
+		h := c.directory.getHistoryLocked(observation.Set)
+		c.directory.mutex.Unlock()
+		h.adoptObservation(&observation)
+	}
+}
+
+// ForgetObservations lets the Client follow any history. The process must not have acted on what it has read, or must check that by other means.
+func (c *Client) ForgetObservations() {
+	c.visitHistories(func(h *setHistory) {
+		clear(h.own[:])
+		clear(h.adopted[:])
+		h.lastRefusal = nil
+	})
+}
+
+// SetPublisher sets a function that stores ListObservations on other machines, and blocks for a bounded time.
+// A call runs it before it returns the first quorum of new boots beside an excluded replica. While it returns false, the next call does so too.
+func (c *Client) SetPublisher(publish func() bool) { c.publishObservations.Store(&publish) }
+
+// GetRefusal returns a Refusal that has recently failed a call, or nil. It never blocks.
+func (c *Client) GetRefusal() (found *Refusal) {
+	now := c.endpoint.Runtime.Now()
+	c.visitHistories(func(h *setHistory) {
+		if h.lastRefusal != nil && now-h.refusalTime < refusalLifetime {
+			found = &Refusal{Set: h.set, BootIDs: h.lastRefusal.bootIDs, Err: h.lastRefusal}
+		}
+	})
+	return found
+}
+
+// AcceptLoss gives up the adopted observations that the backend lacks, for all processes, and reports whether there were any.
+func (c *Client) AcceptLoss() (isAccepted bool, err error) {
+	current := c.directory.routing.Load()
+	for slot, h := range &current.histories {
+		if slices.Index(current.histories[:], h) != slot {
+			continue
+		}
+		wasAccepted, setErr := c.acceptSetLoss(current, h)
+		isAccepted, err = isAccepted || wasAccepted, errors.Join(err, setErr)
+	}
+	return isAccepted, err
+}
+
+// acceptSetLoss needs a quorum of the set. The third replica takes the loss count from its peers.
+func (c *Client) acceptSetLoss(current *routing, h *setHistory) (isAccepted bool, err error) {
+	var errs []error
+	for position, serverIndex := range h.set {
+		peer := current.servers[serverIndex].destination.Load().peer
+		reply, err := backendrpc.GetLineage.Call(c.endpoint, peer, c.options.Timeout, &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: h.set}})
+		if err == nil {
+			if lossCount := h.findRequiredLossCount(position, reply); lossCount > reply.Lineage.LossCount {
+				isAccepted = true
+				_, err = backendrpc.AcceptLoss.Call(c.endpoint, peer, c.options.Timeout, &backendrpc.AcceptLossRequest{Set: h.set, LossCount: lossCount})
+			}
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", peer.Name, err))
+		}
+	}
+	if len(errs) >= quorumSize {
+		return isAccepted, fmt.Errorf("%w for replica set %v: %w", ErrNoQuorum, h.set, errors.Join(errs...))
+	}
+	return isAccepted, nil
+}
+
+// findRequiredLossCount returns the lowest loss count that gives up each adopted observation that the replier lacks.
+func (h *setHistory) findRequiredLossCount(position int, reply *backendrpc.LineageReply) (lossCount uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, adopted := range h.adopted {
+		if h.lacksWritesLocked(&adopted, position, reply.BootID, &reply.Lineage) {
+			lossCount = max(lossCount, adopted.LossCount+1)
+		}
+	}
+	return lossCount
+}

@@ -1,0 +1,163 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/rpc"
+)
+
+// This file keeps the lineage of a replica set, by which a client tells a restart from a rollback (R32).
+
+func (s *Server) getCommitCounts() (counts backendrpc.CommitCounts) {
+	for class := range counts {
+		counts[class] = s.store.GetCommitCount(backend.Class(class))
+	}
+	return counts
+}
+
+// loadLineage ends the disk's last boot at once, since this process's commits would otherwise count as that boot's after the next start.
+func (r *replicaSet) loadLineage() error {
+	lineage := &backendrpc.Lineage{}
+	r.lineage.Store(lineage)
+	if err := r.server.loadRecord(getLineageKey(r.members), lineage); err != nil {
+		return err
+	}
+	return r.endBoot(r.server.startCommitCounts)
+}
+
+// updateLineage stores and publishes what change makes of a copy of the lineage.
+func (r *replicaSet) updateLineage(change func(next *backendrpc.Lineage)) error {
+	if !r.updateLock.Acquire(1, r.server.options.PeerTimeout) {
+		return errDiskStalled
+	}
+	defer r.updateLock.Release(1)
+	next := *r.lineage.Load()
+	change(&next)
+	if err := r.server.storeRecord(getLineageKey(r.members), &next); err != nil {
+		return err
+	}
+	r.lineage.Store(&next)
+	return nil
+}
+
+func (r *replicaSet) extendLineage(merged *backendrpc.Lineage) error {
+	return r.updateLineage(func(next *backendrpc.Lineage) { next.Merge(merged) })
+}
+
+// endBoot adds the last boot on this disk to the lineage, unless that has been done.
+func (r *replicaSet) endBoot(counts backendrpc.CommitCounts) error {
+	bootID := r.membership.Load().OwnBootID
+	if bootID == r.lineage.Load().EndedBootID {
+		return nil
+	}
+	return r.updateLineage(func(next *backendrpc.Lineage) {
+		next.AddBoot(r.position, backendrpc.BootProgress{BootID: bootID, CommitCounts: counts})
+		next.EndedBootID = bootID
+	})
+}
+
+// fetchLineages returns the lineage that this disk has after a merge of sources that starts later.
+func (r *replicaSet) fetchLineages(membership *backendrpc.Membership, sources ...*peer) (*backendrpc.Lineage, error) {
+	merged := *r.lineage.Load()
+	for _, source := range sources {
+		boot := membership.Boots[source.position]
+		request := &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: r.members, BootID: boot.ID}, IsForMerge: true}
+		reply, err := backendrpc.GetLineage.Call(r.server.endpoint, rpc.Peer{Name: source.name, Address: boot.Address}, r.server.options.PeerTimeout, request)
+		if err != nil {
+			return nil, fmt.Errorf("get the lineage of %s: %w", source.name, err)
+		}
+		merged.Merge(&reply.Lineage)
+	}
+	return &merged, nil
+}
+
+// mergeWithLineage merges the peer, and then its lineage. So a disk that returns with the only copy of some writes makes its running peers acceptable again.
+func (p *peer) mergeWithLineage(membership *backendrpc.Membership, groups []*group) error {
+	merged, err := p.set.fetchLineages(membership, p)
+	if err == nil {
+		err = p.mergeGroups(membership, groups, func(*group) {})
+	}
+	if err != nil {
+		return err
+	}
+	// The counts of the peer's running boot always rise, and are not worth a write.
+	unchanged := *p.set.lineage.Load()
+	unchanged.AddBoot(p.position, merged.GetBoot(p.position, membership.Boots[p.position].ID))
+	if slices.EqualFunc(unchanged.Boots[:], merged.Boots[:], slices.Equal) {
+		return nil
+	}
+	return p.set.extendLineage(merged)
+}
+
+// isAcceptingLoss reports whether a catch-up from required proceeds only because of Options.AcceptsLoss.
+func (r *replicaSet) isAcceptingLoss(membership *backendrpc.Membership, current *view, required []*peer) bool {
+	lacksUncoveredPeer := slices.ContainsFunc(r.peers[:], func(remote *peer) bool {
+		return !slices.Contains(required, remote) && !r.isCoveredBySurvivor(membership, remote) && !membership.IsCovered[remote.position]
+	})
+	return r.server.options.AcceptsLoss && (len(r.listIncompleteDisks(membership, current)) > 1 || membership.IsOld && lacksUncoveredPeer)
+}
+
+func (r *replicaSet) getLossCount() uint64 { return r.lineage.Load().LossCount }
+
+func (r *replicaSet) raiseLossCount(lossCount uint64) error {
+	if lossCount <= r.getLossCount() {
+		return nil
+	}
+	return r.extendLineage(&backendrpc.Lineage{LossCount: lossCount})
+}
+
+// adoptLossCount serves a replica that needs no catch-up after a loss was accepted on its peer.
+func (p *peer) adoptLossCount() {
+	if confirmation := p.getConfirmation(p.set.membership.Load()); confirmation != nil && confirmation.IsCaughtUp {
+		_ = p.set.raiseLossCount(confirmation.LossCount) // The next heartbeat repeats it.
+	}
+}
+
+func (s *Server) registerLineageHandlers() {
+	backendrpc.GetLineage.HandleInline(s.endpoint, func(request *backendrpc.LineageRequest, respond func(*backendrpc.LineageReply, error)) {
+		respond(s.handleGetLineage(request))
+	})
+	backendrpc.AcceptLoss.Handle(s.endpoint, func(request *backendrpc.AcceptLossRequest) (*rpc.Empty, error) {
+		set, err := s.getReplicaSet(request.Set)
+		if err != nil {
+			return nil, err
+		}
+		s.logger.Warn("an operator has accepted the loss of acknowledged writes", "set", request.Set, "loss_count", request.LossCount)
+		return &rpc.Empty{}, set.raiseLossCount(request.LossCount)
+	})
+}
+
+func (s *Server) getReplicaSet(members backendrpc.ReplicaSet) (*replicaSet, error) {
+	set := s.view.Load().sets[members]
+	if set == nil {
+		return nil, fmt.Errorf("%w: %s is not in replica set %v", backendrpc.ErrTopologyMismatch, s.self.Name, members)
+	}
+	return set, nil
+}
+
+func (s *Server) handleGetLineage(request *backendrpc.LineageRequest) (*backendrpc.LineageReply, error) {
+	set, err := s.getReplicaSet(request.Route.Set)
+	if err != nil {
+		return nil, err
+	}
+	route := request.Route
+	if route.BootID == 0 {
+		route.BootID = set.bootID.Load()
+	}
+	if err := s.checkBoot(route); err != nil {
+		return nil, err
+	}
+	reply := &backendrpc.LineageReply{BootID: route.BootID, Lineage: *set.lineage.Load()}
+	reply.Lineage.AddBoot(set.position, backendrpc.BootProgress{BootID: route.BootID, CommitCounts: s.getCommitCounts()})
+	if !request.IsForMerge {
+		pending := set.pendingLineage.Load()
+		if pending == nil || pending.BootID != route.BootID {
+			return nil, backendrpc.ErrCatchingUp
+		}
+		reply.Lineage.Merge(&pending.Lineage)
+	}
+	return reply, nil
+}

@@ -1,0 +1,53 @@
+package replication
+
+import "tenure/internal/backend/backendrpc"
+
+// The members of a replica set remember each other's commit counts. So a running member exposes
+// a snapshot of a peer's current boot as an old disk, before that disk takes a boot ID (R24).
+
+// listProgress returns the Heartbeat.Progress of a process that has chosen bootID, which may be 0.
+func (r *replicaSet) listProgress(bootID uint64) (progress [backendrpc.ReplicaCount]backendrpc.BootProgress) {
+	for position := range progress {
+		if heard := r.heardProgress[position].Load(); heard != nil {
+			progress[position] = *heard
+		}
+	}
+	progress[r.position] = backendrpc.BootProgress{BootID: bootID, CommitCounts: r.server.getCommitCounts()}
+	if bootID == 0 || r.membership.Load().Boots[r.position].ID != bootID {
+		progress[r.position] = r.getEndedBoot()
+	}
+	return progress
+}
+
+func (r *replicaSet) getEndedBoot() backendrpc.BootProgress {
+	lineage := r.lineage.Load()
+	return lineage.GetBoot(r.position, lineage.EndedBootID)
+}
+
+// recordProgress may lose one of two concurrent updates, which the next heartbeat repeats.
+func (r *replicaSet) recordProgress(heartbeat *backendrpc.Heartbeat) {
+	for position, reported := range heartbeat.Progress {
+		switch heard := r.heardProgress[position].Load(); {
+		case heard == nil || reported.BootID > heard.BootID:
+			r.heardProgress[position].Store(&reported)
+		case reported.BootID == heard.BootID:
+			reported.CommitCounts = reported.CommitCounts.Merge(heard.CommitCounts)
+			r.heardProgress[position].Store(&reported)
+		}
+	}
+}
+
+func (r *replicaSet) isBehindHeardProgress(position int, ended backendrpc.BootProgress) bool {
+	heard := r.heardProgress[position].Load()
+	return heard != nil && heard.BootID == ended.BootID && !ended.CommitCounts.Includes(heard.CommitCounts)
+}
+
+// isBehindOwnBoot reports whether this disk lacks commits of its last boot. Once the process has chosen a boot, Membership.IsOld has the answer.
+func (r *replicaSet) isBehindOwnBoot() bool {
+	return r.bootID.Load() == 0 && r.isBehindHeardProgress(r.position, r.getEndedBoot())
+}
+
+// isPeerBehindOwnBoot is isBehindOwnBoot for the sender of heartbeat.
+func (r *replicaSet) isPeerBehindOwnBoot(heartbeat *backendrpc.Heartbeat) bool {
+	return heartbeat.BootID == 0 && r.isBehindHeardProgress(heartbeat.Position, heartbeat.Progress[heartbeat.Position])
+}

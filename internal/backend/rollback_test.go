@@ -1,0 +1,295 @@
+package backend_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/client"
+	"tenure/internal/backend/localstore"
+)
+
+// The tests of this file concern a client that keeps running while backend disks are exchanged (R32).
+
+func (c *testCluster) cloneDisks(indexes ...int) map[int]*localstore.MemoryDisk {
+	clones := map[int]*localstore.MemoryDisk{}
+	for _, index := range indexes {
+		clones[index] = c.servers[index].disk.Clone()
+	}
+	return clones
+}
+
+// exchangeDisks restarts the servers that disks has, all at once, and returns their previous disks.
+func (c *testCluster) exchangeDisks(disks map[int]*localstore.MemoryDisk) map[int]*localstore.MemoryDisk {
+	previous := map[int]*localstore.MemoryDisk{}
+	for index, node := range c.servers {
+		if disks[index] != nil {
+			c.crashServer(index)
+			previous[index], node.disk = node.disk, disks[index]
+		}
+	}
+	for index := range c.servers {
+		if disks[index] != nil {
+			c.startServer(index)
+		}
+	}
+	return previous
+}
+
+// requireRefusal checks that every kind of call fails with expected. The key "old" is on every disk.
+func requireRefusal(t testing.TB, store backend.Backend, partition backend.Partition, expected error) {
+	t.Helper()
+	require.ErrorIs(t, store.Put(partition, "refused", nil), expected)
+	require.ErrorIs(t, store.Delete(partition, "old"), expected)
+	_, err := store.List(partition, "", "", 1)
+	require.ErrorIs(t, err, expected)
+	for _, options := range []backend.GetOptions{{}, {KnownToExist: true}} {
+		_, _, err = store.Get(partition, "old", options)
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+// The snapshots lack a single write. With six servers, the replica set of the map keeps its disks.
+func TestClientRefusesRolledBackDisksUntilTheCurrentOnesReturn(t *testing.T) {
+	t.Parallel()
+	for _, serverCount := range []int{3, 6} {
+		for _, partition := range allPartitions {
+			for _, isReader := range []bool{false, true} {
+				t.Run(fmt.Sprintf("servers=%d/class=%d/reader=%t", serverCount, partition.Class, isReader), func(t *testing.T) {
+					t.Parallel()
+					runCluster(t, models[serverCount%2], serverCount, 1, func(c *testCluster) { checkRollbackAndReturn(c, partition, isReader) })
+				})
+			}
+		}
+	}
+}
+
+func checkRollbackAndReturn(c *testCluster, partition backend.Partition, isReader bool) {
+	t, writer := c.t, c.client
+	if isReader {
+		writer, _ = c.startClient("writer", client.GetDefaultOptions())
+	}
+	putKeys(t, writer, partition, "old")
+	c.Sleep(10 * time.Millisecond)
+	layout, _ := writer.GetDirectory().GetPlacement()
+	replicas := layout.GetReplicas(layout.LocateGroup(encodeKey(t, partition, "key")))
+	snapshots := c.cloneDisks(replicas[:]...)
+	if putKeys(t, writer, partition, "key"); isReader {
+		requireValue(t, c.client, partition, "key", "key")
+	}
+	current := c.exchangeDisks(snapshots)
+	for range 3 {
+		c.waitForCatchUp(time.Second)
+		requireRefusal(t, c.client, partition, client.ErrRolledBack)
+		require.ErrorIs(t, c.client.GetRefusal().Err, client.ErrRolledBack)
+		// Neither further commits nor further boots make the old disks look current.
+		c.Sleep(10 * c.options.DiskProbeInterval)
+		c.exchangeDisks(snapshots)
+	}
+	// The refused writes have not changed the old disks, which may be all that is left.
+	inspector, _ := c.startClient("inspector", client.GetDefaultOptions())
+	requireKeys(t, inspector, partition, []string{"old"})
+	c.exchangeDisks(current)
+	c.waitForCatchUp(time.Second)
+	putKeys(t, c.client, partition, "later")
+	requireKeys(t, c.client, partition, []string{"key", "later", "old"})
+	require.Nil(t, c.client.GetRefusal())
+}
+
+// The third server keeps running, so the two snapshots take no boot ID that would make the current disks look old.
+func TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 4, func(t *testing.T, c *testCluster) {
+		snapshots := c.cloneDisks(0, 1)
+		c.putWithoutServer(2, "key")
+		c.Sleep(time.Second / 2)
+		current := c.exchangeDisks(snapshots)
+		c.requireNoQuorum()
+		require.Contains(t, c.getStatus(0).DescribeCatchUp(), "backend-00 and backend-01 share keys")
+		c.exchangeDisks(current)
+		c.waitForCatchUp(time.Second)
+		requireValue(t, c.client, logPartition, "key", "key")
+	})
+}
+
+func TestAcceptedLossEndsClientsThatHaveUsedTheLostWrites(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 4, func(t *testing.T, c *testCluster) {
+		var exitErr error
+		options := client.GetDefaultOptions()
+		options.OnLossAccepted = func(reason error) { exitErr = reason }
+		owner, _ := c.startClient("owner", options)
+		putKeys(t, owner, logPartition, "old")
+		c.Sleep(10 * time.Millisecond)
+		c.crashServer(2)
+		putKeys(t, owner, logPartition, "key")
+		observations := owner.ListObservations()
+		c.options.AcceptsLoss = true
+		c.restartWithEmptyDisks([]int{0, 1})
+		requireRefusal(t, owner, logPartition, client.ErrLossAccepted)
+		require.ErrorIs(t, exitErr, client.ErrLossAccepted)
+
+		// A new process disregards witnesses of the lost writes, and survives restarts that still have the option.
+		exitErr = nil
+		successor, _ := c.startClient("successor", options)
+		successor.AdoptObservations(observations)
+		requireKeys(t, successor, logPartition, []string{"old"})
+		snapshots := c.cloneDisks(0, 1, 2)
+		putKeys(t, successor, logPartition, "later")
+		c.restartWithEmptyDisks([]int{0})
+		c.waitForCatchUp(3 * time.Second)
+		requireValue(t, successor, logPartition, "later", "later")
+		c.exchangeDisks(snapshots)
+		c.waitForCatchUp(3 * time.Second)
+		requireRefusal(t, successor, logPartition, client.ErrRolledBack)
+		require.NoError(t, exitErr)
+	})
+}
+
+func TestClientAcceptsTheLossOfAdoptedObservations(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		putKeys(t, c.client, logPartition, "old")
+		snapshots := c.cloneDisks(0, 1, 2)
+		putKeys(t, c.client, logPartition, "key")
+		successor, _ := c.startClient("successor", client.GetDefaultOptions())
+		successor.AdoptObservations(c.client.ListObservations())
+		for _, isRolledBack := range []bool{false, true} {
+			if isRolledBack {
+				c.exchangeDisks(snapshots)
+				c.waitForCatchUp(time.Second)
+				requireRefusal(t, successor, logPartition, client.ErrRolledBack)
+				c.BlockLink("successor", c.servers[2].GetName())
+			}
+			isAccepted, err := successor.AcceptLoss()
+			require.NoError(t, err)
+			require.Equal(t, isRolledBack, isAccepted)
+		}
+		c.UnblockLink("successor", c.servers[2].GetName())
+		c.crashServer(0)
+		requireValue(t, successor, logPartition, "old", "old")
+		requireRefusal(t, c.client, logPartition, client.ErrLossAccepted)
+	})
+}
+
+// The idle client makes no call during the faults, and the adopter has only its first observations.
+func TestIdleClientAcceptsAnySequenceOfSingleDiskLosses(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 6, func(t *testing.T, c *testCluster) {
+		var idleClients []*client.Client
+		snapshots := []*localstore.MemoryDisk{localstore.NewMemoryDisk(), localstore.NewMemoryDisk(), localstore.NewMemoryDisk()}
+		keys := formatKeys("key/", 20)
+		for _, key := range keys {
+			c.waitForCatchUp(time.Minute)
+			idle, _ := c.startClient(key, client.GetDefaultOptions())
+			putKeys(t, idle, logPartition, key)
+			idleClients = append(idleClients, idle)
+			injectRandomFault(c, snapshots)
+		}
+		c.waitForCatchUp(time.Minute)
+		for index, idle := range idleClients {
+			c.client.AdoptObservations(idle.ListObservations())
+			for _, store := range []*client.Client{idle, c.client} {
+				requireValue(t, store, logPartition, keys[index], keys[index])
+			}
+		}
+	})
+}
+
+func TestIdleClientAcceptsMoreBootsThanALineageHolds(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		putKeys(t, c.client, logPartition, "key")
+		for range backendrpc.MaxLineageBoots + 2 {
+			c.restartWithEmptyDisks(nil)
+			c.waitForCatchUp(time.Second)
+		}
+		requireValue(t, c.client, logPartition, "key", "key")
+	})
+}
+
+// All disks of a replica set are emptied while it has no slots, which loses nothing.
+func TestIdleClientAcceptsReplicaSetThatFormsAgain(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		replicas := c.findLogReplicas()
+		putKeys(t, c.client, logPartition, "key")
+		for _, isDrained := range []bool{true, false} {
+			for _, index := range replicas {
+				request := &backendrpc.DrainRequest{Name: c.topology.Servers[index].Name, IsDrained: isDrained}
+				_, err := backendrpc.Drain.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[index].GetPeer(), time.Minute, request)
+				require.NoError(t, err)
+			}
+			c.waitForPlacement(10 * time.Minute)
+			if isDrained {
+				c.restartWithEmptyDisks(replicas[:])
+				c.waitForCatchUp(time.Minute)
+			}
+		}
+		layout := c.getStatus(0).Layout
+		require.True(t, slices.ContainsFunc(layout.Slots[:], func(slot backendrpc.Slot) bool { return slot.Replicas == replicas }))
+		for slot := range backendrpc.SlotCount {
+			requireAbsent(t, c.client, backend.Partition{Class: backend.ClassIndex, Name: fmt.Sprint(slot)}, "key")
+		}
+		requireValue(t, c.client, logPartition, "key", "key")
+	})
+}
+
+// Each current disk learns of the snapshots' boots before it has caught up, so all three look old.
+func TestAcceptLossMergesCurrentDisksThatReturnOneAtATime(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
+		snapshots := c.cloneDisks(0, 1, 2)
+		putKeys(t, c.client, logPartition, "key")
+		c.Sleep(10 * time.Millisecond)
+		current := c.exchangeDisks(snapshots)
+		c.waitForCatchUp(time.Second)
+		c.exchangeDisks(map[int]*localstore.MemoryDisk{0: current[0], 1: current[1]})
+		c.Sleep(time.Second)
+		c.exchangeDisks(map[int]*localstore.MemoryDisk{2: current[2]})
+		c.requireNoQuorum()
+		require.Len(t, c.getStatus(2).BlockingServers, 3)
+		c.options.AcceptsLoss = true
+		c.restartWithEmptyDisks(nil)
+		c.waitForCatchUp(time.Second)
+		requireValue(t, c.client, logPartition, "key", "key")
+	})
+}
+
+// Server 1 returns on a snapshot that agrees with server 2 that server 0 is excluded. Only server 0 still has the key.
+func TestClientRefusesTwoServersUntilTheyHaveMergedTheThird(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		putKeys(t, c.client, logPartition, "old")
+		c.crashServer(0)
+		c.waitForExclusion(0)
+		snapshot := c.cloneDisks(1)
+		c.crashServer(2)
+		c.startServer(0)
+		c.Sleep(time.Second)
+		require.NoError(t, c.callExclude(0, 2))
+		require.NoError(t, c.callExclude(1, 2))
+		var published []backendrpc.Observation
+		c.client.SetPublisher(func() bool {
+			published = c.client.ListObservations()
+			return true
+		})
+		putKeys(t, c.client, logPartition, "key")
+		c.crashServer(0)
+		c.exchangeDisks(snapshot)
+		c.startServer(2)
+		c.waitForCatchUp(time.Second)
+		successor, _ := c.startClient("successor", client.GetDefaultOptions())
+		successor.AdoptObservations(published)
+		requireRefusal(t, successor, logPartition, client.ErrRolledBack)
+		c.startServer(0)
+		c.Sleep(2 * c.options.AntiEntropyInterval)
+		c.crashServer(0)
+		requireValue(t, successor, logPartition, "key", "key")
+	})
+}

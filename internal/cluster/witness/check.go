@@ -1,0 +1,95 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tenure/internal/backend/backendrpc"
+	backendclient "tenure/internal/backend/client"
+	"tenure/internal/cluster/mapstore"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+// Check compares the backend with the observations of other nodes.
+type Check struct {
+	Endpoint rpc.Endpoint
+	Client   *backendclient.Client
+	// The other nodes of the configuration, by role.
+	MetadataServers, StorageServers []rpc.Peer
+
+	// hasAcceptedLoss outlasts the attempt, since the next one finds nothing to accept.
+	hasAcceptedLoss bool
+}
+
+// AdoptObservations prepares the Client of a metadata server that has yet to start. It fails if the backend lacks what a witness or a
+// running metadata server has seen of the map's replica set, unless acceptsLoss. The Client checks the other sets when it uses them.
+func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err error) {
+	current, err := mapstore.LoadMap(c.Endpoint.Runtime, c.Client, nil)
+	if errors.Is(err, mapstore.ErrNoMap) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("waiting for the backend servers: %w", err)
+	}
+	peers := listWitnesses(current)
+	for index, peer := range peers { // After a restore on other machines, only the configuration has the addresses.
+		if configured := slices.IndexFunc(c.StorageServers, func(other rpc.Peer) bool { return other.Name == peer.Name }); configured >= 0 {
+			peers[index] = c.StorageServers[configured]
+		}
+	}
+	for _, record := range c.getRecords(append(peers, c.drawMetadataServers()...)) {
+		if record.CreationID == current.CreationID {
+			c.Client.AdoptObservations(record.Observations)
+		}
+	}
+	if acceptsLoss {
+		isLossAccepted, err = c.Client.AcceptLoss()
+		if c.hasAcceptedLoss = c.hasAcceptedLoss || isLossAccepted; err != nil {
+			return false, fmt.Errorf("waiting for the backend servers: %w", err)
+		}
+	}
+	_, err = mapstore.LoadMap(c.Endpoint.Runtime, c.Client, current)
+	if refusal := c.Client.GetRefusal(); refusal != nil {
+		err = refusal.Err
+	}
+	return c.hasAcceptedLoss, err
+}
+
+// StartFollowing lets a process that only reads the map leave a history which the metadata servers do not use, for example
+// after it has started on old backend disks. Its watcher then decides whether the new maps include those that it has seen.
+func (c *Check) StartFollowing(ctx context.Context) {
+	sched.RunPeriodically(ctx, c.Endpoint.Runtime, exchangeInterval, func() {
+		refusal := c.Client.GetRefusal()
+		if refusal == nil {
+			return
+		}
+		namesRefusedBoots := func(observation backendrpc.Observation) bool {
+			return observation.Set == refusal.Set && observation.BootIDs == refusal.BootIDs
+		}
+		if slices.ContainsFunc(c.getRecords(c.drawMetadataServers()), func(record Record) bool { return slices.ContainsFunc(record.Observations, namesRefusedBoots) }) {
+			c.Client.ForgetObservations()
+		}
+	})
+}
+
+func (c *Check) drawMetadataServers() []rpc.Peer {
+	if len(c.MetadataServers) <= maxWitnessCount {
+		return c.MetadataServers
+	}
+	first := int(c.Endpoint.Runtime.Random() % uint64(len(c.MetadataServers)))
+	return slices.Concat(c.MetadataServers[first:], c.MetadataServers[:first])[:maxWitnessCount]
+}
+
+// getRecords returns an empty Record for a peer that does not answer.
+func (c *Check) getRecords(peers []rpc.Peer) []Record {
+	records := make([]Record, len(peers))
+	_ = sched.RunParallel(c.Endpoint.Runtime, len(peers), len(peers), func(index int) error {
+		if record, err := getRecord.Call(c.Endpoint, peers[index], callTimeout, &rpc.Empty{}); err == nil {
+			records[index] = *record
+		}
+		return nil
+	})
+	return records
+}

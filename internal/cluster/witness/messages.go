@@ -1,0 +1,41 @@
+// Package witness keeps the observations of backend clients beyond the life of a process (R32).
+//
+// Each metadata server exchanges its observations with a few storage servers, the witnesses, which keep them on their disks.
+// A starting metadata server adopts those of the witnesses that answer. So a witness can veto a backend, but nothing waits for one that is down.
+package witness
+
+import (
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:replace clustermap.CreationID with:uint64
+//msgp:replace clustermap.IncarnationID with:uint64
+//msgp:limit arrays:65536
+
+var (
+	// getRecord goes to a storage server or a running metadata server.
+	getRecord = rpc.NewMethod[rpc.Empty, Record]("witness.get_record", rpc.LaneInteractive)
+	exchange  = rpc.NewMethod[ExchangeRequest, ExchangeReply]("witness.exchange", rpc.LaneInteractive)
+)
+
+// Record is what one node knows of the backend of one creation.
+type Record struct {
+	CreationID   clustermap.CreationID
+	Observations []backendrpc.Observation
+}
+
+// ExchangeRequest carries the observations of a metadata server.
+type ExchangeRequest struct {
+	Incarnation  clustermap.IncarnationID
+	Observations []backendrpc.Observation
+}
+
+// ExchangeReply carries what members have sent to the witness since it started.
+type ExchangeReply struct {
+	Observations []backendrpc.Observation
+	// IsRecorded means that the witness has taken the request's observations, and that their boots are on its disk.
+	IsRecorded bool
+}

@@ -1,0 +1,118 @@
+package witness
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	backendclient "tenure/internal/backend/client"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	maxWitnessCount = 5
+	// exchangeInterval is below half of the default lease. So a successor knows what an owner has seen before it takes over from that owner.
+	exchangeInterval = time.Second
+	// intervalPerMember limits the calls that a witness gets in a large cluster.
+	intervalPerMember = 10 * time.Millisecond
+	callTimeout       = 500 * time.Millisecond
+)
+
+// listWitnesses returns the first storage servers of current, on as many hosts as possible.
+func listWitnesses(current *clustermap.Map) (witnesses []rpc.Peer) {
+	var hosts []string
+	var others []rpc.Peer
+	for _, listed := range current.StorageServers {
+		switch {
+		case listed.Lost || listed.Draining:
+		case len(hosts) == maxWitnessCount || slices.Contains(hosts, listed.Host):
+			others = append(others, listed.GetPeer())
+		default:
+			hosts, witnesses = append(hosts, listed.Host), append(witnesses, listed.GetPeer())
+		}
+	}
+	return append(witnesses, others[:min(len(others), maxWitnessCount-len(witnesses))]...)
+}
+
+// PublisherDependencies is what a metadata server's exchanges run on.
+type PublisherDependencies struct {
+	Endpoint       rpc.Endpoint
+	Watcher        clustermap.Watcher
+	Client         *backendclient.Client
+	GetIncarnation func() clustermap.IncarnationID
+}
+
+type publisher struct {
+	PublisherDependencies
+	wake sched.Signal
+	// isDeclined means that the last round found no map, or only witnesses that cannot record yet.
+	isDeclined atomic.Bool
+	// Rounds of exchanges are numbered from 1, and never overlap.
+	startedCount, finishedCount atomic.Uint64
+	finished                    sched.Condition
+}
+
+// StartPublisher exchanges the observations of a metadata server with the witnesses until ctx is canceled.
+func StartPublisher(ctx context.Context, dependencies PublisherDependencies) {
+	p := &publisher{PublisherDependencies: dependencies, wake: dependencies.Endpoint.Runtime.NewSignal()}
+	getRecord.Handle(p.Endpoint, func(*rpc.Empty) (*Record, error) {
+		if current := p.Watcher.GetMap(); current != nil {
+			return &Record{CreationID: current.CreationID, Observations: p.Client.ListObservations()}, nil
+		}
+		return &Record{}, nil
+	})
+	p.Client.SetPublisher(p.waitForRound)
+	p.Endpoint.Runtime.Go(func() {
+		for ctx.Err() == nil {
+			round, interval, isDeclined := p.startedCount.Add(1), exchangeInterval, true
+			if current := p.Watcher.GetMap(); current != nil {
+				isDeclined = p.exchangeObservations(listWitnesses(current))
+				interval = max(interval, time.Duration(len(current.Members))*intervalPerMember)
+			}
+			p.isDeclined.Store(isDeclined)
+			p.finishedCount.Store(round)
+			p.finished.Broadcast()
+			p.wake.Wait(interval)
+		}
+	})
+}
+
+// waitForRound waits, for at most callTimeout, for a round that starts after the call. It returns false if the witnesses have declined.
+func (p *publisher) waitForRound() bool {
+	round := p.startedCount.Load() + 1
+	p.wake.Notify()
+	return !p.finished.WaitUntil(p.Endpoint.Runtime, callTimeout, func() bool { return p.finishedCount.Load() >= round }) || !p.isDeclined.Load()
+}
+
+// exchangeObservations returns once most witnesses have recorded the observations, or all that are not silent have answered.
+func (p *publisher) exchangeObservations(witnesses []rpc.Peer) (isDeclined bool) {
+	request := &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}
+	var pendingCount, answeredCount, recordedCount atomic.Int64
+	progress := p.Endpoint.Runtime.NewSignal()
+	for _, peer := range witnesses {
+		isAwaited := p.Endpoint.GetHealth(peer).IsResponsive()
+		if isAwaited {
+			pendingCount.Add(1)
+		}
+		exchange.Send(p.Endpoint, peer, callTimeout, request, func(reply *ExchangeReply, err error) {
+			if err == nil {
+				p.Client.AdoptObservations(reply.Observations)
+				answeredCount.Add(1)
+			}
+			if err == nil && reply.IsRecorded {
+				recordedCount.Add(1)
+			}
+			if isAwaited {
+				pendingCount.Add(-1)
+			}
+			progress.Notify()
+		})
+	}
+	for pendingCount.Load() > 0 && 2*int(recordedCount.Load()) <= len(witnesses) {
+		progress.Wait(sched.Forever)
+	}
+	return recordedCount.Load() == 0 && answeredCount.Load() > 0
+}

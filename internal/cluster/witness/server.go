@@ -1,0 +1,117 @@
+package witness
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
+)
+
+const (
+	recordFormatVersion = 1
+	// minSaveInterval limits the writes that only raise commit counts.
+	minSaveInterval = exchangeInterval / 2
+)
+
+// Store keeps an encoded Record on the disk of a storage server.
+type Store interface {
+	// LoadWitnessRecord returns nil if none was saved.
+	LoadWitnessRecord() ([]byte, error)
+	// SaveWitnessRecord replaces the record atomically and durably.
+	SaveWitnessRecord(encoded []byte) error
+}
+
+// ServerDependencies is what a witness runs on.
+type ServerDependencies struct {
+	Endpoint rpc.Endpoint
+	Watcher  clustermap.Watcher
+	Store    Store
+	// BootID is that of the storage server.
+	BootID clustermap.BootID
+	Logger *slog.Logger
+}
+
+type server struct {
+	ServerDependencies
+	saved atomic.Pointer[Record]
+	// lock guards the remaining fields, and is held during a write.
+	lock *sched.Semaphore
+	// observations starts empty, since the saved ones may be of a history that was given up while this server was down.
+	observations []backendrpc.Observation
+	saveTime     time.Duration
+}
+
+// Serve makes a storage server a witness. It disregards a record that it cannot read, since the next exchange replaces that.
+func Serve(dependencies ServerDependencies) {
+	s := &server{ServerDependencies: dependencies, lock: sched.NewSemaphore(dependencies.Endpoint.Runtime, 1), saveTime: -sched.Forever / 2}
+	saved, err := loadRecord(s.Store)
+	if err != nil {
+		s.Logger.Warn("cannot read the observations of the backend", "error", err)
+		saved = &Record{}
+	}
+	s.saved.Store(saved)
+	getRecord.HandleInline(s.Endpoint, func(_ *rpc.Empty, respond func(*Record, error)) { respond(s.saved.Load(), nil) })
+	exchange.Handle(s.Endpoint, s.handleExchange)
+}
+
+func loadRecord(store Store) (*Record, error) {
+	record := &Record{}
+	encoded, err := store.LoadWitnessRecord()
+	if err != nil || encoded == nil {
+		return record, err
+	}
+	if encoded, err = envelope.Unwrap(recordFormatVersion, encoded); err == nil {
+		_, err = record.UnmarshalMsg(encoded)
+	}
+	return record, err
+}
+
+// handleExchange records only between a registered server and a member of its map. So a disk that waits for
+// an operator stays unchanged, and a process of another history leaves nothing that would veto this one.
+func (s *server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error) {
+	if !s.lock.Acquire(1, callTimeout) {
+		return nil, fmt.Errorf("%w: a write of the observations has taken more than %s", rpc.ErrOverloaded, callTimeout)
+	}
+	defer s.lock.Release(1)
+	current := s.Watcher.GetMap()
+	isRegistered := current != nil && slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.BootID == s.BootID })
+	if !isRegistered || current.FindMember(request.Incarnation) == nil {
+		return &ExchangeReply{Observations: s.observations}, nil
+	}
+	s.observations = mergeObservations(s.observations, request.Observations)
+	now := s.Endpoint.Runtime.Now()
+	hasSameBoots := slices.EqualFunc(s.observations, s.saved.Load().Observations, func(left, right backendrpc.Observation) bool { return left.BootIDs == right.BootIDs })
+	if !hasSameBoots || now-s.saveTime >= minSaveInterval {
+		record := &Record{CreationID: current.CreationID, Observations: s.observations}
+		encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.
+		if err := s.Store.SaveWitnessRecord(envelope.Wrap(recordFormatVersion, encoded)); err != nil {
+			return nil, fmt.Errorf("save the observations: %w", err)
+		}
+		s.saved.Store(record)
+		s.saveTime = now
+	}
+	return &ExchangeReply{Observations: s.observations, IsRecorded: true}, nil
+}
+
+// mergeObservations modifies neither argument.
+func mergeObservations(known, received []backendrpc.Observation) []backendrpc.Observation {
+	merged := slices.Clone(known)
+	for _, observation := range received {
+		index := slices.IndexFunc(merged, func(other backendrpc.Observation) bool {
+			return other.Set == observation.Set && other.OmittedPosition == observation.OmittedPosition
+		})
+		if index >= 0 {
+			merged[index].Merge(&observation)
+		} else if observation.IsValid() {
+			merged = append(merged, observation)
+		}
+	}
+	return merged
+}

@@ -1,0 +1,183 @@
+package identity
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
+	"tenure/internal/platform/knownissue"
+	"tenure/internal/tools/s3client"
+)
+
+const rollbackMessage = "the backend disks were rolled back"
+
+// takeSnapshots copies the disks of running processes. mountSnapshots kills them and gives them the copies, and mountCurrent undoes that.
+func (f *fixture) takeSnapshots(processes ...*localcluster.Process) (mountSnapshots func() (mountCurrent func())) {
+	f.t.Helper()
+	var copyPaths []string
+	for _, process := range processes {
+		process.Pause()
+		copyPaths = append(copyPaths, f.copyDirectory(process.DataDirectory))
+		process.Resume()
+	}
+	return func() func() {
+		mountCurrent := f.unmountDisks(processes...)
+		for index, process := range processes {
+			require.NoError(f.t, os.Rename(copyPaths[index], process.DataDirectory))
+		}
+		return mountCurrent
+	}
+}
+
+// waitForWitnesses returns once every storage server has saved observations that were sent after the call.
+func (f *fixture) waitForWitnesses() {
+	f.t.Helper()
+	const requiredChangeCount = 3
+	contents := map[string][][]byte{}
+	f.waitUntil("the storage servers have saved new observations", func() (isDone bool, state any) {
+		isDone = true
+		for _, process := range f.GetProcesses(config.RoleStorage) {
+			current, _ := os.ReadFile(filepath.Join(process.DataDirectory, "backend-observations"))
+			contents[process.Name] = slices.CompactFunc(append(contents[process.Name], current), bytes.Equal)
+			isDone = isDone && len(contents[process.Name]) > requiredChangeCount
+		}
+		return isDone, nil
+	})
+}
+
+func (f *fixture) waitForExclusion(name string) {
+	f.t.Helper()
+	f.waitUntil("both peers cover the exclusion of "+name, func() (bool, any) {
+		return !slices.ContainsFunc(f.GetAdminClient().ReadStatus().Nodes, func(node admin.NodeStatus) bool {
+			return node.Role == config.RoleBackend && node.Name != name && (node.Backend == nil || !slices.Contains(node.Backend.ExcludedPeers, name))
+		}), nil
+	})
+}
+
+func TestRunningNodesWaitOnRolledBackBackendAndContinueOnTheCurrentDisks(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	f.createObjects()
+	mountCurrent := mountSnapshots()
+	f.ResetAdminClient()
+	// These two start on the old disks, beside the nodes that have used the current ones.
+	f.GetProcesses(config.RoleGateway)[0].Kill()
+	f.GetProcesses(config.RoleMetadata)[0].Kill()
+	f.startStopped()
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	f.requireNoWrongAnswer()
+
+	mountCurrent()
+	f.ResetAdminClient()
+	f.startStopped()
+	f.WaitForHealth()
+	f.createObjects()
+	f.KillAll()
+	f.StartAll()
+	f.requireTwoCopies()
+}
+
+func TestBackendAcceptLossEndsTheOwners(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	earlierKeys, servers := f.keys, f.GetProcesses(config.RoleBackend)
+	f.Restart(servers[0]) // Its catch-up copies any write that had skipped it.
+	servers[0].Kill()
+	f.createObjects()
+	f.unmountDisks(servers[1:]...)
+	for _, server := range servers[1:] {
+		server.Command = append(server.Command, "--accept-loss")
+	}
+	f.startStopped()
+	for _, process := range f.GetProcesses(config.RoleMetadata) {
+		f.waitForExit(process, "an operator has accepted the loss")
+		require.Equal(t, 1, process.GetExitStatus(), "systemd must restart it")
+	}
+	f.KillAll() // The other nodes exit only if they have read the backend since its remaining disk stopped.
+	f.ResetAdminClient()
+	f.startAcceptingLoss()
+	f.keys = earlierKeys
+	f.requireTwoCopies()
+}
+
+// backend-2 returns on a snapshot that agrees with backend-3 that backend-1 is excluded. Only backend-1 still has the last writes.
+func TestWitnessExposesSnapshotAfterExclusion(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	servers := f.GetProcesses(config.RoleBackend)
+	servers[0].Kill()
+	f.waitForExclusion(servers[0].Name)
+	mountSnapshot := f.takeSnapshots(servers[1])
+	servers[2].Kill()
+	require.NoError(t, servers[0].Start())
+	f.waitUntil("tenure exclude succeeds", func() (bool, any) {
+		output, err := f.RunCommand("exclude", servers[2].Name, "--wait", "0")
+		return err == nil, output
+	})
+	f.createObjects()
+	f.KillAll()
+	mountSnapshot()
+	f.ResetAdminClient()
+	for _, process := range f.Processes {
+		if process != servers[0] {
+			require.NoError(t, process.Start())
+		}
+	}
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	f.requireNoWrongAnswer()
+	f.StartAll()
+	f.requireTwoCopies()
+}
+
+// loseLastWrites ends every process after a write, and starts them with snapshots of the backend disks from just before it.
+func (f *fixture) loseLastWrites(beforePowerLoss func()) (mountCurrent func()) {
+	f.t.Helper()
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	f.createObjects()
+	beforePowerLoss()
+	f.KillAll()
+	mountCurrent = mountSnapshots()
+	f.ResetAdminClient()
+	f.startStopped()
+	return mountCurrent
+}
+
+func TestWitnessExposesSnapshotsOfTheCurrentBoots(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	mountCurrent := f.loseLastWrites(f.waitForWitnesses)
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	f.requireNoWrongAnswer()
+	mountCurrent()
+	f.ResetAdminClient()
+	f.StartAll()
+	f.requireTwoCopies()
+}
+
+// No process and no other disk may know of the writes of the last second before a power loss.
+func TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	f.loseLastWrites(func() {})
+	isHealthy := false
+	f.waitUntil("the cluster serves, or reports the rollback", func() (bool, any) {
+		problems := f.GetAdminClient().ReadStatus().Problems
+		isHealthy = len(problems) == 0
+		return isHealthy || bytes.Contains(fmt.Append(nil, problems), []byte(rollbackMessage)), problems
+	})
+	var violation error
+	if key := f.keys[len(f.keys)-1]; isHealthy && f.sendRequest(s3client.Request{Method: http.MethodGet, Key: key}).Status == http.StatusNotFound {
+		violation = fmt.Errorf("the acknowledged key %q gets 404 under a healthy status", key)
+	}
+	knownissue.Report(t, 15, violation)
+}
