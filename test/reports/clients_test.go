@@ -90,16 +90,14 @@ func TestReportsOfHitsAndEvictions(t *testing.T) {
 		output, err := f.RunCommand("bucket", "list", "--json")
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal([]byte(output), &buckets))
-		// The refresh of the object that was read may follow the counts that a cutoff was planned from, which then count it twice.
-		excessCount := buckets[0].ObjectCount + buckets[0].EvictedCount - count
-		return (excessCount == 0 || excessCount == 1) && buckets[0].ObjectBytes <= buckets[0].CacheBytes
+		return buckets[0].ObjectCount+buckets[0].EvictedCount == count && buckets[0].ObjectBytes <= buckets[0].CacheBytes
 	})
 	require.Equal(t, "25.0%", buckets[0].FormatHitRatio())
 	require.Equal(t, buckets[0].EvictedCount*bodyBytes, buckets[0].EvictedBytes)
 	evictedCount := count - int(buckets[0].ObjectCount)
 	f.requireValues("metadata", bounds{
-		formatBucketSeries("tenure_bucket_evicted_objects_total"): expectBetween(evictedCount, evictedCount+1),
-		formatBucketSeries("tenure_bucket_evicted_bytes_total"):   expectBetween(evictedCount*bodyBytes, (evictedCount+1)*bodyBytes),
+		formatBucketSeries("tenure_bucket_evicted_objects_total"): expectExactly(evictedCount),
+		formatBucketSeries("tenure_bucket_evicted_bytes_total"):   expectExactly(evictedCount * bodyBytes),
 	})
 	f.requireValues("gateway", bounds{formatBucketSeries("tenure_bucket_hits_total"): expectExactly(1), formatBucketSeries("tenure_bucket_misses_total"): expectExactly(3)})
 	f.requireValues("metadata", bounds{"tenure_metadata_commit_latency_seconds": {1e-6, reportTimeout.Seconds()}})

@@ -26,6 +26,7 @@ const (
 	// grows. Otherwise reads alone would make a full cache copy its contents for ever.
 	refreshCreditFactor = 10
 	// A planner starts with a credit of 1/initialCreditDivisor, and one round spends at most 1/maxAdvanceDivisor.
+	// The credit may cover all contents of a cache that exceeds its size, and a round a half of the excess.
 	initialCreditDivisor = 4
 	maxAdvanceDivisor    = 2
 	// maxEvictionDelay is how long eviction waits for late refreshes at any size. It outlasts a takeover (P5) and the refreshes that follow.
@@ -67,6 +68,8 @@ type cacheUsage struct {
 type cacheHistory struct {
 	isStarted                  bool
 	retainedBytes, creditBytes int64
+	// limitBytes is the cache's size in the previous round.
+	limitBytes int64
 	// growthBytes is the growth in one round. It rises at once, and falls slowly, since reports arrive unevenly.
 	growthBytes int64
 	// The latest advance of Retention.RefreshBefore began at advancedFrom, and passed advancedBytes.
@@ -75,6 +78,8 @@ type cacheHistory struct {
 	// While isWaiting is set, unfinished refreshes have kept the cache above its size since waitingSince.
 	isWaiting    bool
 	waitingSince clustermap.ClusterTime
+	// awaitedBefore ends the wait once the refreshes reach it. It is the highest cutoff at waitingSince, if the minimum age limited that.
+	awaitedBefore clustermap.ClusterTime
 	// isSaturated is set while so many objects are read that their refreshes make no room.
 	isSaturated bool
 }
@@ -95,7 +100,9 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	required := slots.FindCutoff(max(limitBytes, totalBytes-totalBytes/evictionStepDivisor))
 	// Without growth or credit, no further refresh would start.
 	isIdle := counted.isComplete && history.recordSize(totalBytes, limitBytes) == 0 && history.creditBytes <= 0 && counted.refreshedBefore >= planned.refreshBefore
-	isOverdue := history.recordWait(counted, required, planned.refreshBefore, current.ClusterTime)
+	// The objects that are below the minimum age cannot be evicted, so they need no refresh.
+	highest := o.limitEviction(current.ClusterTime, current, &bucket.Limits)
+	isOverdue := history.recordWait(counted, required, highest, planned.refreshBefore, current.ClusterTime)
 	switch {
 	case isIdle || counted.isSpaceShort:
 	case history.isSaturated:
@@ -109,8 +116,6 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	if !counted.isComplete {
 		return planned
 	}
-	// The objects that are below the minimum age cannot be evicted, so they need no refresh.
-	highest := o.limitEviction(current.ClusterTime, current, &bucket.Limits)
 	planned.refreshBefore = history.advanceRefreshes(counted, limitBytes, planned.refreshBefore, planned.cutoff, highest)
 	history.retainedBytes = slots.GetBytesSince(planned.cutoff)
 	if slots.GetBytesSince(planned.markBefore) > limitBytes/unmarkedDivisor+limitBytes/markStepDivisor {
@@ -125,16 +130,21 @@ func (h *cacheHistory) recordSize(totalBytes, limitBytes int64) (addedBytes int6
 	if !h.isStarted { // What exceeds the size was added while there was no planner.
 		h.isStarted, h.retainedBytes, h.creditBytes = true, min(totalBytes, limitBytes), limitBytes/initialCreditDivisor
 	}
-	addedBytes = max(0, totalBytes-h.retainedBytes)
-	h.growthBytes, h.creditBytes = max(addedBytes, h.growthBytes*7/8), min(h.creditBytes+refreshCreditFactor*addedBytes, limitBytes)
+	if limitBytes < h.limitBytes { // What exceeds a lowered size counts as added, so that the hand can pass it.
+		h.retainedBytes = min(h.retainedBytes, limitBytes)
+	}
+	addedBytes, h.limitBytes = max(0, totalBytes-h.retainedBytes), limitBytes
+	h.growthBytes, h.creditBytes = max(addedBytes, h.growthBytes*7/8), min(h.creditBytes+refreshCreditFactor*addedBytes, max(limitBytes, totalBytes))
 	return addedBytes
 }
 
-// recordWait reports whether the refreshes have kept the cutoff below required for maxEvictionDelay.
+// recordWait reports whether the refreshes have kept the cutoff below required for maxEvictionDelay. The time in which the minimum age keeps it below highest does not count.
 // The cache becomes saturated if every object has been refreshed in that wait, and the copies have been read again.
-func (h *cacheHistory) recordWait(counted cacheUsage, required, refreshBefore, now clustermap.ClusterTime) (isOverdue bool) {
-	if required <= counted.refreshedBefore || !h.isWaiting {
-		h.isWaiting, h.waitingSince = required > counted.refreshedBefore, now
+func (h *cacheHistory) recordWait(counted cacheUsage, required, highest, refreshBefore, now clustermap.ClusterTime) (isOverdue bool) {
+	if min(required, h.awaitedBefore) <= counted.refreshedBefore || !h.isWaiting {
+		if h.isWaiting, h.waitingSince, h.awaitedBefore = required > counted.refreshedBefore, now, clustermap.EndOfTime; highest < required {
+			h.awaitedBefore = highest
+		}
 	}
 	if h.advancedBytes > 0 && counted.refreshedBefore >= refreshBefore {
 		h.isSaturated = h.getUnmarkedShare(counted.slots, refreshBefore) < 1.0/refreshCreditFactor && (h.isSaturated || h.advancedFrom >= h.waitingSince)
@@ -165,7 +175,7 @@ func (h *cacheHistory) advanceRefreshes(counted cacheUsage, limitBytes int64, pr
 	}
 	start := max(previous, cutoff)
 	startBytes := slots.GetBytesSince(start)
-	next := max(previous, min(highest, slots.FindCutoff(startBytes-min(deficitBytes, h.creditBytes, limitBytes/maxAdvanceDivisor))))
+	next := max(previous, min(highest, slots.FindCutoff(startBytes-min(deficitBytes, h.creditBytes, max(limitBytes, totalBytes-limitBytes)/maxAdvanceDivisor))))
 	passedBytes := startBytes - slots.GetBytesSince(max(next, start))
 	if counted.refreshedBefore >= previous {
 		h.advancedFrom, h.advancedBytes = start, 0

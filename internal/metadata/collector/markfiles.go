@@ -66,6 +66,8 @@ type shardFiles struct {
 	listedAt, listInterval time.Duration
 	// isListed is set once a list has succeeded.
 	isListed bool
+	// evictedMarkCount counts the marks that takeMarks has discarded because the cutoff had passed their whole file.
+	evictedMarkCount int64
 }
 
 func newShardFiles(store backend.Backend, shard clustermap.ShardID, now time.Duration) *shardFiles {
@@ -145,8 +147,8 @@ func (s *shardFiles) takeMarks(bucket clustermap.BucketID, cutoff, end clusterma
 	slices.SortStableFunc(due, func(left, right *markFile) int { return cmp.Compare(left.first, right.first) })
 	takenBefore, loadedCount := end, 0
 	for _, file := range due {
-		if file.last < cutoff {
-			file.isLoaded, file.remaining = true, nil
+		if file.last < cutoff && !file.isLoaded {
+			file.isLoaded, s.evictedMarkCount = true, s.evictedMarkCount+file.markCount
 		} else if !file.isLoaded && loadedCount < maxLoadedFileCount && err == nil {
 			loadedCount++
 			if loadErr := s.loadFile(file); !errors.Is(loadErr, backend.ErrMissing) {

@@ -40,6 +40,19 @@ type markStore struct {
 	shards map[clustermap.ShardID]*shardFiles
 	// spilledAt is when all recent marks were last stored.
 	spilledAt time.Duration
+	// caches is from the map of the latest followCaches.
+	caches []*clustermap.Bucket
+}
+
+// followCaches lets objects be marked again after a change of the settings under which marks are discarded or refused.
+func (m *markStore) followCaches(current *clustermap.Map) {
+	caches := listCaches(current)
+	if !slices.EqualFunc(caches, m.caches, func(left, right *clustermap.Bucket) bool {
+		return left.ID == right.ID && left.Limits.ExpireAfter == right.Limits.ExpireAfter && slices.Equal(left.LifecycleRules, right.LifecycleRules)
+	}) {
+		m.buffer.forgetRepeats()
+	}
+	m.caches = caches
 }
 
 // runOnShards calls task for the shards that are served or have recent marks.
@@ -69,7 +82,9 @@ func (m *markStore) followShards(current *clustermap.Map) {
 		}
 	}
 	for _, shard := range m.Owner.ListShards() {
-		isServed[shard.ID] = true
+		if isServed[shard.ID] = true; m.shards[shard.ID] == nil {
+			m.buffer.forgetRepeats() // The shard may return from an owner that has lost its marks.
+		}
 		follow(shard.ID)
 	}
 	var leaving []markScope
@@ -164,7 +179,9 @@ func (m *markStore) takeDueMarks(current *clustermap.Map) (due []dueMark, takenB
 			if !files.isListed {
 				storedBefore = 0
 			}
-			marks := append(stored, m.buffer.takeMarks(scope, end)...)
+			marks := append(stored, m.buffer.takeMarks(scope, max(cutoff, end))...)
+			m.counters.droppedHitCount.Add(files.evictedMarkCount)
+			files.evictedMarkCount = 0
 			mutex.Lock()
 			for _, mark := range marks {
 				due = append(due, dueMark{mark, scope})

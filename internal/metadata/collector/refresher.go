@@ -126,6 +126,7 @@ func (r *refresher) runRound() {
 
 // queueDueMarks sets a deadline for the marks that the planner has made due, unless earlier ones have missed theirs.
 func (r *refresher) queueDueMarks(current *clustermap.Map) {
+	r.marks.followCaches(current)
 	r.marks.followShards(current)
 	due, takenBefore := r.marks.takeDueMarks(current)
 	if now := r.Endpoint.Runtime.Now(); len(r.queue) == 0 && !maps.Equal(takenBefore, r.takenBefore) && hasReachedRefreshBefore(current, takenBefore) {
