@@ -231,11 +231,22 @@ func (t *term) advanceClusterTime(draft *clustermap.Draft) bool {
 	return true
 }
 
+// discountCommitDelay follows the publication of next. Owners have dated writes by the previous map until now, so the step
+// in next and the time that was spent publishing it may together add only one maximum advance. The margin of expiry covers that.
+func (t *term) discountCommitDelay(next *clustermap.Map) {
+	allowance := time.Duration(0) // The first map may publish a step of an earlier term.
+	if previous := t.getMap(); previous != nil {
+		allowance = t.options.getMaxTimeAdvance() - time.Duration(next.ClusterTime-previous.ClusterTime)*time.Millisecond
+	}
+	t.clusterTimeAt = max(t.clusterTimeAt, t.runtime.Now()-allowance)
+}
+
 func (t *term) commitDraft(draft *clustermap.Draft) error {
 	next := new(draft.Map) // A copy, since the draft refers to its base and so to every earlier map.
 	if err := t.writer.Commit(next); err != nil {
 		return err
 	}
+	t.discountCommitDelay(next)
 	t.published.Store(next)
 	t.counters.commitCount.Add(1)
 	t.committed.Broadcast()

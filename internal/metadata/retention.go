@@ -98,10 +98,11 @@ func (t *transaction) hideCovered(bucket clustermap.BucketID, key string, versio
 	return version
 }
 
-// getWriteTime returns the WrittenAt of a new version, which is at least every cutoff in the map (R20).
-// A cache needs a finer order of its objects than the steps of the cluster time give.
+// getWriteTime returns the WrittenAt of a new version, which is at least every cutoff in the map (R20). It includes the age of that map,
+// so that the version does not expire early. A cache needs a finer order of its objects than the steps of the cluster time give.
 func (t *transaction) getWriteTime(bucket *clustermap.Bucket, stamp clustermap.ClusterTime) clustermap.ClusterTime {
-	writtenAt, o := max(stamp, t.clusterMap.ClusterTime), t.shard.owner
+	o := t.shard.owner
+	writtenAt := max(stamp, t.clusterMap.ClusterTime, o.Watcher.EstimateClusterTime())
 	if bucket.Limits.CacheBytes > 0 {
 		observed := o.retention.clock.Load()
 		writtenAt = max(writtenAt, observed.clusterTime.Add(min(o.Endpoint.Runtime.Now()-observed.seenAt, maxClockExtrapolation)))

@@ -44,7 +44,7 @@ func (m *metadataService) stop(handOver bool) error {
 	if !handOver {
 		return nil
 	}
-	return m.Controller.Stop(stopTimeout)
+	return m.Stop(stopTimeout)
 }
 
 type storageService struct {

@@ -116,3 +116,26 @@ func TestObjectIsMarkedAgainOnceItCanBeRefreshedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestMarksSurviveAnOrderlyStopOfEveryOwner(t *testing.T) {
+	runIdleCacheTest(t, func(f *cacheFixture) {
+		hotKeys := f.fillCache(cacheObjectCount*9/10, 10, 40*time.Second)
+		f.Sleep(5 * time.Second)
+		require.Zero(t, f.countMisses(hotKeys))
+		var restarts []func()
+		for _, n := range f.listNodes(roleMetadata) {
+			restarts = append(restarts, f.stopGracefully(n))
+		}
+		f.Sleep(5 * time.Second)
+		for _, restart := range restarts {
+			restart()
+		}
+		require.NoError(t, f.waitForSuccess("convergence", f.checkConvergence))
+		for index := range cacheObjectCount * 9 / 10 {
+			f.putCachedObject(fmt.Sprint("later/", index), cachedObjectBytes)
+			f.Sleep(200 * time.Millisecond)
+		}
+		require.False(t, f.isCached("filled/1"))
+		require.Zero(t, f.countMisses(hotKeys))
+	})
+}

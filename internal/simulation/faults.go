@@ -121,7 +121,7 @@ func (c *cluster) stopGracefully(n *node) func() {
 	}
 	process.Go(func() {
 		if metadata != nil {
-			_ = metadata.Controller.Stop(stopTimeout)
+			_ = metadata.Stop(stopTimeout)
 		} else {
 			storage.Server.Shutdown(stopTimeout)
 		}

@@ -18,7 +18,7 @@ func listCutoffMutants() []mutant {
 			setTest(ownerTests, everyOperationTest),
 		newMutant(20, "a listing shows covered entries", "metadata/shard.go", "view.snapshot.SetCutoffs(s.owner.retention.getCutoffs(view.clusterMap))", "").
 			setTest(ownerTests, everyOperationTest),
-		newMutant(20, "a new version is dated by its request alone", "metadata/retention.go", "max(stamp, t.clusterMap.ClusterTime), t.shard.owner", "stamp, t.shard.owner").
+		newMutant(20, "a new version is dated by its request alone", "metadata/retention.go", "max(stamp, t.clusterMap.ClusterTime, o.Watcher.EstimateClusterTime())", "stamp").
 			setTest(ownerTests, "TestWriteFromBeforeTheCutoffIsNotCovered"),
 		newMutant(20, "a lookup reads the cutoffs after the entry", "metadata/dispatch.go", "checkHit(current, ", "checkHit(c.owner.Watcher.GetMap(), ").
 			setTest(ownerTests, "TestLookupDoesNotMissAVersionThatWasReplacedInTime"),

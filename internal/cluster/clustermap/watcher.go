@@ -12,6 +12,9 @@ type Watcher interface {
 	// IsRecent reports whether GetMap now includes every map that was published two
 	// poll intervals ago. It is false after a pause of the process, and while reads fail.
 	IsRecent() bool
+	// EstimateClusterTime returns the time of GetMap, which is not nil, plus the time since that was last known to be the newest.
+	// No later map is ahead of it by more than one step of the controller plus the time that has passed.
+	EstimateClusterTime() ClusterTime
 	// RequestRefresh starts a rate-limited refresh in the background. It never blocks.
 	RequestRefresh()
 	// WaitForVersion returns a map whose version is at least minimum, refreshing

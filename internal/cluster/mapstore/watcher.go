@@ -60,10 +60,10 @@ type Watcher struct {
 	current   atomic.Pointer[clustermap.Map]
 	requested atomic.Bool // A background read is requested.
 	awaited   atomic.Bool // A caller waits for a version that is known to exist.
-	// recentUntil is the start of the latest successful read, plus two poll intervals.
-	recentUntil atomic.Int64
-	wake        sched.Signal
-	progress    sched.Condition
+	// readAt is the start of the latest successful read.
+	readAt   atomic.Int64
+	wake     sched.Signal
+	progress sched.Condition
 
 	mutex         sync.Mutex
 	listeners     []func()
@@ -136,8 +136,11 @@ func (w *Watcher) readNewestMap() {
 	if errors.Is(err, clustermap.ErrOtherHistory) && w.options.Exit != nil {
 		w.options.Exit(fmt.Errorf("%w; start this node again", err))
 	}
-	if err == nil && loaded != known {
+	if err == nil {
 		w.current.Store(loaded)
+		w.readAt.Store(int64(startedAt))
+	}
+	if err == nil && loaded != known {
 		w.mutex.Lock()
 		listeners := w.listeners
 		w.mutex.Unlock()
@@ -150,7 +153,6 @@ func (w *Watcher) readNewestMap() {
 	w.finishedCount, w.lastError = w.startedCount, err
 	if err == nil {
 		w.succeededRead, w.succeededAt = w.finishedCount, w.runtime.Now()
-		w.recentUntil.Store(int64(startedAt + 2*w.options.PollInterval))
 	} else {
 		w.failedCount++
 	}
@@ -190,7 +192,16 @@ func (w *Watcher) Refresh() (*clustermap.Map, error) {
 }
 
 // IsRecent implements clustermap.Watcher.
-func (w *Watcher) IsRecent() bool { return w.runtime.Now() < time.Duration(w.recentUntil.Load()) }
+func (w *Watcher) IsRecent() bool {
+	readAt := time.Duration(w.readAt.Load())
+	return w.GetMap() != nil && w.runtime.Now() < readAt+2*w.options.PollInterval
+}
+
+// EstimateClusterTime implements clustermap.Watcher.
+func (w *Watcher) EstimateClusterTime() clustermap.ClusterTime {
+	readAt := time.Duration(w.readAt.Load()) // It is stored after its map.
+	return w.GetMap().ClusterTime.Add(w.runtime.Now() - readAt)
+}
 
 // RequestRefresh implements clustermap.Watcher.
 func (w *Watcher) RequestRefresh() {

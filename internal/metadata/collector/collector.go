@@ -44,7 +44,7 @@ type Options struct {
 	RelocationBytesPerSecond int64
 	// RelocationPercent limits the pieces that a busy server relocates, for each 100 requests of clients, unless space is short.
 	RelocationPercent int
-	// MinAgeMargin is the least that is added to an age limit. It exceeds the usual age of a process's map.
+	// MinAgeMargin is the least that is added to an age limit. It covers the largest step of the cluster time.
 	MinAgeMargin time.Duration
 
 	// GracePeriod is the cluster time from a volume's last write or upload report to
@@ -178,8 +178,9 @@ type environment struct {
 
 // Collector is the collection service of one metadata server.
 type Collector struct {
-	shared  *environment
-	buckets *bucketPlanner
+	shared    *environment
+	buckets   *bucketPlanner
+	refreshes *refresher
 }
 
 // Start registers the planners' methods, and collects in the background until ctx is canceled.
@@ -206,7 +207,14 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	notifyOnChange(dependencies.Watcher, getLastCondemnation, wakeReporter, wakeRelocator)
 	sched.RunPeriodically(ctx, runtime, options.Interval, remover.removeEntries)
 	refreshes.startRounds(wakeBucketReporter)
-	return &Collector{shared, buckets}
+	return &Collector{shared, buckets, refreshes}
+}
+
+// Stop stores the marks of cache hits for the next owners, and waits for that up to timeout. Call it before the process exits.
+func (c *Collector) Stop(timeout time.Duration) {
+	if current := c.shared.Watcher.GetMap(); current != nil && len(listCaches(current)) > 0 {
+		c.refreshes.storeAllMarks(timeout)
+	}
 }
 
 // GetUsage returns the usage of every bucket if the server runs the controller, and otherwise an empty result.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -37,6 +38,8 @@ type refresher struct {
 	*environment
 	pacer              *pacer
 	wake, wakeReporter sched.Signal
+	// stopped is set by storeAllMarks, and is notified once a round has stored them.
+	stopped atomic.Pointer[sched.Signal]
 
 	// Only runRound's goroutine uses these, apart from marks.buffer.
 	marks markStore
@@ -68,6 +71,14 @@ func (r *refresher) startRounds(wakeReporter sched.Signal) {
 	r.wake = sched.RunPeriodically(r.ctx, r.Endpoint.Runtime, r.options.getBucketInterval(), r.runRound)
 	r.Watcher.Subscribe(r.wake.Notify)
 	r.Owner.SetHitListener(r.markObject)
+}
+
+// storeAllMarks ends the refreshes, and waits up to timeout until every mark that is only in memory is stored.
+func (r *refresher) storeAllMarks(timeout time.Duration) {
+	stopped := r.Endpoint.Runtime.NewSignal()
+	r.stopped.Store(&stopped)
+	r.wake.Notify()
+	stopped.Wait(timeout)
 }
 
 // markObject is on the path of a read.
@@ -107,6 +118,16 @@ func (r *refresher) runRound() {
 	r.mutex.Lock()
 	running := slices.Collect(maps.Keys(r.running))
 	r.mutex.Unlock()
+	if stopped := r.stopped.Load(); stopped != nil {
+		for _, mark := range slices.Concat(r.queue, running) {
+			r.marks.buffer.addMarks(mark.scope, mark.hitMark)
+		}
+		r.queue = nil
+		r.marks.followShards(current)
+		r.marks.spillScopes(current, r.marks.buffer.listScopes())
+		(*stopped).Notify()
+		return
+	}
 	if len(r.queue) < maxQueuedMarkCount {
 		r.queueDueMarks(current)
 	}

@@ -31,6 +31,9 @@ const renewalsPerLease = 8
 // patchStorageTimeout limits an owner's read or write of a patched body.
 const patchStorageTimeout = 2 * time.Second
 
+// markStoreTimeout limits a stopping owner's wait for the backend to store the marks of cache hits.
+const markStoreTimeout = 3 * time.Second
+
 // Environment is a node's identity and its access to the cluster.
 type Environment struct {
 	Endpoint rpc.Endpoint
@@ -152,6 +155,12 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 		Name: environment.Node.Name, Logger: environment.Logger,
 	}, options.Collector)
 	return started
+}
+
+// Stop hands the server's shards over within timeout, and then stores what their next owners need. Call it before the process exits.
+func (m *Metadata) Stop(timeout time.Duration) error {
+	defer m.Collector.Stop(markStoreTimeout)
+	return m.Controller.Stop(timeout)
 }
 
 // getPatchExtentOptions returns the options with which an owner reads and writes the bodies of patched objects.

@@ -64,6 +64,9 @@ func (w *Watcher) Refresh() (*clustermap.Map, error) { return w.GetMap(), nil }
 // IsRecent implements clustermap.Watcher.
 func (*Watcher) IsRecent() bool { return true }
 
+// EstimateClusterTime implements clustermap.Watcher.
+func (w *Watcher) EstimateClusterTime() clustermap.ClusterTime { return w.GetMap().ClusterTime }
+
 // RequestRefresh implements clustermap.Watcher.
 func (*Watcher) RequestRefresh() {}
 
