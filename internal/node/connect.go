@@ -45,6 +45,7 @@ type Connection struct {
 func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (connection *Connection, err error) {
 	transportOptions := tcp.GetDefaultOptions()
 	transportOptions.ClusterID, transportOptions.NodeName = settings.Cluster.ID, self.Name
+	transportOptions.ConfiguredPeers = listConfiguredPeers(settings, self)
 	transportOptions.Secret = []byte(settings.Cluster.Secret)
 	transportOptions.MaxTotalQueuedBytes = min(transportOptions.MaxTotalQueuedBytes, readMemoryLimit()/sendQueueShareDivisor)
 	if transportOptions.TLS, err = settings.TLS.NewConfig(); err != nil {
@@ -84,6 +85,17 @@ func Connect(settings *config.Config, self config.Node, logger *slog.Logger) (co
 		connection.BackendHints = connection.BackendClient.GetHints(max(0, ordinal))
 	}
 	return connection, nil
+}
+
+// listConfiguredPeers returns self, the backend servers and then the other nodes.
+func listConfiguredPeers(settings *config.Config, self config.Node) (peers []rpc.Peer) {
+	if self.Name != "" {
+		peers = append(peers, self.GetPeer())
+	}
+	for _, node := range slices.Concat(settings.GetNodes(config.RoleBackend), settings.Nodes) {
+		peers = append(peers, node.GetPeer())
+	}
+	return peers
 }
 
 // Close fails every pending call, and ends the event loops.

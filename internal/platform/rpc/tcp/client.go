@@ -155,7 +155,7 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 	c.attachSocket(socket)
 	socket.Start(func() {
 		defer stopWatching()
-		connection, err := transport.openStream(socket, sideClient, c.peer.target.Name)
+		connection, err := transport.openStream(socket, sideClient, transport.options.getDialedDestination(c.peer.target))
 		if err == nil {
 			err = c.configureLane(c.peer.lane)
 		}

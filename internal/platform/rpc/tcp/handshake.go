@@ -17,7 +17,8 @@ import (
 const ProtocolVersion = 4
 
 const (
-	magic      = "TENURE"
+	magic = "TENURE"
+	// nonceBytes includes the origin.
 	nonceBytes = 32
 	helloBytes = len(magic) + 2 + nonceBytes
 	// nameBytes is the size of the field for a cluster ID or node name. The configuration allows 32 bytes.
@@ -35,7 +36,12 @@ const (
 )
 
 // destination names the server side of a connection.
-type destination struct{ clusterID, nodeName string }
+type destination struct {
+	clusterID, nodeName string
+	// origin is set by the client side, and acceptsOrigin, which may be nil, by the server side.
+	origin        origin
+	acceptsOrigin func(origin) bool
+}
 
 func (d destination) encode() []byte {
 	encoded := make([]byte, 2*nameBytes)
@@ -53,6 +59,7 @@ func decodeDestination(encoded []byte) destination {
 func authenticate(connection io.ReadWriter, secret []byte, local side, expected destination) error {
 	localHello := append(binary.LittleEndian.AppendUint16([]byte(magic), ProtocolVersion), make([]byte, nonceBytes)...)
 	_, _ = rand.Read(localHello[helloBytes-nonceBytes:]) // rand.Read never fails.
+	copy(localHello[helloBytes-originBytes:], expected.origin[:])
 	remoteHello, err := exchangeBytes(connection, localHello)
 	if err != nil {
 		return err
@@ -62,6 +69,9 @@ func authenticate(connection io.ReadWriter, secret []byte, local side, expected 
 	}
 	if version := binary.LittleEndian.Uint16(remoteHello[len(magic):]); version != ProtocolVersion {
 		return fmt.Errorf("%w: %w", ErrRejected, &rpc.VersionError{Peer: int(version), Local: ProtocolVersion})
+	}
+	if expected.acceptsOrigin != nil && !expected.acceptsOrigin(origin(remoteHello[helloBytes-originBytes:])) {
+		expected.nodeName += unrelatedSuffix
 	}
 	return exchangeProofs(connection, secret, local, expected, localHello, remoteHello)
 }

@@ -67,7 +67,7 @@ func (c *serverConnection) readRequests() {
 	defer t.acceptedCounts[c.loopIndex].Add(-1)
 	defer c.shutDown()
 	defer context.AfterFunc(t.ctx, c.shutDown)()
-	connection, err := t.openStream(c.socket, sideServer, t.options.NodeName)
+	connection, err := t.openStream(c.socket, sideServer, t.options.getOwnDestination())
 	t.handshakeCount.Add(-1)
 	if err != nil {
 		return

@@ -41,15 +41,15 @@ func (t *Transport) adoptSocket(loop *eventloop.Loop, socket *net.TCPConn) (*eve
 	return loop.Adopt(socket)
 }
 
-// openStream performs the handshakes. Both ends must pass the same serverName.
-func (t *Transport) openStream(socket *eventloop.Connection, local side, serverName string) (*stream, error) {
+// openStream performs the handshakes. Both ends must pass the same node name.
+func (t *Transport) openStream(socket *eventloop.Connection, local side, expected destination) (*stream, error) {
 	connection := &stream{Conn: socket, socket: socket}
 	err := socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err == nil && t.options.TLS != nil {
 		err = connection.startTLS(t.options.TLS, local)
 	}
 	if err == nil {
-		err = authenticate(connection, t.options.Secret, local, destination{clusterID: t.options.ClusterID, nodeName: serverName})
+		err = authenticate(connection, t.options.Secret, local, expected)
 	}
 	if err != nil {
 		if errors.Is(err, ErrRejected) {

@@ -43,6 +43,8 @@ type Options struct {
 	// ClusterID and NodeName identify the process. It accepts only the connections that name both.
 	ClusterID string
 	NodeName  string
+	// ConfiguredPeers lists the nodes of the configuration: first this one, if it is a node, and then those whose addresses change least.
+	ConfiguredPeers []rpc.Peer
 	// Secret authenticates both ends of every connection.
 	Secret []byte
 	// TLS, if not nil, encrypts every connection. It is used for both the client and the server side.
