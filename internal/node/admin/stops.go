@@ -19,6 +19,8 @@ type stopAdvisor struct {
 	partners map[string][]*NodeStatus
 	// storage holds the controller's view, which knows the state of each replica.
 	storage map[string]*controllerrpc.StorageStatus
+	// hasHeartbeat holds the gateways that have recently reported to the controller.
+	hasHeartbeat map[string]bool
 	// diskErrors holds, by node name, the failures of the probes that this status has requested.
 	diskErrors map[string]error
 }
@@ -37,7 +39,7 @@ func (s *Status) addStopAdvice(source *snapshot) {
 	advisor := stopAdvisor{status: s, failedLinks: s.listFailedLinks(), partners: map[string][]*NodeStatus{}, storage: map[string]*controllerrpc.StorageStatus{}}
 	advisor.replicaSets, _ = s.listReplicaSets(source.placement)
 	advisor.replicaSets = append(advisor.replicaSets, s.listSwitchingSources(source.placement)...)
-	advisor.diskErrors = map[string]error{}
+	advisor.diskErrors, advisor.hasHeartbeat = map[string]error{}, map[string]bool{}
 	for _, node := range source.nodes {
 		advisor.diskErrors[node.Name] = node.diskErr
 	}
@@ -50,6 +52,9 @@ func (s *Status) addStopAdvice(source *snapshot) {
 		return false
 	})
 	if source.controller != nil {
+		for _, gateway := range source.controller.Gateways {
+			advisor.hasHeartbeat[gateway.Heartbeat.Node.Name] = true
+		}
 		for index, server := range source.controller.StorageServers {
 			advisor.storage[server.Server.Name] = &source.controller.StorageServers[index]
 		}
@@ -158,7 +163,11 @@ func (a *stopAdvisor) findMetadataRisk(stopped stopSet) string {
 }
 
 func (a *stopAdvisor) findGatewayRisk(stopped stopSet) string {
-	isNeeded := slices.ContainsFunc(stopped, func(node *NodeStatus) bool { return node.Role == config.RoleGateway && node.State == StateReady })
+	isNeeded := slices.ContainsFunc(stopped, func(node *NodeStatus) bool {
+		// One that has not answered this command may still serve clients.
+		mayBeServing := !node.IsRunning() && (a.status.Controller == "" || a.hasHeartbeat[node.Name])
+		return node.Role == config.RoleGateway && (node.State == StateReady || mayBeServing)
+	})
 	if isNeeded && !a.hasSuccessor(stopped, config.RoleGateway) {
 		return "no other gateway is ready and reaches every server"
 	}
