@@ -87,6 +87,9 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 	if err != nil {
 		return err
 	}
+	if err := checkLoopbackName(self, listener.Addr().(*net.TCPAddr).IP, p.settings.Nodes, net.LookupIP); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go p.borrowIdleCores(ctx, plan)
