@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,7 +8,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
-	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
@@ -71,9 +68,6 @@ func (c *Client) CheckPointers(concurrency int, reportProgress func(CheckReport)
 	if err != nil {
 		return CheckReport{}, err
 	}
-	if err := c.checkStorageResponds(current); err != nil {
-		return CheckReport{ShardCount: len(current.Shards)}, err
-	}
 	var failed atomic.Bool
 	workerCount := min(shardConcurrency, concurrency)
 	check := &pointerCheck{Client: c, concurrency: concurrency / workerCount, reportProgress: reportProgress}
@@ -87,20 +81,6 @@ func (c *Client) CheckPointers(concurrency int, reportProgress func(CheckReport)
 		return err
 	})
 	return check.report, err
-}
-
-// checkStorageResponds fails if a server neither answers nor refuses, because each of its pieces would then take a timeout.
-func (c *Client) checkStorageResponds(current *clustermap.Map) error {
-	return sched.RunParallel(c.Endpoint.Runtime, len(current.StorageServers), probeConcurrency, func(index int) error {
-		server := current.StorageServers[index]
-		if !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(server.Name) }) {
-			return nil
-		}
-		if _, err := pingNode.Call(c.Endpoint, server.GetPeer(), probeTimeout, &rpc.Empty{}); err != nil && !errors.Is(err, rpc.ErrRefused) {
-			return fmt.Errorf("storage server %s does not answer; bring it back or drain it first: %w", server.Name, err)
-		}
-		return nil
-	})
 }
 
 func (c *pointerCheck) checkShard(shard clustermap.ShardID) error {

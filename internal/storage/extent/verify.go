@@ -58,6 +58,10 @@ func (r *replicaReader) verifyCopy(piece object.Piece, replica *clustermap.Stora
 }
 
 func (r *replicaReader) verifySegment(selected segment, server rpc.Peer) error {
+	// Otherwise each piece of a server that has lost power would take a timeout.
+	if health := r.endpoint.GetHealth(server); health.GetState() == rpc.PeerSilent && health.GetFailureDuration() > callTimeout/2 {
+		return fmt.Errorf("%w: %s answers no probe", rpc.ErrTimeout, server)
+	}
 	request := selected.getRequest()
 	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(r.endpoint, server, callTimeout, &request)
 	records, err := verifyReadReply(&request, reply, err)
