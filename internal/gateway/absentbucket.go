@@ -14,7 +14,7 @@ import (
 func (g *Gateway) refuseAbsentBucket(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
 	name := write.name.Bucket
 	g.rebindWrite(write, clustermap.NoBucket)
-	earlier, err := g.findEarlierOutcome(write)
+	earlier, err := g.findEarlierOutcome(write, deadline)
 	if earlier != nil {
 		return earlier, nil
 	}

@@ -25,7 +25,7 @@ const (
 // initialListingsWindow holds four full pages.
 const initialListingsWindow = 4 * 1000 / listEntriesPerCost
 
-// computeBodyCost covers the part of a body that one permit transfers.
+// computeBodyCost covers a body that is no transfer. A transfer's steps have permits of their own.
 func computeBodyCost(size int64) int { return 1 + int(min(size, pacedBytes)/bodyBytesPerCost) }
 
 // entrance is where a gateway admits or refuses requests. Each destination that can
@@ -51,6 +51,8 @@ type ownerGates struct {
 	shared, spare *flow.Gate
 	// storingCost is the part of the cost in flight in shared that waits for the storage servers.
 	storingCost atomic.Int64
+	// storingLatency is the mean time for which a write waits for them, and storedAt the time of its latest sample. Of two concurrent samples, one may be lost.
+	storingLatency, storedAt atomic.Int64
 }
 
 // shardDestinations implements the flow.Destination of a shard's reads and of its writes.
@@ -83,6 +85,20 @@ func (o *ownerGates) isLimitedByStorage() bool {
 	}
 	_, inFlightCost, _ := o.shared.GetCosts()
 	return 2*storingCost > int64(inFlightCost)
+}
+
+func (o *ownerGates) finishStoring(cost int64, startedAt, now time.Duration) {
+	const sampleWeightDivisor = 16
+	o.storingCost.Add(-cost)
+	mean := o.storingLatency.Load()
+	o.storingLatency.Store(mean + (int64(now-startedAt)-mean)/sampleWeightDivisor)
+	o.storedAt.Store(int64(now))
+}
+
+// isStorageTheBottleneck is isLimitedByStorage over a round trip. A refusal follows a batch of completions, so its instant is not typical.
+func (o *ownerGates) isStorageTheBottleneck(now time.Duration) bool {
+	isStoring := o.storingCost.Load() > 0 || now-time.Duration(o.storedAt.Load()) < flow.MaxWait
+	return isStoring && 2*time.Duration(o.storingLatency.Load()) > o.shared.GetLatency()
 }
 
 func newEntrance(runtime sched.Runtime, watcher clustermap.Watcher) *entrance {

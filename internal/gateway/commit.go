@@ -32,6 +32,8 @@ type pendingWrite struct {
 	// discardCause is set if the body was not stored. See omitBody.
 	discardCause error
 	permit       flow.Permit
+	// admissionWait is the part of holdTimeout that the wait for the permit has used.
+	admissionWait time.Duration
 	// mayBeRetry is set if the request's ID comes from its client.
 	mayBeRetry bool
 	// isBucketAbsent is set if the bucket did not exist when the write began.
@@ -110,7 +112,9 @@ func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int
 	if isAdmitted {
 		return g.continueRequest(&write.permit, write.request.Client)
 	}
-	return g.admitRequest(&write.permit, write.request.Client, 1+int(bodyBytes/bodyBytesPerCost))
+	err := g.admitRequest(&write.permit, write.request.Client, 1+int(bodyBytes/bodyBytesPerCost))
+	write.admissionWait = write.permit.GetWaitTime()
+	return err
 }
 
 // commitWrite returns the outcome of write. It never deletes the write's pieces (R17).
@@ -152,7 +156,7 @@ func (g *Gateway) commitPointer(write *pendingWrite) (metadatarpc.Outcome, error
 
 // sendWrite returns the outcome that a deleted bucket of the same name holds for write (R15), or else the reply of its key's owner.
 func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err error) {
-	for deadline := g.getHoldDeadline(); ; {
+	for deadline := g.getHoldDeadline() - write.admissionWait; ; {
 		bucket, err := g.resolveBucket(write.name.Bucket)
 		if errors.Is(err, object.ErrNoSuchBucket) {
 			reply, err = g.refuseAbsentBucket(write, deadline)
@@ -173,7 +177,7 @@ func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err 
 
 // sendToBucket is one attempt of sendWrite, in the bucket that write is bound to.
 func (g *Gateway) sendToBucket(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
-	if reply, err := g.findEarlierOutcome(write); reply != nil || err != nil {
+	if reply, err := g.findEarlierOutcome(write, deadline); reply != nil || err != nil {
 		return reply, err
 	}
 	return g.router.Call(g.watcher.GetMap().GetShardID(write.request.Bucket, write.name.Key), &write.request, deadline)
@@ -203,7 +207,7 @@ func (g *Gateway) rebindWrite(write *pendingWrite, bucket clustermap.BucketID) {
 
 // findEarlierOutcome returns nil if none of write.deletedBuckets holds an outcome of write.
 // A deleted bucket accepts no decision, and neither does a placeholder with a successor, so that answer stays true.
-func (g *Gateway) findEarlierOutcome(write *pendingWrite) (*metadatarpc.Reply, error) {
+func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration) (*metadatarpc.Reply, error) {
 	// For an older request, the map may have dropped a bucket that belongs in the list. An owner's map can be older than this one.
 	if g.watcher.GetMap().IsStampExpired(write.Stamp) {
 		return nil, metadatarpc.StatusStampExpired.GetError()
@@ -214,7 +218,6 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite) (*metadatarpc.Reply, e
 	query := metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Format3Fingerprint: write.Format3Fingerprint, Details: write.Details}
 	query.Object.Creator = write.Object.Creator
 	runtime, replies := g.endpoint.Runtime, make([]*metadatarpc.Reply, len(write.deletedBuckets))
-	deadline := g.getHoldDeadline()
 	err := sched.RunParallel(runtime, len(replies), outcomeQueryConcurrency, func(index int) (err error) {
 		request := &metadatarpc.Request{Bucket: write.deletedBuckets[index], Key: write.name.Key, Write: &query}
 		replies[index], err = g.router.Call(g.watcher.GetMap().GetShardID(request.Bucket, request.Key), request, deadline)

@@ -11,10 +11,13 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
+	"tenure/internal/platform/flow"
 )
 
 // maxCopyAttempts limits how often a copy restarts because its source was replaced.
 const maxCopyAttempts = 4
+
+var errDecided = fmt.Errorf("%w: the copy has an outcome, so its source is not read", object.ErrUnavailable)
 
 // CopyObject stores the current version of input.Source under another key, or under the same key.
 func (g *Gateway) CopyObject(input *object.CopyInput) (object.WriteResult, error) {
@@ -77,7 +80,7 @@ func (g *Gateway) commitCopy(write *pendingWrite, source *object.CopySource, alg
 
 // commitRefusal has the owner consult the request's outcome before the refusal in cause is returned (R15).
 func (g *Gateway) commitRefusal(write *pendingWrite, cause error) (object.WriteResult, error) {
-	if errors.Is(cause, object.ErrDataLost) { // It is no outcome, since the disk may return.
+	if errors.Is(cause, errDecided) || errors.Is(cause, object.ErrDataLost) { // A loss is no outcome, since the disk may return.
 		outcome, err := g.replayOutcome(write, cause)
 		return outcome.Result, err
 	}
@@ -104,8 +107,18 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 	case length > object.MaxPutBytes:
 		return object.ErrTooLarge
 	}
+	if write.mayBeRetry && length > maxDiscardedBytes {
+		if outcome, _ := g.replayOutcome(write, nil); outcome.Status != 0 && outcome.Status.IsFinal() {
+			return errDecided
+		}
+	}
 	g.suspendIfUnreachable(write, version)
-	reader, err := g.OpenObject(source.Name, version, source.Offset, length)
+	var limiter flow.TransferLimiter
+	if length > pacedBytes && g.data.IsReachable(version.Pieces) {
+		write.permit.Suspend()
+		limiter = g.newTransfer(g.entrance.downloads, write.permit.Tenant, write.request.Client)
+	}
+	reader, err := g.openVersion(source.Name, version, source.Offset, length, limiter)
 	if err != nil {
 		return err
 	}
@@ -114,7 +127,7 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 	if write.Details.KeepHeaders {
 		write.Object.Attributes.Headers = version.Attributes.Headers
 	}
-	return g.storeBody(write, newDigestingBody(clientBoundReader{reader, write.request.Client}, cmp.Or(algorithm, version.Attributes.Checksum.Algorithm)), length)
+	return g.storeBody(write, newDigestingBody(clientBoundReader{reader, write.request.Client, source.ReportProgress}, cmp.Or(algorithm, version.Attributes.Checksum.Algorithm)), length)
 }
 
 // suspendIfUnreachable frees the permit of write before a read of source that is likely to time out.
@@ -128,11 +141,18 @@ func (g *Gateway) suspendIfUnreachable(write *pendingWrite, source *object.Objec
 type clientBoundReader struct {
 	source io.Reader
 	client object.Client
+	// reportProgress may be nil.
+	reportProgress func() error
 }
 
 func (r clientBoundReader) Read(data []byte) (int, error) {
 	if err := object.CheckClient(r.client); err != nil {
 		return 0, err
+	}
+	if r.reportProgress != nil {
+		if err := r.reportProgress(); err != nil {
+			return 0, err
+		}
 	}
 	return r.source.Read(data)
 }

@@ -23,6 +23,7 @@ import (
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
@@ -96,6 +97,12 @@ func (d *memoryData) Open(pieces []object.Piece, offset, length int64) (io.ReadC
 	return io.NopCloser(io.LimitReader(bytes.NewReader(content[offset:]), length)), nil
 }
 
+func (d *memoryData) OpenLimited(pieces []object.Piece, offset, length int64, _ flow.TransferLimiter) (io.ReadCloser, error) {
+	return d.Open(pieces, offset, length)
+}
+
+func (*memoryData) CheckOutage(time.Duration) error { return nil }
+
 func (d *memoryData) CacheBody(piece object.Piece, body []byte) {
 	d.cached = append(d.cached, fmt.Sprintf("%s=%s", d.bodies[piece.Extent], body))
 }
@@ -136,26 +143,30 @@ type fixture struct {
 func runFixture(t *testing.T, test func(*fixture), edits ...func(*metadata.Options)) {
 	t.Helper()
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		f := &fixture{Simulator: s, t: t, process: s.StartProcess("gateway"), memory: backendtest.NewMemory()}
-		f.watcher = clustermaptest.NewWatcher(f.process, &clustermap.Map{
-			Version: 1, Shards: make([]clustermap.Shard, shardCount),
-			Volumes: []clustermap.Volume{{ID: 1}, {ID: 2}}, Buckets: []clustermap.Bucket{{ID: 1, Name: bucketName, ETagHistoryStart: clustermap.CompleteETagHistory}},
-		})
-		f.data, f.buckets.fixture = &memoryData{watcher: f.watcher}, f
-		f.Gateway = f.newGateway(f.watcher)
-		f.startServer("metadata-0", edits...)
-		f.startServer("metadata-1", edits...)
-		f.publishMap(func(next *clustermap.Map) {
-			for _, server := range f.servers {
-				next.Members = append(next.Members, clustermap.Member{Node: clustermap.Node{Name: server.process.GetName(), Address: server.process.GetName()}, Incarnation: server.GetReport().Incarnation})
-			}
-			for id := range next.Shards {
-				next.Shards[id] = clustermap.Shard{Owner: next.Members[id%2].Incarnation, Epoch: next.Version}
-			}
-		})
-		s.Sleep(10 * time.Millisecond)
-		test(f)
+		test(newFixture(t, s, s.StartProcess("gateway"), edits...))
 	}))
+}
+
+func newFixture(t *testing.T, s *simulator.Simulator, process *simulator.Process, edits ...func(*metadata.Options)) *fixture {
+	f := &fixture{Simulator: s, t: t, process: process, memory: backendtest.NewMemory()}
+	f.watcher = clustermaptest.NewWatcher(f.process, &clustermap.Map{
+		Version: 1, Shards: make([]clustermap.Shard, shardCount),
+		Volumes: []clustermap.Volume{{ID: 1}, {ID: 2}}, Buckets: []clustermap.Bucket{{ID: 1, Name: bucketName, ETagHistoryStart: clustermap.CompleteETagHistory}},
+	})
+	f.data, f.buckets.fixture = &memoryData{watcher: f.watcher}, f
+	f.Gateway = f.newGateway(f.watcher)
+	f.startServer("metadata-0", edits...)
+	f.startServer("metadata-1", edits...)
+	f.publishMap(func(next *clustermap.Map) {
+		for _, server := range f.servers {
+			next.Members = append(next.Members, clustermap.Member{Node: clustermap.Node{Name: server.process.GetName(), Address: server.process.GetName()}, Incarnation: server.GetReport().Incarnation})
+		}
+		for id := range next.Shards {
+			next.Shards[id] = clustermap.Shard{Owner: next.Members[id%2].Incarnation, Epoch: next.Version}
+		}
+	})
+	s.Sleep(10 * time.Millisecond)
+	return f
 }
 
 func (f *fixture) newGateway(watcher clustermap.Watcher) *gateway.Gateway {

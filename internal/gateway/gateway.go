@@ -12,6 +12,7 @@ import (
 	metadataclient "tenure/internal/metadata/client"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -43,10 +44,14 @@ func GetDefaultOptions() Options {
 
 // DataStore stores bodies on storage servers.
 type DataStore interface {
-	// Write reads body to io.EOF, and returns once it has two synced copies.
+	// Write reads body to io.EOF, and returns once it has two synced copies. If body is a flow.TransferLimiter, each append is a step.
 	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
 	// Open reads the first bytes of the range before it returns.
 	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
+	// OpenLimited is Open, with a step of limiter for each read of the storage servers. limiter may be nil.
+	OpenLimited(pieces []object.Piece, offset, length int64, limiter flow.TransferLimiter) (io.ReadCloser, error)
+	// CheckOutage fails a write that has waited since waitStart, if an earlier one has timed out meanwhile.
+	CheckOutage(waitStart time.Duration) error
 	// IsReachable returns false if Open is likely to wait for its timeout, since a piece has no reachable replica.
 	IsReachable(pieces []object.Piece) bool
 	// CacheBody offers the bytes of piece for later calls of Open.

@@ -71,28 +71,33 @@ func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool) (
 // OpenObject returns length bytes of version from offset. The reader follows
 // the bytes if collection relocates them.
 func (g *Gateway) OpenObject(name object.Name, version *object.Object, offset, length int64) (io.ReadCloser, error) {
-	reader := &objectReader{gateway: g, name: name, version: version, offset: offset, end: offset + length}
+	return g.openVersion(name, version, offset, length, nil)
+}
+
+func (g *Gateway) openVersion(name object.Name, version *object.Object, offset, length int64, limiter flow.TransferLimiter) (io.ReadCloser, error) {
+	reader := &objectReader{gateway: g, name: name, version: version, offset: offset, end: offset + length, limiter: limiter}
 	if err := reader.open(); err != nil {
 		return nil, err
 	}
 	return reader, nil
 }
 
-// DownloadObject is OpenObject for the client of input. The reader's WriteTo proceeds at the pace of the flow control.
+// DownloadObject is OpenObject for the client of input. The reader proceeds at the pace of the flow control.
 func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Object, offset, length int64) (io.ReadCloser, error) {
-	reader := &objectReader{gateway: g, name: input.Name, version: version, offset: offset, end: offset + length}
-	download := &reader.download
-	// A read that waits for an unreachable volume takes no permit: it would keep it from the reads of the other volumes.
-	if g.data.IsReachable(version.Pieces) {
-		if err := g.startTransfer(&download.transfer, g.entrance.downloads, flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}, input.Client, length); err != nil {
+	tenant := flow.Tenant{AccessKey: input.AccessKeyID, Bucket: input.Bucket}
+	switch {
+	case !g.data.IsReachable(version.Pieces):
+		// A read that waits for an unreachable volume takes no permit: it would keep it from the reads of the other volumes.
+	case length > pacedBytes:
+		return g.openVersion(input.Name, version, offset, length, g.newTransfer(g.entrance.downloads, tenant, input.Client))
+	default:
+		permit := &flow.Permit{Destination: g.entrance.downloads, Tenant: tenant, Cost: computeBodyCost(length)}
+		if err := g.convertAdmissionError(g.entrance.shedder.Admit(permit, 0, 0, holdTimeout), permit, input.Client); err != nil {
 			return nil, err
 		}
+		defer permit.Release()
 	}
-	defer download.permit.Release()
-	if err := reader.open(); err != nil {
-		return nil, err
-	}
-	return reader, nil
+	return g.OpenObject(input.Name, version, offset, length)
 }
 
 type objectReader struct {
@@ -102,14 +107,18 @@ type objectReader struct {
 	offset, end int64
 	source      io.ReadCloser
 	download    downloadWriter
+	// limiter may be nil.
+	limiter flow.TransferLimiter
 }
 
 func (r *objectReader) open() (err error) {
 	for {
-		if r.source, err = r.gateway.data.Open(r.version.Pieces, r.offset, r.end-r.offset); err == nil {
+		if r.source, err = r.gateway.data.OpenLimited(r.version.Pieces, r.offset, r.end-r.offset, r.limiter); err == nil {
 			return nil
 		}
-		r.source = nil
+		if r.source = nil; errors.Is(err, object.ErrOverloaded) || errors.Is(err, object.ErrClientGone) {
+			return err
+		}
 		if err = r.reloadPointer(err); err != nil {
 			return err
 		}
@@ -159,8 +168,7 @@ func (r *objectReader) Read(destination []byte) (int, error) {
 // WriteTo passes the source's buffers to destination without a copy.
 func (r *objectReader) WriteTo(destination io.Writer) (int64, error) {
 	start, download := r.offset, &r.download
-	download.destination, download.remainingBytes = destination, r.end-r.offset
-	defer download.permit.Release()
+	download.destination = destination
 	for r.source != nil {
 		count, err := io.Copy(download, r.source)
 		r.offset += count

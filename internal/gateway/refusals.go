@@ -64,7 +64,7 @@ func (g *Gateway) findBottleneck(destination flow.Destination) Bottleneck {
 	case *readDestination:
 		return Bottleneck{Role: RoleMetadata, Owner: (*shardDestinations)(typed).findOwner().name}
 	case *writeDestination:
-		if gates := (*shardDestinations)(typed).findOwner(); !gates.isLimitedByStorage() {
+		if gates := (*shardDestinations)(typed).findOwner(); !gates.isStorageTheBottleneck(g.endpoint.Runtime.Now()) {
 			return Bottleneck{Role: RoleMetadata, Owner: gates.name}
 		}
 	}

@@ -2,72 +2,83 @@ package gateway
 
 import (
 	"io"
+	"time"
 
 	"tenure/internal/object"
 	"tenure/internal/platform/flow"
 )
 
-// pacedBytes is the size above which a body is streamed, and the part of it that one permit covers.
-const pacedBytes = 256 << 10
+const (
+	// pacedBytes is the size above which a body is a transfer.
+	pacedBytes = 256 << 10
+	// transferDocument gives a tenant's transfers a queue of their own, so that its small downloads do not wait for all of them. No key is invalid UTF-8.
+	transferDocument = "\xff"
+	// minHeldWait is the wait for a step after which a transfer counts as held, and so ends if its client has hung up.
+	// An earlier hang-up is ignored, since it may be a half-close.
+	minHeldWait = 2 * time.Second
+)
 
-// transfer paces a body between a client and the storage servers. It holds its permit only
-// while it waits for those servers, so a slow client takes no capacity from anyone. Its zero value paces nothing.
+// transfer implements flow.TransferLimiter. Its first step is its admission, and the others are never refused.
 type transfer struct {
-	gateway *Gateway
-	permit  flow.Permit
-	// unpacedBytes is what has passed since the permit was last taken.
-	unpacedBytes int
+	gateway  *Gateway
+	gate     *flow.Gate
+	tenant   flow.Tenant
+	client   object.Client
+	hasBegun bool
 }
 
-// startTransfer returns nil once t holds a permit of gate for the first bytes of a body of size.
-func (g *Gateway) startTransfer(t *transfer, gate *flow.Gate, tenant flow.Tenant, client object.Client, size int64) error {
-	*t = transfer{gateway: g, permit: flow.Permit{Destination: gate, Tenant: tenant, Cost: computeBodyCost(size)}}
-	return g.convertAdmissionError(g.entrance.shedder.Admit(&t.permit, 0, 0, holdTimeout), &t.permit, client)
+func (g *Gateway) newTransfer(gate *flow.Gate, tenant flow.Tenant, client object.Client) *transfer {
+	tenant.Document = transferDocument
+	return &transfer{gateway: g, gate: gate, tenant: tenant, client: client}
 }
 
-// countBytes takes the permit, which must be released, once pacedBytes have passed. It ignores a hang-up,
-// which may be a half-close: the transfer of a client that has left fails by itself.
-func (t *transfer) countBytes(byteCount int) error {
-	if t.unpacedBytes += byteCount; t.unpacedBytes < pacedBytes || t.gateway == nil {
-		return nil
+func (t *transfer) newPermit(byteCount int) *flow.Permit {
+	return &flow.Permit{Destination: t.gate, Tenant: t.tenant, Cost: 1 + byteCount/bodyBytesPerCost}
+}
+
+func (t *transfer) StartStep(byteCount int) (*flow.Permit, error) {
+	permit := t.newPermit(byteCount)
+	acquirePermit := permit.Join
+	if t.hasBegun {
+		acquirePermit = permit.Continue
 	}
-	t.permit.Cost, t.unpacedBytes = t.unpacedBytes/bodyBytesPerCost, 0
-	return t.gateway.continueRequest(&t.permit, nil)
+	err := acquirePermit(holdTimeout)
+	// A download that has begun fails at its next write if its client has left.
+	var client object.Client
+	if permit.GetWaitTime() >= minHeldWait && (!t.hasBegun || t.gate == t.gateway.entrance.uploads) {
+		client = t.client
+	}
+	if err := t.gateway.convertAdmissionError(err, permit, client); err != nil {
+		return nil, err
+	}
+	t.hasBegun = true
+	return permit, nil
 }
 
-// uploadReader is a client's body. The storage servers have the time between its reads.
+func (t *transfer) TryStartStep(byteCount int) *flow.Permit {
+	if permit := t.newPermit(byteCount); permit.TryAcquire() {
+		return permit
+	}
+	return nil
+}
+
+// uploadReader is a large body, and the limiter of its chunks.
 type uploadReader struct {
-	transfer
-	source io.Reader
+	io.Reader
+	*transfer
 }
 
 // GetAccessKey lets the DataStore divide its memory between the senders.
-func (r *uploadReader) GetAccessKey() string { return r.permit.Tenant.AccessKey }
+func (r uploadReader) GetAccessKey() string { return r.tenant.AccessKey }
 
-func (r *uploadReader) Read(data []byte) (int, error) {
-	r.permit.Release()
-	count, err := r.source.Read(data)
-	if err == nil {
-		err = r.countBytes(count)
-	}
-	return count, err
-}
-
-// downloadWriter is a client's connection. The storage servers have the time between its writes.
+// downloadWriter is a client's connection.
 type downloadWriter struct {
-	transfer
 	destination io.Writer
-	// remainingBytes is what the response still lacks.
-	remainingBytes int64
 	// err tells a failure of the destination from one of the source.
 	err error
 }
 
 func (w *downloadWriter) Write(data []byte) (count int, err error) {
-	w.permit.Release()
 	count, w.err = w.destination.Write(data)
-	if w.remainingBytes -= int64(count); w.err == nil && w.remainingBytes > 0 {
-		w.err = w.countBytes(count)
-	}
 	return count, w.err
 }

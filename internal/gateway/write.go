@@ -73,17 +73,18 @@ func (g *Gateway) storePieces(write *pendingWrite, body io.Reader, size int64) (
 func (g *Gateway) writePieces(write *pendingWrite, body io.Reader, size int64) ([]object.Piece, error) {
 	if size <= pacedBytes {
 		gates, cost := (*shardDestinations)(write.permit.Destination.(*writeDestination)).findOwner(), int64(write.permit.Cost)
+		startedAt := g.endpoint.Runtime.Now()
+		if err := g.data.CheckOutage(startedAt - write.admissionWait); err != nil {
+			write.permit.Suspend()
+			return nil, err
+		}
 		gates.storingCost.Add(cost)
-		defer gates.storingCost.Add(-cost)
+		defer func() { gates.finishStoring(cost, startedAt, g.endpoint.Runtime.Now()) }()
 		return g.data.Write(body, size, g.selectVolumeClass(write))
 	}
 	write.permit.Suspend()
-	upload := &uploadReader{source: body}
-	if err := g.startTransfer(&upload.transfer, g.entrance.uploads, write.permit.Tenant, write.request.Client, size); err != nil {
-		return nil, err
-	}
-	defer upload.permit.Release()
-	return g.data.Write(upload, size, g.selectVolumeClass(write))
+	write.admissionWait = 0 // The transfer has made progress since.
+	return g.data.Write(uploadReader{body, g.newTransfer(g.entrance.uploads, write.permit.Tenant, write.request.Client)}, size, g.selectVolumeClass(write))
 }
 
 // describeBody requires that body has been read to its end.

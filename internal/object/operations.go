@@ -65,6 +65,8 @@ type CopySource struct {
 	Authorization  clustermap.Authorization
 	// SentIfModifiedSince is the date that the client sent. Conditions omits one that is in the future.
 	SentIfModifiedSince int64
+	// ReportProgress, if set, is called by the copy's own task before each read of the source. An error ends the copy.
+	ReportProgress func() error
 }
 
 // NamesETag reports whether If-Match names the version that a write replaces.

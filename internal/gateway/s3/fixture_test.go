@@ -118,7 +118,7 @@ func (m *memoryStore) PutObject(input *object.PutInput) (object.WriteResult, err
 }
 
 func (m *memoryStore) CopyObject(input *object.CopyInput) (object.WriteResult, error) {
-	return object.WriteResult{}, m.recordWrite("put", &input.Write)
+	return object.WriteResult{}, cmp.Or(simulateCopy(&input.Source), m.recordWrite("put", &input.Write))
 }
 
 func (m *memoryStore) UploadPart(input *object.PartInput) (object.WriteResult, error) {
@@ -126,7 +126,7 @@ func (m *memoryStore) UploadPart(input *object.PartInput) (object.WriteResult, e
 }
 
 func (m *memoryStore) UploadPartCopy(input *object.PartCopyInput) (object.WriteResult, error) {
-	return object.WriteResult{}, m.recordWrite("put", &input.Write)
+	return object.WriteResult{}, cmp.Or(simulateCopy(&input.Source), m.recordWrite("put", &input.Write))
 }
 
 func (m *memoryStore) HeadObject(name object.Name) (version *object.Object, err error) {

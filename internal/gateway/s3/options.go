@@ -62,6 +62,9 @@ type Options struct {
 	IdleTimeout time.Duration
 	// StallTimeout bounds how far the client's side of a body transfer may fall behind minBytesPerSecond.
 	StallTimeout time.Duration
+	// ProgressInterval is the silence after which a copy begins or continues its response. It exceeds the time for which
+	// a request is held, so that an outage keeps its status, and is far below the idle timeouts of clients and proxies.
+	ProgressInterval time.Duration
 	// RequestTimeout bounds the time from a request's arrival to the end of its transfers.
 	RequestTimeout time.Duration
 }
@@ -71,6 +74,7 @@ func GetDefaultOptions() Options {
 	return Options{
 		Region:           "us-east-1",
 		MaxConnections:   32768,
+		ProgressInterval: 15 * time.Second,
 		SpareConnections: 1024,
 		MaxBufferedBytes: 2 << 30,
 		HeaderTimeout:    20 * time.Second,

@@ -36,6 +36,7 @@ type requestState struct {
 	invitee net.Conn
 	// holdsReadBuffer is set while memory includes the connection's read buffer.
 	holdsReadBuffer bool
+	progress        progressReport
 	// isBodyBroken is set once a read of body has failed.
 	isBodyBroken          bool
 	output                *bufio.Writer

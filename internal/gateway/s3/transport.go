@@ -155,6 +155,9 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	if err == nil {
 		err = r.memory.identifySender(r.identity.accessKey, r.operation.permission == permitList)
 	}
+	if !frame.isHTTP10 {
+		r.progress.connection = c.Conn
+	}
 	if frame.expectsContinue {
 		r.invitee = c.Conn
 	}
@@ -166,13 +169,15 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	}
 	// An error is sent before the rest of the body is discarded, so that a client which reads meanwhile stops its upload.
 	r.payload.stopHashing()
-	if r.releaseReceived(); err == nil && r.inviteBody() == nil {
+	if r.releaseReceived(); err == nil && !r.progress.hasBegun() && r.inviteBody() == nil {
 		r.drainBody()
 	}
 	if r.invitee != nil { // The client may or may not send the body now.
 		frame.keepsAlive = false
 	}
-	r.finishResponse(err)
+	if r.finishResponse(err); r.progress.hasBegun() {
+		return false, r.finishProgress()
+	}
 	if c.wasRefused = r.response.status == http.StatusServiceUnavailable; c.wasRefused {
 		c.socket.SetClass(eventloop.ClassRefused)
 	}
@@ -279,7 +284,9 @@ func (r *response) appendHead(head []byte, now time.Time, contentLength int64, f
 		}
 		head = append(head, value...)
 	}
-	if r.status != http.StatusNoContent && r.status != http.StatusNotModified {
+	if contentLength == unknownLength {
+		head = append(head, "\r\nTransfer-Encoding: chunked"...)
+	} else if r.status != http.StatusNoContent && r.status != http.StatusNotModified {
 		head = strconv.AppendInt(append(head, "\r\nContent-Length: "...), contentLength, 10)
 	}
 	if !frame.keepsAlive {

@@ -126,7 +126,7 @@ func parseCopySource(r *request) (*object.CopySource, error) {
 		return nil, err
 	}
 	source.Conditions = parseReadConditions(&r.fields, fieldCopyIfMatch, r.startedAt)
-	source.SentIfModifiedSince = parseDate(r.fields[fieldCopyIfModifiedSince])
+	source.SentIfModifiedSince, source.ReportProgress = parseDate(r.fields[fieldCopyIfModifiedSince]), r.getProgressReporter()
 	if r.hasField(fieldCopyRange) {
 		specification, hasUnit := cutPrefixFold(r.fields[fieldCopyRange], rangeUnit)
 		firstText, lastText, _ := bytes.Cut(specification, []byte("-"))

@@ -15,6 +15,8 @@ const (
 	resumedRoundTrips = 32
 	// reservedCost is how far the tenants below an equal share may exceed the window.
 	reservedCost = 256
+	// maxJoinWait limits the wait of a transfer's first step, and so the time that the admitted transfers need for one step each.
+	maxJoinWait = 3 * time.Second
 )
 
 // Gate limits the cost that is in flight toward one destination. Any goroutine may use it.
@@ -52,6 +54,13 @@ func (g *Gate) GetCosts() (limit, inFlight, waiting int) {
 	return int(g.window.size), g.inFlightCost, g.waitingCost
 }
 
+// GetLatency returns the mean time for which the permits of the latest round trip were held.
+func (g *Gate) GetLatency() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return time.Duration(g.window.latency)
+}
+
 // GetStallDuration returns the time for which work has been in flight and none has completed.
 func (g *Gate) GetStallDuration() time.Duration {
 	g.mutex.Lock()
@@ -68,6 +77,7 @@ type entryKind uint8
 const (
 	entryStarting entryKind = iota
 	entryContinuing
+	entryJoining
 	entryResumed
 )
 
@@ -100,8 +110,42 @@ func (g *Gate) acquire(permit *Permit, kind entryKind, timeout time.Duration) (e
 		}
 		err = waiting.err
 	}()
-	waiting.done.Wait(max(0, timeout))
-	return nil
+	for remaining := timeout; ; {
+		if kind == entryJoining {
+			remaining = min(remaining, TargetLatency)
+		}
+		if waiting.done.Wait(max(0, remaining)) || kind == entryStarting || kind == entryResumed {
+			return nil
+		}
+		if remaining = g.extendWait(waiting, kind, now, timeout); remaining <= 0 {
+			return nil
+		}
+	}
+}
+
+// extendWait returns how much longer a step may wait, which it has since startedAt. timeout applies only to a time without completions.
+func (g *Gate) extendWait(waiting *waiter, kind entryKind, startedAt, timeout time.Duration) time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !waiting.isDone && kind == entryJoining && g.progressTime-waiting.arrivedAt >= maxJoinWait {
+		g.finishWaiter(waiting, ErrRefused)
+	}
+	if waiting.isDone {
+		return 0
+	}
+	return max(startedAt, g.lastCompletionAt) + timeout - g.runtime.Now()
+}
+
+// tryAcquire takes permit only if nothing waits.
+func (g *Gate) tryAcquire(permit *Permit) bool {
+	now := g.runtime.Now()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isGranted := g.hasRoom() && g.waitingCost == 0
+	if isGranted {
+		g.grant(permit, now)
+	}
+	return isGranted
 }
 
 func (g *Gate) hasRoom() bool { return float64(g.inFlightCost) < g.window.size }

@@ -32,11 +32,24 @@ func (p *Permit) Acquire(timeout time.Duration) error {
 	return p.Destination.FindGate().acquire(p, entryStarting, timeout)
 }
 
-// Continue admits the next step of an admitted request, before the tenant's new requests. It is never refused.
+// Continue admits the next step of an admitted request, before the tenant's new requests. It is never refused,
+// and fails only once the Gate has completed nothing for timeout.
 func (p *Permit) Continue(timeout time.Duration) error {
 	p.isBelowShare = false // The share was that of the request's start, and a transfer may last long.
 	return p.Destination.FindGate().acquire(p, entryContinuing, timeout)
 }
+
+// Join is Continue for the first step of a transfer. It takes its turn among the steps of the admitted transfers, so several share the
+// bandwidth. It returns ErrRefused if that turn takes too long, which limits their number.
+func (p *Permit) Join(timeout time.Duration) error {
+	return p.Destination.FindGate().acquire(p, entryJoining, timeout)
+}
+
+// TryAcquire takes the permit if that delays nobody, and reports whether it has.
+func (p *Permit) TryAcquire() bool { return p.Destination.FindGate().tryAcquire(p) }
+
+// GetWaitTime returns how long the permit last queued, or 0 if it never has.
+func (p *Permit) GetWaitTime() time.Duration { return p.waitTime }
 
 // Resume takes a suspended permit again, at the destination's current Gate. It does nothing while the permit
 // is held, and returns ErrRefused only while the tenant's new requests are refused.

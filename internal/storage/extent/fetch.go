@@ -10,6 +10,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
@@ -33,6 +34,8 @@ type fetch struct {
 	pendingCount int
 	errs         []error
 	records      *buffer.Buffer
+	// permit, if set, is held until the first reply.
+	permit *flow.Permit
 }
 
 // replicaReader runs fetches: it finds the replicas of a volume, and reads from the better one first.
@@ -86,7 +89,15 @@ func findServers(current *clustermap.Map, volume *clustermap.Volume) [2]*cluster
 
 // startFetch sends request to the preferred replica.
 func (r *replicaReader) startFetch(request storagerpc.ReadRequest, refresh bool) (*fetch, error) {
+	return r.startLimitedFetch(request, refresh, nil)
+}
+
+// startLimitedFetch is startFetch for a step of a transfer. It takes over permit, which may be nil.
+func (r *replicaReader) startLimitedFetch(request storagerpc.ReadRequest, refresh bool, permit *flow.Permit) (*fetch, error) {
 	replicas, err := r.findReplicas(request.Address.Volume, refresh)
+	if err != nil || replicas == [2]*clustermap.StorageServer{} {
+		permit.Suspend()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +108,7 @@ func (r *replicaReader) startFetch(request storagerpc.ReadRequest, refresh bool)
 			f.receivers[index] = func(reply *storagerpc.ReadReply, err error) { f.receiveReply(index, reply, err) }
 		}
 	}
-	f.request, f.serverCount, f.sentCount, f.records = request, 0, 0, nil
+	f.request, f.serverCount, f.sentCount, f.records, f.permit = request, 0, 0, nil, permit
 	firstIndex, now := int(r.runtime.Random()&1), r.runtime.Now()
 	for index := range replicas {
 		if replica := replicas[index^firstIndex]; replica != nil {
@@ -149,7 +160,8 @@ func (f *fetch) sendRead(now time.Duration) {
 	if f.reader.readCount.Add(1); index > 0 {
 		f.reader.retryCount.Add(1)
 	}
-	storagerpc.Read.WithLane(f.getLane()).Send(f.reader.endpoint, f.servers[index].destination, callTimeout, &f.request, f.receivers[index])
+	timeout := f.reader.latencies[f.getLane()].getCallTimeout(f.reader.options)
+	storagerpc.Read.WithLane(f.getLane()).Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, f.receivers[index])
 }
 
 func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) {
@@ -157,6 +169,7 @@ func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) 
 	now := f.reader.runtime.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.permit.FinishStep(err)
 	switch f.pendingCount--; {
 	case err != nil:
 		if f.errs = append(f.errs, err); errors.Is(err, rpc.ErrTimeout) {

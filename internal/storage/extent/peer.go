@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// callTimeout is when a call that nothing else has replaced counts as lost.
+	// callTimeout is the least time after which a call that nothing else has replaced counts as lost.
 	callTimeout = 3 * time.Second
 	// avoidanceDuration is how long a server or a volume is avoided after it was slow, failed or refused an append.
 	avoidanceDuration = time.Second
@@ -146,4 +146,9 @@ func (m *meanLatency) addSample(sample time.Duration) {
 // getOverdueDelay returns the latency beyond which a call is an outlier.
 func (m *meanLatency) getOverdueDelay(minimum time.Duration) time.Duration {
 	return max(overdueFactor*m.getMean(), minimum)
+}
+
+// getCallTimeout returns the time after which a call counts as lost. One that is only as slow as all others does not.
+func (m *meanLatency) getCallTimeout(options *Options) time.Duration {
+	return max(min(overdueFactor*m.getMean(), options.OperationTimeout), callTimeout)
 }

@@ -2,6 +2,7 @@ package extent
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -35,6 +36,8 @@ type reservation struct {
 	unplacedCount int64
 	// volumes lists every volume that the body has had a reservation in.
 	volumes []clustermap.VolumeID
+	// hasFailed is set once one of the body's chunks has failed.
+	hasFailed atomic.Bool
 }
 
 func (t *target) acceptsAppends(now time.Duration) bool {

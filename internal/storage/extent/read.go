@@ -11,6 +11,7 @@ import (
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/flow"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
@@ -58,6 +59,11 @@ func validatePiece(piece object.Piece) error {
 // before a response has begun. The reader returns only verified bytes, and
 // implements io.WriterTo. Its volumes are not deleted until the caller closes it.
 func (c *Client) Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error) {
+	return c.OpenLimited(pieces, offset, length, nil)
+}
+
+// OpenLimited is Open for a large range, each of whose segments is a step of limiter, unless that is nil.
+func (c *Client) OpenLimited(pieces []object.Piece, offset, length int64, limiter flow.TransferLimiter) (io.ReadCloser, error) {
 	var size int64
 	for _, piece := range pieces {
 		if err := validatePiece(piece); err != nil {
@@ -80,7 +86,7 @@ func (c *Client) Open(pieces []object.Piece, offset, length int64) (io.ReadClose
 		reader.Reset(body[offset : offset+length])
 		return reader, nil
 	}
-	reader := &streamReader{client: c, pieces: pieces, offset: offset, unrequestedBytes: length}
+	reader := &streamReader{client: c, limiter: limiter, pieces: pieces, offset: offset, unrequestedBytes: length}
 	err := reader.loadSegment()
 	if err == nil && reader.unrequestedBytes > 0 {
 		reader.heldVolumes, err = c.reader.holdPieces(reader.pieces, reader.offset, reader.unrequestedBytes)
@@ -133,6 +139,8 @@ type pendingSegment struct {
 // consumers cannot stall the others.
 type streamReader struct {
 	client *Client
+	// limiter may be nil.
+	limiter flow.TransferLimiter
 	// The next segment to request starts at offset within the concatenation of pieces.
 	pieces           []object.Piece
 	offset           int64
@@ -162,7 +170,7 @@ func (r *streamReader) requestSegments() error {
 			next.segment = getSegment(r.pieces[0], r.offset, r.unrequestedBytes, minSegmentRecordCount)
 		}
 		var err error
-		if next.fetch, err = c.reader.startFetch(next.getRequest(), false); err != nil {
+		if next.fetch, err = r.startSegment(next.segment); next.fetch == nil {
 			c.memory.readAhead.Release(next.memoryBytes)
 			return err
 		}
@@ -170,6 +178,22 @@ func (r *streamReader) requestSegments() error {
 		r.offset, r.unrequestedBytes = r.offset+next.length, r.unrequestedBytes-next.length
 	}
 	return nil
+}
+
+// startSegment returns nil and no error if the limiter has no room for reading ahead.
+func (r *streamReader) startSegment(next segment) (_ *fetch, err error) {
+	var permit *flow.Permit
+	switch {
+	case r.limiter == nil:
+	case len(r.pending) == 0:
+		permit, err = r.limiter.StartStep(int(next.length))
+	default:
+		permit = r.limiter.TryStartStep(int(next.length))
+	}
+	if r.limiter != nil && permit == nil {
+		return nil, err
+	}
+	return r.client.reader.startLimitedFetch(next.getRequest(), false, permit)
 }
 
 // loadSegment makes the next segment's bytes unread, or returns io.EOF.

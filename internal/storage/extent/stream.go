@@ -8,6 +8,7 @@ import (
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
@@ -58,7 +59,7 @@ func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.
 		w.reservations = slices.DeleteFunc(w.reservations, func(other *reservation) bool { return other == reserved })
 	}()
 	for remaining := size; remaining > 0 || len(inFlight) > 0; {
-		if remaining > 0 && len(inFlight) < w.options.StreamDepth {
+		if remaining > 0 && len(inFlight) < w.options.StreamDepth && !reserved.hasFailed.Load() {
 			length := min(remaining, chunkPayloadBytes)
 			remaining -= length
 			chunk, err := w.startChunk(body, int(length), remaining == 0, class, reserved)
@@ -79,7 +80,7 @@ func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.
 }
 
 func (w *streamWriter) startChunk(body io.Reader, length int, isLast bool, class clustermap.VolumeClass, reserved *reservation) (*chunkWrite, error) {
-	records, checksum, err := w.receiveChunk(body, length, isLast)
+	records, checksum, permit, err := w.receiveChunk(body, length, isLast)
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +92,9 @@ func (w *streamWriter) startChunk(body io.Reader, length int, isLast bool, class
 	chunk := &chunkWrite{done: w.runtime.NewSignal()}
 	w.appender.startUpload(&upload{class: class, records: records, bodyCount: bodyCount, reservation: reserved, done: func(address record.Address, err error) {
 		w.window.Release(capacity)
+		if permit.FinishStep(err); err != nil {
+			reserved.hasFailed.Store(true)
+		}
 		chunk.piece = object.Piece{Volume: address.Volume, Extent: address.Extent, Offset: address.Index * record.PayloadSize, Length: int64(length), Checksum: checksum}
 		chunk.err = err
 		chunk.done.Notify()
@@ -98,19 +102,29 @@ func (w *streamWriter) startChunk(body io.Reader, length int, isLast bool, class
 	return chunk, nil
 }
 
-// receiveChunk reads length bytes of body, and then acquires the capacity of their records from w.window.
-// It returns their records, and the checksum of a piece that starts with them.
-func (w *streamWriter) receiveChunk(body io.Reader, length int, isLast bool) (records *buffer.Buffer, checksum uint32, err error) {
+// receiveChunk reads length bytes of body, and then acquires a permit, if body is a flow.TransferLimiter, and
+// the capacity of their records from w.window. It returns their records, and the checksum of a piece that starts with them.
+func (w *streamWriter) receiveChunk(body io.Reader, length int, isLast bool) (records *buffer.Buffer, checksum uint32, permit *flow.Permit, err error) {
 	var staged stagedBytes
 	defer w.staging.release(&staged)
 	if err = w.staging.fill(&staged, body, length); err == nil && isLast {
 		err = readEnd(body, make([]byte, 1))
 	}
-	if err != nil {
-		return nil, 0, err
+	waitStart := w.runtime.Now()
+	if limiter, isLimited := body.(flow.TransferLimiter); isLimited && err == nil {
+		permit, err = limiter.StartStep(length)
 	}
-	// Each chunk in the window ends within OperationTimeout, so the wait needs no limit.
-	w.window.Acquire(int64(buffer.GetCapacity(int(record.GetCount(int64(length)))*record.Size)), sched.Forever)
+	if err != nil {
+		return nil, 0, nil, err
+	}
+	// Each chunk in the window ends within OperationTimeout, and those that wait fail with it, so the wait needs no limit.
+	capacity := int64(buffer.GetCapacity(int(record.GetCount(int64(length))) * record.Size))
+	w.window.Acquire(capacity, sched.Forever)
+	if err := w.appender.checkOutage(waitStart); err != nil {
+		w.window.Release(capacity)
+		permit.Suspend()
+		return nil, 0, nil, err
+	}
 	records = allocateRecords(length)
 	for index, segment := range staged.segments {
 		record.PutPayload(records.Bytes, index*segmentBytes, segment.Bytes)
@@ -118,7 +132,7 @@ func (w *streamWriter) receiveChunk(body io.Reader, length int, isLast bool) (re
 			checksum = envelope.ExtendChecksum(checksum, segment.Bytes)
 		}
 	}
-	return records, checksum, nil
+	return records, checksum, permit, nil
 }
 
 // appendPiece extends the last piece if next follows it. That piece ends with a

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -23,6 +24,8 @@ const (
 	retryInterval = 40 * time.Millisecond
 	// monitorLinger keeps the monitor running after the last upload, so that a lone client need not start it.
 	monitorLinger = time.Second
+	// maxOutageWait is how long a write may have waited behind one that timed out, and still get an OperationTimeout of its own.
+	maxOutageWait = 2 * time.Second
 )
 
 // upload stores one run of records on both servers of some volume. It makes an
@@ -68,8 +71,10 @@ type appender struct {
 	watcher  clustermap.Watcher
 	options  *Options
 	logger   *slog.Logger
-	// latency is that of batches.
-	latency meanLatency
+	// latency is that of batches, and chunkLatency that of the chunks of large bodies.
+	latency, chunkLatency meanLatency
+	// timedOutAt is the time at which an upload last timed out, or 0 if one has succeeded since.
+	timedOutAt atomic.Int64
 
 	// mutex guards the remaining fields, the uploads, the targets and parts of each peer.
 	mutex            sync.Mutex
@@ -84,6 +89,17 @@ type appender struct {
 func (a *appender) isStorageFull() bool {
 	current := a.watcher.GetMap()
 	return current != nil && current.StorageFull && !a.options.MayUseHeadroom
+}
+
+// CheckOutage returns object.ErrUnavailable for a write that has waited since waitStart, while another found no volume for all of OperationTimeout.
+// Otherwise the writes that queue in an outage would time out one after another.
+func (c *Client) CheckOutage(waitStart time.Duration) error { return c.appender.checkOutage(waitStart) }
+
+func (a *appender) checkOutage(waitStart time.Duration) error {
+	if timedOutAt := time.Duration(a.timedOutAt.Load()); timedOutAt > waitStart && a.runtime.Now()-waitStart > maxOutageWait {
+		return fmt.Errorf("%w: no volume has stored an earlier body within OperationTimeout=%v", object.ErrUnavailable, a.options.OperationTimeout)
+	}
+	return nil
 }
 
 // startUpload takes over the caller's reference to u.records, whose payloads must be filled.
@@ -124,7 +140,7 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 	if isRetry {
 		a.statistics.AppendRetryCount++
 	}
-	records := u.records
+	records, timeout := u.records, a.getLatency(u).getCallTimeout(a.options)
 	records.Retain()
 	return func() {
 		if isRetry { // Checksums depend on the address, and the transport may still be reading the original.
@@ -133,7 +149,7 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 		record.PutChecksums(records.Bytes, address)
 		request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion, MayUseHeadroom: a.options.MayUseHeadroom}
 		for index, server := range started.servers {
-			storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(a.endpoint, server.destination, callTimeout, request, func(reply *storagerpc.AppendReply, err error) {
+			storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(a.endpoint, server.destination, timeout, request, func(reply *storagerpc.AppendReply, err error) {
 				if err == nil && reply.MapVersion > mapVersion && reply.MapVersion > a.watcher.GetMap().Version {
 					a.watcher.RequestRefresh()
 				}
@@ -192,13 +208,23 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, er
 	}
 }
 
-// recordLatencies requires a.mutex. It ignores chunks, whose latency depends on the queue of their own body.
+// getLatency returns the mean that says what is normal for u.
+func (a *appender) getLatency(u *upload) *meanLatency {
+	if u.reservation != nil && a.chunkLatency.getMean() > a.latency.getMean() {
+		return &a.chunkLatency
+	}
+	return &a.latency
+}
+
+// recordLatencies requires a.mutex. It compares no servers by a chunk, whose latency depends on the queue of its own body.
 func (a *appender) recordLatencies(u *upload, succeeded *attempt, now time.Duration) {
+	// One slow server must not raise the mean, which says what is normal.
+	sample := min(now-succeeded.sentAt, overdueFactor*min(succeeded.latencies[0], succeeded.latencies[1]))
 	if u.reservation != nil {
+		a.chunkLatency.addSample(sample)
 		return
 	}
-	// One slow server must not raise the mean, which says what is normal.
-	a.latency.addSample(min(now-succeeded.sentAt, overdueFactor*min(succeeded.latencies[0], succeeded.latencies[1])))
+	a.latency.addSample(sample)
 	for index, server := range succeeded.servers {
 		server.compareWithPartner(succeeded.latencies[index], succeeded.latencies[1-index], now)
 	}
@@ -221,7 +247,9 @@ func (a *appender) recordAppendError(refused *target, server *peer, err error, n
 
 // finishUpload requires a.mutex, and returns a function to be called without it.
 func (a *appender) finishUpload(u *upload, address record.Address, err error) func() {
-	u.finished = true
+	if u.finished = true; err == nil && a.timedOutAt.Load() != 0 {
+		a.timedOutAt.Store(0)
+	}
 	index := slices.Index(a.uploads, u)
 	a.uploads = slices.Delete(a.uploads, index, index+1)
 	return func() {
@@ -261,7 +289,7 @@ func (a *appender) runMonitor() {
 // getOverdueDelay is longer for a chunk, since a repeated one starts a new piece, which enlarges the index entry.
 func (a *appender) getOverdueDelay(u *upload) time.Duration {
 	if u.reservation != nil {
-		return a.latency.getOverdueDelay(minStallDuration)
+		return a.getLatency(u).getOverdueDelay(minStallDuration)
 	}
 	return a.latency.getOverdueDelay(minAppendHedgeDelay)
 }
@@ -269,6 +297,7 @@ func (a *appender) getOverdueDelay(u *upload) time.Duration {
 // checkUpload requires a.mutex, and returns nil or a function to be called without it.
 func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 	if now-u.startedAt > a.options.OperationTimeout {
+		a.timedOutAt.Store(int64(now))
 		reason := "the map has no open volume"
 		if u.lastErr != nil {
 			reason = u.lastErr.Error()
@@ -296,7 +325,7 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 			server.overdueCount.Add(1)
 		}
 		// A server that acknowledges other appends is only busy.
-		isStalled = isStalled || !server.health.IsReachable() || now-max(slow.sentAt, server.acknowledgedAt) >= a.latency.getOverdueDelay(minStallDuration)
+		isStalled = isStalled || !server.health.IsReachable() || now-max(slow.sentAt, server.acknowledgedAt) >= a.getLatency(u).getOverdueDelay(minStallDuration)
 	}
 	slow.overdue = slow.overdue || isOverdue
 	switch {

@@ -1,0 +1,20 @@
+package flow
+
+// TransferLimiter admits the steps of one large body, each from its request to the storage servers to their reply.
+// So a slow client holds no capacity, and nothing is in flight that a Gate does not count. Only the body's task calls it.
+type TransferLimiter interface {
+	// StartStep waits until a step of byteCount may start.
+	StartStep(byteCount int) (*Permit, error)
+	// TryStartStep returns nil if the step would have to wait.
+	TryStartStep(byteCount int) *Permit
+}
+
+// FinishStep releases the permit of a step, which may be nil. A step that has failed lowers the limit, and is no progress.
+// Any goroutine may call it, if nothing else uses the permit.
+func (p *Permit) FinishStep(err error) {
+	if err != nil {
+		p.ReportOverload()
+	} else {
+		p.Release()
+	}
+}
