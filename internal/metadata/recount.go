@@ -57,7 +57,8 @@ func (o *owner) readUsage(prune func(*usage.Table, *clustermap.Map), read func(*
 }
 
 // CountShard makes the shard's counts known and current. It loads them after a handoff. It scans the whole shard
-// if no base is stored, as in format 1, and a bucket whose groups have changed. Calls for one shard must not overlap.
+// if no base is stored, as in format 1, a bucket whose groups have changed, and a group whose rows count much expired data.
+// Calls for one shard must not overlap.
 func (s *Server) CountShard(id clustermap.ShardID, pause PauseFunc) error {
 	target, err := s.findServingShard(id)
 	if err != nil {
@@ -72,7 +73,10 @@ func (s *Server) CountShard(id clustermap.ShardID, pause PauseFunc) error {
 			return err
 		}
 	}
-	return target.recountStaleBuckets(pause)
+	if err := target.recountStaleBuckets(pause); err != nil {
+		return err
+	}
+	return target.correctLiveBytes(pause)
 }
 
 // listStaleBuckets returns, in ascending order, the buckets whose groups have changed after countedVersion.

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,5 +36,26 @@ func TestDownloadKeepsRemovedVolumesUntilItEnds(t *testing.T) {
 		for _, server := range c.Servers {
 			require.Zero(t, server.GetStatistics().Volumes)
 		}
+	})
+}
+
+func TestDownloadOfARemovedVolumeOutlastsRestartsOfBothServers(t *testing.T) {
+	extenttest.Run(t, 2, 2, func(c *extenttest.Cluster) {
+		volume := c.AddVolume(0, 1)
+		body := c.Write(12 << 20)
+		reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
+		require.NoError(t, err)
+		c.Sleep(10 * time.Millisecond)
+		c.RemoveVolume(volume)
+		for _, server := range slices.Repeat(c.Servers, 2) {
+			c.Sleep(c.DrawDuration(0, 2*storagerpc.HoldDuration))
+			c.StartServer(server)
+		}
+		c.Sleep(2 * storagerpc.HoldDuration)
+		data, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(body.Data, data))
+		require.NoError(t, reader.Close())
+		c.RequireSoon("the replicas are deleted", func() bool { return c.Servers[0].GetStatistics().Volumes+c.Servers[1].GetStatistics().Volumes == 0 })
 	})
 }

@@ -121,7 +121,9 @@ func (s *Server) listStoredVolumes() (err error) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	for _, id := range ids {
-		s.table.addVolume(id).loadState = catalogUnread
+		// The previous process may have had a hold, which its gateway renews only after a while.
+		v := s.table.addVolume(id)
+		v.loadState, v.heldUntil = catalogUnread, s.runtime.Now()+storagerpc.HoldDuration
 	}
 	s.table.hasListedVolumes = true
 	return nil

@@ -70,7 +70,7 @@ func getTaskCost(entry *metadatarpc.Entry) int64 {
 
 // startTask waits for credit, and runs task in a new goroutine. A task reports whether it has
 // committed a change. One that has not only gets its cost back, since its duration says nothing about the log.
-// The next task starts no sooner than spacing after this one, on average.
+// The next task with a spacing starts no sooner than spacing after this one, on average.
 func (p *pacer) startTask(cost int64, spacing time.Duration, task func() (isCommitted bool)) {
 	p.turn.Acquire(1, sched.Forever)
 	for !p.spendCredit(cost, spacing) {
@@ -88,12 +88,32 @@ func (p *pacer) startTask(cost int64, spacing time.Duration, task func() (isComm
 func (p *pacer) spendCredit(cost int64, spacing time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.updateCredit(); p.credit <= 0 || p.runningCost >= maxRunningCost || p.updatedAt < p.nextStart {
+	if p.updateCredit(); p.credit <= 0 || p.runningCost >= maxRunningCost || spacing > 0 && p.updatedAt < p.nextStart {
 		return false
 	}
 	p.credit, p.runningCost = p.credit-float64(cost), p.runningCost+cost
-	p.nextStart = max(p.nextStart, p.updatedAt-2*creditPollInterval) + spacing // This makes up for a late poll.
+	p.delayNextStart(p.updatedAt, spacing)
 	return true
+}
+
+// waitForSpacing is startTask for work that the caller does itself, and that needs no credit.
+func (p *pacer) waitForSpacing(spacing time.Duration) {
+	runtime := p.Endpoint.Runtime
+	p.turn.Acquire(1, sched.Forever)
+	defer p.turn.Release(1)
+	p.mutex.Lock()
+	now := runtime.Now()
+	delay := p.nextStart - now
+	p.delayNextStart(now, spacing)
+	p.mutex.Unlock()
+	if delay > 0 {
+		runtime.Sleep(delay)
+	}
+}
+
+// delayNextStart requires p.mutex.
+func (p *pacer) delayNextStart(now, spacing time.Duration) {
+	p.nextStart = max(p.nextStart, now-2*creditPollInterval) + spacing // This makes up for a late poll.
 }
 
 func (p *pacer) finishTask(cost int64, duration time.Duration, isCommitted bool) {
@@ -135,8 +155,8 @@ func (p *pacer) newGroup() *taskGroup {
 
 // startTask returns the error that should end the scan, if any. A task that returns nil has committed a change.
 func (g *taskGroup) startTask(cost int64, spacing time.Duration, task func() error) error {
-	if err := g.shardError.Load(); err != nil {
-		return *err
+	if err := g.getError(); err != nil {
+		return err
 	}
 	g.pendingCount.Add(1)
 	g.pacer.startTask(cost, spacing, func() bool {
@@ -149,6 +169,14 @@ func (g *taskGroup) startTask(cost int64, spacing time.Duration, task func() err
 		}
 		return err == nil
 	})
+	return g.pacer.ctx.Err()
+}
+
+// getError returns the error that should end the scan, if any.
+func (g *taskGroup) getError() error {
+	if err := g.shardError.Load(); err != nil {
+		return *err
+	}
 	return g.pacer.ctx.Err()
 }
 

@@ -62,18 +62,9 @@ func (r *relocator) evacuateVolumes() {
 	if len(condemned) == 0 {
 		return
 	}
-	var mutex sync.Mutex
-	var finishedCount int
-	var failed []clustermap.VolumeID
 	initialEntryCount := r.counters.scannedEntryCount.Load()
-	r.scanner.runOnShards("scanning a shard for relocation", func(id clustermap.ShardID) error {
-		finished, unfinished, err := r.evacuateShard(id, condemned)
-		mutex.Lock()
-		defer mutex.Unlock()
-		finishedCount, failed = finishedCount+len(finished), append(failed, unfinished...)
-		return err
-	})
-	if finishedCount > 0 {
+	finished, failed := r.evacuateShards(condemned)
+	if len(finished) > 0 {
 		r.wakeReporter.Notify()
 	}
 	// An unreadable piece would otherwise keep the server scanning without a pause.
@@ -83,43 +74,98 @@ func (r *relocator) evacuateVolumes() {
 	}
 }
 
-// evacuateShard moves the shard's live pieces out of the sorted volumes condemned in one scan. A volume
-// for which nothing failed then has no pointer in the shard, and needs no second scan (R22).
-func (r *relocator) evacuateShard(id clustermap.ShardID, condemned []clustermap.VolumeID) (finished, unfinished []clustermap.VolumeID, err error) {
-	tasks, current := r.pacer.newGroup(), r.Watcher.GetMap()
+// evacuateShards moves the live pieces out of the sorted volumes condemned, in one scan of each shard.
+// The results list a volume once for each shard that has finished it, or has failed to.
+func (r *relocator) evacuateShards(condemned []clustermap.VolumeID) (finished, failed []clustermap.VolumeID) {
 	var mutex sync.Mutex
-	isUnfinished := map[clustermap.VolumeID]bool{}
-	evacuation, err := r.Owner.ScanCondemned(id, condemned, r.scanner.pauseScan, func(entry *metadatarpc.Entry) error {
+	var evacuations []*shardEvacuation
+	packer := &piecePacker{relocator: r}
+	r.scanner.runOnShards("scanning a shard for relocation", func(id clustermap.ShardID) error {
+		evacuation, err := r.scanShard(id, condemned, packer)
+		mutex.Lock()
+		defer mutex.Unlock()
+		evacuations = append(evacuations, evacuation)
+		return err
+	})
+	packer.flushGroups()
+	for _, evacuation := range evacuations {
+		done, unfinished := r.finishEvacuation(evacuation)
+		finished, failed = append(finished, done...), append(failed, unfinished...)
+	}
+	return finished, failed
+}
+
+// shardEvacuation is the relocation of the pieces that one scan of a shard has found.
+type shardEvacuation struct {
+	tasks *taskGroup
+	// scanned is nil unless the scan has succeeded.
+	scanned *metadata.Evacuation
+
+	mutex        sync.Mutex
+	isUnfinished map[clustermap.VolumeID]bool
+}
+
+// startMove runs move, which replaces the pointer to piece, as a task. Its error should end the scan.
+func (e *shardEvacuation) startMove(entry *metadatarpc.Entry, piece object.Piece, spacing time.Duration, move func() error) error {
+	recordResult := func(isGone bool) {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if !isGone {
+			e.isUnfinished[piece.Volume] = true
+		}
+	}
+	err := e.tasks.startTask(getTaskCost(entry), spacing, func() error {
+		err := move()
+		recordResult(isPointerGone(entry, err))
+		return err
+	})
+	recordResult(err == nil)
+	return err
+}
+
+// scanShard starts to move the shard's live pieces out of the sorted volumes condemned, and passes the small ones to packer.
+func (r *relocator) scanShard(id clustermap.ShardID, condemned []clustermap.VolumeID, packer *piecePacker) (*shardEvacuation, error) {
+	evacuation, current := &shardEvacuation{tasks: r.pacer.newGroup(), isUnfinished: map[clustermap.VolumeID]bool{}}, r.Watcher.GetMap()
+	scanned, err := r.Owner.ScanCondemned(id, condemned, r.scanner.pauseScan, func(entry *metadatarpc.Entry) (err error) {
 		for _, piece := range entry.Object.Pieces {
 			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned {
 				continue
 			}
 			// The lost pieces of a volume are tried in every scan, and must not use up the rate of the others.
 			var spacing time.Duration
-			if !isLostVolume(current, piece.Volume) && !r.mayBeCovered(entry) {
+			isCopied := !isLostVolume(current, piece.Volume) && !r.mayBeCovered(entry)
+			if isCopied {
 				spacing = time.Duration(max(piece.Length, minRelocationCostBytes)) * time.Second / time.Duration(r.options.RelocationBytesPerSecond)
 			}
-			err := tasks.startTask(getTaskCost(entry), spacing, func() error {
-				err := r.relocatePiece(entry, piece)
-				if !isPointerGone(entry, err) {
-					mutex.Lock()
-					defer mutex.Unlock()
-					isUnfinished[piece.Volume] = true
-				}
-				return err
-			})
+			if isCopied && piece.Length <= maxPackedPieceBytes {
+				r.pacer.waitForSpacing(spacing)
+				packer.addPiece(packedPiece{evacuation: evacuation, entry: entry, piece: piece})
+				err = evacuation.tasks.getError()
+			} else {
+				err = evacuation.startMove(entry, piece, spacing, func() error { return r.relocatePiece(entry, piece) })
+			}
 			if err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if tasks.waitForTasks(); err != nil {
-		return nil, nil, err
+	if err == nil {
+		evacuation.scanned = &scanned
 	}
-	evacuation.Volumes = slices.DeleteFunc(evacuation.Volumes, func(id clustermap.VolumeID) bool { return isUnfinished[id] })
-	r.Owner.FinishEvacuation(evacuation)
-	return evacuation.Volumes, slices.Sorted(maps.Keys(isUnfinished)), nil
+	return evacuation, err
+}
+
+// finishEvacuation waits for the moves of evacuation, all of which must have been started. A volume
+// for which nothing failed then has no pointer in the shard, and needs no second scan (R22).
+func (r *relocator) finishEvacuation(evacuation *shardEvacuation) (finished, unfinished []clustermap.VolumeID) {
+	if evacuation.tasks.waitForTasks(); evacuation.scanned == nil {
+		return nil, nil
+	}
+	done := *evacuation.scanned
+	done.Volumes = slices.DeleteFunc(done.Volumes, func(id clustermap.VolumeID) bool { return evacuation.isUnfinished[id] })
+	r.Owner.FinishEvacuation(done)
+	return done.Volumes, slices.Sorted(maps.Keys(evacuation.isUnfinished))
 }
 
 // mayBeCovered reports whether a cutoff has passed entry, which a long scan took from an earlier snapshot. Only the
@@ -129,14 +175,27 @@ func (r *relocator) mayBeCovered(entry *metadatarpc.Entry) bool {
 	return entry.Object.WrittenAt < cutoff && entry.UploadID == ""
 }
 
-// relocatePiece copies piece and replaces the pointer. A copy whose pointer is not committed is garbage for a later round (R17).
-func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) error {
+// checkUncovered returns metadata.ErrEntryChanged if the owner confirms that a cutoff has passed entry.
+func (r *relocator) checkUncovered(entry *metadatarpc.Entry) error {
 	if r.mayBeCovered(entry) {
 		if _, err := r.Owner.ReadEntry(entry.Bucket, entry.Key); errors.Is(err, metadata.ErrEntryChanged) {
 			return err
 		}
 	}
+	return nil
+}
+
+// relocatePiece copies piece and replaces the pointer. A copy whose pointer is not committed is garbage for a later round (R17).
+func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) error {
+	if err := r.checkUncovered(entry); err != nil {
+		return err
+	}
 	replacement, err := r.copyPieces(r.Data, entry, []object.Piece{piece}, piece.Length)
+	return r.commitCopy(entry, piece, replacement, err)
+}
+
+// commitCopy replaces piece by replacement, unless err, the error of its copy, is set.
+func (r *relocator) commitCopy(entry *metadatarpc.Entry, piece object.Piece, replacement []object.Piece, err error) error {
 	if err == nil {
 		if err = r.Owner.Relocate(entry, piece, replacement); err == nil {
 			r.counters.relocatedBytes.Add(piece.Length)

@@ -54,7 +54,7 @@ func (r *reporter) reportVolumes() {
 	for _, id := range slices.Sorted(maps.Keys(volumes)) {
 		// A row proves nothing by its count, so its volume is reported even if that is 0 (R22).
 		sum := volumes[id]
-		sum.LiveBytes = max(volumes[id].LiveBytes, 1)
+		sum.LiveBytes = max(sum.LiveBytes, 0)
 		report.Volumes = append(report.Volumes, sum)
 	}
 	reply, err := callPlanner(reportUsage, r.Endpoint, r.Watcher, report, r.options.CallTimeout)

@@ -213,8 +213,7 @@ func TestChangedPartLeavesItsVolumeUnproven(t *testing.T) {
 		}
 		shards := newRelocator(owner.collector.shared, newScanner(owner.collector.shared), nil)
 		for _, expectedCount := range []int{0, 1} {
-			finished, _, err := shards.evacuateShard(0, []clustermap.VolumeID{1})
-			require.NoError(t, err)
+			finished, _ := shards.evacuateShards([]clustermap.VolumeID{1})
 			require.Len(t, finished, expectedCount)
 		}
 	})
@@ -231,8 +230,7 @@ func TestScanSkipsObjectsThatExpireWhileItRuns(t *testing.T) {
 				draft.Buckets[0].Retention.Groups = []clustermap.Group{{Cutoff: draft.ClusterTime + 1}}
 			})
 		}
-		finished, _, err := newRelocator(shared, newScanner(shared), nil).evacuateShard(0, []clustermap.VolumeID{id})
-		require.NoError(t, err)
+		finished, _ := newRelocator(shared, newScanner(shared), nil).evacuateShards([]clustermap.VolumeID{id})
 		require.Len(t, finished, 1)
 		require.LessOrEqual(t, shared.counters.relocatedCount.Load(), int64(2))
 	})
@@ -253,8 +251,7 @@ func TestScanRelocatesObjectsThatAreCopiedOntoThemselvesWhileItRuns(t *testing.T
 			}
 			c.changeMap(func(draft *clustermap.Map) { draft.Buckets[0].Retention.Groups = []clustermap.Group{{Cutoff: cutoff}} })
 		}
-		finished, _, err := newRelocator(owner.collector.shared, newScanner(owner.collector.shared), nil).evacuateShard(0, []clustermap.VolumeID{id})
-		require.NoError(t, err)
+		finished, _ := newRelocator(owner.collector.shared, newScanner(owner.collector.shared), nil).evacuateShards([]clustermap.VolumeID{id})
 		require.Len(t, finished, 1)
 		require.NotEmpty(t, owner.entries)
 		for key, entry := range owner.entries {
@@ -266,16 +263,27 @@ func TestScanRelocatesObjectsThatAreCopiedOntoThemselvesWhileItRuns(t *testing.T
 func TestScanEndsOnceItsShardHasMoved(t *testing.T) {
 	options := GetDefaultOptions()
 	options.Interval = time.Hour
-	runFakeCluster(t, options, func(c *fakeCluster) {
-		c.Sleep(time.Second)
-		id, shared, copyCount := c.fillSealedVolume(100), c.owners[0].collector.shared, 0
-		c.owners[0].relocationError, c.beforeOpen = commitlog.ErrFenced, func() { copyCount++ }
-		finished, _, err := newRelocator(shared, newScanner(shared), nil).evacuateShard(0, []clustermap.VolumeID{id})
-		require.ErrorIs(t, err, commitlog.ErrFenced)
-		require.Empty(t, finished)
-		require.LessOrEqual(t, copyCount, floorCost+1)
-		require.Zero(t, shared.counters.failureCount.Load())
-	})
+	// The pieces of a lost volume are copied one by one, and other small ones in groups.
+	for isLost, maxCopyCount := range map[bool]int{true: floorCost + 1, false: maxGroupPieceCount} {
+		runFakeCluster(t, options, func(c *fakeCluster) {
+			c.Sleep(time.Second)
+			for number := range 4 * maxGroupPieceCount {
+				c.owners[0].putEntry(c.uploadBody(fmt.Sprint(number)))
+			}
+			id, shared, copyCount := c.sealOpenVolume(), c.owners[0].collector.shared, 0
+			c.changeMap(func(draft *clustermap.Map) { draft.FindVolume(id).Lost = isLost })
+			c.owners[0].relocationError, c.beforeOpen = commitlog.ErrFenced, func() { copyCount++ }
+			shards := newRelocator(shared, newScanner(shared), nil)
+			packer := &piecePacker{relocator: shards}
+			evacuation, err := shards.scanShard(0, []clustermap.VolumeID{id}, packer)
+			require.ErrorIs(t, err, commitlog.ErrFenced)
+			packer.flushGroups()
+			finished, _ := shards.finishEvacuation(evacuation)
+			require.Empty(t, finished)
+			require.LessOrEqual(t, copyCount, maxCopyCount)
+			require.Zero(t, shared.counters.failureCount.Load())
+		})
+	}
 }
 
 func TestUnreadablePieceDoesNotCauseContinuousScans(t *testing.T) {
