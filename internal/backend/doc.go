@@ -38,8 +38,8 @@
 //
 // # Locks
 //
-// The order is: Server.layoutLock or replicaSet.updateLock, never both; then Log.commitLock; then any one
-// mutex. The first three are semaphores of package sched, and are held during disk writes. A mutex
+// The order is: Server.layoutLock or replicaSet.updateLock, never both; then recordStore.lock; then Log.commitLock; then any one
+// mutex. The first four are semaphores of package sched, and are held during disk writes. A mutex
 // (Log.mutex, group.mutex, writer.mutex) is never held during a wait or a disk call.
 //
 // # What must never block

@@ -38,6 +38,10 @@ func init() {
 		"case !membership.HasCaughtUp:", "case false:"))
 	register("TestFailedWriteEndsTheServerAndLosesNothing", newMutant(2, "a server continues after a failed write", "backend/replication/disk.go",
 		"if err != nil && !errors.Is(err, localstore.ErrClosed) {\n\t\tm.onWriteError", "if false {\n\t\tm.onWriteError"))
+	register("TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved", newMutant(2, "an emptied peer proves that a corrupt key may be absent", "backend/replication/corruption.go",
+		"confirmation.Membership.HasCaughtUp && !confirmation.Membership.IsOld", "true"))
+	register("TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved", newMutant(2, "an excluded peer proves that a corrupt key may be absent", "backend/replication/corruption.go",
+		"r.isCoveredBySurvivor(membership, p)", "true"))
 
 	register("TestSwitchStopsTheSourcesBeforeTheTargetsServe", newMutant(26, "a target serves before its import", admission,
 		"if slot.Phase != backendrpc.PhaseSwitching ||", "if true ||"))

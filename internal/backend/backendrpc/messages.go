@@ -347,6 +347,8 @@ type ProbeRequest struct {
 type ProbeReply struct {
 	BootIDs  BootIDs
 	IsCopied bool
+	// SpaceLevel is the backend.SpaceLevel of the replier's own disk.
+	SpaceLevel uint8
 }
 
 // Status describes one backend server.

@@ -3215,9 +3215,9 @@ func (z Phase) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "BootIDs"
-	o = append(o, 0x82, 0xa7, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
+	o = append(o, 0x83, 0xa7, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.BootIDs {
 		o = msgp.AppendUint64(o, z.BootIDs[za0001])
@@ -3225,6 +3225,9 @@ func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsCopied"
 	o = append(o, 0xa8, 0x49, 0x73, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsCopied)
+	// string "SpaceLevel"
+	o = append(o, 0xaa, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x65, 0x76, 0x65, 0x6c)
+	o = msgp.AppendUint8(o, z.SpaceLevel)
 	return
 }
 
@@ -3270,6 +3273,12 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsCopied")
 				return
 			}
+		case "SpaceLevel":
+			z.SpaceLevel, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SpaceLevel")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3284,7 +3293,7 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProbeReply) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 9 + msgp.BoolSize
+	s = 1 + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 9 + msgp.BoolSize + 11 + msgp.Uint8Size
 	return
 }
 

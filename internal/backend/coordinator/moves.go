@@ -9,15 +9,20 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-var errNotCopied = errors.New("a member of the target set has not copied the group")
+var errNotCopied = errors.New("a member of the target set has not copied the group, or lacks space")
 
 // planMoves returns the successor of latest that advances the moves, or nil if they must wait or none is left.
 // Copies start only while no slot is switching, so that they never delay an import.
 func (c *coordinator) planMoves(latest *backendrpc.Layout) *backendrpc.Layout {
 	targets, planErr := placement.PlanTargets(latest)
 	next := latest.NewSuccessor()
+	gainedCounts := make([]int, len(latest.Servers))
 	var movingSlots []int
 	for index, slot := range latest.Slots {
+		for position, serverIndex := range slot.Replicas {
+			gainedCounts[serverIndex]--
+			gainedCounts[targets[index][position]]++
+		}
 		if slot.Phase != backendrpc.PhaseStable {
 			movingSlots = append(movingSlots, index)
 		}
@@ -26,7 +31,7 @@ func (c *coordinator) planMoves(latest *backendrpc.Layout) *backendrpc.Layout {
 		slot := &next.Slots[movingSlots[index]]
 		if slot.Phase == backendrpc.PhaseCopying && (planErr != nil || slot.Others != targets[movingSlots[index]]) {
 			*slot = backendrpc.Slot{Replicas: slot.Replicas, Epoch: slot.Epoch, PhaseVersion: next.Version}
-		} else if c.isPhaseComplete(movingSlots[index], slot) {
+		} else if c.isPhaseComplete(movingSlots[index], slot, gainedCounts) {
 			advancePhase(slot, next.Version)
 		}
 		return nil
@@ -61,13 +66,14 @@ func advancePhase(slot *backendrpc.Slot, version uint64) {
 
 // isPhaseComplete requires a copy on all three targets, so that the switch survives the failure of one.
 // It requires an import on a quorum, which makes the imported keys as durable as a put (R26).
-func (c *coordinator) isPhaseComplete(slotIndex int, slot *backendrpc.Slot) bool {
+// gainedCounts holds, by server, how many slots the plan adds on balance.
+func (c *coordinator) isPhaseComplete(slotIndex int, slot *backendrpc.Slot, gainedCounts []int) bool {
 	_, target := slot.GetMove()
 	for _, class := range []backend.Class{backend.ClassIndex, backend.ClassLog, backend.ClassControl} {
 		request := &backendrpc.ProbeRequest{Set: target, Group: uint16(placement.GetGroupID(class, slotIndex)), PhaseVersion: slot.PhaseVersion}
 		var err error
 		if slot.Phase == backendrpc.PhaseCopying {
-			err = c.checkAllCopies(request)
+			err = c.checkAllCopies(request, slot.Replicas, gainedCounts)
 		} else {
 			_, err = c.directory.ProbeQuorum(request, callTimeout, func(reply *backendrpc.ProbeReply) bool { return reply.IsCopied })
 		}
@@ -78,14 +84,17 @@ func (c *coordinator) isPhaseComplete(slotIndex int, slot *backendrpc.Slot) bool
 	return true
 }
 
-func (c *coordinator) checkAllCopies(request *backendrpc.ProbeRequest) error {
+// checkAllCopies requires space only where the move takes some. A server that gains no more slots than one step copies may use its reserve.
+func (c *coordinator) checkAllCopies(request *backendrpc.ProbeRequest, source backendrpc.ReplicaSet, gainedCounts []int) error {
 	for _, serverIndex := range request.Set {
 		reply, err := backendrpc.ProbeGroup.Call(c.Endpoint, c.directory.GetPeer(serverIndex), callTimeout, request)
 		if err != nil {
 			c.directory.ReportFailure(serverIndex, err)
 			return err
 		}
-		if !reply.IsCopied {
+		level := backend.SpaceLevel(reply.SpaceLevel)
+		hasSpace := level == backend.SpaceSufficient || source.FindPosition(serverIndex) >= 0 || level == backend.SpaceLow && gainedCounts[serverIndex] <= c.maxMovingSlots
+		if !reply.IsCopied || !hasSpace {
 			return errNotCopied
 		}
 	}

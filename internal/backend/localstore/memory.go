@@ -5,7 +5,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"tenure/internal/backend"
@@ -35,6 +37,8 @@ type MemoryDisk struct {
 // DiskFaults makes a MemoryDisk misbehave under its open Store.
 type DiskFaults struct {
 	FailsReads bool
+	// LacksDescriptors makes a read fail with EMFILE.
+	LacksDescriptors bool
 	// FailsWrites makes a commit fail, after it was applied if AppliesFailedWrites.
 	FailsWrites, AppliesFailedWrites bool
 	// StallsWrites makes a commit wait until it is cleared.
@@ -116,11 +120,14 @@ func (d *MemoryDisk) SetSpaceLevel(level backend.SpaceLevel) {
 }
 
 // CorruptValues inverts one bit in every non-empty value of class.
-func (d *MemoryDisk) CorruptValues(class backend.Class) {
+func (d *MemoryDisk) CorruptValues(class backend.Class) { d.CorruptValuesWithPrefix(class, "") }
+
+// CorruptValuesWithPrefix is CorruptValues for the keys that start with prefix.
+func (d *MemoryDisk) CorruptValuesWithPrefix(class backend.Class, prefix string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for key, value := range d.classes[class] {
-		if len(value) > 0 {
+		if len(value) > 0 && strings.HasPrefix(key, prefix) {
 			d.classes[class][key] = append([]byte{value[0] ^ 1}, value[1:]...)
 		}
 	}
@@ -164,6 +171,9 @@ func (s *memoryStore) Read(class backend.Class, key []byte) (*buffer.Buffer, err
 	}
 	if s.disk.GetFaults().FailsReads {
 		return nil, ErrInjected
+	}
+	if s.disk.GetFaults().LacksDescriptors {
+		return nil, syscall.EMFILE
 	}
 	if !found {
 		return nil, ErrNotFound

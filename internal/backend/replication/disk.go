@@ -10,6 +10,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
@@ -52,7 +53,7 @@ func (m *monitoredStore) ReadUncached(class backend.Class, key []byte) (*buffer.
 }
 
 func (m *monitoredStore) recordReadError(err error) error {
-	if err != nil && !errors.Is(err, localstore.ErrNotFound) && !errors.Is(err, localstore.ErrClosed) && !errors.Is(err, backendrpc.ErrCorrupt) {
+	if err != nil && diskio.ClassifyError(err) != diskio.ClassTransient && !errors.Is(err, localstore.ErrNotFound) && !errors.Is(err, localstore.ErrClosed) && !errors.Is(err, backendrpc.ErrCorrupt) {
 		m.readError.Store(&readError{err: err, time: m.runtime.Now()})
 	}
 	return err

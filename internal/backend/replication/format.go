@@ -66,7 +66,7 @@ func encodeRecord(key string, record msgp.Marshaler) localstore.Mutation {
 }
 
 func (s *Server) storeRecord(key string, record msgp.Marshaler) error {
-	return s.store.Commit(backend.ClassControl, []localstore.Mutation{encodeRecord(key, record)})
+	return s.records.storeRecord(encodeRecord(key, record))
 }
 
 // loadRecord leaves record unchanged if key is absent.
@@ -137,6 +137,7 @@ func (s *Server) loadKeys() error {
 	for class := range backendrpc.ClassCount {
 		err := s.store.ScanKeys(backend.Class(class), func(stored []byte) error {
 			if bytes.HasPrefix(stored, []byte(recordPrefix)) {
+				s.records.loadCopy(string(stored))
 				return nil
 			}
 			entry, err := decodeStoredKey(stored)
@@ -147,7 +148,7 @@ func (s *Server) loadKeys() error {
 			if err != nil {
 				return err
 			}
-			replica.setState(entry.Key, keyState{stamp: entry.Stamp, deleteTime: now})
+			replica.setState(entry.Key, keyState{stamp: entry.Stamp, deleteTime: now, isLoaded: true})
 			return nil
 		})
 		if err != nil {

@@ -27,6 +27,8 @@ type keyState struct {
 	bucket uint8
 	// isCorrupt means that the value failed a read. It changes the digest, so the next merge repairs it.
 	isCorrupt bool
+	// isLoaded means that the state was on the disk when the process started.
+	isLoaded bool
 }
 
 // group is the local replica of one placement group. It indexes every synced
@@ -92,8 +94,8 @@ func (g *group) setState(key string, state keyState) {
 	g.updateTotals(keyHash, state, 1)
 }
 
-// markCorrupt returns false if key no longer has stamp.
-func (g *group) markCorrupt(key string, stamp backendrpc.Stamp) bool {
+// markCorrupt sets or clears the mark. It returns false if key no longer has stamp.
+func (g *group) markCorrupt(key string, stamp backendrpc.Stamp, isCorrupt bool) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	_, state, _ := g.states.Get(key)
@@ -102,7 +104,7 @@ func (g *group) markCorrupt(key string, stamp backendrpc.Stamp) bool {
 	}
 	keyHash := xxh3.HashString(key)
 	g.updateTotals(keyHash, state, -1)
-	state.isCorrupt = true
+	state.isCorrupt = isCorrupt
 	g.updateTotals(keyHash, state, 1)
 	g.states.ReplaceOrInsert(key, state)
 	return true

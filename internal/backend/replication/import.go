@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/placement"
 	"tenure/internal/platform/sched"
@@ -33,9 +32,9 @@ func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.Prob
 		return nil, backendrpc.ErrCatchingUp
 	}
 	if slot.Phase == backendrpc.PhaseCopying {
-		isCopied = isCopied && set.isCaughtUp(set.membership.Load()) && !current.isRefilling() && s.store.GetUsage().Level == backend.SpaceSufficient
+		isCopied = isCopied && set.isCaughtUp(set.membership.Load()) && !current.isRefilling()
 	}
-	return &backendrpc.ProbeReply{BootIDs: set.getBootIDs(bootID), IsCopied: isCopied}, nil
+	return &backendrpc.ProbeReply{BootIDs: set.getBootIDs(bootID), IsCopied: isCopied, SpaceLevel: uint8(s.store.GetUsage().Level)}, nil
 }
 
 // listIncomingGroups returns the groups that are moving to this server, and whose slots are in phase.

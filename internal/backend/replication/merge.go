@@ -92,7 +92,9 @@ func (p *mergeSource) mergeGroup(replica *group) error {
 			keyCount, err := p.fetchValues(replica, missingKeys)
 			switch {
 			case errors.Is(err, backendrpc.ErrCorrupt):
-				deferredErr, keyCount = err, 1
+				if keyCount = 1; !hasSameValue(replica, page.Entries, missingKeys[0]) {
+					deferredErr = err
+				}
 			case errors.Is(err, backendrpc.ErrDiskFull):
 				deferredErr, keyCount = err, len(missingKeys)
 			case err != nil:
@@ -104,6 +106,12 @@ func (p *mergeSource) mergeGroup(replica *group) error {
 			return deferredErr
 		}
 	}
+}
+
+// hasSameValue reports whether replica has the value that peerEntries lists for key. Even if that is corrupt, it never reports the key as absent.
+func hasSameValue(replica *group, peerEntries []backendrpc.Entry, key string) bool {
+	held := replica.getState(key).stamp
+	return held.HasValue() && slices.ContainsFunc(peerEntries, func(entry backendrpc.Entry) bool { return entry.Key == key && entry.Stamp.Checksum == held.Checksum })
 }
 
 // classifyEntries returns the keys for which the peer may have a greater value
@@ -148,10 +156,15 @@ func (p *mergeSource) fetchValues(replica *group, keys []string) (int, error) {
 	for _, record := range reply.Records {
 		byteCount += int64(len(record.Value))
 	}
-	s.counters.fetchedKeyCount.Add(int64(len(reply.Records)))
+	s.countFetchedValues(target, len(reply.Records), byteCount, p.isUrgent)
+	return reply.KeyCount, nil
+}
+
+// countFetchedValues also waits for Options.FetchBytesPerSecond, unless isUrgent.
+func (s *Server) countFetchedValues(target *group, valueCount int, byteCount int64, isUrgent bool) {
+	s.counters.fetchedKeyCount.Add(int64(valueCount))
 	s.counters.fetchedBytes.Add(byteCount)
-	if target.id.GetClass() == backend.ClassIndex && !p.isUrgent {
+	if target.id.GetClass() == backend.ClassIndex && !isUrgent {
 		s.fetchThrottle.WaitForBytes(byteCount)
 	}
-	return reply.KeyCount, nil
 }

@@ -8,6 +8,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/diskio"
 	"tenure/internal/platform/rpc"
 )
 
@@ -54,13 +55,15 @@ func (s *Server) readRecord(replica *group, key string, read readFunction) (back
 			return stamp, value, nil
 		case errors.Is(err, localstore.ErrClosed):
 			return backendrpc.Stamp{}, nil, backendrpc.ErrStopped
+		case diskio.ClassifyError(err) == diskio.ClassTransient:
+			return backendrpc.Stamp{}, nil, fmt.Errorf("%w: server=%s key=%q: %w", rpc.ErrOverloaded, s.self.Name, key, err)
 		case errors.Is(err, localstore.ErrNotFound):
 			// A commit in progress may have removed the value. An empty write waits until it has published the new state.
 			if err := s.applyWrite(write{group: replica}); err != nil {
 				return backendrpc.Stamp{}, nil, err
 			}
 		}
-		if replica.markCorrupt(key, stamp) {
+		if replica.markCorrupt(key, stamp, true) {
 			s.logger.Warn("backend value is unreadable; a peer will repair it", "key", key, "error", err)
 			return backendrpc.Stamp{}, nil, fmt.Errorf("%w: server=%s key=%q: %w", backendrpc.ErrCorrupt, s.self.Name, key, err)
 		}

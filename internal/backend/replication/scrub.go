@@ -9,7 +9,7 @@ import (
 	"tenure/internal/backend/placement"
 )
 
-// scrubber reads every value, and the store's own metadata, from the device once per Options.ScrubPeriod.
+// scrubber reads every value, the server's own records and the store's metadata from the device once per Options.ScrubPeriod.
 // A read marks a damaged value, which the next merge repairs.
 type scrubber struct {
 	server *Server
@@ -34,6 +34,7 @@ func (b *scrubber) takeStep() {
 	if now := s.endpoint.Runtime.Now(); now >= b.metadataTime {
 		b.metadataTime = now + s.options.ScrubPeriod
 		s.store.ScrubMetadata()
+		s.records.scrubRecords()
 	}
 	// A restart forgets which values are corrupt, so the stored position passes them only after their repair.
 	if b.position != b.storedPosition && s.countKeys().corruptValues == 0 {

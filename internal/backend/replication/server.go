@@ -6,7 +6,7 @@
 // needs only the other survivor (R25). A slot moves between replica sets in three layouts (R26).
 //
 // Goroutines: per replica set, one heartbeat loop per peer and one that merges; and one
-// each for the layout, copies, imports, the coordinator, purges, the disk probe and the scrub.
+// each for the layout, copies, imports, the coordinator, purges, the disk probe, corrupt keys and the scrub.
 // Package backend describes the paths of requests, and the locks.
 package replication
 
@@ -46,6 +46,7 @@ type Server struct {
 	topology backend.Topology
 	self     backend.Server
 	store    *monitoredStore
+	records  *recordStore
 	options  Options
 	logger   *slog.Logger
 	// stop ends the Server for a reason that a restart of the process must handle.
@@ -88,6 +89,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	}
 	s.ctx, s.stop = newStopFunction(ctx, dependencies.Exit)
 	s.store = &monitoredStore{Store: dependencies.Store, runtime: runtime, stallTimeout: options.StallTimeout, onWriteError: s.stop}
+	s.records = newRecordStore(s.store, runtime, s.logger)
 	clientOptions := client.GetDefaultOptions()
 	clientOptions.SelfName, clientOptions.OnLayoutChange = s.self.Name, s.layoutWake.Notify
 	clientOptions.OnLossAccepted = s.stop
@@ -111,6 +113,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	runtime.Go(s.runImports)
 	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, s.purgeGroups)
 	sched.RunPeriodically(s.ctx, runtime, options.DiskProbeInterval, s.store.probeDisk)
+	sched.RunPeriodically(s.ctx, runtime, options.DiskProbeInterval, s.resolveCorruptKeys)
 	sched.RunPeriodically(s.ctx, runtime, options.AntiEntropyInterval, newScrubber(s).takeStep)
 	coordinator.Start(s.ctx, coordinator.Dependencies{
 		Endpoint: s.endpoint, Client: backendClient, Self: s.self, Logger: s.logger, IsSettled: s.isSettled,

@@ -22,7 +22,8 @@ func ClassifyError(err error) ErrorClass {
 		return ClassNone
 	}
 	switch number, _ := errors.AsType[syscall.Errno](err); number {
-	case syscall.EINTR, syscall.EAGAIN, syscall.ENOMEM, syscall.ENOBUFS, syscall.EMFILE, syscall.ENFILE:
+	case syscall.EINTR, syscall.EAGAIN, syscall.ENOMEM, syscall.ENOBUFS, syscall.EMFILE, syscall.ENFILE,
+		syscall.ECANCELED: // io_uring cancels an operation for which it cannot start a thread.
 		return ClassTransient
 	case syscall.ENOSPC, syscall.EDQUOT:
 		return ClassOutOfSpace

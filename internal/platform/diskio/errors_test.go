@@ -28,7 +28,7 @@ func (e *failingEngine) startOperation(started *operation) {
 
 func TestOnlyTransientErrorsAreRetried(t *testing.T) {
 	for number, expected := range map[syscall.Errno]ErrorClass{
-		syscall.EAGAIN: ClassNone, syscall.ENOMEM: ClassNone, syscall.EINTR: ClassNone,
+		syscall.EAGAIN: ClassNone, syscall.ENOMEM: ClassNone, syscall.EINTR: ClassNone, syscall.ECANCELED: ClassNone,
 		syscall.ENOSPC: ClassOutOfSpace, syscall.EDQUOT: ClassOutOfSpace, syscall.EIO: ClassFailure, syscall.EROFS: ClassFailure,
 	} {
 		queue := NewThreadQueue(sched.NewSystem())

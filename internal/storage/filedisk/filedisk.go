@@ -173,7 +173,7 @@ func (d *Disk) GetSpace() (capacityBytes, freeBytes int64, err error) {
 	if err := unix.Statfs(d.directory, &info); err != nil {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: d.directory, Err: err}
 	}
-	return int64(info.Blocks) * info.Bsize, int64(info.Bavail) * info.Bsize, nil
+	return int64(info.Blocks) * info.Frsize, int64(info.Bavail) * info.Frsize, nil
 }
 
 // Probe implements storage.Disk. It also fails if the directory is no longer the one that was opened.

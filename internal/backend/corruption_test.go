@@ -1,0 +1,119 @@
+package backend_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/client"
+	"tenure/internal/backend/localstore"
+)
+
+// ownRecordPrefix starts the stored keys that only one server has.
+const ownRecordPrefix = "\xff"
+
+func (c *testCluster) waitForNoCorruptKeys(timeout time.Duration) {
+	c.t.Helper()
+	c.waitForAllServers(timeout, func(status *backendrpc.Status) bool { return status.IsCaughtUp() && status.CorruptKeyCount == 0 })
+}
+
+// The damage hits the records that the process has written, and then those that it has loaded.
+func TestScrubRewritesTheServersOwnRecords(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 4, 1, func(c *testCluster) {
+		c.options.ScrubPeriod = time.Minute
+		putKeys(t, c.client, logPartition, "key")
+		for _, emptiedIndexes := range [][]int{{0}, nil} {
+			c.restartWithEmptyDisks(emptiedIndexes)
+			c.Sleep(2 * c.options.AntiEntropyInterval)
+			for _, node := range c.servers {
+				node.disk.CorruptValuesWithPrefix(backend.ClassControl, ownRecordPrefix)
+			}
+			c.Sleep(c.options.ScrubPeriod + c.options.AntiEntropyInterval)
+			c.restartWithEmptyDisks(nil)
+			c.waitForCatchUp(time.Second)
+			requireValue(t, c.client, logPartition, "key", "key")
+		}
+	})
+}
+
+func TestCorruptValueThatOnlyAnOldDiskHasBlocksNoPeer(t *testing.T) {
+	t.Parallel()
+	for _, hasDeadPeer := range []bool{false, true} {
+		t.Run(fmt.Sprint("dead_peer=", hasDeadPeer), func(t *testing.T) {
+			t.Parallel()
+			runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
+				putKeys(t, c.client, logPartition, "deleted", "kept")
+				c.Sleep(10 * time.Millisecond)
+				oldDisk := c.servers[0].disk.Clone()
+				oldDisk.CorruptValues(backend.ClassLog)
+				require.NoError(t, c.client.Delete(logPartition, "deleted"))
+				c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.KeyCount+status.TombstoneCount == 1 })
+				disks := map[int]*localstore.MemoryDisk{0: oldDisk, 1: c.servers[1].disk, 2: c.servers[2].disk}
+				if hasDeadPeer {
+					c.crashServer(2)
+					c.waitForExclusion(2)
+					delete(disks, 2)
+				}
+				c.exchangeDisks(disks)
+				c.waitForCatchUp(3 * time.Second)
+				keys, err := backend.ListAll(c.client, logPartition, "", "")
+				require.NoError(t, err)
+				require.Equal(t, []string{"kept"}, keys)
+				value, err := backend.GetReferenced(c.client, logPartition, "kept", false)
+				require.NoError(t, err)
+				require.Equal(t, "kept", string(value))
+				c.waitForNoCorruptKeys(2 * c.options.AntiEntropyInterval)
+			})
+		})
+	}
+}
+
+// The only other copy was on the emptied disk, or is on the dead server (R2).
+func TestCorruptValueThatMayBeAcknowledgedIsNeverRemoved(t *testing.T) {
+	t.Parallel()
+	for _, isEmptied := range []bool{false, true} {
+		runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+			c.putWithoutServer(2, "key")
+			c.servers[0].disk.CorruptValues(backend.ClassLog)
+			if isEmptied {
+				c.restartWithEmptyDisks([]int{1})
+			} else {
+				c.restartServer(0, c.servers[0].disk)
+				c.crashServer(1)
+				c.Sleep(time.Second)
+				require.NoError(t, c.callExclude(0, 1))
+				require.NoError(t, c.callExclude(2, 1))
+			}
+			c.Sleep(time.Minute)
+			require.EqualValues(t, 1, c.getStatus(0).CorruptKeyCount)
+			_, _, err := c.client.Get(logPartition, "key", backend.GetOptions{})
+			require.ErrorIs(t, err, client.ErrNoQuorum)
+		})
+	}
+}
+
+func TestReadErrorsThatEndLeaveNoCorruptKey(t *testing.T) {
+	t.Parallel()
+	for _, faults := range []localstore.DiskFaults{{LacksDescriptors: true}, {FailsReads: true}} {
+		runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+			putKeys(t, c.client, logPartition, "key")
+			c.Sleep(10 * time.Millisecond)
+			for _, node := range c.servers {
+				node.disk.SetFaults(faults)
+			}
+			c.requireNoQuorum()
+			for index, node := range c.servers {
+				require.Equal(t, faults.FailsReads, c.getStatus(index).CorruptKeyCount > 0)
+				require.Equal(t, faults.FailsReads, c.getStatus(index).DiskError != "")
+				node.disk.SetFaults(localstore.DiskFaults{})
+			}
+			c.waitForNoCorruptKeys(2 * c.options.AntiEntropyInterval)
+			requireValue(t, c.client, logPartition, "key", "key")
+		})
+	}
+}

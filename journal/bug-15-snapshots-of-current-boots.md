@@ -1,0 +1,17 @@
+# Bug 15: two snapshots of the current boots lose acknowledged writes (narrowed, still open)
+
+**Found by** an independent model, testing disk faults.
+
+**How it showed.** Two backend servers acknowledged 20 creates while the third was paused. After a power loss both returned on snapshots from just before. The keys got 404 under a healthy status.
+
+**Cause.** Both disks that held the writes are gone. Only a storage server's map version, recorded about every 10 s, could expose that.
+
+**What changed.** Every node that keeps running now notices exactly (bug 10), a running third server notices within a heartbeat, and the witnesses of bug 13 record the commit counts every second.
+The cluster then answers 503, and the status names the rollback.
+
+**What remains.** If every metadata server restarts too, and the snapshots are from the last 1.5 s before that, or no witness answers, no remaining disk knows of the writes. The original script is such a case, and still shows the bug.
+Closing it needs a third synced write before each acknowledgement, which is a quorum of three and would stop writes whenever a machine is down.
+
+**Tests.** `TestWitnessExposesSnapshotsOfTheCurrentBoots` and `TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots`. `TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused` is marked as expected to fail.
+
+**Cost.** That of bug 13.
