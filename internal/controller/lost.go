@@ -59,6 +59,15 @@ func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.Volum
 	return senders
 }
 
+// isCollected reports whether both replicas of volume are empty after an accepted loss, which has given up its records (R2, R32).
+func (v storageView) isCollected(volume *clustermap.Volume) bool {
+	isEmpty := func(server *serverState) bool {
+		return server.isHealthy() && server.status.MapVersion >= volume.ChangedAt && server.findReplica(volume.ID) != nil && server.findReplica(volume.ID).MayBeCollected
+	}
+	first, second := v.getReplicas(volume)
+	return volume.State != clustermap.VolumeOpen && !volume.Lost && volume.FormerServer == "" && isEmpty(first) && isEmpty(second)
+}
+
 // planLostVolume returns nil unless volume has no complete replica, and every unread server is declared lost (R2).
 // If neither replica is left, the transition gives the volume empty replicas, which answer that its records are lost.
 func (v storageView) planLostVolume(volume *clustermap.Volume, drawRandom func() uint64) transition {

@@ -147,6 +147,12 @@ func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map, drawRandom fu
 			}
 			continue
 		}
+		if len(handovers[volume.ID]) == 0 && p.view.isCollected(volume) {
+			transitions = append(transitions, func(draft *clustermap.Draft) {
+				draft.MarkVolumeLost(*volume, nil, [2]clustermap.StorageServer{first.StorageServer, second.StorageServer})
+			})
+			continue
+		}
 		if markLost := p.view.planLostVolume(volume, drawRandom); markLost != nil {
 			transitions = append(transitions, markLost)
 			continue

@@ -316,13 +316,13 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 
 func isInvalidRequest(err error) bool { return errors.Is(err, controllerrpc.ErrInvalidRequest) }
 
-// deleteGarbage deletes the sealed logs of a published map in which no shard needs any (R7), and old maps.
+// deleteGarbage deletes the sealed logs that no shard of a published map needs (R7), and old maps.
 func (t *term) deleteGarbage() {
 	current, logger := t.getMap(), t.dependencies.Logger
 	var deleted []clustermap.IncarnationID
 	for _, incarnation := range current.SealedLogs {
-		if current.NeedsSealedLogs() {
-			break
+		if current.NeedsSealedLog(incarnation) {
+			continue
 		}
 		if err := commitlog.RetireLog(t.dependencies.Backend, incarnation); err != nil {
 			logger.Warn("cannot delete a sealed log", "incarnation", incarnation, "error", err)

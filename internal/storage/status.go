@@ -36,10 +36,11 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 			continue
 		}
 		isDamaged := v.isDamaged()
-		if allVolumes || v.isOpenInMap() || !v.caughtUp || isDamaged || !v.listed {
+		mayBeCollected := v.id < s.table.clusterMap.LossAcceptedBelow && v.listed && v.caughtUp && len(v.getIntactRecords()) == 0 && !v.entry.Lost
+		if allVolumes || v.isOpenInMap() || !v.caughtUp || isDamaged || !v.listed || mayBeCollected {
 			status.Volumes = append(status.Volumes, storagerpc.VolumeStatus{
 				ID: v.id, UsedBytes: v.usedBytes, Full: v.usedBytes >= v.entry.CapacityBytes,
-				Sealed: v.sealed, CaughtUp: v.caughtUp, Damaged: isDamaged, Unlisted: !v.listed,
+				Sealed: v.sealed, CaughtUp: v.caughtUp, Damaged: isDamaged, Unlisted: !v.listed, MayBeCollected: mayBeCollected,
 				AwaitsFormerServer: v.matchesPartner && v.entry.FormerServer != "" && !v.hasLocalFault,
 				HasLostRecords:     len(v.lost) > 0 && !v.entry.Lost, Unrepairable: v.hasLocalFault && (!v.caughtUp || isDamaged),
 			})

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -39,6 +40,15 @@ func (f *fixture) readMap() *clustermap.Map {
 	return f.WaitForMap(func(*clustermap.Map) bool { return true })
 }
 
+func (f *fixture) listExtentFiles(servers []string, volume clustermap.VolumeID) (paths []string) {
+	for _, name := range servers {
+		found, err := filepath.Glob(filepath.Join(f.FindProcess(name).DataDirectory, "data", "volumes", fmt.Sprintf("%010d", volume), "*.extent"))
+		require.NoError(f.t, err)
+		paths = append(paths, found...)
+	}
+	return paths
+}
+
 // startAcceptingLoss starts the stopped nodes, and gives the first metadata server --accept-loss.
 func (f *fixture) startAcceptingLoss() {
 	f.t.Helper()
@@ -51,7 +61,10 @@ func (f *fixture) startAcceptingLoss() {
 func TestAcceptLossReusesNoIDAndRecoversMovedVolumes(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 4})
-	earlierKeys, servers, restore := f.keys, f.locateCopies(f.keys[0]), f.backUpDisks()
+	moved, err := f.GetAdminClient().Locate("bucket", f.keys[0])
+	require.NoError(t, err)
+	earlierKeys, movedID, servers, restore := f.keys, moved.Version.Pieces[0].Volume, f.locateCopies(f.keys[0]), f.backUpDisks()
+	require.NotEmpty(t, f.listExtentFiles(servers, movedID))
 	f.StartAll()
 	f.NewClient("abandoned")
 	f.createObjects()
@@ -59,11 +72,7 @@ func TestAcceptLossReusesNoIDAndRecoversMovedVolumes(t *testing.T) {
 		f.requireCommand("drain", name, "--wait", clustertest.ReadyTimeout.String())
 	}
 	f.waitUntil("the drained servers have deleted their replicas", func() (bool, any) {
-		var extents []string
-		for _, name := range servers {
-			paths, _ := filepath.Glob(filepath.Join(f.FindProcess(name).DataDirectory, "data", "volumes", "*", "*.extent"))
-			extents = append(extents, paths...)
-		}
+		extents := f.listExtentFiles(servers, movedID)
 		return len(extents) == 0, extents
 	})
 	abandoned := f.readMap()
@@ -122,9 +131,10 @@ func TestGatewayThatRunsAcrossARollbackAnswersNothingAndExits(t *testing.T) {
 	}
 }
 
-func TestRestoreWhoseStorageServersStartFirstLosesNothing(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, localcluster.Options{MetadataServers: 1, Configure: func(settings *config.Config) {
+// startCollectedFixture returns a stopped cluster that has deleted and collected every object of its backup.
+func startCollectedFixture(t *testing.T) (f *fixture, restore func(roles ...config.Role)) {
+	t.Helper()
+	f = startFixture(t, localcluster.Options{MetadataServers: 1, Configure: func(settings *config.Config) {
 		settings.S3.CacheSize, settings.Collection.Interval, settings.Collection.GracePeriod = "0", "200ms", "1s"
 	}})
 	backedUp, restore := f.readMap(), f.backUpDisks()
@@ -132,10 +142,30 @@ func TestRestoreWhoseStorageServersStartFirstLosesNothing(t *testing.T) {
 	for _, key := range f.keys {
 		require.Equal(t, http.StatusNoContent, f.sendRequest(s3client.Request{Method: http.MethodDelete, Key: key}).Status)
 	}
-	f.WaitForMap(func(current *clustermap.Map) bool {
-		return len(current.Volumes) > 0 && current.Volumes[0].ID >= backedUp.NextVolumeID
+	f.waitUntil("the volumes of the backup are deleted", func() (bool, any) {
+		var extents []string
+		for _, volume := range backedUp.Volumes {
+			extents = append(extents, f.listExtentFiles(volume.Servers[:], volume.ID)...)
+		}
+		return len(extents) == 0, extents
 	})
 	f.KillAll()
+	return f, restore
+}
+
+func TestAcceptLossReportsTheObjectsThatWereCollected(t *testing.T) {
+	t.Parallel()
+	f, restore := startCollectedFixture(t)
+	restore(config.RoleBackend)
+	f.startAcceptingLoss()
+	f.requireReportedLoss(f.keys)
+	f.requireCommand("fsck", "--delete-lost", "--yes")
+	f.requireRecreation(f.keys)
+}
+
+func TestRestoreWhoseStorageServersStartFirstLosesNothing(t *testing.T) {
+	t.Parallel()
+	f, restore := startCollectedFixture(t)
 	restore(config.RoleStorage)
 	f.startStopped()
 	for _, process := range f.GetProcesses(config.RoleStorage) {

@@ -72,7 +72,9 @@ func listOwnershipMutants() []mutant {
 			"d.editShard(ShardID(index)).Releasing = true",
 			"*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest}}"),
 		newMutant(9, "a sealed log becomes the source without a checkpoint", "cluster/clustermap/ownership.go", "if inLog {", "if inLog || true {"),
-		newMutant(10, "a sealed log is deleted while it is a source", "controller/term.go", "if current.NeedsSealedLogs() {", "if false {"),
+		newMutant(10, "a sealed log is deleted while it is a source", "controller/term.go", "if current.NeedsSealedLog(incarnation) {", "if false {"),
+		newMutant(7, "a log from which a source inherits is retired", "cluster/clustermap/lookup.go", ") >= sealedAt", ") == sealedAt").
+			setTest("internal/cluster/clustermap", "TestShardThatCannotOpenKeepsOnlyTheLogsUpToItsSource"),
 		newMutant(10, "a checkpoint omits the sealed logs that it inherits from", "metadata/checkpoint.go", "Inherited: inherited}", "Inherited: nil}").
 			setTest("internal/metadata", "TestSuccessorsServeWithoutAFlush"),
 		newMutant(7, "a sealed log is retired before the flush that replaces it", "metadata/owner.go", "if held.needsSealedLogs.Load() {", "if false {").

@@ -14,7 +14,8 @@ func ComputeDelta(previous, next *Map) Delta {
 		CreationID: next.CreationID, Version: next.Version, ClusterTime: next.ClusterTime, Controller: next.Controller,
 		NextVolumeID: next.NextVolumeID, NextBucketID: next.NextBucketID, ShardCount: uint16(len(next.Shards)), StorageFull: next.StorageFull,
 		RequestAgeLimit: next.RequestAgeLimit, MinStamp: next.MinStamp, DayLength: next.DayLength, RevokedAt: next.RevokedAt,
-		SkippedVersionCount: next.Version - previous.Version - 1, TermID: next.getTermID(), BaseTermID: previous.getTermID(), LossAcceptedAt: next.LossAcceptedAt,
+		SkippedVersionCount: next.Version - previous.Version - 1, TermID: next.getTermID(), BaseTermID: previous.getTermID(),
+		LossAcceptedAt: next.LossAcceptedAt, LossAcceptedBelow: next.LossAcceptedBelow,
 	}
 	for index, shard := range next.Shards {
 		if index >= len(previous.Shards) || previous.Shards[index] != shard {
@@ -27,6 +28,7 @@ func ComputeDelta(previous, next *Map) Delta {
 	delta.Buckets, delta.RemovedBuckets = diffSorted(previous.Buckets, next.Buckets, getBucketKey, isDeepEqual)
 	delta.AccessKeys, delta.RemovedAccessKeys = diffSorted(previous.AccessKeys, next.AccessKeys, getAccessKeyKey, isDeepEqual)
 	delta.SealedLogs, delta.RemovedSealedLogs = diffSorted(previous.SealedLogs, next.SealedLogs, getIdentityKey, isEqual)
+	delta.LogSeals, delta.RemovedLogSeals = diffSorted(previous.LogSeals, next.LogSeals, getLogSealKey, isEqual)
 	delta.DrainedNames, delta.RemovedDrainedNames = diffSorted(previous.DrainedNames, next.DrainedNames, getIdentityKey, isEqual)
 	delta.Outcomes, delta.RemovedOutcomes = diffSorted(previous.Outcomes, next.Outcomes, getOutcomeKey, isEqual)
 	delta.Handoffs, delta.RemovedHandoffs = diffSorted(previous.Handoffs, next.Handoffs, getHandoffKey, isDeepEqual)
@@ -55,6 +57,7 @@ func (m *Map) ApplyDeltas(deltas Deltas) (*Map, error) {
 	next.Buckets = patchSorted(m.Buckets, deltas, getBucketKey, func(d *Delta) ([]Bucket, []BucketID) { return d.Buckets, d.RemovedBuckets })
 	next.AccessKeys = patchSorted(m.AccessKeys, deltas, getAccessKeyKey, func(d *Delta) ([]AccessKey, []string) { return d.AccessKeys, d.RemovedAccessKeys })
 	next.SealedLogs = patchSorted(m.SealedLogs, deltas, getIdentityKey, func(d *Delta) ([]IncarnationID, []IncarnationID) { return d.SealedLogs, d.RemovedSealedLogs })
+	next.LogSeals = patchSorted(m.LogSeals, deltas, getLogSealKey, func(d *Delta) ([]LogSeal, []IncarnationID) { return d.LogSeals, d.RemovedLogSeals })
 	next.DrainedNames = patchSorted(m.DrainedNames, deltas, getIdentityKey, func(d *Delta) ([]string, []string) { return d.DrainedNames, d.RemovedDrainedNames })
 	next.Outcomes = patchSorted(m.Outcomes, deltas, getOutcomeKey, func(d *Delta) ([]Outcome, []string) { return d.Outcomes, d.RemovedOutcomes })
 	next.Handoffs = patchSorted(m.Handoffs, deltas, getHandoffKey, func(d *Delta) ([]Handoff, []uint64) { return d.Handoffs, d.RemovedHandoffs })
@@ -75,7 +78,8 @@ func (m *Map) applyScalarsAndShards(base *Map, delta *Delta) error {
 		return fmt.Errorf("delta version=%d has shard_count=%d, and the map has %d", delta.Version, delta.ShardCount, len(m.Shards))
 	}
 	m.SetTerm(delta.TermID, m.Version)
-	m.Version, m.ClusterTime, m.Controller, m.LossAcceptedAt = delta.Version, delta.ClusterTime, delta.Controller, delta.LossAcceptedAt
+	m.Version, m.ClusterTime, m.Controller = delta.Version, delta.ClusterTime, delta.Controller
+	m.LossAcceptedAt, m.LossAcceptedBelow = delta.LossAcceptedAt, delta.LossAcceptedBelow
 	m.NextVolumeID, m.NextBucketID, m.StorageFull = delta.NextVolumeID, delta.NextBucketID, delta.StorageFull
 	m.RequestAgeLimit, m.MinStamp, m.RevokedAt = delta.RequestAgeLimit, delta.MinStamp, delta.RevokedAt
 	for _, change := range delta.Shards {

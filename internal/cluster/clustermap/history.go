@@ -71,7 +71,7 @@ func (d *Draft) AcceptLoss(abandoned []Position) {
 		d.NextVolumeID, d.NextBucketID = max(d.NextVolumeID, position.NextVolumeID), max(d.NextBucketID, position.NextBucketID)
 	}
 	d.Version, d.NextVolumeID, d.NextBucketID = d.Version+lossMargin, d.NextVolumeID+lossMargin, d.NextBucketID+lossMargin
-	d.LossAcceptedAt, d.Controller = d.Version, 0
+	d.LossAcceptedAt, d.LossAcceptedBelow, d.Controller = d.Version, d.NextVolumeID, 0
 	for _, volume := range d.base.Volumes {
 		d.DiscardCopies(volume.ID)
 	}

@@ -90,10 +90,21 @@ func (m *Map) CountShards() map[IncarnationID]int {
 	return counts
 }
 
-// NeedsSealedLogs reports whether any shard has a sealed log as its source, or inherits from one (R10).
-// Only checkpoints list the logs that a shard inherits from, so each log in SealedLogs may be one of them.
-func (m *Map) NeedsSealedLogs() bool {
-	return slices.ContainsFunc(m.Shards, func(shard Shard) bool { return shard.Source.Incarnation != 0 })
+// NeedsSealedLog reports whether any shard may have the sealed log of incarnation as its source, or inherit from it (R10).
+// Only checkpoints list the logs that a shard inherits from, but none of them was sealed after the shard's source.
+func (m *Map) NeedsSealedLog(incarnation IncarnationID) bool {
+	sealedAt := m.getSealVersion(incarnation)
+	return slices.ContainsFunc(m.Shards, func(shard Shard) bool {
+		return shard.Source.Incarnation != 0 && m.getSealVersion(shard.Source.Incarnation) >= sealedAt
+	})
+}
+
+// getSealVersion returns 0 for a log that was sealed in a map of format 3 or earlier.
+func (m *Map) getSealVersion(incarnation IncarnationID) Version {
+	if index, found := searchSorted(m.LogSeals, incarnation, getLogSealKey); found {
+		return m.LogSeals[index].Version
+	}
+	return 0
 }
 
 // IsEligible reports whether the member should own shards and may be the controller.
@@ -102,6 +113,7 @@ func (m *Member) IsEligible() bool { return m.CanOwnShards() && !m.Slow }
 // CanOwnShards reports whether the member takes shards when no member is eligible.
 func (m *Member) CanOwnShards() bool { return !m.Draining && !m.Isolated }
 
+func getLogSealKey(seal LogSeal) IncarnationID        { return seal.Incarnation }
 func getMemberKey(member Member) IncarnationID        { return member.Incarnation }
 func getVolumeKey(volume Volume) VolumeID             { return volume.ID }
 func getStorageServerKey(server StorageServer) string { return server.Name }

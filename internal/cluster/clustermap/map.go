@@ -4,7 +4,7 @@ package clustermap
 import "time"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Volume Outcome Shard Source Term
+//msgp:vartuple Request Volume Outcome Shard Source Term LogSeal
 //msgp:limit arrays:1048576 maps:65536
 
 // Version numbers published maps. Versions increase, and may have gaps.
@@ -91,6 +91,16 @@ type Map struct {
 	Terms []Term `msg:",omitempty"`
 	// LossAcceptedAt is the version of the last map with which an operator gave up another history.
 	LossAcceptedAt Version `msg:",omitempty"`
+	// LossAcceptedBelow is NextVolumeID of that map. The other history may have collected any volume below it.
+	LossAcceptedBelow VolumeID `msg:",omitempty"`
+	// LogSeals dates SealedLogs, apart from those that were sealed in a map of format 3 or earlier. It is sorted by Incarnation.
+	LogSeals []LogSeal
+}
+
+// LogSeal is the version of the map that sealed the log of Incarnation.
+type LogSeal struct {
+	Incarnation IncarnationID
+	Version     Version
 }
 
 // HandoffKind is the cause of a Handoff.
@@ -391,6 +401,9 @@ type Delta struct {
 	RemovedOutcomes       []string        `msg:",omitempty"`
 	Handoffs              []Handoff       `msg:",omitempty"`
 	RemovedHandoffs       []uint64        `msg:",omitempty"`
+	LossAcceptedBelow     VolumeID        `msg:",omitempty"`
+	LogSeals              []LogSeal       `msg:",omitempty"`
+	RemovedLogSeals       []IncarnationID `msg:",omitempty"`
 }
 
 // ShardChange is the new assignment of one shard.

@@ -943,8 +943,8 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(35)
-	var zb0001Mask uint64 /* 35 bits */
+	zb0001Len := uint32(38)
+	var zb0001Mask uint64 /* 38 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -1061,6 +1061,18 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.RemovedHandoffs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
+	}
+	if z.LossAcceptedBelow == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800000000
+	}
+	if z.LogSeals == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
+	}
+	if z.RemovedLogSeals == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1323,6 +1335,31 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedHandoffs)))
 			for za0019 := range z.RemovedHandoffs {
 				o = msgp.AppendUint64(o, z.RemovedHandoffs[za0019])
+			}
+		}
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+			// string "LossAcceptedBelow"
+			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
+			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "LogSeals"
+			o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
+			for za0020 := range z.LogSeals {
+				o, err = z.LogSeals[za0020].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "LogSeals", za0020)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "RemovedLogSeals"
+			o = append(o, 0xaf, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedLogSeals)))
+			for za0021 := range z.RemovedLogSeals {
+				o = msgp.AppendUint64(o, uint64(z.RemovedLogSeals[za0021]))
 			}
 		}
 	}
@@ -1989,6 +2026,66 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "LossAcceptedBelow":
+			{
+				var zb0040 uint32
+				zb0040, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LossAcceptedBelow")
+					return
+				}
+				z.LossAcceptedBelow = VolumeID(zb0040)
+			}
+		case "LogSeals":
+			var zb0041 uint32
+			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LogSeals")
+				return
+			}
+			if zb0041 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.LogSeals) >= int(zb0041) {
+				z.LogSeals = (z.LogSeals)[:zb0041]
+			} else {
+				z.LogSeals = make([]LogSeal, zb0041)
+			}
+			for za0020 := range z.LogSeals {
+				bts, err = z.LogSeals[za0020].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LogSeals", za0020)
+					return
+				}
+			}
+		case "RemovedLogSeals":
+			var zb0042 uint32
+			zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedLogSeals")
+				return
+			}
+			if zb0042 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedLogSeals) >= int(zb0042) {
+				z.RemovedLogSeals = (z.RemovedLogSeals)[:zb0042]
+			} else {
+				z.RemovedLogSeals = make([]IncarnationID, zb0042)
+			}
+			for za0021 := range z.RemovedLogSeals {
+				{
+					var zb0043 uint64
+					zb0043, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedLogSeals", za0021)
+						return
+					}
+					z.RemovedLogSeals[za0021] = IncarnationID(zb0043)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2055,7 +2152,11 @@ func (z *Delta) Msgsize() (s int) {
 	for za0018 := range z.Handoffs {
 		s += z.Handoffs[za0018].Msgsize()
 	}
-	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedHandoffs) * (msgp.Uint64Size))
+	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedHandoffs) * (msgp.Uint64Size)) + 18 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
+	for za0020 := range z.LogSeals {
+		s += z.LogSeals[za0020].Msgsize()
+	}
+	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedLogSeals) * (msgp.Uint64Size))
 	return
 }
 
@@ -2650,11 +2751,72 @@ func (z *LifecycleRule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LogSeal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Incarnation))
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LogSeal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = IncarnationID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LogSeal) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.RevokedAt == 0 {
 		zb0001Len--
@@ -2671,6 +2833,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LossAcceptedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.LossAcceptedBelow == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2822,6 +2988,21 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "LossAcceptedAt"
 			o = append(o, 0xae, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.LossAcceptedAt))
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "LossAcceptedBelow"
+			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
+			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
+		}
+		// string "LogSeals"
+		o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
+		for za0012 := range z.LogSeals {
+			o, err = z.LogSeals[za0012].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "LogSeals", za0012)
+				return
+			}
 		}
 	}
 	return
@@ -3214,6 +3395,39 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.LossAcceptedAt = Version(zb0022)
 			}
+		case "LossAcceptedBelow":
+			{
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LossAcceptedBelow")
+					return
+				}
+				z.LossAcceptedBelow = VolumeID(zb0023)
+			}
+		case "LogSeals":
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LogSeals")
+				return
+			}
+			if zb0024 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.LogSeals) >= int(zb0024) {
+				z.LogSeals = (z.LogSeals)[:zb0024]
+			} else {
+				z.LogSeals = make([]LogSeal, zb0024)
+			}
+			for za0012 := range z.LogSeals {
+				bts, err = z.LogSeals[za0012].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LogSeals", za0012)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3268,7 +3482,10 @@ func (z *Map) Msgsize() (s int) {
 	for za0011 := range z.Terms {
 		s += z.Terms[za0011].Msgsize()
 	}
-	s += 15 + msgp.Uint64Size
+	s += 15 + msgp.Uint64Size + 18 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
+	for za0012 := range z.LogSeals {
+		s += z.LogSeals[za0012].Msgsize()
+	}
 	return
 }
 

@@ -53,6 +53,7 @@ func (d *Draft) SealMember(incarnation IncarnationID, end uint64, checkpoints []
 	}
 	removeSorted(&d.Members, d.base.Members, incarnation, getMemberKey)
 	putSorted(&d.SealedLogs, d.base.SealedLogs, incarnation, getIdentityKey)
+	putSorted(&d.LogSeals, d.base.LogSeals, LogSeal{incarnation, d.Version}, getLogSealKey)
 	for index, shard := range d.Shards {
 		if shard.Owner != incarnation {
 			continue
@@ -71,6 +72,7 @@ func (d *Draft) SealMember(incarnation IncarnationID, end uint64, checkpoints []
 // ForgetSealedLog records that the log of incarnation is deleted.
 func (d *Draft) ForgetSealedLog(incarnation IncarnationID) {
 	removeSorted(&d.SealedLogs, d.base.SealedLogs, incarnation, getIdentityKey)
+	removeSorted(&d.LogSeals, d.base.LogSeals, incarnation, getLogSealKey)
 }
 
 // SelectUnapplied returns the part of report that m does not reflect yet and would accept.

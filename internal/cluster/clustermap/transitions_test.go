@@ -118,7 +118,7 @@ func TestSealChangesASourceOnlyIfTheLogHoldsThatEpoch(t *testing.T) {
 	require.Equal(t, firstLog, second.Shards[1].Source)
 	require.Equal(t, firstLog, second.Shards[2].Source)
 	require.Empty(t, second.Members)
-	require.True(t, second.NeedsSealedLogs())
+	require.True(t, second.NeedsSealedLog(second.SealedLogs[0]))
 }
 
 func TestStaleReportChangesNothing(t *testing.T) {
@@ -274,7 +274,30 @@ func TestSealedLogsAreNeededUntilEveryShardIsFlushed(t *testing.T) {
 	}{{unflushed, true}, {flushed, false}, {unflushed, false}} {
 		current = applyTransition(current, func(draft *clustermap.Draft) { draft.ApplyReport(draft.SelectUnapplied(step.report)) })
 		require.Equal(t, clustermap.SourceOpened, current.Shards[0].Source.Kind)
-		require.Equal(t, step.isNeeded, current.NeedsSealedLogs())
+		require.Equal(t, step.isNeeded, current.NeedsSealedLog(failed))
 		require.Empty(t, current.SelectUnapplied(step.report).Opened)
+	}
+}
+
+// Shard 0 is opened from the first two logs without a flush, and never again. Shard 1 is flushed by each of its owners.
+func TestShardThatCannotOpenKeepsOnlyTheLogsUpToItsSource(t *testing.T) {
+	current := newSettledMap(t, 2, 1)
+	var sealed []clustermap.IncarnationID
+	for index := range 6 {
+		failed, successor := current.Members[0].Incarnation, clustermap.IncarnationID(1000-index)
+		sealed, current = append(sealed, failed), applyTransition(current, func(draft *clustermap.Draft) {
+			draft.SealMember(failed, 10, nil)
+			draft.AddMember(clustermap.Node{Name: "successor"}, successor)
+			draft.AssignShards([]clustermap.IncarnationID{successor})
+		})
+		require.True(t, current.NeedsSealedLog(failed))
+		report := buildReport(current, successor)
+		if report.Unflushed = []clustermap.ShardID{0}; index > 0 {
+			report.Opened = report.Opened[1:]
+		}
+		current = applyTransition(current, func(draft *clustermap.Draft) { draft.ApplyReport(report) })
+		for sealIndex, incarnation := range sealed {
+			require.Equal(t, sealIndex < 2, current.NeedsSealedLog(incarnation), "log %d after %d seals", sealIndex, len(sealed))
+		}
 	}
 }

@@ -159,6 +159,8 @@ type VolumeStatus struct {
 	HasLostRecords bool
 	// Unrepairable is set if the server's own disk keeps the replica incomplete: it has no space, cannot list the files, or does not retain a record.
 	Unrepairable bool
+	// MayBeCollected is set for a replica without any intact record, which a history which was given up may have deleted (R32), until the map marks the volume as lost.
+	MayBeCollected bool
 }
 
 // SealRequest names a volume that the map of MapVersion lists.
