@@ -17,6 +17,9 @@ has arrived since the last such poll. A connection inherits its listener's bound
 | Close all connections when the cluster time jumps | Misses a loop that is blocked while the watcher runs, and a full backlog |
 | Use the time of the connection's previous request | Refuses the first write on a connection that was idle for long |
 
+The first version trusted a socket only from its second event. A listener has no event before its first client, so in a cluster older than `request_age_limit` the first write of each started gateway got 503.
+A model that tested the fix found that. The bound now holds from the first complete poll after a socket's registration, which `TestFirstConnectionOfAListenerIsNotOld` checks.
+
 **Test.** `TestInputThatWaitsThroughAPauseKeepsItsArrivalTime` covers open, pipelined and backlogged connections, and more events than one poll returns. `TestAgeCountsFromTheArrivalOfARequest` covers every kind of write, and
 `TestAgeOfABucketOperationCountsFromItsArrival` the controller. `TestWriteThatWaitedInAPausedGatewayIsTooOld` pauses a real gateway for 130 s.
 

@@ -13,6 +13,10 @@
 Each test failed before its fix. The fault suite had worked around the third with `--wait 0`, and now runs the plain command.
 The fault suite's own verifier does not use the shorter timeout, so a running gateway that hangs still fails it.
 
+**The status named the wrong bottleneck.** A gateway blamed a refusal on the role at which most of a gate's writes waited at that instant. Refusals follow a batch of completions, so the instant is not typical:
+in the simulator, 20 of 5,395 refusals blamed storage for a slow backend, and 25 of 4,983 the reverse. One suffices for the status to name a role. The gateway now compares the mean time of storing with the gate's mean latency,
+and `TestRefusalsNameTheRoleThatIsTheLimit` requires that none is wrong. That costs two readings of the clock for each small write. It was not repeated on real processes.
+
 **Not repeated.** On 779 machines, `tenure status` timed out for every node when it ran on two cores. It has since probed at most 128 nodes at a time, and that size has not been run again.
 
 **Cost.** None.

@@ -102,7 +102,7 @@ func (g *Gateway) beginWrite(input *object.Write, operation metadatarpc.Operatio
 func (g *Gateway) admitWrite(write *pendingWrite, isAdmitted bool, bodyBytes int64) error {
 	write.request.Permit, write.permit = &write.permit, flow.Permit{
 		Destination: (*writeDestination)(g.entrance.findShard(write.request.Bucket, write.name.Key)),
-		Tenant:      flow.Tenant{AccessKey: write.AccessKeyID, Bucket: write.name.Bucket}, Cost: computeBodyCost(bodyBytes),
+		Tenant:      flow.Tenant{AccessKey: write.AccessKeyID, Bucket: write.name.Bucket}, Cost: computeBodyCost(bodyBytes) + len(write.deletedBuckets),
 	}
 	if write.isRefused() { // Otherwise a sender could take a share for each name that it invents.
 		write.permit.Tenant.Bucket = ""

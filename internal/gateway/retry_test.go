@@ -73,13 +73,16 @@ func TestFormat1OutcomesAreReplayed(t *testing.T) {
 func TestRetryOfFormat1CreateUploadKeepsItsCondition(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.sendFormat1Request("create-upload", metadatarpc.Write{Operation: metadatarpc.OperationCreateUpload, Details: &metadatarpc.WriteDetails{UploadID: "upload"}})
-		uploadID, err := f.CreateUpload(newWrite("key", "id", ifAbsent), object.Attributes{})
-		require.NoError(t, err)
-		require.Equal(t, "upload", uploadID)
+		const uploadID = "upload"
+		for range 2 {
+			answeredID, err := f.CreateUpload(newWrite("key", "id", ifAbsent), object.Attributes{})
+			require.NoError(t, err)
+			require.Equal(t, uploadID+".Cio", answeredID)
+		}
 		require.ErrorIs(t, getError(f.CreateUpload(newWrite("key", "id", unconditional), object.Attributes{})), object.ErrRequestMismatch)
 		parts := []object.CompletedPart{{Number: 1, ETag: f.requireResult(f.UploadPart(newPart("key", "A", "", uploadID, 1))).ETag.String()}}
 		f.requirePut(newPut("key", "winner", "", ifAbsent))
-		_, err = f.CompleteUpload(&object.CompleteInput{Write: *newWrite("key", "", unconditional), UploadID: uploadID, Parts: parts})
+		_, err := f.CompleteUpload(&object.CompleteInput{Write: *newWrite("key", "", unconditional), UploadID: uploadID, Parts: parts})
 		require.ErrorIs(t, err, object.ErrPreconditionFailed)
 	})
 }

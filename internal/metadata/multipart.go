@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"slices"
 
@@ -36,6 +37,9 @@ func (w *clientWrite) replayCreateUpload(recorded metadatarpc.Outcome) (metadata
 	default:
 		upload.Conditions = w.Conditions
 		w.stageValue(index.KindSet, getUploadKey(upload.Bucket, upload.Key, upload.UploadID), upload)
+		// Format 1 answered with the conditions in a suffix of the ID, which gateways still accept.
+		recorded.UploadID += "." + base64.RawURLEncoding.EncodeToString([]byte(w.Conditions.IfMatch+"\n"+w.Conditions.IfNoneMatch))
+		w.recordOutcome(recorded)
 	}
 	return recorded, nil
 }

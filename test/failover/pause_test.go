@@ -71,4 +71,10 @@ func TestWriteThatWaitedInAPausedGatewayIsTooOld(t *testing.T) {
 		sendPut(connection)
 		require.Equal(t, http.StatusOK, readStatus(connection), "a new request is not too old")
 	}
+
+	require.NoError(t, gateway.Terminate(clustertest.ReadyTimeout))
+	cluster.Restart(gateway)
+	first := dialGateway()
+	sendPut(first)
+	require.Equal(t, http.StatusOK, readStatus(first), "the first request of a ready gateway is not too old")
 }

@@ -7,7 +7,7 @@ func init() {
 			setTest(gatewayPackage, "TestAgeCountsFromTheArrivalOfARequest"),
 		newMutant(16, "a bucket operation's age counts from when it is sent", "controller/client/client.go", "caller.GetStamp(current)", "current.ClusterTime").
 			setTest("internal/controller", "TestAgeOfABucketOperationCountsFromItsArrival"),
-		newMutant(16, "the wait in the accept backlog does not count", "platform/eventloop/arrival.go", "c.arrival.hasHadEvent && ", "").setTest(eventLoopPackage, pauseTest),
+		newMutant(16, "the wait in the accept backlog does not count", "platform/eventloop/arrival.go", "c.loop.completePollCount > c.arrival.watchedAtCount && ", "").setTest(eventLoopPackage, pauseTest),
 		newMutant(16, "a full poll counts as complete", "platform/eventloop/loop.go", "len(events) < maxEventsPerPoll", "true").setTest(eventLoopPackage, pauseTest),
 		newMutant(16, "a deleted bucket's ID ends before its outcomes", "cluster/clustermap/buckethistory.go", "return m.RequestAgeLimit", "return 0").
 			setTest(gatewayPackage, slowPutTest),

@@ -113,6 +113,7 @@ func (c *Client) applyChange(caller object.Caller, change controllerrpc.Change) 
 	}
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %q", caller.AccessKeyID, change.Name, change.Kind, caller.IdempotencyKey))
 	change.Request = clustermap.Request{ID: string(id[:requestIDBytes]), Fingerprint: xxh3.Hash(parameters)}
+	c.adoptEarlierFingerprint(&change)
 	if caller.Denial != nil {
 		return c.replayChange(&change, caller.Denial)
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/object"
 )
@@ -35,4 +37,25 @@ func (c *Client) replayChange(change *controllerrpc.Change, denial error) error 
 		return denial
 	}
 	return controllerrpc.FindRefusal(outcome.ErrorCode)
+}
+
+// adoptEarlierFingerprint gives change the fingerprint of its outcome, if format 1 or 2 has recorded that
+// for the same lifecycle rules. They did not store how a rule was written, so their fingerprints omit it.
+func (c *Client) adoptEarlierFingerprint(change *controllerrpc.Change) {
+	current := c.watcher.GetMap()
+	if len(change.LifecycleRules) == 0 || current == nil {
+		return
+	}
+	outcome := current.FindOutcome(change.Request.ID)
+	if outcome == nil {
+		return
+	}
+	earlier := controllerrpc.Change{Kind: change.Kind, Name: change.Name}
+	for _, rule := range change.LifecycleRules {
+		rule.HasLegacyPrefix, rule.HasEmptyFilter, rule.HasDeleteMarkerSetting = false, false, false
+		earlier.LifecycleRules = append(earlier.LifecycleRules, rule)
+	}
+	if parameters, err := earlier.MarshalMsg(nil); err == nil && xxh3.Hash(parameters) == outcome.Request.Fingerprint {
+		change.Request = outcome.Request
+	}
 }

@@ -5,8 +5,8 @@ package eventloop
 type arrivalState struct {
 	// unreadSince holds for the input that is still in the kernel, and readSince for that of the latest read.
 	unreadSince, readSince int64
-	// hasHadEvent is set once the current loop has reported the connection. Input before that may be older than the loop's polls.
-	hasHadEvent bool
+	// watchedAtCount is the loop's completePollCount when it began to watch the socket. Those polls say nothing about it.
+	watchedAtCount uint64
 }
 
 // SetLogicalTime sets the counter that GetArrivalTime reports. It is initially 0. Any goroutine may call it.
@@ -28,8 +28,7 @@ func (c *Connection) GetArrivalTime() int64 { return c.arrival.readSince }
 // recordEvent precedes the handling of each event. If the socket was empty, whatever it now holds has
 // arrived after the loop's latest complete poll began, or that poll would have reported it.
 func (c *Connection) recordEvent() {
-	if c.arrival.hasHadEvent && !c.reading.isReady {
+	if c.loop.completePollCount > c.arrival.watchedAtCount && !c.reading.isReady {
 		c.arrival.unreadSince = c.loop.polledTime
 	}
-	c.arrival.hasHadEvent = true
 }

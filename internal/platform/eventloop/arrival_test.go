@@ -121,3 +121,14 @@ func TestInputThatWaitsThroughAPauseKeepsItsArrivalTime(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstConnectionOfAListenerIsNotOld(t *testing.T) {
+	s := startArrivalServer(t, 1)
+	s.advanceTime(1)
+	s.advanceTime(2) // A poll at this time follows the listener's start.
+	resumed := make(chan struct{})
+	s.runOnLoops(func(*Loop) { <-resumed })
+	s.sendBytes(s.dialClient(), 1)
+	close(resumed)
+	require.EqualValues(t, 2, <-s.arrivalTimes)
+}

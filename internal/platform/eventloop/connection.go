@@ -126,7 +126,7 @@ func (c *Connection) closeDescriptor() {
 func (c *Connection) SetUrgent() { c.loop.current.Load().wakePriority.Store(uint32(priorityUrgent)) }
 
 func (c *Connection) watchEvents() (isSuccessful bool) {
-	c.isWatched, c.arrival.hasHadEvent = true, false
+	c.isWatched, c.arrival.watchedAtCount = true, c.loop.completePollCount
 	return c.loop.addWatcher(c.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP, c) == nil
 }
 

@@ -47,8 +47,9 @@ type Loop struct {
 	// serveClient is the function of every client's task.
 	serveClient func()
 	turnStart   time.Duration
-	// polledTime is the pool's logical time before the latest poll that returned all ready events.
-	polledTime int64
+	// polledTime is the pool's logical time before the latest poll that returned all ready events. completePollCount counts such polls.
+	polledTime        int64
+	completePollCount uint64
 }
 
 // GetIndex returns the position of the loop in its Pool.
@@ -199,7 +200,7 @@ func (l *Loop) pollEvents() bool {
 		}
 	}
 	if events != nil && len(events) < maxEventsPerPoll {
-		l.polledTime = logicalTime
+		l.polledTime, l.completePollCount = logicalTime, l.completePollCount+1
 	}
 	for len(l.timers) > 0 && l.timers[0].wakeTime <= l.turnStart {
 		if expired := heap.Pop(&l.timers).(*task); expired.client != nil && expired == expired.client.idleTimer {

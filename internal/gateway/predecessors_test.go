@@ -1,0 +1,64 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/knownissue"
+	"tenure/internal/simulation/simulator"
+)
+
+const predecessorCount = 200
+
+func (f *fixture) recreateBucketOften() {
+	for index := range predecessorCount {
+		f.removeBucket(fmt.Sprint("deletion-", index))
+		f.addBucket()
+	}
+}
+
+func TestWriteToARecreatedBucketMakesFewCalls(t *testing.T) {
+	var violation error
+	runFixture(t, func(f *fixture) {
+		f.recreateBucketOften()
+		callCount := 0
+		f.SetRequestObserver(func(message simulator.Message) {
+			if message.Source == f.process {
+				callCount++
+			}
+		})
+		f.requirePut(newPut("key", "A", "id", unconditional))
+		if callCount >= predecessorCount {
+			violation = fmt.Errorf("one write made %d calls after %d deletions of its bucket", callCount, predecessorCount)
+		}
+	})
+	knownissue.Check(t, 115, violation)
+}
+
+func TestQueriesOfPredecessorsCountTowardTheSendersShare(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.recreateBucketOften()
+		f.editDraft(func(draft *clustermap.Draft) { draft.CreateBucket("other", 0) })
+		for _, server := range f.servers {
+			f.DegradeLinks(simulator.Degradation{Destination: server.process.GetName(), MessageCost: 200 * time.Microsecond})
+		}
+		const duration = 5 * time.Second
+		endTime, counts := f.Now()+duration, map[string]int{}
+		f.sendConcurrently(400, func(index int) error {
+			for sequence := 0; f.Now() < endTime; sequence++ {
+				put := newPut(fmt.Sprint(index, "-", sequence), "A", "id", unconditional)
+				put.Bucket = []string{bucketName, "other"}[index%2]
+				if put.AccessKeyID = put.Bucket; getError(f.PutObject(put)) == nil {
+					counts[put.Bucket]++
+				}
+				f.Sleep(time.Millisecond)
+			}
+			return nil
+		})
+		require.Greater(t, counts["other"], counts[bucketName]*predecessorCount/8, "%v", counts)
+	})
+}

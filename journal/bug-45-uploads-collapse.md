@@ -1,0 +1,26 @@
+# Bug 45: a few large uploads through several gateways stopped all writes
+
+**Found by** an independent model, testing under load. The journal already admitted that the gate of uploads limited nothing.
+
+**How it showed.** With three storage servers at 100 Mbit/s, 32 uploads of 8 MiB through four gateways all failed, and 1,049 of 1,175 appends were repeats. One client on a link of 10 Mbit/s never stored 8 MiB.
+256 uploads through one gateway were all admitted, none finished in 20 s, and they went on after their clients had left.
+
+**Cause.** An upload's permit ended at its next read of the client, so the gate saw no latency, and each gateway kept 16 MiB in flight at any bandwidth. A chunk was repeated after 400 ms without an acknowledgement and timed out after 3 s, whatever chunks usually took.
+
+**Fix.** Each chunk holds a permit from its send to its acknowledgement, so the gate sizes the bytes in flight. Both limits follow the mean latency of chunks.
+The first chunk is the upload's admission: it queues in order with the chunks of the admitted uploads, and is refused after 3 s. An upload whose chunk has waited 2 s ends if its client has hung up.
+
+Admitting uploads like small requests, behind all admitted work and for 1.5 s, was rejected without a run: a few uploads fill the window, so the ten parallel parts of one ordinary client would be refused.
+
+| Run, once each on a shared machine | Before | After |
+|---|---|---|
+| 16 clients, 4 gateways, capacity 18.8 MB/s | 48 of 62 fail, 2.2 MB/s | None of 86 fails, 15.9 MB/s |
+| 32 clients | All fail | None of 97 fails, 16.6 MB/s |
+| 48 clients, 12 gateways, capacity 56 MB/s | 145 of 178 fail, 5.2 MB/s | None of 281 fails, 52.7 MB/s |
+| One client at 10 Mbit/s | All fail | None of 6 fails |
+| 256 clients of 4 MiB, with a timeout of 20 s | All time out | 210 succeed, and the other attempts are refused after 3 s. Another key's uploads take 0.5 s |
+
+**Test.** `TestSlowStorageGetsEachChunkAboutOnce` and `TestUploadsBeyondTheBandwidthAreRefusedAndTheOthersFinish`.
+
+**Cost.** Large uploads can now be refused, and later than small requests. A new gateway starts with one chunk in flight, and doubles that in each round trip.
+About 6% of the appends were still repeats. Where chunks are slow, failover from a stalled disk takes four times their latency. `scripts/bench-overload` was not run, because the machine was overloaded.
