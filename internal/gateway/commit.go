@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -218,8 +219,10 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration
 	query := metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Format3Fingerprint: write.Format3Fingerprint, Details: write.Details}
 	query.Object.Creator = write.Object.Creator
 	runtime, replies := g.endpoint.Runtime, make([]*metadatarpc.Reply, len(write.deletedBuckets))
+	// The write's permit is that of another owner, whose gate it must not fill. The queries run in parallel, so only one may touch it.
+	suspendPermit := sync.OnceFunc(write.request.Permit.Suspend)
 	err := sched.RunParallel(runtime, len(replies), outcomeQueryConcurrency, func(index int) (err error) {
-		request := &metadatarpc.Request{Bucket: write.deletedBuckets[index], Key: write.name.Key, Write: &query}
+		request := &metadatarpc.Request{Bucket: write.deletedBuckets[index], Key: write.name.Key, Write: &query, HandleHold: suspendPermit}
 		replies[index], err = g.router.Call(g.watcher.GetMap().GetShardID(request.Bucket, request.Key), request, deadline)
 		return err
 	})

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"tenure/internal/metadata/metadatarpc"
@@ -35,6 +36,9 @@ func (g *Gateway) UploadPart(input *object.PartInput) (object.WriteResult, error
 		return object.WriteResult{}, err
 	}
 	defer write.permit.Release()
+	if err := g.applyUploadAlgorithm(write, input); err != nil {
+		return object.WriteResult{}, err
+	}
 	if err := g.storeBody(write, input.Body, input.Size); err != nil {
 		return object.WriteResult{}, err
 	}
@@ -42,6 +46,21 @@ func (g *Gateway) UploadPart(input *object.PartInput) (object.WriteResult, error
 	write.setFingerprint(computeBodyFingerprint(&input.Write, nil, write.Object.ETag, input.PartName), binary.AppendUvarint(nil, input.Body.GetFingerprint()))
 	outcome, err := g.commitWrite(write)
 	return outcome.Result, err
+}
+
+// applyUploadAlgorithm asks the owner under the permit of write, so a part that the flow control refuses costs the owner nothing.
+func (g *Gateway) applyUploadAlgorithm(write *pendingWrite, input *object.PartInput) error {
+	if input.RequireChecksum == nil || write.isRefused() {
+		return nil
+	}
+	upload, _, _, err := g.ListParts(object.LookupInput{Name: input.Name, Client: input.Client}, input.UploadID, 0, 0)
+	switch {
+	case errors.Is(err, object.ErrNoSuchUpload) || errors.Is(err, object.ErrNoSuchBucket):
+		return nil // Only the owner may refuse the part for that, since it may hold the request's outcome (R15).
+	case err != nil:
+		return err
+	}
+	return input.RequireChecksum(upload.Attributes.Checksum.Algorithm)
 }
 
 // CompleteUpload joins the listed parts into an object, if the conditions hold at that moment.

@@ -27,18 +27,18 @@ func (g *Gateway) recycleLookup(lookup *pendingLookup) {
 
 // HeadObject is LookUpObject as a step of a request that is already admitted.
 func (g *Gateway) HeadObject(name object.Name) (*object.Object, error) {
-	return g.lookUpVersion(object.LookupInput{Name: name}, false)
+	return g.lookUpVersion(object.LookupInput{Name: name}, false, nil)
 }
 
 // LookUpObject returns the current version of a key, as confirmed by its owner (P3).
 func (g *Gateway) LookUpObject(input object.LookupInput) (*object.Object, error) {
-	return g.lookUpVersion(input, true)
+	return g.lookUpVersion(input, true, nil)
 }
 
-func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool) (*object.Object, error) {
+func (g *Gateway) lookUpVersion(input object.LookupInput, needsAdmission bool, handleHold func()) (*object.Object, error) {
 	lookup := g.pendingLookups.Get().(*pendingLookup)
 	defer g.recycleLookup(lookup)
-	lookup.IncludeWriter = input.IncludeWriter
+	lookup.IncludeWriter, lookup.request.HandleHold = input.IncludeWriter, handleHold
 	name, request := input.Name, &lookup.request
 	request.Lookup, request.Client, request.Authorization = &lookup.Lookup, input.Client, input.Authorization
 	if request.ReplyStorage = &lookup.reply; !input.IncludeWriter {

@@ -144,6 +144,8 @@ type PartInput struct {
 	Body Body
 	// Size is the declared length of Body.
 	Size int64
+	// RequireChecksum, if set, is given the upload's algorithm before Body is read. Its error refuses the part.
+	RequireChecksum func(algorithm string) error
 }
 
 // PartCopyInput writes a part from the current version of Source.

@@ -17,6 +17,9 @@ const (
 	// minIdleTime is the least time for which a connection is idle before it is closed. A busy
 	// client would send its next request meanwhile, so it gets "Connection: close" instead.
 	minIdleTime = time.Second
+	// minSilentTime replaces it for a connection that has never sent a byte. silentShareDivisor is the ratio of MaxConnections to many of those.
+	minSilentTime      = 250 * time.Millisecond
+	silentShareDivisor = 4
 	// evictionDivisor is the ratio of MaxConnections to the idle connections that are closed at a time to make room.
 	evictionDivisor = 64
 
@@ -86,7 +89,7 @@ func (s *Server) acceptConnections(listener *eventloop.Listener) {
 			continue
 		}
 		for s.connectionCount.Load() >= int64(s.options.MaxConnections) {
-			if now := s.loops.Now(); now >= nextEvictionTime && s.loops.CloseIdleClients(minIdleTime, 1+s.options.MaxConnections/evictionDivisor) == 0 {
+			if now := s.loops.Now(); now >= nextEvictionTime && s.evictConnections() == 0 {
 				nextEvictionTime = now + pollInterval
 			}
 			if s.connectionCount.Load() < int64(s.options.MaxConnections+s.options.SpareConnections) || s.isStopping.Load() {
@@ -96,6 +99,16 @@ func (s *Server) acceptConnections(listener *eventloop.Listener) {
 		}
 		socket.Serve(s.newConnection(socket))
 	}
+}
+
+// evictConnections closes idle connections to make room, and returns their count. Those that have never
+// sent a byte go first. While they are many, no other is closed, so that they cannot displace working clients.
+func (s *Server) evictConnections() (closedCount int) {
+	maxCount := 1 + s.options.MaxConnections/evictionDivisor
+	if closedCount = s.loops.CloseSilentClients(minSilentTime, maxCount); closedCount > 0 || s.loops.CountSilentClients() > s.options.MaxConnections/silentShareDivisor {
+		return closedCount
+	}
+	return s.loops.CloseIdleClients(minIdleTime, maxCount)
 }
 
 // Drain makes every later response close its connection, so that clients move to other gateways. New connections are still served.

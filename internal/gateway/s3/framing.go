@@ -154,6 +154,9 @@ func findControlCharacter(text []byte) int {
 	return index
 }
 
+// maxChunkedReadBytes keeps one read well within StallTimeout at minBytesPerSecond. The decoder may return only once it has filled its destination.
+const maxChunkedReadBytes = 32 << 10
+
 // framedBody reads one request's body, and nothing that follows it.
 type framedBody struct {
 	input *connectionInput
@@ -180,7 +183,7 @@ func (b *framedBody) Read(data []byte) (count int, err error) {
 	switch {
 	case b.err != nil:
 	case b.chunks != nil:
-		if count, b.err = b.chunks.Read(data); errors.Is(b.err, io.EOF) {
+		if count, b.err = b.chunks.Read(data[:min(len(data), maxChunkedReadBytes)]); errors.Is(b.err, io.EOF) {
 			b.err = skipTrailers(b.input.acquireReader())
 		}
 	default:

@@ -6,7 +6,6 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/xml"
-	"errors"
 	"net/url"
 	"slices"
 	"strings"
@@ -127,15 +126,8 @@ func (h uploadHandler) uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	// Only the owner may refuse a part for an absent upload or bucket, since it may hold the request's outcome (R15).
-	var algorithm string
-	if upload, _, _, err := h.store.ListParts(object.LookupInput{Name: r.name}, part.UploadID, 0, 0); err == nil {
-		algorithm = upload.Attributes.Checksum.Algorithm
-	} else if !errors.Is(err, object.ErrNoSuchUpload) && !errors.Is(err, object.ErrNoSuchBucket) {
-		return err
-	}
-	_, err = storeBody(r, algorithm, func(body object.Body, size int64) (object.WriteResult, error) {
-		return h.store.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: size})
+	_, err = storeBody(r, "", func(body object.Body, size int64) (object.WriteResult, error) {
+		return h.store.UploadPart(&object.PartInput{Write: r.getWrite(), PartName: part, Body: body, Size: size, RequireChecksum: r.payload.requireChecksum})
 	})
 	return err
 }

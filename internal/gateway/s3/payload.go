@@ -163,6 +163,18 @@ func (p *payload) selectChecksum(m *message) (err error) {
 	return nil
 }
 
+// requireChecksum makes p compute the checksum of algorithm, unless that is empty. It must precede the first Read.
+func (p *payload) requireChecksum(algorithm string) error {
+	switch {
+	case algorithm == "":
+	case p.checksumKind == nil:
+		p.startChecksum(findChecksumKind(algorithm))
+	case p.checksumKind.algorithm != algorithm:
+		return newRequestError("The request has a %s checksum, but its x-amz-checksum-algorithm, or that of its upload, is %s.", p.checksumKind.algorithm, algorithm)
+	}
+	return nil
+}
+
 // startChecksum makes p compute a checksum of its content. It must precede the first Read.
 func (p *payload) startChecksum(kind *checksumKind) {
 	p.checksumKind = kind

@@ -34,3 +34,9 @@ func (t *transferTimer) endTransfer(byteCount int) {
 	credit := time.Duration(byteCount) * time.Second / minBytesPerSecond
 	t.lag = max(0, t.lag+time.Since(t.beganAt)-credit)
 }
+
+// ExtendDeadline implements eventloop.WriteTimer.
+func (t *transferTimer) ExtendDeadline(acknowledgedBytes int) time.Time {
+	t.endTransfer(acknowledgedBytes)
+	return t.beginTransfer()
+}

@@ -256,7 +256,11 @@ func (c *clientConnection) sendResponse(r *request, frame framing, timeout time.
 	if r.response.content == nil && !isHead {
 		length = int64(len(r.response.document.text))
 	}
-	_ = c.SetWriteDeadline(now.Add(timeout))
+	if _ = c.SetWriteDeadline(now.Add(timeout)); timeout > 0 {
+		r.timer.beganAt = now
+		c.socket.SetWriteTimer(&r.timer)
+		defer c.socket.SetWriteTimer(nil)
+	}
 	// An error of output is permanent, so Flush reports it.
 	_, _ = output.Write(r.response.appendHead(output.AvailableBuffer(), now, length, frame))
 	if r.response.content != nil {

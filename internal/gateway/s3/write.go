@@ -40,13 +40,11 @@ func (h writeHandler) putObject(r *request) (err error) {
 // If algorithm is set, the body gets that checksum even if the request declares no value.
 func storeBody(r *request, algorithm string, store func(body object.Body, size int64) (object.WriteResult, error)) (result object.WriteResult, err error) {
 	body, err := openPayload(r, true)
-	switch {
-	case err != nil:
+	if err == nil {
+		err = body.requireChecksum(algorithm)
+	}
+	if err != nil {
 		return result, err
-	case algorithm != "" && body.checksumKind == nil:
-		body.startChecksum(findChecksumKind(algorithm))
-	case algorithm != "" && body.checksumKind.algorithm != algorithm:
-		return result, newRequestError("The request has a %s checksum, but its x-amz-checksum-algorithm, or that of its upload, is %s.", body.checksumKind.algorithm, algorithm)
 	}
 	if err := r.receiveBody(body, object.MaxPutBytes, errTooLarge); err != nil {
 		return result, err

@@ -128,7 +128,9 @@ func (d *delivery) advance(now time.Duration) (timeout time.Duration, err error)
 
 // markHeld frees the request's permit, since a handoff says nothing about an owner's capacity.
 func (d *delivery) markHeld() {
-	d.request.Permit.Suspend()
+	if d.request.Permit.Suspend(); d.request.HandleHold != nil {
+		d.request.HandleHold()
+	}
 	if !d.isHeld {
 		d.isHeld = true
 		d.router.heldCount.Add(1)

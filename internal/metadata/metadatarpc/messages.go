@@ -45,6 +45,8 @@ type Request struct {
 	Client object.Client `msg:"-"`
 	// Permit, if set, is held whenever the request is at an owner that serves it. It is not transmitted.
 	Permit *flow.Permit `msg:"-"`
+	// HandleHold, if set, is called whenever the request must wait for an owner. It is not transmitted.
+	HandleHold func() `msg:"-"`
 	// ReplyStorage, if set, is overwritten by the reply, which is then not allocated. It is not transmitted.
 	ReplyStorage *Reply `msg:"-"`
 }

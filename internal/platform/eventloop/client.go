@@ -34,6 +34,7 @@ type clientState struct {
 	previous, next *Connection
 	listedTime     time.Duration
 	class          ClientClass
+	hasHadInput    bool
 	// idleTimer is nil or an entry for Loop.timers that never runs. Its wakeTime is 0 unless SetIdleDeadline applies.
 	idleTimer *task
 }
@@ -68,6 +69,7 @@ func (c *Connection) moveToList(list *clientList, now time.Duration) {
 // Serve makes handler serve a connection of Listener.Accept.
 func (c *Connection) Serve(handler ClientHandler) {
 	c.handler = handler
+	c.pool.silentCount.Add(1)
 	c.loop.retain()
 	c.joinLoop()
 }
@@ -93,7 +95,11 @@ func (c *Connection) SetIdleDeadline(deadline time.Time) {
 }
 
 func (c *Connection) becomeIdle(now time.Duration) {
-	if c.moveToList(&c.loop.idleClients, now); c.idleTimer != nil && c.idleTimer.wakeTime != 0 {
+	list := &c.loop.idleClients
+	if !c.hasHadInput {
+		list = &c.loop.silentClients
+	}
+	if c.moveToList(list, now); c.idleTimer != nil && c.idleTimer.wakeTime != 0 {
 		heap.Push(&c.loop.timers, c.idleTimer)
 	}
 }
@@ -109,6 +115,7 @@ func (c *Connection) cancelIdleDeadline() {
 }
 
 func (c *Connection) serveInput() {
+	c.endSilence()
 	c.cancelIdleDeadline()
 	keepsOpen := c.handler.ServeInput()
 	c.task, c.reading.turnBytes, c.writing.turnBytes = nil, 0, 0
@@ -140,6 +147,7 @@ func (c *Connection) changeLoop() bool {
 }
 
 func (c *Connection) closeClient() {
+	c.endSilence()
 	c.cancelIdleDeadline()
 	c.moveToList(nil, 0)
 	c.closeDescriptor()
@@ -157,6 +165,26 @@ func (c *Connection) ResetInputDelay() { c.inputDelay.Store(0) }
 // CloseIdleClients closes up to maxCount clients that have been idle for at least minIdleTime, on
 // each loop the longest idle first. It waits for the loops, and returns how many it has closed.
 func (p *Pool) CloseIdleClients(minIdleTime time.Duration, maxCount int) (closedCount int) {
+	closedCount = p.CloseSilentClients(minIdleTime, maxCount)
+	return closedCount + p.closeClients(func(owner *Loop) *clientList { return &owner.idleClients }, minIdleTime, maxCount-closedCount)
+}
+
+// CloseSilentClients is CloseIdleClients for the clients that have never had input.
+func (p *Pool) CloseSilentClients(minIdleTime time.Duration, maxCount int) (closedCount int) {
+	return p.closeClients(func(owner *Loop) *clientList { return &owner.silentClients }, minIdleTime, maxCount)
+}
+
+// CountSilentClients returns the count of the clients that have never had input. Any goroutine may call it.
+func (p *Pool) CountSilentClients() int { return int(p.silentCount.Load()) }
+
+func (c *Connection) endSilence() {
+	if !c.hasHadInput {
+		c.hasHadInput = true
+		c.pool.silentCount.Add(-1)
+	}
+}
+
+func (p *Pool) closeClients(selectList func(*Loop) *clientList, minIdleTime time.Duration, maxCount int) (closedCount int) {
 	done := p.NewSignal()
 	for _, owner := range p.loops {
 		if closedCount == maxCount || owner.clientCount.Load() == 0 {
@@ -164,7 +192,7 @@ func (p *Pool) CloseIdleClients(minIdleTime time.Duration, maxCount int) (closed
 		}
 		owner.startTask(func() {
 			defer done.Notify()
-			for closedCount < maxCount && owner.closeOldestClient(minIdleTime) {
+			for closedCount < maxCount && owner.closeOldestClient(selectList(owner), minIdleTime) {
 				if closedCount++; closedCount%maxEventsPerPoll == 0 {
 					owner.current.Load().endTurn()
 				}
@@ -175,8 +203,8 @@ func (p *Pool) CloseIdleClients(minIdleTime time.Duration, maxCount int) (closed
 	return closedCount
 }
 
-func (l *Loop) closeOldestClient(minIdleTime time.Duration) bool {
-	for oldest := l.idleClients.first; oldest != nil && l.pool.Now()-oldest.listedTime >= minIdleTime; oldest = l.idleClients.first {
+func (l *Loop) closeOldestClient(list *clientList, minIdleTime time.Duration) bool {
+	for oldest := list.first; oldest != nil && l.pool.Now()-oldest.listedTime >= minIdleTime; oldest = list.first {
 		// A request may have arrived since the last poll.
 		if byteCount, _ := unix.IoctlGetInt(oldest.descriptor, unix.SIOCINQ); byteCount == 0 {
 			oldest.closeClient()

@@ -38,6 +38,7 @@ type direction struct {
 	// isPolling is set while a transfer fails instead of waiting.
 	isPolling bool
 	turnBytes int
+	timer     WriteTimer
 }
 
 func (d *direction) wakeWaiter() {
@@ -169,7 +170,7 @@ func (c *Connection) waitUntilReady(transfer *direction) error {
 		if deadline != sched.Forever && deadline <= c.pool.Now() {
 			return os.ErrDeadlineExceeded
 		}
-		current.suspend(deadline)
+		c.suspendTransfer(current, transfer, deadline)
 	}
 	if c.isClosed.Load() {
 		return net.ErrClosed

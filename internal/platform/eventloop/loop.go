@@ -42,6 +42,8 @@ type Loop struct {
 	// clientInput holds the clients whose input has arrived, and idleClients those without a request. Both are in order of time.
 	clientInput [classCount]clientList
 	idleClients clientList
+	// silentClients holds the idle clients that have never had input.
+	silentClients clientList
 	// refusedCredit is the time that ClassRefused may use ahead of the other classes. It was last raised at creditedAt.
 	refusedCredit, creditedAt time.Duration
 	// serveClient is the function of every client's task.

@@ -41,6 +41,8 @@ type Pool struct {
 	referenceCount atomic.Int64
 	isClosed       atomic.Bool
 	logicalTime    atomic.Int64
+	// silentCount counts the open clients that have never had input.
+	silentCount atomic.Int64
 }
 
 // Start returns a Pool of loopCount loops. An idle loop has no thread.

@@ -365,6 +365,7 @@ func TestSheddingEndsWhenTheDelayStaysBelowMaxWait(t *testing.T) {
 			}
 			return refusalCount
 		}
+		require.Positive(t, countRefusals(3*flow.MaxWait)+countRefusals(3*flow.MaxWait)) // The delay exceeds that of a burst.
 		require.Positive(t, countRefusals(2*flow.MaxWait))
 		require.Positive(t, countRefusals(flow.MaxWait/2))
 		require.Zero(t, countRefusals(flow.MaxWait/2))

@@ -230,7 +230,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 		elapsed := min(max(now-g.lastCompletionAt, 0), TargetLatency)
 		g.progressTime, g.lastCompletionAt = g.progressTime+elapsed, max(now, g.lastCompletionAt)
 		g.window.addSample(float64(permit.Cost), permit.others, now-permit.grantedAt, elapsed)
-		g.trend.addSample(g.progressTime, g.waitingCost+g.inFlightCost, g.window.size)
+		g.trend.addSample(g.progressTime, permit.Cost, g.waitingCost, g.inFlightCost, g.window.size)
 	case exitOverloaded:
 		g.window.shrink(float64(permit.Cost))
 	}
@@ -243,7 +243,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 func (g *Gate) refuseExpiredWaiters() {
 	for g.refusable.Len() > 0 {
 		oldest := g.refusable.Front().Value.(*waiter)
-		if !g.trend.shouldRefuse(g.progressTime, oldest.arrivedAt) {
+		if !g.trend.shouldRefuse(g.progressTime, oldest.arrivedAt, g.waitingCost) {
 			return
 		}
 		g.refuseWaiter(oldest)

@@ -98,7 +98,11 @@ func (s *Shedder) checkShare(tenant Tenant, cost int, inputDelay time.Duration) 
 		s.total.scaleCosts(math.Ldexp(1, -int(halvingCount)))
 		s.halvedAt = now
 	}
-	isBelowShare = s.addOfferedCost(tenant, cost)
+	isBelowShare, hasSibling := s.addOfferedCost(tenant, cost)
+	// Input is served in order of arrival, so a tenant's burst may wait for long only if it delays no other tenant.
+	if !hasSibling && (s.sheddingUntil == 0 || now >= s.sheddingUntil+overloadMemory) {
+		limit = maxBurstWait
+	}
 	accessKey := s.total.findChild(tenant.AccessKey)
 	if part := (accessKey.usedCost + 1) / (s.total.usedCost + 1); isBelowShare || inputDelay <= limit+time.Duration((1-part)*float64(MaxWait)) {
 		return isBelowShare, nil
@@ -119,15 +123,15 @@ func (s *Shedder) recordDelay(now time.Duration) {
 }
 
 // addOfferedCost reports whether tenant has a sibling at some level, and offers less than an equal share there.
-func (s *Shedder) addOfferedCost(tenant Tenant, cost int) (isBelowShare bool) {
+func (s *Shedder) addOfferedCost(tenant Tenant, cost int) (isBelowShare, hasSibling bool) {
 	parent, equalShare := &s.total, s.total.usedCost
 	for _, name := range tenant.getPath() {
 		node := parent.findChild(name)
 		node.offeredCost += float64(cost)
-		equalShare /= float64(len(parent.children))
+		equalShare, hasSibling = equalShare/float64(len(parent.children)), hasSibling || len(parent.children) > 1
 		parent, isBelowShare = node, isBelowShare || len(parent.children) > 1 && node.offeredCost <= equalShare
 	}
-	return isBelowShare
+	return isBelowShare, hasSibling
 }
 
 func (s *Shedder) recordResult(permit *Permit, cost int, err error) {

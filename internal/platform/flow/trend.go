@@ -19,19 +19,30 @@ type trend struct {
 	periodStart                time.Duration
 	isGrowing                  bool
 	overloadedUntil            time.Duration
+	// completedCost counts since periodStart. rate is that of the period before, in cost per second.
+	completedCost int
+	rate          float64
+	// emptyAt is when no request last waited.
+	emptyAt time.Duration
 }
 
-func (t *trend) addSample(now time.Duration, outstandingCost int, windowSize float64) {
-	if t.peakCost = max(t.peakCost, outstandingCost); now-t.periodStart >= TargetLatency {
+func (t *trend) addSample(now time.Duration, completedCost, waitingCost, inFlightCost int, windowSize float64) {
+	if t.completedCost += completedCost; waitingCost == 0 {
+		t.emptyAt = now
+	}
+	if t.peakCost = max(t.peakCost, waitingCost+inFlightCost); now-t.periodStart >= TargetLatency {
 		t.isGrowing = float64(t.peakCost-t.previousPeakCost) > minGrowth*windowSize
+		t.rate, t.completedCost = float64(t.completedCost)/(now-t.periodStart).Seconds(), 0
 		t.periodStart, t.previousPeakCost, t.peakCost = now, t.peakCost, 0
 	}
 }
 
-// shouldRefuse decides a request that has waited since arrivedAt.
-func (t *trend) shouldRefuse(now, arrivedAt time.Duration) bool {
+// shouldRefuse decides a request that has waited since arrivedAt. Every burst grows at first, so growth means
+// an overload only if the backlog has lasted for maxBurstWait, or if its waitingCost would take longer than that.
+func (t *trend) shouldRefuse(now, arrivedAt time.Duration, waitingCost int) bool {
 	limit := maxBurstWait
-	if t.isGrowing || now < t.overloadedUntil {
+	exceedsBurst := now-t.emptyAt >= maxBurstWait || float64(waitingCost) > t.rate*maxBurstWait.Seconds()
+	if t.isGrowing && exceedsBurst || now < t.overloadedUntil {
 		limit = MaxWait
 	}
 	if now-arrivedAt < limit {
