@@ -11,9 +11,12 @@ var (
 	userInfoPattern    = regexp.MustCompile(`(?i)(https?(?::|%(?:25)*3a)(?:/|%(?:25)*2f){2})[^/]*(?:@|%(?:25)*40)`)
 )
 
+// maxLoggedNameBytes bounds the search of the patterns. It exceeds every valid name, and what the access log keeps of one.
+const maxLoggedNameBytes = 4 << 10
+
 // removeCredentials returns name as a log may hold it. A client may mistake a presigned URL, or one with a password, for a key or a copy's source.
 func removeCredentials(name string) string {
-	if !strings.ContainsAny(name, "?%@") {
+	if name = name[:min(len(name), maxLoggedNameBytes)]; !strings.ContainsAny(name, "?%@") {
 		return name
 	}
 	return userInfoPattern.ReplaceAllString(signedQueryPattern.ReplaceAllString(name, ""), "$1")

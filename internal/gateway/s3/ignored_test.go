@@ -156,3 +156,12 @@ func listBytesBelow(limit byte) (values []byte) {
 	}
 	return values
 }
+
+// Searching each unclosed section to the end of the document would take quadratic time.
+func TestUnclosedCDATASectionIsScannedOnce(t *testing.T) {
+	text := []byte(strings.Repeat("<![CDATA[&#1;", 100))
+	require.Len(t, restrictedPattern.FindAll(text, -1), 1)
+	require.Equal(t, text, newRestrictedEscaper().escapeDocument(text))
+	document := "<Delete><Object><Key>" + strings.Repeat("<![CDATA[&#1;", maxDocumentBytes/16)
+	startFixture(t).sendSigned("POST", "/bucket?delete", document).requireStatus(t, 400, "MalformedXML")
+}

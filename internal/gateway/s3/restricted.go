@@ -10,7 +10,8 @@ import (
 )
 
 // restrictedPattern matches a CDATA section, or a character that XML 1.0 forbids and a key may hold. Its groups are a decimal and a hexadecimal reference.
-var restrictedPattern = regexp.MustCompile(`(?s)<!\[CDATA\[.*?\]\]>|&#0*([0-8]|1[124-9]|2\d|3[01]|6553[45]);|&#x0*((?i:[0-8bcef]|1[\da-f]|fff[ef]));|[\x{fffe}\x{ffff}]`)
+// An unclosed section extends to the end, so that no byte is searched twice.
+var restrictedPattern = regexp.MustCompile(`(?s)<!\[CDATA\[.*?(?:\]\]>|$)|&#0*([0-8]|1[124-9]|2\d|3[01]|6553[45]);|&#x0*((?i:[0-8bcef]|1[\da-f]|fff[ef]));|[\x{fffe}\x{ffff}]`)
 
 // restrictedEscaper passes the characters of restrictedPattern through encoding/xml, which refuses them although listings write them.
 // Each becomes a random marker and four hexadecimal digits.
@@ -25,10 +26,11 @@ func (e restrictedEscaper) escapeDocument(text []byte) []byte {
 		return text
 	}
 	return restrictedPattern.ReplaceAllFunc(text, func(match []byte) []byte {
+		if match[0] == '<' {
+			return match
+		}
 		var code uint64
 		switch groups := restrictedPattern.FindSubmatch(match); {
-		case match[0] == '<':
-			return match
 		case groups[1] != nil:
 			code, _ = strconv.ParseUint(string(groups[1]), 10, 16)
 		case groups[2] != nil:
