@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/sched"
 )
 
@@ -31,4 +32,31 @@ func TestBurstBelowTheDocumentedWaitIsServed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The flood's requests are for one key, and execute in series. So the gateway completes little besides the light tenant's requests.
+func TestLightTenantIsNotRefusedBesideAFloodThatHardlyCompletes(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		key := sched.NewSemaphore(m.runtime, 1)
+		var flood *result
+		m.Go(func() {
+			flood = m.offerLoad(0.1, 20*time.Second, func() error {
+				permit := flow.Permit{Destination: m.gates[0], Tenant: heavyTenant, Cost: 1}
+				defer permit.Release()
+				err := m.shedder.Admit(&permit, 1, 0, holdTimeout)
+				if err == nil {
+					key.Acquire(1, sched.Forever)
+					m.runtime.Sleep(250 * time.Millisecond)
+					key.Release(1)
+				}
+				return err
+			})
+		})
+		m.Sleep(2 * time.Second)
+		light := m.offerLoad(6.0/capacity, 18*time.Second, m.newSender(lightTenants["access key"], 1))
+		m.Sleep(holdTimeout)
+		require.Positive(t, flood.refusalCount)
+		require.Zero(t, light.refusalCount)
+		require.Less(t, light.getP99(), time.Second)
+	})
 }

@@ -20,6 +20,10 @@ const (
 // refusalCost is the CPU time of a refusal, which counts toward its tenant's share. Most of it is the kernel's.
 const refusalCost = 1.0 / 3
 
+// minSharedCost is the least capacity that is divided. While a flood's requests hardly complete, a
+// light tenant has most of the used cost, although the gateway could do far more for it.
+const minSharedCost = 2 * spareWindow
+
 // Shedder refuses requests while the process's own CPU is the bottleneck. Requests then queue before they are
 // parsed, where no Gate sees them, and the only way to shorten that queue is to refuse, which costs less than to serve.
 // During any overload it also measures each tenant's share of the whole gateway, which no single Gate can.
@@ -124,7 +128,7 @@ func (s *Shedder) recordDelay(now time.Duration) {
 
 // addOfferedCost reports whether tenant has a sibling at some level, and offers less than an equal share there.
 func (s *Shedder) addOfferedCost(tenant Tenant, cost int) (isBelowShare, hasSibling bool) {
-	parent, equalShare := &s.total, s.total.usedCost
+	parent, equalShare := &s.total, max(s.total.usedCost, minSharedCost)
 	for _, name := range tenant.getPath() {
 		node := parent.findChild(name)
 		node.offeredCost += float64(cost)
