@@ -175,8 +175,10 @@ func describeDrain(status *admin.Status, name string) (string, error) {
 	if unread := status.ListUnreadServers(); node.Role == config.RoleStorage && len(unread) > 0 {
 		remaining += fmt.Sprintf("; some volumes have no complete, reachable copy: start the missing servers with their disks, or pass --lost if the disk of %s is permanently lost",
 			strings.Join(unread, " and of "))
-	} else if node.Storage != nil && node.Storage.Lost && status.CheckDrainTargets(node) != nil {
+	} else if node.Storage != nil && status.CheckDrainTargets(node) != nil {
 		remaining += "; " + status.CheckDrainTargets(node).Error()
+	} else if pending := status.FindProblem(admin.KindCopiesPending); node.Storage != nil && pending != nil {
+		remaining += "; " + pending.Message
 	}
 	return remaining, nil
 }

@@ -76,8 +76,8 @@ func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view 
 		policy := repairPolicy{view: view, repairDelay: r.options.RepairDelay}
 		moves := policy.listPendingMoves(current)
 		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves), policy.planUnmergedVolumes(current, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
-		r.reservedHosts = policy.findReservedHosts(moves)
-		r.startCopies(ctx, current, policy, moves)
+		r.reservedHosts = policy.findReservedHosts(moves, moveReason.isRepair)
+		r.startCopies(ctx, current, policy, policy.omitOversizedDrains(moves))
 		r.startRebalance(ctx, current, view)
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.jobs)) {
@@ -117,10 +117,10 @@ func (r *repairer) discardAbandonedCopies(current *clustermap.Map, view storageV
 			if !replica.Unlisted || r.jobs[replica.ID] != nil {
 				continue
 			}
-			// While a move is pending, a retry may resume the copy, and any change of the volume discards it anyway.
+			// While a move is pending, a retry may resume the copy unless the server is draining, and any change of the volume discards it anyway.
 			volume := current.FindVolume(replica.ID)
 			if volume != nil && !volume.RefersTo(server.Name) && server.status.MapVersion >= volume.ChangedAt &&
-				!slices.ContainsFunc(moves, func(move pendingMove) bool { return move.volume == volume }) {
+				(server.Draining || !slices.ContainsFunc(moves, func(move pendingMove) bool { return move.volume == volume })) {
 				transitions = append(transitions, func(draft *clustermap.Draft) { draft.DiscardCopies(replica.ID) })
 			}
 		}

@@ -5,14 +5,17 @@ import (
 	"slices"
 )
 
-// findReservedHosts returns the hosts whose free space the repairs among moves will use up. A move
+// findReservedHosts returns the hosts whose free space the moves with a reason that isSelected accepts will use up. A move
 // draws its target by free space, so it takes the same share of that on every host but its kept replica's.
-func (p repairPolicy) findReservedHosts(moves []pendingMove) map[string]bool {
+func (p repairPolicy) findReservedHosts(moves []pendingMove, isSelected func(moveReason) bool) map[string]bool {
 	neededBytes := map[string]int64{} // By the host of the kept replica.
 	for _, move := range moves {
-		if source := p.selectSource(move); source != nil && move.reason.isRepair() {
-			// The controller does not know the size of a sealed volume, so it assumes the source's mean.
-			neededBytes[move.kept.Host] += min(move.volume.CapacityBytes, source.status.UsedBytes/int64(max(1, source.status.ListedVolumeCount)))
+		if measured := p.selectSource(move); measured != nil && isSelected(move.reason) {
+			// The controller does not know the size of a sealed volume, so it assumes the mean of a server that holds it.
+			if move.reason == moveForDrain && move.previous.isReady() {
+				measured = move.previous
+			}
+			neededBytes[move.kept.Host] += measured.status.UsedBytes / int64(max(1, measured.status.ListedVolumeCount))
 		}
 	}
 	if len(neededBytes) == 0 {
@@ -37,6 +40,15 @@ func (p repairPolicy) findReservedHosts(moves []pendingMove) map[string]bool {
 		}
 	}
 	return reserved
+}
+
+// omitOversizedDrains returns moves without those of drains, if they would use up the free space of a host. Such a
+// drain would not end, and would stop the writes. It continues once deletes or new servers have made room.
+func (p repairPolicy) omitOversizedDrains(moves []pendingMove) []pendingMove {
+	if len(p.findReservedHosts(moves, func(reason moveReason) bool { return reason == moveForDrain || reason.isRepair() })) == 0 {
+		return moves
+	}
+	return slices.DeleteFunc(slices.Clone(moves), func(move pendingMove) bool { return move.reason == moveForDrain })
 }
 
 // withholdFreeSpace returns v as clients may use it: the free space of hosts counts as headroom.

@@ -68,8 +68,12 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 	writable := selectWritable(current, view)
 	for index, state := range view.servers {
 		if state.Draining && state.isHealthy() {
-			// The server reports the handover of a replica only once it has the map that has moved it.
-			servers[index].VolumeCount = max(servers[index].VolumeCount, state.status.ListedVolumeCount)
+			// The server reports the handover of a replica only once it has the map that has moved it. A copy to it is discarded when it ends.
+			reportedCount := state.status.ListedVolumeCount
+			for _, replica := range state.status.Volumes {
+				reportedCount += countIf(replica.Unlisted && !replica.Unrepairable)
+			}
+			servers[index].VolumeCount = max(servers[index].VolumeCount, reportedCount)
 		}
 		servers[index].StopRisk = findStopRisk(writable, serverRiskCounts[state.Name], func(other *serverState) bool { return other == state })
 		servers[index].HostStopRisk = findStopRisk(writable, hostRiskCounts[state.Host], func(other *serverState) bool { return other.Host == state.Host })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
 	"tenure/internal/storage/record"
@@ -287,6 +288,51 @@ func TestReturnedDiskIsNeededUntilItHasHandedOver(t *testing.T) {
 		f.waitForCondition("the server is drained", func() bool { status := f.getServerStatus(returned); return status.Reachable && status.VolumeCount == 0 })
 		f.cutPower(returned)
 		require.Empty(t, f.listDegradedRecords())
+		f.requireTwoCopies()
+	})
+}
+
+func TestServerThatIsDrainedDuringACopyToItStaysEmpty(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 4, func(f *copyFixture) {
+		target := f.servers[3]
+		f.drainNode(target)
+		f.Sleep(time.Second)
+		f.fillStore(20)
+		f.scenario.Options.Storage.TransferBytesPerSecond = 32 << 10
+		f.restartServers(target)
+		f.Sleep(time.Second)
+		f.drainNode(f.servers[0])
+		require.NoError(t, f.callAnyGateway(func(gateway *role.Gateway) error { return gateway.ControllerClient.CancelDrain(target.name) }))
+		f.Sleep(time.Second)
+		require.True(t, slices.ContainsFunc(f.getStatus().Copies, func(progress controllerrpc.CopyStatus) bool { return progress.Target == target.name }))
+		f.drainNode(target)
+		f.waitForCondition("the target is drained", func() bool {
+			status := f.getServerStatus(target)
+			return status.Server.Draining && status.VolumeCount == 0
+		})
+		for range 300 {
+			f.Sleep(100 * time.Millisecond)
+			require.Zero(t, f.getServerStatus(target).VolumeCount)
+		}
+		f.requireTwoCopies()
+	})
+}
+
+func TestDrainThatDoesNotFitLeavesTheFreeSpaceToClients(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 3, func(f *copyFixture) {
+		f.fillStore(75)
+		f.drainNode(f.servers[0])
+		f.Sleep(30 * time.Second)
+		require.NoError(t, f.putObject())
+		for _, key := range f.keys[:len(f.keys)/2] {
+			f.requireCall(func(gateway *role.Gateway) error {
+				return gateway.Store.DeleteObject(&object.Write{Name: getName(key)})
+			})
+		}
+		f.keys = f.keys[len(f.keys)/2:]
+		f.waitForCondition("the drain has ended", func() bool { return f.getServerStatus(f.servers[0]).VolumeCount == 0 })
 		f.requireTwoCopies()
 	})
 }

@@ -122,14 +122,14 @@ func (d *Draft) RemoveVolumes(ids ...VolumeID) {
 // ReplaceReplica moves a replica of copied from the server named previous to
 // the one named next (R18). copied is the volume as it was published when the
 // copy began; if it has changed since, next may have discarded the copy, and
-// ReplaceReplica returns false.
+// ReplaceReplica returns false. So it does if next is draining by now.
 func (d *Draft) ReplaceReplica(copied Volume, previous, next string) bool {
 	volume := d.FindVolume(copied.ID)
 	if volume == nil || *volume != copied || copied.State == VolumeOpen || !copied.HasServer(previous) || copied.RefersTo(next) {
 		return false
 	}
 	copied.Servers[slices.Index(copied.Servers[:], previous)] = next
-	if !d.isValidPair(copied.Servers) {
+	if !d.isValidPair(copied.Servers) || d.FindStorageServer(next).Draining {
 		return false
 	}
 	copied.Disks[slices.Index(copied.Servers[:], next)] = d.FindStorageServer(next).DiskID

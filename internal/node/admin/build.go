@@ -238,5 +238,5 @@ func (s *Status) CheckDrainTargets(drained *NodeStatus) error {
 	if len(hosts) < requiredCount {
 		return fmt.Errorf("draining %s needs other running %s servers on %d hosts, and they are on %d; add a server first", drained.Name, drained.Role, requiredCount, len(hosts))
 	}
-	return nil
+	return s.checkDrainSpace(drained)
 }

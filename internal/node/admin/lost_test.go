@@ -35,3 +35,16 @@ func TestRecordsThatAreInvalidInBothCopiesNameTheCommand(t *testing.T) {
 	f.controller.Volumes.DamagedCount, f.getStorage("storage-2").UnreadVolumeCount = 1, 1
 	require.Contains(t, f.buildStatus().FindProblem(KindVolumesDamaged).Message, "tenure drain storage-2 --lost")
 }
+
+func TestDrainNeedsFreeSpaceOnTheOtherServers(t *testing.T) {
+	f := newFixture(t, getThreeHostShape())
+	checkDrain := func() error {
+		status := f.buildStatus()
+		return status.CheckDrainTargets(status.FindNode("storage-3"))
+	}
+	require.NoError(t, checkDrain())
+	f.getStorage("storage-1").FreeBytes, f.getStorage("storage-2").FreeBytes = 1<<38, 1<<38
+	require.ErrorContains(t, checkDrain(), "needs 1.0 TiB on the other storage servers, and they have 512 GiB free")
+	f.stopNodes("storage-3")
+	require.NoError(t, checkDrain())
+}
