@@ -15,3 +15,6 @@
 object, and ignoring it would acknowledge unchecked bytes. The message now names the cause and the remedy.
 
 **Cost.** An upload with `Expect` that its handler refuses now closes its connection, as one with wrong credentials always did.
+
+**A regression of the fix.** An independent model that attacked it found that each unclosed CDATA section was searched to the end of the document: 64 KiB took 8 s of CPU. Such a section now ends the search
+(`TestUnclosedCDATASectionIsScannedOnce`).
