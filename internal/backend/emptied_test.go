@@ -124,3 +124,25 @@ func TestNewBackendFormsDespiteRestarts(t *testing.T) {
 		})
 	}
 }
+
+// The heartbeat was sent from the disk that server 1 no longer has. A boot on an empty disk would make the hidden one look old.
+func TestDelayedHeartbeatGivesAnEmptyDiskNoBoot(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		bootIDs := c.getBootIDs(0)
+		heal := c.cutLinks(c.servers[0].GetName(), c.servers[1].GetName())
+		hidden := c.restartWithEmptyDisks([]int{0, 1})
+		c.waitForAllServers(3*time.Second, func(status *backendrpc.Status) bool { return status.LayoutVersion > 0 })
+		c.Sleep(time.Second / 2)
+		for position := range 2 {
+			delayed := &backendrpc.Heartbeat{Fingerprint: c.getRoute().Fingerprint, Set: backendrpc.ReplicaSet{0, 1, 2}, Position: position, BootID: bootIDs[position]}
+			delayed.Membership = backendrpc.Membership{OwnBootID: bootIDs[position], HasCaughtUp: true}
+			_, err := backendrpc.ExchangeHeartbeats.Call(c.clientProcess.GetEndpoint(), c.servers[1-position].GetPeer(), time.Second, delayed)
+			require.NoError(t, err)
+		}
+		c.Sleep(time.Second / 2)
+		heal()
+		c.exchangeDisks(hidden)
+		c.waitForCatchUp(3 * time.Second)
+	})
+}

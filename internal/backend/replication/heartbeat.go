@@ -96,7 +96,7 @@ func (r *replicaSet) buildHeartbeat() *backendrpc.Heartbeat {
 }
 
 // receiveHeartbeat takes a request or a reply from either peer. It returns after the sender's boots are on the disk.
-func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat) error {
+func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat, isReply bool) error {
 	s, sender := r.server, r.peers[(heartbeat.Position+backendrpc.ReplicaCount-r.position-1)%backendrpc.ReplicaCount]
 	if heartbeat.LayoutVersion > s.view.Load().Version {
 		s.directory.RequestLayout(sender.name)
@@ -114,7 +114,10 @@ func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat) error {
 	isRecorded := isFromRecordedBoot(heartbeat, membership)
 	sender.contactTime.Store(int64(s.endpoint.Runtime.Now()))
 	sender.updateState(func(state *peerState) {
-		state.heartbeat = heartbeat
+		// A request may be from a process that has ended, and must not hide the disk of its successor from chooseBoot.
+		if isReply || r.bootID.Load() != 0 {
+			state.heartbeat = heartbeat
+		}
 		state.isAbsent = state.isAbsent && (!isRecorded || heartbeat.IsDiskStalled)
 	})
 	if r.hasPendingMerge(membership) {
@@ -165,7 +168,7 @@ func (p *peer) exchangeHeartbeats(destination rpc.Peer) error {
 	if reply.Position != p.position {
 		return fmt.Errorf("%w: %s answered for position %d, expected %d", backendrpc.ErrTopologyMismatch, destination, reply.Position, p.position)
 	}
-	switch err := r.receiveHeartbeat(reply); {
+	switch err := r.receiveHeartbeat(reply, true); {
 	case err != nil:
 		return err
 	case reply.IsDiskStalled:

@@ -39,7 +39,7 @@ func (s *Server) handleHeartbeat(request *backendrpc.Heartbeat) (*backendrpc.Hea
 	case request.Position < 0 || request.Position >= backendrpc.ReplicaCount || request.Position == set.position:
 		return nil, fmt.Errorf("%w: position %d is not a peer of %s", backendrpc.ErrInvalidRequest, request.Position, s.self.Name)
 	}
-	if err := set.receiveHeartbeat(request); err != nil {
+	if err := set.receiveHeartbeat(request, false); err != nil {
 		return nil, err
 	}
 	return set.buildHeartbeat(), nil
