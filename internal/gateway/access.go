@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"time"
+
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 )
+
+const mapPollInterval = 100 * time.Millisecond
 
 // FindAccessKey returns nil if the latest map has no key with the given ID. version is that of the map that has the key.
 func (g *Gateway) FindAccessKey(id string) (key *clustermap.AccessKey, version clustermap.Version, err error) {
@@ -44,14 +48,28 @@ func (g *Gateway) findPermission(isPermitted func(*clustermap.Map) bool) (cluste
 			return current.Version, nil
 		}
 	}
-	runtime := g.endpoint.Runtime
-	deadline := g.getHoldDeadline()
-	latest, err := g.refreshMap()
-	for err != nil && g.watcher.GetMap() != nil && runtime.Now() < deadline {
-		latest, err = g.refreshMap() // The watcher limits the rate of its reads after a failure.
-	}
+	latest, err := g.waitForFreshMap()
 	if err != nil || !isPermitted(latest) {
 		return 0, err
 	}
 	return latest.Version, nil
+}
+
+// waitForFreshMap repeats refreshMap for holdTimeout, unless the gateway has never had a map.
+func (g *Gateway) waitForFreshMap() (latest *clustermap.Map, err error) {
+	runtime, deadline := g.endpoint.Runtime, g.getHoldDeadline()
+	for attemptTime := time.Duration(0); err == nil || runtime.Now() < deadline; {
+		// An attempt that fails as slowly as the previous one would end after the deadline.
+		if startedAt := runtime.Now(); err == nil || startedAt+attemptTime <= deadline || g.watcher.IsRecent() {
+			// The watcher limits the rate of its reads after a failure.
+			if latest, err = g.refreshMap(); err == nil || g.watcher.GetMap() == nil {
+				break
+			}
+			attemptTime = runtime.Now() - startedAt
+		} else {
+			g.watcher.RequestRefresh()
+			runtime.Sleep(mapPollInterval)
+		}
+	}
+	return latest, err
 }
