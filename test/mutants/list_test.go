@@ -94,7 +94,7 @@ func listOwnershipMutants() []mutant {
 			"			return bucket, nil\n		}\n", "			return bucket, nil\n		}\n		return nil, object.ErrNoSuchBucket\n"),
 		newMutant(13, "a gateway reads maps only from the backend", "cluster/mapstore/relay.go", "if current == nil || len(current.Members) == 0 {", "if true {").
 			setTest(simulationPackage, "TestGatewayFollowsMapsThroughMetadataServers"),
-		newMutant(13, "a gateway trusts an access key from a map of any age", "gateway/access.go", "g.watcher.IsRecent()", "g.watcher.GetMap() != nil").
+		newMutant(13, "a gateway trusts an access key from a map of any age", "gateway/access.go", "if g.watcher.IsRecent()", "if g.watcher.GetMap() != nil").
 			setTest("internal/simulation", "TestStaleGatewayAcceptsNoDeletedAccessKey"),
 		newMutant(13, "a write rule is acknowledged before the owners have it", "controller/changes.go", "if handler.waitsForOwners && ", "if false && handler.waitsForOwners && "),
 	}
