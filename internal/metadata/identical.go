@@ -13,7 +13,16 @@ func (w *clientWrite) mayBeIdentical() bool {
 	put, current := &w.Object, w.current
 	// An ETag with a suffix is no MD5 of the body, and so proves no difference.
 	return w.Operation == metadatarpc.OperationPut && w.Conditions == object.Conditions{} && put.Size == current.Size &&
-		(current.ETag.Suffix != 0 || put.ETag == current.ETag) && slices.Equal(put.Attributes.Headers, current.Attributes.Headers)
+		(current.ETag.Suffix != 0 || put.ETag == current.ETag) &&
+		slices.Equal(omitDefaultContentType(put.Attributes.Headers), omitDefaultContentType(current.Attributes.Headers))
+}
+
+// omitDefaultContentType returns headers without the one that a read cannot distinguish from its absence, and that a copy between stores therefore gains.
+func omitDefaultContentType(headers []object.Header) []object.Header {
+	if index := slices.Index(headers, object.Header{Name: "content-type", Value: object.DefaultContentType}); index >= 0 {
+		return slices.Concat(headers[:index], headers[index+1:])
+	}
+	return headers
 }
 
 // decideIdenticalPut decides a put that mayBeIdentical, and that only a create-only rule refuses (R31).

@@ -26,6 +26,9 @@ type ETag struct {
 	Suffix uint16
 }
 
+// DefaultContentType is what a read reports for an object without a stored Content-Type.
+const DefaultContentType = "binary/octet-stream"
+
 // Header is a stored content header or item of user metadata.
 type Header struct {
 	Name  string

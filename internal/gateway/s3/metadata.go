@@ -10,8 +10,6 @@ import (
 	"tenure/internal/object"
 )
 
-const defaultContentType = "binary/octet-stream"
-
 // storageClasses lists the values of x-amz-storage-class that S3 has. All are stored alike.
 var storageClasses = strings.Fields(`STANDARD REDUCED_REDUNDANCY STANDARD_IA ONEZONE_IA INTELLIGENT_TIERING GLACIER DEEP_ARCHIVE OUTPOSTS GLACIER_IR SNOW
 	EXPRESS_ONEZONE FSX_OPENZFS FSX_ONTAP`)
@@ -93,7 +91,7 @@ func addStoredHeaders(r *request, headers []object.Header) error {
 		r.response.addHeader(header.Name, header.Value)
 	}
 	if !hasContentType {
-		r.response.addHeader("Content-Type", defaultContentType)
+		r.response.addHeader("Content-Type", object.DefaultContentType)
 	}
 	return nil
 }
