@@ -15,13 +15,14 @@ trap 'rm -rf "$staging_directory"' EXIT
 for architecture in ${*:-amd64 arm64}; do
   name=tenure-$version-linux-$architecture
   root=$staging_directory/$name
-  mkdir -p "$root/systemd"
+  mkdir -p "$root/systemd" "$root/scripts"
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture \
     go build -trimpath -ldflags "-X main.version=$version" -o "$root/tenure" ./cmd/tenure
   for role in gateway metadata storage backend; do
     cp deploy/tenure-ROLE@.service "$root/systemd/tenure-$role@.service"
   done
   cp -r README.md CHANGELOG.md CONTRIBUTING.md docs deploy/monitoring "$root"
+  cp scripts/*.py "$root/scripts"
   tar -C "$staging_directory" --owner=0 --group=0 --sort=name -czf "$output_directory/$name.tar.gz" "$name"
   echo "$output_directory/$name.tar.gz"
 done

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,6 +44,10 @@ func TestGradle(t *testing.T) {
 	const build = "rm -rf build .gradle; gradle --gradle-user-home gradle-home --build-cache --console plain generate; grep -q generated build/output.txt"
 	require.NotContains(t, f.runScript(writer+build), "FROM-CACHE")
 	require.Contains(t, f.runScript(writer+build), ":generate FROM-CACHE")
+
+	// The task "first" misses, and a refused upload of its output would turn the cache off.
+	reader := f.createKey("--read", "cache/gradle/") + "export GRADLE_CACHE_READ_ONLY=1\n"
+	require.Contains(t, f.runScript(reader+strings.Replace(build, "plain generate", "plain first generate", 1)), ":generate FROM-CACHE")
 }
 
 func buildWheel(t *testing.T) []byte {
@@ -69,10 +74,10 @@ func TestPip(t *testing.T) {
 	f.environment = append(f.environment, "PIP_TARGET=installed", "PIP_NO_CACHE_DIR=1", "PIP_NO_INPUT=1", "PIP_CONFIG_FILE=/dev/null")
 	f.runScript(f.readSnippet("pip") + `
 		test -s installed/demo.py; rm -r installed
-		tenure public delete cache/simple/
-		timeout 60 sh -c 'while curl -sf "$AWS_ENDPOINT_URL/cache/simple/demo/"; do sleep 0.1; done'
-		if pip install --index-url "$AWS_ENDPOINT_URL/cache/simple/" demo; then exit 1; fi
-		` + f.createKey("--read", "cache/simple/") + `
-		pip install --index-url "http://$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY@${AWS_ENDPOINT_URL#*://}/cache/simple/" demo
+		tenure public delete registry/simple/
+		timeout 60 sh -c 'while curl -sf "$AWS_ENDPOINT_URL/registry/simple/demo/"; do sleep 0.1; done'
+		if pip install --index-url "$AWS_ENDPOINT_URL/registry/simple/" demo; then exit 1; fi
+		` + f.createKey("--read", "registry/simple/") + `
+		pip install --index-url "http://$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY@${AWS_ENDPOINT_URL#*://}/registry/simple/" demo
 		test -s installed/demo.py`)
 }

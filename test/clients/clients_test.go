@@ -18,16 +18,16 @@ import (
 func TestAWSCommandLine(t *testing.T) {
 	f := startFixture(t)
 	f.writeTree()
-	f.runThroughOwnerDeath("tree/large", `aws s3 sync --no-progress tree s3://cache/tree >log &
+	f.runThroughOwnerDeath("data", "tree/large", `aws s3 sync --no-progress tree s3://data/tree >log &
 		until [ -s log ] || ! kill -0 $!; do sleep 0.01; done; touch started; wait $!`)
-	require.Empty(t, f.runScript("aws s3 sync tree s3://cache/tree"))
+	require.Empty(t, f.runScript("aws s3 sync tree s3://data/tree"))
 	f.writeFile("artifact.tar", make([]byte, 9<<20))
 	f.runScript(f.readSnippet("aws CLI") + `
-		aws s3 cp --no-overwrite tree/directory-1/1 s3://cache/tree/empty
-		aws s3 sync s3://cache/tree s3://cache/copy
-		aws s3 sync s3://cache/copy restored
+		aws s3 cp --no-overwrite tree/directory-1/1 s3://data/tree/empty
+		aws s3 sync s3://data/tree s3://data/copy
+		aws s3 sync s3://data/copy restored
 		diff -r tree restored
-		aws s3 rb --force s3://cache`)
+		aws s3 rb --force s3://data`)
 }
 
 func TestBoto3(t *testing.T) {
@@ -60,9 +60,9 @@ func TestRclone(t *testing.T) {
 	f.writeTree()
 	f.runScript("export RCLONE_S3_UPLOAD_CUTOFF=5M\n" + f.readSnippet("rclone") + `
 		rm tree/empty; echo changed >tree/directory-1/1
-		rclone sync tree tenure:cache/tree
-		rclone check tree tenure:cache/tree
-		rclone check --download tree tenure:cache/tree`)
+		rclone sync tree tenure:data/tree
+		rclone check tree tenure:data/tree
+		rclone check --download tree tenure:data/tree`)
 }
 
 func TestRestic(t *testing.T) {
@@ -81,7 +81,7 @@ func TestSccache(t *testing.T) {
 	f.runScript("exec >server.log 2>&1\n" + f.readSnippet("sccache"))
 	t.Cleanup(func() { f.runScript("sccache --stop-server") })
 	const compileAll = "for source in *.c; do sccache cc -c $source -o $source.o; touch started; done"
-	f.runThroughOwnerDeath("sccache/.sccache_check", compileAll)
+	f.runThroughOwnerDeath("cache", "sccache/.sccache_check", compileAll)
 	type statistics struct {
 		Hits   struct{ Counts map[string]int } `json:"cache_hits"`
 		Writes int                             `json:"cache_writes"`

@@ -8,11 +8,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,6 +22,7 @@ import (
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/config"
+	"tenure/internal/tools/s3client"
 )
 
 var runClients = flag.Bool("clients", false, "run the tools that `make test-clients` installs")
@@ -34,7 +35,7 @@ type fixture struct {
 	environment []string
 }
 
-// startFixture starts a cluster with the bucket "cache". The tools inherit nothing but PATH.
+// startFixture starts a cluster with the buckets of docs/clients.md. The tools inherit nothing but PATH.
 func startFixture(t *testing.T, edits ...func(*config.Config)) *fixture {
 	t.Helper()
 	if !*runClients {
@@ -47,12 +48,16 @@ func startFixture(t *testing.T, edits ...func(*config.Config)) *fixture {
 		}
 	}}
 	f := &fixture{Cluster: clustertest.Start(t, options), t: t, directory: t.TempDir()}
-	f.NewClient("cache")
+	for _, bucket := range []string{"data", "registry", "cache"} {
+		f.NewClient(bucket)
+	}
+	scriptDirectory, err := filepath.Abs("../../scripts")
+	require.NoError(t, err)
 	f.endpoint = "http://" + f.GetEndpoints()[0]
 	f.environment = []string{
-		"PATH=" + filepath.Join(f.directory, "bin") + ":" + os.Getenv("PATH"), "TENURE_CONFIG=" + f.ConfigPath, "LANG=C.UTF-8", "HOME=" + f.directory, "AWS_EC2_METADATA_DISABLED=true", "CHECKPOINT_DISABLE=1",
+		"PATH=" + filepath.Join(f.directory, "bin") + ":" + scriptDirectory + ":" + os.Getenv("PATH"), "TENURE_CONFIG=" + f.ConfigPath, "LANG=C.UTF-8", "HOME=" + f.directory, "AWS_EC2_METADATA_DISABLED=true", "CHECKPOINT_DISABLE=1",
 		"PIP_DISABLE_PIP_VERSION_CHECK=1", "MC_UPDATE=off", "npm_config_update_notifier=false",
-		"AWS_ENDPOINT_URL=" + f.endpoint, "AWS_REGION=us-east-1",
+		"AWS_ENDPOINT_URL=" + f.endpoint, "NPM_ENDPOINT_URL=" + f.endpoint, "AWS_REGION=us-east-1",
 		"AWS_ACCESS_KEY_ID=" + f.Config.S3.AccessKey, "AWS_SECRET_ACCESS_KEY=" + f.Config.S3.SecretKey,
 	}
 	require.NoError(t, os.Mkdir(filepath.Join(f.directory, "bin"), 0o700))
@@ -75,9 +80,9 @@ func (f *fixture) runScript(script string) string {
 }
 
 // runThroughOwnerDeath kills the owner of key once script has created the file "started".
-func (f *fixture) runThroughOwnerDeath(key, script string) {
+func (f *fixture) runThroughOwnerDeath(bucket, key, script string) {
 	f.t.Helper()
-	owner := f.FindOwner("cache", key)
+	owner := f.FindOwner(bucket, key)
 	killed := make(chan struct{})
 	go func() {
 		defer close(killed)
@@ -94,32 +99,79 @@ func (f *fixture) readSnippet(heading string) string {
 	return readPageSnippet(f.t, "clients.md", heading)
 }
 
+// readPageSnippet wraps a shell snippet so that it runs without -e, as in a user's shell. Only its exit status ends the test's script.
 func readPageSnippet(t *testing.T, name, heading string) string {
+	t.Helper()
+	match := regexp.MustCompile("(?s)```(\\w+)\n(.*?)```").FindStringSubmatch(readSection(t, name, heading))
+	require.NotNil(t, match, "docs/%s has no code block under heading %q", name, heading)
+	if match[1] != "sh" {
+		return match[2]
+	}
+	return "set +e\n" + match[2] + "snippet_status=$?; set -e; [ $snippet_status = 0 ] || exit $snippet_status\n"
+}
+
+func readPage(t *testing.T, name string) string {
 	t.Helper()
 	page, err := os.ReadFile("../../docs/" + name)
 	require.NoError(t, err)
-	match := regexp.MustCompile("(?s)\n## " + regexp.QuoteMeta(heading) + "\n.*?```\\w+\n(.*?)```").FindSubmatch(page)
-	require.NotNil(t, match, "docs/%s has no code block under heading %q", name, heading)
-	return string(match[1])
+	return string(page)
 }
 
-// startLossyProxy closes the client's connection instead of forwarding the replies to PUT and PATCH that shouldDrop selects.
+func readSection(t *testing.T, name, heading string) string {
+	t.Helper()
+	_, rest, isFound := strings.Cut(readPage(t, name), "\n## "+heading+"\n")
+	require.True(t, isFound, "docs/%s has no heading %q", name, heading)
+	section, _, _ := strings.Cut(rest, "\n## ")
+	return section
+}
+
+// readSetup returns the lines of a shell snippet of docs/clients.md that precede firstCommand.
+func (f *fixture) readSetup(heading, firstCommand string) string {
+	f.t.Helper()
+	setup, _, isFound := strings.Cut(f.readSnippet(heading), firstCommand)
+	require.True(f.t, isFound, "the snippet under heading %q lacks %q", heading, firstCommand)
+	return setup + "set -e\n"
+}
+
+// sendRequest requires request to succeed.
+func sendRequest(t *testing.T, client *s3client.Client, request *s3client.Request) *s3client.Response {
+	t.Helper()
+	var response s3client.Response
+	require.NoError(t, client.Do(t.Context(), request, &response))
+	require.Less(t, response.Status, http.StatusMultipleChoices, "%s %q: %v", request.Method, request.Key, response.GetError())
+	return &response
+}
+
+// startLossyProxy closes the client's connection instead of forwarding the replies to writes that shouldDrop selects.
 func (f *fixture) startLossyProxy(shouldDrop func(*http.Response) bool) (endpoint string, dropCount *atomic.Int32) {
-	target, err := url.Parse(f.endpoint)
-	require.NoError(f.t, err)
 	dropCount = new(atomic.Int32)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.Transport = &http.Transport{DisableCompression: true}
-	proxy.ModifyResponse = func(response *http.Response) error {
-		if (response.Request.Method == http.MethodPut || response.Request.Method == http.MethodPatch) && shouldDrop(response) {
+	return f.startProxy(func(response *http.Response) error {
+		if response.Request.Method != http.MethodGet && response.Request.Method != http.MethodHead && shouldDrop(response) {
 			dropCount.Add(1)
 			panic(http.ErrAbortHandler)
 		}
 		return nil
-	}
-	server := httptest.NewServer(proxy)
-	f.t.Cleanup(server.Close)
-	return server.URL, dropCount
+	}), dropCount
+}
+
+func (f *fixture) startProxy(modifyResponse func(*http.Response) error) (endpoint string) {
+	return startProxyTo(f.t, f.GetEndpoints()[0], modifyResponse)
+}
+
+// startProxyTo adds no X-Forwarded-For, with which a gateway would refuse Basic credentials.
+func startProxyTo(t *testing.T, address string, modifyResponse func(*http.Response) error) (endpoint string) {
+	server := httptest.NewServer(&httputil.ReverseProxy{
+		Transport: &http.Transport{DisableCompression: true}, ModifyResponse: modifyResponse,
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", address
+			// Clients may sign "Content-Length: 0", which the transport would otherwise omit from a DELETE.
+			if request.In.Header.Get("Content-Length") == "0" {
+				request.Out.Body, request.Out.TransferEncoding = http.NoBody, []string{"identity"}
+			}
+		},
+	})
+	t.Cleanup(server.Close)
+	return server.URL
 }
 
 func (f *fixture) writeFile(name string, content []byte) {

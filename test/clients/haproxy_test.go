@@ -65,9 +65,9 @@ func TestClientsBehindHAProxy(t *testing.T) {
 	f.writeTree()
 	f.copyTestData("boto3_proxy.py")
 	f.runScript(`python boto3_proxy.py
-		curl --fail-with-body --silent --cacert authority.pem --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --upload-file tree/large "$AWS_ENDPOINT_URL/cache/tree/large"`)
+		curl --fail-with-body --silent --cacert authority.pem --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --upload-file tree/large "$AWS_ENDPOINT_URL/data/tree/large"`)
 	f.GetProcesses(config.RoleGateway)[0].Kill()
-	f.runScript(`aws s3 cp --recursive --exclude large tree s3://cache/tree
-		aws s3 sync s3://cache/tree restored
+	f.runScript(`aws s3 cp --recursive --exclude large tree s3://data/tree
+		aws s3 sync s3://data/tree restored
 		diff -r tree restored`)
 }

@@ -1,37 +1,62 @@
 package clients_test
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/tools/s3client"
 )
 
-// A second cluster stands for the old store.
+const (
+	copyStep     = "3. Copy while the old store is in use"
+	lastPassStep = "4. Stop the writers, and copy the rest"
+	rulesStep    = "5. Set the rules, and switch the clients"
+)
+
+// startOldStore starts a second cluster, which stands for the old store.
+func (f *fixture) startOldStore() *clustertest.Cluster {
+	old := clustertest.Start(f.t, localcluster.Options{})
+	old.NewClient("builds")
+	f.environment = append(f.environment, "OLD_ENDPOINT=http://"+old.GetEndpoints()[0],
+		"OLD_ACCESS_KEY_ID="+old.Config.S3.AccessKey, "OLD_SECRET_ACCESS_KEY="+old.Config.S3.SecretKey)
+	return old
+}
+
+func (f *fixture) readMigrationStep(heading string) string {
+	return readPageSnippet(f.t, "migration.md", "1. Describe both stores") + readPageSnippet(f.t, "migration.md", heading)
+}
+
 func TestMigrationProcedure(t *testing.T) {
 	const runnerID, runnerSecret = "AKIAEXAMPLERUNNER", "an/existing+secret/of/forty/characters00"
 	f := startFixture(t)
-	old := clustertest.Start(t, localcluster.Options{})
-	old.NewClient("builds")
-	f.environment = append(f.environment, "RUNNER_ACCESS_KEY_ID="+runnerID, "OLD_ENDPOINT=http://"+old.GetEndpoints()[0],
-		"OLD_ACCESS_KEY_ID="+old.Config.S3.AccessKey, "OLD_SECRET_ACCESS_KEY="+old.Config.S3.SecretKey)
+	old := f.startOldStore()
+	f.environment = append(f.environment, "RUNNER_ACCESS_KEY_ID="+runnerID)
 	f.writeTree()
 	f.writeFile("runner-secret.txt", []byte(runnerSecret+"\n"))
-	runStep := func(heading string) {
-		f.runScript(readPageSnippet(t, "migration.md", "1. Describe both stores") + readPageSnippet(t, "migration.md", heading))
-	}
+	runStep := func(heading string) { f.runScript(f.readMigrationStep(heading)) }
 	const selectOld = "export AWS_ENDPOINT_URL=$OLD_ENDPOINT AWS_ACCESS_KEY_ID=$OLD_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY=$OLD_SECRET_ACCESS_KEY\n"
 	const putManifest = "aws s3api put-object --bucket builds --key manifests/a --body manifest --content-type application/json --metadata team=infra "
 
 	f.runScript(selectOld + "aws s3 sync tree s3://builds/artifacts; echo 1 >manifest; " + putManifest)
 	f.runScript(selectOld + "aws s3api put-object --bucket builds --key index/ --body manifest")
 	runStep("2. Create the bucket and import the keys")
-	runStep("3. Copy while the old store is in use")
+	runStep(copyStep)
 	f.runScript(selectOld + "rm tree/empty; echo new >tree/new; aws s3 sync --delete tree s3://builds/artifacts; echo 2 >manifest; " + putManifest)
-	runStep("4. Stop the writers, and copy the rest")
-	runStep("5. Set the rules, and switch the clients")
+	runStep(lastPassStep)
+	runStep(rulesStep)
 	old.KillAll()
 	f.runScript("aws s3api get-object --bucket builds --key index/ page; grep -qx 1 page")
 
@@ -41,4 +66,118 @@ func TestMigrationProcedure(t *testing.T) {
 		etag=$(aws s3api get-object --bucket builds --key manifests/a copied --query ETag --output text); cmp copied manifest
 		if ` + putManifest + `; then exit 1; fi
 		` + putManifest + `--if-match "$etag"`)
+}
+
+// readStoredObject returns the body and the headers that a migration must keep. It shares no code with the migration.
+func readStoredObject(t *testing.T, cluster *clustertest.Cluster, key string) (string, http.Header) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+cluster.GetEndpoints()[0]+"/builds/"+url.PathEscape(key), nil)
+	require.NoError(t, err)
+	request.SetBasicAuth(cluster.Config.S3.AccessKey, cluster.Config.S3.SecretKey)
+	request.Header.Set("Accept-Encoding", "identity")
+	request.Header.Set("X-Amz-Checksum-Mode", "ENABLED")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode, "key %q", key)
+	for _, name := range []string{"Date", "Last-Modified", "X-Amz-Request-Id", "X-Tenure-Writer"} {
+		response.Header.Del(name)
+	}
+	return string(body), response.Header
+}
+
+func TestMigrationKeepsEveryKeyAndHeader(t *testing.T) {
+	f := startFixture(t)
+	old := f.startOldStore()
+	source, destination := old.NewClient("builds"), f.NewClient("builds")
+	var puts []*s3client.Request
+	addPut := func(key, body string, headers map[string]string) {
+		puts = append(puts, &s3client.Request{Method: http.MethodPut, Key: "artifacts/" + key, Body: []byte(body), Headers: headers})
+	}
+	for _, key := range []string{
+		"plain", "./plain", "lib/../plain", "/plain", "lib/.", "lib/..", "caf\u00e9", "cafe\u0301", "\u201b", "a b", "a+b", "a%20b", "a?b#c", "a\\b", "a\nb", "a\r", "\x01", " ", "\U0001F600", "\uFFFD",
+	} {
+		addPut(key, "body of "+key, nil)
+	}
+	addPut("marker/", "", nil)
+	digest := sha256.Sum256([]byte("body"))
+	for index, headers := range []map[string]string{
+		{"cache-control": "no-cache", "content-disposition": `attachment; filename="é"`, "content-encoding": "gzip", "content-language": "de", "content-type": "text/plain;  a=b"},
+		{"expires": "Tue, 01 Jan 2030 00:00:00 GMT", "x-amz-meta-tier": "gold"},
+		{"expires": "0"},
+		{"content-type": "binary/octet-stream"},
+		{"x-amz-meta-content-type": "a", "x-amz-meta-md5chksum": "b", "x-amz-meta-mtime": "c", "x-amz-meta-btime": "d", "x-amz-meta-a_b": "é", "x-amz-meta-empty": ""},
+		{"x-amz-checksum-sha256": base64.StdEncoding.EncodeToString(digest[:])},
+	} {
+		addPut(fmt.Sprint("headers-", index), "body", headers)
+	}
+	addPut("changed", "{}", map[string]string{"content-type": "text/plain", "x-amz-meta-state": "staging", "x-amz-meta-removed": "1"})
+	for _, put := range puts {
+		sendRequest(t, source, new(*put))
+	}
+	replaceManifest := func(body string) {
+		etag := sendRequest(t, source, &s3client.Request{Method: http.MethodHead, Key: "manifest"}).ETag
+		sendRequest(t, source, &s3client.Request{Method: http.MethodPut, Key: "manifest", Body: []byte(body), IfMatch: etag})
+	}
+	sendRequest(t, source, &s3client.Request{Method: http.MethodPut, Key: "manifest", Body: []byte("1")})
+	replaceManifest("2")
+	sendRequest(t, source, &s3client.Request{Method: http.MethodPut, Key: "deleted/../key"})
+	f.runScript(f.readMigrationStep(copyStep))
+
+	changed := puts[len(puts)-1]
+	changed.Headers = map[string]string{"content-type": "application/json", "x-amz-meta-state": "released"}
+	sendRequest(t, source, new(*changed))
+	replaceManifest("1") // Its ETag is opaque.
+	sendRequest(t, source, &s3client.Request{Method: http.MethodDelete, Key: "deleted/../key"})
+	f.runScript(f.readMigrationStep(lastPassStep) + f.readMigrationStep(rulesStep))
+
+	require.Len(t, f.listKeys("builds", ""), len(puts)+1)
+	require.Equal(t, "1", string(sendRequest(t, destination, &s3client.Request{Method: http.MethodGet, Key: "manifest"}).Body))
+	for _, put := range puts {
+		_, expectedHeaders := readStoredObject(t, old, put.Key)
+		body, headers := readStoredObject(t, f.Cluster, put.Key)
+		require.Equal(t, string(put.Body), body, "key %q", put.Key)
+		require.Equal(t, expectedHeaders, headers, "key %q", put.Key)
+		// create-only accepts the original upload again.
+		sendRequest(t, destination, put)
+	}
+}
+
+// A proxy in front of the old store makes the copy wrong in one way for each key.
+func TestMigrationNamesWhatItMissed(t *testing.T) {
+	f := startFixture(t)
+	old := f.startOldStore()
+	source, destination := old.NewClient("builds"), f.NewClient("builds")
+	endpoint := startProxyTo(t, old.GetEndpoints()[0], func(response *http.Response) error {
+		body, err := io.ReadAll(response.Body)
+		switch request := response.Request; {
+		case request.URL.Query().Has("list-type"):
+			body = regexp.MustCompile(`<Contents><Key>unlisted</Key>.*?</Contents>`).ReplaceAll(body, nil)
+			response.Header.Set("Content-Length", strconv.Itoa(len(body)))
+		case request.URL.Path == "/builds/oversized":
+			response.Header.Set("X-Amz-Meta-Note", strings.Repeat("a", 3000))
+		case request.URL.Path == "/builds/incomplete":
+			response.Header.Set("X-Amz-Missing-Meta", "1")
+		case request.URL.Path == "/builds/dropped-header" && request.Method == http.MethodHead:
+			response.Header.Set("Expires", "0")
+		case request.URL.Path == "/builds/colliding":
+			body = bytes.ToUpper(body)
+		case request.URL.Path == "/builds/unreadable":
+			response.StatusCode = http.StatusNotFound
+		}
+		response.Body = io.NopCloser(bytes.NewReader(body))
+		return err
+	})
+	f.environment = append(f.environment, "OLD_ENDPOINT="+endpoint)
+
+	sendRequest(t, destination, &s3client.Request{Method: http.MethodPut, Key: "colliding", Body: []byte("body")})
+	for _, key := range []string{"colliding", "unlisted", "oversized", "incomplete", "dropped-header", "unreadable"} {
+		sendRequest(t, source, &s3client.Request{Method: http.MethodPut, Key: key, Body: []byte("body")})
+		output, err := f.buildCommand(f.readMigrationStep(lastPassStep)).CombinedOutput()
+		require.Error(t, err, "key %q: %s", key, output)
+		require.Contains(t, string(output), key)
+		sendRequest(t, source, &s3client.Request{Method: http.MethodDelete, Key: key})
+	}
+	require.Contains(t, f.runScript(f.readMigrationStep(lastPassStep)), "The copy is complete.")
 }

@@ -7,7 +7,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,7 +40,6 @@ type uploadBarrier struct {
 
 func startBuildFixture(t *testing.T) *buildFixture {
 	f := &buildFixture{fixture: startFixture(t)}
-	f.NewClient("registry")
 	f.runScript(f.readSnippet("Settings for build tools"))
 	target, err := url.Parse(f.endpoint)
 	require.NoError(t, err)
@@ -53,7 +51,7 @@ func startBuildFixture(t *testing.T) *buildFixture {
 		},
 	})
 	t.Cleanup(server.Close)
-	f.environment = append(f.environment, "AWS_ENDPOINT_URL="+server.URL)
+	f.environment = append(f.environment, "AWS_ENDPOINT_URL="+server.URL, "NPM_ENDPOINT_URL="+server.URL)
 	return f
 }
 
@@ -127,7 +125,7 @@ func (f *buildFixture) raceBuilds(script string) []string {
 	return outputs
 }
 
-func (f *buildFixture) listKeys(bucket, prefix string) (keys []string) {
+func (f *fixture) listKeys(bucket, prefix string) (keys []string) {
 	require.NoError(f.t, f.NewClient(bucket).ListObjects(f.t.Context(), s3client.ListInput{Prefix: prefix}, func(entry s3client.ListEntry) { keys = append(keys, entry.Key) }))
 	return keys
 }
@@ -217,21 +215,17 @@ func TestBazelWithRacesAndEviction(t *testing.T) {
 func TestNixWithRacesAndEviction(t *testing.T) {
 	f := startBuildFixture(t)
 	f.writeFile("project/content", []byte("content\n"))
-	const useOwnStore = `export NIX_REMOTE="local?root=$PWD/root" XDG_CACHE_HOME=$PWD/nix-cache NIX_CONF_DIR=$PWD; trap 'chmod -R u+w .' EXIT
-		echo 'substituters =' >nix.conf; store_path=$(nix-store --add content)` + "\n"
-	f.raceBuilds(useOwnStore + f.readSnippet("Nix"))
-	const download = `export NIX_REMOTE="local?root=$PWD/other"
-		nix copy --option netrc-file "$PWD/netrc" --no-check-sigs --from "$AWS_ENDPOINT_URL/registry/nix" "$store_path"; cmp content "other$store_path"`
-	configure, _, _ := strings.Cut(f.readSnippet("Nix"), "nix copy")
+	upload, download := useOwnNixStore+f.readSnippet("Nix"), useOwnNixStore+f.buildNixDownload()
+	f.raceBuilds(upload)
 	f.evictAll()
-	f.runBuild(useOwnStore + configure + download)
+	f.runBuild(download)
 
-	// Expiry takes the archive and its .narinfo together, so the next upload restores both.
-	f.removeAll("registry", "--expire-after 1s", "--expire-after 0")
-	output, err := f.tryBuild(useOwnStore + configure + download)
+	f.runScript(f.readSnippet("Freeing the space of Nix"))
+	require.Empty(t, f.listKeys("registry", ""))
+	output, err := f.tryBuild(download)
 	require.Error(t, err, output)
-	f.raceBuilds(useOwnStore + f.readSnippet("Nix"))
-	f.runBuild(useOwnStore + configure + download)
+	f.raceBuilds(selectNextNixCache(upload))
+	f.runBuild(selectNextNixCache(download))
 	require.Empty(t, f.takeRefusals())
 }
 
@@ -243,19 +237,19 @@ func TestNpmWithRacesAndEviction(t *testing.T) {
 		return fmt.Sprintf(`echo '{"name": "demo", "version": "1.%d.0"}' >package.json; echo %s >index.js`+"\n", version, content)
 	}
 	// Two publishers with different contents race for each version.
-	failures := make([]error, publisherCount)
+	outputs, failures := make([]string, publisherCount), make([]error, publisherCount)
 	var group sync.WaitGroup
 	for index := range publisherCount {
 		group.Go(func() {
-			_, failures[index] = f.tryBuild(writePackage(index%versionCount, fmt.Sprint("publisher-", index)) + f.readSnippet("Publishing for npm"))
+			outputs[index], failures[index] = f.tryBuild(writePackage(index%versionCount, fmt.Sprint("publisher-", index)) + f.readSnippet("Publishing for npm"))
 		})
 	}
 	group.Wait()
 	refusals := f.takeRefusals()
-	require.Len(t, slices.DeleteFunc(refusals, func(refusal string) bool { return refusal == "412 PUT /registry/npm/demo" }), versionCount)
+	require.Empty(t, slices.DeleteFunc(refusals, func(refusal string) bool { return refusal == "412 PUT /registry/npm/demo" }))
+	require.Equal(t, "1.2.0", f.readNpmIndex("demo").Tags["latest"])
 
-	configure, _, _ := strings.Cut(f.readSnippet("npm"), "npm install")
-	configure = "export npm_config_cache=$PWD/npm-cache\n" + configure
+	configure := "export npm_config_cache=$PWD/npm-cache\n" + f.readSetup("npm", "npm install")
 	// Unlike an installation, npm publish takes only a token for the exact URL of the registry.
 	output, err := f.tryBuild(writePackage(9, "blind") + configure + `sed -n "s,/registry/:,/registry/npm/:,p" .npmrc >token; cat token >>.npmrc; npm publish`)
 	require.Error(t, err, output)
@@ -267,6 +261,8 @@ func TestNpmWithRacesAndEviction(t *testing.T) {
 		require.NotEqual(t, failure == nil, failures[(index+versionCount)%publisherCount] == nil, "each version has one publisher")
 		if failure == nil {
 			f.runBuild(fmt.Sprintf("echo {} >package.json\n%snpm install demo@1.%d.0; grep -x publisher-%d node_modules/demo/index.js", configure, index%versionCount, index))
+		} else {
+			require.Contains(t, outputs[index], "is already published")
 		}
 	}
 	output, err = f.tryBuild("echo {} >package.json; AWS_SECRET_ACCESS_KEY=wrong\n" + configure + "npm install demo")

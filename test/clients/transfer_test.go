@@ -12,7 +12,7 @@ func TestCRTTransferClient(t *testing.T) {
 	f.copyTestData("crt_ordering.py")
 	f.runScript("mkdir site\nmv crt_ordering.py site/sitecustomize.py\nexport PYTHONPATH=$PWD/site\n" + f.readSnippet("CRT transfer client") + `
 		diff -r tree restored
-		aws s3 cp --endpoint-url "$AWS_ENDPOINT_URL" --debug s3://cache/tree/empty empty 2>debug.log
+		aws s3 cp --endpoint-url "$AWS_ENDPOINT_URL" --debug s3://data/tree/empty empty 2>debug.log
 		grep -q s3transfer.crt debug.log
 		cmp empty tree/empty`)
 }
@@ -22,11 +22,11 @@ func TestMinioCommandLine(t *testing.T) {
 	f.writeTree()
 	require.Contains(t, f.runScript(f.readSnippet("mc")), "scratch/")
 	// A mirror from the store lists with metadata=true, and exits with 0 even if that fails.
-	f.runScript(`mc mirror --preserve tenure/cache/tree tenure/cache/copy
-		mc mirror --preserve tenure/cache/copy restored
+	f.runScript(`mc mirror --preserve tenure/data/tree tenure/data/copy
+		mc mirror --preserve tenure/data/copy restored
 		diff -r tree restored
-		mc stat tenure/cache/tree/large
-		mc rb --force tenure/cache`)
+		mc stat tenure/data/tree/large
+		mc rb --force tenure/data`)
 }
 
 func TestS5cmd(t *testing.T) {
@@ -36,22 +36,22 @@ func TestS5cmd(t *testing.T) {
 	f.writeFile("tree/a b", []byte("space"))
 	f.writeFile("tree/a+b", []byte("plus"))
 	f.runScript(f.readSnippet("s5cmd") + `
-		s5cmd cp 's3://cache/copy/*' restored/
+		s5cmd cp 's3://data/copy/*' restored/
 		diff -r tree restored
-		s5cmd rm 's3://cache/*'
-		s5cmd rb s3://cache`)
+		s5cmd rm 's3://data/*'
+		s5cmd rb s3://data`)
 }
 
 func TestS3cmd(t *testing.T) {
 	f := startFixture(t)
 	f.writeTree()
 	f.runScript(f.readSnippet("s3cmd") + `
-		s3cmd cp --recursive s3://cache/tree/ s3://cache/copy/
+		s3cmd cp --recursive s3://data/tree/ s3://data/copy/
 		mkdir restored
-		s3cmd sync s3://cache/copy/ restored/
+		s3cmd sync s3://data/copy/ restored/
 		diff -r tree restored
-		s3cmd info s3://cache/tree/large
-		s3cmd rb --recursive --force s3://cache`)
+		s3cmd info s3://data/tree/large
+		s3cmd rb --recursive --force s3://data`)
 }
 
 // The versions have equal sizes, so only the ETag shows that they differ.
@@ -61,10 +61,10 @@ func TestSynchronizationCopiesAConditionalReplace(t *testing.T) {
 	f.writeFile("next", []byte("v=2"))
 	f.runScript(f.readSnippet("rclone") + f.readSnippet("s3cmd") + `
 		mkdir rclone-backup s3cmd-backup
-		back_up() { rclone sync --checksum tenure:cache/tree rclone-backup; s3cmd sync s3://cache/tree/ s3cmd-backup/; }
+		back_up() { rclone sync --checksum tenure:data/tree rclone-backup; s3cmd sync s3://data/tree/ s3cmd-backup/; }
 		back_up
-		etag=$(aws s3api head-object --bucket cache --key tree/manifest --query ETag --output text)
-		aws s3api put-object --bucket cache --key tree/manifest --body next --if-match "$etag"
+		etag=$(aws s3api head-object --bucket data --key tree/manifest --query ETag --output text)
+		aws s3api put-object --bucket data --key tree/manifest --body next --if-match "$etag"
 		back_up
 		cmp next rclone-backup/manifest
 		cmp next s3cmd-backup/manifest`)

@@ -8,7 +8,7 @@ import boto3
 from botocore.config import Config
 from snippet import Manifest
 
-BUCKET = "cache"
+BUCKET = "data"
 WRITER_COUNT = 128
 # The test fails if some writer is still waiting after this many attempts. About 13 for each writer are usual.
 MAX_ATTEMPT_COUNT = 100 * WRITER_COUNT

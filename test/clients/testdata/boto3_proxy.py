@@ -5,7 +5,7 @@ import logging
 
 import boto3
 
-BUCKET = "cache"
+BUCKET = "data"
 
 debug_log = io.StringIO()
 logger = logging.getLogger("botocore.awsrequest")

@@ -9,7 +9,7 @@ import boto3
 from botocore.config import Config
 from snippet import Manifest, create_object
 
-BUCKET = "cache"
+BUCKET = "data"
 ARTIFACT_KEY = "a//b c+d"
 VERSIONS = [f"1.{number}" for number in range(40)]
 

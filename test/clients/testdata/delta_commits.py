@@ -7,7 +7,7 @@ import pyarrow
 from deltalake import DeltaTable
 from snippet import STORAGE_OPTIONS, append_rows
 
-TABLE_URI = "s3://cache/table"
+TABLE_URI = "s3://data/table"
 ROW_COUNT = 17
 
 

@@ -1,0 +1,40 @@
+package clients_test
+
+import (
+	"net/http"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/tools/s3client"
+)
+
+// Every version has the same size, and keeps the modification time that rclone stored.
+func TestMirrorsSeeEveryChange(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("tree/manifest", []byte(`{"latest":1}`))
+	setup := f.readSetup("rclone", "rclone sync") + f.readSetup("s5cmd", "s5cmd sync") + f.readSetup("s3cmd", "s3cmd sync")
+	f.runScript(f.readSnippet("mc") + "mc rm tenure/data/tree/manifest\n" + f.readSnippet("rclone"))
+	rows := regexp.MustCompile("(?m)^\\| (\\w+).* \\| `(.*)` \\|$").FindAllStringSubmatch(readSection(t, "clients.md", "Mirrors"), -1)
+	require.Len(t, rows, 5)
+	checkMirrors := func(expected string) {
+		for _, row := range rows {
+			script := setup + "mkdir -p " + row[1] + "/mirror; cd " + row[1] + "\n" + row[2] + " >log 2>&1; cat mirror/manifest"
+			require.Equal(t, expected, f.runScript(script), row[2])
+		}
+	}
+	checkMirrors(`{"latest":1}`)
+
+	client := f.NewClient("data")
+	patch := func(value string) string {
+		return sendRequest(t, client, s3client.NewPatch("tree/manifest", []byte(`[{"op": "replace", "path": "/latest", "value": `+value+`}]`))).ETag
+	}
+	patch("2")
+	checkMirrors(`{"latest":2}`)
+	require.Contains(t, patch("1"), "-", "restored content has an opaque ETag")
+	checkMirrors(`{"latest":1}`)
+	etag := sendRequest(t, client, &s3client.Request{Method: http.MethodHead, Key: "tree/manifest"}).ETag
+	require.Contains(t, sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "tree/manifest", IfMatch: etag, Body: []byte(`{"latest":2}`)}).ETag, "-")
+	checkMirrors(`{"latest":2}`)
+}

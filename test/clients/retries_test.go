@@ -1,0 +1,79 @@
+package clients_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/tools/s3client"
+)
+
+// checkLostReplies drops the reply to the write of data/key that each command commits. Another client then writes the key, and its version must remain.
+func (f *fixture) checkLostReplies(setup string, commands ...string) {
+	const laterVersion = "the later version"
+	client := f.NewClient("data")
+	putObject := func(key, body string) {
+		var response s3client.Response
+		assert.NoError(f.t, client.Do(f.t.Context(), &s3client.Request{Method: http.MethodPut, Key: key, Body: []byte(body)}, &response))
+		assert.Equal(f.t, http.StatusOK, response.Status)
+	}
+	f.writeFile("small", []byte("small"))
+	f.writeFile("large", make([]byte, 9<<20))
+	putObject("source", "source")
+	for _, command := range commands {
+		putObject("key", "the earlier version")
+		var hasDropped atomic.Bool
+		endpoint, dropCount := f.startLossyProxy(func(response *http.Response) bool {
+			query := response.Request.URL.Query()
+			if !strings.HasSuffix(response.Request.URL.Path, "/key") || query.Has("uploads") || query.Has("partNumber") || hasDropped.Swap(true) {
+				return false
+			}
+			putObject("key", laterVersion)
+			return true
+		})
+		output, err := f.buildCommand("export AWS_ENDPOINT_URL=" + endpoint + "\n" + setup + command).CombinedOutput()
+		assert.NoError(f.t, err, "%s\n%s", command, output)
+		assert.EqualValues(f.t, 1, dropCount.Load(), command)
+		var response s3client.Response
+		require.NoError(f.t, client.Do(f.t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key"}, &response))
+		assert.Equal(f.t, laterVersion, string(response.Body[:min(len(response.Body), 100)]), command)
+	}
+}
+
+func TestRcloneAppliesAWriteOnce(t *testing.T) {
+	f := startFixture(t)
+	setup := f.readSetup("rclone", "rclone sync")
+	f.checkLostReplies(setup,
+		"rclone copyto small tenure:data/key",
+		"mkdir tree; cp small tree/key; rclone copy tree tenure:data",
+		"rclone copyto --s3-upload-cutoff 5M large tenure:data/key",
+		"rclone copyto --s3-upload-cutoff 5M --multi-thread-cutoff 5M large tenure:data/key",
+		"rclone copyto tenure:data/source tenure:data/key",
+		"rclone deletefile tenure:data/key",
+	)
+	// Equal uploads of separate runs are separate writes.
+	require.Equal(t, "small", f.runScript(setup+`exec 2>log
+		rclone copyto small tenure:data/key; rclone deletefile tenure:data/key; rclone copyto small tenure:data/key; rclone cat tenure:data/key`))
+}
+
+func TestAWSCommandLineAppliesAWriteOnce(t *testing.T) {
+	startFixture(t).checkLostReplies("",
+		"aws s3 cp small s3://data/key",
+		"aws s3 cp large s3://data/key",
+		"aws s3 cp s3://data/source s3://data/key",
+		"aws s3 rm s3://data/key",
+		`aws s3api put-object --bucket data --key key --body small --if-match "$(aws s3api head-object --bucket data --key key --query ETag --output text)"`,
+	)
+}
+
+func TestCRTTransferClientAppliesAWriteOnce(t *testing.T) {
+	startFixture(t).checkLostReplies("aws configure set s3.preferred_transfer_client crt\n",
+		`aws s3 cp --endpoint-url "$AWS_ENDPOINT_URL" small s3://data/key`,
+		`aws s3 cp --endpoint-url "$AWS_ENDPOINT_URL" large s3://data/key`,
+		`aws s3 rm --endpoint-url "$AWS_ENDPOINT_URL" s3://data/key`,
+	)
+}
