@@ -52,11 +52,14 @@ func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
 		rolledBack []string
 		hosts      map[string]string
 		mayJoin    bool
+		// isInstant restarts the servers before a poll has failed.
+		isInstant bool
 	}{
-		"one":             {rolledBack: []string{"storage-0"}, mayJoin: true},
-		"two of one host": {rolledBack: []string{"storage-0", "storage-1"}, hosts: map[string]string{"storage-1": "storage-0"}, mayJoin: true},
-		"two":             {rolledBack: []string{"storage-0", "storage-1"}},
-		"all":             {rolledBack: []string{"storage-0", "storage-1", "storage-2", "storage-3"}},
+		"one":                {rolledBack: []string{"storage-0"}, mayJoin: true},
+		"two of one host":    {rolledBack: []string{"storage-0", "storage-1"}, hosts: map[string]string{"storage-1": "storage-0"}, mayJoin: true},
+		"two":                {rolledBack: []string{"storage-0", "storage-1"}},
+		"two at one instant": {rolledBack: []string{"storage-0", "storage-1"}, isInstant: true},
+		"all":                {rolledBack: []string{"storage-0", "storage-1", "storage-2", "storage-3"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -76,12 +79,15 @@ func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
 					c.startStorage(name)
 				}
 				c.Sleep(3 * time.Second)
+				c.removeAllVolumes()
+				c.Sleep(time.Second)
 				for _, name := range test.rolledBack {
 					c.storage[name].Crash()
 					c.devices[name].RollBack(snapshots[name])
 				}
-				c.Sleep(2 * time.Second)
-				c.removeAllVolumes()
+				if !test.isInstant {
+					c.Sleep(2 * time.Second)
+				}
 				for _, name := range test.rolledBack {
 					restored := c.devices[name].GetDisk()
 					c.startStorage(name)

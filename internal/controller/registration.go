@@ -11,6 +11,7 @@ import (
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/storagerpc"
 )
 
@@ -40,11 +41,11 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 			return nil, refusal
 		}
 	}
-	mayTakeNewDiskID := false
+	rollbackRefusal, mayTakeNewDiskID := s.checkOtherHostsCurrent(current, claim), false
 	published, err := s.maps.submitTransition(func(draft *clustermap.Draft) {
 		if holder := draft.FindStorageServer(claim.Node.Name); holder != nil && holder.BootID != claim.PreviousBootID {
 			refusal = nil // It concerns a former holder. An earlier attempt of the sender may have succeeded meanwhile.
-		} else if refusal = cmp.Or(refusal, s.checkDiskHistory(&draft.Map, claim), s.checkDiskChange(&draft.Map, claim)); refusal == nil && claim.IsRolledBack {
+		} else if refusal = cmp.Or(refusal, checkDiskHistory(&draft.Map, claim), rollbackRefusal, s.checkDiskChange(&draft.Map, claim)); refusal == nil && claim.IsRolledBack {
 			mayTakeNewDiskID = true
 		} else if refusal == nil {
 			draft.RegisterStorageServer(clustermap.StorageServer{Node: claim.Node, DiskID: claim.DiskID, DiskVersion: claim.DiskVersion, BootID: claim.BootID}, claim.PreviousBootID)
@@ -75,13 +76,18 @@ func (v storageView) isServerDown(name string) bool {
 	return v.byName[name] == nil || v.byName[name].isDown()
 }
 
-// checkDiskHistory defers a disk that would delete what a map of its own history lists (R32). One that was only rolled
-// back joins while every other host shows a current disk: two old disks may be the first part of a restore.
-func (s *storageManager) checkDiskHistory(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
+// checkDiskHistory defers a disk that would delete what a map of its own history lists (R32).
+func checkDiskHistory(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
 	if !current.AdmitsDisk(claim.DiskPosition) {
 		return fmt.Errorf("%w: data_dir has used map version %d of another history of the cluster, so the backend disks were restored or rolled back without it; mount the disks that belong together. "+
 			"To give up the writes of that history instead, restart a metadata server with --accept-loss", controllerrpc.ErrDeferred, claim.DiskPosition.Version)
 	}
+	return nil
+}
+
+// checkOtherHostsCurrent defers a rolled-back disk unless every other host shows a current one: two old disks may be the first part of a restore (R32).
+// The servers are asked anew, since their last polls may precede that restore.
+func (s *storageManager) checkOtherHostsCurrent(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
 	if !claim.IsRolledBack {
 		return nil
 	}
@@ -89,13 +95,23 @@ func (s *storageManager) checkDiskHistory(current *clustermap.Map, claim *contro
 	if listed := view.byName[claim.Node.Name]; listed == nil || listed.Lost {
 		return nil
 	}
-	for _, other := range view.servers {
-		if other.Name != claim.Node.Name && other.Host != claim.Node.Host && !other.Lost && (other.status == nil || other.isDown()) {
-			return fmt.Errorf("%w: data_dir was rolled back, and %s does not run on its current disk either; start it, mount the current disks, or restore every directory from the same backup. "+
-				"If the current disks are lost, run 'tenure drain --lost' for the servers of unavailable volumes, and start any other on an empty directory", controllerrpc.ErrDeferred, other.Name)
-		}
+	others := slices.DeleteFunc(view.servers, func(other *serverState) bool {
+		return other.Name == claim.Node.Name || other.Host == claim.Node.Host || other.Lost
+	})
+	newRefusal := func(other *serverState) error {
+		return fmt.Errorf("%w: data_dir was rolled back, and %s does not run on its current disk either; start it, mount the current disks, or restore every directory from the same backup. "+
+			"If the current disks are lost, run 'tenure drain --lost' for the servers of unavailable volumes, and start any other on an empty directory", controllerrpc.ErrDeferred, other.Name)
 	}
-	return nil
+	if index := slices.IndexFunc(others, (*serverState).isDown); index >= 0 {
+		return newRefusal(others[index])
+	}
+	return sched.RunParallel(s.runtime, len(others), controllerrpc.MaxFanOut, func(index int) error {
+		status, err := storagerpc.GetStatus.Call(s.relaying, others[index].GetPeer(), s.options.StorageTimeout, &storagerpc.StatusRequest{})
+		if err != nil || status.BootID != others[index].BootID {
+			return newRefusal(others[index])
+		}
+		return nil
+	})
 }
 
 // checkDiskChange refuses an empty disk in place of a volume's last copy, which a failed mount may
