@@ -68,7 +68,7 @@ func newRuleCommand() *cobra.Command {
 		Long: `Restrict writes to the keys with a prefix. Every owner enforces the rule when the command returns.
 
 create-only           an object never changes; only an administrator, expiry or eviction deletes it
-conditional-only      every write and delete needs If-Match or If-None-Match
+conditional-only      every write and delete needs If-Match: ETAG or If-None-Match: *
 patch-or-conditional  the same, but a patch needs no condition`,
 	}
 	return newCommandGroup("rule", "Manage write rules", bindAdminAction(set, setWriteRule),

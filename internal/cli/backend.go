@@ -20,7 +20,8 @@ This command is for when they could not, as after a power loss of all machines.
 
 By running it you state that the disks of the other backend servers are the ones
 that they last ran with, and not restored from a backup or a snapshot.
-NODE catches up and counts again whenever it starts, with any disk.`,
+NODE catches up and counts again whenever it starts, with an empty disk or one
+of this cluster, unless another process has replaced it.`,
 		Args: requireArguments(1),
 	}
 	timeout := command.Flags().Duration("wait", time.Hour, "how long to wait for the other backend servers to catch up; 0 returns at once")

@@ -30,7 +30,7 @@ version, or if the condition of --wait or --safe-to-stop does not hold.`,
 	listNodes := flags.Bool("nodes", false, "also list the healthy nodes")
 	listShards := flags.Bool("shards", false, "also list each shard's owner and epoch")
 	stoppedName := flags.String("safe-to-stop", "", "only report whether the node `NAME`, or all nodes of the host NAME, can be stopped now")
-	timeout := flags.Duration("wait", 0, "show progress until the cluster is healthy, or NAME is safe to stop, for at most this long")
+	timeout := flags.Duration("wait", 0, "show progress for at most this long, until NAME is safe to stop, or the cluster is healthy apart from refused or stalled requests and differing settings")
 	return bindAdminAction(command, func(c adminContext) error {
 		readStatus := c.ReadStatus
 		if *timeout > 0 && !flags.Changed("safe-to-stop") {
