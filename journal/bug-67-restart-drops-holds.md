@@ -12,4 +12,4 @@
 
 **Cost.** A restart delays the freeing of space by up to 10 s.
 
-**What remains.** A gateway that is paused for over 10 s still loses its holds. A storage server cannot tell it from a dead one, whose holds must end, so any limit can be exceeded. The client gets a short body and a closed connection, never wrong bytes.
+**What remains.** A gateway that is paused for over 10 s still loses its holds. A storage server cannot tell it from a dead one, whose holds must end, so any limit can be exceeded. The client gets a short body and a closed connection, never wrong bytes. `TestDownloadOfARemovedVolumeOutlastsAPauseOfItsGateway` shows it, and is expected to fail.

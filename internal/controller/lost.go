@@ -36,8 +36,8 @@ func (v storageView) listUnreadHolders(volume *clustermap.Volume) []*serverState
 	return unread
 }
 
-// listHandovers returns for each volume the running servers that do not hold a listed replica, and may have records
-// which one lacks. A server that cannot read them counts only while they may be the last copy, and it is not declared lost.
+// listHandovers returns for each volume the running servers that have yet to offer their records
+// to the listed replicas. A server that cannot read them counts only while they may be the last copy, and it is not declared lost.
 func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.VolumeID][]*serverState {
 	senders := map[clustermap.VolumeID][]*serverState{}
 	for _, server := range v.servers {
@@ -46,7 +46,7 @@ func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.Volum
 		}
 		for _, handover := range server.status.Handovers {
 			volume := current.FindVolume(handover.Volume)
-			if volume == nil || volume.HasServer(server.Name) {
+			if volume == nil {
 				continue
 			}
 			first, second := v.getReplicas(volume)

@@ -141,7 +141,8 @@ func (p repairPolicy) planUnmergedVolumes(current *clustermap.Map, drawRandom fu
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
 		first, second := p.view.getReplicas(volume)
-		if senders := handovers[volume.ID]; len(senders) > 0 && volume.Lost && !first.isOffline() && !second.isOffline() {
+		senders := slices.DeleteFunc(handovers[volume.ID], func(sender *serverState) bool { return volume.HasServer(sender.Name) })
+		if len(senders) > 0 && volume.Lost && !first.isOffline() && !second.isOffline() {
 			if volume.FormerServer == "" {
 				transitions = append(transitions, func(draft *clustermap.Draft) { draft.SetFormerServer(*volume, senders[0].Name) })
 			}

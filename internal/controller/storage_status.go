@@ -55,7 +55,7 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 		}
 		for _, sender := range handovers[volume.ID] {
 			byName[sender.Name].HandoverCount++
-			byName[sender.Name].VolumeCount += countIf(sender.Name != volume.FormerServer)
+			byName[sender.Name].VolumeCount += countIf(!volume.RefersTo(sender.Name))
 			serverRiskCounts[sender.Name] += countIf(sender.Name != volume.FormerServer || !sender.isHealthy())
 			hostRiskCounts[sender.Host]++
 		}

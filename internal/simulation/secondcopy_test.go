@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/record"
 )
 
@@ -335,4 +337,49 @@ func TestDrainThatDoesNotFitLeavesTheFreeSpaceToClients(t *testing.T) {
 		f.waitForCondition("the drain has ended", func() bool { return f.getServerStatus(f.servers[0]).VolumeCount == 0 })
 		f.requireTwoCopies()
 	})
+}
+
+// The server is listed for the lost volume, with a replacement disk, when its first disk returns.
+func TestReturnedDiskOfAListedServerGivesItsRecordsToThePartner(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 2, func(f *copyFixture) {
+		f.fillStore(10)
+		f.Sleep(5 * time.Second)
+		returned := f.servers[0]
+		returned.takeSnapshot()
+		for _, n := range f.servers {
+			f.replaceDisk(n)
+		}
+		f.Sleep(2 * time.Second)
+		f.declareLost(f.servers...)
+		f.waitForCondition("the volumes are lost", func() bool { return errors.Is(f.readObject(f.keys[0]), object.ErrDataLost) })
+		require.NoError(t, f.cancelDrains())
+		f.scenario.Options.Storage.TransferBytesPerSecond = 256 << 10
+		f.scenario.Options.Collector.Interval = time.Hour // Relocation would make the second copies too.
+		f.crashNode(f.chooseNode(roleMetadata))()
+		f.Sleep(10 * time.Second)
+		f.crashNode(returned)
+		returned.restoreSnapshot()
+		f.startNode(returned)
+		f.Sleep(3 * time.Second)
+		require.NotEmpty(t, f.listDegradedRecords())
+		require.Contains(t, f.getServerStatus(returned).StopRisk, "no other complete")
+		f.Sleep(15 * time.Second)
+		require.Empty(t, f.listDegradedRecords())
+	})
+}
+
+// Both copies are gone, so no fix can return the object. The status reports the loss.
+func TestObjectOutlastsUnreadCorruptionAndTheLossOfItsOtherDisk(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCopyTest(t, 1, 3, func(f *copyFixture) {
+		f.fillStore(5)
+		address, corrupt, replaced := f.locateObject(f.keys[0])
+		corrupt.device.EraseRecord(address)
+		f.replaceDisk(replaced)
+		f.requireAccurateStatus()
+		violation = f.readObject(f.keys[0])
+	})
+	knownissue.Check(t, 7, violation)
 }

@@ -10,10 +10,16 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
-// awaitsHandover reports whether v is an unlisted replica that may hold records which a listed one lacks. The
-// former server of a lost volume hands over too, since the listed replicas have caught up without it. It requires t.mutex.
+// awaitsHandover reports whether v may hold records which a listed replica lacks, and will never ask for. That holds for a replica that has
+// moved. The replicas of a lost volume catch up without the disks that may return, so each process also offers those once. It requires t.mutex.
 func (t *replicaTable) awaitsHandover(v *volume) bool {
-	if v.entry == nil || v.listed || v.removed || v.handedOverAt > v.assignedAt || v.loadState == loaded && len(v.stored) == 0 {
+	if v.entry == nil || v.removed || v.loadState == loaded && len(v.stored) == 0 {
+		return false
+	}
+	if v.listed {
+		return v.entry.Lost && v.caughtUp && v.handedOverAt == 0
+	}
+	if v.handedOverAt > v.assignedAt {
 		return false
 	}
 	if t.isFormerServer(v.entry) {
@@ -22,8 +28,8 @@ func (t *replicaTable) awaitsHandover(v *volume) bool {
 	return v.loadState == catalogUnread || t.isMoved(v)
 }
 
-// handOverVolume gives both listed replicas every record that v, a replica which the map has
-// moved elsewhere, can read and that they do not hold intact. Only then may v be deleted (R23).
+// handOverVolume gives the other listed replicas every record that v can read and that
+// they do not hold intact. Only then may a replica that has moved be deleted (R23).
 func (r *replicator) handOverVolume(v *volume) error {
 	r.table.mutex.Lock()
 	entry, peers, held := v.entry, r.table.listPeers(v), slices.Clone(v.stored)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/storagerpc"
@@ -58,4 +59,23 @@ func TestDownloadOfARemovedVolumeOutlastsRestartsOfBothServers(t *testing.T) {
 		require.NoError(t, reader.Close())
 		c.RequireSoon("the replicas are deleted", func() bool { return c.Servers[0].GetStatistics().Volumes+c.Servers[1].GetStatistics().Volumes == 0 })
 	})
+}
+
+func TestDownloadOfARemovedVolumeOutlastsAPauseOfItsGateway(t *testing.T) {
+	var violation error
+	extenttest.Run(t, 3, 2, func(c *extenttest.Cluster) {
+		volume := c.AddVolume(0, 1)
+		body := c.Write(12 << 20)
+		reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
+		require.NoError(t, err)
+		c.Sleep(10 * time.Millisecond)
+		c.RemoveVolume(volume)
+		c.Gateway.Pause()
+		c.Sleep(2 * storagerpc.HoldDuration)
+		c.Gateway.Resume()
+		var data []byte
+		data, violation = io.ReadAll(reader)
+		require.True(t, bytes.HasPrefix(body.Data, data))
+	})
+	knownissue.Check(t, 67, violation)
 }

@@ -69,7 +69,7 @@ func (m *maintainer) selectTask(v *volume) task {
 		return task{"scan", scanPool, m.loader.scanVolume}
 	case len(v.unlinkedFiles) > 0:
 		return task{"rewrite the deleted files", repairPool, m.replicator.rewriteUnlinkedFiles}
-	case m.table.isMoved(v) || m.table.awaitsHandover(v):
+	case m.table.isMoved(v) || !v.listed && m.table.awaitsHandover(v):
 		return task{"hand over", handoverPool, m.replicator.handOverVolume}
 	case m.table.isUnmeasured(v) && m.tasks.taskCounts[catchUpPool] >= catchUpPool.getTaskLimit():
 		return task{"measure", measurePool, m.replicator.measureVolume}
@@ -79,6 +79,8 @@ func (m *maintainer) selectTask(v *volume) task {
 		return task{"repair", repairPool, m.replicator.repairVolume}
 	case v.isFinal() && !v.catalogSaved:
 		return task{"save the catalog", catalogPool, m.loader.saveCatalog}
+	case m.table.awaitsHandover(v):
+		return task{"hand over", handoverPool, m.replicator.handOverVolume}
 	}
 	return task{}
 }

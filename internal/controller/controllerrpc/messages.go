@@ -238,7 +238,7 @@ type StorageStatus struct {
 	CapacityBytes int64
 	FreeBytes     int64
 	UsedBytes     int64
-	// VolumeCount falls to 0 during a drain. It includes HandoverCount, the unlisted replicas that may hold records which a listed one lacks.
+	// VolumeCount falls to 0 during a drain. It includes HandoverCount, the replicas that may hold records which a listed one lacks.
 	VolumeCount     int
 	OpenVolumeCount int
 	HandoverCount   int

@@ -136,7 +136,7 @@ type StorageStatus struct {
 	OpenVolumeCount       int    `json:"open_volume_count"`
 	IncompleteVolumeCount int    `json:"incomplete_volume_count"`
 	DiskError             string `json:"disk_error,omitempty"`
-	// HandoverCount counts the volumes that have moved away, and of which the server may still hold the only copy of some records.
+	// HandoverCount counts the volumes that have moved away or are lost, and of which the server may still hold the only copy of some records.
 	HandoverCount int `json:"handover_count"`
 	// isReported is set if the counts include the volumes that only the server knows of, or if it cannot read its disk.
 	isReported bool

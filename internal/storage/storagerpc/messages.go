@@ -131,7 +131,7 @@ type Status struct {
 	Handovers []Handover
 }
 
-// Handover is a replica that the map does not list, and that may hold records which a listed replica lacks.
+// Handover is a replica that has moved, or belongs to a lost volume, and that may hold records which a listed replica lacks.
 type Handover struct {
 	Volume clustermap.VolumeID
 	// Unreadable is set if the last attempt failed to read such records.
