@@ -12,6 +12,7 @@ import (
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/backend/replication"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 )
 
@@ -416,4 +417,18 @@ func TestPeerRequestsNameOneBoot(t *testing.T) {
 		c.waitForCatchUp(time.Second)
 		require.ErrorIs(t, getDigests(c.servers[0].GetPeer()), backendrpc.ErrBootMismatch)
 	})
+}
+
+func TestTwoServersServeAfterPowerLossWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.crashServer(2)
+		c.exchangeDisks(map[int]*localstore.MemoryDisk{0: c.servers[0].disk, 1: c.servers[1].disk})
+		c.Sleep(2 * c.options.PeerTimeout)
+		require.Contains(t, c.getStatus(0).DescribeCatchUp(), "tenure exclude backend-02")
+		c.Sleep(10 * time.Second)
+		violation = c.client.Put(logPartition, "key", nil)
+	})
+	knownissue.Check(t, 62, violation)
 }

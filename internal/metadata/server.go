@@ -97,6 +97,9 @@ type Server struct {
 func Start(ctx context.Context, dependencies Dependencies, options Options) *Server {
 	endpoint := dependencies.Endpoint
 	options.Index.ReadWriteTime, options.Index.DirectoryKeyPrefix = readWriteTime, []byte{rangeObject}
+	if getLevel := dependencies.BackendHints.GetSpaceLevel; getLevel != nil {
+		options.Index.IsSpaceLow = func() bool { return getLevel() != backend.SpaceSufficient }
+	}
 	indexStore := index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger)
 	server := &Server{Dependencies: dependencies, serverState: &serverState{options: options, indexStore: indexStore}, ctx: ctx}
 	server.logReader = commitlog.NewSharedReader(endpoint, dependencies.Backend)

@@ -53,7 +53,7 @@ func GetDefaultOptions() Options {
 type classSettings struct {
 	directoryName string
 	log           valuelog.Options
-	// reserveDivisor selects the fraction of the reserve below which the class refuses values.
+	// reserveDivisor selects the fraction of spaceMonitor.limitBaseBytes below which the class refuses values.
 	reserveDivisor int64
 }
 
@@ -78,6 +78,10 @@ type Store struct {
 	closing chan struct{}
 	// valuesDirectory identifies the directory of the logs, which an unmount or a deletion replaces.
 	valuesDirectory fs.FileInfo
+	// measuredLogBytes is the size of the logs at the last measurement of free space.
+	measuredLogBytes atomic.Int64
+	// isOpen is set once logs is complete.
+	isOpen atomic.Bool
 	// isDetached means that the open files are no longer where the next start would look for them.
 	isDetached atomic.Bool
 }
@@ -94,6 +98,7 @@ func Open(directory string, dependencies Dependencies, options Options) (*Store,
 	err := sched.RunParallel(dependencies.Runtime, len(s.logs), len(s.logs), func(class int) (err error) {
 		settings := settingsByClass[class]
 		settings.log.MaintenanceInterval, settings.log.RelocationAge = options.MaintenanceInterval, options.RelocationAge
+		settings.log.GetRelocatableBytes = s.getRelocatableBytes
 		path := filepath.Join(directory, valuesDirectoryName, settings.directoryName)
 		if err = os.MkdirAll(path, 0o700); err == nil {
 			s.logs[class], err = valuelog.Open(valuelog.NewDirectory(path, dependencies.Runtime, dependencies.Queue), dependencies.Runtime, s.space, settings.log)
@@ -118,6 +123,7 @@ func Open(directory string, dependencies Dependencies, options Options) (*Store,
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.isOpen.Store(true)
 	go s.monitorUsage()
 	return s, nil
 }
@@ -135,11 +141,26 @@ func (s *Store) Close() (err error) {
 
 // measureUsage counts every file in the directory but the ballast. The logs know the sizes of theirs.
 func (s *Store) measureUsage() error {
-	usedBytes := measureFileBytes(s.space.directory, []string{valuesDirectoryName, ballastName})
+	logBytes := s.getLogBytes()
+	defer s.measuredLogBytes.Store(logBytes)
+	return s.space.measureUsage(logBytes + measureFileBytes(s.space.directory, []string{valuesDirectoryName, ballastName}))
+}
+
+func (s *Store) getLogBytes() (logBytes int64) {
 	for _, log := range s.logs {
-		usedBytes += log.GetUsedBytes()
+		logBytes += log.GetUsedBytes()
 	}
-	return s.space.measureUsage(usedBytes)
+	return logBytes
+}
+
+func (s *Store) getGrownBytes() int64 { return max(0, s.getLogBytes()-s.measuredLogBytes.Load()) }
+
+// getRelocatableBytes keeps a relocation from taking the last block, after which not even a tombstone could be stored.
+func (s *Store) getRelocatableBytes() int64 {
+	if !s.isOpen.Load() {
+		return 0
+	}
+	return s.space.diskAvailableBytes.Load() - s.getGrownBytes() - s.space.getRequiredBytes(backend.ClassControl)/2
 }
 
 // measureFileBytes sums the sizes of the files below directory, apart from its entries with skippedNames.
@@ -221,7 +242,9 @@ func (s *Store) Commit(class backend.Class, mutations []localstore.Mutation) err
 func (s *Store) GetCommitCount(class backend.Class) uint64 { return s.logs[class].GetCommitCount() }
 
 // CheckSpace implements localstore.Store.
-func (s *Store) CheckSpace(class backend.Class) error { return s.space.checkSpace(class) }
+func (s *Store) CheckSpace(class backend.Class) error {
+	return s.space.checkSpace(class, s.getGrownBytes())
+}
 
 // GetUsage implements localstore.Store.
 func (s *Store) GetUsage() localstore.Usage { return s.space.getUsage() }

@@ -23,10 +23,10 @@ const (
 	// The reserve is at most 1/capacityDivisor of the capacity, and grows by 1/mergeDivisor of the used space.
 	capacityDivisor = 4
 	mergeDivisor    = 10
-	// These fractions of the two parts are kept from deletes. The first lies between the ballast and the limit of ClassIndex.
+	// These fractions of limitBaseBytes and of the second part are kept from deletes. The first lies between the ballast and the limit of ClassIndex.
 	exhaustedDivisor      = 10
 	exhaustedMergeDivisor = 4
-	// The ballast file holds 1/ballastDivisor of the reserve against other programs that fill the disk.
+	// The ballast file holds 1/ballastDivisor of limitBaseBytes against other programs that fill the disk.
 	ballastName    = "ballast"
 	ballastDivisor = 8
 	// backgroundErrorLifetime is how long Usage shows a failure of maintenance.
@@ -43,7 +43,11 @@ type spaceMonitor struct {
 	logger    *slog.Logger
 
 	usedBytes, availableBytes, reservedBytes atomic.Int64
-	backgroundError                          atomic.Pointer[backgroundError]
+	// limitBaseBytes is what the last limits are fractions of. It shrinks less than the reserve on a small disk, since segments keep their size.
+	limitBaseBytes atomic.Int64
+	// diskAvailableBytes disregards Options.MaxUsedBytes.
+	diskAvailableBytes atomic.Int64
+	backgroundError    atomic.Pointer[backgroundError]
 	// noSpaceLogTime is in Unix nanoseconds.
 	noSpaceLogTime atomic.Int64
 
@@ -106,8 +110,14 @@ func (m *spaceMonitor) ReportError(err error) {
 	}
 }
 
-func (m *spaceMonitor) checkSpace(class backend.Class) error {
-	availableBytes, requiredBytes := m.availableBytes.Load(), m.reservedBytes.Load()/settingsByClass[class].reserveDivisor
+// getRequiredBytes returns the free space below which class refuses values.
+func (m *spaceMonitor) getRequiredBytes(class backend.Class) int64 {
+	return m.limitBaseBytes.Load() / settingsByClass[class].reserveDivisor
+}
+
+// checkSpace takes what the logs have grown by since the last measurement. One interval's merges could otherwise pass every limit.
+func (m *spaceMonitor) checkSpace(class backend.Class, grownBytes int64) error {
+	availableBytes, requiredBytes := m.availableBytes.Load()-grownBytes, m.getRequiredBytes(class)
 	if availableBytes < requiredBytes {
 		return fmt.Errorf("%w: %d bytes are available, and %d are required", backendrpc.ErrDiskFull, availableBytes, requiredBytes)
 	}
@@ -127,7 +137,7 @@ func (m *spaceMonitor) getLevel() backend.SpaceLevel {
 	switch {
 	case reservedBytes == 0 || availableBytes >= reservedBytes+mergeBytes:
 		return backend.SpaceSufficient
-	case availableBytes >= reservedBytes/exhaustedDivisor+mergeBytes/exhaustedMergeDivisor:
+	case availableBytes >= m.limitBaseBytes.Load()/exhaustedDivisor+mergeBytes/exhaustedMergeDivisor:
 		return backend.SpaceLow
 	default:
 		return backend.SpaceExhausted
@@ -142,9 +152,11 @@ func (m *spaceMonitor) measureUsage(usedBytes int64) error {
 	}
 	limitBytes := cmp.Or(max(0, m.options.MaxUsedBytes), math.MaxInt64)
 	reservedBytes := min(m.options.ReservedBytes, min(capacityBytes, limitBytes)/capacityDivisor)
+	m.limitBaseBytes.Store(min(m.options.ReservedBytes, capacityBytes, limitBytes))
 	diskAvailableBytes = m.applyQuota(usedBytes, diskAvailableBytes, reservedBytes)
 	availableBytes := min(diskAvailableBytes, max(0, limitBytes-usedBytes))
 	m.usedBytes.Store(usedBytes)
+	m.diskAvailableBytes.Store(diskAvailableBytes)
 	m.availableBytes.Store(availableBytes)
 	m.reservedBytes.Store(reservedBytes)
 	return m.updateBallast(diskAvailableBytes, reservedBytes)
@@ -156,7 +168,7 @@ func (m *spaceMonitor) applyQuota(usedBytes, diskAvailableBytes, reservedBytes i
 	isSuspected := m.hasFailedWrite.Swap(false) && diskAvailableBytes >= reservedBytes
 	if isSuspected || m.hasQuota && time.Since(m.quotaTime) >= usageIntervalsPerQuotaCheck*m.options.UsageInterval {
 		m.releaseBallast()
-		maxBytes := min(diskAvailableBytes, reservedBytes+reservedBytes/ballastDivisor+usedBytes/mergeDivisor)
+		maxBytes := min(diskAvailableBytes, reservedBytes+m.limitBaseBytes.Load()/ballastDivisor+usedBytes/mergeDivisor)
 		allocatableBytes := m.options.MeasureAllocatableBytes(filepath.Join(m.directory, ballastName), maxBytes)
 		m.hasQuota, m.quotaBytes, m.quotaTime = allocatableBytes < maxBytes, usedBytes+allocatableBytes, time.Now()
 	}
@@ -174,8 +186,8 @@ func (m *spaceMonitor) releaseBallast() bool {
 
 // updateBallast deletes the ballast when a class is about to refuse values, and restores it once the reserve is free again.
 func (m *spaceMonitor) updateBallast(diskAvailableBytes, reservedBytes int64) error {
-	path, ballastBytes := filepath.Join(m.directory, ballastName), reservedBytes/ballastDivisor
-	if diskAvailableBytes < reservedBytes/settingsByClass[backend.ClassIndex].reserveDivisor {
+	path, ballastBytes := filepath.Join(m.directory, ballastName), m.limitBaseBytes.Load()/ballastDivisor
+	if diskAvailableBytes < m.getRequiredBytes(backend.ClassIndex) {
 		if m.releaseBallast() {
 			m.logger.Warn("the backend disk is full; released the ballast file for deletes and takeovers", "bytes", ballastBytes)
 		}

@@ -124,3 +124,20 @@ func TestCommitFailsOnceTheDirectoryIsReplaced(t *testing.T) {
 	require.ErrorContains(t, store.Commit(backend.ClassControl, mutations), "unmounted")
 	require.NoError(t, store.Close())
 }
+
+// No measurement follows the first, as within a burst of merges.
+func TestIndexValuesLeaveASmallDiskRoomForARestart(t *testing.T) {
+	const capacityBytes, availableBytes, valueBytes = 370 << 20, 40 << 20, 1 << 20
+	options, _ := getSizedOptions()
+	options.UsageInterval = time.Hour
+	options.MeasureDisk = func(string) (int64, int64, error) { return capacityBytes, availableBytes, nil }
+	store := openStore(t, t.TempDir(), options)
+	mutations, storedCount := buildMutations(availableBytes/valueBytes, func(int) int { return valueBytes }), 0
+	for ; storedCount < len(mutations) && store.CheckSpace(backend.ClassIndex) == nil; storedCount++ {
+		require.NoError(t, store.Commit(backend.ClassIndex, mutations[storedCount:storedCount+1]))
+	}
+	remainingBytes := int64(availableBytes - storedCount*valueBytes)
+	require.Greater(t, remainingBytes, 2*settingsByClass[backend.ClassLog].log.SegmentBytes)
+	require.Less(t, store.getRelocatableBytes(), remainingBytes)
+	require.NoError(t, store.Close())
+}

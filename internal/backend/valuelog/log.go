@@ -33,6 +33,8 @@ type Options struct {
 	MaintenanceInterval time.Duration
 	// RelocationAge is how long a full segment's values get to be removed before they are moved.
 	RelocationAge time.Duration
+	// GetRelocatableBytes, if set, limits the live bytes of a segment that may be relocated now. It does not block.
+	GetRelocatableBytes func() int64
 }
 
 // Monitor connects a Log to the accounting of its disk. No method blocks.

@@ -461,3 +461,19 @@ func TestCommitOutlastsQuotaAndShortageOfDescriptors(t *testing.T) {
 		require.NoError(t, log.Close())
 	}
 }
+
+func TestRelocationWaitsUntilItsValuesFit(t *testing.T) {
+	options, relocatableBytes := getManualOptions(), int64(0)
+	options.GetRelocatableBytes = func() int64 { return relocatableBytes }
+	log := openLog(t, newSimulatedDisk(), options)
+	for index := range 20 * testSegmentBytes / blockBytes {
+		putValue(t, log, fmt.Sprint("key", index), "value")
+	}
+	commitCount := log.GetCommitCount()
+	reclaimAllSpace(t, log)
+	require.Equal(t, commitCount, log.GetCommitCount())
+	relocatableBytes = testSegmentBytes
+	reclaimAllSpace(t, log)
+	require.Greater(t, log.GetCommitCount(), commitCount)
+	require.NoError(t, log.Close())
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -144,14 +145,17 @@ func (s *segment) isSparse() bool {
 
 // selectSparseSegment returns the segment whose relocation frees the most bytes, or nil if none is due.
 func (l *Log) selectSparseSegment(isSpaceLow bool) (selected *segment) {
-	now := l.runtime.Now()
+	now, maxLiveBytes := l.runtime.Now(), int64(math.MaxInt64)
+	if l.options.GetRelocatableBytes != nil {
+		maxLiveBytes = l.options.GetRelocatableBytes()
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var liveBytes, garbageBytes int64
 	for number, candidate := range l.segments {
 		liveBytes += candidate.liveBytes
 		isOld := isSpaceLow || now-candidate.sealTime >= l.options.RelocationAge
-		if number < l.checkpointSegment && isOld && now >= candidate.retryTime && candidate.isSparse() {
+		if number < l.checkpointSegment && isOld && now >= candidate.retryTime && candidate.isSparse() && candidate.liveBytes <= maxLiveBytes {
 			garbageBytes += candidate.fileBytes - candidate.liveBytes
 			if selected == nil || candidate.fileBytes-candidate.liveBytes > selected.fileBytes-selected.liveBytes {
 				selected = candidate

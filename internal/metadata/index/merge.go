@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -64,8 +65,9 @@ func (x *Index) Flush(now clustermap.ClusterTime, throttle func(byteCount int)) 
 
 // NeedsMerge reports whether Merge has work. It never blocks.
 func (x *Index) NeedsMerge(expireBefore clustermap.ClusterTime) bool {
-	first, end := selectMerge(x.getState().runs, x.cutoffs.Load(), expireBefore, x.skippedCount.Load(), &x.store.options)
-	return first < end
+	runs := x.getState().runs
+	first, end := selectMerge(runs, x.cutoffs.Load(), expireBefore, x.skippedCount.Load(), &x.store.options)
+	return first < end && x.store.mayStartMerge(x, runs[first:end])
 }
 
 // Merge replaces some adjacent runs by one, if NeedsMerge. It drops overwritten
@@ -84,6 +86,7 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 	if first == end {
 		return nil
 	}
+	claim := newSpaceClaim(runs[first:end])
 	job := &rewrite{
 		olderRuns:   runs[end:],
 		updateEntry: func(item *entry) { x.expireEntry(item, cutoffs, expireBefore) },
@@ -95,6 +98,9 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 			}
 			if err := ctx.Err(); err != nil {
 				return err
+			}
+			if !x.store.claimSpace(x, claim) {
+				return errMergeDeferred
 			}
 			return x.checkOpen()
 		},
@@ -109,7 +115,9 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 	}
 	startTime := x.store.runtime.Now()
 	byteCount, err := x.executeRewrite(job)
-	if err != nil {
+	if x.store.endMerge(claim, err); errors.Is(err, errMergeDeferred) {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("merge %d runs of shard=%s: %w", end-first, x.partition.Name, err)
 	}
 	if end-first == len(runs) {

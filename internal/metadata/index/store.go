@@ -65,6 +65,10 @@ type Options struct {
 	// OrphanScanInterval is the time between listings of a shard's partition, which
 	// find late puts and deleted keys that returned.
 	OrphanScanInterval time.Duration
+	// IsSpaceLow, if set, reports whether the backend has only its reserve left, in which merges take turns. It does not block.
+	IsSpaceLow func() bool
+	// While space is low, one merge with at least LowSpaceMergeBytes of input runs, and smaller ones until they have as much together.
+	LowSpaceMergeBytes int64
 	// ReadWriteTime, if set, returns the time that Cutoffs compares for a KindSet entry, or clustermap.EndOfTime if it has none.
 	ReadWriteTime func(key, value []byte) clustermap.ClusterTime
 }
@@ -83,6 +87,7 @@ func GetDefaultOptions() Options {
 		MaxGarbagePercent:   40,
 		MergeConcurrency:    4,
 		MergeBytesPerSecond: 128 << 20,
+		LowSpaceMergeBytes:  4 << 20,
 		OrphanScanInterval:  10 * time.Minute,
 	}
 }
@@ -116,6 +121,8 @@ type Store struct {
 	mutex sync.Mutex
 	// merging holds the indexes whose merge is running or waits for a slot.
 	merging map[*Index]struct{}
+	// spaceClaims holds the merges that have run while space was low, until their space is free again.
+	spaceClaims map[*Index]*spaceClaim
 
 	counters struct {
 		flushCount, flushedBytes, mergeCount, mergedBytes    atomic.Int64
@@ -132,6 +139,7 @@ func NewStore(runtime sched.Runtime, store backend.Backend, options Options, log
 		logger:        logger,
 		cache:         newCache(options.CacheBytes),
 		merging:       map[*Index]struct{}{},
+		spaceClaims:   map[*Index]*spaceClaim{},
 		mergeSlots:    sched.NewSemaphore(runtime, int64(options.MergeConcurrency)),
 		mergeThrottle: sched.NewThrottle(runtime, options.MergeBytesPerSecond),
 	}

@@ -1,0 +1,13 @@
+# Bug 62: after a power loss, a backend server that stays down needs an operator (open)
+
+**Found by** the manual's own list of limits, and confirmed by an independent model that tested disk faults.
+
+**How it shows.** All machines lose power, and one backend server does not return. Nothing is answered until `tenure exclude`, which breaks P5.
+
+**Cause.** A server that has just started cannot tell whether its disk is old (R3). If one of the two survivors is, the only other copy of an acknowledged write may be on the missing disk.
+
+**Why it stays.** Excluding automatically would trade a right answer for availability. The witnesses of bug 13 do not change that: they lag by about a second, which is when the power failed.
+
+**What holds.** The status names `tenure exclude NODE` as soon as the survivors fail to reach the third, and the command restores service. In a run on real processes, the next request after it was served.
+
+**Tests.** `TestOneCommandRestoresServiceAfterPowerLossWithOneServerMissing`. `TestTwoServersServeAfterPowerLossWithoutAnOperator` is marked as expected to fail.
