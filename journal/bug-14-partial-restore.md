@@ -7,7 +7,7 @@
 **Cause.** A rolled-back disk took a new ID at once, and was then deferred only while a listed volume needed it. The current map listed none of its volumes.
 
 **Fix.** R32. Such a disk changes nothing, not even its identity, until the controller permits it. That requires every storage server of the other hosts to run on its registered disk, or to be declared lost.
-So one rolled-back host still rejoins by itself, and two wait for each other, in whichever order they start. The completed restore needs no flag.
+So one rolled-back host still rejoins by itself, and two wait for each other, in whichever order they start. The servers are asked anew, since a first version trusted polls from before the restore. The completed restore needs no flag.
 
 A grace period would let a timer decide a deletion. A majority of running servers would admit the first of two restored hosts in a cluster of five.
 
@@ -15,4 +15,6 @@ A grace period would let a timer decide a deletion. A majority of running server
 
 **Cost.** A rolled-back disk also waits for a server that is merely down. The status names that server.
 
-**Limits.** A disk counts as rolled back only if it is the one that the map lists, and predates its server's last start. So the copy of a disk that was replaced or drained after the backup still joins, and deletes its volumes. Their other copies wait.
+**Limits.** A disk counts as rolled back if it predates its last registration, which the map keeps for a server's present and previous disk. The copy of a disk that was drained and removed, or replaced twice, since the backup
+still joins, and deletes its volumes. Unpacking the backup again restores them. Making every unknown disk wait was rejected: the same state arises when the last copy of a volume returns while its partner is down.
+`TestRestoredDisksOfDrainedServersWaitUnchanged` is expected to fail.

@@ -2,7 +2,9 @@ package controller_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"tenure/internal/controller/client"
 	"tenure/internal/gateway"
 	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagetest"
@@ -54,12 +57,15 @@ func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
 		mayJoin    bool
 		// isInstant restarts the servers before a poll has failed.
 		isInstant bool
+		// isReplaced gives the servers empty disks between the snapshots and the rollback.
+		isReplaced bool
 	}{
-		"one":                {rolledBack: []string{"storage-0"}, mayJoin: true},
-		"two of one host":    {rolledBack: []string{"storage-0", "storage-1"}, hosts: map[string]string{"storage-1": "storage-0"}, mayJoin: true},
-		"two":                {rolledBack: []string{"storage-0", "storage-1"}},
-		"two at one instant": {rolledBack: []string{"storage-0", "storage-1"}, isInstant: true},
-		"all":                {rolledBack: []string{"storage-0", "storage-1", "storage-2", "storage-3"}},
+		"one":                    {rolledBack: []string{"storage-0"}, mayJoin: true},
+		"two of one host":        {rolledBack: []string{"storage-0", "storage-1"}, hosts: map[string]string{"storage-1": "storage-0"}, mayJoin: true},
+		"two":                    {rolledBack: []string{"storage-0", "storage-1"}},
+		"two at one instant":     {rolledBack: []string{"storage-0", "storage-1"}, isInstant: true},
+		"two that were replaced": {rolledBack: []string{"storage-0", "storage-1"}, isReplaced: true},
+		"all":                    {rolledBack: []string{"storage-0", "storage-1", "storage-2", "storage-3"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,6 +85,14 @@ func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
 					c.startStorage(name)
 				}
 				c.Sleep(3 * time.Second)
+				for _, name := range test.rolledBack {
+					if test.isReplaced {
+						c.storage[name].Crash()
+						c.devices[name].Wipe()
+						c.startStorage(name)
+						c.Sleep(3 * time.Second)
+					}
+				}
 				c.removeAllVolumes()
 				c.Sleep(time.Second)
 				for _, name := range test.rolledBack {
@@ -102,6 +116,31 @@ func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The map has forgotten a server that was drained and stopped, so it cannot tell the restored copy of its disk from the current one.
+func TestRestoredDisksOfDrainedServersWaitUnchanged(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, shape{metadataCount: 1, storageCount: 4, gatewayCount: 1}, func(c *cluster) {
+		c.writeObjects(40)
+		const name = "storage-0"
+		snapshot, addresses := c.devices[name].TakeSnapshot(), c.listStoredAddresses(name)
+		require.NoError(t, c.getClient().DrainServer(name))
+		c.waitUntilEmpty(name, time.Minute)
+		c.storage[name].Crash()
+		c.waitForMap(time.Minute, "the server remains", func(current *clustermap.Map) bool { return current.FindStorageServer(name) == nil })
+		c.removeAllVolumes()
+		for _, process := range slices.Sorted(maps.Keys(c.storage)) {
+			c.storage[process].Crash()
+		}
+		c.devices[name].RollBack(snapshot)
+		c.startStorage(name)
+		if c.Sleep(time.Minute); len(c.listStoredAddresses(name)) < len(addresses) {
+			violation = errors.New("the restored disk has deleted its volumes, although no other host runs")
+		}
+	})
+	knownissue.Check(t, 14, violation)
 }
 
 func TestDiskOfAnotherHistoryWaitsUnchangedUntilTheLossIsAccepted(t *testing.T) {

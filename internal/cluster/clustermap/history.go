@@ -56,6 +56,11 @@ func (m *Map) AdmitsDisk(position Position) bool {
 	return m.Includes(position) || position.Version < m.LossAcceptedAt
 }
 
+// IsRolledBack reports whether the present or the replaced disk of s had recorded a higher version at its last registration.
+func (s *StorageServer) IsRolledBack(disk DiskID, recorded Version) bool {
+	return disk == s.DiskID && recorded < s.DiskVersion || disk == s.ReplacedDiskID && recorded < s.ReplacedDiskVersion
+}
+
 // SetTerm records that the term id derives m from the map at baseVersion. m must not be published yet.
 func (m *Map) SetTerm(id TermID, baseVersion Version) {
 	if id != m.getTermID() {

@@ -194,6 +194,9 @@ type StorageServer struct {
 	BootID BootID
 	// DiskVersion is a map version that the disk had recorded when BootID registered. A disk with a lower one was rolled back.
 	DiskVersion Version
+	// ReplacedDiskID is the disk that DiskID has replaced, and ReplacedDiskVersion its last DiskVersion.
+	ReplacedDiskID      DiskID  `msg:",omitempty"`
+	ReplacedDiskVersion Version `msg:",omitempty"`
 	// FirstVolumeID is the lowest ID that was allocated after BootID registered.
 	FirstVolumeID VolumeID
 	Draining      bool

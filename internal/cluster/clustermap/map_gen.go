@@ -4593,32 +4593,59 @@ func (z SourceKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StorageServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Node"
-	o = append(o, 0x87, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o, err = z.Node.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.ReplacedDiskID == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "DiskID"
-	o = append(o, 0xa6, 0x44, 0x69, 0x73, 0x6b, 0x49, 0x44)
-	o = msgp.AppendUint32(o, uint32(z.DiskID))
-	// string "BootID"
-	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.BootID))
-	// string "DiskVersion"
-	o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.DiskVersion))
-	// string "FirstVolumeID"
-	o = append(o, 0xad, 0x46, 0x69, 0x72, 0x73, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
-	o = msgp.AppendUint32(o, uint32(z.FirstVolumeID))
-	// string "Draining"
-	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Draining)
-	// string "Lost"
-	o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-	o = msgp.AppendBool(o, z.Lost)
+	if z.ReplacedDiskVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Node"
+		o = append(o, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o, err = z.Node.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		// string "DiskID"
+		o = append(o, 0xa6, 0x44, 0x69, 0x73, 0x6b, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.DiskID))
+		// string "BootID"
+		o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.BootID))
+		// string "DiskVersion"
+		o = append(o, 0xab, 0x44, 0x69, 0x73, 0x6b, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.DiskVersion))
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "ReplacedDiskID"
+			o = append(o, 0xae, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x44, 0x69, 0x73, 0x6b, 0x49, 0x44)
+			o = msgp.AppendUint32(o, uint32(z.ReplacedDiskID))
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "ReplacedDiskVersion"
+			o = append(o, 0xb3, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x44, 0x69, 0x73, 0x6b, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint64(o, uint64(z.ReplacedDiskVersion))
+		}
+		// string "FirstVolumeID"
+		o = append(o, 0xad, 0x46, 0x69, 0x72, 0x73, 0x74, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.FirstVolumeID))
+		// string "Draining"
+		o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Draining)
+		// string "Lost"
+		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
+		o = msgp.AppendBool(o, z.Lost)
+	}
 	return
 }
 
@@ -4680,15 +4707,35 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.DiskVersion = Version(zb0004)
 			}
-		case "FirstVolumeID":
+		case "ReplacedDiskID":
 			{
 				var zb0005 uint32
 				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "ReplacedDiskID")
+					return
+				}
+				z.ReplacedDiskID = DiskID(zb0005)
+			}
+		case "ReplacedDiskVersion":
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplacedDiskVersion")
+					return
+				}
+				z.ReplacedDiskVersion = Version(zb0006)
+			}
+		case "FirstVolumeID":
+			{
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "FirstVolumeID")
 					return
 				}
-				z.FirstVolumeID = VolumeID(zb0005)
+				z.FirstVolumeID = VolumeID(zb0007)
 			}
 		case "Draining":
 			z.Draining, bts, err = msgp.ReadBoolBytes(bts)
@@ -4716,7 +4763,7 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageServer) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 14 + msgp.Uint32Size + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 15 + msgp.Uint32Size + 20 + msgp.Uint64Size + 14 + msgp.Uint32Size + 9 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 

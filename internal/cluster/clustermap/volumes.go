@@ -41,7 +41,10 @@ func (d *Draft) RegisterStorageServer(server StorageServer, previous BootID) {
 		if existing.BootID != previous || existing.BootID == server.BootID {
 			return
 		}
-		server.Lost = existing.Lost
+		server.Lost, server.ReplacedDiskID, server.ReplacedDiskVersion = existing.Lost, existing.ReplacedDiskID, existing.ReplacedDiskVersion
+		if existing.DiskID != server.DiskID {
+			server.ReplacedDiskID, server.ReplacedDiskVersion = existing.DiskID, existing.DiskVersion
+		}
 	}
 	server.FirstVolumeID = d.NextVolumeID
 	d.putStorageServer(server)
