@@ -9,3 +9,6 @@
 | Basic credentials were accepted with `X-Forwarded-Proto: http, https` | The list was compared as a whole | Any member `http` refuses the request, and so does `proto=http` in `Forwarded` | `TestSecretIsRefusedIfAnyProxyReportsPlainHTTP` |
 
 **Cost.** In a chain of proxies, an inner one that appends `http` now has Basic and Bearer requests refused. It must pass on the outer proxy's header unchanged.
+
+**A regression of the fix.** An independent model found that the first patterns also shortened keys without credentials, such as an encoded URL with `%40` in its path. They now need a password before the first
+slash, or `signature=`, and leave `REDACTED` in place of what they remove.

@@ -16,3 +16,5 @@ A request is charged for the capacity of its buffers, and for the read buffer wh
 On real processes, the gateway of the symptom peaks at 191 MiB.
 
 **Cost.** A refusal that precedes the end of a body with HTTP chunking closes its connection, since finding that end needs the buffer. A small request makes one or two more atomic additions.
+
+The first version still let an idle connection refer to the read buffer of its last chunked body. The race detector's runs showed that, since its pools drop buffers. The test now empties the pools itself.

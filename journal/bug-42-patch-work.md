@@ -10,7 +10,10 @@
 
 - An array is a list of blocks of up to 1,024 elements. A limit on shifted elements would instead have refused a real index that lists its newest entry first.
 - Other costly operations remained: a comparison with a number of 4 MiB, and a deep path, which reads the text once for each level. A patch may read 64 MiB.
-- A group gives up its slot after each MiB that it reads or allocates. After 32 MiB it ends, and its remaining patches join the key's queue again, unless their senders have left.
+- A group gives up its slot after each MiB that it reads or allocates. After 32 MiB beyond the estimate for its document it ends, and its remaining patches join the key's queue again, unless their senders have left.
+
+The first version lacked that estimate. An independent model found that two indexes of 4 MB, which evicted each other, then committed one patch for each load: 33/s in place of 260
+(`TestExpansionOfALargeDocumentDoesNotEndItsGroup`).
 
 **Tests.** `TestCostlyPatchesDelayNeitherOtherDocumentsNorTheirOwnAnswers` in `internal/metadata`; `TestPatchBeyondABoundIsRefused` and `TestLongArrayAgreesWithASlice` in `jsonpatch`.
 On real processes, the 120 patches of the symptom succeed in 1.1 s together.

@@ -9,4 +9,4 @@
 
 Both cases now pass on real processes.
 
-**Cost.** One access key's slow uploads get 6/7 of their budget. Its stalled uploads can still delay its own fast ones: nothing tells the two apart before they stall, and memory cannot be taken back.
+**Cost.** One access key's slow uploads get three quarters of their budget. Its stalled uploads can still delay its own fast ones: nothing tells the two apart before they stall, and memory cannot be taken back.

@@ -8,6 +8,9 @@
 
 **Fix.** Both steps charge their memory to the request, through `object.MemoryHolder`. If the budget is full, the write gives up its permit and waits for up to 12 s.
 
-**Test.** `TestWritesThatReadBodiesAgainWaitForMemory` in `internal/gateway`. On real processes all 1,000 PUTs succeeded, and the gateway peaked at 319 MiB.
+The first version waited with its received body still charged. An independent model showed that 500 small PUTs then filled the budget, and waited 12 s for one another. The body is now freed first,
+and waiting requests may hold at most half of the budget.
+
+**Tests.** `TestWritesThatReadBodiesAgainWaitForMemory` in `internal/gateway`, and `TestRequestsThatWaitForMemoryCannotFillTheBudget` in its `s3`. On real processes all 1,000 PUTs succeeded, and the gateway peaked at 319 MiB.
 
 **Cost.** That wait comes on top of the 12 s for which a write is held. The slowest of those PUTs took 12.4 s, of which the outage was 6 s.

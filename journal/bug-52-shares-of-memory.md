@@ -13,9 +13,14 @@
 ## Shares of memory
 
 A download keeps its memory for as long as its client takes, so serving the keys in turn does not help one that arrives later. A fixed limit for each key would waste the budget of a cluster with one key.
-`flow.MemoryShares` uses the dynamic threshold of shared buffers in switches: a key gets more only while it leaves free a sixth of what it holds. Large requests may use 7/8 of the budget, so one key
-gets three quarters, as all did before. Senders without verified credentials have one share together. Small requests are attributed only while the budget is over half full, so below that they take no mutex.
+`flow.MemoryShares` uses the dynamic threshold of shared buffers in switches: a share grows only while it leaves free a third of what it holds. So one share gets three quarters of the budget, as all
+large requests did before. Senders without verified credentials count as one access key. Small requests are attributed only while the budget is over a quarter full, so below that they take no mutex.
 
-Taking a listing's memory after its permit was not enough: fast listings had grown the gate's window, and 46 of 500 were still refused.
+Two attempts were not enough:
 
-**Cost.** One key's small requests get 6/7 of the budget or a little more, where they had all of it. A large request that is refused for memory gets its 503 up to 1.5 s later.
+- Taking a listing's memory after its permit. Fast listings had grown the gate's window, and 46 of 500 were still refused.
+- One share for each key, with a lower ceiling for large requests. An independent model filled the budget past that ceiling with one key's slow small uploads, and other keys' large requests got 503.
+  All requests now have one ceiling, and a key has a share for each kind.
+
+**Cost.** One key's small requests get about 80% of the budget, where they had all of it. A large request that is refused for memory gets its 503 up to 1.5 s later.
+Shares that fill one after another each leave a quarter of what was free, so a sender that fills all four of its own leaves little until some of its requests end.

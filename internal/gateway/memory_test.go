@@ -18,6 +18,8 @@ type budgetedClient struct {
 	halfClosedClient
 	budget    *sched.Semaphore
 	usedBytes int64
+	// releasedBodyCount counts the calls of ReleaseBody.
+	releasedBodyCount int
 }
 
 func (f *fixture) newBudgetedClient(limitBytes int64) *budgetedClient {
@@ -31,6 +33,8 @@ func (c *budgetedClient) ReserveMemory(byteCount int64, timeout time.Duration) b
 	}
 	return isReserved
 }
+
+func (c *budgetedClient) ReleaseBody() { c.releasedBodyCount++ }
 
 func (c *budgetedClient) ReleaseMemory(byteCount int64) {
 	c.usedBytes -= byteCount
@@ -75,6 +79,7 @@ func TestWritesThatReadBodiesAgainWaitForMemory(t *testing.T) {
 				owner.process.Resume()
 				f.Sleep(8 * time.Second)
 				require.Equal(t, writeCount, succeededCount)
+				require.Equal(t, writeCount, client.releasedBodyCount)
 				require.Positive(t, highestCount)
 				require.LessOrEqual(t, highestCount, limitBytes/(512<<10))
 				require.Zero(t, client.usedBytes)

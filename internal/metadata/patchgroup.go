@@ -252,7 +252,7 @@ func (g *patchGroup) applyPatches() error {
 		if !member.isNew {
 			continue
 		}
-		if member.isDeferred = meter.workBytes >= maxGroupWorkBytes; member.isDeferred {
+		if member.isDeferred = meter.isGroupExhausted(); member.isDeferred {
 			member.leaveUndecided(metadatarpc.StatusRetry)
 			continue
 		}
@@ -270,6 +270,7 @@ func (g *patchGroup) applyPatches() error {
 			if err := g.document.load(g.base, owner); err != nil {
 				return err
 			}
+			meter.expansionBytes = cmp.Or(meter.expansionBytes, g.document.memoryBytes)
 		}
 		// Like any write, a patch needs quota only if it adds bytes to the version before it.
 		quotaBytes := max(write.current.Size, g.base.Size+min(freeBytes, object.MaxDocumentBytes))

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -64,5 +65,30 @@ func TestCostlyPatchesDelayNeitherOtherDocumentsNorTheirOwnAnswers(t *testing.T)
 		require.EqualValues(t, documentCount*patchCount+1, owner.counters.patches.Load())
 		require.Greater(t, len(f.bodies)-firstIndex, documentCount*patchCount/2, "a group must end once it has done maxGroupWorkBytes of work")
 		f.requireFreeQueueBudget()
+	})
+}
+
+// A document that is evicted between its groups would otherwise commit one patch for each load.
+func TestExpansionOfALargeDocumentDoesNotEndItsGroup(t *testing.T) {
+	const patchCount = 20
+	var index strings.Builder
+	for number := range 2 * 140_000 {
+		fmt.Fprintf(&index, `"%07d":0,`, number)
+	}
+	runFixture(t, keepOptions, func(f *fixture) {
+		f.requireStatus(statusOK, f.newPut("index", `{"packages":{`+index.String()+`"last":0}}`))
+		f.beforeTransfer = func(bool) { f.Sleep(time.Millisecond) }
+		counts := f.sendRequests(patchCount, func(number int) *metadatarpc.Request {
+			return f.newPatch("index", fmt.Sprintf(`[{"op":"replace","path":"/packages/%07d","value":1}]`, number))
+		})
+		// Each group's document is evicted before the next begins.
+		documents := f.server.owner.Load().documents
+		require.True(t, f.WaitUntil(time.Minute, func() bool {
+			documents.mutex.Lock()
+			defer documents.mutex.Unlock()
+			documents.evictWhile(func(*cachedDocument) bool { return true })
+			return counts[statusOK] == patchCount
+		}))
+		require.LessOrEqual(t, f.server.owner.Load().counters.patchGroups.Load(), uint64(2))
 	})
 }

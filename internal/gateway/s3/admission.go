@@ -9,10 +9,23 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-// The ratios of MaxBufferedBytes to the part that only small requests may use, and to the part for one access key's requests that wait for more.
+// The ratios of MaxBufferedBytes to these parts of it:
 const (
-	smallShareDivisor  = 8
+	// unsharedDivisor is for the part in which small requests are not attributed to their senders, and so take no mutex.
+	unsharedDivisor = 4
+	// waiterShareDivisor is for one account's new requests that wait for more memory.
 	waiterShareDivisor = 8
+	// waitingDivisor is for all requests that wait. If they could fill the budget, none would ever get its memory.
+	waitingDivisor = 2
+)
+
+// The values of flow.MemoryAccount.Kind. Neither an access key's transfers, nor its listings, which one silent owner
+// holds all together, nor the retries of its refused connections can take the memory of its other requests.
+const (
+	kindSmall uint8 = iota
+	kindRefused
+	kindLarge
+	kindListing
 )
 
 // Estimates of the memory that a request holds, here and in the Store.
@@ -28,8 +41,7 @@ const (
 	documentExpansionFactor = 8
 	// deletionBytes covers the stack and the messages of one key's deletion in progress.
 	deletionBytes = 16 << 10
-	// smallRequestBytes is the largest reservation that may use the last part of
-	// MaxBufferedBytes, so that large transfers cannot starve small requests.
+	// smallRequestBytes is the largest reservation of kindSmall.
 	smallRequestBytes = smallBodyBytes + readBufferBytes + requestBytes
 )
 
@@ -44,10 +56,10 @@ func (r *request) estimateMemory() int64 {
 // memoryBudget bounds the estimated memory of the requests in flight.
 type memoryBudget struct {
 	limitBytes int64
-	usedBytes  atomic.Int64
-	runtime    sched.Runtime
-	// shares omits the small requests that find the budget at most half full, which thus take no mutex.
-	shares flow.MemoryShares
+	// waitingBytes is the part of usedBytes whose requests wait for more.
+	usedBytes, waitingBytes atomic.Int64
+	runtime                 sched.Runtime
+	shares                  flow.MemoryShares
 }
 
 func (b *memoryBudget) takeMemory(byteCount, limitBytes int64) bool {
@@ -58,53 +70,63 @@ func (b *memoryBudget) takeMemory(byteCount, limitBytes int64) bool {
 	return true
 }
 
-// reservation is one request's share of a memoryBudget. It implements object.MemoryHolder.
+// reservation is one request's share of a memoryBudget.
 type reservation struct {
 	budget *memoryBudget
 	// sharedBytes is the part of byteCount that budget.shares attributes to account.
 	byteCount, sharedBytes int64
-	// account is valid once isIdentified is set. All senders without verified credentials have the same one.
+	// account is valid once isIdentified is set. All senders without verified credentials have the same access key.
 	account      flow.MemoryAccount
 	isIdentified bool
-	// followsRefusal gives the request the limit of a large one, so that the waiting requests of a flood cannot starve other clients.
+	// followsRefusal is set if the connection's previous request was refused.
 	followsRefusal bool
 }
 
 // identifySender returns errOverloaded if the memory that r already holds is beyond the share of key, which may be nil.
 func (r *reservation) identifySender(key *clustermap.AccessKey, isListing bool) error {
 	if r.isIdentified = true; key != nil {
-		r.account = flow.MemoryAccount{AccessKey: key.ID, IsListing: isListing}
+		r.account.AccessKey = key.ID
 	}
-	if r.budget.usedBytes.Load() <= r.budget.limitBytes/2 {
+	if isListing {
+		r.account.Kind = kindListing
+	} else if r.followsRefusal {
+		r.account.Kind = kindRefused
+	}
+	if r.budget.usedBytes.Load() <= r.budget.limitBytes/unsharedDivisor {
 		return nil
 	}
 	return r.grow(0)
+}
+
+// selectAccount returns the account of r once it has byteCount more.
+func (r *reservation) selectAccount(byteCount int64) flow.MemoryAccount {
+	account := r.account
+	if r.byteCount+byteCount > smallRequestBytes {
+		account.Kind = max(account.Kind, kindLarge)
+	}
+	return account
 }
 
 // grow charges byteCount to the budget until release. It waits for more than a small body's memory, so that a burst is not refused.
 func (r *reservation) grow(byteCount int64) error {
 	var timeout time.Duration
 	if byteCount > smallBodyBytes && r.isIdentified {
-		timeout = r.budget.shares.GetAdmissionTimeout(r.account, int(r.budget.limitBytes/waiterShareDivisor/requestBytes))
+		timeout = r.budget.shares.GetAdmissionTimeout(r.selectAccount(byteCount), int(r.budget.limitBytes/waiterShareDivisor/requestBytes))
 	}
-	if !r.ReserveMemory(byteCount, timeout) {
+	if !r.reserveMemory(byteCount, timeout) {
 		return errOverloaded
 	}
 	return nil
 }
 
-func (r *reservation) ReserveMemory(byteCount int64, timeout time.Duration) (isReserved bool) {
-	budget, limitBytes, isLarge := r.budget, r.budget.limitBytes, r.byteCount+byteCount > smallRequestBytes
-	if isLarge || r.followsRefusal {
-		limitBytes -= limitBytes / smallShareDivisor
-	}
-	switch {
+func (r *reservation) reserveMemory(byteCount int64, timeout time.Duration) (isReserved bool) {
+	switch budget, account := r.budget, r.selectAccount(byteCount); {
 	case !r.isIdentified:
-		isReserved = budget.takeMemory(byteCount, limitBytes)
-	case !isLarge && budget.takeMemory(byteCount, budget.limitBytes/2):
+		isReserved = budget.takeMemory(byteCount, budget.limitBytes)
+	case account.Kind < kindLarge && budget.takeMemory(byteCount, budget.limitBytes/unsharedDivisor):
 		isReserved = true
 	default:
-		isReserved = r.reserveShare(byteCount, limitBytes, timeout)
+		isReserved = r.reserveShare(account, byteCount, timeout)
 	}
 	if isReserved {
 		r.byteCount += byteCount
@@ -112,20 +134,25 @@ func (r *reservation) ReserveMemory(byteCount int64, timeout time.Duration) (isR
 	return isReserved
 }
 
-// reserveShare also attributes to the access key what r already holds.
-func (r *reservation) reserveShare(byteCount, limitBytes int64, timeout time.Duration) bool {
+// reserveShare also attributes to account what r already holds.
+func (r *reservation) reserveShare(account flow.MemoryAccount, byteCount int64, timeout time.Duration) bool {
 	budget := r.budget
-	request := flow.MemoryRequest{Account: r.account, ByteCount: r.byteCount - r.sharedBytes + byteCount, Take: func(headroomBytes int64) bool {
-		return budget.takeMemory(byteCount, limitBytes-headroomBytes)
+	request := flow.MemoryRequest{Account: account, ByteCount: r.byteCount + byteCount, Take: func(headroomBytes int64) bool {
+		return budget.takeMemory(byteCount, budget.limitBytes-headroomBytes)
 	}}
+	if timeout > 0 {
+		defer budget.waitingBytes.Add(-r.byteCount)
+		if budget.waitingBytes.Add(r.byteCount) > budget.limitBytes/waitingDivisor {
+			timeout = 0
+		}
+	}
 	if !budget.shares.Reserve(budget.runtime, request, timeout) {
 		return false
 	}
-	r.sharedBytes += request.ByteCount
+	budget.shares.Release(r.account, r.sharedBytes)
+	r.account, r.sharedBytes = account, request.ByteCount
 	return true
 }
-
-func (r *reservation) ReleaseMemory(byteCount int64) { r.shrink(byteCount) }
 
 func (r *reservation) shrink(byteCount int64) {
 	if byteCount == 0 {
@@ -139,3 +166,17 @@ func (r *reservation) shrink(byteCount int64) {
 }
 
 func (r *reservation) release() { r.shrink(r.byteCount) }
+
+// requestMemory implements object.MemoryHolder.
+type requestMemory request
+
+func (m *requestMemory) ReserveMemory(byteCount int64, timeout time.Duration) bool {
+	return m.memory.reserveMemory(byteCount, timeout)
+}
+
+func (m *requestMemory) ReleaseMemory(byteCount int64) { m.memory.shrink(byteCount) }
+
+func (m *requestMemory) ReleaseBody() {
+	m.payload.stopHashing()
+	(*request)(m).releaseReceived()
+}

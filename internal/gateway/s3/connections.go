@@ -31,7 +31,6 @@ const (
 
 // requestClient implements object.Client for one request. Its zero value is never gone.
 type requestClient struct {
-	// MemoryHolder is the request's reservation.
 	object.MemoryHolder
 	socket    *eventloop.Connection
 	startedAt time.Time

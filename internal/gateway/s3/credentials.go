@@ -7,8 +7,14 @@ import (
 
 // The patterns match the parts of a URL that hold credentials, however often they are percent-encoded.
 var (
-	signedQueryPattern = regexp.MustCompile(`(?is)(\?|%(25)*3f).*signature(=|%).*`)
-	userInfoPattern    = regexp.MustCompile(`(?i)(https?(?::|%(?:25)*3a)(?:/|%(?:25)*2f){2})[^/]*(?:@|%(?:25)*40)`)
+	signedQueryPattern = regexp.MustCompile(`(?is)(\?|%(25)*3f).*signature(=|%(25)*3d).*`)
+	passwordPattern    = regexp.MustCompile(`(?i)(https?` + colonPattern + `(?:/|%(?:25)*2f){2})` + userInfoPattern + colonPattern + userInfoPattern + `(@|%(?:25)*40)`)
+)
+
+const (
+	colonPattern = `(?::|%(?:25)*3a)`
+	// userInfoPattern matches any text without a slash, encoded or not.
+	userInfoPattern = `(?:[^/%]|%(?:25)*(?:[013-9a-f][0-9a-f]|2[0-46-9a-e]))*`
 )
 
 // maxLoggedNameBytes bounds the search of the patterns. It exceeds every valid name, and what the access log keeps of one.
@@ -19,5 +25,5 @@ func removeCredentials(name string) string {
 	if name = name[:min(len(name), maxLoggedNameBytes)]; !strings.ContainsAny(name, "?%@") {
 		return name
 	}
-	return userInfoPattern.ReplaceAllString(signedQueryPattern.ReplaceAllString(name, ""), "$1")
+	return passwordPattern.ReplaceAllString(signedQueryPattern.ReplaceAllString(name, "?REDACTED"), "${1}REDACTED$2")
 }

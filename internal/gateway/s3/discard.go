@@ -31,10 +31,12 @@ type inputDiscard struct {
 // Unless keepsAlive is set, it ends the output, and input is discarded until the client closes (RFC 9112, section 9.6).
 // Closing a socket with unread input would reset it, and discard the part of the response that the kernel has not sent yet.
 func (c *clientConnection) startDiscard(r *request, keepsAlive bool) (keepsOpen bool) {
-	if keepsAlive && r.body == nil {
+	remainingBytes := c.body.remainingBytes
+	// A chunked body refers to the read buffer, which an idle connection must not keep alive.
+	if c.body = (framedBody{}); keepsAlive && r.body == nil {
 		return true
 	}
-	c.discard = inputDiscard{remainingBytes: c.body.remainingBytes, isLast: !keepsAlive, timer: r.timer}
+	c.discard = inputDiscard{remainingBytes: remainingBytes, isLast: !keepsAlive, timer: r.timer}
 	if !keepsAlive {
 		if c.discard.remainingBytes = maxFramedBytes; r.body == nil || r.isBodyBroken {
 			c.discard.timer.expiresAt = time.Now().Add(lingerTimeout)

@@ -27,9 +27,12 @@ func TestAccessLogOmitsTheCredentialsOfAMistakenURL(t *testing.T) {
 		for _, source := range []string{address, escaped, strings.ToLower(escaped), url.QueryEscape(escaped), strings.ReplaceAll(escaped, "%2F", "/")} {
 			line := formatLogLine(t, "/bucket/copy", "x-amz-copy-source: "+source)
 			require.NotContains(t, line, secret)
-			require.Regexp(t, `"copy_source":"[^"]*key"`, line)
+			require.Regexp(t, `"copy_source":"[^"]*key(\?REDACTED)?"`, line)
 		}
 		require.NotContains(t, formatLogLine(t, "/bucket/"+escaped, ""), secret)
+	}
+	for _, key := range []string{"npm/https%3A%2F%2Fhost%3A80%2F%40babel%2Fcore", "https://host/react@18", "https://user@host", "why?/signature%20file"} {
+		require.Contains(t, formatLogLine(t, "/bucket/"+url.QueryEscape(key), ""), `"key":"`+key+`"`)
 	}
 	line := formatLogLine(t, "/bucket/a%3Fb@c", "x-amz-copy-source: bucket/d%3Fe%40f")
 	require.Contains(t, line, `"key":"a?b@c","copy_source":"bucket/d%3Fe%40f"`)

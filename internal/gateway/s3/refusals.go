@@ -52,7 +52,7 @@ func (r *request) recordFailure(failure *apiError) {
 	}
 	r.operation.counters.refusalCounts[key.Reason].Add(1)
 	if record := r.server.options.RecordRefusal; failure == errOverloaded && record != nil {
-		if key.AccessKey = r.memory.account.AccessKey; key.AccessKey != "" {
+		if key.AccessKey = r.memory.account.AccessKey; key.AccessKey != "" && r.denial == nil {
 			key.Bucket = strings.Clone(r.name.Bucket)
 		}
 		record(key.AccessKey, key.Bucket)

@@ -3,6 +3,7 @@ package s3
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,12 +31,10 @@ func TestOneSenderCannotTakeAllMemory(t *testing.T) {
 	for name, test := range map[string]struct {
 		encodeRequest func(f *fixture) string
 		count         int
-		// largeStatus is that of another key's large download.
-		largeStatus int
 	}{
-		"downloads":        {func(f *fixture) string { return f.encodeSigned("GET", "/bucket/large", "") }, 20, 206},
-		"small uploads":    {func(f *fixture) string { return strings.TrimSuffix(f.encodeSigned("PUT", "/bucket/key", small), "a") }, 320, 0},
-		"unfinished heads": {func(*fixture) string { return "GET / HTTP/1.1\r\n" }, 200, 0},
+		"downloads":        {func(f *fixture) string { return f.encodeSigned("GET", "/bucket/large", "") }, 20},
+		"small uploads":    {func(f *fixture) string { return strings.TrimSuffix(f.encodeSigned("PUT", "/bucket/key", small), "a") }, 320},
+		"unfinished heads": {func(*fixture) string { return "GET / HTTP/1.1\r\n" }, 200},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var refusedKeys sync.Map
@@ -51,9 +50,7 @@ func TestOneSenderCannotTakeAllMemory(t *testing.T) {
 			f.credentials = f.createKey(&clustermap.AccessKey{ID: "light", Administrator: true})
 			for range 3 {
 				f.sendSigned("PUT", "/bucket/light", strings.Repeat("a", 100<<10)).requireStatus(t, 200, "")
-				if test.largeStatus != 0 {
-					f.sendSigned("GET", "/bucket/large", "", "Range: bytes=0-2000000").requireStatus(t, test.largeStatus, "")
-				}
+				f.sendSigned("GET", "/bucket/large", "", "Range: bytes=0-2000000").requireStatus(t, 206, "")
 			}
 			_, isRootRefused := refusedKeys.Load(rootCredentials.AccessKeyID)
 			require.Equal(t, name != "unfinished heads", isRootRefused)
@@ -65,12 +62,12 @@ func TestLargeRequestWaitsForMemory(t *testing.T) {
 	const limitBytes = 16 << 20
 	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = limitBytes })
 	f.sendSigned("PUT", "/bucket/large", strings.Repeat("a", 2<<20)).requireStatus(t, 200, "")
-	f.server.memory.usedBytes.Add(limitBytes * 7 / 8)
+	f.server.memory.usedBytes.Add(limitBytes * 15 / 16)
 	connection := f.openConnection().sendText(f.encodeSigned("GET", "/bucket/large", ""))
 	waitUntil(t, func() bool {
-		return f.server.memory.shares.GetAdmissionTimeout(flow.MemoryAccount{AccessKey: rootCredentials.AccessKeyID}, 1) == 0
+		return f.server.memory.shares.GetAdmissionTimeout(flow.MemoryAccount{AccessKey: rootCredentials.AccessKeyID, Kind: kindLarge}, 1) == 0
 	})
-	f.server.memory.usedBytes.Add(-limitBytes * 7 / 8)
+	f.server.memory.usedBytes.Add(-limitBytes * 15 / 16)
 	connection.readReply().requireStatus(t, 200, "")
 }
 
@@ -81,8 +78,46 @@ func TestHeldListingsLeaveMemoryForTheirSendersDownloads(t *testing.T) {
 	listings := reservation{budget: &f.server.memory}
 	defer listings.release()
 	require.NoError(t, listings.identifySender(&f.server.authenticator.rootKey, true))
-	for listings.ReserveMemory(object.ListEntryBytes*100, 0) {
+	for listings.reserveMemory(object.ListEntryBytes*100, 0) {
 		require.Less(t, listings.byteCount, int64(limitBytes))
 	}
 	f.sendSigned("GET", "/bucket/large", "").requireStatus(t, 200, "")
+}
+
+// Each request asks for more memory only after all have their bodies, as the comparisons of identical puts do.
+func TestRequestsThatWaitForMemoryCannotFillTheBudget(t *testing.T) {
+	const limitBytes, stepBytes = 4 << 20, 1 << 20
+	f := startFixture(t, func(options *Options) { options.MaxBufferedBytes = limitBytes })
+	var requests []*request
+	for {
+		r := f.server.acquireRequest(noDeadlines{}, &peer{})
+		if r.memory.grow(requestBytes) != nil || r.growReceived(initialReceiveBytes) != nil {
+			r.release()
+			break
+		}
+		r.memory.isIdentified, requests = true, append(requests, r)
+	}
+	for _, r := range requests {
+		(*requestMemory)(r).ReleaseBody()
+		require.EqualValues(t, requestBytes, r.memory.byteCount)
+	}
+	// The memory of the bodies is taken again, so that only a refusal can make room.
+	for _, r := range requests {
+		require.True(t, f.server.memory.takeMemory(initialReceiveBytes, limitBytes))
+		r.memory.byteCount += initialReceiveBytes
+	}
+	startedAt := time.Now()
+	var servedCount atomic.Int64
+	var group sync.WaitGroup
+	for _, r := range requests {
+		group.Go(func() {
+			defer r.release()
+			if (*requestMemory)(r).ReserveMemory(stepBytes, time.Minute) {
+				servedCount.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	require.Greater(t, servedCount.Load(), int64(len(requests)/3))
+	require.Less(t, time.Since(startedAt), time.Minute/2)
 }

@@ -135,7 +135,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	s := c.server
 	r := s.acquireRequest(c, &c.peer)
 	defer r.release()
-	r.client, r.arrivedAt = requestClient{&r.memory, c.socket, r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
+	r.client, r.arrivedAt = requestClient{(*requestMemory)(r), c.socket, r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
 	var frame framing
 	if err = refusal; err == nil {
 		frame, err = r.parseHead(head)
@@ -152,9 +152,8 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	if err == nil {
 		err = r.prepare()
 	}
-	if err == nil {
-		err = r.memory.identifySender(r.identity.accessKey, r.operation.permission == permitList)
-	}
+	// A refusal holds memory too, if its client does not read it.
+	err = cmp.Or(err, r.memory.identifySender(r.identity.accessKey, r.operation.permission == permitList))
 	if !frame.isHTTP10 {
 		r.progress.connection = c.Conn
 	}

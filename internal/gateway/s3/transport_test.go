@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/sched"
 )
 
@@ -100,8 +101,11 @@ func TestRefusedClientsLeaveMemoryForOthers(t *testing.T) {
 	f.store.setIntercept(func(string, object.Name) error { return object.ErrOverloaded })
 	refused.sendText(text).readReply().requireStatus(t, 503, "SlowDown")
 	f.store.setIntercept(nil)
-	f.server.memory.usedBytes.Add(limitBytes * 7 / 8)
-	defer f.server.memory.usedBytes.Add(-limitBytes * 7 / 8)
+	// The access key's other refused connections hold three quarters of the memory.
+	others := reservation{budget: &f.server.memory}
+	defer others.release()
+	require.True(t, others.reserveShare(flow.MemoryAccount{AccessKey: rootCredentials.AccessKeyID, Kind: kindRefused}, limitBytes*3/4, 0))
+	others.byteCount = limitBytes * 3 / 4
 	refused.sendText(text).readReply().requireStatus(t, 503, "SlowDown")
 	f.openConnection().sendText(text).readReply().requireStatus(t, 404, "NoSuchKey")
 }

@@ -9,23 +9,23 @@ import (
 
 const (
 	// headroomDivisor is the ratio of the memory that an access key holds to what it must leave free.
-	headroomDivisor = 6
+	headroomDivisor = 3
 	// memoryPollInterval is the time between two attempts of an account's first waiter.
 	memoryPollInterval = 5 * time.Millisecond
 )
 
 // MemoryShares divides a memory budget between access keys. Memory cannot be taken back, so a key gets more only while it leaves free a
-// part of what it holds. One key can thus use 6/7 of the budget, a key that holds less always finds room, and keys that all want more
+// part of what it holds. One key can thus use three quarters of the budget, a key that holds less always finds room, and keys that all want more
 // converge to equal shares. Its zero value is empty, and any goroutine may use it.
 type MemoryShares struct {
 	mutex    sync.Mutex
 	accounts map[MemoryAccount]*accountState
 }
 
-// MemoryAccount has one share. An access key's listings have their own, because one silent owner holds them all.
+// MemoryAccount has one share. An access key has one for each Kind of request that must not starve its others.
 type MemoryAccount struct {
 	AccessKey string
-	IsListing bool
+	Kind      uint8
 }
 
 // accountState exists while its account holds memory or waits for it.

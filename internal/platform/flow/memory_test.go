@@ -55,7 +55,7 @@ func TestAccessKeysThatWantMoreMemoryConvergeAndLeaveRoom(t *testing.T) {
 		}
 		startFlood("first", 900)
 		m.Sleep(time.Second)
-		require.InDelta(t, 600, m.heldCount["first"], 2)
+		require.InDelta(t, 525, m.heldCount["first"], 2)
 		startFlood("second", 400)
 		for range 15 {
 			m.Sleep(time.Second)
@@ -77,7 +77,7 @@ func TestBurstWaitsForMemoryAndAnOverloadIsRefusedSooner(t *testing.T) {
 			}
 			return nil
 		}
-		burst := m.offerLoad(25, 10*time.Millisecond, send)
+		burst := m.offerLoad(22, 10*time.Millisecond, send)
 		m.Sleep(3 * time.Second)
 		require.Zero(t, burst.refusalCount+burst.pendingCount)
 		m.offerLoad(0.25, 6*time.Second, send)
