@@ -18,3 +18,7 @@ object, and ignoring it would acknowledge unchecked bytes. The message now names
 
 **A regression of the fix.** An independent model that attacked it found that each unclosed CDATA section was searched to the end of the document: 64 KiB took 8 s of CPU. Such a section now ends the search
 (`TestUnclosedCDATASectionIsScannedOnce`).
+
+**The host in an npm tarball's URL.** The manual's snippet recorded the publisher's gateway, so an installer that used another got E401: npm sends its token only to the host in `.npmrc`.
+Both snippets now take the registry's one address from `NPM_ENDPOINT_URL`, whichever gateway the publisher uploads through. Versions that were published earlier keep their URLs. npm's `replace-registry-host=always` was rejected:
+by its source, it rewrites the URLs of all dependencies, and prefixes the path of existing tarballs. The test is `TestNpmPublishThroughAnotherAddress`.

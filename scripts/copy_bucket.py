@@ -12,7 +12,7 @@ import shutil
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial
@@ -135,8 +135,9 @@ def synchronize_object(source: Bucket, destination: Bucket, key: str, _listed_et
     original, copy = source.find_object(key), destination.find_object(key)
     if original is None:  # A client deleted it after the listing.
         return
-    if copy is None or original.list_differences(copy) or (original.etag != copy.etag and source.compute_digest(key) != destination.compute_digest(key)):
-        copy_object(source, destination, key)
+    with suppress(source.client.exceptions.NoSuchKey):  # A client deleted it after the HEAD.
+        if copy is None or original.list_differences(copy) or (original.etag != copy.etag and source.compute_digest(key) != destination.compute_digest(key)):
+            copy_object(source, destination, key)
 
 
 def delete_extra_object(source: Bucket, destination: Bucket, key: str, _listed_etag: str) -> None:
