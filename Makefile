@@ -15,7 +15,7 @@ HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
 BUILD_TOOLS ?= $(CURDIR)/.tools/clients-build
 BUILD_TOOL_PATH = $(BUILD_TOOLS)/npm/bin:$(BUILD_TOOLS)/bazel/bin:$(BUILD_TOOLS)/nix/bin
 
-.PHONY: test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
+.PHONY: test-known-issues test-clients test-faults simulate test-mutants release test-release test-models bench build build-race test test-race lint format generate check-generated fuzz clean help
 
 build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
@@ -37,6 +37,9 @@ test-clients: $(CLIENT_TOOLS)/installed $(HTTP_CLIENT_TOOLS)/installed $(BUILD_T
 
 test-faults: ## Run every fault scenario on each of 20 clusters of real processes, and print the count of each kind
 	go test ./test/faults -count=1 -timeout 0 -v -parallel 6 -seed-count 20
+
+test-known-issues: ## Report the open bugs that need starved cores; their result fails no test
+	go test ./test/knownissues -count=1 -v -known-issues
 
 test-models: ## Check the quick cases of the models in spec/ (needs spin and gcc)
 	spec/check.sh quick

@@ -21,6 +21,7 @@ func (p *process) collectCommonMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("rpc_writes_total", "Batches of frames written to sockets.", float64(transport.Writes))
 	sample.AddCounter("rpc_dials_total", "Attempts to connect to other nodes.", float64(transport.Dials))
 	sample.AddCounter("rpc_rejected_handshakes_total", "Connections that failed because of a secret, certificate or version.", float64(transport.RejectedHandshakes))
+	sample.AddCounter("metadata_relayed_requests_total", "Calls passed on for a node that cannot reach their destination.", float64(p.Transport.GetRelayedCount()))
 	const failedCallsHelp = "Calls that the transport failed, by cause."
 	sample.AddCounter("rpc_failed_calls_total", failedCallsHelp, float64(transport.TimedOutCalls), "cause", "timeout")
 	sample.AddCounter("rpc_failed_calls_total", failedCallsHelp, float64(transport.OverloadedCalls), "cause", "overloaded")
@@ -87,7 +88,6 @@ func (m *metadataService) collectMetrics(sample *telemetry.Sample) {
 	sample.AddCounter("metadata_patches_total", "Patches applied.", float64(owner.PatchCount))
 	sample.AddCounter("metadata_patch_groups_total", "Bodies stored for patches; each holds all the patches that waited for its key.", float64(owner.PatchGroupCount))
 	sample.AddCounter("metadata_replayed_outcomes_total", "Retries answered with their original outcome.", float64(owner.ReplayedCount))
-	sample.AddCounter("metadata_relayed_requests_total", "Calls passed on for a node that cannot reach their destination.", float64(m.Transport.GetRelayedCount()))
 	sample.AddCounter("metadata_fenced_total", "Times that the server was fenced and joined again.", float64(owner.FenceCount))
 	sample.AddCounter("metadata_log_batches_total", "Batches in the current incarnation's log.", float64(owner.BatchCount))
 	sample.AddCounter("metadata_log_bytes_total", "Bytes in the current incarnation's log.", float64(owner.LogBytes))

@@ -139,7 +139,7 @@ func (f *fixture) scrape(target string) samples { return f.scrapeWith(f.t, targe
 func (f *fixture) scrapeWith(t require.TestingT, target string) samples {
 	values := samples{}
 	for _, process := range f.Processes {
-		if process.Name != target && string(process.Role) != target || !process.IsRunning() {
+		if target != allNodes && process.Name != target && string(process.Role) != target || !process.IsRunning() {
 			continue
 		}
 		response, err := http.Get("http://admin:" + f.Config.Monitoring.Password + "@" + process.MonitoringAddress + "/metrics")
@@ -157,6 +157,9 @@ func (f *fixture) scrapeWith(t require.TestingT, target string) samples {
 	}
 	return values
 }
+
+// allNodes is the target that sums every running process.
+const allNodes = "*"
 
 // bounds maps a series to the lowest and the highest value that is expected.
 type bounds map[string][2]float64
