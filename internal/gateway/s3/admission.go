@@ -76,8 +76,8 @@ type reservation struct {
 	// sharedBytes is the part of byteCount that budget.shares attributes to account.
 	byteCount, sharedBytes int64
 	// account is valid once isIdentified is set. All senders without verified credentials have the same access key.
-	account      flow.MemoryAccount
-	isIdentified bool
+	account                 flow.MemoryAccount
+	isIdentified, isListing bool
 	// followsRefusal is set if the connection's previous request was refused.
 	followsRefusal bool
 }
@@ -87,9 +87,7 @@ func (r *reservation) identifySender(key *clustermap.AccessKey, isListing bool) 
 	if r.isIdentified = true; key != nil {
 		r.account.AccessKey = key.ID
 	}
-	if isListing {
-		r.account.Kind = kindListing
-	} else if r.followsRefusal {
+	if r.isListing = isListing; r.followsRefusal {
 		r.account.Kind = kindRefused
 	}
 	if r.budget.usedBytes.Load() <= r.budget.limitBytes/unsharedDivisor {
@@ -101,8 +99,12 @@ func (r *reservation) identifySender(key *clustermap.AccessKey, isListing bool) 
 // selectAccount returns the account of r once it has byteCount more.
 func (r *reservation) selectAccount(byteCount int64) flow.MemoryAccount {
 	account := r.account
-	if r.byteCount+byteCount > smallRequestBytes {
-		account.Kind = max(account.Kind, kindLarge)
+	switch {
+	case r.byteCount+byteCount <= smallRequestBytes:
+	case r.isListing:
+		account.Kind = kindListing
+	default:
+		account.Kind = kindLarge
 	}
 	return account
 }

@@ -82,6 +82,10 @@ func TestHeldListingsLeaveMemoryForTheirSendersDownloads(t *testing.T) {
 		require.Less(t, listings.byteCount, int64(limitBytes))
 	}
 	f.sendSigned("GET", "/bucket/large", "").requireStatus(t, 200, "")
+	// A further listing reaches the Store, where it can wait for its page's memory.
+	require.True(t, f.server.memory.takeMemory(1<<20, limitBytes))
+	defer f.server.memory.usedBytes.Add(-1 << 20)
+	f.sendSigned("GET", "/bucket?list-type=2", "").requireStatus(t, 200, "")
 }
 
 // Each request asks for more memory only after all have their bodies, as the comparisons of identical puts do.
