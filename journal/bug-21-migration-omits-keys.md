@@ -15,4 +15,5 @@ PUT still got 403. The comparison for `create-only` now takes the default and no
 
 **Tests.** `TestMigrationKeepsEveryKeyAndHeader`, and `TestMigrationNamesWhatItMissed`, in which a proxy spoils the copy in six ways. Both fail with the old page. `identical_puts.txt` has the Content-Type.
 
-**Cost.** The migration needs Python, uses one core for each process, and sends a HEAD to both stores for each key in each pass. It was tested only with Tenure as the old store, and with objects of up to 21 MiB.
+**Cost.** The migration needs Python, uses one core for each process, and sends a HEAD to both stores for each key in each pass. On a heavily overloaded machine, a first pass over 2,500 objects of 8 KB took 48 s, and the last step 78 s.
+It was tested only with Tenure as the old store, and with objects of up to 21 MiB.
