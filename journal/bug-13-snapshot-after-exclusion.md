@@ -9,9 +9,9 @@ beside server 3. The key got 404, and a second create won.
 
 **Fix.** The two cannot know, so other machines must. Metadata servers leave their observations (bug 10) with up to five storage servers, and a starting one adopts them. Beside an excluded replica,
 the first quorum of new boots returns only after most of those witnesses have saved it, or after 500 ms. A silent witness is not awaited, so `tenure exclude` and a restart after a lost host need none.
-A witness records only while it is registered, and only from a member of its map. Otherwise a half-finished restore, or a process of another history, would leave a veto against the right disks.
+A witness records only while it is registered, and only from a member of its map, and a running metadata server believes only a witness that its own map lists. Otherwise a half-finished restore, or a process of another history, would leave a veto against the right disks.
 
-**Tests.** `TestWitnessExposesSnapshotAfterExclusion` on real processes, and `TestClientRefusesTwoServersUntilTheyHaveMergedTheThird`.
+**Tests.** `TestWitnessExposesSnapshotAfterExclusion` on real processes, `TestClientRefusesTwoServersUntilTheyHaveMergedTheThird` and `TestObservationsPassOnlyBetweenProcessesOfOneMap`.
 
 **Cost.** Each metadata server makes up to five calls a second, and each witness replaces a small file once or twice a second. A metadata server's start takes up to 500 ms longer if a node is silent.
 If no witness answers then, the rollback is still not detected: see bug 15.

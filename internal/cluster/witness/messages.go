@@ -13,6 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace clustermap.CreationID with:uint64
 //msgp:replace clustermap.IncarnationID with:uint64
+//msgp:replace clustermap.BootID with:uint64
 //msgp:limit arrays:65536
 
 var (
@@ -35,6 +36,7 @@ type ExchangeRequest struct {
 
 // ExchangeReply carries what members have sent to the witness since it started.
 type ExchangeReply struct {
+	BootID       clustermap.BootID
 	Observations []backendrpc.Observation
 	// IsRecorded means that the witness has taken the request's observations, and that their boots are on its disk.
 	IsRecorded bool

@@ -17,9 +17,12 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ExchangeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
+	// string "BootID"
+	o = append(o, 0x83, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = msgp.AppendUint64(o, uint64(z.BootID))
 	// string "Observations"
-	o = append(o, 0x82, 0xac, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = append(o, 0xac, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Observations)))
 	for za0001 := range z.Observations {
 		o, err = z.Observations[za0001].MarshalMsg(o)
@@ -52,21 +55,31 @@ func (z *ExchangeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "BootID":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BootID")
+					return
+				}
+				z.BootID = clustermap.BootID(zb0002)
+			}
 		case "Observations":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Observations")
 				return
 			}
-			if zb0002 > z2c18a699limitArrays {
+			if zb0003 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Observations) >= int(zb0002) {
-				z.Observations = (z.Observations)[:zb0002]
+			if cap(z.Observations) >= int(zb0003) {
+				z.Observations = (z.Observations)[:zb0003]
 			} else {
-				z.Observations = make([]backendrpc.Observation, zb0002)
+				z.Observations = make([]backendrpc.Observation, zb0003)
 			}
 			for za0001 := range z.Observations {
 				bts, err = z.Observations[za0001].UnmarshalMsg(bts)
@@ -95,7 +108,7 @@ func (z *ExchangeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExchangeReply) Msgsize() (s int) {
-	s = 1 + 13 + msgp.ArrayHeaderSize
+	s = 1 + 7 + msgp.Uint64Size + 13 + msgp.ArrayHeaderSize
 	for za0001 := range z.Observations {
 		s += z.Observations[za0001].Msgsize()
 	}

@@ -69,7 +69,7 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) {
 		for ctx.Err() == nil {
 			round, interval, isDeclined := p.startedCount.Add(1), exchangeInterval, true
 			if current := p.Watcher.GetMap(); current != nil {
-				isDeclined = p.exchangeObservations(listWitnesses(current))
+				isDeclined = p.exchangeObservations(current)
 				interval = max(interval, time.Duration(len(current.Members))*intervalPerMember)
 			}
 			p.isDeclined.Store(isDeclined)
@@ -88,7 +88,8 @@ func (p *publisher) waitForRound() bool {
 }
 
 // exchangeObservations returns once most witnesses have recorded the observations, or all that are not silent have answered.
-func (p *publisher) exchangeObservations(witnesses []rpc.Peer) (isDeclined bool) {
+func (p *publisher) exchangeObservations(current *clustermap.Map) (isDeclined bool) {
+	witnesses := listWitnesses(current)
 	request := &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}
 	var pendingCount, answeredCount, recordedCount atomic.Int64
 	progress := p.Endpoint.Runtime.NewSignal()
@@ -99,8 +100,11 @@ func (p *publisher) exchangeObservations(witnesses []rpc.Peer) (isDeclined bool)
 		}
 		exchange.Send(p.Endpoint, peer, callTimeout, request, func(reply *ExchangeReply, err error) {
 			if err == nil {
-				p.Client.AdoptObservations(reply.Observations)
 				answeredCount.Add(1)
+			}
+			// A process that the map does not list may have run across a restore, and would stop the restored cluster.
+			if err == nil && reply.BootID == current.FindStorageServer(peer.Name).BootID {
+				p.Client.AdoptObservations(reply.Observations)
 			}
 			if err == nil && reply.IsRecorded {
 				recordedCount.Add(1)

@@ -83,7 +83,7 @@ func (s *server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error
 	current := s.Watcher.GetMap()
 	isRegistered := current != nil && slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.BootID == s.BootID })
 	if !isRegistered || current.FindMember(request.Incarnation) == nil {
-		return &ExchangeReply{Observations: s.observations}, nil
+		return &ExchangeReply{BootID: s.BootID, Observations: s.observations}, nil
 	}
 	s.observations = mergeObservations(s.observations, request.Observations)
 	now := s.Endpoint.Runtime.Now()
@@ -97,7 +97,7 @@ func (s *server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error
 		s.saved.Store(record)
 		s.saveTime = now
 	}
-	return &ExchangeReply{Observations: s.observations, IsRecorded: true}, nil
+	return &ExchangeReply{BootID: s.BootID, Observations: s.observations, IsRecorded: true}, nil
 }
 
 // mergeObservations modifies neither argument.

@@ -1,0 +1,93 @@
+package witness
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	backendclient "tenure/internal/backend/client"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/simulation/simulator"
+)
+
+const (
+	storageName                                = "storage-0"
+	storageBootID     clustermap.BootID        = 7
+	memberIncarnation clustermap.IncarnationID = 9
+)
+
+type memoryStore struct{ encoded []byte }
+
+func (m *memoryStore) LoadWitnessRecord() ([]byte, error) { return m.encoded, nil }
+
+func (m *memoryStore) SaveWitnessRecord(encoded []byte) error {
+	m.encoded = encoded
+	return nil
+}
+
+type fixedWatcher struct {
+	clustermap.Watcher
+	current *clustermap.Map
+}
+
+func (w fixedWatcher) GetMap() *clustermap.Map { return w.current }
+
+func newFixedWatcher(listedBootID clustermap.BootID) fixedWatcher {
+	return fixedWatcher{current: &clustermap.Map{
+		Members:        []clustermap.Member{{Incarnation: memberIncarnation}},
+		StorageServers: []clustermap.StorageServer{{Node: clustermap.Node{Name: storageName, Address: storageName}, BootID: listedBootID}},
+	}}
+}
+
+func startWitness(s *simulator.Simulator, listedBootID clustermap.BootID, store Store) *simulator.Process {
+	process := s.StartProcess(storageName)
+	Serve(ServerDependencies{Endpoint: process.GetEndpoint(), Watcher: newFixedWatcher(listedBootID), Store: store, BootID: storageBootID, Logger: slog.New(slog.DiscardHandler)})
+	return process
+}
+
+// runPublisher returns what a new metadata server has after a few exchanges.
+func runPublisher(t *testing.T, s *simulator.Simulator, listedBootID clustermap.BootID, incarnation clustermap.IncarnationID, seen ...backendrpc.Observation) []backendrpc.Observation {
+	process, topology := s.StartProcess("metadata-0"), backend.Topology{Model: backend.ModelOrdered}
+	defer process.Crash()
+	for _, name := range []string{"backend-0", "backend-1", "backend-2"} {
+		topology.Servers = append(topology.Servers, backend.Server{Name: name, Address: name, Host: name})
+	}
+	client, err := backendclient.New(process.GetEndpoint(), topology, backendclient.GetDefaultOptions())
+	require.NoError(t, err)
+	client.AdoptObservations(seen)
+	StartPublisher(t.Context(), PublisherDependencies{
+		Endpoint: process.GetEndpoint(), Watcher: newFixedWatcher(listedBootID), Client: client, GetIncarnation: func() clustermap.IncarnationID { return incarnation },
+	})
+	s.Sleep(3 * time.Second)
+	return client.ListObservations()
+}
+
+func TestObservationsPassOnlyBetweenProcessesOfOneMap(t *testing.T) {
+	t.Parallel()
+	observation := backendrpc.Observation{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		store := &memoryStore{}
+		unregistered := startWitness(s, storageBootID+1, store)
+		runPublisher(t, s, storageBootID, memberIncarnation, observation)
+		require.Nil(t, store.encoded, "a server that is not registered has changed its disk")
+		unregistered.Crash()
+
+		registered := startWitness(s, storageBootID, store)
+		runPublisher(t, s, storageBootID, memberIncarnation+1, observation)
+		require.Nil(t, store.encoded, "the observations of a process that is no member were saved")
+		runPublisher(t, s, storageBootID, memberIncarnation, observation)
+		saved, err := loadRecord(store)
+		require.NoError(t, err)
+		require.Equal(t, []backendrpc.Observation{observation}, saved.Observations)
+
+		require.Equal(t, saved.Observations, runPublisher(t, s, storageBootID, memberIncarnation))
+		require.Empty(t, runPublisher(t, s, storageBootID+1, memberIncarnation), "the observations of a witness of another history were adopted")
+		registered.Crash()
+		startWitness(s, storageBootID, store)
+		require.Empty(t, runPublisher(t, s, storageBootID, memberIncarnation), "a saved record has reached a running server")
+	}))
+}
