@@ -9,11 +9,14 @@ The search for the same mistake found that a patch of a lost document got 503 to
 
 **Fix.** The owner reads those of the pieces that are in a lost volume before it decides. A lost part gets `InvalidPart`. The other writes get `500 DataLost`, after the outcomes are consulted. That answer is not recorded, since the disk may return.
 
+A model that tested the fix showed the same acknowledgement before `drain --lost`. Looking for replaced disks in the map was tried, and its script still failed.
+So the owner also reads one byte from each other volume of the version, and the write gets 503 while that fails.
+
 | Option | Verdict |
 |---|---|
 | Refuse every piece in a lost volume | Such a volume also holds intact records |
 | Accept an identical put by its MD5 | Two bodies can share one (R31). An administrator deletes the key, and a create restores it |
 
-**Test.** `TestNoWriteIsAcknowledgedOnLostBytes` and `TestIdenticalPutOfALostObjectReportsTheLoss`.
+**Test.** `TestNoWriteIsAcknowledgedOnLostBytes`, `TestNoWriteIsAcknowledgedOnBytesWhoseLossIsNotYetDeclared` and `TestIdenticalPutOfALostObjectReportsTheLoss`.
 
-**Cost.** Other writes of the key wait while the owner reads. If that outlasts the request, it gets 503 until collection has moved the intact pieces.
+**Cost.** Other writes of the key wait while the owner reads. If that outlasts the request, it gets 503 until collection has moved the intact pieces. Every Complete and self-copy now takes a round trip to a storage server, and needs one reachable replica of each volume. That time was not measured.

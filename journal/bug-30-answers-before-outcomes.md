@@ -23,4 +23,4 @@ A query used to record a revocation under an empty fingerprint, so a large uploa
 **Test.** `test/retries` repeats every kind of write on real processes: after its bucket's deletion and creation, after two revocations, and across the upgrade. `refusal_test.go` in `internal/gateway` checks that nothing is stored, and the race at a placeholder.
 
 **Cost.** With a request ID, a 403 needs the key's owner. A 404 for an absent bucket needs the owner, the whole body, and once in 5 minutes the controller. Either gets 503 if those are down. A bucket whose name got such a 404 has a predecessor for two hours.
-The map holds at most 1,000 placeholders, and writes to further absent names get 503. A retry whose secret was deleted or rotated cannot authenticate, and gets 403. A 403 is no outcome, so its retry succeeds after a grant.
+The map holds at most 1,000 placeholders, and writes to further absent names get 503. A retry whose secret was deleted or rotated cannot authenticate, and gets 403. The refusal of a request that arrives without its permission is no outcome, so its retry succeeds after a grant.

@@ -63,3 +63,15 @@ func TestIdenticalPutOfALostObjectReportsTheLoss(t *testing.T) {
 		f.requireContent("key", "artifact")
 	})
 }
+
+func TestNoWriteIsAcknowledgedOnBytesWhoseLossIsNotYetDeclared(t *testing.T) {
+	for name, content := range map[string]string{"complete": "part", "self-copy": "{}"} {
+		runFixture(t, func(f *fixture) {
+			upload, write := f.prepareWrites(), *newWrite("key", "id", unconditional)
+			f.data.unreachableBody = content
+			require.ErrorIs(t, getError(writeKinds[name](f, write, upload)), object.ErrUnavailable, name)
+			f.data.unreachableBody = ""
+			require.NoError(t, getError(writeKinds[name](f, write, upload)), "the disk has returned")
+		})
+	}
+}

@@ -6,41 +6,59 @@ import (
 	"io"
 	"slices"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
+	"tenure/internal/platform/sched"
 )
 
-// checkPiecesSurvive returns object.ErrDataLost if one of pieces is lost (R2). A write that makes a version of
-// stored pieces calls it, since its acknowledgement promises their bytes (P1). It reads only pieces in lost volumes.
+// pieceCheckConcurrency limits the reads of one checkPiecesSurvive.
+const pieceCheckConcurrency = 8
+
+// pieceCheck is a read of the first length bytes of piece.
+type pieceCheck struct {
+	piece  object.Piece
+	length int64
+}
+
+// checkPiecesSurvive returns object.ErrDataLost if one of pieces is lost (R2), and another error while no replica supplies
+// it. A write that makes a version of stored pieces calls it, since its acknowledgement promises their bytes (P1).
 func (t *transaction) checkPiecesSurvive(pieces []object.Piece) error {
-	values, data := t.prefetched, t.shard.owner.Data
-	var suspects []object.Piece
-	for _, piece := range pieces {
-		if volume := t.clusterMap.FindVolume(piece.Volume); volume != nil && volume.Lost {
-			suspects = append(suspects, piece)
-		}
-	}
-	if len(suspects) == 0 {
+	values, o, checks := t.prefetched, t.shard.owner, listPieceChecks(t.clusterMap, pieces)
+	if len(checks) == 0 {
 		return nil
 	}
-	if values != nil && slices.Equal(values.checkedPieces, suspects) {
+	if values != nil && slices.Equal(values.pieceChecks, checks) {
 		return values.lossErr
 	}
 	return t.runBlocking(func() error {
-		err := readPieces(data, suspects)
+		err := sched.RunParallel(o.Endpoint.Runtime, len(checks), pieceCheckConcurrency, func(index int) error { return checks[index].readBytes(o.Data) })
 		if err != nil && !errors.Is(err, object.ErrDataLost) {
-			return fmt.Errorf("read %d pieces in lost volumes: %w", len(suspects), err)
+			return fmt.Errorf("check that the stored pieces of a new version exist: %w", err)
 		}
-		values.checkedPieces, values.lossErr = suspects, err
+		values.pieceChecks, values.lossErr = checks, err
 		return nil
 	})
 }
 
-func readPieces(data DataStore, pieces []object.Piece) error {
-	var size int64
+// listPieceChecks reads all of a piece whose volume may lack single records. For any other volume, one byte shows that a replica remains.
+func listPieceChecks(current *clustermap.Map, pieces []object.Piece) (checks []pieceCheck) {
+	isChecked := map[clustermap.VolumeID]bool{}
 	for _, piece := range pieces {
-		size += piece.Length
+		if volume := current.FindVolume(piece.Volume); volume != nil && (volume.Lost || volume.FormerServer != "") {
+			checks = append(checks, pieceCheck{piece, piece.Length})
+		} else if !isChecked[piece.Volume] {
+			checks, isChecked[piece.Volume] = append(checks, pieceCheck{piece, 1}), true
+		}
 	}
-	reader, err := data.Open(pieces, 0, size)
+	return checks
+}
+
+func (c pieceCheck) readBytes(data DataStore) error {
+	pieces := []object.Piece{c.piece}
+	if !data.IsReachable(pieces) { // The gateway holds the request without a permit, and other writes of the key go on.
+		return fmt.Errorf("%w: no replica of volume %d is reachable", object.ErrUnavailable, c.piece.Volume)
+	}
+	reader, err := data.Open(pieces, 0, c.length)
 	if err != nil {
 		return err
 	}

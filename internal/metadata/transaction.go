@@ -23,9 +23,9 @@ type prefetched struct {
 	// parts is set once the parts of the request's upload are read, and assembly once a completion has joined them.
 	parts    *uploadParts
 	assembly *assembly
-	// checkedPieces is what checkPiecesSurvive has read, and lossErr its result.
-	checkedPieces []object.Piece
-	lossErr       error
+	// pieceChecks is what checkPiecesSurvive has read, and lossErr its result.
+	pieceChecks []pieceCheck
+	lossErr     error
 	// mapVersion is that of the first decision that needed a read.
 	mapVersion clustermap.Version
 }

@@ -138,6 +138,8 @@ func TestDeleteObjectsReportsOnlyItsOwnDeletions(t *testing.T) {
 	require.Equal(t, []string{"<Key>a", "<Code>IdempotencyParameterMismatch", "<Deleted>", "<Key>b"}, deleteKeys(idHeader, "<Key>a</Key>", "<Key>b</Key>"))
 
 	entries := []string{`<Key>a</Key><ETag>"stale"</ETag>`, "<Key>a</Key><ETag>" + c.sendRequest(request{"HEAD", "/bucket/a", "", nil}).ETag + "</ETag>"}
+	const mismatch = "<Code>IdempotencyParameterMismatch"
+	require.Equal(t, []string{"<Key>a", mismatch, "<Key>a", mismatch}, deleteKeys(idHeader, entries...))
 	for range 2 {
 		require.Equal(t, []string{"<Key>a", "<Code>PreconditionFailed", "<Deleted>", "<Key>a"}, deleteKeys("Idempotency-Key: repeated key", entries...))
 	}

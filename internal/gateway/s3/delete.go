@@ -115,13 +115,32 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 		return nil
 	}
 	// The first valid entry runs alone, so a request that the flow control refuses starts no other.
+	deleteFirstVariant := func(index int) error {
+		if batch[index].VariantIndex > 0 {
+			return nil
+		}
+		return deleteEntry(index)
+	}
 	next := 0
 	for ; next < len(entries) && !isAdmitted; next++ {
-		if err := deleteEntry(next); err != nil {
+		if err := deleteFirstVariant(next); err != nil {
 			return nil, err
 		}
 	}
-	err := sched.RunParallel(h.runtime, len(entries)-next, deleteConcurrency, func(offset int) error { return deleteEntry(next + offset) })
+	err := sched.RunParallel(h.runtime, len(entries)-next, deleteConcurrency, func(offset int) error { return deleteFirstVariant(next + offset) })
+	// A further condition on a key has an ID of its own, so only the key's first entry shows that the request's ID has named another list.
+	for index := 0; index < len(entries) && err == nil; index++ {
+		if batch[index].VariantIndex == 0 {
+			continue
+		}
+		first := findFirstEntry(entries, entries[index].Key)
+		if mismatch := convertError(object.ErrRequestMismatch); results[first] == mismatch {
+			results[index] = mismatch
+			logDeletion(r, &entries[index], mismatch)
+		} else {
+			err = deleteEntry(index)
+		}
+	}
 	switch {
 	case err != nil || isDecided.Load():
 		return results, err
@@ -129,6 +148,10 @@ func (h deleteHandler) deleteEntries(r *request, entries []deleteEntry) ([]*apiE
 		return nil, object.ErrNoSuchBucket
 	}
 	return results, r.denial
+}
+
+func findFirstEntry(entries []deleteEntry, key string) int {
+	return slices.IndexFunc(entries, func(entry deleteEntry) bool { return entry.Key == key })
 }
 
 // describeBatch returns what distinguishes each entry from those of another request, and from the other entries of its key.
