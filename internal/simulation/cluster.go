@@ -60,6 +60,9 @@ type node struct {
 	witnessStore  memoryWitnessStore
 	// acceptsLoss is set from the end of rollBackBackend until the disk has caught up.
 	acceptsLoss bool
+	// hasFault is set while a single fault is aimed at the node or its host, and healedAt is when the last such fault ended.
+	hasFault bool
+	healedAt time.Duration
 	// restoreSnapshot rolls the node's disk back to an earlier state.
 	restoreSnapshot func()
 }

@@ -42,7 +42,7 @@ func newHostFault(nodeFault func(*cluster, *node) func()) func(*cluster, *node) 
 		}
 		var healers []func()
 		for _, n := range c.listHostNodes(target.getHost()) {
-			healers = append(healers, nodeFault(c, n))
+			n.hasFault, healers = true, append(healers, nodeFault(c, n))
 		}
 		return func() {
 			for _, heal := range healers {
@@ -56,6 +56,9 @@ func newHostFault(nodeFault func(*cluster, *node) func()) func(*cluster, *node) 
 func (c *cluster) isolateHost(target *node) func() {
 	if !c.canFailHost(target.getHost()) {
 		return nil
+	}
+	for _, n := range c.listHostNodes(target.getHost()) {
+		n.hasFault = true
 	}
 	inside := c.listHostAddresses(target.getHost())
 	outside := slices.DeleteFunc(c.listAllAddresses(), func(address string) bool { return slices.Contains(inside, address) })

@@ -66,8 +66,12 @@ type injector struct {
 
 func newInjector(c *cluster) *injector {
 	i := &injector{cluster: c}
+	candidates := faultKinds
+	if c.scenario.faultKinds != nil {
+		candidates = c.scenario.faultKinds
+	}
 	for len(i.kinds) == 0 {
-		i.kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool {
+		i.kinds = slices.DeleteFunc(slices.Clone(candidates), func(kind faultKind) bool {
 			return !c.DrawChance(c.scenario.FaultSelectionProbability) || c.scenario.Mode == ModeSingle && !kind.isSingle ||
 				c.scenario.FaultNames != nil && !slices.Contains(c.scenario.FaultNames, kind.name) ||
 				c.scenario.FocusRole != "" && !slices.Contains(kind.roles, c.scenario.FocusRole)
@@ -156,6 +160,7 @@ func (i *injector) injectFault(kind faultKind, target *node, duration time.Durat
 	if heal == nil {
 		return false
 	}
+	target.hasFault = true
 	i.logger.Info("fault starts", "kind", kind.name, "target", target.name, "duration", duration)
 	if len(kind.roles) > 1 {
 		i.CountFault(kind.name + ": " + string(target.role))
@@ -166,6 +171,7 @@ func (i *injector) injectFault(kind faultKind, target *node, duration time.Durat
 		if heal != nil {
 			i.logger.Info("fault ends", "kind", kind.name, "target", target.name)
 			heal()
+			i.endNodeFaults()
 			heal = nil
 		}
 	}

@@ -36,7 +36,9 @@ func TestFullCacheIsReclaimedWhileTheControllerKeepsRestarting(t *testing.T) {
 	runPlacementTest(t, newPlacementScenario(3, 1, 6), func(f *placementFixture) {
 		for _, n := range f.listNodes(roleStorage) {
 			n.device.SetCapacity(100 * bytesPerSecond * 2 / 3 * 8 / 7)
+			f.crashNode(n)() // This seals the volumes that were sized for the larger disk.
 		}
+		f.Sleep(3 * time.Second)
 		f.makeCache(20 * bytesPerSecond)
 		f.startLoad(writeInterval, func(*client) { f.putCachedObject(f.generateName(coldPrefix), objectBytes) })
 		for range 10 {

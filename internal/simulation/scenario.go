@@ -59,6 +59,8 @@ type Scenario struct {
 	FaultSelectionProbability float64
 	// FaultNames, if set, limits the run to the fault kinds with these names.
 	FaultNames []string
+	// faultKinds, if set, replaces the registered kinds.
+	faultKinds []faultKind
 	// FocusRole, if set, is the target of frequent, brief faults, which hit it while it recovers from the last one.
 	FocusRole roleName
 	// MaxBackgroundDelay bounds the rare delays of messages, tasks and backend calls in ModeOverlapping.

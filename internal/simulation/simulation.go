@@ -42,6 +42,9 @@ func Run(scenario Scenario, logOutput io.Writer) Result {
 		err := c.waitForFormation()
 		if err == nil {
 			clients = startWorkload(c)
+			if scenario.Mode == ModeSingle {
+				clients.startAvailabilityProbes()
+			}
 			c.Go(c.runRecoverabilityChecks)
 			if scenario.MovesBackendSlots {
 				c.Go(c.runBackendMoves)

@@ -243,14 +243,16 @@ func runRepair(f *fixture, victim *process) {
 	f.restartProcess(victim)
 }
 
+// restartWithQuota does not wait until p is ready.
+func (f *fixture) restartWithQuota(p *process, quota config.ByteSize) {
+	f.Config.Nodes[slices.Index(f.Processes, p)].DiskQuota = quota
+	require.NoError(f.t, f.Config.Save(f.ConfigPath))
+	f.killProcess(p)
+	f.launchProcess(p)
+}
+
 func runFullQuota(f *fixture, victim *process) {
-	restartWithQuota := func(quota config.ByteSize) {
-		f.Config.Nodes[slices.Index(f.Processes, victim)].DiskQuota = quota
-		require.NoError(f.t, f.Config.Save(f.ConfigPath))
-		f.killProcess(victim)
-		f.launchProcess(victim)
-	}
-	restartWithQuota("16MiB")
+	f.restartWithQuota(victim, "16MiB")
 	client, body := f.NewClient(bucketName), make([]byte, 4<<20)
 	sendRequest := func(method string, index int, body []byte, expectedStatus int) {
 		var response s3client.Response
@@ -279,7 +281,7 @@ func runFullQuota(f *fixture, victim *process) {
 	for index := range objectCount {
 		sendRequest(http.MethodDelete, index, nil, http.StatusNoContent)
 	}
-	restartWithQuota("")
+	f.restartWithQuota(victim, "")
 	require.NoError(f.t, f.waitUntilReady(victim))
 	f.requireTwoCopies()
 }
