@@ -174,6 +174,24 @@ func TestDiskOfAnotherHistoryWaitsUnchangedUntilTheLossIsAccepted(t *testing.T) 
 	}
 }
 
+// The abandoned history had moved the server to another machine, and given that volumes which the map lists elsewhere.
+func TestAcceptedLossAdmitsADiskThatReplacedTheListedOne(t *testing.T) {
+	t.Parallel()
+	runCluster(t, shape{metadataCount: 1, storageCount: 3, gatewayCount: 1}, func(c *cluster) {
+		const name = "storage-0"
+		disk := c.devices[name].GetDisk()
+		c.storage[name].Crash()
+		require.NoError(t, c.sendClaim(c.newClaim(name, "elsewhere")))
+		disk.ID, disk.MapVersion, disk.TermID = disk.ID+2, c.getMap().Version+1, disk.TermID+1
+		require.NoError(t, c.devices[name].SaveDisk(disk))
+		require.NoError(t, mapstore.CommitLoss(c.observer, c.backend.Connect(c.observer), []clustermap.Position{disk.GetPosition()}))
+		c.Sleep(3 * time.Second)
+		c.startStorage(name)
+		c.Sleep(3 * time.Second)
+		require.True(t, c.isRegistered(name))
+	})
+}
+
 // A gateway that has not read the backend since a restore has the addresses of the present servers, and other incarnations.
 func TestRequestFromAnotherHistoryIsNotExecuted(t *testing.T) {
 	t.Parallel()

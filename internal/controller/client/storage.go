@@ -122,7 +122,7 @@ func (r *StorageRegistration) buildRequest(current *clustermap.Map) (controllerr
 	disk := r.process.Disk.GetDisk()
 	claim := &controllerrpc.StorageRegistration{
 		Node: r.process.Node, CreationID: disk.CreationID, DiskID: disk.ID, DiskVersion: min(disk.MapVersion, current.Version), WasRegistered: disk.Registered,
-		BootID: r.process.BootID, PreviousBootID: r.process.BootID, DiskPosition: disk.GetPosition(), IsRolledBack: r.isRolledBack(current),
+		BootID: r.process.BootID, PreviousBootID: r.process.BootID, DiskPosition: r.initialDisk.GetPosition(), IsRolledBack: r.isRolledBack(current),
 	}
 	if claim.IsRolledBack {
 		claim.DiskID, claim.WasRegistered = clustermap.NoDisk, false // The claim is judged as that of the new disk.

@@ -30,7 +30,7 @@ type StorageRegistration struct {
 	PreviousBootID clustermap.BootID
 	// WasRegistered is set if a map has listed DiskID before.
 	WasRegistered bool
-	// DiskPosition is what the disk records (R32).
+	// DiskPosition is what the disk recorded when the process started (R32).
 	DiskPosition clustermap.Position
 	// IsRolledBack is set if the disk is older than its last registration. The claim then registers nothing: it asks whether the disk may take a new ID.
 	IsRolledBack bool
