@@ -141,7 +141,7 @@ func TestOutcomesOutlastTheirBucket(t *testing.T) {
 		}
 
 		f.editDraft(func(draft *clustermap.Draft) {
-			draft.ExpireOutcomes(draft.ClusterTime.Add(time.Hour))
+			draft.ExpireOutcomes(draft.ClusterTime.Add(5*time.Minute) + 1) // A placeholder is dated at the end of its term.
 			draft.UpdateBucketHistories()
 			require.Empty(t, draft.FindBucketByName(bucketName).Predecessors)
 		})
