@@ -18,4 +18,4 @@ The first version lacked that estimate. An independent model found that two inde
 **Tests.** `TestCostlyPatchesDelayNeitherOtherDocumentsNorTheirOwnAnswers` in `internal/metadata`; `TestPatchBeyondABoundIsRefused` and `TestLongArrayAgreesWithASlice` in `jsonpatch`.
 On real processes, the 120 patches of the symptom succeed in 1.1 s together.
 
-**Cost.** None was found. `BenchmarkLargeIndex`, a small patch of an index of nearly 4 MiB, went from 107 to 14 µs, rebuilds included, in one run each on a busy machine.
+**Cost.** A value of 4 MiB that is nested over 15 deep can no longer be entered. `BenchmarkLargeIndex`, a small patch of an index of nearly 4 MiB, went from 107 to 14 µs, rebuilds included, in one run each on a busy machine.

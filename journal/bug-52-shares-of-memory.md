@@ -24,3 +24,6 @@ Two attempts were not enough:
 
 **Cost.** One key's small requests get about 80% of the budget, where they had all of it. A large request that is refused for memory gets its 503 up to 1.5 s later.
 Shares that fill one after another each leave a quarter of what was free, so a sender that fills all four of its own leaves little until some of its requests end.
+
+The same model found that handshakes used the share of anonymous requests, so 330 slow public downloads made a gateway reset every new HTTPS connection. Handshakes and unfinished heads now have a share each,
+and a refused handshake is counted (`TestAnonymousSendersLeaveMemoryForHandshakes`). Stalled handshakes can still fill theirs, since nothing identifies their sender.

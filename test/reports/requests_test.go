@@ -155,7 +155,11 @@ func TestReportsOfAGatewayThatWaitsForItsOwner(t *testing.T) {
 		formatRequestSeries("DeleteObjects", 503): expectExactly(deletionCount), "tenure_s3_requests_in_flight": expectExactly(0), "tenure_gateway_held_requests": expectExactly(0),
 	})
 	require.Contains(t, f.waitForProblem(admin.KindServerErrors).FormatProblems(), "most of them DeleteObjects")
+
+	countStatuses = f.startRequests(7, s3client.Request{Method: http.MethodHead, Key: "absent"})
+	f.requireValues("gateway", bounds{"tenure_gateway_held_requests": expectExactly(7)})
 	owner.Resume()
+	require.Equal(t, map[int]int{http.StatusNotFound: 7}, countStatuses())
 }
 
 func TestMetricsOfARequestThatIsSentToASuccessor(t *testing.T) {

@@ -24,6 +24,9 @@ const (
 const (
 	kindSmall uint8 = iota
 	kindRefused
+	// The sender of a handshake or of an unfinished head is unknown, and must not depend on the share of anonymous requests.
+	kindHandshake
+	kindHead
 	kindLarge
 	kindListing
 )

@@ -1,6 +1,11 @@
 package s3
 
 import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -124,4 +129,27 @@ func TestRequestsThatWaitForMemoryCannotFillTheBudget(t *testing.T) {
 	group.Wait()
 	require.Greater(t, servedCount.Load(), int64(len(requests)/3))
 	require.Less(t, time.Since(startedAt), time.Minute/2)
+}
+
+func TestAnonymousSendersLeaveMemoryForHandshakes(t *testing.T) {
+	const limitBytes = 16 << 20
+	reference := httptest.NewTLSServer(nil)
+	reference.Close()
+	for _, kind := range []uint8{kindSmall, kindHead, kindHandshake} {
+		f := startFixture(t, func(options *Options) {
+			options.MaxBufferedBytes, options.TLS = limitBytes, &tls.Config{Certificates: reference.TLS.Certificates}
+		})
+		anonymous := reservation{budget: &f.server.memory}
+		require.True(t, anonymous.reserveShare(flow.MemoryAccount{Kind: kind}, limitBytes*3/4, 0))
+		anonymous.byteCount = limitBytes * 3 / 4
+		client := tls.Client(f.openConnection(), &tls.Config{InsecureSkipVerify: true})
+		if _, err := io.WriteString(client, f.encodeSigned("GET", "/", "")); kind == kindHandshake {
+			require.Error(t, err)
+			require.EqualValues(t, 1, f.server.GetStatistics().RejectedRequests)
+		} else {
+			require.NoError(t, err)
+			f.readReply(http.ReadResponse(bufio.NewReader(client), nil)).requireStatus(t, 200, "")
+		}
+		anonymous.release()
+	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/eventloop"
+	"tenure/internal/platform/flow"
 )
 
 // clientConnection serves the HTTP/1.1 requests of one connection, one at a time. It implements eventloop.ClientHandler.
@@ -92,9 +93,13 @@ func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
 }
 
 func (c *clientConnection) completeHandshake() error {
-	memory := reservation{budget: &c.server.memory, isIdentified: true}
+	memory := reservation{budget: &c.server.memory, account: flow.MemoryAccount{Kind: kindHandshake}, isIdentified: true}
 	defer memory.release()
 	if err := memory.grow(requestBytes + readBufferBytes); err != nil {
+		c.server.counters.rejectedRequests.Add(1)
+		if record := c.server.options.RecordRefusal; record != nil {
+			record("", "")
+		}
 		return err
 	}
 	c.needsHandshake = false
@@ -119,7 +124,7 @@ func (c *clientConnection) pollInput() (bool, error) {
 }
 
 func (c *clientConnection) receiveHead() ([]byte, error) {
-	memory := reservation{budget: &c.server.memory, isIdentified: true}
+	memory := reservation{budget: &c.server.memory, account: flow.MemoryAccount{Kind: kindHead}, isIdentified: true}
 	defer memory.release()
 	return peekHead(c.input.reader, func() error {
 		if memory.byteCount > 0 {

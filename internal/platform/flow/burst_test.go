@@ -1,6 +1,7 @@
 package flow_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -74,4 +75,18 @@ func TestBurstOnTheCPUIsServedBesideAnotherTenant(t *testing.T) {
 		}
 	})
 	knownissue.Check(t, 53, violation)
+}
+
+func TestLoneTenantIsShedOnlyBeyondTheWaitOfABurst(t *testing.T) {
+	for inputDelay, expectsRefusal := range map[time.Duration]bool{1490 * time.Millisecond: false, 1510 * time.Millisecond: true} {
+		runModel(t, 1, func(m *model) {
+			var err error
+			for end := m.Now() + 3*time.Second; m.Now() < end && err == nil; m.Sleep(10 * time.Millisecond) {
+				permit := flow.Permit{Destination: m.gates[0], Cost: 1}
+				err = m.shedder.Admit(&permit, 1, inputDelay, sched.Forever)
+				permit.Release()
+			}
+			require.Equal(t, expectsRefusal, errors.Is(err, flow.ErrShed), "inputDelay=%v", inputDelay)
+		})
+	}
 }
