@@ -16,6 +16,7 @@ import (
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/controller/client"
 	"tenure/internal/gateway"
+	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
 	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/extent"
@@ -159,6 +160,7 @@ func TestDiskOfAnotherHistoryWaitsUnchangedUntilTheLossIsAccepted(t *testing.T) 
 			c.Sleep(4 * c.options.RepairDelay)
 			require.Contains(t, c.getStatus().Refusals[0].Reason, "another history")
 			require.Equal(t, disk, c.devices[name].GetDisk())
+			require.True(t, c.getMap().Contradicts(disk.GetPosition()), "a starting metadata server must not take the disk for a sign of a rollback")
 			require.True(t, slices.ContainsFunc(addresses, c.devices[name].HasRecord))
 
 			require.NoError(t, mapstore.CommitLoss(c.observer, c.backend.Connect(c.observer), []clustermap.Position{disk.GetPosition()}))
@@ -172,6 +174,25 @@ func TestDiskOfAnotherHistoryWaitsUnchangedUntilTheLossIsAccepted(t *testing.T) 
 			require.GreaterOrEqual(t, c.getMap().Volumes[0].ID, disk.NextVolumeID)
 		})
 	}
+}
+
+// With several groups of backend servers, the loss can include a log that the map still names.
+func TestShardsOpenAfterTheLossOfTheirLogIsAccepted(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runEmptyCluster(t, 1, func(c *cluster) {
+		c.startProcesses(shape{metadataCount: 1, storageCount: 2, gatewayCount: 1})
+		c.waitUntilBalanced(2*time.Second, 1)
+		require.NoError(t, c.getClient().CreateBucket(object.Caller{}, bucketName))
+		c.metadata["metadata-0"].Crash()
+		store := c.backend.Connect(c.observer)
+		require.NoError(t, commitlog.RetireLog(store, c.getMap().Members[0].Incarnation))
+		require.NoError(t, mapstore.CommitLoss(c.observer, store, nil))
+		c.startMetadata("metadata-0")
+		c.Sleep(20 * time.Second)
+		violation = c.putObject(0, bucketName, "key")
+	})
+	knownissue.Check(t, 131, violation)
 }
 
 // The abandoned history had moved the server to another machine, and given that volumes which the map lists elsewhere.

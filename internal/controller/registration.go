@@ -45,7 +45,7 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 	published, err := s.maps.submitTransition(func(draft *clustermap.Draft) {
 		if holder := draft.FindStorageServer(claim.Node.Name); holder != nil && holder.BootID != claim.PreviousBootID {
 			refusal = nil // It concerns a former holder. An earlier attempt of the sender may have succeeded meanwhile.
-		} else if refusal = cmp.Or(refusal, checkDiskHistory(&draft.Map, claim), rollbackRefusal, s.checkDiskChange(&draft.Map, claim)); refusal == nil && claim.IsRolledBack {
+		} else if refusal = cmp.Or(refusal, checkDiskHistory(draft, claim), rollbackRefusal, s.checkDiskChange(&draft.Map, claim)); refusal == nil && claim.IsRolledBack {
 			mayTakeNewDiskID = true
 		} else if refusal == nil {
 			draft.RegisterStorageServer(clustermap.StorageServer{Node: claim.Node, DiskID: claim.DiskID, DiskVersion: claim.DiskVersion, BootID: claim.BootID}, claim.PreviousBootID)
@@ -77,8 +77,9 @@ func (v storageView) isServerDown(name string) bool {
 }
 
 // checkDiskHistory defers a disk that would delete what a map of its own history lists (R32).
-func checkDiskHistory(current *clustermap.Map, claim *controllerrpc.StorageRegistration) error {
+func checkDiskHistory(current *clustermap.Draft, claim *controllerrpc.StorageRegistration) error {
 	if !current.AdmitsDisk(claim.DiskPosition) {
+		current.RefuseDisk(claim.DiskPosition)
 		return fmt.Errorf("%w: data_dir has used map version %d of another history of the cluster, so the backend disks were restored or rolled back without it; mount the disks that belong together. "+
 			"To give up the writes of that history instead, restart a metadata server with --accept-loss", controllerrpc.ErrDeferred, claim.DiskPosition.Version)
 	}

@@ -203,3 +203,26 @@ func TestReturnedDiskRestoresLostObjectsAfterItsServerHasMoved(t *testing.T) {
 	f.waitForStorageAddress(servers[0])
 	f.requireTwoCopies()
 }
+
+func TestStorageDiskThatMissedARestoreStopsNoMetadataServer(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	earlierKeys, restore := f.keys, f.backUpDisks()
+	for range 3 { // The abandoned history has later backend boots, terms and versions.
+		f.StartAll()
+		f.createObjects()
+		f.KillAll()
+	}
+	missed := f.FindProcess("storage-3")
+	abandonedPath := f.copyDirectory(missed.DataDirectory)
+	restore(config.RoleBackend, config.RoleStorage)
+	f.keys = earlierKeys
+	f.StartAll()
+	require.NoError(t, missed.Wipe())
+	require.NoError(t, os.Rename(abandonedPath, missed.DataDirectory))
+	require.NoError(t, missed.Start())
+	f.waitForProblem(admin.KindNameRefused, "another history")
+	f.Restart(f.FindProcess("metadata-1"))
+	f.createObjects()
+	f.requireObjects()
+}

@@ -28,6 +28,8 @@ func init() {
 			setTest("internal/node/datadir", "TestNoFlippedBitChangesWhatTheDiskRecords"),
 		newMutant(24, "a disk of another creation stops the metadata servers", "cluster/identity/rollback.go", "published != nil && storage.creations[index]", "false && storage.creations[index]").
 			setTest("internal/cluster/identity", "TestMetadataServerStartsUnlessItsWitnessesContradictTheBackend"),
+		newMutant(32, "a refused disk stops the metadata servers", "controller/registration.go", "current.RefuseDisk(claim.DiskPosition)", "").
+			setTest("internal/controller", diskTest),
 		newMutant(23, "the disk of a lost volume is refused", "controller/registration.go", "return volume.Lost || ", "return ").
 			setTest("internal/controller", "TestReplacedDiskReturnsAtAnyAddressWhileRecordsAreMissing"),
 	)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxTermCount limits Map.Terms.
+	// maxTermCount limits Map.Terms and Map.RefusedTerms.
 	maxTermCount = 1024
 	// lossMargin is how many versions and IDs AcceptLoss skips beyond the highest known ones. It covers
 	// what the abandoned history used after its disks last recorded a position, and the disks that are offline.
@@ -41,6 +41,23 @@ func (m *Map) Includes(position Position) bool {
 		return position.TermID == 0 || len(m.Terms) == maxTermCount
 	}
 	return m.Terms[laterIndex-1].ID == position.TermID
+}
+
+// Contradicts reports whether position is known to be of another history (R32). A higher version may instead be that of a
+// later map, which a rolled-back backend lacks, unless its term has ended in m or a controller has refused it.
+func (m *Map) Contradicts(position Position) bool {
+	if position.Version <= m.Version {
+		return !m.Includes(position)
+	}
+	hasEnded := position.TermID == 0 || slices.ContainsFunc(m.Terms, func(term Term) bool { return term.ID == position.TermID })
+	return position.TermID != m.getTermID() && (hasEnded || slices.Contains(m.RefusedTerms, position.TermID))
+}
+
+// RefuseDisk records that position, which d does not include, is of another history.
+func (d *Draft) RefuseDisk(position Position) {
+	if !d.Contradicts(position) && len(d.RefusedTerms) < maxTermCount {
+		putSorted(&d.RefusedTerms, d.base.RefusedTerms, position.TermID, getIdentityKey)
+	}
 }
 
 // CheckIncludes returns ErrOtherHistory unless m includes position.
@@ -77,6 +94,7 @@ func (d *Draft) AcceptLoss(abandoned []Position) {
 	}
 	d.Version, d.NextVolumeID, d.NextBucketID = d.Version+lossMargin, d.NextVolumeID+lossMargin, d.NextBucketID+lossMargin
 	d.LossAcceptedAt, d.LossAcceptedBelow, d.Controller = d.Version, d.NextVolumeID, 0
+	d.RefusedTerms = nil
 	for _, volume := range d.base.Volumes {
 		d.DiscardCopies(volume.ID)
 	}

@@ -89,6 +89,8 @@ type Map struct {
 	Handoffs []Handoff `msg:",omitempty"`
 	// Terms lists the latest terms from which this map derives, and ends with its own (R32).
 	Terms []Term `msg:",omitempty"`
+	// RefusedTerms lists, in ascending order, terms of other histories whose storage disks a controller has refused.
+	RefusedTerms []TermID
 	// LossAcceptedAt is the version of the last map with which an operator gave up another history.
 	LossAcceptedAt Version `msg:",omitempty"`
 	// LossAcceptedBelow is NextVolumeID of that map. The other history may have collected any volume below it.
@@ -407,6 +409,8 @@ type Delta struct {
 	LossAcceptedBelow     VolumeID        `msg:",omitempty"`
 	LogSeals              []LogSeal       `msg:",omitempty"`
 	RemovedLogSeals       []IncarnationID `msg:",omitempty"`
+	RefusedTerms          []TermID        `msg:",omitempty"`
+	RemovedRefusedTerms   []TermID        `msg:",omitempty"`
 }
 
 // ShardChange is the new assignment of one shard.

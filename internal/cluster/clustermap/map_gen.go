@@ -943,8 +943,8 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(38)
-	var zb0001Mask uint64 /* 38 bits */
+	zb0001Len := uint32(40)
+	var zb0001Mask uint64 /* 40 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -1073,6 +1073,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.RemovedLogSeals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
+	}
+	if z.RefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000
+	}
+	if z.RemovedRefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1360,6 +1368,22 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedLogSeals)))
 			for za0021 := range z.RemovedLogSeals {
 				o = msgp.AppendUint64(o, uint64(z.RemovedLogSeals[za0021]))
+			}
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "RefusedTerms"
+			o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
+			for za0022 := range z.RefusedTerms {
+				o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0022]))
+			}
+		}
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "RemovedRefusedTerms"
+			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedRefusedTerms)))
+			for za0023 := range z.RemovedRefusedTerms {
+				o = msgp.AppendUint64(o, uint64(z.RemovedRefusedTerms[za0023]))
 			}
 		}
 	}
@@ -2086,6 +2110,60 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.RemovedLogSeals[za0021] = IncarnationID(zb0043)
 				}
 			}
+		case "RefusedTerms":
+			var zb0044 uint32
+			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusedTerms")
+				return
+			}
+			if zb0044 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RefusedTerms) >= int(zb0044) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0044]
+			} else {
+				z.RefusedTerms = make([]TermID, zb0044)
+			}
+			for za0022 := range z.RefusedTerms {
+				{
+					var zb0045 uint64
+					zb0045, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RefusedTerms", za0022)
+						return
+					}
+					z.RefusedTerms[za0022] = TermID(zb0045)
+				}
+			}
+		case "RemovedRefusedTerms":
+			var zb0046 uint32
+			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedRefusedTerms")
+				return
+			}
+			if zb0046 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedRefusedTerms) >= int(zb0046) {
+				z.RemovedRefusedTerms = (z.RemovedRefusedTerms)[:zb0046]
+			} else {
+				z.RemovedRefusedTerms = make([]TermID, zb0046)
+			}
+			for za0023 := range z.RemovedRefusedTerms {
+				{
+					var zb0047 uint64
+					zb0047, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RemovedRefusedTerms", za0023)
+						return
+					}
+					z.RemovedRefusedTerms[za0023] = TermID(zb0047)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2156,7 +2234,7 @@ func (z *Delta) Msgsize() (s int) {
 	for za0020 := range z.LogSeals {
 		s += z.LogSeals[za0020].Msgsize()
 	}
-	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedLogSeals) * (msgp.Uint64Size))
+	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedLogSeals) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 20 + msgp.ArrayHeaderSize + (len(z.RemovedRefusedTerms) * (msgp.Uint64Size))
 	return
 }
 
@@ -2815,8 +2893,8 @@ func (z LogSeal) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
 	if z.RevokedAt == 0 {
 		zb0001Len--
@@ -2832,11 +2910,11 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.LossAcceptedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x800000
 	}
 	if z.LossAcceptedBelow == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2984,12 +3062,18 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		// string "RefusedTerms"
+		o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
+		for za0012 := range z.RefusedTerms {
+			o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0012]))
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "LossAcceptedAt"
 			o = append(o, 0xae, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.LossAcceptedAt))
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "LossAcceptedBelow"
 			o = append(o, 0xb1, 0x4c, 0x6f, 0x73, 0x73, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x42, 0x65, 0x6c, 0x6f, 0x77)
 			o = msgp.AppendUint32(o, uint32(z.LossAcceptedBelow))
@@ -2997,10 +3081,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "LogSeals"
 		o = append(o, 0xa8, 0x4c, 0x6f, 0x67, 0x53, 0x65, 0x61, 0x6c, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.LogSeals)))
-		for za0012 := range z.LogSeals {
-			o, err = z.LogSeals[za0012].MarshalMsg(o)
+		for za0013 := range z.LogSeals {
+			o, err = z.LogSeals[za0013].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "LogSeals", za0012)
+				err = msgp.WrapError(err, "LogSeals", za0013)
 				return
 			}
 		}
@@ -3385,46 +3469,73 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RefusedTerms":
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusedTerms")
+				return
+			}
+			if zb0022 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RefusedTerms) >= int(zb0022) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0022]
+			} else {
+				z.RefusedTerms = make([]TermID, zb0022)
+			}
+			for za0012 := range z.RefusedTerms {
+				{
+					var zb0023 uint64
+					zb0023, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RefusedTerms", za0012)
+						return
+					}
+					z.RefusedTerms[za0012] = TermID(zb0023)
+				}
+			}
 		case "LossAcceptedAt":
 			{
-				var zb0022 uint64
-				zb0022, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0024 uint64
+				zb0024, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedAt")
 					return
 				}
-				z.LossAcceptedAt = Version(zb0022)
+				z.LossAcceptedAt = Version(zb0024)
 			}
 		case "LossAcceptedBelow":
 			{
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LossAcceptedBelow")
 					return
 				}
-				z.LossAcceptedBelow = VolumeID(zb0023)
+				z.LossAcceptedBelow = VolumeID(zb0025)
 			}
 		case "LogSeals":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LogSeals")
 				return
 			}
-			if zb0024 > zaffed733limitArrays {
+			if zb0026 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.LogSeals) >= int(zb0024) {
-				z.LogSeals = (z.LogSeals)[:zb0024]
+			if cap(z.LogSeals) >= int(zb0026) {
+				z.LogSeals = (z.LogSeals)[:zb0026]
 			} else {
-				z.LogSeals = make([]LogSeal, zb0024)
+				z.LogSeals = make([]LogSeal, zb0026)
 			}
-			for za0012 := range z.LogSeals {
-				bts, err = z.LogSeals[za0012].UnmarshalMsg(bts)
+			for za0013 := range z.LogSeals {
+				bts, err = z.LogSeals[za0013].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "LogSeals", za0012)
+					err = msgp.WrapError(err, "LogSeals", za0013)
 					return
 				}
 			}
@@ -3482,9 +3593,9 @@ func (z *Map) Msgsize() (s int) {
 	for za0011 := range z.Terms {
 		s += z.Terms[za0011].Msgsize()
 	}
-	s += 15 + msgp.Uint64Size + 18 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
-	for za0012 := range z.LogSeals {
-		s += z.LogSeals[za0012].Msgsize()
+	s += 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 15 + msgp.Uint64Size + 18 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
+	for za0013 := range z.LogSeals {
+		s += z.LogSeals[za0013].Msgsize()
 	}
 	return
 }

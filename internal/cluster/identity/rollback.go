@@ -83,7 +83,7 @@ func (r *RollbackCheck) compareVersions() error {
 	if err != nil {
 		return fmt.Errorf("waiting for the backend servers: %w", err)
 	}
-	witnesses, otherCreation, otherHistory := classifyDisks(storage, published)
+	witnesses, positions, otherCreation, otherHistory := classifyDisks(storage, published)
 	err = cmp.Or(checkProposedVersion(witnesses, proposed), checkProposedVersion(running, proposed))
 	if err != nil && !r.AcceptsLoss {
 		return err
@@ -93,7 +93,7 @@ func (r *RollbackCheck) compareVersions() error {
 		return backendErr
 	}
 	if r.mustCommitLoss = r.mustCommitLoss || isLossAccepted || r.AcceptsLoss && (err != nil || len(otherHistory) > 0); r.mustCommitLoss {
-		if err = r.CommitLoss(slices.Concat(witnesses.positions, running.positions)); err != nil {
+		if err = r.CommitLoss(slices.Concat(positions, running.positions)); err != nil {
 			return fmt.Errorf("accept the loss: %w", err)
 		}
 		return nil
@@ -114,21 +114,22 @@ func (r *RollbackCheck) checkBackend() (isLossAccepted bool, err error) {
 	return r.CheckBackend()
 }
 
-// classifyDisks returns the disks of published's creation, and the names of the disks that published contradicts (R32). published may be nil.
-func classifyDisks(storage pollResult, published *clustermap.Map) (witnesses pollResult, otherCreation, otherHistory []string) {
+// classifyDisks returns the disks that may be of published's history, the positions of all of its creation, and the names of the disks that it contradicts (R32). published may be nil.
+func classifyDisks(storage pollResult, published *clustermap.Map) (witnesses pollResult, positions []clustermap.Position, otherCreation, otherHistory []string) {
 	for index, name := range storage.joined {
 		position := storage.positions[index]
 		if published != nil && storage.creations[index] != published.CreationID {
 			otherCreation = append(otherCreation, name)
 			continue
 		}
-		witnesses.joined, witnesses.positions = append(witnesses.joined, name), append(witnesses.positions, position)
-		// A higher version may be that of a map whose publication never finished.
-		if published != nil && position.Version <= published.Version && !published.AdmitsDisk(position) {
+		positions = append(positions, position)
+		if published != nil && published.Contradicts(position) && !published.AdmitsDisk(position) {
 			otherHistory = append(otherHistory, name)
+		} else {
+			witnesses.joined, witnesses.positions = append(witnesses.joined, name), append(witnesses.positions, position)
 		}
 	}
-	return witnesses, otherCreation, otherHistory
+	return witnesses, positions, otherCreation, otherHistory
 }
 
 // checkProposedVersion returns an error if one of witnesses has used a map that the backend lacks.

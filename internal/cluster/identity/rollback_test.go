@@ -15,12 +15,15 @@ import (
 )
 
 func TestMetadataServerStartsUnlessItsWitnessesContradictTheBackend(t *testing.T) {
-	published := &clustermap.Map{CreationID: 1, Version: 20, Terms: []clustermap.Term{{ID: 1}, {ID: 2, BaseVersion: 10}}}
+	published := &clustermap.Map{CreationID: 1, Version: 20, Terms: []clustermap.Term{{ID: 1}, {ID: 2, BaseVersion: 10}}, RefusedTerms: []clustermap.TermID{7}}
 	disks := map[rune]identity.Disk{
 		'=': {Joined: true, CreationID: 1, MapVersion: 20, TermID: 2},
 		'<': {Joined: true, CreationID: 1, MapVersion: 10, TermID: 1},
 		'>': {Joined: true, CreationID: 1, MapVersion: 30, TermID: 2},
 		'h': {Joined: true, CreationID: 1, MapVersion: 15, TermID: 1},
+		'e': {Joined: true, CreationID: 1, MapVersion: 30, TermID: 1},
+		'r': {Joined: true, CreationID: 1, MapVersion: 30, TermID: 7},
+		'u': {Joined: true, CreationID: 1, MapVersion: 30, TermID: 8},
 		'c': {Joined: true, CreationID: 2, MapVersion: 90, TermID: 9},
 	}
 	const started = "returned <nil>"
@@ -37,6 +40,12 @@ func TestMetadataServerStartsUnlessItsWitnessesContradictTheBackend(t *testing.T
 		{storage: "=c", expected: started},
 		{storage: "==h", expected: started},
 		{storage: "==>", expected: "storage-2 has used version 30"},
+		// These are ahead of the map, in a term that has ended in it, that it has refused, and that it does not know.
+		{storage: "==e", expected: started},
+		{storage: "==r", expected: started},
+		{storage: "==u", expected: "storage-2 has used version 30"},
+		{storage: "er=", expected: "another history: storage-0, storage-1"},
+		{storage: "==r", acceptsLoss: true, expected: started, abandonedVersion: 30},
 		{storage: "cc", expected: "another creation of the cluster: storage-0, storage-1"},
 		{storage: "hh<", expected: "another history: storage-0, storage-1"},
 		{storage: ">>", runningVersion: 20, expected: started},

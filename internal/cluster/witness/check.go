@@ -40,7 +40,7 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 		}
 	}
 	for _, record := range c.getRecords(append(peers, c.drawMetadataServers()...)) {
-		if record.CreationID == current.CreationID {
+		if record.CreationID == current.CreationID && !current.Contradicts(record.Position) {
 			c.Client.AdoptObservations(record.Observations)
 		}
 	}

@@ -24,7 +24,9 @@ var (
 
 // Record is what one node knows of the backend of one creation.
 type Record struct {
-	CreationID   clustermap.CreationID
+	CreationID clustermap.CreationID
+	// Position is that of a storage server's map when it saved the record.
+	Position     clustermap.Position
 	Observations []backendrpc.Observation
 }
 

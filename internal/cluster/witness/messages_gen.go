@@ -211,10 +211,17 @@ func (z *ExchangeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "CreationID"
-	o = append(o, 0x82, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+	o = append(o, 0x83, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.CreationID))
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
 	// string "Observations"
 	o = append(o, 0xac, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Observations)))
@@ -256,6 +263,12 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.CreationID = clustermap.CreationID(zb0002)
 			}
+		case "Position":
+			bts, err = z.Position.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
 		case "Observations":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -293,7 +306,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + 11 + msgp.Uint64Size + 13 + msgp.ArrayHeaderSize
+	s = 1 + 11 + msgp.Uint64Size + 9 + z.Position.Msgsize() + 13 + msgp.ArrayHeaderSize
 	for za0001 := range z.Observations {
 		s += z.Observations[za0001].Msgsize()
 	}

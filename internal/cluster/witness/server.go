@@ -89,7 +89,7 @@ func (s *server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error
 	now := s.Endpoint.Runtime.Now()
 	hasSameBoots := slices.EqualFunc(s.observations, s.saved.Load().Observations, func(left, right backendrpc.Observation) bool { return left.BootIDs == right.BootIDs })
 	if !hasSameBoots || now-s.saveTime >= minSaveInterval {
-		record := &Record{CreationID: current.CreationID, Observations: s.observations}
+		record := &Record{CreationID: current.CreationID, Position: current.GetPosition(), Observations: s.observations}
 		encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.
 		if err := s.Store.SaveWitnessRecord(envelope.Wrap(recordFormatVersion, encoded)); err != nil {
 			return nil, fmt.Errorf("save the observations: %w", err)
