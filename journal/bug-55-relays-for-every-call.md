@@ -24,6 +24,9 @@
   A controller whose predecessor resigned now keeps its role for a cut that it has had from the start and that a relay bridges.
   Not resigning at all behind a relayed cut was rejected: the controller moves shards only to servers that it reaches directly, so one that reaches them is better.
 
+**What a tester found afterwards.** Repair and drains still stopped behind a cut link to the controller: 197 of 600 objects kept one copy. The repairer had the relay, but still omitted every relayed server as a target.
+It now omits only those whose last poll failed, and the test drains each server behind each cut, which 13 cases failed. A rebalance still waits for the link, since nothing depends on it.
+
 **Tests.** `TestClusterWorksBehindEachLastingCut` (each link and direction of four layouts, and seven cuts between roles), `TestGatewayThatReachesNoOwnerIsNotReady` and `TestGatewaysStayReadyWhileEveryOwnerFails`.
 `TestBodySurvivesAnUnknownOutcome` had relied on a missing relay to lose a reply, and now cuts that too. The four scripts that showed the bug on real processes pass.
 

@@ -14,6 +14,8 @@ Only a padded probe's direct answer ends that. The peer stays responsive until a
 | Count the connections that `TCP_USER_TIMEOUT` closes | If only the replies are lost, that happens at the other end, and the caller learns nothing for seconds |
 | Pad every probe | It would stall the connection that detects failures, and small replies would still count as signs of life |
 
+**What a tester found afterwards.** The first fix did not try the backend servers as relays, so with the other roles on two hosts all writes still stopped. Both searches now share one function, and that outage is 4.1 s.
+
 **Test.** `TestLinkThatDropsLargePacketsIsAvoidedUntilItHeals`, for requests and for replies, through a proxy. Both failed before the fix. The script passes on real processes.
 
 **Left.** Calls to and between backend servers have no relay. The other two replicas answer them.

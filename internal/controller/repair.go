@@ -147,9 +147,9 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 			targetCounts[job.target.Name]++
 		}
 	}
-	targets := slices.DeleteFunc(slices.Clone(policy.view.usable), func(server *serverState) bool { return server.directCallFailed })
+	targets := slices.DeleteFunc(slices.Clone(policy.view.usable), func(server *serverState) bool { return server.failedPollCount > 0 })
 	withHeadroom := slices.DeleteFunc(slices.Clone(policy.view.servers), func(server *serverState) bool {
-		return !server.isHealthy() || server.Draining || server.directCallFailed
+		return !server.isHealthy() || server.Draining || server.failedPollCount > 0
 	})
 	partnersByServer := map[*serverState][]*serverState{}
 	for _, move := range moves {

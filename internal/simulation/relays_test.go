@@ -3,12 +3,14 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/role"
 	"tenure/internal/object"
@@ -113,7 +115,7 @@ func (w *workload) checkLastingCut(cut lastingCutCase) error {
 	w.Sleep(outageLimit)
 	checks := []func() error{w.checkChangesAndQuotas, w.checkNewVolumesAreCollected}
 	if cut.restartsStorage {
-		checks = append(checks, w.checkStorageServerCatchesUp)
+		checks = append(checks, w.checkStorageServerCatchesUp, w.checkDrainsCopyVolumes)
 	}
 	for _, check := range checks {
 		if err := check(); err != nil {
@@ -175,6 +177,24 @@ func (w *workload) checkNewVolumesAreCollected() error {
 		}
 		return fmt.Errorf("all volumes from %d to %d remain", firstID, current.NextVolumeID)
 	})
+}
+
+// checkDrainsCopyVolumes drains each storage server in turn. With three hosts, each of its volumes has only one possible target.
+func (w *workload) checkDrainsCopyVolumes() error {
+	for _, n := range w.listNodes(roleStorage) {
+		if err := w.callAnyGateway(func(gateway *role.Gateway) error { return gateway.ControllerClient.DrainServer(n.name) }); err != nil {
+			return err
+		}
+		if !w.WaitUntil(outageLimit, func() bool {
+			return !slices.ContainsFunc(w.maps.latest.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(n.name) })
+		}) {
+			return fmt.Errorf("%s still has volumes %v after its drain began", n.name, outageLimit)
+		}
+		if err := w.cancelDrains(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkStorageServerCatchesUp restarts each storage server, which then needs the other replica of each of its volumes (R18).

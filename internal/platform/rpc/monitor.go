@@ -251,8 +251,13 @@ func (h *Health) sendProbes() {
 	if !h.table.drawProbe() {
 		return
 	}
-	h.probeThroughSome((*listRelays)())
-	if listFallbacks := h.table.listFallbackRelays.Load(); listFallbacks != nil && h.ticks.searchInterval >= fallbackSearchTicks {
+	h.searchRelays(*listRelays, h.ticks.searchInterval >= fallbackSearchTicks)
+}
+
+// searchRelays is one round of the search for a relay.
+func (h *Health) searchRelays(listRelays func() []Peer, includesFallbacks bool) {
+	h.probeThroughSome(listRelays())
+	if listFallbacks := h.table.listFallbackRelays.Load(); listFallbacks != nil && includesFallbacks {
 		h.probeThroughSome((*listFallbacks)())
 	}
 }

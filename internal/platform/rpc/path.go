@@ -60,7 +60,7 @@ func (h *Health) checkPath(listRelays func() []Peer, answeringRelay *Peer) {
 	}
 	if !path.isProbePending.Load() && path.isRequested.Swap(false) {
 		if h.sendPaddedProbe(); path.isFailing() {
-			h.probeThroughSome(listRelays())
+			h.searchRelays(listRelays, path.failedCount.Load() > failedPathProbeCount)
 		}
 	}
 }

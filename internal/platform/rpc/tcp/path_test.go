@@ -49,7 +49,12 @@ func TestLinkThatDropsLargePacketsIsAvoidedUntilItHeals(t *testing.T) {
 				go forwardSmallPackets(callee, caller, dropsRequests)
 				forwardSmallPackets(caller, callee, dropsReplies)
 			})
-			endpoint := client.WithRelays(func() []rpc.Peer { return []rpc.Peer{relay.peer} })
+			listRelays := func() []rpc.Peer { return []rpc.Peer{relay.peer} }
+			if direction == "replies" { // This case has only a fallback relay.
+				client.transport.SetFallbackRelays(listRelays)
+				listRelays = func() []rpc.Peer { return nil }
+			}
+			endpoint := client.WithRelays(listRelays)
 			callLargeEcho := func() error {
 				_, err := echoMethod.WithLane(rpc.LaneData).Call(endpoint, peer, 10*time.Second, &testMessage{payload: make([]byte, 4*maxPacketBytes)})
 				return err
