@@ -12,7 +12,7 @@ These two must not be skipped: an old successor replayed only the second of two 
 The rule now demands a new version for every change, an added field included. Deciding for each field whether it is safe to skip is what failed.
 The two commits themselves cannot be changed. They remain incompatible with each other, and the changelog says to stop the whole cluster.
 
-**Test.** `TestSchemaChangesOnlyWithItsVersions` in `test/formats` records a digest of the fields of every stored or sent struct, with both version numbers.
-It fails if a field changes and the versions do not. `TestOtherProtocolVersionIsRejected` covers the handshake.
+**Test.** `TestSchemaChangesOnlyWithItsVersions` in `test/formats` records a digest of the generated codecs for the current pair of versions.
+It fails if a struct's encoding changes and the versions do not. It does not cover the few codecs that are written by hand. `TestOtherProtocolVersionIsRejected` covers the handshake.
 
 **Cost.** The upgrade needs one full stop.
