@@ -107,11 +107,14 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 		if err := t.ownership.checkAdmission(t.dependencies.Node, t.self); err != nil {
 			return err
 		}
-		t.ownership.predecessors = draft.Members
 		draft.AddMember(t.dependencies.Node, t.self)
 	}
 	if known == nil || known.FindMember(t.self) == nil {
 		t.ownership.assignAt = t.ownership.startedAt + startupDelay
+	}
+	// The adopted map may already list a rival that has started with this process.
+	if known != nil && known.FindMember(t.self) == nil {
+		t.ownership.predecessors = known.Members
 	}
 	t.ownership.followsResignation = draft.Controller == 0 && t.writer.GetBase().Version > 0
 	draft.Controller = t.self
