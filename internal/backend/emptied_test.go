@@ -137,6 +137,7 @@ func TestDelayedHeartbeatGivesAnEmptyDiskNoBoot(t *testing.T) {
 		for position := range 2 {
 			delayed := &backendrpc.Heartbeat{Fingerprint: c.getRoute().Fingerprint, Set: backendrpc.ReplicaSet{0, 1, 2}, Position: position, BootID: bootIDs[position]}
 			delayed.Membership = backendrpc.Membership{OwnBootID: bootIDs[position], HasCaughtUp: true}
+			delayed.Lineage = &backendrpc.Lineage{}
 			_, err := backendrpc.ExchangeHeartbeats.Call(c.clientProcess.GetEndpoint(), c.servers[1-position].GetPeer(), time.Second, delayed)
 			require.NoError(t, err)
 		}

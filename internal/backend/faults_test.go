@@ -98,7 +98,7 @@ func TestTombstonesLevelOffEvenWithDeadPeer(t *testing.T) {
 		churnLog(c, "degraded/", 4*time.Minute)
 		require.Less(t, c.getStatus(1).TombstoneCount, int64(2*tombstoneLimit))
 		c.startServer(0)
-		const maxLineageBytes = 64 // The restart adds entries to the lineage.
+		const maxLineageBytes = 256 // The first write and the restart add entries to the lineage.
 		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool {
 			return status.KeyCount+status.TombstoneCount == 0 && status.DiskUsedBytes <= emptyBytes+maxLineageBytes
 		})

@@ -66,7 +66,7 @@ func TestDelayedAnnouncementIsNotRecorded(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		oldBoot := backendrpc.Boot{ID: c.getBootIDs(0)[0], Address: c.topology.Servers[0].Address}
-		announcement := &backendrpc.Heartbeat{Fingerprint: c.getRoute().Fingerprint, Set: backendrpc.ReplicaSet{0, 1, 2}, BootID: oldBoot.ID}
+		announcement := &backendrpc.Heartbeat{Fingerprint: c.getRoute().Fingerprint, Set: backendrpc.ReplicaSet{0, 1, 2}, BootID: oldBoot.ID, Lineage: &backendrpc.Lineage{}}
 		announcement.Membership.Boots[0] = oldBoot
 		c.restartServer(0, localstore.NewMemoryDisk())
 		c.waitForCatchUp(time.Second)

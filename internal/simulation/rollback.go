@@ -68,7 +68,8 @@ func (c *cluster) rollBackBackend(*node) func() {
 			n.replicaDisk, disks[index] = disks[index], n.replicaDisk
 			n.isDiskHidden, n.wasDiskHidden = isRolledBack, true
 			// A delayed heartbeat of the snapshots' boots makes the current disks look old. The option must then cost no write and no exit.
-			n.acceptsLoss = !isRolledBack
+			// A snapshot from before an accepted loss may count as another history, which needs an operator.
+			n.acceptsLoss, n.restoreSnapshot = !isRolledBack, nil
 		}
 		for _, n := range servers {
 			c.startNode(n)

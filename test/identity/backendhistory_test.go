@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/backend"
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
@@ -180,4 +182,35 @@ func TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused(t *testing.T) {
 		violation = fmt.Errorf("the acknowledged key %q gets 404 under a healthy status", key)
 	}
 	knownissue.Report(t, 15, violation)
+}
+
+// The map, the logs and the indexes are then from two instants.
+func TestAcceptLossOpensEveryShardAfterARollbackOfOneReplicaSet(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 2, BackendServers: 6})
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)[:3]...)
+	for _, process := range f.GetProcesses(config.RoleMetadata) {
+		f.Restart(process)
+	}
+	f.WaitForBalance()
+	f.createObjects()
+	f.waitForWitnesses()
+	f.KillAll()
+	mountSnapshots()
+	f.ResetAdminClient()
+	for _, process := range f.GetProcesses(config.RoleMetadata) {
+		process.Command = append(process.Command, "--accept-loss")
+	}
+	var violation error
+	f.waitUntil("the cluster serves, or a shard lacks its data", func() (bool, any) {
+		f.startStopped()
+		for _, process := range f.GetProcesses(config.RoleMetadata) {
+			if log := process.ReadLogTail(50); strings.Contains(log, backend.ErrMissing.Error()) || strings.Contains(log, "lacks the checkpoint") {
+				violation = fmt.Errorf("%s cannot open a shard after the loss was accepted", process.Name)
+			}
+		}
+		problems := f.GetAdminClient().ReadStatus().Problems
+		return violation != nil || len(problems) == 0, problems
+	})
+	knownissue.Report(t, 129, violation)
 }

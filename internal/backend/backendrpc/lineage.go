@@ -46,21 +46,25 @@ func (l *Lineage) AddBoot(position int, boot BootProgress) {
 func (l *Lineage) Merge(other *Lineage) {
 	l.LossCount = max(l.LossCount, other.LossCount)
 	for position, boots := range other.Boots {
+		l.WrittenBootIDs[position] = max(l.WrittenBootIDs[position], other.WrittenBootIDs[position])
 		for _, boot := range boots {
-			if l.GetBoot(position, boot.BootID) != boot {
+			if !l.IncludesBoot(position, boot) {
 				l.AddBoot(position, boot)
 			}
 		}
 	}
 }
 
+// IncludesBoot reports whether the disk holds boot. One that is older than a full list counts as included.
+func (l *Lineage) IncludesBoot(position int, boot BootProgress) bool {
+	index, isFound := l.findBoot(position, boot.BootID)
+	return isFound && l.Boots[position][index].CommitCounts.Includes(boot.CommitCounts) || !isFound && index == 0 && len(l.Boots[position]) == MaxLineageBoots
+}
+
 // Includes reports whether the disk holds the writes of observation. Each of the two boots had all of them, so one suffices.
-// A boot that is older than a full list counts as included.
 func (l *Lineage) Includes(observation *Observation) bool {
-	for position, boots := range l.Boots {
-		index, isFound := l.findBoot(position, observation.BootIDs[position])
-		isIncluded := isFound && boots[index].CommitCounts.Includes(observation.CommitCounts[position]) || !isFound && index == 0 && len(boots) == MaxLineageBoots
-		if isIncluded && position != observation.OmittedPosition {
+	for position, bootID := range observation.BootIDs {
+		if position != observation.OmittedPosition && l.IncludesBoot(position, BootProgress{BootID: bootID, CommitCounts: observation.CommitCounts[position]}) {
 			return true
 		}
 	}

@@ -48,6 +48,8 @@ type Lineage struct {
 	LossCount uint64
 	// EndedBootID is the last boot on this disk whose final CommitCounts are in Boots.
 	EndedBootID uint64
+	// WrittenBootIDs are the last boots under which this disk, or one that it has merged, stored a client's write. Boots lists them.
+	WrittenBootIDs BootIDs
 }
 
 // Observation summarizes the quorums that two boots of a replica set have formed (R32).
@@ -274,6 +276,8 @@ type Heartbeat struct {
 	// Progress holds the sender's own, and the highest that it has heard of each peer. Until it has chosen a boot, its own is that of its disk's last one.
 	Progress  [ReplicaCount]BootProgress
 	LossCount uint64
+	// Lineage is nil if the receiver is known to have recorded the same boots.
+	Lineage *Lineage
 }
 
 // ExcludeRequest states that the server with Name is down, and that its peers' disks are intact.
@@ -363,6 +367,8 @@ type Status struct {
 	IsRefilling bool `json:"-"`
 	// BlockingServers names the servers, this one included, whose empty or old disks keep a replica set from catching up (R24).
 	BlockingServers []string `json:"blocking_servers"`
+	// DivergedPeers names the peers whose disks have continued in another history than this one (R32).
+	DivergedPeers []string `json:"-"`
 	// SlotCount slots have a replica here, or are moving to or from here.
 	SlotCount int `json:"slot_count"`
 	// GroupCount groups have a replica here, and CaughtUpGroupCount of those count toward quorums.

@@ -51,6 +51,7 @@ var (
 	ErrNoLayout         = rpc.NewError("backend.no_layout", "server has no backend layout yet")
 	ErrNotFounder       = rpc.NewError("backend.not_founder", "server has no backend layout, and has not confirmed that the backend is new")
 	ErrBootMismatch     = rpc.NewError("backend.boot_mismatch", "replica has another boot ID")
+	ErrDiverged         = rpc.NewError("backend.diverged", "the two backend disks have continued in different histories")
 	ErrRefused          = rpc.NewError("backend.refused", "backend server refuses the change")
 	ErrCatchingUp       = rpc.NewError("backend.catching_up", "replica has not caught up with its peers")
 	ErrStopped          = rpc.NewError("backend.stopped", "replica is stopped")

@@ -17,6 +17,9 @@ func (s *Status) DescribeCatchUp() string {
 		return fmt.Sprintf("no backend server that answers has a layout, and a new backend needs all of them: start %s", strings.Join(s.AwaitedPeers, ", "))
 	case s.LayoutVersion == 0 || s.IsLayoutUnconfirmed:
 		return "joining the backend's layout, which needs a backend quorum"
+	case len(s.DivergedPeers) > 0:
+		return fmt.Sprintf("its disk and that of %s have continued in different histories, as after a restore or an accepted loss; "+
+			"mount the disks that belong together, or start the server that has the abandoned one on an empty data_dir", strings.Join(s.DivergedPeers, " and "))
 	case len(s.BlockingServers) > 0:
 		return fmt.Sprintf("%s share keys, and each has an empty data_dir or an old copy; mount their disks and restart them. "+
 			"If no newer disks exist, start those servers with --accept-loss", strings.Join(s.BlockingServers, " and "))

@@ -40,6 +40,8 @@ func (r *refusal) Unwrap() error { return r.error }
 type setHistory struct {
 	set             backendrpc.ReplicaSet
 	verifiedBootIDs [backendrpc.ReplicaCount]atomic.Uint64
+	// joiningBootIDs holds what the last quorum of the other two has recorded for each position. That boot merges them, so it may store their writes.
+	joiningBootIDs  [backendrpc.ReplicaCount]atomic.Uint64
 	hasObservations atomic.Bool
 
 	mutex sync.Mutex
@@ -91,7 +93,7 @@ func (h *setHistory) listVerifiedBootIDs() (bootIDs backendrpc.BootIDs) {
 	const noBootID = 1 // An odd ID names no run.
 	if h.hasObservations.Load() {
 		for position := range bootIDs {
-			bootIDs[position] = max(h.verifiedBootIDs[position].Load(), noBootID)
+			bootIDs[position] = max(h.verifiedBootIDs[position].Load(), h.joiningBootIDs[position].Load(), noBootID)
 		}
 	}
 	return bootIDs
@@ -177,9 +179,9 @@ func (h *setHistory) recordQuorum(epoch uint64, left origin, leftPosition int, r
 	h.hasObservations.Store(true)
 	h.lastRefusal = nil
 	third := backendrpc.Boot{ID: observation.BootIDs[omitted]}
-	if !third.IsExcluded() && !h.isVerified(omitted, third.ID) {
-		_ = h.checkBootLocked(omitted, third.ID) // A success lets it store the next write. Otherwise its next reply fetches its lineage.
-	}
+	h.joiningBootIDs[omitted].Store(third.GetRunID())
+	h.joiningBootIDs[leftPosition].Store(0)
+	h.joiningBootIDs[rightPosition].Store(0)
 	if third.IsExcluded() && !observation.HasSameBoots(h.witnessedBootIDs) {
 		return new(observation.BootIDs)
 	}
@@ -202,4 +204,7 @@ func (h *setHistory) recordFailure(now time.Duration, err error) {
 	defer h.mutex.Unlock()
 	h.lastRefusal, _ = errors.AsType[*refusal](err)
 	h.refusalTime = now
+	for position := range h.joiningBootIDs {
+		h.joiningBootIDs[position].Store(0)
+	}
 }

@@ -73,11 +73,14 @@ type quorumState[Request, Reply any] struct {
 	wake     sched.Signal
 	// No request outlasts deadline.
 	startTime, deadline time.Duration
+	// sentBootIDs holds, for each replica, the boot that its last write was meant for, or 0.
+	sentBootIDs backendrpc.BootIDs
 
 	mutex         sync.Mutex
 	attempts      [backendrpc.ReplicaCount]attempt[Reply]
 	first, second *Reply
-	// unwitnessedBootIDs is set with first, by setHistory.recordQuorum.
+	// These are set with first, the second by setHistory.recordQuorum.
+	isQuorumMember     [backendrpc.ReplicaCount]bool
 	unwitnessedBootIDs *backendrpc.BootIDs
 	// isDegraded means that the replicas that were asked at first cannot answer the call.
 	isDegraded bool
@@ -112,6 +115,7 @@ func (q *quorumCall[Request, Reply]) callReplicaSet(client *Client, now, deadlin
 	for {
 		s.wake.Wait(min(wakeTime, deadline) - now)
 		if first, second = s.getResult(); first != nil {
+			s.repeatSkippedWrites()
 			if s.unwitnessedBootIDs != nil {
 				client.waitForWitnesses(s.history, *s.unwitnessedBootIDs)
 			}
@@ -178,10 +182,24 @@ func (s *quorumState[Request, Reply]) sendRequest(position int, now time.Duratio
 	server.backlogs[s.lane].recordStart(now)
 	if s.verifiedBootIDs != nil {
 		*s.verifiedBootIDs = s.history.listVerifiedBootIDs()
+		s.sentBootIDs[position] = s.verifiedBootIDs[position]
 	}
 	s.method.WithLane(s.lane).Send(s.client.endpoint, server.destination.Load().peer, s.deadline-now, s.request, func(reply *Reply, err error) {
 		s.receiveReply(position, now, reply, err)
 	})
+}
+
+// repeatSkippedWrites sends a write again to a replica whose new boot the quorum has just revealed. Its
+// catch-up may have ended before the write, which would leave a gap in a log until the next anti-entropy.
+func (s *quorumState[Request, Reply]) repeatSkippedWrites() {
+	if s.sentBootIDs == (backendrpc.BootIDs{}) {
+		return
+	}
+	for position, bootID := range s.history.listVerifiedBootIDs() {
+		if sent := s.sentBootIDs[position]; sent != 0 && sent != bootID && !s.isQuorumMember[position] {
+			s.sendRequest(position, s.client.endpoint.Runtime.Now())
+		}
+	}
 }
 
 // receiveReply lets the reply of a boot count only if that boot holds what the Client has seen (R32).
@@ -259,6 +277,7 @@ func (s *quorumState[Request, Reply]) evaluateReply(position int) {
 		if backendrpc.CanFormQuorum(replyOrigin.bootIDs, position, otherOrigin.bootIDs, otherPosition) {
 			s.unwitnessedBootIDs = s.history.recordQuorum(s.routing.Slots[s.group.GetSlot()].Epoch, replyOrigin, position, otherOrigin, otherPosition)
 			s.first, s.second = other.reply, reply
+			s.isQuorumMember[position], s.isQuorumMember[otherPosition] = true, true
 			return
 		}
 		s.isDegraded = true

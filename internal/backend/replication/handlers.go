@@ -74,9 +74,12 @@ func (s *Server) submitClientWrite(route backendrpc.Route, verified backendrpc.B
 	}
 	if isSkipped {
 		request.done(0, nil)
-	} else {
-		s.submitWrite(request)
+		return
 	}
+	if admitted.bootID != 0 && !admitted.set.hasUnrecordedWrite.Load() {
+		admitted.set.hasUnrecordedWrite.Store(true)
+	}
+	s.submitWrite(request)
 }
 
 func (s *Server) handlePut(request *backendrpc.PutRequest, respond func(*backendrpc.WriteReply, error)) {

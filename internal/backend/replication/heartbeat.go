@@ -44,6 +44,8 @@ type peerState struct {
 	absentSince time.Duration
 	// refusedBootID is a boot at whose address no process listened.
 	refusedBootID uint64
+	// hasDiverged means that the last call found the peer on a disk of another history (R32).
+	hasDiverged bool
 }
 
 func (p *peer) getState() peerState {
@@ -81,13 +83,17 @@ func isFromRecordedBoot(heartbeat *backendrpc.Heartbeat, membership *backendrpc.
 	return heartbeat.BootID != 0 && heartbeat.BootID == membership.Boots[heartbeat.Position].ID
 }
 
-func (r *replicaSet) buildHeartbeat() *backendrpc.Heartbeat {
+// buildHeartbeat takes the receiver's last heartbeat, which may be nil.
+func (r *replicaSet) buildHeartbeat(received *backendrpc.Heartbeat) *backendrpc.Heartbeat {
 	s, bootID, membership := r.server, r.bootID.Load(), r.membership.Load()
 	current := s.view.Load()
 	heartbeat := &backendrpc.Heartbeat{
 		Fingerprint: current.Fingerprint, Set: r.members, Position: r.position, BootID: bootID, Membership: *membership, LayoutVersion: current.Version,
 		IsCaughtUp: r.isCaughtUp(membership), SpaceLevel: uint8(s.store.GetUsage().Level), IsDiskStalled: s.store.isStalled(),
 		Progress: r.listProgress(bootID), LossCount: r.getLossCount(),
+	}
+	if received == nil || received.Membership.Boots != membership.Boots {
+		heartbeat.Lineage = r.lineage.Load()
 	}
 	for _, remote := range r.peers {
 		heartbeat.IsSilent[remote.position] = remote.isSilent(membership)
@@ -98,6 +104,9 @@ func (r *replicaSet) buildHeartbeat() *backendrpc.Heartbeat {
 // receiveHeartbeat takes a request or a reply from either peer. It returns after the sender's boots are on the disk.
 func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat, isReply bool) error {
 	s, sender := r.server, r.peers[(heartbeat.Position+backendrpc.ReplicaCount-r.position-1)%backendrpc.ReplicaCount]
+	if isComparable, err := r.checkHistory(heartbeat); !isComparable || err != nil {
+		return err
+	}
 	if heartbeat.LayoutVersion > s.view.Load().Version {
 		s.directory.RequestLayout(sender.name)
 	}
@@ -149,6 +158,7 @@ func (p *peer) runHeartbeats() {
 		r.excludeSilentPeers()
 		r.updateSpaceLevel()
 		p.adoptLossCount()
+		r.recordWrites()
 		if r.isCaughtUp(r.membership.Load()) {
 			p.wake.Wait(heartbeatInterval)
 		} else {
@@ -161,7 +171,7 @@ var errPeerNotCurrent = errors.New("the peer is starting, or is not its recorded
 
 func (p *peer) exchangeHeartbeats(destination rpc.Peer) error {
 	r := p.set
-	reply, err := backendrpc.ExchangeHeartbeats.Call(r.server.endpoint, destination, r.server.options.PeerTimeout, r.buildHeartbeat())
+	reply, err := backendrpc.ExchangeHeartbeats.Call(r.server.endpoint, destination, r.server.options.PeerTimeout, r.buildHeartbeat(p.getState().heartbeat))
 	if err != nil {
 		return err
 	}
@@ -185,7 +195,7 @@ func (p *peer) recordResult(boot backendrpc.Boot, destination rpc.Peer, err erro
 	s := p.set.server
 	isFailing, wasFailing := err != nil && !errors.Is(err, errPeerNotCurrent), false
 	p.updateState(func(state *peerState) {
-		wasFailing, state.isFailing = state.isFailing, isFailing
+		wasFailing, state.isFailing, state.hasDiverged = state.isFailing, isFailing, errors.Is(err, backendrpc.ErrDiverged)
 		if err != nil && !state.isAbsent {
 			state.isAbsent, state.absentSince = true, s.endpoint.Runtime.Now()
 		}

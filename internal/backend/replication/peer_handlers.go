@@ -42,7 +42,10 @@ func (s *Server) handleHeartbeat(request *backendrpc.Heartbeat) (*backendrpc.Hea
 	if err := set.receiveHeartbeat(request, false); err != nil {
 		return nil, err
 	}
-	return set.buildHeartbeat(), nil
+	if request.Lineage != nil { // The sender may be about to record other boots.
+		return set.buildHeartbeat(nil), nil
+	}
+	return set.buildHeartbeat(request), nil
 }
 
 func (s *Server) checkBoot(route backendrpc.PeerRoute) error {

@@ -31,6 +31,8 @@ type replicaSet struct {
 	// lineage is on the disk, and changes under updateLock. pendingLineage is set by each attempt to catch up (R32).
 	lineage        atomic.Pointer[backendrpc.Lineage]
 	pendingLineage atomic.Pointer[backendrpc.LineageReply]
+	// hasUnrecordedWrite is set by a client's write, until recordWrites has run.
+	hasUnrecordedWrite atomic.Bool
 	// heardProgress holds, by position, the highest progress in any heartbeat.
 	heardProgress [backendrpc.ReplicaCount]atomic.Pointer[backendrpc.BootProgress]
 }

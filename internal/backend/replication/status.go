@@ -74,7 +74,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 	if latest, _ := s.directory.GetPlacement(); status.GroupCount == 0 && (!s.directory.HasComparedLayout() || latest.Version > current.Version) {
 		status.IsLayoutUnconfirmed = true
 	}
-	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers, &status.BlockingServers} {
+	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers, &status.BlockingServers, &status.DivergedPeers} {
 		slices.Sort(*names)
 		*names = slices.Compact(*names)
 	}
@@ -101,6 +101,9 @@ func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
 		}
 		if isFailing && !r.isCaughtUp(membership) && !r.canSkipPeer(membership, remote) {
 			status.AwaitedPeers = append(status.AwaitedPeers, remote.name)
+		}
+		if remote.getState().hasDiverged && !r.isCaughtUp(membership) {
+			status.DivergedPeers = append(status.DivergedPeers, remote.name)
 		}
 		if current.isCovered(remote.name) {
 			status.ExcludedPeers = append(status.ExcludedPeers, remote.name)
