@@ -16,3 +16,4 @@
 **Test.** `TestLongCopyKeepsTheConnectionOfAnSDKBusy`, with the Go SDK, and `TestLargeCopyReportsProgressAndItsRetryReadsNothing`.
 
 **Cost.** Such a response has no `x-amz-expiration`, and closes its connection. The access log has the outcome's status, not the 200. Other clients still need timeouts that cover the copy.
+`TestLongCopyKeepsTheConnectionOfAnyClientBusy` shows that, and is expected to fail.

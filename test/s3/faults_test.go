@@ -105,12 +105,22 @@ func TestLostReplyIsReplayedForEveryKindOfWrite(t *testing.T) {
 }
 
 // sccache overwrites one key at every start, and never retries.
+// The test is not parallel: the gateways refuse a burst that they lack the CPU time to serve within 1.5 s.
 func TestOverwritesOfOneKeyDuringHandoff(t *testing.T) {
-	const clientCount, key = 2000, ".sccache_check"
-	f := startFaultFixture(t, nil, disableRetries)
+	f := newFixture(t, startCluster(t, nil), disableRetries)
+	f.WaitForBalance()
+	require.Equal(t, map[string]int{"OK": overwriterCount}, f.overwriteThroughHandoff())
+	f.requireContent(overwrittenKey, []byte("Hello, World!"))
+}
+
+const overwriterCount, overwrittenKey = 2000, ".sccache_check"
+
+// overwriteThroughHandoff has each client put one key twice, kills its owner meanwhile, and counts the clients' results.
+func (f *fixture) overwriteThroughHandoff() map[string]int {
+	const clientCount, key = overwriterCount, overwrittenKey
 	owner := f.FindOwner(*f.bucket, key)
 	var finishedCount atomic.Int32
-	require.Equal(t, map[string]int{"OK": clientCount}, runConcurrently(clientCount, func(index int) string {
+	return runConcurrently(clientCount, func(index int) string {
 		code := getCode(f.putThrough(f.selectClient(index), key, []byte("Hello, World!")))
 		if finishedCount.Add(1) == clientCount/20 {
 			owner.Kill()
@@ -119,8 +129,7 @@ func TestOverwritesOfOneKeyDuringHandoff(t *testing.T) {
 			return code
 		}
 		return getCode(f.putThrough(f.selectClient(index), key, []byte("Hello, World!")))
-	}))
-	f.requireContent(key, []byte("Hello, World!"))
+	})
 }
 
 func TestClientsCannotExhaustTheDescriptorsOfNodeConnections(t *testing.T) {

@@ -96,9 +96,9 @@ func TestScanSplitsLargeEntriesIntoPages(t *testing.T) {
 	const keyCount, maxPageBytes = 480, 4 << 20
 	f, disposition := newFixture(t, startCluster(t, nil)), strings.Repeat("d", 8000)
 	keys := f.selectKeysOfShard(0, strings.Repeat("k", 1000), keyCount)
-	require.Equal(t, map[string]int{"OK": keyCount}, runConcurrently(keyCount, func(index int) string {
-		return getCode(f.putObject(keys[index], []byte("content"), func(input *s3.PutObjectInput) { input.ContentDisposition = &disposition }))
-	}))
+	f.putKeys(keyCount, func(index int) string { return keys[index] }, func(input *s3.PutObjectInput) {
+		input.Body, input.ContentDisposition = strings.NewReader("content"), &disposition
+	})
 	var objectCounts []int64
 	report := mustSucceed(f.GetAdminClient().CheckPointers(1, func(progress admin.CheckReport) { objectCounts = append(objectCounts, progress.ObjectCount) }))(t)
 	require.EqualValues(t, keyCount, report.ObjectCount)

@@ -27,6 +27,10 @@ func TestSlowUploadsDoNotStarveFastOnes(t *testing.T) {
 		}
 		text := fmt.Sprintf("Content-Length: %d\r\n\r\n%s", size, strings.Repeat("a", sentBytes))
 		connections = append(connections, f.startRawPut(fmt.Sprint("slow-", index), "HTTP/1.1", text))
+		// Every upload must be in progress. A backlog of unaccepted connections would be an overload.
+		if len(connections)%100 == 0 {
+			f.waitForRequestsInFlight(len(connections))
+		}
 	}
 	for index, size := range []int{8 << 10, smallBytes, 2 << 20} {
 		f.requirePut("fast", generateContent(index, size))

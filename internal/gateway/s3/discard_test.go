@@ -40,7 +40,7 @@ func TestRefusedUploadsHoldNoMemory(t *testing.T) {
 				f := startFixture(t, func(options *Options) { options.MaxBufferedBytes, options.StallTimeout = budgetBytes, time.Hour })
 				initialBytes := measureLiveBytes()
 				for index := range connectionCount {
-					if index%2 == 0 { // The pools lose their buffers, so connections that still refer to one have different ones.
+					if index%2 == 0 && strings.HasSuffix(framing, "chunked") { // The pools lose their buffers, so connections that still refer to one have different ones.
 						measureLiveBytes()
 					}
 					require.Contains(t, []int{401, 503}, f.openConnection().sendText(formatPaddedHead("PUT /bucket/key", framing)+"10\r\na").readReply().status)

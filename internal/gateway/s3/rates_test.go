@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,11 +58,14 @@ func TestConnectionsWithoutInputAreClosedBeforeAClientsIdleOne(t *testing.T) {
 	text, client := f.encodeSigned("GET", "/", ""), f.openConnection()
 	client.sendText(text).readReply().requireStatus(t, 200, "")
 	time.Sleep(minIdleTime)
-	var silent []*rawConnection
+	var closedCount atomic.Int32
 	for range 20 {
-		silent = append(silent, f.openConnection())
+		silent := f.openConnection()
+		go func() {
+			_, _ = silent.reader.ReadByte()
+			closedCount.Add(1)
+		}()
 	}
-	_, err := silent[10].reader.ReadByte()
-	require.ErrorIs(t, err, io.EOF)
+	waitUntil(t, func() bool { return closedCount.Load() >= 10 })
 	client.sendText(text).readReply().requireStatus(t, 200, "")
 }

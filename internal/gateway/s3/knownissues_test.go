@@ -1,0 +1,47 @@
+package s3
+
+import (
+	"crypto/tls"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
+	"tenure/internal/platform/sched"
+)
+
+func TestStalledHandshakesLeaveRoomForAnother(t *testing.T) {
+	const limitBytes = 4 << 20
+	reference := httptest.NewTLSServer(nil)
+	reference.Close()
+	f := startFixture(t, func(options *Options) {
+		options.MaxBufferedBytes, options.HeaderTimeout, options.TLS = limitBytes, time.Hour, &tls.Config{Certificates: reference.TLS.Certificates}
+	})
+	for count := int64(1); count <= limitBytes/readBufferBytes; count++ {
+		f.openConnection().sendText("\x16")
+		waitUntil(t, func() bool {
+			return f.server.memory.usedBytes.Load()/(requestBytes+readBufferBytes)+int64(f.server.GetStatistics().RejectedRequests) == count
+		})
+	}
+	knownissue.Check(t, 141, tls.Client(f.openConnection(), &tls.Config{InsecureSkipVerify: true}).Handshake())
+}
+
+func TestLongCopyKeepsTheConnectionOfAnyClientBusy(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.ProgressInterval = 0 })
+	// The store reports progress, and then waits.
+	isCopying, released := make(chan struct{}), f.server.loops.NewSignal()
+	f.store.setIntercept(func(string, object.Name) error {
+		close(isCopying)
+		released.Wait(sched.Forever)
+		return nil
+	})
+	defer released.Notify()
+	connection := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/key", "", "x-amz-copy-source: /bucket/source"))
+	<-isCopying
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+	_, err := connection.reader.Peek(1)
+	knownissue.Check(t, 105, err)
+}
