@@ -15,3 +15,5 @@ Distrusting stored addresses only in a backend server that has moved was rejecte
 **Tests.** `TestRestoreAtNewAddressesLeavesTheRunningOriginalAlone` in `test/identity`, and `TestStoredAddressNeedsConfigurationsThatShareANode`.
 
 **Cost.** The handshake's nonce has 16 random bytes instead of 32. A restored file that keeps the original's address for one of the first backend servers is not protected.
+A rolling restart onto new addresses for all nodes looks the same as such a restore, so it now gives 503 until the last node has restarted; `7f9a478` served throughout. An independent model found that. The fix stays, since
+the displaced original was worse. Keeping the first backend server's address until the end avoids it, with no failed request in one run.

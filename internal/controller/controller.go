@@ -68,6 +68,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Con
 	}
 	c.detector = newDetector(dependencies, &c.options, c.findTermMap, c.notifyObservation)
 	serveOwner(endpoint, dependencies.Owner)
+	controllerrpc.ServeNode(endpoint, dependencies.Node)
 	controllerrpc.HandleAnnouncements(endpoint, dependencies.Watcher)
 	controllerrpc.Execute.Handle(endpoint, c.handleRequest)
 	controllerrpc.Probe.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*controllerrpc.ProbeReply, error)) {

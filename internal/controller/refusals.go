@@ -24,10 +24,11 @@ func newNameConflict(holder clustermap.Node) error {
 }
 
 // probeNameHolder returns an error that rejects a second process, if the gateway or metadata server holder answers.
+// A process with another address is the second one itself, whose address is another spelling of the same socket.
 func probeNameHolder(endpoint rpc.Endpoint, holder clustermap.Node, timeout time.Duration) error {
-	if _, err := controllerrpc.Announce.Call(endpoint, holder.GetPeer(), timeout, &controllerrpc.Announcement{}); err == nil {
+	if answering, err := controllerrpc.GetNode.Call(endpoint, holder.GetPeer(), timeout, &rpc.Empty{}); err == nil && answering.Address == holder.Address {
 		return newNameConflict(holder)
-	} else if !errors.Is(err, rpc.ErrRefused) {
+	} else if err != nil && !errors.Is(err, rpc.ErrRefused) {
 		return fmt.Errorf("%w: %s may still be running", object.ErrUnavailable, holder.GetPeer())
 	}
 	return nil

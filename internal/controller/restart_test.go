@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/client"
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/simulation/backendmodel"
+	"tenure/internal/simulation/simulator"
 )
 
 // The servers start together on a slow backend, so the first controller is often deposed before it has sealed anything.
@@ -35,4 +38,29 @@ func TestRestartOfAllServersIsNoTakeoverWhicheverCandidateWins(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The holder's address reaches the sender itself, whose file now has another spelling of it.
+func TestProcessIsNoDuplicateOfItself(t *testing.T) {
+	t.Parallel()
+	runCluster(t, shape{metadataCount: 1, gatewayCount: 1}, func(c *cluster) {
+		sendHeartbeat := func(address string) error {
+			heartbeat := &controllerrpc.GatewayHeartbeat{Node: clustermap.Node{Name: "moved", Address: address, Host: "moved"}}
+			_, err := controllerrpc.Execute.Call(c.observer.GetEndpoint(), simulator.GetDefaultPeer("metadata-0"), time.Second, &controllerrpc.Request{Gateway: heartbeat})
+			return err
+		}
+		startGateway := func(address string) *simulator.Process {
+			process, node, watcher, logger := c.startProcess("moved")
+			node.Address = address
+			client.New(process.GetEndpoint(), watcher, client.GetDefaultOptions(), logger).
+				StartGatewayRegistration(t.Context(), node, func() []clustermap.IncarnationID { return nil }, c.Fail)
+			c.Sleep(time.Second)
+			return process
+		}
+		first := startGateway("moved")
+		require.ErrorIs(t, sendHeartbeat("elsewhere"), controllerrpc.ErrRejected)
+		first.Crash()
+		startGateway("alias")
+		require.NoError(t, sendHeartbeat("alias"))
+	})
 }

@@ -16,6 +16,7 @@ import (
 // answer it late until ctx is canceled, and follows the controller's announcements of maps.
 // It calls exit if another running gateway has the name.
 func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.Node, getUnreachableOwners func() []clustermap.IncarnationID, exit func(reason error)) {
+	controllerrpc.ServeNode(c.endpoint, node)
 	controllerrpc.HandleAnnouncements(c.endpoint, c.watcher)
 	pings := &pinger{endpoint: c.endpoint, watcher: c.watcher, hasTargets: c.runtime.NewSignal()}
 	sched.RunPeriodically(ctx, c.runtime, c.options.PingInterval, pings.sendRound)

@@ -31,6 +31,8 @@ var (
 	PrepareTakeover = rpc.NewMethod[Suspicion, rpc.Empty]("controller.prepare_takeover", rpc.LaneLiveness)
 	// Announce tells a metadata server or gateway that a map is published. Losing it only costs time.
 	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneLiveness)
+	// GetNode is answered by every metadata server and gateway, with its own configuration.
+	GetNode = rpc.NewMethod[rpc.Empty, clustermap.Node]("controller.get_node", rpc.LaneLiveness)
 )
 
 // Request holds exactly one of Member, Gateway, Storage, Change, Status and Placeholder.

@@ -55,6 +55,11 @@ func (r *Router) callController(controller *clustermap.Member, request *Request,
 	})
 }
 
+// ServeNode answers the GetNode calls that endpoint receives.
+func ServeNode(endpoint rpc.Endpoint, node clustermap.Node) {
+	GetNode.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*clustermap.Node, error)) { respond(&node, nil) })
+}
+
 // HandleAnnouncements makes watcher follow the Announce calls that endpoint receives.
 func HandleAnnouncements(endpoint rpc.Endpoint, watcher clustermap.Watcher) {
 	Announce.Handle(endpoint, func(announcement *Announcement) (*rpc.Empty, error) {
