@@ -13,7 +13,7 @@ import re
 import subprocess
 import sys
 import tarfile
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from tempfile import TemporaryDirectory
 from typing import Any
 
@@ -23,6 +23,14 @@ from botocore.exceptions import BotoCoreError, ClientError
 
 BUCKET = "registry"
 VERSION_PATTERN = re.compile(r"(\d+)\.(\d+)\.(\d+)(-[0-9A-Za-z.-]+)?")
+
+
+def add_derived_members(manifest: dict[str, Any], files: list[PurePosixPath]) -> None:
+    """Adds what npm publish and a registry derive from a package's files. An installer reads it only from the index."""
+    if PurePosixPath("npm-shrinkwrap.json") in files:
+        manifest["_hasShrinkwrap"] = True
+    if "bin" not in manifest and (directory := manifest.get("directories", {}).get("bin")):
+        manifest["bin"] = {file.name: str(file) for file in files if file.is_relative_to(directory) and not file.name.startswith(".")}
 
 
 def pack_package() -> tuple[bytes, dict[str, Any]]:
@@ -36,7 +44,9 @@ def pack_package() -> tuple[bytes, dict[str, Any]]:
         with tarfile.open(paths[0]) as archive:
             manifest_file = archive.extractfile("package/package.json")
             assert manifest_file is not None
-            return paths[0].read_bytes(), json.load(manifest_file)
+            manifest = json.load(manifest_file)
+            add_derived_members(manifest, [PurePosixPath(member.name).relative_to("package") for member in archive if member.isfile()])
+            return paths[0].read_bytes(), manifest
 
 
 def parse_release(version: str) -> tuple[int, ...]:

@@ -109,3 +109,16 @@ func TestNpmInstallsANewVersionAtOnce(t *testing.T) {
 		require.Equal(t, version, f.installNpmPackage("demo"))
 	}
 }
+
+// A registry derives these members of an index entry from the tarball, and npm relies on them.
+func TestNpmInstallsShrinkwrappedVersionsAndCommands(t *testing.T) {
+	f := startNpmFixture(t)
+	f.runScript(f.buildNpmPublish(`"name": "library", "version": "1.0.0"`))
+	f.runScript(`cd "$(mktemp -d "$PWD/package.XXXXXX")"; mkdir bin; echo '#!/bin/sh' >bin/run
+echo '{"name": "tool", "version": "1.0.0", "dependencies": {"library": "^1.0.0"}, "directories": {"bin": "./bin"}}' >package.json
+` + f.readSetup("npm", "npm install") + "npm install --silent; npm shrinkwrap --silent\n" + f.readSnippet("Publishing for npm"))
+	f.runScript(f.buildNpmPublish(`"name": "library", "version": "1.1.0"`))
+	output := f.runScript(`cd "$(mktemp -d "$PWD/project.XXXXXX")"; echo {} >package.json` + "\n" +
+		f.readSetup("npm", "npm install") + "npm install --silent --prefer-online tool; npm ls --all; test -e node_modules/.bin/run")
+	require.Contains(t, output, "library@1.0.0")
+}
