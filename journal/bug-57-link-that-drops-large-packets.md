@@ -16,6 +16,9 @@ Only a padded probe's direct answer ends that. The peer stays responsive until a
 
 **What a tester found afterwards.** The first fix did not try the backend servers as relays, so with the other roles on two hosts all writes still stopped. Both searches now share one function, and that outage is 4.1 s.
 
+With TLS, a restarted gateway could not even finish a handshake, so the peer was silent, and small probes chose a relay on the gateway's own machine, behind the same link. That kept one owner's keys down in 7 of 10 trials.
+Two failed relayed calls now make the probes through relays padded, for up to 3 s without an answer. `TestRelayThatCarriesOnlyProbesIsReplaced` failed before that, and five trials on real processes passed.
+
 **Test.** `TestLinkThatDropsLargePacketsIsAvoidedUntilItHeals`, for requests and for replies, through a proxy. Both failed before the fix. The script passes on real processes.
 
 **Left.** Calls to and between backend servers have no relay. The other two replicas answer them.

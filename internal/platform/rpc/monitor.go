@@ -174,7 +174,10 @@ func (h *Health) advanceTick() bool {
 	if listRelays := h.listRelays.Load(); listRelays != nil && PeerState(h.state.Load()) == PeerResponsive {
 		h.checkPath(*listRelays, answeringRelay)
 	} else if h.relay.Load() == nil {
-		h.endPathCheck() // Without a relay, a link that carries small packets is the best route.
+		// Without a relay for large packets, a route that carries small ones is the best.
+		if h.path.isBypassed.Store(false); ticks.relayQuiet >= paddedSearchTicks {
+			h.endPathCheck()
+		}
 	}
 	if h.hasReceived.Swap(false) {
 		*ticks = tickCounts{startedCount: startedCount}

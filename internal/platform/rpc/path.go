@@ -8,7 +8,10 @@ const (
 	// A lane that owes a reply, and on which no call ends for stalledTick ticks, starts a check of the path.
 	stalledTick = 20
 	// failedPathProbeCount padded probes that fail in sequence start the search for a relay.
+	// As many relayed calls that fail make the probes through relays padded.
 	failedPathProbeCount = 2
+	// A search with padded probes returns to small ones after paddedSearchTicks without an answer through a relay.
+	paddedSearchTicks = 60
 )
 
 // paddedProbeMethod is large in both directions. It avoids LaneLiveness, since a lost packet stalls its whole connection.

@@ -121,8 +121,10 @@ func (c *routedCall) finishCopy(relay *Peer, message []byte, attachment *buffer.
 	if c.pendingCount--; relay == nil {
 		c.isDirectPending = false
 	}
-	if relay != c.latestRelay && (errors.Is(err, ErrDisconnected) || errors.Is(err, ErrRefused) || errors.Is(err, ErrTimeout)) {
+	if isLost := errors.Is(err, ErrDisconnected) || errors.Is(err, ErrRefused) || errors.Is(err, ErrTimeout); isLost && relay != c.latestRelay {
 		done = nil
+	} else if isLost && relay != nil && done != nil {
+		c.health.path.failedCount.Add(1) // The relay's own link may carry only small packets.
 	}
 	if done != nil {
 		c.health.Unsubscribe(&c.subscription)
@@ -143,15 +145,19 @@ func (c *routedCall) finishCopy(relay *Peer, message []byte, attachment *buffer.
 
 // probeThrough reports relay to the monitor if the peer answers through it.
 func (h *Health) probeThrough(relay Peer) {
+	isPadded := h.path.isFailing() || h.path.isBypassed.Load()
 	probe := Call{
 		Peer: h.peer, Method: probeMethod.id, Lane: probeMethod.lane, Timeout: probeTimeout, Message: &Empty{},
 		Done: func(_ []byte, _ *buffer.Buffer, err error) {
 			if err == nil && (PeerState(h.state.Load()) != PeerResponsive || h.path.isFailing()) {
 				h.answeringRelay.CompareAndSwap(nil, &relay)
 			}
+			if err == nil && isPadded && PeerState(h.state.Load()) == PeerRelayed {
+				h.path.failedCount.Store(0)
+			}
 		},
 	}
-	if h.path.isFailing() {
+	if isPadded {
 		probe.Method, probe.Lane, probe.Message = paddedProbeMethod.id, paddedProbeMethod.lane, &padding{}
 	}
 	h.sendThrough(relay, probe)

@@ -67,3 +67,43 @@ func TestLinkThatDropsLargePacketsIsAvoidedUntilItHeals(t *testing.T) {
 		})
 	}
 }
+
+// The first relay's own link to the server drops large packets, as that of a neighbor on the caller's machine does.
+func TestRelayThatCarriesOnlyProbesIsReplaced(t *testing.T) {
+	t.Parallel()
+	client := startNode(t, func(options *Options) { options.SourceIP = net.IPv4(127, 0, 0, 2) })
+	neighbor := startNode(t, func(options *Options) { options.SourceIP = net.IPv4(127, 0, 0, 3) })
+	server, relay := startNode(t), startNode(t)
+	var isDropping atomic.Bool
+	isDropping.Store(true)
+	defer isDropping.Store(false)
+	peer := listenRaw(t, func(caller net.Conn) {
+		source, dropsPackets := caller.RemoteAddr().(*net.TCPAddr).IP, new(atomic.Bool)
+		if source.Equal(neighbor.transport.options.SourceIP) {
+			dropsPackets = &isDropping
+		} else if source.Equal(client.transport.options.SourceIP) {
+			return // Not even a handshake passes.
+		}
+		callee, err := net.Dial("tcp", server.peer.Address)
+		if err != nil {
+			return
+		}
+		defer callee.Close()
+		go forwardSmallPackets(callee, caller, dropsPackets)
+		forwardSmallPackets(caller, callee, dropsPackets)
+	})
+	var hasNeighborRelayed atomic.Bool
+	endpoint := client.WithRelays(func() []rpc.Peer {
+		if hasNeighborRelayed.Load() {
+			return []rpc.Peer{neighbor.peer, relay.peer}
+		}
+		return []rpc.Peer{neighbor.peer}
+	})
+	_, err := echoMethod.Call(endpoint, peer, testTimeout, &testMessage{})
+	require.NoError(t, err)
+	hasNeighborRelayed.Store(true)
+	require.Eventually(t, func() bool {
+		_, err := echoMethod.WithLane(rpc.LaneData).Call(endpoint, peer, time.Second, &testMessage{payload: make([]byte, 4*maxPacketBytes)})
+		return err == nil
+	}, testTimeout, time.Millisecond)
+}
