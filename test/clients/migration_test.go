@@ -17,6 +17,7 @@ import (
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/tools/s3client"
 )
 
@@ -180,4 +181,23 @@ func TestMigrationNamesWhatItMissed(t *testing.T) {
 		sendRequest(t, source, &s3client.Request{Method: http.MethodDelete, Key: key})
 	}
 	require.Contains(t, f.runScript(f.readMigrationStep(lastPassStep)), "The copy is complete.")
+}
+
+func TestMigrationCopiesAHeaderWithAUnicodeSpace(t *testing.T) {
+	f := startFixture(t)
+	old := f.startOldStore()
+	f.NewClient("builds")
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://"+old.GetEndpoints()[0]+"/builds/key", strings.NewReader("body"))
+	require.NoError(t, err)
+	request.SetBasicAuth(old.Config.S3.AccessKey, old.Config.S3.SecretKey)
+	request.Header.Set("Content-Disposition", "attachment; filename=\"a\u00a0b.png\"")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	output, violation := f.buildCommand(f.readMigrationStep(copyStep)).CombinedOutput()
+	if violation != nil {
+		require.Contains(t, string(output), "'key': ", "the migration must name the object")
+	}
+	knownissue.Check(t, 117, violation)
 }
