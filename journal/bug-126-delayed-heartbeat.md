@@ -8,6 +8,8 @@
 
 **Fix.** Until a server has chosen its boot, it judges a peer's disk only by the replies to its own heartbeats.
 
-**Test.** `TestDelayedHeartbeatGivesAnEmptyDiskNoBoot`.
+Another seed had the same end by a second way: the empty disks took boots in a replica set that had no keys yet, and a slot then switched to it. A disk that has yet to be refilled now takes no boot in such a set.
+
+**Tests.** `TestDelayedHeartbeatGivesAnEmptyDiskNoBoot` and `TestEmptyDisksTakeNoBootInASetWithoutKeys`.
 
 **Cost.** A start may wait one more retry of 50 ms for a peer that starts later.

@@ -10,4 +10,4 @@
 
 **Test.** `TestRestartedReplicaMissesNoWrite`, with a busy and an idle client.
 
-**Cost.** One repeated write for each client and restart. A replica that puts skip because it lags still has gaps for up to 5 s: see bug 129.
+**Cost.** One repeated write for each client and restart. A replica that puts skip because it lags still has gaps for up to 5 s: see bug 131.

@@ -15,4 +15,4 @@
 
 **Remedy.** Restore a backup. The manual says so.
 
-**Test.** `TestShardsOpenAfterTheLossOfTheirLogIsAccepted` is expected to fail.
+**Test.** `TestShardsOpenAfterTheLossOfTheirLogIsAccepted` is expected to fail, and so is `TestAcceptLossOpensEveryShardAfterARollbackOfOneReplicaSet` on real processes.

@@ -147,3 +147,24 @@ func TestDelayedHeartbeatGivesAnEmptyDiskNoBoot(t *testing.T) {
 		c.waitForCatchUp(3 * time.Second)
 	})
 }
+
+// The added server has no space, so its replica sets stay the targets of moves.
+func TestEmptyDisksTakeNoBootInASetWithoutKeys(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.addServers(1)
+		c.servers[3].disk.SetSpaceLevel(backend.SpaceExhausted)
+		c.Sleep(5 * time.Second)
+		getRunIDs := func() [2]uint64 {
+			request := &backendrpc.Heartbeat{Fingerprint: c.getStatus(3).Layout.Fingerprint, Set: backendrpc.ReplicaSet{0, 1, 3}}
+			reply, err := backendrpc.ExchangeHeartbeats.Call(c.clientProcess.GetEndpoint(), c.servers[3].GetPeer(), time.Second, request)
+			require.NoError(t, err)
+			return [2]uint64{reply.Membership.Boots[0].GetRunID(), reply.Membership.Boots[1].GetRunID()}
+		}
+		expected := getRunIDs()
+		require.NotContains(t, expected, uint64(0))
+		c.restartWithEmptyDisks([]int{0, 1})
+		c.Sleep(5 * time.Second)
+		require.Equal(t, expected, getRunIDs())
+	})
+}

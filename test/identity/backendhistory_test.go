@@ -212,5 +212,5 @@ func TestAcceptLossOpensEveryShardAfterARollbackOfOneReplicaSet(t *testing.T) {
 		problems := f.GetAdminClient().ReadStatus().Problems
 		return violation != nil || len(problems) == 0, problems
 	})
-	knownissue.Report(t, 129, violation)
+	knownissue.Report(t, 131, violation)
 }

@@ -73,6 +73,10 @@ func (r *replicaSet) chooseBoot(membership *backendrpc.Membership) error {
 	if slices.Contains(r.listBlockingDisks(membership, s.view.Load()), s.self.Name) {
 		return errAwaitingPeers
 	}
+	// A set without keys blocks no disk, but may have keys by the time that the right one returns.
+	if current := s.view.Load(); len(current.setGroups[r.members]) == 0 && current.isRefilling() {
+		return errAwaitingPeers
+	}
 	isBehind := r.isBehindOwnBoot()
 	if err := r.endBoot(s.getCommitCounts()); err != nil {
 		return err
