@@ -24,3 +24,7 @@ Admitting uploads like small requests, behind all admitted work and for 1.5 s, w
 
 **Cost.** Large uploads can now be refused, and later than small requests. A new gateway starts with one chunk in flight, and doubles that in each round trip.
 About 6% of the appends were still repeats. Where chunks are slow, failover from a stalled disk takes four times their latency. `scripts/bench-overload` was not run, because the machine was overloaded.
+
+**A regression of the fix.** An independent model found that each part was refused after 3 s like a new upload, so 6 of 8 parallel `aws s3 cp` jobs failed at 50 Mbit/s, where none had before.
+A part now waits for 20 s (`TestPartsWaitLongerForTheBandwidthThanOtherUploads`). Never refusing one would leave nothing to limit a flood of parts. All 8 jobs then finished, in 87 s against 77 s before bug 45's fix,
+and all 12 at 100 Mbit/s, in the same 67 s. Parallel ranged downloads are still refused after 3 s, which failed 5 of 8 jobs at 40 Mbit/s; before the fix all 8 failed.

@@ -116,7 +116,7 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 	var limiter flow.TransferLimiter
 	if length > pacedBytes && g.data.IsReachable(version.Pieces) {
 		write.permit.Suspend()
-		limiter = g.newTransfer(g.entrance.downloads, write.permit.Tenant, write.request.Client)
+		limiter = g.newWriteTransfer(g.entrance.downloads, write)
 	}
 	reader, err := g.openVersion(source.Name, version, source.Offset, length, limiter)
 	if err != nil {

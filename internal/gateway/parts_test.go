@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
+	"tenure/internal/storage/storagetest"
 )
 
 func TestRefusedPartCostsItsOwnerNothing(t *testing.T) {
@@ -32,4 +34,29 @@ func TestRefusedPartCostsItsOwnerNothing(t *testing.T) {
 		require.Less(t, f.Now()-startedAt, time.Millisecond)
 		require.Equal(t, []string{checksum.CRC32}, algorithms)
 	})
+}
+
+// A client fails its whole upload, and discards the stored parts, once one part has been refused three times.
+func TestPartsWaitLongerForTheBandwidthThanOtherUploads(t *testing.T) {
+	const partCount, partBytes = 128, 3 * mebibyte
+	content := strings.Repeat("a", partBytes)
+	for name, operation := range map[string]storagetest.Operation{"uploaded": storagetest.OperationWrite, "copied": storagetest.OperationRead} {
+		t.Run(name, func(t *testing.T) {
+			runStorageFixture(t, 1, func(f *storageFixture) {
+				store := f.gateways[0]
+				require.NoError(t, getError(store.PutObject(newPut("source", content, "", unconditional))))
+				uploadID, err := store.CreateUpload(newWrite("key", "", unconditional), object.Attributes{})
+				require.NoError(t, err)
+				f.limitDisks(operation, 100*time.Millisecond)
+				counts := f.sendConcurrently(partCount, func(index int) error {
+					part := newPart("key", content, "", uploadID, int32(index+1))
+					if operation == storagetest.OperationWrite {
+						return getError(store.UploadPart(part))
+					}
+					return getError(store.UploadPartCopy(&object.PartCopyInput{Write: part.Write, PartName: part.PartName, Source: object.CopySource{Name: getName("source")}}))
+				})
+				require.Equal(t, partCount, counts.succeededCount, "%+v", counts)
+			})
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/flow"
 )
@@ -24,6 +25,7 @@ type transfer struct {
 	gate     *flow.Gate
 	tenant   flow.Tenant
 	client   object.Client
+	isPart   bool
 	hasBegun bool
 }
 
@@ -32,8 +34,14 @@ func (g *Gateway) newTransfer(gate *flow.Gate, tenant flow.Tenant, client object
 	return &transfer{gateway: g, gate: gate, tenant: tenant, client: client}
 }
 
+func (g *Gateway) newWriteTransfer(gate *flow.Gate, write *pendingWrite) *transfer {
+	created := g.newTransfer(gate, write.permit.Tenant, write.request.Client)
+	created.isPart = write.Operation == metadatarpc.OperationPutPart
+	return created
+}
+
 func (t *transfer) newPermit(byteCount int) *flow.Permit {
-	return &flow.Permit{Destination: t.gate, Tenant: t.tenant, Cost: 1 + byteCount/bodyBytesPerCost}
+	return &flow.Permit{Destination: t.gate, Tenant: t.tenant, Cost: 1 + byteCount/bodyBytesPerCost, IsPart: t.isPart}
 }
 
 func (t *transfer) StartStep(byteCount int) (*flow.Permit, error) {

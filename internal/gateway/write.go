@@ -84,7 +84,7 @@ func (g *Gateway) writePieces(write *pendingWrite, body io.Reader, size int64) (
 	}
 	write.permit.Suspend()
 	write.admissionWait = 0 // The transfer has made progress since.
-	return g.data.Write(uploadReader{body, g.newTransfer(g.entrance.uploads, write.permit.Tenant, write.request.Client)}, size, g.selectVolumeClass(write))
+	return g.data.Write(uploadReader{body, g.newWriteTransfer(g.entrance.uploads, write)}, size, g.selectVolumeClass(write))
 }
 
 // describeBody requires that body has been read to its end.

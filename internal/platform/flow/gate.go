@@ -17,6 +17,8 @@ const (
 	reservedCost = 256
 	// maxJoinWait limits the wait of a transfer's first step, and so the time that the admitted transfers need for one step each.
 	maxJoinWait = 3 * time.Second
+	// maxPartJoinWait replaces it for a part, whose refusal can fail an upload that has long begun. With slower steps, clients time out anyway.
+	maxPartJoinWait = 20 * time.Second
 )
 
 // Gate limits the cost that is in flight toward one destination. Any goroutine may use it.
@@ -127,7 +129,11 @@ func (g *Gate) acquire(permit *Permit, kind entryKind, timeout time.Duration) (e
 func (g *Gate) extendWait(waiting *waiter, kind entryKind, startedAt, timeout time.Duration) time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !waiting.isDone && kind == entryJoining && g.progressTime-waiting.arrivedAt >= maxJoinWait {
+	limit := maxJoinWait
+	if waiting.permit.IsPart {
+		limit = maxPartJoinWait
+	}
+	if !waiting.isDone && kind == entryJoining && g.progressTime-waiting.arrivedAt >= limit {
 		g.finishWaiter(waiting, ErrRefused)
 	}
 	if waiting.isDone {
