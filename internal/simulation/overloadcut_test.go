@@ -16,6 +16,9 @@ import (
 
 // TestLightClientsAreServedBehindACutLinkDuringAnOverload floods one role for the whole of a cut that starts at the controller's host.
 func TestLightClientsAreServedBehindACutLinkDuringAnOverload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test simulates a long flood")
+	}
 	t.Parallel()
 	for _, bottleneck := range []roleName{roleMetadata, roleBackend, roleStorage} {
 		t.Run(string(bottleneck), func(t *testing.T) {

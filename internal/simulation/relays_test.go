@@ -64,6 +64,9 @@ func listLastingCutCases() (cases []lastingCutCase) {
 func TestClusterWorksBehindEachLastingCut(t *testing.T) {
 	t.Parallel()
 	for index, cut := range listLastingCutCases() {
+		if testing.Short() && index%8 != 0 {
+			continue
+		}
 		t.Run(cut.name, func(t *testing.T) {
 			t.Parallel()
 			model := []backend.Model{backend.ModelOrdered, backend.ModelWideColumn}[index%2]

@@ -146,7 +146,11 @@ func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
 				})
 			}
 			group.Wait()
-			assert.EqualValues(t, 2, client.transport.GetStatistics().Dials)
+			// A reply that takes 100 ms starts a probe, which has a connection of its own.
+			dialCount, firstLoop := int(client.transport.GetStatistics().Dials), &client.transport.peers[0]
+			firstLoop.mutex.Lock()
+			defer firstLoop.mutex.Unlock()
+			assert.Contains(t, []int{2, 2 + len(firstLoop.lanes[rpc.LaneLiveness])}, dialCount)
 		})
 	}
 }
