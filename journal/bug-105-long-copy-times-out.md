@@ -17,3 +17,4 @@
 
 **Cost.** Such a response has no `x-amz-expiration`, and closes its connection. The access log has the outcome's status, not the 200. Other clients still need timeouts that cover the copy.
 `TestLongCopyKeepsTheConnectionOfAnyClientBusy` shows that, and is expected to fail.
+So is `TestLongCopyReportsProgressWithinThreeSeconds`: an independent model found that pyarrow gives up after 3 s. A byte every second would give most copies a 200 before their outcome, so that was not done.

@@ -27,4 +27,9 @@ About 6% of the appends were still repeats. Where chunks are slow, failover from
 
 **A regression of the fix.** An independent model found that each part was refused after 3 s like a new upload, so 6 of 8 parallel `aws s3 cp` jobs failed at 50 Mbit/s, where none had before.
 A part now waits for 20 s (`TestPartsWaitLongerForTheBandwidthThanOtherUploads`). Never refusing one would leave nothing to limit a flood of parts. All 8 jobs then finished, in 87 s against 77 s before bug 45's fix,
-and all 12 at 100 Mbit/s, in the same 67 s. Parallel ranged downloads are still refused after 3 s, which failed 5 of 8 jobs at 40 Mbit/s; before the fix all 8 failed.
+and all 12 at 100 Mbit/s, in the same 67 s. A range of an object waits as long (`TestRangesWaitAsLongForTheBandwidthAsParts`): none of 8 parallel downloads then failed at 40 Mbit/s, against 5, and all 8 before bug 45's fix.
+
+**What remains.** The same model found that the collapse returns once one chunk from each gateway takes about 2 s. With 40 gateways and three servers at 100 Mbit/s, over 95% of the uploads got 503,
+at 1.0 to 1.6 of 18.8 MB/s, and no refusal was counted. A gate cannot go below one chunk, and a gateway learns the latency only from successes, so it repeats every chunk.
+Raising the mean after a chunk's timeout was tried in three forms: to half of the wait, to all of it, and also for a server that seems unreachable. The first two saved 34 and 30 of 40 uploads in the simulator.
+On real processes the goodput was 1.1, 0.5 and 0.2 MB/s, so none was kept. `TestGatewaysWhoseChunksAllTimeOutBackOff` is expected to fail.

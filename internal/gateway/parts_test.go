@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,8 @@ import (
 
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
+	"tenure/internal/platform/knownissue"
+	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagetest"
 )
 
@@ -59,4 +63,40 @@ func TestPartsWaitLongerForTheBandwidthThanOtherUploads(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One chunk of each gateway takes longer than a call's initial timeout, so no gateway learns the latency from a success.
+func TestGatewaysWhoseChunksAllTimeOutBackOff(t *testing.T) {
+	const gatewayCount = 40
+	var violation error
+	runStorageFixture(t, gatewayCount, func(f *storageFixture) {
+		f.limitDisks(storagetest.OperationWrite, 120*time.Millisecond)
+		f.uploadConcurrently(gatewayCount, 2*mebibyte)
+		if counts := f.uploadConcurrently(gatewayCount, 4*mebibyte); counts.failedCount > 0 {
+			violation = fmt.Errorf("%d of %d uploads timed out", counts.failedCount, gatewayCount)
+		}
+	})
+	knownissue.Check(t, 45, violation)
+}
+
+// A transfer manager downloads an object as parallel ranges, and fails once one has been refused three times.
+func TestRangesWaitAsLongForTheBandwidthAsParts(t *testing.T) {
+	// A range is three whole reads, because limitDisks would make a short last one as slow as those.
+	const rangeCount, rangeBytes = 128, 3 * mebibyte / record.Size * record.PayloadSize
+	runStorageFixture(t, 1, func(f *storageFixture) {
+		store, input := f.gateways[0], object.LookupInput{Name: getName("0")}
+		require.Equal(t, 1, f.uploadConcurrently(1, 2*rangeBytes).succeededCount)
+		version, err := store.LookUpObject(input)
+		require.NoError(t, err)
+		f.limitDisks(storagetest.OperationRead, 100*time.Millisecond)
+		counts := f.sendConcurrently(rangeCount, func(index int) error {
+			reader, err := store.DownloadObject(input, version, int64(index%2*rangeBytes), rangeBytes)
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			return getError(io.Copy(io.Discard, reader))
+		})
+		require.Equal(t, rangeCount, counts.succeededCount, "%+v", counts)
+	})
 }

@@ -89,7 +89,9 @@ func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Objec
 	case !g.data.IsReachable(version.Pieces):
 		// A read that waits for an unreachable volume takes no permit: it would keep it from the reads of the other volumes.
 	case length > pacedBytes:
-		return g.openVersion(input.Name, version, offset, length, g.newTransfer(g.entrance.downloads, tenant, input.Client))
+		limiter := g.newTransfer(g.entrance.downloads, tenant, input.Client)
+		limiter.isPart = length < version.Size
+		return g.openVersion(input.Name, version, offset, length, limiter)
 	default:
 		permit := &flow.Permit{Destination: g.entrance.downloads, Tenant: tenant, Cost: computeBodyCost(length)}
 		if err := g.convertAdmissionError(g.entrance.shedder.Admit(permit, 0, 0, holdTimeout), permit, input.Client); err != nil {

@@ -30,7 +30,18 @@ func TestStalledHandshakesLeaveRoomForAnother(t *testing.T) {
 }
 
 func TestLongCopyKeepsTheConnectionOfAnyClientBusy(t *testing.T) {
-	f := startFixture(t, func(options *Options) { options.ProgressInterval = 0 })
+	knownissue.Check(t, 105, waitForCopyProgress(t, 0, 200*time.Millisecond))
+}
+
+// The AWS SDK for C++, which pyarrow uses, gives up after 3 s without a byte.
+func TestLongCopyReportsProgressWithinThreeSeconds(t *testing.T) {
+	t.Parallel()
+	knownissue.Check(t, 105, waitForCopyProgress(t, GetDefaultOptions().ProgressInterval, 3*time.Second, "amz-sdk-invocation-id: id"))
+}
+
+// waitForCopyProgress returns nil if a copy that is in progress sends a byte within timeout.
+func waitForCopyProgress(t *testing.T, interval, timeout time.Duration, headers ...string) error {
+	f := startFixture(t, func(options *Options) { options.ProgressInterval = interval })
 	// The store reports progress, and then waits.
 	isCopying, released := make(chan struct{}), f.server.loops.NewSignal()
 	f.store.setIntercept(func(string, object.Name) error {
@@ -39,9 +50,9 @@ func TestLongCopyKeepsTheConnectionOfAnyClientBusy(t *testing.T) {
 		return nil
 	})
 	defer released.Notify()
-	connection := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/key", "", "x-amz-copy-source: /bucket/source"))
+	connection := f.openConnection().sendText(f.encodeSigned("PUT", "/bucket/key", "", append(headers, "x-amz-copy-source: /bucket/source")...))
 	<-isCopying
-	require.NoError(t, connection.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(timeout)))
 	_, err := connection.reader.Peek(1)
-	knownissue.Check(t, 105, err)
+	return err
 }

@@ -17,7 +17,7 @@ const (
 	reservedCost = 256
 	// maxJoinWait limits the wait of a transfer's first step, and so the time that the admitted transfers need for one step each.
 	maxJoinWait = 3 * time.Second
-	// maxPartJoinWait replaces it for a part, whose refusal can fail an upload that has long begun. With slower steps, clients time out anyway.
+	// maxPartJoinWait replaces it for a part, whose refusal can fail an upload or a download that has long begun. With slower steps, clients time out anyway.
 	maxPartJoinWait = 20 * time.Second
 )
 

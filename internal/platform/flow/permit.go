@@ -15,7 +15,7 @@ type Permit struct {
 	Tenant      Tenant
 	// Cost is at least 1, the cost of a small read or write. It must not change while the permit is held.
 	Cost int
-	// IsPart makes Join wait longer, for a transfer that is one of several of an upload.
+	// IsPart makes Join wait longer, for a transfer that is one of several of an upload or a download.
 	IsPart bool
 
 	// isBelowShare lets the permit exceed a Gate's window, which other tenants may have shrunk through other gates.
