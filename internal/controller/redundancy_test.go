@@ -11,16 +11,21 @@ import (
 	"tenure/internal/controller/controllerrpc"
 )
 
+// assignZones restarts each storage server in the zone with its index.
+func (c *cluster) assignZones(zones ...string) {
+	for index, zone := range zones {
+		name := fmt.Sprint("storage-", index)
+		c.zones[name] = zone
+		c.storage[name].Crash()
+		c.startStorage(name)
+	}
+	c.Sleep(2 * time.Second)
+}
+
 func TestCopiesReturnToAZoneAfterItsOutage(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
-		for index, zone := range []string{"east", "east", "west"} {
-			name := fmt.Sprint("storage-", index)
-			c.zones[name] = zone
-			c.storage[name].Crash()
-			c.startStorage(name)
-		}
-		c.Sleep(2 * time.Second)
+		c.assignZones("east", "east", "west")
 		c.writeObjects(300)
 		c.storage["storage-2"].Crash()
 		c.waitUntilEmpty("storage-2", 3*c.options.RepairDelay)
@@ -34,6 +39,22 @@ func TestCopiesReturnToAZoneAfterItsOutage(t *testing.T) {
 		c.requireCopiesOutside("", c.written)
 		c.Sleep(3 * c.options.RepairDelay)
 		require.Equal(t, current.Volumes, c.getMap().Volumes, "the moves must end")
+	})
+}
+
+func TestUnrepairableReplicaLeavesTheOnlyServerOfItsZone(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		c.assignZones("west", "east", "east")
+		c.writeObjects(20)
+		address := c.getAddress(c.written[0])
+		c.devices["storage-0"].SetUnlistable(address.Volume)
+		c.storage["storage-0"].Crash()
+		c.startStorage("storage-0")
+		c.waitForMap(3*c.options.RepairDelay, "the replica has not moved", func(current *clustermap.Map) bool {
+			return !current.FindVolume(address.Volume).HasServer("storage-0")
+		})
+		c.requireCopiesOutside("storage-0", c.written[:1])
 	})
 }
 

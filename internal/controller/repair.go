@@ -76,7 +76,7 @@ func (r *repairer) planRound(ctx context.Context, current *clustermap.Map, view 
 		policy := repairPolicy{view: view, repairDelay: r.options.RepairDelay}
 		moves := policy.listPendingMoves(current)
 		transitions = slices.Concat(r.discardAbandonedCopies(current, view, moves), policy.planUnmergedVolumes(current, r.endpoint.Runtime.Random), removeDrainedServers(current, view))
-		r.reservedHosts = policy.findReservedHosts(moves, moveReason.isRepair)
+		r.reservedHosts = policy.findReservedHosts(moves)
 		r.startCopies(ctx, current, policy, policy.omitOversizedDrains(moves))
 		r.startRebalance(ctx, current, view)
 	}
@@ -151,19 +151,14 @@ func (r *repairer) startCopies(ctx context.Context, current *clustermap.Map, pol
 	withHeadroom := slices.DeleteFunc(slices.Clone(policy.view.servers), func(server *serverState) bool {
 		return !server.isHealthy() || server.Draining || server.failedPollCount > 0
 	})
-	partnersByServer := map[*serverState][]*serverState{}
 	for _, move := range moves {
 		source := policy.selectSource(move)
 		if source == nil || r.jobs[move.volume.ID] != nil || sourceCounts[source.Name] >= maxCopiesPerServer {
 			continue
 		}
-		if _, found := partnersByServer[move.kept]; !found {
-			partnersByServer[move.kept] = listPartners(targets, move.kept)
-		}
-		partnersByServer[move.kept] = slices.DeleteFunc(partnersByServer[move.kept], func(server *serverState) bool {
-			return targetCounts[server.Name] >= maxCopiesPerServer
-		})
-		candidates := slices.DeleteFunc(slices.Clone(partnersByServer[move.kept]), func(server *serverState) bool { return !move.acceptsTarget(server) })
+		// Another zone is preferred among the servers that accept the move, and is waited for while its servers are busy.
+		candidates := listPartners(slices.DeleteFunc(slices.Clone(targets), func(server *serverState) bool { return !move.acceptsTarget(server) }), move.kept)
+		candidates = slices.DeleteFunc(candidates, func(server *serverState) bool { return targetCounts[server.Name] >= maxCopiesPerServer })
 		if len(candidates) == 0 && move.reason.isRepair() && !slices.ContainsFunc(policy.view.usable, move.acceptsTarget) {
 			candidates = slices.DeleteFunc(slices.Clone(withHeadroom), func(server *serverState) bool {
 				return !move.acceptsTarget(server) || server.status.RepairHeadroomBytes < move.volume.CapacityBytes || targetCounts[server.Name] >= maxCopiesPerServer

@@ -383,3 +383,42 @@ func TestObjectOutlastsUnreadCorruptionAndTheLossOfItsOtherDisk(t *testing.T) {
 	})
 	knownissue.Check(t, 7, violation)
 }
+
+func TestDrainThatFitsEndsBesideANearlyFullServer(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 4, func(f *copyFixture) {
+		f.servers[3].device.SetCapacity(0)
+		f.Sleep(2 * time.Second)
+		f.fillStore(44)                            // The other three are 59% full.
+		f.servers[3].device.SetCapacity(400 << 10) // That is too little for the rebalance.
+		f.Sleep(2 * time.Second)
+		require.Positive(t, f.getServerStatus(f.servers[3]).FreeBytes)
+		f.drainNode(f.servers[0])
+		f.waitForCondition("the drain has ended", func() bool { return f.getServerStatus(f.servers[0]).VolumeCount == 0 })
+		f.requireTwoCopies()
+	})
+}
+
+func TestDeletesFreeAFullStoreBesideDrainedServers(t *testing.T) {
+	t.Parallel()
+	runCopyTest(t, 1, 5, func(f *copyFixture) {
+		for _, n := range f.servers[3:] {
+			f.drainNode(n)
+		}
+		f.Sleep(3 * time.Second)
+		f.fillStore(100)
+		f.Sleep(10 * time.Second)
+		f.keys = slices.DeleteFunc(f.keys, func(key string) bool {
+			isDeleted := f.DrawChance(0.4)
+			if isDeleted {
+				f.requireCall(func(gateway *role.Gateway) error {
+					return gateway.Store.DeleteObject(&object.Write{Name: getName(key)})
+				})
+			}
+			return isDeleted
+		})
+		f.Sleep(30 * time.Second)
+		require.NoError(t, f.putObject())
+		f.requireTwoCopies()
+	})
+}

@@ -39,7 +39,7 @@ func (m *maintainer) startTasks() {
 		if !v.removed && m.table.isObsolete(v) {
 			v.removed, v.retryAt = true, now
 		}
-		if v.taskRunning || now < v.retryAt {
+		if v.taskRunning || now < v.retryAt && !v.hasUnsavedDamage() {
 			continue
 		}
 		if next := m.selectTask(v); next.run != nil && m.tasks.taskCounts[next.pool] < next.pool.getTaskLimit() {
@@ -67,6 +67,8 @@ func (m *maintainer) selectTask(v *volume) task {
 		return task{"load the catalog", catalogPool, m.loader.loadCatalog}
 	case v.loadState == scanRequired:
 		return task{"scan", scanPool, m.loader.scanVolume}
+	case v.hasUnsavedDamage():
+		return task{"save the catalog", catalogPool, m.loader.saveCatalog}
 	case len(v.unlinkedFiles) > 0:
 		return task{"rewrite the deleted files", repairPool, m.replicator.rewriteUnlinkedFiles}
 	case m.table.isMoved(v) || !v.listed && m.table.awaitsHandover(v):

@@ -77,11 +77,12 @@ func (l *replicaLoader) saveCatalog(v *volume) error {
 	if err != nil {
 		return err
 	}
-	if err := l.disk.WriteCatalog(v.id, encoded); err != nil {
-		return err
-	}
+	err = l.disk.WriteCatalog(v.id, encoded)
 	l.table.mutex.Lock()
 	defer l.table.mutex.Unlock()
+	if v.hasCatalogError = err != nil; err != nil {
+		return err
+	}
 	v.catalogSaved = slices.Equal(damaged, v.damaged) // A read may have found more meanwhile.
 	maps.DeleteFunc(v.writeQueues, func(_ uint64, queue *writeQueue) bool { return !queue.isDraining })
 	return nil
@@ -96,6 +97,21 @@ func (l *replicaLoader) updateCatalog(v *volume) error {
 		return nil
 	}
 	return l.saveCatalog(v)
+}
+
+// markAbsentRecords marks the stored records that the sizes of the replica's files exclude, and saves the catalog.
+func (l *replicaLoader) markAbsentRecords(v *volume) error {
+	l.table.mutex.Lock()
+	stored := slices.Clone(v.stored)
+	l.table.mutex.Unlock()
+	present, err := l.listFileRanges(v)
+	if err != nil {
+		return err
+	}
+	l.table.mutex.Lock()
+	l.table.markDamaged(v, stored.Subtract(present))
+	l.table.mutex.Unlock()
+	return l.updateCatalog(v)
 }
 
 // listFileRanges returns the records that the sizes of the replica's files permit.

@@ -18,6 +18,13 @@ const lostSampleRecordCount = 4 * chunkRecordCount
 // repairVolume replaces the damaged records with valid ones. If some remain, it
 // seals the replica, so that the volume can be moved or collected, and lists them in the catalog.
 func (r *replicator) repairVolume(v *volume) error {
+	r.table.mutex.Lock()
+	awaitsRepair := v.awaitsRepair()
+	r.table.mutex.Unlock()
+	if awaitsRepair {
+		// A rewrite extends a deleted or truncated file, whose size then no longer shows what else is missing. An error must not stop the repair.
+		_ = r.loader.markAbsentRecords(v)
+	}
 	r.rereadLostRecords(v)
 	err := r.fetchDamagedRecords(v)
 	r.table.mutex.Lock()

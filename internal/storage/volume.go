@@ -33,6 +33,8 @@ type volume struct {
 	sealed       bool
 	caughtUp     bool
 	catalogSaved bool
+	// hasCatalogError is set if the last write of the catalog has failed.
+	hasCatalogError bool
 	// matchesPartner is set once the replica has all that its partner can read, although it awaits the former server.
 	matchesPartner bool
 	// verifiedAt is when the last complete scrub of the replica started, or else when the replica was created or scanned.
@@ -90,6 +92,11 @@ func (v *volume) isDamaged() bool { return v.awaitsRepair() || len(v.lost) > 0 &
 
 // isFinal reports whether a catalog may be written.
 func (v *volume) isFinal() bool { return v.sealed && v.caughtUp && v.pendingAppendCount == 0 }
+
+// hasUnsavedDamage reports whether the catalog is due before any repair, which may wait for a silent peer. A disk that refuses it delays no repair.
+func (v *volume) hasUnsavedDamage() bool {
+	return len(v.damaged) > 0 && !v.catalogSaved && !v.hasCatalogError && !v.removed && v.isFinal()
+}
 
 // hasLostRecords reports whether no server can supply some of the invalid records, except one that is declared lost (R2).
 func (v *volume) hasLostRecords(invalid record.Set) bool {

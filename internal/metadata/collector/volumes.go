@@ -157,8 +157,10 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 		if status == nil {
 			continue
 		}
-		space.usedBytes, space.freeBytes = space.usedBytes+status.UsedBytes, space.freeBytes+status.FreeBytes
-		if server := &current.StorageServers[index]; status.DiskError == "" {
+		space.usedBytes += status.UsedBytes
+		// Only the space of a server that can get a volume counts.
+		if server := &current.StorageServers[index]; status.DiskError == "" && !server.Lost && !current.IsDrainFinished(server) {
+			space.freeBytes += status.FreeBytes
 			hostBytes[server.Host] += status.FreeBytes + status.HeadroomBytes
 		}
 		for _, replica := range status.Volumes {
