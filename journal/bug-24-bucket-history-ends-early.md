@@ -1,6 +1,6 @@
 # Bug 24: a slow PUT outlasted the record of a deleted bucket, and was applied twice
 
-**Found by** an independent model, following up the leads of other testers.
+**Found by** an independent model, following up earlier leads.
 
 **How it showed.** With `retry_window = "10s"` and `request_age_limit = "1h"`, a PUT sent its body for 335 s. Meanwhile its retry succeeded in a bucket that was created and deleted again. The first attempt then overwrote a later version.
 
