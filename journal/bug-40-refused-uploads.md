@@ -18,3 +18,4 @@ On real processes, the gateway of the symptom peaks at 191 MiB.
 **Cost.** A refusal that precedes the end of a body with HTTP chunking closes its connection, since finding that end needs the buffer. A small request makes one or two more atomic additions.
 
 The first version still let an idle connection refer to the read buffer of its last chunked body. The race detector's runs showed that, since its pools drop buffers. The test now empties the pools itself.
+It does so only for HTTP chunking, since each time takes two collections, and only a chunked body refers to that buffer. The other three framings have the same assertions, and failed without the fix before those collections were added.

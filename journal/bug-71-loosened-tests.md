@@ -7,7 +7,8 @@
 | What was loosened | Now |
 |---|---|
 | No link was cut during an overload | Restored with bug 58 |
-| The burst of one key, the burst of connections, a client's idle connection at the limit, and 480 concurrent PUTs | Restored with bug 53 |
+| A client's idle connection at the limit | Restored with bug 53 |
+| The burst of one key, the burst of connections, and 480 concurrent PUTs | **Not restored**, and open under [bug 53](bug-53-bursts.md): starved cores cannot serve them within 1.5 s. `TestBurstsAreServedWithoutRetries` sends the first and the last, and reports a refusal without failing |
 | A cache could count one object twice | The test requires the exact count again |
 | `exclude` ran with `--wait 0` | Restored with bug 37 |
 | A new measure halved the simulated capacity, so half the goodput would have passed | The goodput must exceed that capacity, where 0.8 of it sufficed. It is 1.4 to 1.7 times as high. The earlier measure was tried: its goodput passed, but 44 requests were refused, at loads derived from a rate that the backend keeps only until its first flush |
