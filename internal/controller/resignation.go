@@ -22,6 +22,9 @@ func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffF
 	case (!self.CanOwnShards() || self.Slow && !isRoleSuspect(&draft.Map, self)) && len(o.sealing) == 0 && slices.ContainsFunc(sets.preferred, o.hasAnswered):
 		// A member that was never probed may be dead. Then this process would be elected again, and never seal it.
 		return errHandedOver
+	case self.Draining && len(o.sealing) == 0 && len(sets.preferred) == 0 && slices.ContainsFunc(sets.eligible, o.isRelayed):
+		// A controller requests releases only for members that it reaches directly, so the one behind the cut link must lead.
+		return errHandedOver
 	case unreachableCount > sets.reachableCount, unreachableCount == sets.reachableCount && unreachableCount > 0 && o.isCutOffFromGateways(&draft.Map):
 		// A member that is paused or cut off from the backend also stops answering. Its lease decides that case.
 		if !slices.ContainsFunc(sets.live, func(member clustermap.IncarnationID) bool {
@@ -55,6 +58,10 @@ func isRoleSuspect(current *clustermap.Map, self *clustermap.Member) bool {
 
 func (o *ownershipManager) hasAnswered(member clustermap.IncarnationID) bool {
 	return o.detector.getHealth(member).answered
+}
+
+func (o *ownershipManager) isRelayed(member clustermap.IncarnationID) bool {
+	return o.detector.getHealth(member).isRelayed
 }
 
 // isCutOffFromGateways breaks a tie between the two halves of a partition. A

@@ -73,7 +73,7 @@ func (p *peer) fetchCopy(membership *backendrpc.Membership, entry backendrpc.Ent
 		return nil, false, false
 	}
 	request := &backendrpc.FetchRequest{Route: backendrpc.PeerRoute{Set: r.members, BootID: boot.ID}, Keys: []string{entry.Key}}
-	reply, err := backendrpc.Fetch.Call(r.server.endpoint, rpc.Peer{Name: p.name, Address: boot.Address}, r.server.options.PeerTimeout, request)
+	reply, err := backendrpc.Fetch.Call(r.server.relaying, rpc.Peer{Name: p.name, Address: boot.Address}, r.server.options.PeerTimeout, request)
 	switch {
 	case err != nil:
 		return nil, false, false

@@ -171,7 +171,7 @@ var errPeerNotCurrent = errors.New("the peer is starting, or is not its recorded
 
 func (p *peer) exchangeHeartbeats(destination rpc.Peer) error {
 	r := p.set
-	reply, err := backendrpc.ExchangeHeartbeats.Call(r.server.endpoint, destination, r.server.options.PeerTimeout, r.buildHeartbeat(p.getState().heartbeat))
+	reply, err := backendrpc.ExchangeHeartbeats.Call(r.server.relaying, destination, r.server.options.PeerTimeout, r.buildHeartbeat(p.getState().heartbeat))
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (r *replicaSet) fetchLineages(membership *backendrpc.Membership, sources ..
 	for _, source := range sources {
 		boot := membership.Boots[source.position]
 		request := &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: r.members, BootID: boot.ID}, IsForMerge: true}
-		reply, err := backendrpc.GetLineage.Call(r.server.endpoint, rpc.Peer{Name: source.name, Address: boot.Address}, r.server.options.PeerTimeout, request)
+		reply, err := backendrpc.GetLineage.Call(r.server.relaying, rpc.Peer{Name: source.name, Address: boot.Address}, r.server.options.PeerTimeout, request)
 		if err != nil {
 			return nil, fmt.Errorf("get the lineage of %s: %w", source.name, err)
 		}

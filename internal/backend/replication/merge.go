@@ -31,7 +31,7 @@ func callSource[Request, Reply any](p *mergeSource, method rpc.Method[Request, R
 	if p.isOutdated() {
 		return nil, errMergeOutdated
 	}
-	return method.Call(p.server.endpoint, p.peer, timeout, request)
+	return method.Call(p.server.relaying, p.peer, timeout, request)
 }
 
 // mergeGroups calls onMerged for each group that now holds every value that the

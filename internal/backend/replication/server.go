@@ -43,6 +43,8 @@ type Dependencies struct {
 type Server struct {
 	ctx      context.Context
 	endpoint rpc.Endpoint
+	// relaying carries the heartbeats and the reads of other replicas, which are safe to repeat. A catch-up needs both peers (R3).
+	relaying rpc.Endpoint
 	topology backend.Topology
 	self     backend.Server
 	store    *monitoredStore
@@ -98,6 +100,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 		return nil, err
 	}
 	s.directory = backendClient.GetDirectory()
+	s.relaying = s.endpoint.WithRelays(s.directory.ListPeers)
 	s.locator, _ = s.directory.GetPlacement()
 	if err := s.loadStore(); err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ const (
 // starts it after the request arrived, so Refresh keeps its guarantee (R13).
 func NewRelayingWatcher(ctx context.Context, endpoint rpc.Endpoint, store backend.Backend, options Options, logger *slog.Logger) *Watcher {
 	watcher := newWatcher(endpoint.Runtime, options, logger)
-	watcher.startReads(ctx, &relayingStore{Backend: store, endpoint: endpoint, watcher: watcher, logger: logger})
+	watcher.startReads(ctx, &relayingStore{Backend: store, endpoint: endpoint.WithRelays(clustermap.ListRelays(watcher)), watcher: watcher, logger: logger})
 	return watcher
 }
 
