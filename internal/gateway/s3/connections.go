@@ -102,9 +102,13 @@ func (s *Server) acceptConnections(listener *eventloop.Listener) {
 
 // evictConnections closes idle connections to make room, and returns their count. Those that have never
 // sent a byte go first. While they are many, no other is closed, so that they cannot displace working clients.
+// Those that have stalled in a handshake or a head go next.
 func (s *Server) evictConnections() (closedCount int) {
 	maxCount := 1 + s.options.MaxConnections/evictionDivisor
 	if closedCount = s.loops.CloseSilentClients(minSilentTime, maxCount); closedCount > 0 || s.loops.CountSilentClients() > s.options.MaxConnections/silentShareDivisor {
+		return closedCount
+	}
+	if closedCount = s.closeUnfinishedConnections(minIdleTime, maxCount); closedCount > 0 {
 		return closedCount
 	}
 	return s.loops.CloseIdleClients(minIdleTime, maxCount)

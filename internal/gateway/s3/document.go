@@ -127,6 +127,9 @@ func readDocument(r *request, hasChecksum bool) ([]byte, error) {
 	if body.size > maxDocumentBytes {
 		return nil, errDocumentTooLarge
 	}
+	if err := r.memory.grow(firstBufferBytes); err != nil {
+		return nil, err
+	}
 	if err := r.inviteBody(); err != nil {
 		return nil, err
 	}

@@ -1,8 +1,6 @@
 package s3
 
 import (
-	"crypto/tls"
-	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -12,22 +10,6 @@ import (
 	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/sched"
 )
-
-func TestStalledHandshakesLeaveRoomForAnother(t *testing.T) {
-	const limitBytes = 4 << 20
-	reference := httptest.NewTLSServer(nil)
-	reference.Close()
-	f := startFixture(t, func(options *Options) {
-		options.MaxBufferedBytes, options.HeaderTimeout, options.TLS = limitBytes, time.Hour, &tls.Config{Certificates: reference.TLS.Certificates}
-	})
-	for count := int64(1); count <= limitBytes/readBufferBytes; count++ {
-		f.openConnection().sendText("\x16")
-		waitUntil(t, func() bool {
-			return f.server.memory.usedBytes.Load()/(requestBytes+readBufferBytes)+int64(f.server.GetStatistics().RejectedRequests) == count
-		})
-	}
-	knownissue.Check(t, 141, tls.Client(f.openConnection(), &tls.Config{InsecureSkipVerify: true}).Handshake())
-}
 
 func TestLongCopyKeepsTheConnectionOfAnyClientBusy(t *testing.T) {
 	knownissue.Check(t, 105, waitForCopyProgress(t, 0, 200*time.Millisecond))

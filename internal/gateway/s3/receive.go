@@ -19,6 +19,8 @@ const (
 	// it is full. So a slow client holds little memory for the bytes that it has yet to send.
 	initialReceiveBytes = 32 << 10
 	receiveGrowthFactor = 4
+	// firstBufferBytes is what the Store, or readDocument, fills from a body before it charges any memory.
+	firstBufferBytes = 32 << 10
 )
 
 var errUnsizedTooLarge = newError(411, errMissingLength.code, "A body of more than %d bytes needs Content-Length.", maxUnsizedBytes)
@@ -39,6 +41,10 @@ func (r *request) receiveBody(body *payload, maxBytes int64, tooLarge error) err
 		return errMissingLength
 	case body.size > maxBytes:
 		return tooLarge
+	case body.size > smallBodyBytes:
+		if err := r.memory.grow(firstBufferBytes); err != nil {
+			return err
+		}
 	}
 	if err := r.inviteBody(); err != nil {
 		return err

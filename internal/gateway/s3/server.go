@@ -36,6 +36,10 @@ type Server struct {
 	requestPool   sync.Pool
 	md5Queues     [sched.MaxLoopCount]md5batch.Queue
 
+	handshakes, heads unfinishedList
+	// handshakeTurn is held by the first handshake that waits for memory.
+	handshakeTurn *sched.Semaphore
+
 	isAccepting, isDraining, isStopping atomic.Bool
 	connectionCount, requestCount       atomic.Int64
 	// pipelineCount counts the hashPipelines, and hashingCount their goroutines.
@@ -48,7 +52,7 @@ type Server struct {
 // NewServer returns a Server that is ready for Serve. options starts from GetDefaultOptions.
 // Requests run on loops, so store must block only through loops as its sched.Runtime.
 func NewServer(store Store, loops *eventloop.Pool, options Options, logger *slog.Logger) *Server {
-	server := &Server{loops: loops, options: options, logger: logger, startedAt: time.Now()}
+	server := &Server{loops: loops, options: options, logger: logger, startedAt: time.Now(), handshakeTurn: sched.NewSemaphore(loops, 1)}
 	server.memory.limitBytes, server.memory.runtime = options.MaxBufferedBytes, loops
 	server.authenticator = newAuthenticator(store, &options)
 	server.operations = newOperations(store, loops, &options)

@@ -138,6 +138,9 @@ func TestAnonymousSendersLeaveMemoryForHandshakes(t *testing.T) {
 	for _, kind := range []uint8{kindSmall, kindHead, kindHandshake} {
 		f := startFixture(t, func(options *Options) {
 			options.MaxBufferedBytes, options.TLS = limitBytes, &tls.Config{Certificates: reference.TLS.Certificates}
+			if kind == kindHandshake { // The handshake waits that long for memory.
+				options.HeaderTimeout = 100 * time.Millisecond
+			}
 		})
 		anonymous := reservation{budget: &f.server.memory}
 		require.True(t, anonymous.reserveShare(flow.MemoryAccount{Kind: kind}, limitBytes*3/4, 0))

@@ -14,7 +14,6 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/eventloop"
-	"tenure/internal/platform/flow"
 )
 
 // clientConnection serves the HTTP/1.1 requests of one connection, one at a time. It implements eventloop.ClientHandler.
@@ -38,10 +37,11 @@ type clientConnection struct {
 func (s *Server) newConnection(socket *eventloop.Connection) *clientConnection {
 	usesTLS := s.options.TLS != nil
 	c := &clientConnection{Conn: socket, socket: socket, server: s, peer: describePeer(socket, usesTLS), needsHandshake: usesTLS}
-	if c.isSurplus = s.connectionCount.Add(1) > int64(s.options.MaxConnections); usesTLS {
-		c.Conn = tls.Server(socket, s.options.TLS)
+	c.isSurplus, c.input.source = s.connectionCount.Add(1) > int64(s.options.MaxConnections), socket
+	if usesTLS {
+		reader := newTLSReader(socket, s.options.TLS)
+		c.Conn, c.input.source = reader.connection, reader
 	}
-	c.input.source = c.Conn
 	return c
 }
 
@@ -92,19 +92,19 @@ func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
 	}
 }
 
-func (c *clientConnection) completeHandshake() error {
-	memory := reservation{budget: &c.server.memory, account: flow.MemoryAccount{Kind: kindHandshake}, isIdentified: true}
-	defer memory.release()
-	if err := memory.grow(requestBytes + readBufferBytes); err != nil {
-		c.server.counters.rejectedRequests.Add(1)
-		if record := c.server.options.RecordRefusal; record != nil {
+func (c *clientConnection) completeHandshake() (err error) {
+	s, entry, isRefused := c.server, c.newUnfinishedEntry(kindHandshake), true
+	if c.needsHandshake, err = false, errOverloaded; s.admitHandshake(entry) {
+		err = c.Conn.(*tls.Conn).Handshake()
+		isRefused = s.handshakes.removeEntry(entry) && err != nil
+	}
+	if isRefused {
+		s.counters.rejectedRequests.Add(1)
+		if record := s.options.RecordRefusal; record != nil {
 			record("", "")
 		}
-		return err
 	}
-	c.needsHandshake = false
-	_ = c.SetDeadline(time.Now().Add(c.server.options.HeaderTimeout))
-	return c.Conn.(*tls.Conn).Handshake()
+	return err
 }
 
 // pollInput reads without waiting, and reports whether c.input has buffered bytes.
@@ -124,15 +124,25 @@ func (c *clientConnection) pollInput() (bool, error) {
 }
 
 func (c *clientConnection) receiveHead() ([]byte, error) {
-	memory := reservation{budget: &c.server.memory, account: flow.MemoryAccount{Kind: kindHead}, isIdentified: true}
-	defer memory.release()
-	return peekHead(c.input.reader, func() error {
-		if memory.byteCount > 0 {
+	var entry *unfinishedEntry
+	head, err := peekHead(c.input.reader, func() error {
+		if entry != nil {
 			return nil
 		}
-		_ = c.SetReadDeadline(time.Now().Add(c.server.options.HeaderTimeout))
-		return memory.grow(requestBytes + readBufferBytes)
+		// This wait holds the read buffer, so it cannot queue for its memory as a handshake does.
+		if entry = c.newUnfinishedEntry(kindHead); !c.server.heads.addEntry(entry, 0, c.server.options.HeaderTimeout) {
+			entry = nil
+			return errOverloaded
+		}
+		if !c.wasRefused { // The class of the previous request must not delay the end of this wait, whose memory another may have taken.
+			c.socket.SetClass(eventloop.ClassRegular)
+		}
+		return nil
 	})
+	if entry != nil && c.server.heads.removeEntry(entry) && err != nil {
+		return nil, errOverloaded
+	}
+	return head, err
 }
 
 // serveRequest answers the request that head begins, or else answers with refusal.
@@ -215,7 +225,8 @@ func (c *clientConnection) reserveResponseMemory(r *request, frame *framing) tim
 func (c *clientConnection) admitRequest(r *request, frame *framing) error {
 	c.socket.SetClass(eventloop.ClassRegular)
 	r.memory.followsRefusal = c.wasRefused
-	if c.isSurplus = c.isSurplus && c.server.connectionCount.Load() > int64(c.server.options.MaxConnections); c.isSurplus {
+	// One connection must close, and a request that has arrived goes before one that has not.
+	if c.isSurplus = c.isSurplus && c.server.connectionCount.Load() > int64(c.server.options.MaxConnections) && c.server.closeUnfinishedConnections(0, 1) == 0; c.isSurplus {
 		frame.keepsAlive = false
 		return errOverloaded
 	}

@@ -162,6 +162,12 @@ func (c *Connection) GetInputDelay() time.Duration { return time.Duration(c.inpu
 // ResetInputDelay is called between two requests.
 func (c *Connection) ResetInputDelay() { c.inputDelay.Store(0) }
 
+// HasUnreadInput reports whether the kernel holds input of c. Any goroutine may call it until the connection's tasks have returned.
+func (c *Connection) HasUnreadInput() bool {
+	byteCount, _ := unix.IoctlGetInt(c.descriptor, unix.SIOCINQ)
+	return byteCount > 0
+}
+
 // CloseIdleClients closes up to maxCount clients that have been idle for at least minIdleTime, on
 // each loop the longest idle first. It waits for the loops, and returns how many it has closed.
 func (p *Pool) CloseIdleClients(minIdleTime time.Duration, maxCount int) (closedCount int) {
@@ -206,7 +212,7 @@ func (p *Pool) closeClients(selectList func(*Loop) *clientList, minIdleTime time
 func (l *Loop) closeOldestClient(list *clientList, minIdleTime time.Duration) bool {
 	for oldest := list.first; oldest != nil && l.pool.Now()-oldest.listedTime >= minIdleTime; oldest = list.first {
 		// A request may have arrived since the last poll.
-		if byteCount, _ := unix.IoctlGetInt(oldest.descriptor, unix.SIOCINQ); byteCount == 0 {
+		if !oldest.HasUnreadInput() {
 			oldest.closeClient()
 			return true
 		}
