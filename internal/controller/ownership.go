@@ -155,11 +155,12 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 // checkSealedLog fails if the log lacks a checkpoint that current says it holds (R9). A map would make that loss permanent,
 // while the missing batches may be on a disk that returns.
 func checkSealedLog(current *clustermap.Map, incarnation clustermap.IncarnationID, sealed commitlog.SealResult) error {
+	epochs := make(map[int]clustermap.Version, len(sealed.Checkpoints))
+	for _, checkpoint := range sealed.Checkpoints {
+		epochs[int(checkpoint.Shard)] = checkpoint.Epoch
+	}
 	for index, shard := range current.Shards {
-		isInLog := func(checkpoint clustermap.Checkpoint) bool {
-			return checkpoint.Shard == clustermap.ShardID(index) && checkpoint.Epoch == shard.Epoch
-		}
-		if shard.Owner == incarnation && shard.Source.Kind == clustermap.SourceOpened && !slices.ContainsFunc(sealed.Checkpoints, isInLog) {
+		if shard.Owner == incarnation && shard.Source.Kind == clustermap.SourceOpened && epochs[index] != shard.Epoch {
 			return fmt.Errorf("the log of incarnation %s ends at batch %d, and lacks the checkpoint of shard %d at epoch %d; mount the current backend disks: %w",
 				incarnation, sealed.End, index, shard.Epoch, backend.ErrMissing)
 		}

@@ -56,7 +56,10 @@ func (s *shard) commitManifest(shardIndex *index.Index, manifest string, replayS
 	}
 	shardIndex.MarkCommitted(manifest)
 	s.flushedBytes.Store(flushedBytes)
-	s.owner.updateFlushedBytes()
+	// The update visits every shard. Below the limits that depend on it, the one of each MaintenanceInterval suffices.
+	if s.owner.getUnflushedBytes() >= s.owner.options.FlushBytes {
+		s.owner.updateFlushedBytes()
+	}
 	s.mutex.Lock()
 	s.manifest = manifest
 	s.mutex.Unlock()

@@ -3,6 +3,7 @@ package metadata
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -12,6 +13,7 @@ import (
 )
 
 const (
+	// openConcurrency limits the shards of one source that read or write their indexes at once.
 	openConcurrency = 64
 	// slowFlushDuration is the duration of the first flushes above which releases take turns.
 	slowFlushDuration = time.Second
@@ -63,12 +65,14 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 		sourceErr = fmt.Errorf("shard %d is not open here, and the map gives it source kind %d", group[0].id, source.Kind)
 	}
 	readTime := runtime.Now()
-	err := sched.RunParallel(runtime, len(group), openConcurrency, func(position int) error {
+	// A shard that waits for its commit holds no slot. Each batch with a checkpoint holds those of all shards, so they must share few.
+	indexSlots := sched.NewSemaphore(runtime, openConcurrency)
+	err := sched.RunParallel(runtime, len(group), len(group), func(position int) error {
 		target, err := group[position], sourceErr
 		if state := states[target.id]; state != nil {
-			err = target.open(state.Manifest, state.Segments)
+			err = target.open(state.Manifest, state.Segments, indexSlots)
 		} else if err == nil {
-			err = target.open(source.Manifest, nil)
+			err = target.open(source.Manifest, nil, indexSlots)
 		}
 		o.finishTransition(target, err)
 		return err
@@ -85,8 +89,11 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 	}
 }
 
-// open loads manifest, replays segments, and serves once its own checkpoint is committed.
-func (s *shard) open(manifest string, segments []commitlog.Segment) error {
+// open loads manifest, replays segments, and serves once its own checkpoint is committed. It holds one of indexSlots until that commit begins.
+func (s *shard) open(manifest string, segments []commitlog.Segment, indexSlots *sched.Semaphore) error {
+	indexSlots.Acquire(1, sched.Forever)
+	releaseSlot := sync.OnceFunc(func() { indexSlots.Release(1) })
+	defer releaseSlot()
 	opened, err := s.owner.indexStore.Open(s.id, s.epoch, manifest)
 	if err != nil {
 		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
@@ -94,7 +101,7 @@ func (s *shard) open(manifest string, segments []commitlog.Segment) error {
 	// The requests that have waited for the shard need its filters, so those load while the checkpoint is written.
 	s.owner.Endpoint.Runtime.Go(func() { s.preloadIndex(opened) })
 	s.usage, s.applier = &usageTracker{epoch: s.epoch}, recordApplier{}
-	if err := s.inheritSegments(opened, manifest, segments); err != nil {
+	if err := s.inheritSegments(opened, manifest, segments, releaseSlot); err != nil {
 		opened.Close()
 		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
 	}
@@ -109,7 +116,7 @@ func (s *shard) open(manifest string, segments []commitlog.Segment) error {
 
 // inheritSegments replays segments, and commits a checkpoint that refers to them. It writes nothing to the index,
 // so the time until the shard serves does not depend on the backend's capacity for a flush.
-func (s *shard) inheritSegments(opened *index.Index, manifest string, segments []commitlog.Segment) error {
+func (s *shard) inheritSegments(opened *index.Index, manifest string, segments []commitlog.Segment, releaseSlot func()) error {
 	var inherited []commitlog.Range
 	for _, segment := range segments {
 		if err := s.applier.replayRecords(opened, s.owner.Watcher.GetMap(), segment.Payloads, segment.First); err != nil {
@@ -120,6 +127,7 @@ func (s *shard) inheritSegments(opened *index.Index, manifest string, segments [
 	if len(inherited) > commitlog.MaxInheritedCount {
 		return s.commitCheckpoint(opened, false, nil)
 	}
+	releaseSlot()
 	log := s.owner.log
 	return s.commitManifest(opened, manifest, log.GetOpenSequence(), inherited, log.GetAppendedBytes())
 }

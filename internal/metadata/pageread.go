@@ -31,24 +31,35 @@ func (c *inboundCall) readSnapshots(timer attemptTimer) (sequence uint64, err er
 	if c.request.PartList != nil {
 		shards = []clustermap.ShardID{c.owner.Watcher.GetMap().GetShardID(c.request.Bucket, c.request.Key)}
 	}
-	views := make([]shardView, len(shards))
-	for position, id := range shards {
-		target := c.owner.findShard(id)
-		if target == nil {
-			return 0, errNotServing
-		}
-		view, err := target.takeView()
+	views := make([]shardView, 0, len(shards))
+	var omitted []clustermap.ShardID
+	for _, id := range shards {
+		view, err := c.owner.takeShardView(id)
 		if err != nil {
-			return 0, err
+			// During a rebalance some shard is always moving. The half bounds the number of pages that a gateway merges.
+			if omitted = append(omitted, id); c.request.List == nil || 2*len(omitted) > len(shards) {
+				return 0, err
+			}
+			continue
 		}
 		defer view.snapshot.Close()
-		views[position], sequence = view, max(sequence, view.sequence)
+		views, sequence = append(views, view), max(sequence, view.sequence)
 	}
 	reply, err := c.readPage(views, timer)
-	if err == nil {
-		c.reply = *reply
+	if err != nil {
+		return 0, err
 	}
-	return sequence, err
+	if c.reply = *reply; reply.Page != nil {
+		c.reply.Page.OmittedShards = omitted
+	}
+	return sequence, nil
+}
+
+func (o *owner) takeShardView(id clustermap.ShardID) (shardView, error) {
+	if target := o.findShard(id); target != nil {
+		return target.takeView()
+	}
+	return shardView{}, errNotServing
 }
 
 func (c *inboundCall) readPage(views []shardView, timer attemptTimer) (*metadatarpc.Reply, error) {

@@ -96,9 +96,13 @@ func (d *delivery) advance(now time.Duration) (timeout time.Duration, err error)
 	current := d.router.watcher.GetMap()
 	incarnation := current.Shards[d.shards[0]].Owner
 	for _, shard := range d.shards[1:] {
-		if current.Shards[shard].Owner != incarnation {
-			return 0, errOwnerChanged
+		if current.Shards[shard].Owner == incarnation {
+			continue
 		}
+		if d.isReplyExpected(current, now) {
+			return maxCheckInterval, nil
+		}
+		return 0, errOwnerChanged
 	}
 	owner := current.FindMember(incarnation)
 	var health *rpc.Health
@@ -124,6 +128,17 @@ func (d *delivery) advance(now time.Duration) (timeout time.Duration, err error)
 	d.router.watcher.RequestRefresh()
 	d.checkInterval = min(max(2*d.checkInterval, minCheckInterval), maxCheckInterval)
 	return d.checkInterval, object.CheckClient(d.request.Client)
+}
+
+// isReplyExpected reports whether the latest attempt is at a reachable member, and not yet due for a resend. Its reply covers
+// the shards that have stayed, and during a rebalance the next shard would move before the reply to any new attempt.
+func (d *delivery) isReplyExpected(current *clustermap.Map, now time.Duration) bool {
+	if len(d.attempts) == 0 {
+		return false
+	}
+	latest := &d.attempts[len(d.attempts)-1]
+	member := current.FindMember(latest.owner)
+	return member != nil && now-latest.sentAt < slowResendDelay && d.router.endpoint.GetHealth(member.GetPeer()).IsReachable()
 }
 
 // markHeld frees the request's permit, since a handoff says nothing about an owner's capacity.

@@ -112,7 +112,7 @@ func (r *Router) deliverRequest(request *metadatarpc.Request, deadline time.Dura
 	return reply, err
 }
 
-// Broadcast covers every shard with one call per owner. buildRequest receives
+// Broadcast covers every shard with one call per owner, and further ones for the shards that are moving. buildRequest receives
 // the shards of one call, and may be called concurrently.
 func (r *Router) Broadcast(buildRequest func(shards []clustermap.ShardID) *metadatarpc.Request, deadline time.Duration) ([]*metadatarpc.Reply, error) {
 	shards := make([]clustermap.ShardID, len(r.watcher.GetMap().Shards))
@@ -127,9 +127,14 @@ func (r *Router) coverShards(shards []clustermap.ShardID, buildRequest func([]cl
 	replies := make([][]*metadatarpc.Reply, len(groups))
 	err := sched.RunParallel(r.endpoint.Runtime, len(groups), broadcastFanOut, func(index int) error {
 		reply, err := r.deliverRequest(buildRequest(groups[index]), deadline, groups[index]...)
-		if replies[index] = []*metadatarpc.Reply{reply}; errors.Is(err, errOwnerChanged) {
+		switch {
+		case errors.Is(err, errOwnerChanged):
 			replies[index], err = r.coverShards(groups[index], buildRequest, deadline)
+			return err
+		case err == nil && reply.Page != nil && len(reply.Page.OmittedShards) > 0:
+			replies[index], err = r.coverShards(reply.Page.OmittedShards, buildRequest, deadline)
 		}
+		replies[index] = append(replies[index], reply)
 		return err
 	})
 	if err != nil {

@@ -193,7 +193,7 @@ func (l *Log) GetOpenSequence() uint64 {
 func (l *Log) SetCheckpoint(checkpoint Checkpoint) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if index, found := l.findCheckpoint(checkpoint.Shard); found {
+	if index, found := findCheckpoint(l.table, checkpoint.Shard); found {
 		l.table[index] = checkpoint
 	} else {
 		// No earlier batch has a decision of this shard, and nothing has kept those batches from truncation (R7).
@@ -209,7 +209,7 @@ func (l *Log) SetCheckpoint(checkpoint Checkpoint) uint64 {
 func (l *Log) RemoveCheckpoint(shard clustermap.ShardID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if index, found := l.findCheckpoint(shard); found {
+	if index, found := findCheckpoint(l.table, shard); found {
 		l.table = slices.Delete(l.table, index, index+1)
 		l.tableSequence = l.getOpenSequence()
 	}
@@ -261,8 +261,9 @@ func (l *Log) getOpenBatch() *pendingBatch { return l.pending[len(l.pending)-1] 
 
 func (l *Log) getOpenSequence() uint64 { return l.writtenPrefix + uint64(len(l.pending)) }
 
-func (l *Log) findCheckpoint(shard clustermap.ShardID) (int, bool) {
-	return slices.BinarySearchFunc(l.table, shard, func(checkpoint Checkpoint, shard clustermap.ShardID) int {
+// findCheckpoint requires table to be sorted by Shard.
+func findCheckpoint(table []Checkpoint, shard clustermap.ShardID) (int, bool) {
+	return slices.BinarySearchFunc(table, shard, func(checkpoint Checkpoint, shard clustermap.ShardID) int {
 		return cmp.Compare(checkpoint.Shard, shard)
 	})
 }

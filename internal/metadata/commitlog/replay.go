@@ -42,8 +42,8 @@ func replayLog(runtime sched.Runtime, store backend.Backend, incarnation cluster
 	states := make(map[clustermap.ShardID]*ShardState, len(shards))
 	var logs []Range // For each log, the union of the shards' ranges.
 	for _, shard := range shards {
-		index := slices.IndexFunc(table, func(checkpoint Checkpoint) bool { return checkpoint.Shard == shard })
-		if index < 0 {
+		index, found := findCheckpoint(table, shard)
+		if !found {
 			return nil, fmt.Errorf("log of incarnation %s through %d has no checkpoint of shard %d: %w", incarnation, end, shard, backend.ErrMissing)
 		}
 		state := &ShardState{Checkpoint: table[index].Checkpoint}

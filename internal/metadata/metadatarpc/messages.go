@@ -219,6 +219,8 @@ type Page struct {
 	Cursor      []byte
 	// Skipped, if set, is the deleted or expired key at which a List ended. It follows ListEntries, and Truncated is set.
 	Skipped *object.ListEntry
+	// OmittedShards lists the shards of a List that the owner does not serve. The page covers the others, which are at least half.
+	OmittedShards []clustermap.ShardID
 }
 
 // Entry is an object, an upload (UploadID is set) or a part (PartNumber is set too).

@@ -554,8 +554,8 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.Truncated)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ListEntries)))
 	for za0001 := range z.ListEntries {
@@ -595,6 +595,10 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Skipped")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OmittedShards)))
+	for za0004 := range z.OmittedShards {
+		o = msgp.AppendUint16(o, uint16(z.OmittedShards[za0004]))
 	}
 	return
 }
@@ -742,6 +746,35 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmittedShards")
+			return
+		}
+		if zb0006 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.OmittedShards) >= int(zb0006) {
+			z.OmittedShards = (z.OmittedShards)[:zb0006]
+		} else {
+			z.OmittedShards = make([]clustermap.ShardID, zb0006)
+		}
+		for za0004 := range z.OmittedShards {
+			{
+				var zb0007 uint16
+				zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OmittedShards", za0004)
+					return
+				}
+				z.OmittedShards[za0004] = clustermap.ShardID(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -774,6 +807,7 @@ func (z *Page) Msgsize() (s int) {
 	} else {
 		s += z.Skipped.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.OmittedShards) * (msgp.Uint16Size))
 	return
 }
 
