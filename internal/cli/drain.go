@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 )
@@ -66,8 +69,21 @@ func findDrainedNode(status *admin.Status, name string) (*admin.NodeStatus, erro
 	return node, nil
 }
 
+// startDrain repeats its checks for as long as other drains start between them and its own.
 func startDrain(c adminContext) error {
-	status := c.ReadStatus()
+	for status := c.ReadStatus(); ; {
+		err := startCheckedDrain(c, status)
+		if !errors.Is(err, controllerrpc.ErrDrainsChanged) {
+			return err
+		}
+		checkedNames := status.DrainedNames
+		if status = c.ReadStatus(); slices.Equal(status.DrainedNames, checkedNames) {
+			return err
+		}
+	}
+}
+
+func startCheckedDrain(c adminContext, status *admin.Status) error {
 	node, err := findDrainedNode(status, c.arguments[0])
 	if err != nil {
 		return err
@@ -78,7 +94,7 @@ func startDrain(c adminContext) error {
 	if err := status.CheckDrainTargets(node); err != nil {
 		return err
 	}
-	return c.ControllerClient.DrainServer(node.Name)
+	return c.ControllerClient.DrainCheckedServer(node.Name, status.DrainedNames)
 }
 
 const drainedFormat = "%s is drained, and can be stopped and removed from the configuration.\n"

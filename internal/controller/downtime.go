@@ -1,6 +1,10 @@
 package controller
 
-import "time"
+import (
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+)
 
 // downtimeCounter adds up the time for which a storage server has failed. A start of
 // the server does not reset it, so the volumes of a server in a crash loop are repaired too.
@@ -8,6 +12,24 @@ type downtimeCounter struct {
 	isFailed bool
 	// changedAt is when isFailed last changed, and earlierDowntime the sum until then.
 	changedAt, earlierDowntime time.Duration
+}
+
+// loadDowntime returns the counter that earlier controllers have published for server, in a map with clusterTime.
+func loadDowntime(server *clustermap.StorageServer, clusterTime clustermap.ClusterTime, now time.Duration) downtimeCounter {
+	age := time.Duration(clusterTime-server.FailedChangedAt) * time.Millisecond
+	return downtimeCounter{isFailed: server.Failed, changedAt: now - age, earlierDowntime: server.Downtime}
+}
+
+// planDowntimeUpdates publishes each start and end of a failure, so that a change of controller does not postpone repair.
+func planDowntimeUpdates(view storageView) (transitions []transition) {
+	for _, server := range view.servers {
+		if counter := server.downtime; counter.isFailed != server.Failed && (server.hasFailed() || server.isHealthy()) {
+			transitions = append(transitions, func(draft *clustermap.Draft) {
+				draft.SetStorageFailed(server.Name, counter.isFailed, counter.getDowntime(view.now))
+			})
+		}
+	}
+	return transitions
 }
 
 // recordPoll notes the state that a poll has shown. The sum is reset once the server has worked for resetDelay without a failure.

@@ -62,6 +62,8 @@ type cluster struct {
 	// hosts overrides the host of a process, which is otherwise its name. diskHooks injects disk faults.
 	hosts, zones map[string]string
 	diskHooks    map[string]storagetest.Hook
+	// transferRates overrides the TransferBytesPerSecond of a storage server.
+	transferRates map[string]int64
 	// written holds the keys whose writes were acknowledged. Each key's body is its name.
 	written []string
 }
@@ -148,6 +150,7 @@ func (c *cluster) startStorage(name string) {
 	}
 	options := storage.GetDefaultOptions()
 	options.ReserveBytes, options.PrewriteBytes = 0, 0
+	options.TransferBytesPerSecond = cmp.Or(c.transferRates[name], options.TransferBytesPerSecond)
 	disk := c.devices[name].Mount(func(operation storagetest.Operation) error {
 		if hook := c.diskHooks[name]; hook != nil {
 			return hook(operation)

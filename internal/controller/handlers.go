@@ -184,6 +184,8 @@ func applyDrainChange(draft *clustermap.Draft, change *controllerrpc.Change, _ t
 		return controllerrpc.ErrNoSuchServer
 	case change.Kind != controllerrpc.CancelDrain && !drained && len(draft.DrainedNames) >= controllerrpc.MaxDrainedNameCount:
 		return controllerrpc.ErrTooManyDrainedNames
+	case !drained && change.CheckedDrains != nil && slices.ContainsFunc(draft.DrainedNames, func(name string) bool { return !slices.Contains(change.CheckedDrains.DrainedNames, name) }):
+		return controllerrpc.ErrDrainsChanged
 	case change.Kind == controllerrpc.DeclareLost:
 		draft.DeclareLost(change.Name)
 	default:

@@ -38,9 +38,12 @@ type pendingMove struct {
 }
 
 // acceptsTarget reports whether the replica may move to server. An incomplete replica also catches up where
-// it is, and a volume in one zone has two copies, so their moves must not use up the space that writes need.
+// it is, and a volume in one zone has two copies, so their moves must neither give up a zone nor use up the space that writes need.
 func (m pendingMove) acceptsTarget(server *serverState) bool {
 	if m.volume.RefersTo(server.Name) || server.Host == m.kept.Host || m.reason == moveForSharedZone && server.Zone == m.kept.Zone {
+		return false
+	}
+	if m.reason == moveForIncompleteReplica && !m.previous.Draining && !keepsFailureDomains(m.previous, m.kept, server) {
 		return false
 	}
 	return m.reason != moveForIncompleteReplica && m.reason != moveForSharedZone || server.hasSpareSpace()

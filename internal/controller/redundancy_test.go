@@ -111,3 +111,38 @@ func TestRestartsFarApartEachGetTheWholeRepairDelay(t *testing.T) {
 		}
 	})
 }
+
+// startSlowRefill replaces the disk of storage-0, whose catch-up then takes far longer than RepairDelay.
+func (c *cluster) startSlowRefill() {
+	c.writeObjects(300)
+	c.storage["storage-0"].Crash()
+	c.devices["storage-0"].Wipe()
+	c.transferRates = map[string]int64{"storage-0": 4 << 10}
+	c.startStorage("storage-0")
+}
+
+func TestSlowRefillMovesReplicasOnlyIfTheyKeepTheirZones(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		zones                 []string
+		isDrained, mayBeMoved bool
+	}{
+		{zones: []string{"west", "east", "east"}},
+		{zones: []string{"west", "east", "east"}, isDrained: true, mayBeMoved: true},
+		{zones: []string{"west", "east", "north"}, mayBeMoved: true},
+		{zones: []string{"east", "east", "east"}, mayBeMoved: true},
+	} {
+		runCluster(t, getDefaultShape(), func(c *cluster) {
+			c.assignZones(test.zones...)
+			c.Sleep(2 * c.options.RepairDelay)
+			c.startSlowRefill()
+			if test.isDrained {
+				require.NoError(t, c.getClient().DrainServer("storage-0"))
+			}
+			c.Sleep(3 * c.options.RepairDelay)
+			require.Equal(t, test.mayBeMoved, findStorageStatus(c.getStatus(), "storage-0").IncompleteVolumeCount == 0, "%+v", test)
+			c.waitUntilRepaired(10 * time.Minute)
+			c.requireCopiesOutside("", c.written)
+		})
+	}
+}

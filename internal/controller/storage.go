@@ -90,7 +90,7 @@ func (s *storageManager) runRounds(ctx context.Context) {
 		current := s.maps.getMap()
 		s.startPolls(current)
 		view := s.getView(current)
-		transitions := slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, current, view))
+		transitions := slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, current, view), planDowntimeUpdates(view))
 		pause := minRoundInterval
 		if len(transitions) > 0 {
 			s.maps.submitUntilEnd(func(draft *clustermap.Draft) {
@@ -114,11 +114,12 @@ func (s *storageManager) startPolls(current *clustermap.Map) {
 	interval := max(storagePollInterval, time.Duration(len(current.StorageServers))*pollIntervalPerServer)
 	for index, server := range current.StorageServers {
 		state := s.servers[server.Name]
-		if state == nil || state.BootID != server.BootID {
-			state = newServerState(state)
-			s.servers[server.Name] = state
+		if state == nil {
+			state = &serverState{downtime: loadDowntime(&server, current.ClusterTime, now)}
+		} else if state.BootID != server.BootID {
+			state = &serverState{downtime: state.downtime}
 		}
-		state.StorageServer = server
+		state.StorageServer, s.servers[server.Name] = server, state
 		// The first polls of a term are all due at once, and each needs a handshake on the event loop.
 		if state.polling || now < state.nextPollAt || state.nextPollAt == 0 && firstPollCount >= controllerrpc.MaxFanOut {
 			continue

@@ -16,7 +16,7 @@ type serverState struct {
 	status          *storagerpc.Status
 	failedPollCount int
 	failingSince    time.Duration
-	// downtime outlives the server's process.
+	// downtime outlives the server's process, and the controller.
 	downtime downtimeCounter
 	// incompleteSince has the time from which each replica has been damaged or not caught up. A poll replaces it, and never changes it.
 	incompleteSince map[clustermap.VolumeID]time.Duration
@@ -26,14 +26,6 @@ type serverState struct {
 	nextPollAt       time.Duration
 	// heardAt is the time of the latest heartbeat, which may have been relayed.
 	heardAt time.Duration
-}
-
-// newServerState returns the state of a new process. previous is that of the name's last process, or nil.
-func newServerState(previous *serverState) *serverState {
-	if previous == nil {
-		return &serverState{}
-	}
-	return &serverState{downtime: previous.downtime}
 }
 
 func (s *serverState) isDown() bool { return s.failedPollCount >= downPollCount }
@@ -102,7 +94,7 @@ func (s *serverState) recordStatus(status *storagerpc.Status, now time.Duration)
 		}
 		since, found := s.incompleteSince[replica.ID]
 		if !found || replica.Unlisted {
-			since = now
+			since = now - replica.IncompleteFor
 		}
 		if incompleteSince == nil {
 			incompleteSince = map[clustermap.VolumeID]time.Duration{}

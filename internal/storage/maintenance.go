@@ -24,6 +24,8 @@ type maintainer struct {
 	loader     *replicaLoader
 	tasks      *taskRunner
 	replicator *replicator
+	// lastRoundAt is when startTasks last ran.
+	lastRoundAt time.Duration
 }
 
 // startTasks starts the next step of each replica that has not reached the state that the map asks for.
@@ -31,10 +33,15 @@ func (m *maintainer) startTasks() {
 	m.table.mutex.Lock()
 	defer m.table.mutex.Unlock()
 	now := m.runtime.Now()
+	elapsed := min(now-m.lastRoundAt, maintenanceInterval) // A pause of the process is no time in which a replica could have caught up.
+	m.lastRoundAt = now
 	// The newest volumes come first, since they are the likeliest to lack records.
 	for _, v := range slices.Backward(m.table.volumes) {
 		if !v.sealed && !v.isOpenInMap() && now-v.openAt >= m.options.SealDelay {
 			v.sealed = true
+		}
+		if v.incompleteFor += elapsed; !v.listed || v.caughtUp && !v.isDamaged() {
+			v.incompleteFor = 0
 		}
 		if !v.removed && m.table.isObsolete(v) {
 			v.removed, v.retryAt = true, now

@@ -43,6 +43,7 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 				Sealed: v.sealed, CaughtUp: v.caughtUp, Damaged: isDamaged, Unlisted: !v.listed, MayBeCollected: mayBeCollected,
 				AwaitsFormerServer: v.matchesPartner && v.entry.FormerServer != "" && !v.hasLocalFault,
 				HasLostRecords:     len(v.lost) > 0 && !v.entry.Lost, Unrepairable: v.hasLocalFault && (!v.caughtUp || isDamaged),
+				IncompleteFor: v.incompleteFor,
 			})
 		}
 	}

@@ -39,6 +39,8 @@ type volume struct {
 	matchesPartner bool
 	// verifiedAt is when the last complete scrub of the replica started, or else when the replica was created or scanned.
 	verifiedAt time.Duration
+	// incompleteFor is how long the replica has been listed, and damaged or not caught up, as of the last round of maintenance.
+	incompleteFor time.Duration
 	// heldUntil delays the deletion of a volume that the map has dropped, for downloads in progress.
 	heldUntil time.Duration
 	// removed is set once deletion has begun. No disk operation starts afterwards.

@@ -204,6 +204,11 @@ type StorageServer struct {
 	Draining      bool
 	// Lost is set once an operator has declared the server's disk permanently lost.
 	Lost bool
+	// Failed is set from a failure of the server until it works again. Downtime is the sum of its recent failures
+	// at FailedChangedAt, when Failed last changed. With these, a new controller continues the repair delay.
+	Failed          bool          `msg:",omitempty"`
+	FailedChangedAt ClusterTime   `msg:",omitempty"`
+	Downtime        time.Duration `msg:",omitempty"`
 }
 
 // VolumeState is a stage in a volume's life. It only increases.

@@ -4705,8 +4705,8 @@ func (z SourceKind) Msgsize() (s int) {
 func (z *StorageServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.ReplacedDiskID == 0 {
 		zb0001Len--
@@ -4715,6 +4715,18 @@ func (z *StorageServer) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ReplacedDiskVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Failed == false {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.FailedChangedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	if z.Downtime == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -4756,6 +4768,21 @@ func (z *StorageServer) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Lost"
 		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
 		o = msgp.AppendBool(o, z.Lost)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Failed"
+			o = append(o, 0xa6, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Failed)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "FailedChangedAt"
+			o = append(o, 0xaf, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendInt64(o, int64(z.FailedChangedAt))
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Downtime"
+			o = append(o, 0xa8, 0x44, 0x6f, 0x77, 0x6e, 0x74, 0x69, 0x6d, 0x65)
+			o = msgp.AppendDuration(o, z.Downtime)
+		}
 	}
 	return
 }
@@ -4860,6 +4887,28 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lost")
 				return
 			}
+		case "Failed":
+			z.Failed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failed")
+				return
+			}
+		case "FailedChangedAt":
+			{
+				var zb0008 int64
+				zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FailedChangedAt")
+					return
+				}
+				z.FailedChangedAt = ClusterTime(zb0008)
+			}
+		case "Downtime":
+			z.Downtime, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Downtime")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4874,7 +4923,7 @@ func (z *StorageServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StorageServer) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 15 + msgp.Uint32Size + 20 + msgp.Uint64Size + 14 + msgp.Uint32Size + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+	s = 1 + 5 + z.Node.Msgsize() + 7 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size + 15 + msgp.Uint32Size + 20 + msgp.Uint64Size + 14 + msgp.Uint32Size + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 7 + msgp.BoolSize + 16 + msgp.Int64Size + 9 + msgp.DurationSize
 	return
 }
 

@@ -3,6 +3,7 @@ package clustermap
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // NoDisk stands in Volume.Disks for a replica that began as a partial copy of a replacement disk, so that no disk counts as assigned.
@@ -42,6 +43,7 @@ func (d *Draft) RegisterStorageServer(server StorageServer, previous BootID) {
 			return
 		}
 		server.Lost, server.ReplacedDiskID, server.ReplacedDiskVersion = existing.Lost, existing.ReplacedDiskID, existing.ReplacedDiskVersion
+		server.Failed, server.FailedChangedAt, server.Downtime = existing.Failed, existing.FailedChangedAt, existing.Downtime
 		if existing.DiskID != server.DiskID {
 			server.ReplacedDiskID, server.ReplacedDiskVersion = existing.DiskID, existing.DiskVersion
 		}
@@ -57,6 +59,15 @@ func (d *Draft) DeclareLost(name string) {
 		lost.Lost = true
 		d.SetDrained(name, true)
 		d.putStorageServer(lost)
+	}
+}
+
+// SetStorageFailed records that a storage server has failed or works again, after recent failures that add up to downtime.
+func (d *Draft) SetStorageFailed(name string, isFailed bool, downtime time.Duration) {
+	if server := d.FindStorageServer(name); server != nil && server.Failed != isFailed {
+		changed := *server
+		changed.Failed, changed.FailedChangedAt, changed.Downtime = isFailed, d.ClusterTime, downtime
+		d.putStorageServer(changed)
 	}
 }
 

@@ -83,6 +83,12 @@ func (c *Client) DrainServer(name string) error {
 	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DrainServer, Name: name})
 }
 
+// DrainCheckedServer is DrainServer for a caller that has checked the remaining servers while drainedNames
+// were drained. It returns controllerrpc.ErrDrainsChanged if another server was drained since.
+func (c *Client) DrainCheckedServer(name string, drainedNames []string) error {
+	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DrainServer, Name: name, CheckedDrains: &controllerrpc.DrainCheck{DrainedNames: drainedNames}})
+}
+
 // CancelDrain undoes DrainServer and DeclareServerLost.
 func (c *Client) CancelDrain(name string) error {
 	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.CancelDrain, Name: name})

@@ -17,6 +17,7 @@ var (
 var (
 	ErrNoSuchServer        = newRefusal("no_such_server", "the cluster has no metadata or storage server with that name")
 	ErrTooManyDrainedNames = newRefusal("too_many_drained_names", "the cluster has reached its limit of %d drained names", MaxDrainedNameCount)
+	ErrDrainsChanged       = newRefusal("drains_changed", "another server was drained since the remaining servers were checked; run the command again")
 	ErrNoSuchAccessKey     = newRefusal("no_such_access_key", "the access key does not exist")
 	ErrAccessKeyExists     = newRefusal("access_key_exists", "the access key exists")
 	ErrTooManyAccessKeys   = newRefusal("too_many_access_keys", "the cluster has reached its limit of %d access keys", MaxAccessKeyCount)

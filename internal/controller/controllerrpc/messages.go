@@ -142,10 +142,17 @@ type Change struct {
 	RuleKind  clustermap.WriteRuleKind `msg:",omitempty"`
 	AccessKey *AccessKeyChange         `msg:",omitempty"`
 	Limits    *LimitsChange            `msg:",omitempty"`
+	// CheckedDrains makes a DrainServer fail with ErrDrainsChanged if the map has a drained name that it lacks.
+	CheckedDrains *DrainCheck `msg:",omitempty"`
 	// Actor names the caller in the log. It and Authorization are not part of the fingerprint.
 	Actor string `msg:",omitempty"`
 	// Authorization is set for an S3 request, which only an administrator may send (R30).
 	Authorization *clustermap.Authorization `msg:",omitempty"`
+}
+
+// DrainCheck lists the servers that were drained when the sender checked that the others can take over.
+type DrainCheck struct {
+	DrainedNames []string
 }
 
 // AccessKeyChange holds the parts of an access key to set. A nil part keeps its value.

@@ -282,8 +282,8 @@ func (z Announcement) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.LifecycleRules == nil {
 		zb0001Len--
@@ -305,13 +305,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Actor == "" {
+	if z.CheckedDrains == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Authorization == nil {
+	if z.Actor == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Authorization == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -383,11 +387,26 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "CheckedDrains"
+			o = append(o, 0xad, 0x43, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x73)
+			if z.CheckedDrains == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "DrainedNames"
+				o = append(o, 0x81, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CheckedDrains.DrainedNames)))
+				for za0002 := range z.CheckedDrains.DrainedNames {
+					o = msgp.AppendString(o, z.CheckedDrains.DrainedNames[za0002])
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Actor"
 			o = append(o, 0xa5, 0x41, 0x63, 0x74, 0x6f, 0x72)
 			o = msgp.AppendString(o, z.Actor)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Authorization"
 			o = append(o, 0xad, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 			if z.Authorization == nil {
@@ -527,6 +546,63 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "CheckedDrains":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.CheckedDrains = nil
+			} else {
+				if z.CheckedDrains == nil {
+					z.CheckedDrains = new(DrainCheck)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CheckedDrains")
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CheckedDrains")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "DrainedNames":
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CheckedDrains", "DrainedNames")
+							return
+						}
+						if zb0007 > z2c18a699limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.CheckedDrains.DrainedNames) >= int(zb0007) {
+							z.CheckedDrains.DrainedNames = (z.CheckedDrains.DrainedNames)[:zb0007]
+						} else {
+							z.CheckedDrains.DrainedNames = make([]string, zb0007)
+						}
+						for za0002 := range z.CheckedDrains.DrainedNames {
+							z.CheckedDrains.DrainedNames[za0002], bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "CheckedDrains", "DrainedNames", za0002)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "CheckedDrains")
+							return
+						}
+					}
+				}
+			}
 		case "Actor":
 			z.Actor, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -579,6 +655,15 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Limits.Msgsize()
+	}
+	s += 14
+	if z.CheckedDrains == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 13 + msgp.ArrayHeaderSize
+		for za0002 := range z.CheckedDrains.DrainedNames {
+			s += msgp.StringPrefixSize + len(z.CheckedDrains.DrainedNames[za0002])
+		}
 	}
 	s += 6 + msgp.StringPrefixSize + len(z.Actor) + 14
 	if z.Authorization == nil {
@@ -724,6 +809,81 @@ func (z *CopyStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatus) Msgsize() (s int) {
 	s = 1 + 7 + msgp.Uint32Size + 9 + msgp.StringPrefixSize + len(z.Previous) + 7 + msgp.StringPrefixSize + len(z.Source) + 7 + msgp.StringPrefixSize + len(z.Target) + 7 + msgp.StringPrefixSize + len(z.Reason) + 12 + msgp.Int64Size + 11 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DrainCheck) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "DrainedNames"
+	o = append(o, 0x81, 0xac, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNames)))
+	for za0001 := range z.DrainedNames {
+		o = msgp.AppendString(o, z.DrainedNames[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DrainCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "DrainedNames":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrainedNames")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DrainedNames) >= int(zb0002) {
+				z.DrainedNames = (z.DrainedNames)[:zb0002]
+			} else {
+				z.DrainedNames = make([]string, zb0002)
+			}
+			for za0001 := range z.DrainedNames {
+				z.DrainedNames[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DrainedNames", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DrainCheck) Msgsize() (s int) {
+	s = 1 + 13 + msgp.ArrayHeaderSize
+	for za0001 := range z.DrainedNames {
+		s += msgp.StringPrefixSize + len(z.DrainedNames[za0001])
+	}
 	return
 }
 

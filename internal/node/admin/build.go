@@ -178,6 +178,7 @@ func (s *Status) addStorage(controller *controllerrpc.Status) {
 
 // markDrains sets the state of the nodes that an operator has drained.
 func (s *Status) markDrains(drainedNames []string) {
+	s.DrainedNames = drainedNames
 	for index := range s.Nodes {
 		s.Nodes[index].isReady = s.Nodes[index].State == StateReady
 	}

@@ -57,6 +57,8 @@ type Status struct {
 	HotKeys   []HotKey   `json:"hot_keys"`
 	// Buckets is sorted by name.
 	Buckets []BucketStatus `json:"buckets"`
+	// DrainedNames lists the drained metadata and storage servers, including those that were removed.
+	DrainedNames []string `json:"-"`
 
 	// nodeIndexes is set while the Status is built, which looks up every node several times.
 	nodeIndexes map[string]int

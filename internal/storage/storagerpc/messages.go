@@ -161,6 +161,8 @@ type VolumeStatus struct {
 	Unrepairable bool
 	// MayBeCollected is set for a replica without any intact record, which a history which was given up may have deleted (R32), until the map marks the volume as lost.
 	MayBeCollected bool
+	// IncompleteFor is how long this process has had the replica listed, and damaged or not caught up.
+	IncompleteFor time.Duration
 }
 
 // SealRequest names a volume that the map of MapVersion lists.

@@ -1152,8 +1152,8 @@ func (z StatusRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VolumeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, uint32(z.ID))
 	o = msgp.AppendInt64(o, z.UsedBytes)
 	o = msgp.AppendBool(o, z.Full)
@@ -1165,6 +1165,7 @@ func (z *VolumeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasLostRecords)
 	o = msgp.AppendBool(o, z.Unrepairable)
 	o = msgp.AppendBool(o, z.MayBeCollected)
+	o = msgp.AppendDuration(o, z.IncompleteFor)
 	return
 }
 
@@ -1269,6 +1270,14 @@ func (z *VolumeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IncompleteFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncompleteFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1283,6 +1292,6 @@ func (z *VolumeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VolumeStatus) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
