@@ -10,4 +10,4 @@
 
 **Test.** `TestRepairDelayOutlastsControllers`, for a dead server, a crash loop and a slow refill, and `TestNewControllerKeepsTheRestOfTheRepairDelay`, in internal/controller.
 
-**Cost.** Three fields for each storage server in the map, one in the status of a replica, and up to two more maps for each failure. The time of an election does not count.
+**Cost.** Three fields for each storage server in the map, one in the status of a replica, and up to two more maps for each failure of over a second. The time of an election does not count.

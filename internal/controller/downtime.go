@@ -6,6 +6,9 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
+// minPublishedDowntime keeps the start of each server from costing two maps.
+const minPublishedDowntime = time.Second
+
 // downtimeCounter adds up the time for which a storage server has failed. A start of
 // the server does not reset it, so the volumes of a server in a crash loop are repaired too.
 type downtimeCounter struct {
@@ -23,7 +26,8 @@ func loadDowntime(server *clustermap.StorageServer, clusterTime clustermap.Clust
 // planDowntimeUpdates publishes each start and end of a failure, so that a change of controller does not postpone repair.
 func planDowntimeUpdates(view storageView) (transitions []transition) {
 	for _, server := range view.servers {
-		if counter := server.downtime; counter.isFailed != server.Failed && (server.hasFailed() || server.isHealthy()) {
+		counter := server.downtime
+		if server.Failed && server.isHealthy() || !server.Failed && server.hasFailed() && counter.getDowntime(view.now) >= minPublishedDowntime {
 			transitions = append(transitions, func(draft *clustermap.Draft) {
 				draft.SetStorageFailed(server.Name, counter.isFailed, counter.getDowntime(view.now))
 			})

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 
 	"tenure/internal/cluster/clustermap"
@@ -139,16 +140,30 @@ func (w *recordWriter) drainWriteQueue(v *volume, extent uint64, queue *writeQue
 			w.table.mutex.Unlock()
 			return
 		}
+		mustExist := v.hasIntactRecords(extent)
 		w.table.mutex.Unlock()
 		if queue.hasGroupExpired(w.runtime.Now()) {
 			w.finishWrites(v, queue.group, rpc.ErrTimeout)
 			continue
 		}
 		if err == nil { // After an error, the writes that were queued behind it fail too.
-			err = w.files.useFile(fileKey{v.id, extent}, true, func(file File) error { return queue.writeGroup(file, w.options.PrewriteBytes) })
+			err = w.writeGroup(v, extent, queue, mustExist)
 		}
 		w.finishWrites(v, queue.group, err)
 	}
+}
+
+// writeGroup stores queue.group. If mustExist is set, it does not create the file, whose size would hide the absence of its earlier records (R33).
+func (w *recordWriter) writeGroup(v *volume, extent uint64, queue *writeQueue, mustExist bool) error {
+	key := fileKey{v.id, extent}
+	err := w.files.useFile(key, !mustExist, func(file File) error { return queue.writeGroup(file, w.options.PrewriteBytes) })
+	if !mustExist || !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	w.table.mutex.Lock()
+	defer w.table.mutex.Unlock()
+	w.table.markDamaged(v, key.getRecords())
+	return fmt.Errorf("%w: %w", ErrUnlinked, err)
 }
 
 func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {

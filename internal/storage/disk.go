@@ -6,7 +6,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
-// ErrUnlinked means that an open extent was deleted or renamed, so that a later process would not find it.
+// ErrUnlinked means that an extent in use was deleted or renamed, so that a later process would not find it.
 var ErrUnlinked = errors.New("the extent's file was deleted or renamed")
 
 // Disk holds one server's volumes. Its methods may block their thread, so the event loop never calls

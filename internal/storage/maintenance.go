@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 )
 
@@ -35,7 +37,7 @@ func (m *maintainer) startTasks() {
 	now := m.runtime.Now()
 	elapsed := min(now-m.lastRoundAt, maintenanceInterval) // A pause of the process is no time in which a replica could have caught up.
 	m.lastRoundAt = now
-	// The newest volumes come first, since they are the likeliest to lack records.
+	var pending []*volume
 	for _, v := range slices.Backward(m.table.volumes) {
 		if !v.sealed && !v.isOpenInMap() && now-v.openAt >= m.options.SealDelay {
 			v.sealed = true
@@ -46,14 +48,41 @@ func (m *maintainer) startTasks() {
 		if !v.removed && m.table.isObsolete(v) {
 			v.removed, v.retryAt = true, now
 		}
-		if v.taskRunning || now < v.retryAt && !v.hasUnsavedDamage() {
-			continue
+		if !v.taskRunning && (v.hasUnsavedDamage() || now >= v.retryAt && m.selectTask(v).run != nil) {
+			pending = append(pending, v)
 		}
-		if next := m.selectTask(v); next.run != nil && m.tasks.taskCounts[next.pool] < next.pool.getTaskLimit() {
+	}
+	// Replicas whose tasks fail take turns, behind the others. Of those the newest come first, since they are the likeliest to lack records.
+	slices.SortStableFunc(pending, func(left, right *volume) int { return cmp.Compare(left.retryAt, right.retryAt) })
+	for _, v := range pending {
+		next := m.selectTask(v)
+		if next.pool.callsPeers() && m.hasUnreachablePeer(v) {
+			next.pool = unreachablePeerPool
+		}
+		isDue := now >= v.retryAt && m.canStart(next)
+		// Saves alternate with other tasks, since reads may find more damage during each one.
+		save := task{"save the catalog", catalogPool, m.loader.saveCatalog}
+		if v.hasUnsavedDamage() && m.canStart(save) && (!isDue || !v.hasJustSavedDamage) {
+			v.hasJustSavedDamage = true
+			m.tasks.startTask(v, save)
+		} else if isDue {
+			v.hasJustSavedDamage = false
 			m.tasks.startTask(v, next)
 		}
 	}
 	m.table.reserveRefillSpace()
+}
+
+func (m *maintainer) canStart(next task) bool {
+	return next.run != nil && m.tasks.taskCounts[next.pool] < next.pool.getTaskLimit()
+}
+
+func (m *maintainer) hasUnreachablePeer(v *volume) bool {
+	return slices.ContainsFunc(m.table.listPeers(v), func(peer rpc.Peer) bool { return !m.replicator.endpoint.GetHealth(peer).IsReachable() })
+}
+
+func (p taskPool) callsPeers() bool {
+	return p == catchUpPool || p == measurePool || p == repairPool || p == handoverPool
 }
 
 func (p taskPool) getTaskLimit() int {
@@ -74,8 +103,6 @@ func (m *maintainer) selectTask(v *volume) task {
 		return task{"load the catalog", catalogPool, m.loader.loadCatalog}
 	case v.loadState == scanRequired:
 		return task{"scan", scanPool, m.loader.scanVolume}
-	case v.hasUnsavedDamage():
-		return task{"save the catalog", catalogPool, m.loader.saveCatalog}
 	case len(v.unlinkedFiles) > 0:
 		return task{"rewrite the deleted files", repairPool, m.replicator.rewriteUnlinkedFiles}
 	case m.table.isMoved(v) || !v.listed && m.table.awaitsHandover(v):

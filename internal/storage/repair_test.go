@@ -10,6 +10,7 @@ import (
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
+	"tenure/internal/storage/storagetest"
 )
 
 // writeMiddleRecord returns a record in the middle of an extent, whose absence no file size shows.
@@ -80,23 +81,94 @@ func TestRepairOfOneRecordFindsTheRestOfADeletedFile(t *testing.T) {
 func TestDamageIsSavedWhileThePartnerIsSilent(t *testing.T) {
 	extenttest.Run(t, 4, 2, func(c *extenttest.Cluster) {
 		const volumeCount = 20
-		server := c.Servers[0]
-		var addresses []record.Address
-		for range volumeCount {
-			volume := c.AddVolume(0, 1)
-			addresses = append(addresses, writeMiddleRecord(c))
-			c.SealVolume(volume)
-		}
-		c.Sleep(5 * time.Second)
+		server, addresses := c.Servers[0], writeSealedVolumes(c, volumeCount, 1)
 		c.Servers[1].Process.Pause()
 		for _, address := range addresses {
-			server.Device.EraseRecord(address)
-			_, err := storagerpc.Read.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(server.Name), time.Second, &storagerpc.ReadRequest{Address: address, RecordCount: 1})
-			require.ErrorIs(t, err, storagerpc.ErrDamaged)
+			eraseAndRead(t, c, server, address)
 		}
 		c.Sleep(100 * time.Millisecond)
 		c.StartServer(server)
 		c.Sleep(100 * time.Millisecond)
 		require.EqualValues(t, volumeCount, server.GetStatistics().DamagedVolumes)
 	})
+}
+
+func TestWriteFindsTheRestOfADeletedFileThatWasNotOpen(t *testing.T) {
+	extenttest.Run(t, 5, 2, func(c *extenttest.Cluster) {
+		server := c.Servers[0]
+		c.ServerOptions.MaxOpenFiles, c.ServerOptions.ScrubDelay = 0, time.Hour
+		c.StartServer(server)
+		c.AddVolume(0, 1)
+		c.Write(100)
+		c.AddVolume(0, 1)
+		for range 2000 {
+			c.Write(100)
+		}
+		server.Device.DeleteFiles()
+		for range 20 {
+			_, _ = c.TryWrite(100) // It fails once both volumes are sealed.
+		}
+		c.Sleep(5 * time.Second)
+		require.True(t, c.HasTwoCopies(c.Bodies...))
+	})
+}
+
+// eraseAndRead makes server find that the record at address is damaged.
+func eraseAndRead(t *testing.T, c *extenttest.Cluster, server *extenttest.Server, address record.Address) {
+	server.Device.EraseRecord(address)
+	_, err := storagerpc.Read.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(server.Name), time.Second, &storagerpc.ReadRequest{Address: address, RecordCount: 1})
+	require.ErrorIs(t, err, storagerpc.ErrDamaged)
+}
+
+// writeSealedVolumes returns a record of each of count new volumes on the first server and on partner.
+func writeSealedVolumes(c *extenttest.Cluster, count, partner int) (addresses []record.Address) {
+	for range count {
+		volume := c.AddVolume(0, partner)
+		addresses = append(addresses, writeMiddleRecord(c))
+		c.SealVolume(volume)
+	}
+	c.Sleep(5 * time.Second)
+	return addresses
+}
+
+func TestRepairStartsWhileReadsKeepFindingDamage(t *testing.T) {
+	extenttest.Run(t, 6, 2, func(c *extenttest.Cluster) {
+		server, first := c.Servers[0], writeSealedVolumes(c, 1, 1)[0]
+		server.Hook = func(operation storagetest.Operation) error {
+			if operation == storagetest.OperationMetadata {
+				server.Process.Sleep(50 * time.Millisecond)
+			}
+			return nil
+		}
+		for offset := range int64(50) {
+			eraseAndRead(t, c, server, first.Add(offset))
+			c.Sleep(20 * time.Millisecond)
+		}
+		require.True(t, server.Device.HasRecord(first))
+	})
+}
+
+func TestFailedPartnerDelaysNoRepairFromAnother(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault func(*extenttest.Server)
+		timeout     time.Duration
+	}{
+		"silent": {func(partner *extenttest.Server) { partner.Process.Pause() }, 4 * time.Second},
+		"stalled disk": {func(partner *extenttest.Server) {
+			partner.Hook = func(storagetest.Operation) error { partner.Process.Sleep(time.Hour); return nil }
+		}, 20 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			extenttest.Run(t, 7, 3, func(c *extenttest.Cluster) {
+				server, repairable := c.Servers[0], writeSealedVolumes(c, 1, 1)[0]
+				unrepairable := writeSealedVolumes(c, 20, 2)
+				test.injectFault(c.Servers[2])
+				for _, address := range append(unrepairable, repairable) {
+					eraseAndRead(t, c, server, address)
+				}
+				c.Sleep(test.timeout)
+				require.True(t, server.Device.HasRecord(repairable))
+			})
+		})
+	}
 }

@@ -40,6 +40,8 @@ const (
 	copyPool
 	handoverPool
 	deletePool
+	// unreachablePeerPool takes the tasks that would wait for a silent peer in another pool.
+	unreachablePeerPool
 	taskPoolCount
 )
 

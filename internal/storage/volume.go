@@ -35,6 +35,8 @@ type volume struct {
 	catalogSaved bool
 	// hasCatalogError is set if the last write of the catalog has failed.
 	hasCatalogError bool
+	// hasJustSavedDamage is set if the last task that maintenance has started was the save for hasUnsavedDamage.
+	hasJustSavedDamage bool
 	// matchesPartner is set once the replica has all that its partner can read, although it awaits the former server.
 	matchesPartner bool
 	// verifiedAt is when the last complete scrub of the replica started, or else when the replica was created or scanned.
@@ -85,6 +87,11 @@ func (v *volume) setStored(stored record.Set) {
 
 // getIntactRecords returns the stored records that are not known to be damaged.
 func (v *volume) getIntactRecords() record.Set { return v.stored.Subtract(v.damaged) }
+
+// hasIntactRecords reports whether extent has stored records that are not known to be damaged, so that its file must exist.
+func (v *volume) hasIntactRecords(extent uint64) bool {
+	return v.stored.HasExtent(extent) && (!v.damaged.HasExtent(extent) || v.getIntactRecords().HasExtent(extent))
+}
 
 // awaitsRepair reports whether the replica has damaged records that some server may be able to supply.
 func (v *volume) awaitsRepair() bool { return v.damaged.GetCount() > v.lost.GetCount() }

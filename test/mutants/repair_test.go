@@ -34,6 +34,8 @@ func init() {
 			setTest("internal/simulation", "TestUnrepairableReplicaWithoutATargetIsCollected"),
 		newMutant(33, "a record that a pointer names stays unlisted", "storage/read.go", "r.table.markMissing(v, invalid)", "r.table.markDamaged(v, invalid)").
 			setTest("internal/storage", "TestReadReportsARecordThatAScanTookForAHole"),
+		newMutant(33, "a write creates a deleted file again", "storage/append.go", "mustExist := v.hasIntactRecords(extent)", "mustExist := false").
+			setTest("internal/storage", "TestWriteFindsTheRestOfADeletedFileThatWasNotOpen"),
 		newMutant(33, "records count as lost while a returned disk hands them over", "controller/moves.go", "len(senders) > 0 && volume.Lost", "false && volume.Lost").
 			setTest("internal/simulation", "TestReturnedDiskIsNeededUntilItHasHandedOver"),
 	)

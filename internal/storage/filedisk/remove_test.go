@@ -15,11 +15,17 @@ import (
 type virtualClock struct {
 	sched.Runtime
 	now time.Duration
+	// onSleep, unless it is nil, runs in each sleep.
+	onSleep func()
 }
 
 func (c *virtualClock) Now() time.Duration { return c.now }
 
-func (c *virtualClock) Sleep(duration time.Duration) { c.now += duration }
+func (c *virtualClock) Sleep(duration time.Duration) {
+	if c.now += duration; c.onSleep != nil {
+		c.onSleep()
+	}
+}
 
 func TestRemovalIsPacedAndKeepsOtherLinks(t *testing.T) {
 	clock := &virtualClock{}
@@ -41,4 +47,20 @@ func TestRemovalIsPacedAndKeepsOtherLinks(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, freeBytesPerSecond, linked.Size())
 	require.NoError(t, disk.RemoveVolume(1))
+}
+
+func TestInterruptedRemovalLeavesNoCatalogOfDeletedExtents(t *testing.T) {
+	clock := &virtualClock{}
+	disk, err := Open(clock, nil, t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, disk.WriteCatalog(1, []byte("catalog")))
+	path := filepath.Join(disk.getVolumePath(1), "0000000000000001"+extentSuffix)
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.NoError(t, os.Truncate(path, freeBytesPerSecond))
+	clock.onSleep = func() {
+		_, err := disk.ReadCatalog(1)
+		require.ErrorIs(t, err, os.ErrNotExist)
+	}
+	require.NoError(t, disk.RemoveVolume(1))
+	require.Positive(t, clock.now)
 }

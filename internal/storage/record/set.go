@@ -87,6 +87,12 @@ func (s Set) Split(maxCount int64) []Range {
 	return chunks
 }
 
+// HasExtent reports whether s has a record of extent.
+func (s Set) HasExtent(extent uint64) bool {
+	index := s.findFirstEndingAfter(extent, 0)
+	return index < len(s) && s[index].Extent == extent
+}
+
 // GetCount returns the number of records in s.
 func (s Set) GetCount() int64 {
 	var count int64
