@@ -59,7 +59,9 @@ func (f *placementFixture) requireObject(key string) {
 
 func TestDeletesFreeAStoreWithoutHeadroom(t *testing.T) {
 	const objectCount = 200
-	runPlacementTest(t, newFreeingScenario(4), func(f *placementFixture) {
+	scenario := newFreeingScenario(4)
+	scenario.Options.Collector.MinOpenGarbageBytes = 1 // Otherwise the open volumes may keep theirs, once space is no longer short.
+	runPlacementTest(t, scenario, func(f *placementFixture) {
 		for index := range objectCount {
 			f.putCachedObject(fmt.Sprint(index), 64<<10)
 			f.Sleep(20 * time.Millisecond)
