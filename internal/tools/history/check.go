@@ -165,8 +165,25 @@ func (k *keyHistory) check(options Options) {
 		k.addViolation(PromiseAvailability, fmt.Sprintf("no definite response for %v from %v; the limit is %v",
 			k.outage.Duration, k.outage.Start, options.MaxOutage))
 	}
+	k.checkSizes()
 	if events, isValid := k.buildEvents(k.mergeRetries()); isValid {
 		k.checkLinearizability(events, options.SearchTimeout)
+	}
+}
+
+// checkSizes requires one size for each ETag. Clients that synchronize files rely on the sizes in listings.
+func (k *keyHistory) checkSizes() {
+	firstByETag := map[string]*Operation{}
+	for _, attempt := range k.attempts {
+		if attempt.Outcome != OutcomeSuccess || attempt.Size == nil {
+			continue
+		}
+		if first := firstByETag[attempt.ETag]; first == nil {
+			firstByETag[attempt.ETag] = attempt
+		} else if *first.Size != *attempt.Size {
+			k.addViolation(PromiseFreshReads, "one version has two sizes", first, attempt)
+			return
+		}
 	}
 }
 
@@ -216,7 +233,7 @@ func expandListing(listing *Operation, keys []*keyHistory) bool {
 		}
 		read := &Operation{Client: listing.Client, Kind: KindList, Key: key.key, Start: listing.Start, End: listing.End, Outcome: OutcomeNotFound}
 		if len(entries) > 0 && entries[0].Key == key.key {
-			read.Outcome, read.ETag, entries = OutcomeSuccess, entries[0].ETag, entries[1:]
+			read.Outcome, read.ETag, read.Size, entries = OutcomeSuccess, entries[0].ETag, entries[0].Size, entries[1:]
 		}
 		key.attempts = append(key.attempts, read)
 	}

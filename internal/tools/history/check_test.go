@@ -40,7 +40,7 @@ func TestCheckNamesTheViolatedPromise(t *testing.T) {
 	corruptGet.Content = "corrupt"
 	listing := Operation{Kind: KindList, Key: "k", Start: 2 * time.Second, End: 3 * time.Second, Outcome: OutcomeSuccess}
 	repeatedListing := listing
-	repeatedListing.Entries = []Entry{{"key", "a"}, {"key", "a"}}
+	repeatedListing.Entries = []Entry{{Key: "key", ETag: "a"}, {Key: "key", ETag: "a"}}
 	for name, testCase := range map[string]struct {
 		expected   Promise
 		operations []Operation

@@ -92,6 +92,8 @@ type Operation struct {
 	// ETag is the tag that a successful put, self-copy, get or head returned. A put with
 	// an unknown outcome may set it, if the client knows the tag that the put would get.
 	ETag string `json:"etag,omitempty"`
+	// Size, if set, is the size of the body that a put sent, or that a read reported for ETag.
+	Size *int64 `json:"size,omitempty"`
 	// Entries is a complete listing of the prefix. Start and End span all of its pages.
 	Entries []Entry `json:"entries,omitempty"`
 }
@@ -100,6 +102,7 @@ type Operation struct {
 type Entry struct {
 	Key  string `json:"key"`
 	ETag string `json:"etag"`
+	Size *int64 `json:"size,omitempty"`
 }
 
 // String returns one line for a violation report.
@@ -117,6 +120,9 @@ func (o *Operation) String() string {
 	appendField("content", o.Content)
 	text += " -> " + string(o.Outcome)
 	appendField("etag", o.ETag)
+	if o.Size != nil {
+		appendField("size", fmt.Sprint(*o.Size))
+	}
 	return text
 }
 

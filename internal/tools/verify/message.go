@@ -160,6 +160,9 @@ func parseResponse(response *s3client.Response, operation *history.Operation) er
 		operation.Outcome, operation.ETag = history.OutcomeSuccess, strings.Trim(response.FindElement("ETag"), `"`)
 	default:
 		operation.Outcome, operation.ETag = history.OutcomeSuccess, response.ETag
+		if !operation.Kind.IsWrite() && response.ContentLength >= 0 {
+			operation.Size = new(int64(response.ContentLength))
+		}
 		if operation.Kind == history.KindGet && isDocumentKey(operation.Key) {
 			return operation.ParseDocument(response.Body)
 		}

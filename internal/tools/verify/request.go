@@ -131,6 +131,9 @@ func (v *Verifier) sendAttempt(ctx context.Context, operations []history.Operati
 	for index := range operations {
 		operation := &operations[index]
 		operation.Start, operation.End, operation.Content = start, end, content
+		if r.api == history.APIPutObject {
+			operation.Size = new(int64(len(message.Body)))
+		}
 		if sendErr == nil {
 			err = errors.Join(err, parseResponse(&response, operation))
 		}
@@ -143,7 +146,7 @@ func (v *Verifier) sendListing(ctx context.Context, operation *history.Operation
 	input := s3client.ListInput{Prefix: operation.Key, MaximumKeyCount: listPageSize, EndpointIndex: endpointIndex, Timeout: timeout}
 	operation.Start = time.Since(v.startTime)
 	err := v.store.ListObjects(ctx, input, func(entry s3client.ListEntry) {
-		entries = append(entries, history.Entry{Key: entry.Key, ETag: entry.ETag})
+		entries = append(entries, history.Entry{Key: entry.Key, ETag: entry.ETag, Size: new(entry.Size)})
 	})
 	operation.End = time.Since(v.startTime)
 	if err == nil {

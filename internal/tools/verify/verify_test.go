@@ -60,6 +60,8 @@ func TestEachDefectBreaksItsPromise(t *testing.T) {
 		s3mock.DefectCorruptBody:        {history.PromiseDurability, history.PromiseFreshReads},
 		s3mock.DefectStaleRead:          {history.PromiseFreshReads},
 		s3mock.DefectIncompleteListing:  {history.PromiseDurability, history.PromiseFreshReads},
+		s3mock.DefectWrongListedSize:    {history.PromiseFreshReads},
+		s3mock.DefectWrongHeadSize:      {history.PromiseFreshReads},
 		s3mock.DefectForgottenRequestID: {history.PromiseExactlyOnce},
 
 		s3mock.DefectUnconditionalCopy:        {history.PromiseTotalOrder},

@@ -42,6 +42,8 @@ const (
 	DefectStaleRead                Defect = "reads the previous version"
 	DefectCorruptBody              Defect = "returns a corrupt body"
 	DefectIncompleteListing        Defect = "omits a key from a listing"
+	DefectWrongListedSize          Defect = "lists a wrong size"
+	DefectWrongHeadSize            Defect = "answers HEAD with a wrong size"
 	DefectForgottenRequestID       Defect = "forgets a request ID"
 	DefectUnconditionalCopy        Defect = "ignores the condition of a copy"
 	DefectUnconditionalCompletion  Defect = "ignores the condition of a completion"
@@ -152,7 +154,9 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		result.body = s.listObjects(request)
 	case key == "" && request.Method != http.MethodPost:
 	case request.Method == http.MethodGet || request.Method == http.MethodHead:
-		result = s.readObject(key, writer.Header())
+		if result = s.readObject(key, writer.Header()); request.Method == http.MethodHead && s.injectDefect(DefectWrongHeadSize) {
+			result.body = result.body[:len(result.body)/2]
+		}
 	default:
 		result = s.writeOnce(request, key, body)
 	}
@@ -205,7 +209,11 @@ func (s *Server) listObjects(request *http.Request) []byte {
 	}
 	for _, key := range keys {
 		if stored := s.current[key]; !s.injectDefect(DefectIncompleteListing) {
-			result.Contents = append(result.Contents, s3client.ListEntry{Key: key, ETag: `"` + stored.etag + `"`, Size: int64(len(stored.body))})
+			entry := s3client.ListEntry{Key: key, ETag: `"` + stored.etag + `"`, Size: int64(len(stored.body))}
+			if s.injectDefect(DefectWrongListedSize) {
+				entry.Size = 0
+			}
+			result.Contents = append(result.Contents, entry)
 		}
 	}
 	document, _ := xml.Marshal(result)
