@@ -8,6 +8,7 @@ Each key that fails is printed with the cause, and the exit status is then 1.
 import argparse
 import hashlib
 import os
+import re
 import shutil
 import sys
 from collections.abc import Callable
@@ -21,6 +22,7 @@ from typing import Any
 
 import boto3
 from boto3.s3.transfer import TransferConfig
+from botocore.auth import AUTH_TYPE_MAPS, S3SigV4Auth
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
@@ -28,10 +30,31 @@ THREAD_COUNT = 16
 PART_SIZE = 8 << 20
 MAX_PUT_SIZE = 5 << 30
 CONTENT_HEADERS = {"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
+DEFAULT_CONTENT_TYPE = "binary/octet-stream"
 CHECKSUM_HEADERS = {f"x-amz-checksum-{algorithm}" for algorithm in ("crc32", "crc32c", "crc64nvme", "sha1", "sha256")}
 
 # The parameters of boto3 would reformat Expires and refuse metadata that is not ASCII, so a hook adds the headers verbatim.
 upload_headers: ContextVar[dict[str, str]] = ContextVar("upload_headers")
+
+
+class Latin1Signer(S3SigV4Auth):  # type: ignore[misc]
+    """Signs and sends each character of a header as one byte, as http.client reads it. botocore would use UTF-8, and sign a Unicode space as U+0020."""
+
+    def canonical_headers(self, headers: Any) -> str:
+        return "\n".join(f"{name}:{re.sub(' +', ' ', value)}" for name, value in sorted(headers.items()))
+
+    def string_to_sign(self, request: Any, canonical_request: str) -> str:
+        digest = hashlib.sha256(canonical_request.encode("latin-1")).hexdigest()
+        return "\n".join(["AWS4-HMAC-SHA256", request.context["timestamp"], self.credential_scope(request), digest])
+
+    def add_auth(self, request: Any) -> None:
+        super().add_auth(request)
+        for name, value in request.headers.items():
+            if not value.isascii():
+                request.headers.replace_header(name, value.encode("latin-1"))
+
+
+AUTH_TYPE_MAPS["latin1"] = Latin1Signer
 
 
 class CopyError(Exception):
@@ -61,15 +84,21 @@ class ObjectDescription:
 
 
 def parse_description(response: dict[str, Any]) -> ObjectDescription:
-    # http.client decodes headers as Latin-1, and botocore encodes them as UTF-8.
-    headers = {name: value.encode("latin-1") for name, value in response["ResponseMetadata"]["HTTPHeaders"].items()}
+    headers = {name: value.strip(" \t") for name, value in response["ResponseMetadata"]["HTTPHeaders"].items()}
+    if "ExpiresString" in response:  # botocore removes the header if it is no date.
+        headers["expires"] = response["ExpiresString"].strip(" \t")
+    # Tenure reports a default for an object without a type, and drops aws-chunked, which describes an upload and not its object.
+    if headers.get("content-type") == DEFAULT_CONTENT_TYPE:
+        del headers["content-type"]
+    encodings = headers.get("content-encoding", "").split(",")
+    headers["content-encoding"] = ",".join(encoding for encoding in encodings if encoding.strip(" \t").lower() != "aws-chunked").strip(" \t")
     if response.get("MissingMeta"):
         raise CopyError(f"the store omits {response['MissingMeta']} entries of the user metadata")
     return ObjectDescription(
         size=response["ContentLength"],
         etag=response["ETag"].strip('"'),
-        headers={name: value.decode() for name, value in headers.items() if name.startswith("x-amz-meta-") or (name in CONTENT_HEADERS and value)},
-        checksums={name: value.decode() for name, value in headers.items() if name in CHECKSUM_HEADERS},
+        headers={name: value for name, value in headers.items() if name.startswith("x-amz-meta-") or (name in CONTENT_HEADERS and value)},
+        checksums={name: value for name, value in headers.items() if name in CHECKSUM_HEADERS},
     )
 
 
@@ -85,6 +114,7 @@ class Bucket:
         self.client = boto3.client("s3", config=config, **connection)
         for operation in ("PutObject", "CreateMultipartUpload"):
             self.client.meta.events.register(f"before-call.s3.{operation}", lambda params, **_: params["headers"].update(upload_headers.get()))
+            self.client.meta.events.register_first(f"choose-signer.s3.{operation}", lambda **_: "latin1")
 
     def find_object(self, key: str) -> ObjectDescription | None:
         try:

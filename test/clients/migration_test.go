@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -17,7 +18,6 @@ import (
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/tools/s3client"
 )
 
@@ -183,21 +183,69 @@ func TestMigrationNamesWhatItMissed(t *testing.T) {
 	require.Contains(t, f.runScript(f.readMigrationStep(lastPassStep)), "The copy is complete.")
 }
 
-func TestMigrationCopiesAHeaderWithAUnicodeSpace(t *testing.T) {
+// The old store's objects are written with Basic credentials, so that no signer changes their headers.
+func TestMigrationCopiesEveryByteOfAHeader(t *testing.T) {
 	f := startFixture(t)
 	old := f.startOldStore()
 	f.NewClient("builds")
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://"+old.GetEndpoints()[0]+"/builds/key", strings.NewReader("body"))
-	require.NoError(t, err)
-	request.SetBasicAuth(old.Config.S3.AccessKey, old.Config.S3.SecretKey)
-	request.Header.Set("Content-Disposition", "attachment; filename=\"a\u00a0b.png\"")
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	require.Equal(t, http.StatusOK, response.StatusCode)
-	output, violation := f.buildCommand(f.readMigrationStep(copyStep)).CombinedOutput()
-	if violation != nil {
-		require.Contains(t, string(output), "'key': ", "the migration must name the object")
+	values := []string{"a\u00a0b", "a\u202fb", "\u3000a\u3000", "a\u2028b\u0085", "voilà", "caf\xe9", "\xa0a\x85", "a\tb", "a \t  b", "=?UTF-8?B?w6k=?=", "never", "-1", "99999999999999999999"}
+	var everyByte []byte
+	for value := ' '; value <= 0xff; value++ {
+		if value != 0x7f {
+			everyByte = append(everyByte, byte(value))
+		}
 	}
-	knownissue.Check(t, 117, violation)
+	values = append(values, "a"+string(everyByte))
+	names := []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires", "X-Amz-Meta-Note"}
+	for index, value := range values {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, fmt.Sprintf("http://%s/builds/%d", old.GetEndpoints()[0], index), strings.NewReader("body"))
+		require.NoError(t, err)
+		request.SetBasicAuth(old.Config.S3.AccessKey, old.Config.S3.SecretKey)
+		for _, name := range names {
+			request.Header.Set(name, value)
+		}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	}
+	require.Contains(t, f.runScript(f.readMigrationStep(lastPassStep)), "The copy is complete.")
+	for index, value := range values {
+		_, headers := readStoredObject(t, f.Cluster, strconv.Itoa(index))
+		for _, name := range names {
+			require.Equal(t, value, headers.Get(name), name)
+		}
+	}
+}
+
+// Other stores return headers that Tenure never does. A proxy in front of the old store adds them.
+func TestMigrationAcceptsHeadersThatTenureNormalizes(t *testing.T) {
+	f := startFixture(t)
+	old := f.startOldStore()
+	source := old.NewClient("builds")
+	f.NewClient("builds")
+	testCases := map[string]struct {
+		name     string
+		values   []string
+		expected string
+	}{
+		"no-type":      {"Content-Type", nil, "binary/octet-stream"},
+		"empty-type":   {"Content-Type", []string{""}, "binary/octet-stream"},
+		"chunked":      {"Content-Encoding", []string{"aws-chunked"}, ""},
+		"chunked-gzip": {"Content-Encoding", []string{"aws-chunked, gzip"}, "gzip"},
+	}
+	f.environment = append(f.environment, "OLD_ENDPOINT="+startProxyTo(t, old.GetEndpoints()[0], func(response *http.Response) error {
+		if testCase, isFound := testCases[path.Base(response.Request.URL.Path)]; isFound {
+			response.Header[testCase.name] = testCase.values
+		}
+		return nil
+	}))
+	for key := range testCases { // The proxy's server would derive a Content-Type from a body.
+		sendRequest(t, source, &s3client.Request{Method: http.MethodPut, Key: key})
+	}
+	require.Contains(t, f.runScript(f.readMigrationStep(lastPassStep)), "The copy is complete.")
+	for key, testCase := range testCases {
+		_, headers := readStoredObject(t, f.Cluster, key)
+		require.Equal(t, testCase.expected, headers.Get(testCase.name), key)
+	}
 }

@@ -58,7 +58,7 @@ func collectStoredHeaders(m *message) ([]object.Header, error) {
 // removeChunkedEncoding drops aws-chunked, which describes the request and not the object.
 func removeChunkedEncoding(value []byte) []byte {
 	encodings := slices.DeleteFunc(bytes.Split(value, []byte(",")), isChunkedEncoding)
-	return bytes.TrimSpace(bytes.Join(encodings, []byte(",")))
+	return bytes.Trim(bytes.Join(encodings, []byte(",")), " \t")
 }
 
 func hasChunkedEncoding(value []byte) bool {
@@ -66,7 +66,7 @@ func hasChunkedEncoding(value []byte) bool {
 }
 
 func isChunkedEncoding(encoding []byte) bool {
-	return bytes.EqualFold(bytes.TrimSpace(encoding), []byte("aws-chunked"))
+	return bytes.EqualFold(bytes.Trim(encoding, " \t"), []byte("aws-chunked"))
 }
 
 // addStoredHeaders adds an object's headers, with the overrides in the response-* parameters.
