@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -50,7 +52,9 @@ func TestGradle(t *testing.T) {
 	require.Contains(t, f.runScript(reader+strings.Replace(build, "plain generate", "plain first generate", 1)), ":generate FROM-CACHE")
 }
 
-func buildWheel(t *testing.T) []byte {
+func buildWheel(t *testing.T) []byte { return buildWheelVersion(t, "1.0") }
+
+func buildWheelVersion(t *testing.T, version string) []byte {
 	var wheel bytes.Buffer
 	archive := zip.NewWriter(&wheel)
 	for name, content := range map[string]string{
@@ -59,9 +63,9 @@ func buildWheel(t *testing.T) []byte {
 		"demo-1.0.dist-info/WHEEL":    "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n",
 		"demo-1.0.dist-info/RECORD":   "",
 	} {
-		member, err := archive.Create(name)
+		member, err := archive.Create(strings.Replace(name, "demo-1.0", "demo-"+version, 1))
 		require.NoError(t, err)
-		_, err = member.Write([]byte(content))
+		_, err = member.Write([]byte(strings.Replace(content, "demo\nVersion: 1.0", "demo\nVersion: "+version, 1)))
 		require.NoError(t, err)
 	}
 	require.NoError(t, archive.Close())
@@ -80,4 +84,25 @@ func TestPip(t *testing.T) {
 		` + f.createKey("--read", "registry/simple/") + `
 		pip install --index-url "http://$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY@${AWS_ENDPOINT_URL#*://}/registry/simple/" demo
 		test -s installed/demo.py`)
+}
+
+func TestPipIndexKeepsEveryWheel(t *testing.T) {
+	f := startFixture(t)
+	f.environment = append(f.environment, "PIP_NO_CACHE_DIR=1", "PIP_NO_INPUT=1", "PIP_CONFIG_FILE=/dev/null")
+	versions := []string{"1.0", "1.1", "1.2+local.1", "1.3", "1.4", "2.0"}
+	var publications sync.WaitGroup
+	for _, version := range versions {
+		f.writeFile(version+"/demo-"+version+"-py3-none-any.whl", buildWheelVersion(t, version))
+		script := "cd " + version + "; export PIP_TARGET=installed\n" + strings.ReplaceAll(f.readSnippet("pip"), "demo-1.0", "demo-"+version)
+		publications.Go(func() {
+			output, err := f.buildCommand(script).CombinedOutput()
+			assert.NoError(t, err, "%s", output)
+		})
+	}
+	publications.Wait()
+	output := f.runScript(`pip index versions --index-url "$AWS_ENDPOINT_URL/registry/simple/" demo`)
+	require.Contains(t, output, "2.0, 1.4, 1.3, 1.2+local.1, 1.1, 1.0")
+	f.runScript(`pip install --target installed --index-url "$AWS_ENDPOINT_URL/registry/simple/" demo==1.2+local.1
+		cd 1.0; publish_wheel.py *.whl; echo >>demo-1.0-py3-none-any.whl
+		if publish_wheel.py *.whl 2>log; then exit 1; fi; grep 'already published' log`)
 }

@@ -22,7 +22,7 @@ echo "${0##*/} $*" >>calls
 // A user's shell has no -e, so a snippet itself must stop at a failed command, and report it.
 func TestShellSnippetsStopAtAFailure(t *testing.T) {
 	directory := t.TempDir()
-	for _, tool := range strings.Fields("aws bazel ccache copy_bucket.py curl mc nix npm pip publish_npm.py rclone restic s3cmd s5cmd sccache tenure") {
+	for _, tool := range strings.Fields("aws bazel ccache copy_bucket.py curl mc nix npm pip publish_npm.py publish_wheel.py rclone restic s3cmd s5cmd sccache tenure") {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, tool), []byte(failingTool), 0o700))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "runner-secret.txt"), nil, 0o600))

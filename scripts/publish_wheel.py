@@ -1,0 +1,69 @@
+#!/usr/bin/env python3
+"""Publishes a wheel to the package index in the bucket "registry", through AWS_ENDPOINT_URL. See docs/clients.md."""
+
+import argparse
+import html
+import os
+import re
+import sys
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+import boto3
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+
+BUCKET = "registry"
+WHEEL_PATTERN = re.compile(r"([A-Za-z0-9][A-Za-z0-9_.]*)(-[^-]+){4,5}\.whl")
+
+
+def put_conditionally(client: Any, key: str, body: bytes, **parameters: str) -> bool:
+    """Returns False if the condition among parameters failed."""
+    try:
+        client.put_object(Bucket=BUCKET, Key=key, Body=body, **parameters)
+    except ClientError as error:
+        if error.response["Error"]["Code"] in ("PreconditionFailed", "NoSuchKey"):
+            return False
+        raise
+    return True
+
+
+def write_page(client: Any, prefix: str) -> None:
+    """Lists the files under prefix on the page with that key. The ETag is read before the listing, so no other publisher's link is lost."""
+    while True:
+        try:
+            condition = {"IfMatch": client.get_object(Bucket=BUCKET, Key=prefix)["ETag"]}
+        except client.exceptions.NoSuchKey:
+            condition = {"IfNoneMatch": "*"}
+        listing = client.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=prefix, Delimiter="/")
+        names = [entry["Key"].removeprefix(prefix) for page in listing for entry in page.get("Contents", [])]
+        links = "".join(f'<a href="{quote(name)}">{html.escape(name)}</a>\n' for name in names if name)
+        if put_conditionally(client, prefix, f"<!DOCTYPE html>\n{links}".encode(), ContentType="text/html", CacheControl="no-cache", **condition):
+            return
+
+
+def publish_wheel() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("wheel", type=Path)
+    path = parser.parse_args().wheel
+    if not os.environ.get("AWS_ENDPOINT_URL"):
+        parser.error("the variable AWS_ENDPOINT_URL is not set")
+    match = WHEEL_PATTERN.fullmatch(path.name)
+    if match is None:
+        parser.error(f"{path.name!r} is not the name of a wheel, expected PROJECT-VERSION-PYTHON-ABI-PLATFORM.whl")
+    prefix = f"simple/{re.sub(r'[_.]+', '-', match[1]).lower()}/"
+    key, body = prefix + path.name, path.read_bytes()
+
+    client = boto3.client("s3", config=Config(s3={"addressing_style": "path"}, retries={"mode": "standard", "max_attempts": 9}))
+    if not put_conditionally(client, key, body, IfNoneMatch="*") and client.get_object(Bucket=BUCKET, Key=key)["Body"].read() != body:
+        sys.exit(f"{path.name} is already published with other bytes")
+    write_page(client, prefix)
+    print(f"published {BUCKET}/{key}")
+
+
+if __name__ == "__main__":
+    try:
+        publish_wheel()
+    except (BotoCoreError, ClientError, OSError) as failure:
+        sys.exit(str(failure))
