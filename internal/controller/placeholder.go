@@ -9,6 +9,7 @@ import (
 )
 
 // maxPlaceholderCount keeps writes to absent buckets, which need no administrator, from filling the map.
+// A placeholder stops counting once an administrator creates its bucket.
 const maxPlaceholderCount = 1000
 
 // handlePlaceholder publishes a map in which name has a bucket or an open placeholder. It is safe to repeat.

@@ -28,14 +28,23 @@ func (m *Map) IsOpenPlaceholder(id BucketID) bool {
 	return record != nil && m.FindPlaceholder(record.DeletedBucketName) == id
 }
 
-// CountPlaceholders includes those that only hold outcomes.
-func (m *Map) CountPlaceholders() (count int) {
+// CountPlaceholders returns the number of names that have a placeholder, and have had no bucket since.
+func (m *Map) CountPlaceholders() int {
+	latestIDs := map[string]BucketID{}
 	for index := range m.Outcomes {
-		if m.Outcomes[index].ErrorCode == placeholderCode {
-			count++
+		if outcome := &m.Outcomes[index]; outcome.ErrorCode == placeholderCode {
+			latestIDs[outcome.DeletedBucketName] = max(latestIDs[outcome.DeletedBucketName], outcome.DeletedBucketID)
 		}
 	}
-	return count
+	for index := range m.Outcomes {
+		if outcome := &m.Outcomes[index]; outcome.DeletedBucketID > latestIDs[outcome.DeletedBucketName] {
+			delete(latestIDs, outcome.DeletedBucketName)
+		}
+	}
+	for index := range m.Buckets {
+		delete(latestIDs, m.Buckets[index].Name)
+	}
+	return len(latestIDs)
 }
 
 // findLatestPlaceholder returns nil if a bucket has had name since. Its writes rely on the placeholder's accepting nothing more.
