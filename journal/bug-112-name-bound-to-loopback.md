@@ -9,6 +9,7 @@
 **Fix.** A node refuses to start if its name is a loopback address there and another node's is not. The error names the address, the file and the remedy. The script still ends with a cluster that has not formed, now with that error in each node's log.
 Binding every interface instead was rejected: it would expose the S3 and monitoring ports on networks that the operator did not name.
 
-**Test.** `TestNameThatIsLoopbackOnlyOnItsOwnMachineIsRefused` covers the new check, and the cases that it must accept.
+**Test.** `TestNameThatIsLoopbackOnlyOnItsOwnMachineIsRefused` covers the new check, and the cases that it must accept. `TestGatewayRefusesANameThatOnlyItsMachineReaches` runs a real
+gateway under such a line, and fails with the binary of `7f9a478`, which keeps running.
 
 **Cost.** None.

@@ -53,6 +53,9 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := p.checkListener("s3_address", p.self.S3Address, listener); err != nil {
+		return nil, err
+	}
 	options := s3.GetDefaultOptions()
 	if err := p.fitOpenFileLimit(&options); err != nil {
 		return nil, err

@@ -197,6 +197,10 @@ func (p *process) serveMonitoring(running service) error {
 	if err != nil {
 		return err
 	}
+	// A node serves its clients and peers without this port, so it starts anyway.
+	if err := p.checkListener("monitoring_address", p.self.MonitoringAddress, listener); err != nil {
+		p.Logger.Warn("other machines cannot reach the monitoring port", "error", err)
+	}
 	endpoints := telemetry.Endpoints{
 		Pprof: p.settings.Monitoring.Pprof, Password: p.settings.Monitoring.Password, StatusPage: p.statusPage,
 		CheckReadiness: func() error { return p.checkReadiness(running) },
