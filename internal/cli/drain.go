@@ -94,7 +94,7 @@ func startCheckedDrain(c adminContext, status *admin.Status) error {
 	if err := status.CheckDrainTargets(node); err != nil {
 		return err
 	}
-	return c.ControllerClient.DrainCheckedServer(node.Name, status.DrainedNames)
+	return c.ControllerClient.DrainCheckedServer(node.Name, node.Role == config.RoleMetadata, status.DrainedNames)
 }
 
 const drainedFormat = "%s is drained, and can be stopped and removed from the configuration.\n"
@@ -166,10 +166,15 @@ func returnToService(c adminContext, name string) error {
 
 func cancelDrain(c adminContext, name string) error {
 	status := c.ReadStatus()
-	if node := status.FindNode(name); node != nil && node.Role == config.RoleBackend {
+	node := status.FindNode(name)
+	if node != nil && node.Role == config.RoleBackend {
 		return c.SetBackendDrain(status, name, false)
 	}
-	return c.ControllerClient.CancelDrain(name)
+	err := c.ControllerClient.CancelDrain(name)
+	if node != nil && node.Role == config.RoleMetadata && errors.Is(err, controllerrpc.ErrNoSuchServer) {
+		return nil // It is neither running nor drained.
+	}
+	return err
 }
 
 func describeDrain(status *admin.Status, name string) (string, error) {

@@ -16,6 +16,8 @@ import (
 
 	"tenure/internal/backend/placement"
 	"tenure/internal/cli/localcluster"
+	"tenure/internal/node"
+	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/node/datadir"
 )
@@ -99,6 +101,9 @@ func runLocalCluster(ctx context.Context, options localcluster.Options, stdout, 
 	defer cancel()
 	switch err := cluster.Start(readyCtx); {
 	case err == nil:
+		if err := cancelInheritedDrains(readyCtx, cluster, stderr); err != nil {
+			fmt.Fprintf(stderr, "An added server may be drained; check 'tenure status', and run 'tenure drain NODE --cancel': %v\n", err)
+		}
 		printClusterSummary(stdout, cluster, time.Since(start))
 	case ctx.Err() == nil:
 		return err
@@ -106,6 +111,29 @@ func runLocalCluster(ctx context.Context, options localcluster.Options, stdout, 
 	<-ctx.Done()
 	fmt.Fprintln(stderr, "Stopping. The data stays in", cluster.Directory)
 	return nil
+}
+
+// cancelInheritedDrains puts each added server in service. It may have the name of a removed one, which the cluster keeps drained.
+func cancelInheritedDrains(ctx context.Context, cluster *localcluster.Cluster, progress io.Writer) error {
+	if len(cluster.AddedNames) == 0 {
+		return nil
+	}
+	client, closeClient, err := node.ConnectAdmin(ctx, cluster.Config)
+	if err != nil {
+		return err
+	}
+	defer closeClient()
+	c := adminContext{Client: client, progress: progress}
+	status := c.ReadStatus()
+	if status.Controller == "" {
+		return errors.New(status.FormatProblems())
+	}
+	for _, name := range cluster.AddedNames {
+		if added := status.FindNode(name); added != nil && (added.State == admin.StateDrained || added.State == admin.StateDraining) {
+			err = errors.Join(err, cancelDrain(c, name))
+		}
+	}
+	return err
 }
 
 func printClusterSummary(output io.Writer, cluster *localcluster.Cluster, elapsed time.Duration) {

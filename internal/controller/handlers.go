@@ -180,7 +180,7 @@ func applyDrainChange(draft *clustermap.Draft, change *controllerrpc.Change, _ t
 	isStorageServer, drained := draft.FindStorageServer(change.Name) != nil, draft.IsDrained(change.Name)
 	switch {
 	case !isStorageServer && drained && change.Kind == controllerrpc.DeclareLost: // An earlier declaration has already removed it from the map.
-	case !isStorageServer && (change.Kind == controllerrpc.DeclareLost || !drained && draft.FindMemberByName(change.Name) == nil):
+	case !isStorageServer && (change.Kind == controllerrpc.DeclareLost || !drained && !change.IsMetadataServer && draft.FindMemberByName(change.Name) == nil):
 		return controllerrpc.ErrNoSuchServer
 	case change.Kind != controllerrpc.CancelDrain && !drained && len(draft.DrainedNames) >= controllerrpc.MaxDrainedNameCount:
 		return controllerrpc.ErrTooManyDrainedNames

@@ -51,6 +51,8 @@ type Cluster struct {
 	Directory  string
 	Executable string
 	Processes  []*Process
+	// AddedNames lists the nodes that Open added to an existing configuration.
+	AddedNames []string
 	lock       *os.File
 }
 
@@ -83,6 +85,7 @@ func Open(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	err = errors.Join(cluster.removeDescription(), os.MkdirAll(filepath.Join(directory, "logs"), 0o700))
+	previous, _ := config.Load(cluster.ConfigPath) // prepareConfig reports an invalid file.
 	if err == nil {
 		cluster.Config, err = prepareConfig(cluster.ConfigPath, options)
 	}
@@ -90,6 +93,9 @@ func Open(options Options) (*Cluster, error) {
 		return nil, errors.Join(err, cluster.lock.Close())
 	}
 	for _, node := range cluster.Config.Nodes {
+		if previous != nil && !slices.ContainsFunc(previous.Nodes, func(other config.Node) bool { return other.Name == node.Name }) {
+			cluster.AddedNames = append(cluster.AddedNames, node.Name)
+		}
 		command := []string{options.Executable, string(node.Role), "--config", cluster.ConfigPath, "--name", node.Name}
 		if options.WrapCommand != nil {
 			command = options.WrapCommand(node, command)

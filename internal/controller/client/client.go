@@ -85,8 +85,10 @@ func (c *Client) DrainServer(name string) error {
 
 // DrainCheckedServer is DrainServer for a caller that has checked the remaining servers while drainedNames
 // were drained. It returns controllerrpc.ErrDrainsChanged if another server was drained since.
-func (c *Client) DrainCheckedServer(name string, drainedNames []string) error {
-	return c.applyChange(object.Caller{}, controllerrpc.Change{Kind: controllerrpc.DrainServer, Name: name, CheckedDrains: &controllerrpc.DrainCheck{DrainedNames: drainedNames}})
+func (c *Client) DrainCheckedServer(name string, isMetadataServer bool, drainedNames []string) error {
+	return c.applyChange(object.Caller{}, controllerrpc.Change{
+		Kind: controllerrpc.DrainServer, Name: name, IsMetadataServer: isMetadataServer, CheckedDrains: &controllerrpc.DrainCheck{DrainedNames: drainedNames},
+	})
 }
 
 // CancelDrain undoes DrainServer and DeclareServerLost.

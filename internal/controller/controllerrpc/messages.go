@@ -144,6 +144,8 @@ type Change struct {
 	Limits    *LimitsChange            `msg:",omitempty"`
 	// CheckedDrains makes a DrainServer fail with ErrDrainsChanged if the map has a drained name that it lacks.
 	CheckedDrains *DrainCheck `msg:",omitempty"`
+	// IsMetadataServer is set if the caller's configuration has a metadata server named Name. The map lists one only while it runs.
+	IsMetadataServer bool `msg:",omitempty"`
 	// Actor names the caller in the log. It and Authorization are not part of the fingerprint.
 	Actor string `msg:",omitempty"`
 	// Authorization is set for an S3 request, which only an administrator may send (R30).

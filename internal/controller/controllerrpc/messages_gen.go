@@ -282,8 +282,8 @@ func (z Announcement) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.LifecycleRules == nil {
 		zb0001Len--
@@ -309,13 +309,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Actor == "" {
+	if z.IsMetadataServer == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Authorization == nil {
+	if z.Actor == "" {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Authorization == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -402,11 +406,16 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "IsMetadataServer"
+			o = append(o, 0xb0, 0x49, 0x73, 0x4d, 0x65, 0x74, 0x61, 0x64, 0x61, 0x74, 0x61, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.IsMetadataServer)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Actor"
 			o = append(o, 0xa5, 0x41, 0x63, 0x74, 0x6f, 0x72)
 			o = msgp.AppendString(o, z.Actor)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Authorization"
 			o = append(o, 0xad, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x7a, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 			if z.Authorization == nil {
@@ -603,6 +612,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "IsMetadataServer":
+			z.IsMetadataServer, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsMetadataServer")
+				return
+			}
 		case "Actor":
 			z.Actor, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -665,7 +680,7 @@ func (z *Change) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.CheckedDrains.DrainedNames[za0002])
 		}
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Actor) + 14
+	s += 17 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Actor) + 14
 	if z.Authorization == nil {
 		s += msgp.NilSize
 	} else {
