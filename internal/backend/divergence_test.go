@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
 )
@@ -87,4 +89,101 @@ func TestRestartedReplicaMissesNoWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// removeLineage makes the stopped disk one that only format 3 has written.
+func (c *testCluster) removeLineage(disk *localstore.MemoryDisk) {
+	disk.Crash()
+	require.NoError(c.t, disk.Open(c.clientProcess, 0).Commit(backend.ClassControl, []localstore.Mutation{{Key: []byte("\xffset/0/1/2/lineage"), Remove: true}}))
+}
+
+func TestDiskWithoutLineageIsRefusedOnlyIfItIsAbandoned(t *testing.T) {
+	t.Parallel()
+	for _, isAbandoned := range []bool{false, true} {
+		runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+			putKeys(t, c.client, logPartition, "old")
+			c.Sleep(time.Second)
+			restored := c.cloneDisks(0, 1, 2)
+			for range 2 {
+				c.restartWithEmptyDisks(nil)
+				c.waitForCatchUp(time.Second)
+			}
+			returning := restored[2]
+			if isAbandoned {
+				putKeys(t, c.client, logPartition, "abandoned")
+				c.Sleep(time.Second)
+				returning = c.servers[2].disk.Clone()
+			} else {
+				restored = c.cloneDisks(0, 1)
+			}
+			c.crashServer(2)
+			delete(restored, 2)
+			for _, disk := range []*localstore.MemoryDisk{restored[0], restored[1], returning} {
+				c.removeLineage(disk)
+			}
+			c.exchangeDisks(restored)
+			c.Sleep(time.Second)
+			require.NoError(t, c.callExclude(0, 2))
+			require.NoError(t, c.callExclude(1, 2))
+			c.client, _ = c.startClient("successor", client.GetDefaultOptions())
+			putKeys(t, c.client, logPartition, "key")
+			if c.Sleep(time.Second); isAbandoned {
+				checkAbandonedDiskWaits(c, returning)
+			} else {
+				c.restartServer(2, returning)
+				c.waitForCatchUp(time.Second)
+			}
+		})
+	}
+}
+
+// raiseLossCount reaches only the server at index, as a metadata server's --accept-loss may.
+func (c *testCluster) raiseLossCount(index int, lossCount uint64) {
+	request := &backendrpc.AcceptLossRequest{Set: backendrpc.ReplicaSet{0, 1, 2}, LossCount: lossCount}
+	_, err := backendrpc.AcceptLoss.Call(c.clientProcess.GetEndpoint(), c.servers[index].GetPeer(), time.Second, request)
+	require.NoError(c.t, err)
+}
+
+// One server at a time is down, or refills, while a loss is accepted. It has no write that its peers lack.
+func TestAcceptedLossRefusesNoDiskOfTheSameHistory(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 4, func(t *testing.T, c *testCluster) {
+		c.options.FetchBytesPerSecond = 1 << 10
+		putKeys(t, c.client, indexPartition, formatKeys("block/", 100)...)
+		for lossCount := range uint64(12) {
+			index := c.GetRandom().IntN(3)
+			peerIndex := (index + 1 + c.GetRandom().IntN(2)) % 3
+			putKeys(t, c.client, logPartition, fmt.Sprint("before/", lossCount))
+			c.Sleep(c.DrawSkewedDuration(time.Second))
+			if c.GetRandom().IntN(2) == 0 {
+				c.restartServer(index, localstore.NewMemoryDisk())
+				c.Sleep(c.DrawSkewedDuration(time.Second))
+			} else {
+				c.crashServer(index)
+			}
+			c.raiseLossCount(peerIndex, lossCount+1)
+			putKeys(t, c.client, logPartition, fmt.Sprint("after/", lossCount))
+			if c.servers[index].IsCrashed() && c.GetRandom().IntN(2) == 0 {
+				c.waitForExclusion(index)
+				c.startServerAgain(peerIndex)
+				putKeys(t, c.client, logPartition, fmt.Sprint("restarted/", lossCount))
+			}
+			c.Sleep(c.DrawSkewedDuration(time.Second))
+			c.restartServer(index, c.servers[index].disk)
+			c.waitForCatchUp(30 * time.Second)
+		}
+	})
+}
+
+// The emptied server is stopped, or waits for its admission. The command cannot reach it, so the exclusion would not let it catch up.
+func TestOperatorCannotExcludeWhileTheSecondSurvivorIsMissing(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.crashServer(2)
+		c.waitForExclusion(2)
+		require.NoError(t, c.callExclude(0, 2))
+		c.crashServer(1)
+		c.Sleep(time.Second)
+		require.ErrorContains(t, c.callExclude(0, 2), "two of the three must run")
+	})
 }

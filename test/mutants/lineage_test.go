@@ -11,8 +11,10 @@ func init() {
 	register(rollbackTest, newMutant(32, "a client accepts any boot", history, "return h.verifiedBootIDs[position].Load() == bootID", "h.verifiedBootIDs[position].Store(bootID)\n\treturn true"))
 	register(rollbackTest, newMutant(32, "a lineage ignores commit counts", "backend/backendrpc/lineage.go", "isFound && l.Boots[position][index].CommitCounts.Includes(boot.CommitCounts)", "isFound"))
 	register(rollbackTest, newMutant(32, "an old disk stores a refused write", "backend/replication/handlers.go", "isSkipped := verified != backendrpc.BootIDs{} &&", "isSkipped := false &&"))
-	register("TestAcceptedLossEndsClientsThatHaveUsedTheLostWrites", newMutant(32, "an accepted loss ends no process", "backend/replication/recovery.go", "lineage.LossCount++", "_ = lineage"))
+	register("TestAcceptedLossEndsClientsThatHaveUsedTheLostWrites", newMutant(32, "an accepted loss ends no process", "backend/replication/recovery.go", "describeLoss(lineage.LossCount+1,", "describeLoss(lineage.LossCount,"))
 	register("TestClientRefusesTwoServersUntilTheyHaveMergedTheThird", newMutant(32, "new boots beside an excluded replica need no witness", history, "return new(observation.BootIDs)", "return nil"))
-	register("TestDiskOfAnAbandonedHistoryIsNeverMerged", newMutant(32, "replicas merge two histories", "backend/replication/divergence.go", "if hasDiverged(own, other) {", "if false && hasDiverged(own, other) {"))
+	register("TestDiskOfAnAbandonedHistoryIsNeverMerged", newMutant(32, "replicas merge two histories", "backend/replication/divergence.go", "return !isOrdered ||", "return false && !isOrdered ||"))
+	register("TestRandomRestoresNeverMixTwoHistories", newMutant(32, "an empty disk passes on the boots of two histories", "backend/replication/divergence.go",
+		"if r.isCaughtUp(membership) || r.hasRecorded(", "if true || r.hasRecorded("))
 	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
 }

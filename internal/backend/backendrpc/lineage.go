@@ -42,10 +42,21 @@ func (l *Lineage) AddBoot(position int, boot BootProgress) {
 	l.Boots[position] = boots[max(0, len(boots)-MaxLineageBoots):]
 }
 
+// AddWrittenBoot records that bootID has served a client's write.
+func (l *Lineage) AddWrittenBoot(position int, bootID uint64) {
+	l.AddBoot(position, BootProgress{BootID: bootID})
+	l.WrittenBootIDs[position] = max(l.WrittenBootIDs[position], bootID)
+}
+
 // Merge records that the disk holds all that the disk of other holds.
 func (l *Lineage) Merge(other *Lineage) {
-	l.LossCount = max(l.LossCount, other.LossCount)
+	if other.LossCount > l.LossCount {
+		l.LossCount, l.RetainedBootIDs = other.LossCount, BootIDs{}
+	}
 	for position, boots := range other.Boots {
+		if other.LossCount == l.LossCount {
+			l.RetainedBootIDs[position] = max(l.RetainedBootIDs[position], other.RetainedBootIDs[position])
+		}
 		l.WrittenBootIDs[position] = max(l.WrittenBootIDs[position], other.WrittenBootIDs[position])
 		for _, boot := range boots {
 			if !l.IncludesBoot(position, boot) {

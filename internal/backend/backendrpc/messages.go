@@ -42,13 +42,15 @@ type BootProgress struct {
 
 // Lineage lists the boots of a replica set whose writes one disk holds (R32).
 type Lineage struct {
-	// Boots holds, by position, the last MaxLineageBoots in ascending order of their IDs.
+	// Boots holds, by position, the last MaxLineageBoots in ascending order of their IDs. One with zero counts is only known to be of this history.
 	Boots [ReplicaCount][]BootProgress
 	// LossCount rises when an operator accepts the loss of acknowledged writes.
 	LossCount uint64
+	// RetainedBootIDs are the boots that were not excluded when LossCount last rose. Their disks belong to the history that continued.
+	RetainedBootIDs BootIDs
 	// EndedBootID is the last boot on this disk whose final CommitCounts are in Boots.
 	EndedBootID uint64
-	// WrittenBootIDs are the last boots under which this disk, or one that it has merged, stored a client's write. Boots lists them.
+	// WrittenBootIDs are the last boots that have served a client's write on this disk, or on one that it has begun to merge. Boots lists them.
 	WrittenBootIDs BootIDs
 }
 
@@ -69,6 +71,8 @@ type LineageRequest struct {
 	Route PeerRoute
 	// IsForMerge omits what a replica holds only for the groups that it has caught up on.
 	IsForMerge bool
+	// MergingBootIDs has the caller's boot at its position if the merge is a catch-up, and is otherwise zero.
+	MergingBootIDs BootIDs
 }
 
 // LineageReply has a Lineage that includes the replier's own boot.
@@ -276,7 +280,9 @@ type Heartbeat struct {
 	// Progress holds the sender's own, and the highest that it has heard of each peer. Until it has chosen a boot, its own is that of its disk's last one.
 	Progress  [ReplicaCount]BootProgress
 	LossCount uint64
-	// Lineage is nil if the receiver is known to have recorded the same boots.
+	// WrittenBootIDs are those of the sender's Lineage.
+	WrittenBootIDs BootIDs
+	// Lineage is nil if the receiver is known to have recorded the same boots, and the sender knows its WrittenBootIDs.
 	Lineage *Lineage
 }
 
@@ -369,6 +375,8 @@ type Status struct {
 	BlockingServers []string `json:"blocking_servers"`
 	// DivergedPeers names the peers whose disks have continued in another history than this one (R32).
 	DivergedPeers []string `json:"-"`
+	// ConflictingPeers names two peers that have diverged from each other, and of which this disk could follow either.
+	ConflictingPeers []string `json:"-"`
 	// SlotCount slots have a replica here, or are moving to or from here.
 	SlotCount int `json:"slot_count"`
 	// GroupCount groups have a replica here, and CaughtUpGroupCount of those count toward quorums.

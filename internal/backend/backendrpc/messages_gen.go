@@ -1603,9 +1603,9 @@ func (z *GetRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "Fingerprint"
-	o = append(o, 0x8d, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
+	o = append(o, 0x8e, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	// string "Set"
 	o = append(o, 0xa3, 0x53, 0x65, 0x74)
@@ -1659,6 +1659,12 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LossCount"
 	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.LossCount)
+	// string "WrittenBootIDs"
+	o = append(o, 0xae, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0005 := range z.WrittenBootIDs {
+		o = msgp.AppendUint64(o, z.WrittenBootIDs[za0005])
+	}
 	// string "Lineage"
 	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
 	if z.Lineage == nil {
@@ -1837,6 +1843,24 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LossCount")
 				return
 			}
+		case "WrittenBootIDs":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WrittenBootIDs")
+				return
+			}
+			if zb0007 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0007}
+				return
+			}
+			for za0005 := range z.WrittenBootIDs {
+				z.WrittenBootIDs[za0005], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WrittenBootIDs", za0005)
+					return
+				}
+			}
 		case "Lineage":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1868,7 +1892,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Uint8Size + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size)))) + 10 + msgp.Uint64Size + 8
+	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Uint8Size + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size)))) + 10 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 8
 	if z.Lineage == nil {
 		s += msgp.NilSize
 	} else {
@@ -2243,9 +2267,9 @@ func (z *LayoutServer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Boots"
-	o = append(o, 0x84, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+	o = append(o, 0x85, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.Boots {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Boots[za0001])))
@@ -2262,14 +2286,20 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LossCount"
 	o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.LossCount)
+	// string "RetainedBootIDs"
+	o = append(o, 0xaf, 0x52, 0x65, 0x74, 0x61, 0x69, 0x6e, 0x65, 0x64, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0004 := range z.RetainedBootIDs {
+		o = msgp.AppendUint64(o, z.RetainedBootIDs[za0004])
+	}
 	// string "EndedBootID"
 	o = append(o, 0xab, 0x45, 0x6e, 0x64, 0x65, 0x64, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.EndedBootID)
 	// string "WrittenBootIDs"
 	o = append(o, 0xae, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0004 := range z.WrittenBootIDs {
-		o = msgp.AppendUint64(o, z.WrittenBootIDs[za0004])
+	for za0005 := range z.WrittenBootIDs {
+		o = msgp.AppendUint64(o, z.WrittenBootIDs[za0005])
 	}
 	return
 }
@@ -2371,6 +2401,24 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LossCount")
 				return
 			}
+		case "RetainedBootIDs":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetainedBootIDs")
+				return
+			}
+			if zb0006 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0006}
+				return
+			}
+			for za0004 := range z.RetainedBootIDs {
+				z.RetainedBootIDs[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RetainedBootIDs", za0004)
+					return
+				}
+			}
 		case "EndedBootID":
 			z.EndedBootID, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -2378,20 +2426,20 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WrittenBootIDs":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WrittenBootIDs")
 				return
 			}
-			if zb0006 != uint32(ReplicaCount) {
-				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0006}
+			if zb0007 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0007}
 				return
 			}
-			for za0004 := range z.WrittenBootIDs {
-				z.WrittenBootIDs[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0005 := range z.WrittenBootIDs {
+				z.WrittenBootIDs[za0005], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "WrittenBootIDs", za0004)
+					err = msgp.WrapError(err, "WrittenBootIDs", za0005)
 					return
 				}
 			}
@@ -2413,7 +2461,7 @@ func (z *Lineage) Msgsize() (s int) {
 	for za0001 := range z.Boots {
 		s += msgp.ArrayHeaderSize + (len(z.Boots[za0001]) * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size))))
 	}
-	s += 10 + msgp.Uint64Size + 12 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size))
+	s += 10 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 12 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size))
 	return
 }
 
@@ -2485,9 +2533,9 @@ func (z *LineageReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LineageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Route"
-	o = append(o, 0x82, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+	o = append(o, 0x83, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
 	// map header, size 2
 	// string "Set"
 	o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
@@ -2501,6 +2549,12 @@ func (z *LineageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsForMerge"
 	o = append(o, 0xaa, 0x49, 0x73, 0x46, 0x6f, 0x72, 0x4d, 0x65, 0x72, 0x67, 0x65)
 	o = msgp.AppendBool(o, z.IsForMerge)
+	// string "MergingBootIDs"
+	o = append(o, 0xae, 0x4d, 0x65, 0x72, 0x67, 0x69, 0x6e, 0x67, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0002 := range z.MergingBootIDs {
+		o = msgp.AppendUint64(o, z.MergingBootIDs[za0002])
+	}
 	return
 }
 
@@ -2575,6 +2629,24 @@ func (z *LineageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsForMerge")
 				return
 			}
+		case "MergingBootIDs":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MergingBootIDs")
+				return
+			}
+			if zb0004 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0004}
+				return
+			}
+			for za0002 := range z.MergingBootIDs {
+				z.MergingBootIDs[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MergingBootIDs", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2589,7 +2661,7 @@ func (z *LineageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LineageRequest) Msgsize() (s int) {
-	s = 1 + 6 + 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size + 11 + msgp.BoolSize
+	s = 1 + 6 + 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 7 + msgp.Uint64Size + 11 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size))
 	return
 }
 
@@ -4212,9 +4284,9 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 24
+	// map header, size 25
 	// string "Name"
-	o = append(o, 0xde, 0x0, 0x18, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0xde, 0x0, 0x19, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Layout"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
@@ -4247,6 +4319,12 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DivergedPeers)))
 	for za0002 := range z.DivergedPeers {
 		o = msgp.AppendString(o, z.DivergedPeers[za0002])
+	}
+	// string "ConflictingPeers"
+	o = append(o, 0xb0, 0x43, 0x6f, 0x6e, 0x66, 0x6c, 0x69, 0x63, 0x74, 0x69, 0x6e, 0x67, 0x50, 0x65, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ConflictingPeers)))
+	for za0003 := range z.ConflictingPeers {
+		o = msgp.AppendString(o, z.ConflictingPeers[za0003])
 	}
 	// string "SlotCount"
 	o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -4293,20 +4371,20 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "FailingPeers"
 	o = append(o, 0xac, 0x46, 0x61, 0x69, 0x6c, 0x69, 0x6e, 0x67, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.FailingPeers)))
-	for za0003 := range z.FailingPeers {
-		o = msgp.AppendString(o, z.FailingPeers[za0003])
+	for za0004 := range z.FailingPeers {
+		o = msgp.AppendString(o, z.FailingPeers[za0004])
 	}
 	// string "AwaitedPeers"
 	o = append(o, 0xac, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
-	for za0004 := range z.AwaitedPeers {
-		o = msgp.AppendString(o, z.AwaitedPeers[za0004])
+	for za0005 := range z.AwaitedPeers {
+		o = msgp.AppendString(o, z.AwaitedPeers[za0005])
 	}
 	// string "ExcludedPeers"
 	o = append(o, 0xad, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ExcludedPeers)))
-	for za0005 := range z.ExcludedPeers {
-		o = msgp.AppendString(o, z.ExcludedPeers[za0005])
+	for za0006 := range z.ExcludedPeers {
+		o = msgp.AppendString(o, z.ExcludedPeers[za0006])
 	}
 	return
 }
@@ -4416,6 +4494,29 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ConflictingPeers":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConflictingPeers")
+				return
+			}
+			if zb0004 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ConflictingPeers) >= int(zb0004) {
+				z.ConflictingPeers = (z.ConflictingPeers)[:zb0004]
+			} else {
+				z.ConflictingPeers = make([]string, zb0004)
+			}
+			for za0003 := range z.ConflictingPeers {
+				z.ConflictingPeers[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ConflictingPeers", za0003)
+					return
+				}
+			}
 		case "SlotCount":
 			z.SlotCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -4501,71 +4602,71 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "FailingPeers":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FailingPeers")
-				return
-			}
-			if zb0004 > z2c18a699limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.FailingPeers) >= int(zb0004) {
-				z.FailingPeers = (z.FailingPeers)[:zb0004]
-			} else {
-				z.FailingPeers = make([]string, zb0004)
-			}
-			for za0003 := range z.FailingPeers {
-				z.FailingPeers[za0003], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FailingPeers", za0003)
-					return
-				}
-			}
-		case "AwaitedPeers":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AwaitedPeers")
+				err = msgp.WrapError(err, "FailingPeers")
 				return
 			}
 			if zb0005 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AwaitedPeers) >= int(zb0005) {
-				z.AwaitedPeers = (z.AwaitedPeers)[:zb0005]
+			if cap(z.FailingPeers) >= int(zb0005) {
+				z.FailingPeers = (z.FailingPeers)[:zb0005]
 			} else {
-				z.AwaitedPeers = make([]string, zb0005)
+				z.FailingPeers = make([]string, zb0005)
 			}
-			for za0004 := range z.AwaitedPeers {
-				z.AwaitedPeers[za0004], bts, err = msgp.ReadStringBytes(bts)
+			for za0004 := range z.FailingPeers {
+				z.FailingPeers[za0004], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AwaitedPeers", za0004)
+					err = msgp.WrapError(err, "FailingPeers", za0004)
 					return
 				}
 			}
-		case "ExcludedPeers":
+		case "AwaitedPeers":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ExcludedPeers")
+				err = msgp.WrapError(err, "AwaitedPeers")
 				return
 			}
 			if zb0006 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ExcludedPeers) >= int(zb0006) {
-				z.ExcludedPeers = (z.ExcludedPeers)[:zb0006]
+			if cap(z.AwaitedPeers) >= int(zb0006) {
+				z.AwaitedPeers = (z.AwaitedPeers)[:zb0006]
 			} else {
-				z.ExcludedPeers = make([]string, zb0006)
+				z.AwaitedPeers = make([]string, zb0006)
 			}
-			for za0005 := range z.ExcludedPeers {
-				z.ExcludedPeers[za0005], bts, err = msgp.ReadStringBytes(bts)
+			for za0005 := range z.AwaitedPeers {
+				z.AwaitedPeers[za0005], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ExcludedPeers", za0005)
+					err = msgp.WrapError(err, "AwaitedPeers", za0005)
+					return
+				}
+			}
+		case "ExcludedPeers":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExcludedPeers")
+				return
+			}
+			if zb0007 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ExcludedPeers) >= int(zb0007) {
+				z.ExcludedPeers = (z.ExcludedPeers)[:zb0007]
+			} else {
+				z.ExcludedPeers = make([]string, zb0007)
+			}
+			for za0006 := range z.ExcludedPeers {
+				z.ExcludedPeers[za0006], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExcludedPeers", za0006)
 					return
 				}
 			}
@@ -4597,17 +4698,21 @@ func (z *Status) Msgsize() (s int) {
 	for za0002 := range z.DivergedPeers {
 		s += msgp.StringPrefixSize + len(z.DivergedPeers[za0002])
 	}
+	s += 17 + msgp.ArrayHeaderSize
+	for za0003 := range z.ConflictingPeers {
+		s += msgp.StringPrefixSize + len(z.ConflictingPeers[za0003])
+	}
 	s += 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
-	for za0003 := range z.FailingPeers {
-		s += msgp.StringPrefixSize + len(z.FailingPeers[za0003])
+	for za0004 := range z.FailingPeers {
+		s += msgp.StringPrefixSize + len(z.FailingPeers[za0004])
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0004 := range z.AwaitedPeers {
-		s += msgp.StringPrefixSize + len(z.AwaitedPeers[za0004])
+	for za0005 := range z.AwaitedPeers {
+		s += msgp.StringPrefixSize + len(z.AwaitedPeers[za0005])
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0005 := range z.ExcludedPeers {
-		s += msgp.StringPrefixSize + len(z.ExcludedPeers[za0005])
+	for za0006 := range z.ExcludedPeers {
+		s += msgp.StringPrefixSize + len(z.ExcludedPeers[za0006])
 	}
 	return
 }

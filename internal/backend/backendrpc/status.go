@@ -20,6 +20,9 @@ func (s *Status) DescribeCatchUp() string {
 	case len(s.DivergedPeers) > 0:
 		return fmt.Sprintf("its disk and that of %s have continued in different histories, as after a restore or an accepted loss; "+
 			"mount the disks that belong together, or start the server that has the abandoned one on an empty data_dir", strings.Join(s.DivergedPeers, " and "))
+	case len(s.ConflictingPeers) > 0:
+		return fmt.Sprintf("the disks of %s have continued in different histories, as after a restore or an accepted loss; "+
+			"stop the server that has the abandoned one, and run 'tenure exclude' for it", strings.Join(s.ConflictingPeers, " and "))
 	case len(s.BlockingServers) > 0:
 		return fmt.Sprintf("%s share keys, and each has an empty data_dir or an old copy; mount their disks and restart them. "+
 			"If no newer disks exist, start those servers with --accept-loss", strings.Join(s.BlockingServers, " and "))

@@ -1,61 +1,175 @@
 package replication
 
-import "tenure/internal/backend/backendrpc"
+import (
+	"fmt"
+	"slices"
+
+	"tenure/internal/backend/backendrpc"
+)
 
 // Two disks that have both been written since a rollback hold different values under one key, and each may have deleted
-// what the other needs. So their servers record none of each other's boots, and therefore never merge (R32).
+// what the other needs. So no disk merges both, and their servers record none of each other's boots (R32).
+//
+// Only lineages are compared. A membership proves nothing, since an empty or older disk would pass on the boots of either history.
 
-// recordWrites runs after each heartbeat, and stores the lineage once for each change of boots.
+// markWritten takes the boot that serves a client's write.
+func (r *replicaSet) markWritten(bootID uint64) {
+	if r.lineage.Load().WrittenBootIDs[r.position] < bootID && !r.hasUnrecordedWrite.Swap(true) {
+		r.notifyLoops()
+	}
+}
+
+// recordWrites runs with each heartbeat. It waits for the catch-up, after which the lineage lists every boot that was written earlier.
 func (r *replicaSet) recordWrites() {
-	if !r.hasUnrecordedWrite.Swap(false) {
+	membership := r.membership.Load()
+	if !r.isCaughtUp(membership) || !r.hasUnrecordedWrite.Swap(false) {
 		return
 	}
 	var written backendrpc.Lineage
-	for position, boot := range &r.membership.Load().Boots {
-		written.WrittenBootIDs[position] = max(boot.GetRunID(), r.lineage.Load().WrittenBootIDs[position])
-		written.AddBoot(position, backendrpc.BootProgress{BootID: written.WrittenBootIDs[position]})
-	}
-	if written.WrittenBootIDs != r.lineage.Load().WrittenBootIDs && r.extendLineage(&written) != nil {
+	written.AddWrittenBoot(r.position, membership.Boots[r.position].ID)
+	if r.recordHistory(&written) != nil {
 		r.hasUnrecordedWrite.Store(true)
 	}
 }
 
-// diskHistory is what one member's disk knows.
-type diskHistory struct {
-	position   int
-	membership *backendrpc.Membership
-	lineage    *backendrpc.Lineage
+// recordHistory assigns this disk to the history of source, before it stores any of its values. It claims none of its commits.
+func (r *replicaSet) recordHistory(source *backendrpc.Lineage) error {
+	known, own := backendrpc.Lineage{WrittenBootIDs: source.WrittenBootIDs}, r.lineage.Load()
+	isRecorded := true
+	for position, boots := range source.Boots {
+		isRecorded = isRecorded && source.WrittenBootIDs[position] <= own.WrittenBootIDs[position]
+		for _, boot := range boots {
+			known.Boots[position] = append(known.Boots[position], backendrpc.BootProgress{BootID: boot.BootID})
+		}
+	}
+	if isRecorded && knowsBoots(own, source.WrittenBootIDs) {
+		return nil
+	}
+	return r.extendLineage(&known)
 }
 
-// checkHistory fails if the sender's disk has diverged from this one. A heartbeat with other boots and no lineage cannot be compared, and the reply asks for one.
-func (r *replicaSet) checkHistory(heartbeat *backendrpc.Heartbeat) (isComparable bool, err error) {
-	own := diskHistory{position: r.position, membership: r.membership.Load(), lineage: r.lineage.Load()}
-	other := diskHistory{position: heartbeat.Position, membership: &heartbeat.Membership, lineage: heartbeat.Lineage}
-	if other.lineage == nil {
-		return other.membership.Boots == own.membership.Boots, nil
+// recordMergingBoot runs on each source of a catch-up. So a quorum of disks lists a boot before a client can write to it.
+func (r *replicaSet) recordMergingBoot(request *backendrpc.LineageRequest) error {
+	var merging backendrpc.Lineage
+	for position, bootID := range request.MergingBootIDs {
+		if bootID != 0 && !r.lineage.Load().IncludesBoot(position, backendrpc.BootProgress{BootID: bootID}) {
+			merging.AddBoot(position, backendrpc.BootProgress{BootID: bootID})
+			return r.extendLineage(&merging)
+		}
 	}
-	if hasDiverged(own, other) {
-		return true, backendrpc.ErrDiverged
+	return nil
+}
+
+// inferLineage describes a disk that has run without a lineage, as format 3 did. Its own last boot counts as written.
+func inferLineage(membership *backendrpc.Membership, ownPosition int) *backendrpc.Lineage {
+	lineage := &backendrpc.Lineage{}
+	if !membership.HasCaughtUp || membership.OwnBootID == 0 {
+		return lineage
 	}
-	return true, nil
+	for position, boot := range &membership.Boots {
+		if boot.GetRunID() != 0 {
+			lineage.AddBoot(position, backendrpc.BootProgress{BootID: boot.GetRunID()})
+		}
+	}
+	lineage.AddWrittenBoot(ownPosition, membership.OwnBootID)
+	return lineage
+}
+
+// diskHistory is the lineage of the member at position.
+type diskHistory struct {
+	position int
+	lineage  *backendrpc.Lineage
+}
+
+// getOwnHistory also lists the disk's last boot if that has not ended.
+func (r *replicaSet) getOwnHistory() diskHistory {
+	lineage := *r.lineage.Load()
+	if bootID := r.membership.Load().OwnBootID; bootID != 0 {
+		lineage.AddBoot(r.position, backendrpc.BootProgress{BootID: bootID})
+	}
+	return diskHistory{position: r.position, lineage: &lineage}
+}
+
+// needsLineages reports whether this disk and the sender's must be compared in full. The next heartbeat to the sender then asks for that.
+func (r *replicaSet) needsLineages(received *backendrpc.Heartbeat, membership *backendrpc.Membership) bool {
+	return received.Membership.Boots != membership.Boots || !knowsBoots(r.lineage.Load(), received.WrittenBootIDs)
+}
+
+// checkHistory fails if the sender's disk has diverged from this one, and otherwise reports whether the heartbeat may be recorded.
+func (r *replicaSet) checkHistory(sender *peer, heartbeat *backendrpc.Heartbeat) (isRecordable bool, err error) {
+	membership := r.membership.Load()
+	if heartbeat.Lineage == nil {
+		return !r.needsLineages(heartbeat, membership), nil
+	}
+	own := r.getOwnHistory()
+	if hasDiverged(own, diskHistory{position: sender.position, lineage: heartbeat.Lineage}) {
+		return false, backendrpc.ErrDiverged
+	}
+	sender.updateState(func(state *peerState) { state.lineage = heartbeat.Lineage })
+	if r.isCaughtUp(membership) || r.hasRecorded(heartbeat.Membership.Boots) {
+		return true, nil
+	}
+	return !r.havePeersDiverged() && (knowsBoots(own.lineage, heartbeat.WrittenBootIDs) || !r.awaitsOtherPeer(sender, heartbeat)), nil
+}
+
+// awaitsOtherPeer keeps a disk that precedes the sender's from choosing between two histories by whose heartbeat comes first.
+// If the other peer is down, only a disk that cannot catch up without it waits.
+func (r *replicaSet) awaitsOtherPeer(sender *peer, heartbeat *backendrpc.Heartbeat) bool {
+	other, membership := r.getOtherPeer(sender), r.membership.Load()
+	state := other.getState()
+	isIncomplete := !membership.HasCaughtUp || isOldDisk(membership, &heartbeat.Membership, r.position)
+	isRequired := isIncomplete && !heartbeat.Membership.IsCovered[other.position] && !r.server.options.AcceptsLoss
+	return state.lineage == nil && (!state.isFailing || isRequired)
+}
+
+// havePeersDiverged compares two peers that both answer, and of which neither has diverged from this disk.
+func (r *replicaSet) havePeersDiverged() bool {
+	left, right := r.peers[0].getState().lineage, r.peers[1].getState().lineage
+	return left != nil && right != nil && hasDiverged(diskHistory{r.peers[0].position, left}, diskHistory{r.peers[1].position, right})
+}
+
+// checkSources fails if source has diverged from any disk that is merged with it.
+func checkSources(merged []diskHistory, source diskHistory) error {
+	if slices.ContainsFunc(merged, func(other diskHistory) bool { return hasDiverged(other, source) }) {
+		return fmt.Errorf("merge position %d: %w", source.position, backendrpc.ErrDiverged)
+	}
+	return nil
 }
 
 // hasDiverged relies on this: within one history, the later of two disks knows every boot under which the earlier was written.
 func hasDiverged(left, right diskHistory) bool {
-	return !left.knowsWrittenBoots(right) && !right.knowsWrittenBoots(left) || left.hasGivenUp(right) || right.hasGivenUp(left)
+	isOrdered := left.knowsWrittenBoots(right) || right.knowsWrittenBoots(left)
+	return !isOrdered || left.hasGivenUp(right) || right.hasGivenUp(left)
 }
 
-func (d diskHistory) knowsWrittenBoots(other diskHistory) bool {
-	for position, bootID := range other.lineage.WrittenBootIDs {
-		if bootID != 0 && bootID != d.membership.Boots[position].GetRunID() && !d.lineage.IncludesBoot(position, backendrpc.BootProgress{BootID: bootID}) {
+func knowsBoots(lineage *backendrpc.Lineage, bootIDs backendrpc.BootIDs) bool {
+	for position, bootID := range bootIDs {
+		if bootID != 0 && !lineage.IncludesBoot(position, backendrpc.BootProgress{BootID: bootID}) {
 			return false
 		}
 	}
 	return true
 }
 
+// knowsWrittenBoots allows for inferLineage: of two lineages that begin with different generations, the later includes the other's first boot.
+func (d diskHistory) knowsWrittenBoots(other diskHistory) bool {
+	bootIDs := other.lineage.WrittenBootIDs
+	for position, bootID := range bootIDs {
+		own, others := d.lineage.Boots[position], other.lineage.Boots[position]
+		if len(own) > 0 && len(others) > 0 && others[0].BootID == bootID && bootID>>generationShift < own[0].BootID>>generationShift {
+			bootIDs[position] = 0
+		}
+	}
+	return knowsBoots(d.lineage, bootIDs)
+}
+
 // hasGivenUp reports whether a loss was accepted on this disk without the writes of other.
 func (d diskHistory) hasGivenUp(other diskHistory) bool {
+	retained := backendrpc.BootProgress{BootID: d.lineage.RetainedBootIDs[other.position]}
+	if d.lineage.LossCount <= other.lineage.LossCount || retained.BootID != 0 && other.lineage.IncludesBoot(other.position, retained) {
+		return false
+	}
 	bootID := other.lineage.WrittenBootIDs[other.position]
-	return d.lineage.LossCount > other.lineage.LossCount && bootID != 0 && !d.lineage.IncludesBoot(other.position, other.lineage.GetBoot(other.position, bootID))
+	lacksCommits := !d.lineage.GetBoot(other.position, bootID).CommitCounts.Includes(other.lineage.GetBoot(other.position, bootID).CommitCounts)
+	return lacksCommits || !d.knowsWrittenBoots(other)
 }

@@ -2,10 +2,14 @@ package replication
 
 import (
 	"fmt"
+	"math"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/platform/rpc"
 )
+
+// allCommits is what a disk holds of a boot whose exclusion it covers.
+var allCommits = backendrpc.CommitCounts{math.MaxUint64, math.MaxUint64, math.MaxUint64}
 
 func (r *replicaSet) excludeBoot(position int, boot backendrpc.Boot) error {
 	boot.ID |= 1
@@ -22,6 +26,7 @@ func (r *replicaSet) excludeSilentPeers() {
 			continue
 		}
 		if confirmation := other.getConfirmation(membership); confirmation != nil && confirmation.IsCaughtUp && confirmation.IsSilent[remote.position] {
+			remote.silentBootID.Store(boot.ID)
 			if r.excludeBoot(remote.position, boot) == nil {
 				r.server.logger.Info("excluded a silent backend peer from quorums", "peer", remote.name)
 			}
@@ -55,6 +60,10 @@ func (r *replicaSet) coverExclusion(membership *backendrpc.Membership) error {
 	}
 	if err := survivor.mergeGroups(membership, r.server.view.Load().setGroups[r.members], func(*group) {}); err != nil {
 		return err
+	}
+	// A boot that an operator has excluded may have continued in an abandoned history, since these disks may be from a backup.
+	if bootID := membership.Boots[excluded.position].GetRunID(); bootID == excluded.silentBootID.Load() {
+		lineage.AddBoot(excluded.position, backendrpc.BootProgress{BootID: bootID, CommitCounts: allCommits})
 	}
 	if err := r.extendLineage(lineage); err != nil {
 		return err
@@ -90,19 +99,20 @@ func (r *replicaSet) waivePeer(remote *peer) error {
 	membership, survivor, selfName := r.membership.Load(), r.getOtherPeer(remote), r.server.self.Name
 	remoteState, survivorState := remote.getState(), survivor.getState()
 	const lostDiskFormat = "%s has not caught up since its disk was emptied, so writes that only it and %s held would be lost; bring %[2]s back with its disk"
+	isUnrecorded := survivorState.heartbeat == nil // With a lineage, this disk is empty or old: see awaitsOtherPeer.
 	switch {
-	case r.canSkipPeer(membership, remote):
+	case !survivorState.isFailing && r.canSkipPeer(membership, remote):
 		return nil
-	case remoteState.heartbeat != nil && !remoteState.isFailing:
+	case (remoteState.heartbeat != nil || remoteState.lineage != nil) && !remoteState.isFailing:
 		return fmt.Errorf("%s answers %s, so it needs no exclusion", remote.name, selfName)
-	case survivorState.isFailing || survivorState.heartbeat == nil:
-		return fmt.Errorf("%s does not reach %s either; two of the three must run", selfName, survivor.name)
+	case survivorState.isFailing || isUnrecorded && (survivorState.lineage == nil || !remoteState.isFailing):
+		return fmt.Errorf("%s does not reach %s either; two of the three must run, and 'tenure status' says why one waits", selfName, survivor.name)
 	case r.isCoveredBySurvivor(membership, remote):
 	case !membership.HasCaughtUp:
 		return fmt.Errorf(lostDiskFormat, selfName, remote.name)
-	case !survivorState.heartbeat.Membership.HasCaughtUp:
+	case !isUnrecorded && !survivorState.heartbeat.Membership.HasCaughtUp:
 		return fmt.Errorf(lostDiskFormat, survivor.name, remote.name)
-	case (isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot()) && !r.server.options.AcceptsLoss:
+	case isUnrecorded || (isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot()) && !r.server.options.AcceptsLoss:
 		return fmt.Errorf("the disk of %s is older than its last start, so writes that only it and %s held would be lost; "+
 			"mount its current disk, bring %[2]s back, or start %[1]s with --accept-loss", selfName, remote.name)
 	}

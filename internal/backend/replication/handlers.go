@@ -51,7 +51,8 @@ func (s *Server) validateRecords(records []backendrpc.Record) (*group, error) {
 }
 
 // submitClientWrite stores records even while the group catches up, which
-// shortens the next merge, but it acknowledges them only if it had caught up. A boot that the client has not verified stores nothing (R32).
+// shortens the next merge, but it acknowledges them only if it had caught up.
+// A boot that the client has not verified stores nothing, and neither does a process without a boot, whose disk may be of another history (R32).
 func (s *Server) submitClientWrite(route backendrpc.Route, verified backendrpc.BootIDs, request write, value *buffer.Buffer, respond func(*backendrpc.WriteReply, error)) {
 	replica, err := s.validateRecords(request.records)
 	var admitted admission
@@ -63,7 +64,8 @@ func (s *Server) submitClientWrite(route backendrpc.Route, verified backendrpc.B
 		respond(nil, err)
 		return
 	}
-	isSkipped := verified != backendrpc.BootIDs{} && verified[admitted.set.position] != admitted.set.bootID.Load()
+	bootID := admitted.set.bootID.Load()
+	isSkipped := verified != backendrpc.BootIDs{} && verified[admitted.set.position] != bootID || bootID == 0
 	request.group, request.done = replica, func(conflictVersion uint64, err error) {
 		value.Release()
 		reply := &backendrpc.WriteReply{ConflictVersion: conflictVersion, SpaceLevel: uint8(admitted.set.getSpaceLevel()), IsSkipped: isSkipped}
@@ -76,9 +78,7 @@ func (s *Server) submitClientWrite(route backendrpc.Route, verified backendrpc.B
 		request.done(0, nil)
 		return
 	}
-	if admitted.bootID != 0 && !admitted.set.hasUnrecordedWrite.Load() {
-		admitted.set.hasUnrecordedWrite.Store(true)
-	}
+	admitted.set.markWritten(admitted.bootID)
 	s.submitWrite(request)
 }
 

@@ -28,6 +28,8 @@ type peer struct {
 	mergeTimes [placement.GroupCount]atomic.Int64
 	// waivedBootID is the exclusion that an operator has declared safe to catch up without (R25).
 	waivedBootID atomic.Uint64
+	// silentBootID is the run that this process has excluded as silent.
+	silentBootID atomic.Uint64
 
 	mutex sync.Mutex
 	state peerState
@@ -46,6 +48,8 @@ type peerState struct {
 	refusedBootID uint64
 	// hasDiverged means that the last call found the peer on a disk of another history (R32).
 	hasDiverged bool
+	// lineage is the last one that the peer has sent, or nil if a call has failed since.
+	lineage *backendrpc.Lineage
 }
 
 func (p *peer) getState() peerState {
@@ -86,14 +90,14 @@ func isFromRecordedBoot(heartbeat *backendrpc.Heartbeat, membership *backendrpc.
 // buildHeartbeat takes the receiver's last heartbeat, which may be nil.
 func (r *replicaSet) buildHeartbeat(received *backendrpc.Heartbeat) *backendrpc.Heartbeat {
 	s, bootID, membership := r.server, r.bootID.Load(), r.membership.Load()
-	current := s.view.Load()
+	current, lineage := s.view.Load(), r.lineage.Load()
 	heartbeat := &backendrpc.Heartbeat{
 		Fingerprint: current.Fingerprint, Set: r.members, Position: r.position, BootID: bootID, Membership: *membership, LayoutVersion: current.Version,
 		IsCaughtUp: r.isCaughtUp(membership), SpaceLevel: uint8(s.store.GetUsage().Level), IsDiskStalled: s.store.isStalled(),
-		Progress: r.listProgress(bootID), LossCount: r.getLossCount(),
+		Progress: r.listProgress(bootID), LossCount: lineage.LossCount, WrittenBootIDs: lineage.WrittenBootIDs,
 	}
-	if received == nil || received.Membership.Boots != membership.Boots {
-		heartbeat.Lineage = r.lineage.Load()
+	if received == nil || r.needsLineages(received, membership) {
+		heartbeat.Lineage = r.getOwnHistory().lineage
 	}
 	for _, remote := range r.peers {
 		heartbeat.IsSilent[remote.position] = remote.isSilent(membership)
@@ -104,7 +108,7 @@ func (r *replicaSet) buildHeartbeat(received *backendrpc.Heartbeat) *backendrpc.
 // receiveHeartbeat takes a request or a reply from either peer. It returns after the sender's boots are on the disk.
 func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat, isReply bool) error {
 	s, sender := r.server, r.peers[(heartbeat.Position+backendrpc.ReplicaCount-r.position-1)%backendrpc.ReplicaCount]
-	if isComparable, err := r.checkHistory(heartbeat); !isComparable || err != nil {
+	if isRecordable, err := r.checkHistory(sender, heartbeat); !isRecordable || err != nil {
 		return err
 	}
 	if heartbeat.LayoutVersion > s.view.Load().Version {
@@ -149,6 +153,7 @@ func (p *peer) runHeartbeats() {
 		if usesRecordedAddress && boot.Address != "" {
 			destination.Address = boot.Address
 		}
+		r.recordWrites()
 		err := p.exchangeHeartbeats(destination)
 		p.recordResult(boot, destination, err)
 		if err != nil {
@@ -158,7 +163,6 @@ func (p *peer) runHeartbeats() {
 		r.excludeSilentPeers()
 		r.updateSpaceLevel()
 		p.adoptLossCount()
-		r.recordWrites()
 		if r.isCaughtUp(r.membership.Load()) {
 			p.wake.Wait(heartbeatInterval)
 		} else {
@@ -196,6 +200,9 @@ func (p *peer) recordResult(boot backendrpc.Boot, destination rpc.Peer, err erro
 	isFailing, wasFailing := err != nil && !errors.Is(err, errPeerNotCurrent), false
 	p.updateState(func(state *peerState) {
 		wasFailing, state.isFailing, state.hasDiverged = state.isFailing, isFailing, errors.Is(err, backendrpc.ErrDiverged)
+		if isFailing {
+			state.lineage = nil
+		}
 		if err != nil && !state.isAbsent {
 			state.isAbsent, state.absentSince = true, s.endpoint.Runtime.Now()
 		}

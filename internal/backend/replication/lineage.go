@@ -20,7 +20,7 @@ func (s *Server) getCommitCounts() (counts backendrpc.CommitCounts) {
 
 // loadLineage ends the disk's last boot at once, since this process's commits would otherwise count as that boot's after the next start.
 func (r *replicaSet) loadLineage() error {
-	lineage := &backendrpc.Lineage{}
+	lineage := inferLineage(r.membership.Load(), r.position) // A stored one replaces it.
 	r.lineage.Store(lineage)
 	if err := r.server.loadRecord(getLineageKey(r.members), lineage); err != nil {
 		return err
@@ -60,18 +60,28 @@ func (r *replicaSet) endBoot(counts backendrpc.CommitCounts) error {
 }
 
 // fetchLineages returns the lineage that this disk has after a merge of sources that starts later.
+// Every merge within the set begins with it, and it fails if that would mix two histories.
 func (r *replicaSet) fetchLineages(membership *backendrpc.Membership, sources ...*peer) (*backendrpc.Lineage, error) {
-	merged := *r.lineage.Load()
+	histories := []diskHistory{r.getOwnHistory()}
+	merged := *histories[0].lineage
 	for _, source := range sources {
 		boot := membership.Boots[source.position]
 		request := &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: r.members, BootID: boot.ID}, IsForMerge: true}
+		if !r.isCaughtUp(membership) {
+			request.MergingBootIDs[r.position] = membership.Boots[r.position].GetRunID()
+		}
 		reply, err := backendrpc.GetLineage.Call(r.server.relaying, rpc.Peer{Name: source.name, Address: boot.Address}, r.server.options.PeerTimeout, request)
 		if err != nil {
 			return nil, fmt.Errorf("get the lineage of %s: %w", source.name, err)
 		}
+		history := diskHistory{position: source.position, lineage: &reply.Lineage}
+		if err := checkSources(histories, history); err != nil {
+			return nil, err
+		}
+		histories = append(histories, history)
 		merged.Merge(&reply.Lineage)
 	}
-	return &merged, nil
+	return &merged, r.recordHistory(&merged)
 }
 
 // mergeWithLineage merges the peer, and then its lineage. So a disk that returns with the only copy of some writes makes its running peers acceptable again.
@@ -106,19 +116,35 @@ func (r *replicaSet) raiseLossCount(lossCount uint64) error {
 	if lossCount <= r.getLossCount() {
 		return nil
 	}
-	return r.extendLineage(&backendrpc.Lineage{LossCount: lossCount})
+	return r.extendLineage(describeLoss(lossCount, r.membership.Load()))
+}
+
+// describeLoss returns what a loss that is accepted under membership adds to a lineage.
+func describeLoss(lossCount uint64, membership *backendrpc.Membership) *backendrpc.Lineage {
+	loss := &backendrpc.Lineage{LossCount: lossCount}
+	for position, boot := range &membership.Boots {
+		if !boot.IsExcluded() {
+			loss.RetainedBootIDs[position] = boot.ID
+		}
+	}
+	return loss
 }
 
 // adoptLossCount serves a replica that needs no catch-up after a loss was accepted on its peer.
 func (p *peer) adoptLossCount() {
-	if confirmation := p.getConfirmation(p.set.membership.Load()); confirmation != nil && confirmation.IsCaughtUp {
+	membership := p.set.membership.Load()
+	if confirmation := p.getConfirmation(membership); confirmation != nil && confirmation.IsCaughtUp && p.set.isCaughtUp(membership) {
 		_ = p.set.raiseLossCount(confirmation.LossCount) // The next heartbeat repeats it.
 	}
 }
 
 func (s *Server) registerLineageHandlers() {
 	backendrpc.GetLineage.HandleInline(s.endpoint, func(request *backendrpc.LineageRequest, respond func(*backendrpc.LineageReply, error)) {
-		respond(s.handleGetLineage(request))
+		if request.MergingBootIDs == (backendrpc.BootIDs{}) {
+			respond(s.handleGetLineage(request))
+		} else { // It writes to the disk.
+			s.endpoint.Runtime.Go(func() { respond(s.handleGetLineage(request)) })
+		}
 	})
 	backendrpc.AcceptLoss.Handle(s.endpoint, func(request *backendrpc.AcceptLossRequest) (*rpc.Empty, error) {
 		set, err := s.getReplicaSet(request.Set)
@@ -148,6 +174,9 @@ func (s *Server) handleGetLineage(request *backendrpc.LineageRequest) (*backendr
 		route.BootID = set.bootID.Load()
 	}
 	if err := s.checkBoot(route); err != nil {
+		return nil, err
+	}
+	if err := set.recordMergingBoot(request); err != nil {
 		return nil, err
 	}
 	reply := &backendrpc.LineageReply{BootID: route.BootID, Lineage: *set.lineage.Load()}

@@ -81,6 +81,11 @@ func (r *replicaSet) chooseBoot(membership *backendrpc.Membership) error {
 	if err := r.endBoot(s.getCommitCounts()); err != nil {
 		return err
 	}
+	if membership.OwnBootID == 0 { // A disk with a boot and no lineage would pass for one of format 3.
+		if err := r.extendLineage(&backendrpc.Lineage{}); err != nil {
+			return err
+		}
+	}
 	boot := backendrpc.Boot{Address: s.self.Address}
 	boot.ID = (recorded.ID>>generationShift+1)<<generationShift | uint64(uint32(s.endpoint.Runtime.Random()))&^1
 	r.bootID.Store(boot.ID)
@@ -195,7 +200,7 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 		return err
 	}
 	if r.isAcceptingLoss(membership, current, required) {
-		lineage.LossCount++
+		lineage.Merge(describeLoss(lineage.LossCount+1, membership))
 	}
 	r.pendingLineage.Store(&backendrpc.LineageReply{BootID: bootID, Lineage: *lineage})
 	groups := current.setGroups[r.members]

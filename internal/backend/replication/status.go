@@ -74,7 +74,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 	if latest, _ := s.directory.GetPlacement(); status.GroupCount == 0 && (!s.directory.HasComparedLayout() || latest.Version > current.Version) {
 		status.IsLayoutUnconfirmed = true
 	}
-	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers, &status.BlockingServers, &status.DivergedPeers} {
+	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers, &status.BlockingServers, &status.DivergedPeers, &status.ConflictingPeers} {
 		slices.Sort(*names)
 		*names = slices.Compact(*names)
 	}
@@ -91,6 +91,9 @@ func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
 	}
 	if !r.isCaughtUp(membership) {
 		status.BlockingServers = append(status.BlockingServers, r.listBlockingDisks(membership, current)...)
+		if r.havePeersDiverged() {
+			status.ConflictingPeers = append(status.ConflictingPeers, r.peers[0].name, r.peers[1].name)
+		}
 	}
 	status.RefusesGrowth = status.RefusesGrowth || r.getSpaceLevel() >= backend.SpaceLow
 	status.RefusesDeletes = status.RefusesDeletes || r.getSpaceLevel() >= backend.SpaceExhausted
