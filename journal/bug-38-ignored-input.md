@@ -11,8 +11,10 @@
 | A copy discarded its body, and got 200 | Nothing checked for one | 400 | `TestCopyWithABodyIsRefused` |
 | DeleteObjects refused `&#1;`, which listings write | `encoding/xml` accepts only the characters of XML 1.0 | Such characters of a key pass the decoder as a random marker | `TestDeleteObjectsAcceptsEveryKeyAsAListingWritesIt` |
 
-**Not changed.** Complete with a correct checksum of the whole object still gets `BadDigest` if the parts have no checksum of that algorithm. Verifying it would take a read of the whole
-object, and ignoring it would acknowledge unchecked bytes. The message now names the cause and the remedy.
+**A CRC of the whole object in Complete** got `BadDigest` although it was correct, unless every part had been sent with that algorithm. The gateway now computes all three CRCs of a part
+whose upload names no algorithm, and the part's entry stores them, so Complete combines the one that it needs. Reading the parts at Complete was rejected: a large object would outlast every timeout.
+`TestCompleteVerifiesACRCThatItsPartsLack`, in `test/s3`, failed before. Each such part stores 16 more bytes, and its CRCs run at 10 GB/s on a core that computes MD5 at 0.7 GB/s.
+A part that an earlier release stored has no CRCs, so its upload still needs parts with the algorithm.
 
 **Cost.** An upload with `Expect` that its handler refuses now closes its connection, as one with wrong credentials always did.
 

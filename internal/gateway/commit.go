@@ -39,6 +39,8 @@ type pendingWrite struct {
 	mayBeRetry bool
 	// isBucketAbsent is set if the bucket did not exist when the write began.
 	isBucketAbsent bool
+	// needsCRCs is set for a part whose upload names no checksum algorithm.
+	needsCRCs bool
 	// denial is the Denial of the request's Caller.
 	denial error
 }

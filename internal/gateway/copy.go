@@ -53,6 +53,7 @@ func (g *Gateway) UploadPartCopy(input *object.PartCopyInput) (object.WriteResul
 	if err != nil {
 		return g.commitRefusal(write, err)
 	}
+	write.needsCRCs = upload.Attributes.Checksum.Algorithm == ""
 	return g.commitCopy(write, &input.Source, upload.Attributes.Checksum.Algorithm)
 }
 

@@ -60,6 +60,7 @@ func (g *Gateway) applyUploadAlgorithm(write *pendingWrite, input *object.PartIn
 	case err != nil:
 		return err
 	}
+	write.needsCRCs = upload.Attributes.Checksum.Algorithm == ""
 	return input.RequireChecksum(upload.Attributes.Checksum.Algorithm)
 }
 

@@ -9,6 +9,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
+	"tenure/internal/object/checksum"
 )
 
 func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass {
@@ -44,8 +45,25 @@ type digestedBody interface {
 	GetDigests() (md5 [16]byte, checksum object.Checksum)
 }
 
+// observedBody passes the bytes that are read to crcs.
+type observedBody struct {
+	digestedBody
+	crcs *checksum.CRCSet
+}
+
+func (b observedBody) Read(data []byte) (int, error) {
+	count, err := b.digestedBody.Read(data)
+	_, _ = b.crcs.Write(data[:count])
+	return count, err
+}
+
 // storeBody returns once body is verified and has two synced copies (P1), or was discarded because write will not be accepted.
 func (g *Gateway) storeBody(write *pendingWrite, body digestedBody, size int64) (err error) {
+	if write.needsCRCs {
+		crcs := checksum.NewCRCSet()
+		body = observedBody{body, crcs}
+		defer func() { write.Details.CRCs = crcs.Encode() }()
+	}
 	switch {
 	case write.isRefused():
 		write.permit.Suspend()

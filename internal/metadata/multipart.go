@@ -63,7 +63,7 @@ func (w *clientWrite) decidePutPart() (metadatarpc.Outcome, error) {
 	case !w.acceptsPieces(w.Object.Pieces):
 		return metadatarpc.Outcome{Status: metadatarpc.StatusVolumeRejected}, nil
 	}
-	part := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: upload.UploadID, PartNumber: w.Details.PartNumber, Object: w.Object}
+	part := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: upload.UploadID, PartNumber: w.Details.PartNumber, Object: w.Object, CRCs: w.Details.CRCs}
 	w.stampVersion(&part.Object)
 	w.stageValue(index.KindSet, getPartKey(part.UploadID, part.PartNumber), &part)
 	return w.recordOutcome(getCreatorOutcome(&part.Object).Outcome), nil
@@ -198,7 +198,7 @@ type assembly struct {
 }
 
 func assembleParts(upload *metadatarpc.Entry, stored []metadatarpc.Entry, request *metadatarpc.Write) *assembly {
-	parts, status := selectParts(stored, request.Details.Parts)
+	parts, status := selectParts(stored, request.Details.Parts, request.Object.Attributes.Checksum.Algorithm)
 	result := &assembly{status: status}
 	if status == metadatarpc.StatusOK {
 		result.version, result.status = assembleVersion(upload.Object.Attributes, parts, &request.Object)
@@ -206,8 +206,8 @@ func assembleParts(upload *metadatarpc.Entry, stored []metadatarpc.Entry, reques
 	return result
 }
 
-// selectParts returns the stored parts that the client listed.
-func selectParts(stored []metadatarpc.Entry, listed []object.CompletedPart) ([]object.Part, metadatarpc.Status) {
+// selectParts returns the stored parts that the client listed. One that has a CRC of the completion's algorithm gets that as its checksum.
+func selectParts(stored []metadatarpc.Entry, listed []object.CompletedPart, algorithm string) ([]object.Part, metadatarpc.Status) {
 	parts := make([]object.Part, len(listed))
 	for position, reference := range listed {
 		storedIndex, found := slices.BinarySearchFunc(stored, reference.Number, func(part metadatarpc.Entry, number int32) int {
@@ -219,6 +219,9 @@ func selectParts(stored []metadatarpc.Entry, listed []object.CompletedPart) ([]o
 		part := stored[storedIndex].Object
 		if reference.ETag == "*" || !part.ETag.Matches(reference.ETag) || !satisfiesChecksum(part.Attributes.Checksum, reference.Checksum) {
 			return nil, metadatarpc.StatusInvalidPart
+		}
+		if crc, isStored := checksum.FindCRC(stored[storedIndex].CRCs, algorithm); isStored {
+			part.Attributes.Checksum = crc
 		}
 		parts[position] = object.Part{Number: reference.Number, Object: part}
 	}

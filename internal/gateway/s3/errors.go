@@ -100,7 +100,7 @@ var storeErrors = []struct {
 	{object.ErrPartTooSmall, newError(400, "EntityTooSmall", "A part other than the last is smaller than 5 MiB.")},
 	{object.ErrTooLarge, errTooLarge},
 	{object.ErrInvalidRange, newArgumentError("x-amz-copy-source-range is outside the source object.")},
-	{object.ErrChecksumMismatch, newError(400, "BadDigest", "The object's checksum or size differs from the expected value. A checksum also fails if a part has none of that algorithm, so name it in CreateMultipartUpload.")},
+	{object.ErrChecksumMismatch, newError(400, "BadDigest", "The object's checksum or size differs from the expected value. A checksum also fails if its algorithm or type is not that of CreateMultipartUpload, or if it is no CRC and a part has none of that algorithm.")},
 	{object.ErrMalformedPatch, newError(400, "MalformedPatch", "The body is not an RFC 6902 JSON Patch.")},
 	{object.ErrPatchLimit, newError(400, "PatchLimitExceeded", "The patch or the document exceeds a limit.")},
 	{object.ErrPatchPathNotFound, newError(422, "PatchPathNotFound", "A path of the patch does not exist in the document.")},

@@ -149,6 +149,8 @@ type WriteDetails struct {
 	SourceAuthorization     clustermap.Authorization
 	// UndatedFingerprint, unless it is 0, is the Format3Fingerprint that a copy had while its If-Modified-Since was in the future.
 	UndatedFingerprint uint64
+	// CRCs is that of a part's Entry.
+	CRCs []byte
 }
 
 // VersionID distinguishes a version from the other versions of its key. A relocation keeps it.
@@ -233,6 +235,8 @@ type Entry struct {
 	Object object.Object
 	// Conditions holds those of an upload's creation, which apply to its completion.
 	Conditions object.Conditions
+	// CRCs is the encoded checksum.CRCSet of a part whose upload names no checksum algorithm. Formats 1 to 4 have none.
+	CRCs []byte
 }
 
 // Statistics describes a metadata server. Its counters start at process start.

@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Bucket))
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendString(o, z.UploadID)
@@ -33,6 +33,7 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Conditions")
 		return
 	}
+	o = msgp.AppendBytes(o, z.CRCs)
 	return
 }
 
@@ -97,6 +98,30 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CRCs")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.CRCs == nil || uint32(cap(z.CRCs)) < zb0003 {
+			z.CRCs = make([]byte, zb0003)
+		} else {
+			z.CRCs = z.CRCs[:zb0003]
+		}
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.CRCs, bts[:zb0003])
+		bts = bts[zb0003:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -111,7 +136,7 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int32Size + z.Object.Msgsize() + z.Conditions.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(z.UploadID) + msgp.Int32Size + z.Object.Msgsize() + z.Conditions.Msgsize() + msgp.BytesPrefixSize + len(z.CRCs)
 	return
 }
 
@@ -2196,8 +2221,8 @@ func (z *Write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendString(o, z.UploadID)
 	o = msgp.AppendInt32(o, z.PartNumber)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
@@ -2255,6 +2280,7 @@ func (z *WriteDetails) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.UndatedFingerprint)
+	o = msgp.AppendBytes(o, z.CRCs)
 	return
 }
 
@@ -2484,6 +2510,30 @@ func (z *WriteDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CRCs")
+			return
+		}
+		if zb0007 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.CRCs == nil || uint32(cap(z.CRCs)) < zb0007 {
+			z.CRCs = make([]byte, zb0007)
+		} else {
+			z.CRCs = z.CRCs[:zb0007]
+		}
+		if uint32(len(bts)) < zb0007 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.CRCs, bts[:zb0007])
+		bts = bts[zb0007:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2502,6 +2552,6 @@ func (z *WriteDetails) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize() + msgp.Uint64Size
+	s += z.SourceConditions.Msgsize() + msgp.BoolSize + 1 + z.SourceVersion.Creator.Msgsize() + z.SourceVersion.ETag.Msgsize() + msgp.Uint8Size + z.Format1RequestID.Msgsize() + msgp.BytesPrefixSize + len(z.Patch) + 1 + z.ComparedVersion.Creator.Msgsize() + z.ComparedVersion.ETag.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceBucket) + msgp.StringPrefixSize + len(z.SourceKey) + z.SourceAuthorization.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.CRCs)
 	return
 }
