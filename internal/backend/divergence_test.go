@@ -187,3 +187,53 @@ func TestOperatorCannotExcludeWhileTheSecondSurvivorIsMissing(t *testing.T) {
 		require.ErrorContains(t, c.callExclude(0, 2), "two of the three must run")
 	})
 }
+
+// The abandoned history has moved slots to added servers, so its layout would make the restored servers delete those slots.
+func TestLayoutOfAnAbandonedHistoryIsNeverAdopted(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ isDrained, emptiesPeer bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+				var partitions []backend.Partition
+				for slot := 0; slot < backendrpc.SlotCount; slot += 15 {
+					partitions = append(partitions, backend.Partition{Class: backend.ClassIndex, Name: fmt.Sprint(slot)})
+					putKeys(t, c.client, partitions[len(partitions)-1], "old")
+				}
+				c.Sleep(time.Second)
+				restored, topology := c.cloneDisks(0, 1), c.topology
+				c.restartWithEmptyDisks(nil)
+				c.addServers(1)
+				c.waitForPlacement(time.Minute)
+				require.NoError(t, c.callDrain(0, 2, test.isDrained))
+				c.waitForPlacement(time.Minute)
+				c.crashServer(2)
+				c.crashServer(3)
+				c.servers, c.topology = c.servers[:3], topology
+				c.exchangeDisks(restored)
+				c.Sleep(time.Second)
+				require.NoError(t, c.callExclude(0, 2))
+				require.NoError(t, c.callExclude(1, 2))
+				c.client, _ = c.startClient("successor", client.GetDefaultOptions())
+				putKeys(t, c.client, logPartition, "key")
+				c.startServer(2)
+				if c.Sleep(3 * time.Second); test.emptiesPeer {
+					c.restartWithEmptyDisks([]int{0})
+				}
+				c.Sleep(3 * c.options.AntiEntropyInterval)
+				require.Contains(t, c.getStatus(2).DescribeCatchUp(), "on an empty data_dir")
+				reader, _ := c.startClient("reader", client.GetDefaultOptions())
+				reader.GetDirectory().RequestLayout(c.topology.Servers[2].Name)
+				c.Sleep(time.Second)
+				c.crashServer(2)
+				c.Sleep(time.Second)
+				require.NoError(t, c.callExclude(0, 2))
+				require.NoError(t, c.callExclude(1, 2))
+				for _, partition := range partitions {
+					requireKeys(t, reader, partition, []string{"old"})
+				}
+				require.EqualValues(t, 1, c.getStatus(1).LayoutVersion)
+			})
+		})
+	}
+}

@@ -16,5 +16,7 @@ func init() {
 	register("TestDiskOfAnAbandonedHistoryIsNeverMerged", newMutant(32, "replicas merge two histories", "backend/replication/divergence.go", "return !isOrdered ||", "return false && !isOrdered ||"))
 	register("TestRandomRestoresNeverMixTwoHistories", newMutant(32, "an empty disk passes on the boots of two histories", "backend/replication/divergence.go",
 		"if r.isCaughtUp(membership) || r.hasRecorded(", "if true || r.hasRecorded("))
+	register("TestLayoutOfAnAbandonedHistoryIsNeverAdopted", newMutant(32, "a server adopts the layout of an abandoned history", "backend/client/directory.go",
+		"reply.Layout != nil && isSameHistory {", "reply.Layout != nil {"))
 	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
 }

@@ -338,7 +338,11 @@ type LayoutRequest struct {
 }
 
 // LayoutReply has a nil Layout if the caller's is as recent.
-type LayoutReply struct{ Layout *Layout }
+type LayoutReply struct {
+	Layout *Layout
+	// IsConfirmed means that the replier's layout is not from a disk of an abandoned history (R32).
+	IsConfirmed bool
+}
 
 // DrainRequest starts or cancels the drain of the server with Name.
 type DrainRequest struct {
@@ -367,7 +371,7 @@ type Status struct {
 	// Layout is nil, and LayoutVersion is 0, until a layout names the server.
 	Layout        *Layout `json:"-"`
 	LayoutVersion uint64  `json:"layout_version"`
-	// IsLayoutUnconfirmed means that the layout gives the server no keys, and may be outdated.
+	// IsLayoutUnconfirmed means that the layout gives the server no keys, and may be outdated or of an abandoned history.
 	IsLayoutUnconfirmed bool `json:"-"`
 	// IsRefilling means that the disk was empty or old, and has yet to catch up in some replica set that holds keys.
 	IsRefilling bool `json:"-"`

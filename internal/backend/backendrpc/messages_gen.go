@@ -2042,9 +2042,9 @@ func (z *Layout) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LayoutReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Layout"
-	o = append(o, 0x81, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
+	o = append(o, 0x82, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
 	if z.Layout == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2054,6 +2054,9 @@ func (z *LayoutReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "IsConfirmed"
+	o = append(o, 0xab, 0x49, 0x73, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsConfirmed)
 	return
 }
 
@@ -2092,6 +2095,12 @@ func (z *LayoutReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "IsConfirmed":
+			z.IsConfirmed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsConfirmed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2112,6 +2121,7 @@ func (z *LayoutReply) Msgsize() (s int) {
 	} else {
 		s += z.Layout.Msgsize()
 	}
+	s += 12 + msgp.BoolSize
 	return
 }
 

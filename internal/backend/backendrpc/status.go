@@ -15,8 +15,10 @@ func (s *Status) DescribeCatchUp() string {
 	switch {
 	case s.LayoutVersion == 0 && len(s.AwaitedPeers) > 0:
 		return fmt.Sprintf("no backend server that answers has a layout, and a new backend needs all of them: start %s", strings.Join(s.AwaitedPeers, ", "))
-	case s.LayoutVersion == 0 || s.IsLayoutUnconfirmed:
+	case s.LayoutVersion == 0:
 		return "joining the backend's layout, which needs a backend quorum"
+	case s.IsLayoutUnconfirmed:
+		return "joining the backend's layout, which needs a backend quorum; if this disk is newer than a restored backup, start the server on an empty data_dir"
 	case len(s.DivergedPeers) > 0:
 		return fmt.Sprintf("its disk and that of %s have continued in different histories, as after a restore or an accepted loss; "+
 			"mount the disks that belong together, or start the server that has the abandoned one on an empty data_dir", strings.Join(s.DivergedPeers, " and "))

@@ -22,7 +22,8 @@ type Directory struct {
 	routing  atomic.Pointer[routing]
 	// rotation selects the additional server of a refresh.
 	rotation atomic.Uint64
-	hasReply atomic.Bool
+	// isConfirmed is that of a backendrpc.LayoutReply.
+	isConfirmed atomic.Bool
 
 	mutex   sync.Mutex
 	servers map[string]*serverState
@@ -96,8 +97,19 @@ func (d *Directory) GetPlacement() (latest *placement.Placement, isCommitted boo
 	return current.Placement, !current.isConfigured
 }
 
-// HasComparedLayout reports whether another server has answered a request for the layout.
-func (d *Directory) HasComparedLayout() bool { return d.hasReply.Load() }
+// IsLayoutConfirmed reports whether the known layout is of the history that the backend servers continue (R32).
+func (d *Directory) IsLayoutConfirmed() bool { return d.isConfirmed.Load() }
+
+// ConfirmLayout is called by a server whose peers have accepted its disk.
+func (d *Directory) ConfirmLayout() { d.isConfirmed.Store(true) }
+
+// AdoptConfirmedLayout is AdoptLayout for a layout of the present history. It confirms the known layout if that then equals it.
+func (d *Directory) AdoptConfirmedLayout(layout *backendrpc.Layout) {
+	d.AdoptLayout(layout)
+	if known := d.routing.Load(); known.Version == layout.Version && known.Slots == layout.Slots && slices.Equal(known.Servers, layout.Servers) {
+		d.ConfirmLayout()
+	}
+}
 
 // GetPeer returns the destination of calls to a server of a committed layout that AdoptLayout has seen.
 func (d *Directory) GetPeer(serverIndex int) rpc.Peer {
@@ -131,7 +143,13 @@ func (d *Directory) AdoptLayout(layout *backendrpc.Layout) {
 
 // RequestLayout asks the server with name for a newer layout, without blocking. It asks at the configured address and at
 // the layout's, since either may be outdated, and later calls go to the one that answers.
-func (d *Directory) RequestLayout(name string) {
+// It disregards an unconfirmed layout, which would make servers delete the slots that only an abandoned history has moved.
+func (d *Directory) RequestLayout(name string) { d.requestLayout(name, false) }
+
+// RequestLayoutFromPeer is RequestLayout for a server whose disk the caller has found to be of its own history.
+func (d *Directory) RequestLayoutFromPeer(name string) { d.requestLayout(name, true) }
+
+func (d *Directory) requestLayout(name string, isSameHistory bool) {
 	current := d.routing.Load()
 	d.mutex.Lock()
 	state := d.servers[name]
@@ -144,6 +162,9 @@ func (d *Directory) RequestLayout(name string) {
 		addresses = append(addresses, current.Servers[index].Address)
 	}
 	request := &backendrpc.LayoutRequest{Fingerprint: current.Fingerprint, Version: current.Version}
+	if d.options.SelfName != "" && !d.IsLayoutConfirmed() { // Two histories may have different layouts of one version.
+		request.Version = 0
+	}
 	for _, address := range slices.Compact(addresses) {
 		if address == "" {
 			continue
@@ -154,11 +175,10 @@ func (d *Directory) RequestLayout(name string) {
 				return
 			}
 			d.setDestination(state, peer)
-			if reply.Layout != nil {
+			if reply.Layout != nil && reply.IsConfirmed {
+				d.AdoptConfirmedLayout(reply.Layout)
+			} else if reply.Layout != nil && isSameHistory {
 				d.AdoptLayout(reply.Layout)
-			}
-			if name != d.options.SelfName {
-				d.hasReply.Store(true)
 			}
 		})
 	}

@@ -72,8 +72,8 @@ func Start(ctx context.Context, dependencies Dependencies, maxMovingSlots int) {
 
 // takeStep commits at most one layout, and returns the delay before the next step.
 func (c *coordinator) takeStep() time.Duration {
-	latest, isCommitted := c.directory.GetPlacement()
-	if !isCommitted {
+	latest, _ := c.directory.GetPlacement()
+	if !c.directory.IsLayoutConfirmed() {
 		return idleInterval
 	}
 	now := c.Endpoint.Runtime.Now()
@@ -149,8 +149,8 @@ func (c *coordinator) commit(preferred *backendrpc.Layout) (*backendrpc.Layout, 
 func (c *coordinator) handleDrain(request *backendrpc.DrainRequest) (*backendrpc.Layout, error) {
 	err := errors.New("other changes of the layout came first")
 	for range maxDrainAttempts {
-		latest, isCommitted := c.directory.GetPlacement()
-		if !isCommitted {
+		latest, _ := c.directory.GetPlacement()
+		if !c.directory.IsLayoutConfirmed() {
 			return nil, backendrpc.ErrNoLayout
 		}
 		next, index := latest.NewSuccessor(), latest.FindServer(request.Name)

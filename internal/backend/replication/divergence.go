@@ -122,6 +122,16 @@ func (r *replicaSet) awaitsOtherPeer(sender *peer, heartbeat *backendrpc.Heartbe
 	return state.lineage == nil && (!state.isFailing || isRequired)
 }
 
+// requestLayout asks for the sender's newer layout. Until the sender has confirmed that, only its disk's history
+// vouches for it, so this disk first joins that history. The handler of a request must not write to the disk.
+func (r *replicaSet) requestLayout(sender *peer, heartbeat *backendrpc.Heartbeat, isReply bool) {
+	if isReply && heartbeat.Membership.HasCaughtUp && (heartbeat.Lineage == nil || r.recordHistory(heartbeat.Lineage) == nil) {
+		r.server.directory.RequestLayoutFromPeer(sender.name)
+	} else {
+		r.server.directory.RequestLayout(sender.name)
+	}
+}
+
 // havePeersDiverged compares two peers that both answer, and of which neither has diverged from this disk.
 func (r *replicaSet) havePeersDiverged() bool {
 	left, right := r.peers[0].getState().lineage, r.peers[1].getState().lineage

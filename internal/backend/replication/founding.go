@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,13 +28,19 @@ func (s *Server) waitForFirstLayout() {
 // findFirstLayout adopts the layout of any configured server. If none has one, this disk becomes a founder, and once all are
 // founders it creates the backend. So a disk that finds a layout without being a founder is an addition or a replacement (R24).
 func (s *Server) findFirstLayout(configured *placement.Placement) {
-	errs := make([]error, len(configured.Servers))
+	errs, layouts := make([]error, len(configured.Servers)), make([]*backendrpc.Layout, len(configured.Servers))
 	_ = sched.RunParallel(s.endpoint.Runtime, len(errs), len(errs), func(index int) error {
 		if errs[index] = backendrpc.ErrNoLayout; configured.Servers[index].Name != s.self.Name {
-			errs[index] = s.requestFirstLayout(configured.Servers[index].GetPeer())
+			layouts[index], errs[index] = s.requestFirstLayout(configured.Servers[index].GetPeer())
 		}
 		return nil
 	})
+	// Of unconfirmed layouts the oldest is safe. A newer one may be of an abandoned history, and otherwise follows from the peers.
+	if layouts = slices.DeleteFunc(layouts, func(layout *backendrpc.Layout) bool { return layout == nil }); len(layouts) > 0 {
+		if _, isCommitted := s.directory.GetPlacement(); !isCommitted {
+			s.directory.AdoptLayout(slices.MinFunc(layouts, func(left, right *backendrpc.Layout) int { return cmp.Compare(left.Version, right.Version) }))
+		}
+	}
 	var awaitedNames []string
 	areAllFounders := true
 	for index, err := range errs {
@@ -54,17 +61,19 @@ func (s *Server) findFirstLayout(configured *placement.Placement) {
 	}
 }
 
-// requestFirstLayout adopts the layout of other, if it has one.
-func (s *Server) requestFirstLayout(other rpc.Peer) error {
+// requestFirstLayout returns the layout of other, if it has one, and adopts it if it is confirmed.
+func (s *Server) requestFirstLayout(other rpc.Peer) (*backendrpc.Layout, error) {
 	reply, err := backendrpc.GetLayout.Call(s.endpoint, other, s.options.PeerTimeout, &backendrpc.LayoutRequest{})
 	if err != nil || reply.Layout == nil {
-		return err
+		return nil, err
 	}
 	if reply.Layout.Model != string(s.topology.Model) {
 		s.stop(fmt.Errorf("%w: %s has the model %s, and the configuration has %s", backendrpc.ErrTopologyMismatch, other.Name, reply.Layout.Model, s.topology.Model))
 	}
-	s.directory.AdoptLayout(reply.Layout)
-	return nil
+	if reply.IsConfirmed {
+		s.directory.AdoptConfirmedLayout(reply.Layout)
+	}
+	return reply.Layout, nil
 }
 
 // isFirstSet reports whether members has served some slot of layout since the first version.

@@ -112,7 +112,7 @@ func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat, isReply b
 		return err
 	}
 	if heartbeat.LayoutVersion > s.view.Load().Version {
-		s.directory.RequestLayout(sender.name)
+		r.requestLayout(sender, heartbeat, isReply)
 	}
 	err := r.updateMembership(func(next *backendrpc.Membership) {
 		for position, boot := range heartbeat.Membership.Boots {

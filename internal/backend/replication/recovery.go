@@ -204,6 +204,9 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	}
 	r.pendingLineage.Store(&backendrpc.LineageReply{BootID: bootID, Lineage: *lineage})
 	groups := current.setGroups[r.members]
+	if len(groups) > 0 {
+		r.server.directory.ConfirmLayout()
+	}
 	var pending [backendrpc.ClassCount][]*group
 	for _, replica := range r.server.groups {
 		if len(groups) == 0 || groups[0] != replica {

@@ -103,6 +103,7 @@ func (s *Server) installView(next *placement.Placement) (err error) {
 
 func (s *Server) registerLayoutHandlers() {
 	backendrpc.GetLayout.HandleInline(s.endpoint, func(request *backendrpc.LayoutRequest, respond func(*backendrpc.LayoutReply, error)) {
+		isConfirmed := s.directory.IsLayoutConfirmed()
 		switch latest, isCommitted := s.directory.GetPlacement(); {
 		case s.ctx.Err() != nil:
 			respond(nil, backendrpc.ErrStopped)
@@ -113,11 +114,11 @@ func (s *Server) registerLayoutHandlers() {
 		case request.Fingerprint == latest.Fingerprint && request.Version >= latest.Version:
 			respond(&backendrpc.LayoutReply{}, nil)
 		default:
-			respond(&backendrpc.LayoutReply{Layout: latest.Layout}, nil)
+			respond(&backendrpc.LayoutReply{Layout: latest.Layout, IsConfirmed: isConfirmed}, nil)
 		}
 	})
 	backendrpc.OfferLayout.HandleInline(s.endpoint, func(layout *backendrpc.Layout, respond func(*rpc.Empty, error)) {
-		s.directory.AdoptLayout(layout)
+		s.directory.AdoptConfirmedLayout(layout)
 		respond(&rpc.Empty{}, nil)
 	})
 	backendrpc.ProbeGroup.HandleInline(s.endpoint, func(request *backendrpc.ProbeRequest, respond func(*backendrpc.ProbeReply, error)) {

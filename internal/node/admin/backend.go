@@ -16,12 +16,13 @@ import (
 // layoutChangeTimeout limits a request that makes a backend server commit a layout.
 const layoutChangeTimeout = 15 * time.Second
 
-// probeLayout takes the newest layout that a backend server has reported. It then probes
+// probeLayout takes the newest layout that a backend server has reported, unless its disk may be of an abandoned history. It then probes
 // the servers of that layout that the configuration lacks, except for drained ones.
 func (c *Client) probeLayout(s *snapshot) {
 	newest := c.committedLayout
 	for _, node := range s.nodes {
-		if status := node.backend; status != nil && status.Layout != nil && (newest == nil || status.LayoutVersion > newest.Version) {
+		status := node.backend
+		if status != nil && status.Layout != nil && !status.IsLayoutUnconfirmed && len(status.DivergedPeers) == 0 && (newest == nil || status.LayoutVersion > newest.Version) {
 			newest = status.Layout
 		}
 	}
