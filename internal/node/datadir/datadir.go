@@ -17,7 +17,7 @@ import (
 )
 
 // FormatVersion is the newest layout of a data directory that this program can open.
-const FormatVersion = 4
+const FormatVersion = 5
 
 const (
 	identityFileName = "identity.json"
