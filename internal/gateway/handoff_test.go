@@ -166,10 +166,10 @@ func TestReaderFollowsRelocation(t *testing.T) {
 		owner, _ := f.findOwner("key")
 		entry, moved := &f.scanEntries("key")[0], before.Pieces[0]
 		moved.Volume = 3
-		require.ErrorIs(t, owner.Relocate(entry, before.Pieces[0], []object.Piece{moved}), metadata.ErrVolumeRejected)
+		require.ErrorIs(t, owner.Relocate(entry, metadata.PieceMove{Old: before.Pieces[0], Replacement: []object.Piece{moved}}), metadata.ErrVolumeRejected)
 		moved.Volume = 2
-		require.NoError(t, owner.Relocate(entry, before.Pieces[0], []object.Piece{moved}))
-		require.ErrorIs(t, owner.Relocate(entry, before.Pieces[0], []object.Piece{moved}), metadata.ErrEntryChanged)
+		require.NoError(t, owner.Relocate(entry, metadata.PieceMove{Old: before.Pieces[0], Replacement: []object.Piece{moved}}))
+		require.ErrorIs(t, owner.Relocate(entry, metadata.PieceMove{Old: before.Pieces[0], Replacement: []object.Piece{moved}}), metadata.ErrEntryChanged)
 		f.publishMap(func(next *clustermap.Map) { next.Volumes = next.Volumes[1:] })
 		f.requireVersionContent("key", before, "A")
 

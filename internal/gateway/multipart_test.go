@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 )
@@ -65,10 +66,14 @@ func TestPartSizesSurviveRelocationAndTakeover(t *testing.T) {
 		owner, _ := f.findOwner("key")
 		entries := f.scanEntries("key")
 		entry := &entries[slices.IndexFunc(entries, func(entry metadatarpc.Entry) bool { return entry.Key == "key" })]
-		require.NoError(t, owner.Relocate(entry, entry.Object.Pieces[1], replacement))
+		f.requirePut(newPut("source", large, "", unconditional))
+		moved := f.requireContent("source", large).Pieces
+		require.NoError(t, owner.Relocate(entry, metadata.PieceMove{Old: entry.Object.Pieces[0], Replacement: moved},
+			metadata.PieceMove{Old: replacement[0], Replacement: moved}, // The entry lacks this piece.
+			metadata.PieceMove{Old: entry.Object.Pieces[1], Replacement: replacement}))
 		f.takeOver("key")
 		version := f.requireContent("key", large+"tail")
-		require.Len(t, version.Pieces, 3)
+		require.Equal(t, slices.Concat(moved, replacement), version.Pieces)
 		require.Len(t, version.Parts, 2)
 		require.Equal(t, []int64{object.MinPartBytes, 4}, []int64{version.Parts[0].Size, version.Parts[1].Size})
 	})

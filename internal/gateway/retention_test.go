@@ -166,7 +166,7 @@ func TestCoveredObjectIsAbsentForEveryOperation(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, listed.Entries, 1)
 		owner, _ := f.findOwner("old/key")
-		require.ErrorIs(t, owner.Relocate(entry, entry.Object.Pieces[0], entry.Object.Pieces), metadata.ErrEntryChanged)
+		require.ErrorIs(t, owner.Relocate(entry, metadata.PieceMove{Old: entry.Object.Pieces[0], Replacement: entry.Object.Pieces}), metadata.ErrEntryChanged)
 
 		f.requirePut(newPut("old/key", "C", "", ifAbsent))
 		f.requireContent("old/key", "C")

@@ -75,18 +75,34 @@ func isSameVersion(left, right *metadatarpc.Entry) bool {
 	return left.Object.Creator == right.Object.Creator && left.Object.WrittenAt == right.Object.WrittenAt && left.Object.ETag == right.Object.ETag
 }
 
-// Relocate replaces the piece old of entry's object or part by replacement,
-// which holds the same bytes. The ETag and the version stay. It returns after the commit.
-func (s *Server) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {
+// PieceMove replaces the piece Old by Replacement, which holds the same bytes.
+type PieceMove struct {
+	Old         object.Piece
+	Replacement []object.Piece
+}
+
+// Relocate applies those of moves whose pieces entry's object or part still has, and returns
+// ErrEntryChanged if there are none. The ETag and the version stay. It returns after the commit.
+func (s *Server) Relocate(entry *metadatarpc.Entry, moves ...PieceMove) error {
 	return s.decideEntry(entry, func(t *transaction, indexKey []byte, current *metadatarpc.Entry) error {
-		position := slices.Index(current.Object.Pieces, old)
-		if position < 0 || current.UploadID == "" && isCovered(t.clusterMap, current.Bucket, current.Key, &current.Object) {
+		if current.UploadID == "" && isCovered(t.clusterMap, current.Bucket, current.Key, &current.Object) {
 			return ErrEntryChanged
 		}
-		if !t.acceptsPieces(replacement) {
-			return ErrVolumeRejected
+		pieces, movedCount := slices.Clone(current.Object.Pieces), 0
+		for _, move := range moves {
+			position := slices.Index(pieces, move.Old)
+			if position < 0 {
+				continue
+			}
+			if !t.acceptsPieces(move.Replacement) {
+				return ErrVolumeRejected
+			}
+			pieces, movedCount = slices.Replace(pieces, position, position+1, move.Replacement...), movedCount+1
 		}
-		current.Object.Pieces = slices.Replace(current.Object.Pieces, position, position+1, replacement...)
+		if movedCount == 0 {
+			return ErrEntryChanged
+		}
+		current.Object.Pieces = pieces
 		if current.UploadID == "" {
 			t.stageValue(index.KindSet, indexKey, &current.Object)
 		} else {

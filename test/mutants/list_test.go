@@ -170,7 +170,7 @@ func listDataMutants() []mutant {
 		newMutant(19, "a report discards the confirmations of other shards", "metadata/collector/confirmations.go", "if c.isConfirmed[volume.ID] == nil {", "if true {").
 			setTest("internal/metadata/collector", "TestVolumeIsCollectedAlthoughSomeShardIsAlwaysMoving"),
 		newMutant(19, "a relocation replaces any version's pointer", "metadata/maintenance.go",
-			"position := slices.Index(current.Object.Pieces, old)", "position := 0").
+			"position := slices.Index(pieces, move.Old)", "position := 0").
 			setTest("internal/gateway", "TestReaderFollowsRelocation"),
 		newMutant(19, "a reader continues in another version", "gateway/read.go",
 			"case current.ETag != r.version.ETag || current.Size != r.version.Size:", "case false:").

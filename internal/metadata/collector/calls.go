@@ -12,6 +12,9 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+// controllerCheckInterval is half of the shortest Options.Interval that a configuration may set.
+const controllerCheckInterval = 50 * time.Millisecond
+
 var errNoController = errors.New("the map names no controller")
 
 // StartUploadReports runs on a gateway until ctx is canceled. It reports the result
@@ -57,12 +60,15 @@ func getLastCondemnation(current *clustermap.Map) (version uint64) {
 }
 
 // callPlanner calls the server that runs the controller, through a relay if the link to it is cut. A planner may receive any report twice, or late.
+// The call ends once the controller has changed, since the successor needs the next report before it plans.
 func callPlanner[Request, Reply any](method rpc.Method[Request, Reply], endpoint rpc.Endpoint, watcher clustermap.Watcher, request *Request, timeout time.Duration) (*Reply, error) {
 	leader := findController(watcher.GetMap())
 	if leader == nil {
 		return nil, errNoController
 	}
-	return method.Call(endpoint.WithRelays(clustermap.ListRelays(watcher)), leader.GetPeer(), timeout, request)
+	return method.CallWhile(endpoint.WithRelays(clustermap.ListRelays(watcher)), leader.GetPeer(), timeout, request, controllerCheckInterval, func() bool {
+		return watcher.GetMap().Controller == leader.Incarnation
+	})
 }
 
 // findController returns the member that runs the controller, or nil. current may be nil.

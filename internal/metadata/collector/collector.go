@@ -100,7 +100,7 @@ type Owner interface {
 	ScanUploads(id clustermap.ShardID, isSelected func(clustermap.BucketID) bool, pause metadata.PauseFunc, visit metadata.VisitFunc) error
 	ScanCovered(id clustermap.ShardID, bucket clustermap.BucketID, group clustermap.Group, pause metadata.PauseFunc, visit metadata.VisitFunc) (isClear bool, err error)
 
-	Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error
+	Relocate(entry *metadatarpc.Entry, moves ...metadata.PieceMove) error
 	ReadEntry(bucket clustermap.BucketID, key string) (*metadatarpc.Entry, error)
 	Refresh(entry *metadatarpc.Entry, replacement []object.Piece) error
 	Expire(entry *metadatarpc.Entry) error

@@ -61,6 +61,8 @@ type fakeOwner struct {
 	entries     map[string]metadatarpc.Entry
 	// relocationError, if set, is the result of Relocate.
 	relocationError error
+	// relocationCount counts the calls of Relocate.
+	relocationCount int
 	// isMapStale stops the delivery of maps.
 	isMapStale bool
 	// afterSnapshot, if set, confirms each report of volumes.
@@ -297,14 +299,19 @@ func (o *fakeOwner) ReadEntry(bucket clustermap.BucketID, key string) (*metadata
 	return &entry, nil
 }
 
-func (o *fakeOwner) Relocate(entry *metadatarpc.Entry, old object.Piece, replacement []object.Piece) error {
+func (o *fakeOwner) Relocate(entry *metadatarpc.Entry, moves ...metadata.PieceMove) error {
 	current := o.entries[entry.Key]
-	if o.relocationError != nil {
+	if o.relocationCount++; o.relocationError != nil {
 		return o.relocationError
-	} else if !slices.Contains(current.Object.Pieces, old) {
-		return metadata.ErrEntryChanged
 	}
-	current.Object.Pieces = replacement
+	current.Object.Pieces = slices.Clone(current.Object.Pieces)
+	for _, move := range moves {
+		index := slices.Index(current.Object.Pieces, move.Old)
+		if index < 0 {
+			return metadata.ErrEntryChanged
+		}
+		current.Object.Pieces = slices.Replace(current.Object.Pieces, index, index+1, move.Replacement...)
+	}
 	o.putEntry(current)
 	return nil
 }

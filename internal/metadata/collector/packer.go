@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata"
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
@@ -84,12 +85,12 @@ func (p *piecePacker) relocateGroup(class clustermap.VolumeClass, pieces []packe
 	for _, member := range pieces {
 		entry, piece, err := member.entry, member.piece, member.err
 		next.Length, next.Checksum = int64(len(member.body)), piece.Checksum
-		replacement := []object.Piece{next}
+		moves := []metadata.PieceMove{{Old: piece, Replacement: []object.Piece{next}}}
 		if next.Offset += next.Length; err == nil {
 			err = writeErr
 		}
 		// After an error the evacuation counts the piece's volume as unfinished.
-		_ = member.evacuation.startMove(entry, piece, 0, func() error { return p.commitCopy(entry, piece, replacement, err) })
+		_ = member.evacuation.startMove(entry, []object.Piece{piece}, 0, func() []error { return []error{p.commitCopy(entry, moves, err)} })
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	streamedCopyBytes = 4 << 20
 	// retryPauseFactor is the ratio of the pause before a volume's next scan to the time of the scan that failed.
 	retryPauseFactor = 9
+	// commitsPerGracePeriod is the least number of commits that a run of copies makes in Options.GracePeriod.
+	commitsPerGracePeriod = 4
 )
 
 // relocator moves one metadata server's live pieces out of condemned volumes.
@@ -105,9 +107,9 @@ type shardEvacuation struct {
 	isUnfinished map[clustermap.VolumeID]bool
 }
 
-// startMove runs move, which replaces the pointer to piece, as a task. Its error should end the scan.
-func (e *shardEvacuation) startMove(entry *metadatarpc.Entry, piece object.Piece, spacing time.Duration, move func() error) error {
-	recordResult := func(isGone bool) {
+// startMove runs move as a task. That replaces the pointers to pieces, and returns the result for each. The error of startMove should end the scan.
+func (e *shardEvacuation) startMove(entry *metadatarpc.Entry, pieces []object.Piece, spacing time.Duration, move func() []error) error {
+	recordResult := func(piece object.Piece, isGone bool) {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		if !isGone {
@@ -115,11 +117,15 @@ func (e *shardEvacuation) startMove(entry *metadatarpc.Entry, piece object.Piece
 		}
 	}
 	err := e.tasks.startTask(getTaskCost(entry), spacing, func() error {
-		err := move()
-		recordResult(isPointerGone(entry, err))
-		return err
+		errs := move()
+		for index, piece := range pieces {
+			recordResult(piece, isPointerGone(entry, errs[index]))
+		}
+		return errors.Join(errs...)
 	})
-	recordResult(err == nil)
+	for _, piece := range pieces {
+		recordResult(piece, err == nil)
+	}
 	return err
 }
 
@@ -127,6 +133,14 @@ func (e *shardEvacuation) startMove(entry *metadatarpc.Entry, piece object.Piece
 func (r *relocator) scanShard(id clustermap.ShardID, condemned []clustermap.VolumeID, packer *piecePacker) (*shardEvacuation, error) {
 	evacuation, current := &shardEvacuation{tasks: r.pacer.newGroup(), isUnfinished: map[clustermap.VolumeID]bool{}}, r.Watcher.GetMap()
 	scanned, err := r.Owner.ScanCondemned(id, condemned, r.scanner.pauseScan, func(entry *metadatarpc.Entry) (err error) {
+		// Each commit logs the whole entry. So the pieces of a large one share a commit until their spacing covers its cost at the pacer's floor.
+		var batch []object.Piece
+		var batchSpacing time.Duration
+		startBatch := func() error {
+			pieces, spacing := batch, batchSpacing
+			batch, batchSpacing = nil, 0
+			return evacuation.startMove(entry, pieces, spacing, func() []error { return r.relocatePieces(entry, pieces) })
+		}
 		for _, piece := range entry.Object.Pieces {
 			if _, isCondemned := slices.BinarySearch(condemned, piece.Volume); !isCondemned {
 				continue
@@ -141,12 +155,15 @@ func (r *relocator) scanShard(id clustermap.ShardID, condemned []clustermap.Volu
 				r.pacer.waitForSpacing(spacing)
 				packer.addPiece(packedPiece{evacuation: evacuation, entry: entry, piece: piece})
 				err = evacuation.tasks.getError()
-			} else {
-				err = evacuation.startMove(entry, piece, spacing, func() error { return r.relocatePiece(entry, piece) })
+			} else if batch, batchSpacing = append(batch, piece), batchSpacing+spacing; batchSpacing >= time.Duration(getTaskCost(entry)-1)*time.Second/floorRate {
+				err = startBatch()
 			}
 			if err != nil {
 				return err
 			}
+		}
+		if len(batch) > 0 {
+			return startBatch()
 		}
 		return nil
 	})
@@ -185,21 +202,43 @@ func (r *relocator) checkUncovered(entry *metadatarpc.Entry) error {
 	return nil
 }
 
-// relocatePiece copies piece and replaces the pointer. A copy whose pointer is not committed is garbage for a later round (R17).
-func (r *relocator) relocatePiece(entry *metadatarpc.Entry, piece object.Piece) error {
+// relocatePieces copies pieces, replaces the pointers, and returns the result for each. A copy whose pointer is not committed is garbage for a later round (R17).
+func (r *relocator) relocatePieces(entry *metadatarpc.Entry, pieces []object.Piece) []error {
 	if err := r.checkUncovered(entry); err != nil {
-		return err
+		return slices.Repeat([]error{err}, len(pieces))
 	}
-	replacement, err := r.copyPieces(r.Data, entry, []object.Piece{piece}, piece.Length)
-	return r.commitCopy(entry, piece, replacement, err)
+	errs, runtime := make([]error, len(pieces)), r.Endpoint.Runtime
+	for next := 0; next < len(pieces); {
+		var moves []metadata.PieceMove
+		var movedIndexes []int
+		// A volume whose copies have no pointers may be condemned after GracePeriod, so slow copies are committed sooner.
+		for deadline := runtime.Now() + r.options.GracePeriod/commitsPerGracePeriod; next < len(pieces) && runtime.Now() <= deadline; next++ {
+			move := metadata.PieceMove{Old: pieces[next]}
+			if move.Replacement, errs[next] = r.copyPieces(r.Data, entry, pieces[next:next+1], move.Old.Length); errs[next] != nil {
+				errs[next] = r.commitCopy(entry, []metadata.PieceMove{move}, errs[next])
+			} else {
+				moves, movedIndexes = append(moves, move), append(movedIndexes, next)
+			}
+		}
+		if len(moves) > 0 {
+			err := r.commitCopy(entry, moves, nil)
+			for _, index := range movedIndexes {
+				errs[index] = err
+			}
+		}
+	}
+	return errs
 }
 
-// commitCopy replaces piece by replacement, unless err, the error of its copy, is set.
-func (r *relocator) commitCopy(entry *metadatarpc.Entry, piece object.Piece, replacement []object.Piece, err error) error {
+// commitCopy applies moves. If err is set, it is the error of the copy for the only one of them.
+func (r *relocator) commitCopy(entry *metadatarpc.Entry, moves []metadata.PieceMove, err error) error {
+	piece := moves[0].Old
 	if err == nil {
-		if err = r.Owner.Relocate(entry, piece, replacement); err == nil {
-			r.counters.relocatedBytes.Add(piece.Length)
-			r.counters.relocatedCount.Add(1)
+		if err = r.Owner.Relocate(entry, moves...); err == nil {
+			for _, move := range moves {
+				r.counters.relocatedBytes.Add(move.Old.Length)
+			}
+			r.counters.relocatedCount.Add(int64(len(moves)))
 		}
 	} else if errors.Is(err, object.ErrDataLost) && isCache(r.Watcher.GetMap(), entry.Bucket) {
 		err = r.deleteLostEntry(entry, piece, "cache")
@@ -213,7 +252,7 @@ func (r *relocator) commitCopy(entry *metadatarpc.Entry, piece object.Piece, rep
 	return err
 }
 
-// isPointerGone reports whether the shard no longer points to a piece of entry for which relocatePiece has returned err.
+// isPointerGone reports whether the shard no longer points to a piece of entry for which relocatePieces has returned err.
 func isPointerGone(entry *metadatarpc.Entry, err error) bool {
 	if errors.Is(err, metadata.ErrEntryChanged) {
 		// A completion moves the pointers of a part to an object, which only a later scan sees.
