@@ -12,4 +12,9 @@
 
 **Cost.** A restart delays the freeing of space by up to 10 s.
 
-**What remains.** A gateway that is paused for over 10 s still loses its holds. A storage server cannot tell it from a dead one, whose holds must end, so any limit can be exceeded. The client gets a short body and a closed connection, never wrong bytes. `TestDownloadOfARemovedVolumeOutlastsAPauseOfItsGateway` shows it, and is expected to fail.
+**A pause of the gateway.** A gateway that was paused for over 10 s lost its holds too, since a hold ended only by expiring, and so had to be short. A gateway now releases a hold when its download ends.
+One that is neither renewed nor released lasts for 5 minutes, unless the server has less than an eighth of its space free. `TestDownloadOfARemovedVolumeOutlastsAPauseOfItsGateway` and `TestHoldsOfADeadGatewayEnd` show both.
+The cost is that a gateway's crash, or a lost release, delays the freeing of the volumes of its downloads by that time. Probing the gateway was rejected: storage servers do not otherwise connect to gateways, and a host without power is as silent as a paused one.
+
+**What remains.** A longer pause, or one of 10 s beside two nearly full servers. A storage server cannot tell a paused gateway from a dead one, whose holds must end, so any limit can be exceeded.
+The client gets a short body and a closed connection, never wrong bytes. `TestDownloadOfARemovedVolumeOutlastsAnyPauseOfItsGateway` shows it, and is expected to fail.

@@ -57,25 +57,69 @@ func TestDownloadOfARemovedVolumeOutlastsRestartsOfBothServers(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(body.Data, data))
 		require.NoError(t, reader.Close())
-		c.RequireSoon("the replicas are deleted", func() bool { return c.Servers[0].GetStatistics().Volumes+c.Servers[1].GetStatistics().Volumes == 0 })
+		c.RequireSoon("the replicas are deleted", func() bool { return countReplicas(c) == 0 })
 	})
 }
 
+// openRemovedBody starts a gateway's download, and removes its volume from the map.
+func openRemovedBody(t *testing.T, c *extenttest.Cluster) (extenttest.Body, io.ReadCloser) {
+	c.ConfigureClient(func(options *extent.Options) { options.HolderName = "gateway" })
+	volume := c.AddVolume(0, 1)
+	body := c.Write(12 << 20)
+	reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
+	require.NoError(t, err)
+	c.Sleep(10 * time.Millisecond)
+	c.RemoveVolume(volume)
+	return body, reader
+}
+
+func countReplicas(c *extenttest.Cluster) int64 {
+	return c.Servers[0].GetStatistics().Volumes + c.Servers[1].GetStatistics().Volumes
+}
+
+// readAfterPause pauses the gateway for pause, and then reads the rest of body from reader.
+func readAfterPause(t *testing.T, c *extenttest.Cluster, pause time.Duration, body extenttest.Body, reader io.Reader) error {
+	c.Gateway.Pause()
+	c.Sleep(pause)
+	c.Gateway.Resume()
+	data, err := io.ReadAll(reader)
+	require.True(t, bytes.HasPrefix(body.Data, data) && (err != nil || len(data) == len(body.Data)))
+	return err
+}
+
 func TestDownloadOfARemovedVolumeOutlastsAPauseOfItsGateway(t *testing.T) {
-	var violation error
 	extenttest.Run(t, 3, 2, func(c *extenttest.Cluster) {
-		volume := c.AddVolume(0, 1)
-		body := c.Write(12 << 20)
-		reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
-		require.NoError(t, err)
-		c.Sleep(10 * time.Millisecond)
-		c.RemoveVolume(volume)
-		c.Gateway.Pause()
-		c.Sleep(2 * storagerpc.HoldDuration)
-		c.Gateway.Resume()
-		var data []byte
-		data, violation = io.ReadAll(reader)
-		require.True(t, bytes.HasPrefix(body.Data, data))
+		body, reader := openRemovedBody(t, c)
+		require.NoError(t, readAfterPause(t, c, storagerpc.MaxHoldDuration-time.Second, body, reader))
+		require.NoError(t, reader.Close())
+		c.Sleep(storagerpc.HoldDuration + time.Second)
+		require.Zero(t, countReplicas(c), "a download that has ended holds nothing")
+	})
+}
+
+func TestHoldsOfADeadGatewayEnd(t *testing.T) {
+	for _, isSpaceShort := range []bool{false, true} {
+		extenttest.Run(t, 4, 2, func(c *extenttest.Cluster) {
+			openRemovedBody(t, c)
+			c.Gateway.Crash()
+			duration := storagerpc.MaxHoldDuration
+			if isSpaceShort {
+				duration = storagerpc.HoldDuration
+				for _, server := range c.Servers {
+					server.Device.SetCapacity(server.GetStatistics().UsedBytes * 5 / 4)
+				}
+			}
+			c.Sleep(duration + time.Second)
+			require.Zero(t, countReplicas(c))
+		})
+	}
+}
+
+func TestDownloadOfARemovedVolumeOutlastsAnyPauseOfItsGateway(t *testing.T) {
+	var violation error
+	extenttest.Run(t, 5, 2, func(c *extenttest.Cluster) {
+		body, reader := openRemovedBody(t, c)
+		violation = readAfterPause(t, c, storagerpc.MaxHoldDuration+time.Second, body, reader)
 	})
 	knownissue.Check(t, 67, violation)
 }

@@ -64,18 +64,6 @@ func (t *replicaTable) waitForMap(minimum clustermap.Version) error {
 	return nil
 }
 
-// handleHold delays the deletion of the replicas that a download still needs.
-func (t *replicaTable) handleHold(request *storagerpc.HoldRequest, respond func(*rpc.Empty, error)) {
-	t.mutex.Lock()
-	for _, id := range request.Volumes {
-		if v := t.findVolume(id); v != nil {
-			v.heldUntil = t.runtime.Now() + storagerpc.HoldDuration
-		}
-	}
-	t.mutex.Unlock()
-	respond(&rpc.Empty{}, nil)
-}
-
 // The methods below require t.mutex.
 
 func (t *replicaTable) getMapVersion() clustermap.Version {
@@ -142,7 +130,7 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 func (t *replicaTable) isObsolete(v *volume) bool {
 	if v.entry == nil {
 		// An ID that the map has not allocated yet belongs to a newer map.
-		return t.clusterMap != nil && v.id < t.clusterMap.NextVolumeID && t.runtime.Now() >= v.heldUntil
+		return t.clusterMap != nil && v.id < t.clusterMap.NextVolumeID && !t.isHeld(v)
 	}
 	return t.isMoved(v) && v.handedOverAt == v.entry.ChangedAt
 }

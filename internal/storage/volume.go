@@ -45,6 +45,8 @@ type volume struct {
 	incompleteFor time.Duration
 	// heldUntil delays the deletion of a volume that the map has dropped, for downloads in progress.
 	heldUntil time.Duration
+	// holders has the time of the last hold of each gateway that has not released it.
+	holders map[string]time.Duration
 	// removed is set once deletion has begun. No disk operation starts afterwards.
 	removed bool
 

@@ -74,7 +74,7 @@ func NewClient(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Wa
 	}
 	c.reader = &replicaReader{
 		endpoint: endpoint, runtime: runtime, watcher: watcher, options: &c.options, peers: c.peers,
-		holds: holdTable{endpoint: endpoint, watcher: watcher, volumes: map[clustermap.VolumeID]*heldVolume{}},
+		holds: holdTable{endpoint: endpoint, watcher: watcher, holder: options.HolderName, volumes: map[clustermap.VolumeID]*heldVolume{}},
 	}
 	c.writePool.New = func() any { return &batchedWrite{wake: runtime.NewSignal()} }
 	for class := range c.batchers {

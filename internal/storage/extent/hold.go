@@ -27,6 +27,7 @@ type heldVolume struct {
 type holdTable struct {
 	endpoint rpc.Endpoint
 	watcher  clustermap.Watcher
+	holder   string
 
 	mutex    sync.Mutex
 	volumes  map[clustermap.VolumeID]*heldVolume
@@ -62,8 +63,9 @@ func (h *holdTable) addVolumes(ids []clustermap.VolumeID, replicas map[clusterma
 		h.renewing = true
 		h.endpoint.Runtime.Go(h.runRenewals)
 	}
+	requests := h.buildRequests(added)
 	h.mutex.Unlock()
-	h.sendHolds(added)
+	h.sendHolds(requests)
 }
 
 func (h *holdTable) releaseVolumes(ids []clustermap.VolumeID) {
@@ -92,36 +94,46 @@ func (h *holdTable) runRenewals() {
 	for isRenewing := true; isRenewing; {
 		h.endpoint.Runtime.Sleep(holdRenewalInterval)
 		h.mutex.Lock()
+		requests := h.buildRequests(slices.Sorted(maps.Keys(h.volumes)))
 		maps.DeleteFunc(h.volumes, func(_ clustermap.VolumeID, held *heldVolume) bool { return held.readerCount == 0 })
-		ids := slices.Sorted(maps.Keys(h.volumes))
-		h.renewing, isRenewing = len(ids) > 0, len(ids) > 0
+		h.renewing, isRenewing = len(h.volumes) > 0, len(h.volumes) > 0
 		h.mutex.Unlock()
-		h.sendHolds(ids)
+		h.sendHolds(requests)
 	}
 }
 
-// sendHolds makes one call to each server of the volumes, and does not wait for the replies.
-func (h *holdTable) sendHolds(ids []clustermap.VolumeID) {
-	current, requests := h.watcher.GetMap(), map[rpc.Peer][]clustermap.VolumeID{}
-	h.mutex.Lock()
+// buildRequests returns the request for each server of the volumes ids. It releases those without a reader, and requires h.mutex.
+func (h *holdTable) buildRequests(ids []clustermap.VolumeID) map[rpc.Peer]*storagerpc.HoldRequest {
+	current, requests := h.watcher.GetMap(), map[rpc.Peer]*storagerpc.HoldRequest{}
 	for _, id := range ids {
 		held := h.volumes[id]
-		if held == nil {
-			continue
-		}
 		if volume := current.FindVolume(id); volume != nil {
 			held.replicas = findServers(current, volume)
 		}
 		for _, server := range held.replicas {
-			if server != nil {
-				requests[server.GetPeer()] = append(requests[server.GetPeer()], id)
+			if server == nil || held.readerCount == 0 && h.holder == "" {
+				continue
+			}
+			request := requests[server.GetPeer()]
+			if request == nil {
+				request = &storagerpc.HoldRequest{Holder: h.holder}
+				requests[server.GetPeer()] = request
+			}
+			if held.readerCount > 0 {
+				request.Volumes = append(request.Volumes, id)
+			} else {
+				request.Released = append(request.Released, id)
 			}
 		}
 	}
-	h.mutex.Unlock()
+	return requests
+}
+
+// sendHolds does not wait for the replies.
+func (h *holdTable) sendHolds(requests map[rpc.Peer]*storagerpc.HoldRequest) {
 	for _, server := range slices.SortedFunc(maps.Keys(requests), func(left, right rpc.Peer) int {
 		return cmp.Or(strings.Compare(left.Name, right.Name), strings.Compare(left.Address, right.Address))
 	}) {
-		storagerpc.Hold.Send(h.endpoint, server, holdRenewalInterval, &storagerpc.HoldRequest{Volumes: requests[server]}, func(*rpc.Empty, error) {})
+		storagerpc.Hold.Send(h.endpoint, server, holdRenewalInterval, requests[server], func(*rpc.Empty, error) {})
 	}
 }

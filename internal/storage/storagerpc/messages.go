@@ -22,6 +22,10 @@ const MaxRecordCount = 2048
 // HoldDuration is how long one Hold call delays a deletion.
 const HoldDuration = 10 * time.Second
 
+// MaxHoldDuration replaces HoldDuration for a Holder that neither renews nor releases its hold, while the server has space.
+// The server cannot tell a paused gateway from a dead one. Few clients wait longer for a stalled download.
+const MaxHoldDuration = 5 * time.Minute
+
 // The methods. Each is idempotent.
 var (
 	// Append stores records at an explicit address, and replies after they are synced.
@@ -91,6 +95,9 @@ type ReadReply struct {
 // HoldRequest names the volumes that downloads in progress have yet to read.
 type HoldRequest struct {
 	Volumes []clustermap.VolumeID
+	// Holder is the name of the calling gateway, or empty. Released lists the volumes that its downloads no longer need.
+	Holder   string
+	Released []clustermap.VolumeID
 }
 
 // StatusRequest selects the volumes that a Status lists.

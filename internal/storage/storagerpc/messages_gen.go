@@ -379,12 +379,21 @@ func (z Handover) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 3
 	// string "Volumes"
-	o = append(o, 0x81, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
+	o = append(o, 0x83, 0xa7, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Volumes)))
 	for za0001 := range z.Volumes {
 		o = msgp.AppendUint32(o, uint32(z.Volumes[za0001]))
+	}
+	// string "Holder"
+	o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Holder)
+	// string "Released"
+	o = append(o, 0xa8, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Released)))
+	for za0002 := range z.Released {
+		o = msgp.AppendUint32(o, uint32(z.Released[za0002]))
 	}
 	return
 }
@@ -434,6 +443,39 @@ func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Volumes[za0001] = clustermap.VolumeID(zb0003)
 				}
 			}
+		case "Holder":
+			z.Holder, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+		case "Released":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Released")
+				return
+			}
+			if zb0004 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Released) >= int(zb0004) {
+				z.Released = (z.Released)[:zb0004]
+			} else {
+				z.Released = make([]clustermap.VolumeID, zb0004)
+			}
+			for za0002 := range z.Released {
+				{
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Released", za0002)
+						return
+					}
+					z.Released[za0002] = clustermap.VolumeID(zb0005)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -448,7 +490,7 @@ func (z *HoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HoldRequest) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Volumes) * (msgp.Uint32Size))
+	s = 1 + 8 + msgp.ArrayHeaderSize + (len(z.Volumes) * (msgp.Uint32Size)) + 7 + msgp.StringPrefixSize + len(z.Holder) + 9 + msgp.ArrayHeaderSize + (len(z.Released) * (msgp.Uint32Size))
 	return
 }
 
