@@ -100,8 +100,15 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	if getLevel := dependencies.BackendHints.GetSpaceLevel; getLevel != nil {
 		options.Index.IsSpaceLow = func() bool { return getLevel() != backend.SpaceSufficient }
 	}
+	var server *Server
+	options.Index.GetUnflushedBytes = func() uint64 {
+		if active := server.owner.Load(); active != nil {
+			return active.getUnflushedBytes()
+		}
+		return 0
+	}
 	indexStore := index.NewStore(endpoint.Runtime, dependencies.Backend, options.Index, dependencies.Logger)
-	server := &Server{Dependencies: dependencies, serverState: &serverState{options: options, indexStore: indexStore}, ctx: ctx}
+	server = &Server{Dependencies: dependencies, serverState: &serverState{options: options, indexStore: indexStore}, ctx: ctx}
 	server.logReader = commitlog.NewSharedReader(endpoint, dependencies.Backend)
 	server.chooseIncarnation()
 	metadatarpc.Execute.HandleInline(endpoint, server.handleRequest)

@@ -45,7 +45,9 @@ func (x *Index) WriteManifest() (name string, err error) {
 		return "", err
 	}
 	reference.name = x.beginWrite(manifestNamePrefix)
+	startTime := x.store.runtime.Now()
 	err = x.store.backend.Put(x.partition, getValueKey(reference.name, 0), value)
+	x.store.recordManifestPut(x.store.runtime.Now() - startTime)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.inventory.finishWrite(reference.name, 1)

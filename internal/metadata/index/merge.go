@@ -22,8 +22,9 @@ type rewrite struct {
 	olderRuns []*run
 	// updateEntry may change the date or the kind of each entry.
 	updateEntry func(item *entry)
-	// beforePut is as in runWriter.
+	// beforePut and isUrgent are as in runWriter.
 	beforePut func(byteCount int) error
+	isUrgent  func() bool
 	// replaceSources returns the state in which output, one run or none, replaces the sources.
 	replaceSources func(current state, output []*run) *state
 }
@@ -42,6 +43,7 @@ func (x *Index) Flush(now clustermap.ClusterTime, throttle func(byteCount int)) 
 		sources:     appendMemtableCursors(nil, start.frozen),
 		olderRuns:   start.runs,
 		updateEntry: func(item *entry) { item.date = now },
+		isUrgent:    func() bool { return throttle == nil },
 		beforePut: func(byteCount int) error {
 			if throttle != nil {
 				throttle(byteCount)
@@ -90,6 +92,7 @@ func (x *Index) Merge(ctx context.Context, expireBefore clustermap.ClusterTime) 
 	job := &rewrite{
 		olderRuns:   runs[end:],
 		updateEntry: func(item *entry) { x.expireEntry(item, cutoffs, expireBefore) },
+		isUrgent:    func() bool { return x.store.getMergeSlowdown() == 1 },
 		beforePut: func(byteCount int) error {
 			slowdown := x.store.getMergeSlowdown()
 			x.store.mergeThrottle.WaitForBytes(int64(float64(byteCount) * slowdown))
@@ -170,7 +173,7 @@ func (x *Index) checkOpen() error {
 
 // executeRewrite writes and installs the output of job, and returns its size.
 func (x *Index) executeRewrite(job *rewrite) (int64, error) {
-	writer := &runWriter{index: x, beforePut: job.beforePut, record: runRecord{Name: x.beginWrite(runNamePrefix)}}
+	writer := &runWriter{index: x, beforePut: job.beforePut, isUrgent: job.isUrgent, record: runRecord{Name: x.beginWrite(runNamePrefix)}}
 	output, err := job.writeRun(writer)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()

@@ -15,7 +15,7 @@ import (
 const (
 	// maxSegmentBytes bounds the size of a summary when entries are large.
 	maxSegmentBytes = 16 << 20
-	// putBatchSize is the number of values that a runWriter buffers and then puts in parallel.
+	// putBatchSize is the most values that a runWriter buffers and then puts in parallel.
 	putBatchSize = 8
 	// A segment with more than SegmentEntryCount/rangeSplitDivisor entries ends where the first byte of the keys changes.
 	rangeSplitDivisor = 4
@@ -26,6 +26,8 @@ type runWriter struct {
 	index *Index
 	// beforePut is called with the size of each batch of values. Its error aborts the run.
 	beforePut func(byteCount int) error
+	// isUrgent reports whether the run may delay commits with full batches.
+	isUrgent func() bool
 
 	record runRecord
 	// valueCount counts the values whose put has started.
@@ -79,15 +81,17 @@ func (w *runWriter) addEntry(item *entry, hash uint64) error {
 		return nil
 	}
 	w.finishBlock()
+	batchLimit := w.getBatchLimit()
+	chunkLimit := min(options.ChunkBytes, batchLimit)
 	switch {
 	case len(w.hashes) >= options.SegmentEntryCount || w.blockOffsets[len(w.blockOffsets)-1] >= maxSegmentBytes:
 		if err := w.finishSegment(); err != nil {
 			return err
 		}
-	case len(w.chunk)+options.BlockBytes > options.ChunkBytes:
+	case len(w.chunk)+options.BlockBytes > chunkLimit:
 		w.finishChunk()
 	}
-	if len(w.bufferedValues) < putBatchSize {
+	if len(w.bufferedValues) < min(putBatchSize, batchLimit/chunkLimit) {
 		return nil
 	}
 	return w.putBufferedValues()
@@ -186,7 +190,7 @@ func (w *runWriter) putBufferedValues() error {
 	w.bufferedValues, w.valueCount = nil, firstNumber+uint32(len(values))
 	w.record.ByteCount += int64(byteCount)
 	store, startTime := w.index.store, w.index.store.runtime.Now()
-	defer func() { store.putDuration.Store(int64(store.runtime.Now() - startTime)) }()
+	defer func() { store.recordBatch(byteCount, store.runtime.Now()-startTime) }()
 	return sched.RunParallel(store.runtime, len(values), transferConcurrency, func(index int) error {
 		key := getValueKey(w.record.Name, firstNumber+uint32(index))
 		if err := store.backend.Put(w.index.partition, key, values[index]); err != nil {

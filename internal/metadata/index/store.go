@@ -69,6 +69,8 @@ type Options struct {
 	IsSpaceLow func() bool
 	// While space is low, one merge with at least LowSpaceMergeBytes of input runs, and smaller ones until they have as much together.
 	LowSpaceMergeBytes int64
+	// GetUnflushedBytes, if set, returns the size of the log that flushes have yet to cover. It does not block.
+	GetUnflushedBytes func() uint64
 	// ReadWriteTime, if set, returns the time that Cutoffs compares for a KindSet entry, or clustermap.EndOfTime if it has none.
 	ReadWriteTime func(key, value []byte) clustermap.ClusterTime
 }
@@ -115,8 +117,10 @@ type Store struct {
 	lastCacheID   atomic.Uint64
 	mergeSlots    *sched.Semaphore
 	mergeThrottle *sched.Throttle
-	// putDuration is that of the latest batch of puts of a flush or merge.
-	putDuration atomic.Int64
+	// putDuration is that of the latest batch of puts of a flush or merge, and basePutDuration that of a small put.
+	putDuration, basePutDuration atomic.Int64
+	// batchLimit is the size of a batch that takes targetBatchDuration, or 0 if none has taken longer.
+	batchLimit atomic.Int64
 
 	mutex sync.Mutex
 	// merging holds the indexes whose merge is running or waits for a slot.
