@@ -150,7 +150,15 @@ func (g *Gateway) admitRequest(permit *flow.Permit, client object.Client, cpuCos
 	if client != nil {
 		inputDelay = client.GetInputDelay()
 	}
-	return g.convertAdmissionError(g.entrance.shedder.Admit(permit, cpuCost, inputDelay, holdTimeout), permit, client)
+	queued, isQueued := client.(object.QueuedClient)
+	if isQueued {
+		permit.BacklogDelay = queued.GetBacklogDelay()
+	}
+	err := g.entrance.shedder.Admit(permit, cpuCost, inputDelay, holdTimeout)
+	if isQueued && permit.IsBelowShare() {
+		queued.RecordBelowShare()
+	}
+	return g.convertAdmissionError(err, permit, client)
 }
 
 // continueRequest returns nil once permit is held for a further step of an admitted request.

@@ -223,6 +223,14 @@ type Client interface {
 	GetInputDelay() time.Duration
 }
 
+// QueuedClient is a Client whose input shares a queue with that of others.
+type QueuedClient interface {
+	// GetBacklogDelay estimates how long the newest input behind the request's will wait. Any goroutine may call it.
+	GetBacklogDelay() time.Duration
+	// RecordBelowShare states that the gateway is busy, and that the request's sender offers less than an equal share, so that its next input goes first. Any goroutine may call it.
+	RecordBelowShare()
+}
+
 // CheckClient returns ErrClientGone if client, which may be nil, is gone.
 func CheckClient(client Client) error {
 	if client != nil && client.IsGone() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/object"
@@ -32,8 +33,10 @@ const (
 // requestClient implements object.Client for one request. Its zero value is never gone.
 type requestClient struct {
 	object.MemoryHolder
-	socket    *eventloop.Connection
-	startedAt time.Time
+	socket       *eventloop.Connection
+	startedAt    time.Time
+	isBulk       bool
+	isBelowShare atomic.Bool
 }
 
 func (c *requestClient) IsGone() bool {
@@ -42,10 +45,21 @@ func (c *requestClient) IsGone() bool {
 
 // markBulk makes the rest of the request yield to small ones while the loop is busy.
 func (c *requestClient) markBulk() {
-	if c.socket != nil {
+	if c.isBulk = true; c.socket != nil {
 		c.socket.SetClass(eventloop.ClassBulk)
 	}
 }
+
+// GetBacklogDelay implements object.QueuedClient.
+func (c *requestClient) GetBacklogDelay() time.Duration {
+	if c.socket == nil {
+		return 0
+	}
+	return c.socket.GetBacklogDelay()
+}
+
+// RecordBelowShare implements object.QueuedClient.
+func (c *requestClient) RecordBelowShare() { c.isBelowShare.Store(true) }
 
 func (c *requestClient) GetInputDelay() time.Duration {
 	if c.socket == nil {

@@ -150,7 +150,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	s := c.server
 	r := s.acquireRequest(c, &c.peer)
 	defer r.release()
-	r.client, r.arrivedAt = requestClient{(*requestMemory)(r), c.socket, r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
+	r.client, r.arrivedAt = requestClient{MemoryHolder: (*requestMemory)(r), socket: c.socket, startedAt: r.startedAt}, clustermap.ClusterTime(c.socket.GetArrivalTime())
 	var frame framing
 	if err = refusal; err == nil {
 		frame, err = r.parseHead(head)
@@ -194,6 +194,8 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	}
 	if c.wasRefused = r.response.status == http.StatusServiceUnavailable; c.wasRefused {
 		c.socket.SetClass(eventloop.ClassRefused)
+	} else if r.client.isBelowShare.Load() && !r.client.isBulk {
+		c.socket.SetClass(eventloop.ClassLight)
 	}
 	mayHaveUnframedBody := err != nil && !r.hasFraming() && (string(r.method) == http.MethodPut || string(r.method) == http.MethodPost)
 	if mayHaveUnframedBody || r.body != nil && (r.contentLength < 0 || r.contentLength > maxDrainBytes || r.isBodyBroken || err == nil) || s.isDraining.Load() {

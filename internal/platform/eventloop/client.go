@@ -29,10 +29,11 @@ type clientState struct {
 	loopCount uint32
 	// task is nil while the client is idle.
 	task *task
-	// The client is in at most one of its loop's lists, which it entered at listedTime.
+	// The client is in at most one of its loop's lists, which it entered at listedTime as the last of listedCount.
 	list           *clientList
 	previous, next *Connection
 	listedTime     time.Duration
+	listedCount    int
 	class          ClientClass
 	hasHadInput    bool
 	// idleTimer is nil or an entry for Loop.timers that never runs. Its wakeTime is 0 unless SetIdleDeadline applies.
@@ -40,12 +41,15 @@ type clientState struct {
 }
 
 // clientList is a queue of clients that can remove any of them.
-type clientList struct{ first, last *Connection }
+type clientList struct {
+	first, last *Connection
+	count       int
+}
 
 // moveToList appends c to list, unless that is nil, and removes it from its current one.
 func (c *Connection) moveToList(list *clientList, now time.Duration) {
 	if current := c.list; current != nil {
-		if c.previous == nil {
+		if current.count--; c.previous == nil {
 			current.first = c.next
 		} else {
 			c.previous.next = c.next
@@ -59,6 +63,8 @@ func (c *Connection) moveToList(list *clientList, now time.Duration) {
 	if c.list, c.previous, c.next, c.listedTime = list, nil, nil, now; list == nil {
 		return
 	}
+	list.count++
+	c.listedCount = list.count
 	if c.previous, list.last = list.last, c; c.previous == nil {
 		list.first = c
 	} else {
@@ -158,6 +164,9 @@ func (c *Connection) closeClient() {
 
 // GetInputDelay returns the total time since ResetInputDelay for which a client's input waited for its loop. Any goroutine may call it.
 func (c *Connection) GetInputDelay() time.Duration { return time.Duration(c.inputDelay.Load()) }
+
+// GetBacklogDelay estimates how long the newest input of the client's class will wait, as of the client's latest turn. Any goroutine may call it.
+func (c *Connection) GetBacklogDelay() time.Duration { return time.Duration(c.backlogDelay.Load()) }
 
 // ResetInputDelay is called between two requests.
 func (c *Connection) ResetInputDelay() { c.inputDelay.Store(0) }

@@ -62,10 +62,10 @@ type Connection struct {
 	reading, writing direction
 	vectors          []unix.Iovec
 	// isHungUp is set once no further event will report the end of the stream.
-	isHungUp   atomic.Bool
-	inputDelay atomic.Int64
-	isWatched  bool
-	taskCount  int
+	isHungUp                 atomic.Bool
+	inputDelay, backlogDelay atomic.Int64
+	isWatched                bool
+	taskCount                int
 }
 
 // Adopt closes socket, and returns a Connection to the same peer. The caller must call Start.

@@ -9,8 +9,10 @@ import (
 type ClientClass uint8
 
 const (
-	// ClassRegular clients go first.
+	// ClassRegular clients go before the classes after ClassLight.
 	ClassRegular ClientClass = iota
+	// ClassLight is for a client whose latest request was below its sender's share of a busy process. These go first, so no burst or flood of others delays them.
+	ClassLight
 	// ClassBulk is for a request with long steps, such as a listing or a large body. These get one step in each turn, and the time that is left.
 	ClassBulk
 	// ClassRefused is for a client whose latest request was refused. These get refusedShare of the time, so their
@@ -51,14 +53,18 @@ func (l *Loop) runClientInput() {
 	regular, bulk, refused := &l.clientInput[ClassRegular], &l.clientInput[ClassBulk], &l.clientInput[ClassRefused]
 	now := l.pool.Now()
 	endTime := now + maxClientInputTime
-	for regular.first != nil && now < endTime {
+	light := &l.clientInput[ClassLight]
+	for light.first != nil && now < endTime {
+		now = l.runClient(light.first, now)
+	}
+	for isFirst := true; regular.first != nil && (isFirst || now < endTime); isFirst = false {
 		now = l.runClient(regular.first, now)
 	}
 	for isFirst := true; bulk.first != nil && (isFirst || now < endTime); isFirst = false {
 		now = l.runClient(bulk.first, now)
 	}
 	opened := &l.clientInput[classNew]
-	if refused.first == nil && opened.first == nil {
+	if refused.first == nil && opened.first == nil || light.first != nil {
 		return
 	}
 	l.refusedCredit, l.creditedAt = min(l.refusedCredit+time.Duration(refusedShare*float64(now-l.creditedAt)), maxRefusedCredit), now
@@ -75,7 +81,10 @@ func (l *Loop) runClientInput() {
 
 // runClient continues a client whose input is queued, and returns the time afterwards.
 func (l *Loop) runClient(client *Connection, now time.Duration) time.Duration {
-	client.inputDelay.Add(int64(now - client.listedTime))
+	delay := int64(now - client.listedTime)
+	client.inputDelay.Add(delay)
+	// The clients behind it advance as fast as it did.
+	client.backlogDelay.Store(delay * int64(client.list.count) / int64(client.listedCount))
 	if client.moveToList(nil, 0); client.task == nil {
 		client.task = l.assignTask(l.serveClient, priorityRunning)
 		client.task.client = client

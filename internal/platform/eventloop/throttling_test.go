@@ -1,15 +1,12 @@
 package eventloop
 
 import (
-	"fmt"
 	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"tenure/internal/platform/knownissue"
 )
 
 func TestBulkAndRefusedInputYieldToOtherClients(t *testing.T) {
@@ -46,11 +43,13 @@ func sendByte(t *testing.T, client net.Conn) {
 	require.NoError(t, err)
 }
 
-func TestRefusedInputNeverOvertakesOlderRegularInput(t *testing.T) {
-	const regularCount = 3
-	pool, served := startPool(t), make(chan ClientClass, regularCount+1)
+// The light clients send last, and behind a backlog.
+func TestRefusedInputNeverOvertakesLightInput(t *testing.T) {
+	const lightCount, backlogCount = 3, 6
+	classes := slices.Concat([]ClientClass{ClassRefused}, slices.Repeat([]ClientClass{ClassRegular}, backlogCount), slices.Repeat([]ClientClass{ClassLight}, lightCount))
+	pool, served := startPool(t), make(chan ClientClass, len(classes))
 	var clients []net.Conn
-	for _, class := range append(slices.Repeat([]ClientClass{ClassRegular}, regularCount), ClassRefused) {
+	for _, class := range classes {
 		client := connectClient(t, pool, func(accepted *Connection) bool {
 			if _, err := accepted.Read(make([]byte, 2)); err != nil {
 				return false
@@ -74,9 +73,45 @@ func TestRefusedInputNeverOvertakesOlderRegularInput(t *testing.T) {
 		sendByte(t, client)
 	}
 	close(resume)
-	var violation error
-	if order := []ClientClass{<-served, <-served, <-served, <-served}; order[regularCount] != ClassRefused {
-		violation = fmt.Errorf("the classes were served in the order %v", order)
+	var order []ClientClass
+	for range classes {
+		order = append(order, <-served)
 	}
-	knownissue.Report(t, 53, violation)
+	// Each turn also serves one regular client, so that none starves.
+	require.NotContains(t, order[2*lightCount:], ClassLight, "order=%v", order)
+	require.NotContains(t, order[slices.Index(order, ClassRefused):], ClassLight, "order=%v", order)
+}
+
+func TestBacklogDelayFollowsTheClientsBehind(t *testing.T) {
+	const clientCount = 4
+	pool, ratios := startPool(t), make(chan float64, clientCount)
+	var clients []net.Conn
+	for range clientCount {
+		client := connectClient(t, pool, func(accepted *Connection) bool {
+			if _, err := accepted.Read(make([]byte, 2)); err != nil {
+				return false
+			}
+			time.Sleep(time.Millisecond)
+			ratios <- float64(accepted.GetBacklogDelay()) / float64(accepted.GetInputDelay())
+			accepted.ResetInputDelay()
+			return true
+		})
+		sendByte(t, client)
+		<-ratios
+		clients = append(clients, client)
+	}
+	blocked, resume := make(chan struct{}), make(chan struct{})
+	pool.GoOnLoop(func() {
+		close(blocked)
+		<-resume
+	})
+	<-blocked
+	for _, client := range clients {
+		sendByte(t, client)
+	}
+	close(resume)
+	<-ratios // The first client has hardly waited.
+	for servedCount := 1.0; servedCount < clientCount; servedCount++ {
+		require.InDelta(t, (clientCount-servedCount)/(servedCount+1), <-ratios, 0.01)
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/platform/flow"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/sched"
 )
 
@@ -63,18 +62,21 @@ func TestLightTenantIsNotRefusedBesideAFloodThatHardlyCompletes(t *testing.T) {
 	})
 }
 
-// Input is served in order of arrival, so the Shedder cannot let a burst wait without delaying the other tenant as long.
 func TestBurstOnTheCPUIsServedBesideAnotherTenant(t *testing.T) {
-	var violation error
-	runModel(t, 1, func(m *model) {
-		input := sched.NewSemaphore(m.runtime, 1)
-		m.Go(func() { m.offerLoad(0.05, time.Second, m.newLocalSender(input, lightTenants["access key"])) })
-		burst := m.offerLoad(5, 300*time.Millisecond, m.newLocalSender(input, heavyTenant))
-		if m.Sleep(3 * time.Second); burst.refusalCount > 0 {
-			violation = fmt.Errorf("%d requests of a burst were refused after at most %v", burst.refusalCount, burst.longestRefusal)
-		}
-	})
-	knownissue.Check(t, 53, violation)
+	for name, lightTenant := range lightTenants {
+		t.Run(name, func(t *testing.T) {
+			runModel(t, 1, func(m *model) {
+				input := sched.NewSemaphore(m.runtime, 1)
+				var light *result
+				m.Go(func() { light = m.offerLoad(0.05, 2*time.Second, m.newLocalSender(input, lightTenant)) })
+				burst := m.offerLoad(5, 300*time.Millisecond, m.newLocalSender(input, heavyTenant))
+				m.Sleep(3 * time.Second)
+				require.Zero(t, burst.refusalCount+burst.pendingCount+light.refusalCount)
+				require.Greater(t, burst.getP99(), time.Second)
+				require.Less(t, light.getP99(), flow.MaxWait)
+			})
+		})
+	}
 }
 
 func TestLoneTenantIsShedOnlyBeyondTheWaitOfABurst(t *testing.T) {

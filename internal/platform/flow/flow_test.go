@@ -26,6 +26,9 @@ type model struct {
 	runtime sched.Runtime
 	gates   []*flow.Gate
 	shedder *flow.Shedder
+	// processor is the gateway's CPU, and queuedCount the requests that wait for it in order of arrival.
+	processor   *sched.Semaphore
+	queuedCount int
 	// batchInterval is the time between two batches of answers.
 	batchInterval time.Duration
 	// baseLatency is added to each request, and takes no capacity.
@@ -35,7 +38,7 @@ type model struct {
 func runModel(t *testing.T, senderCount int, body func(*model)) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		m := &model{Simulator: s, runtime: s.StartProcess("gateways"), batchInterval: 5 * time.Millisecond}
-		m.shedder = flow.NewShedder(m.runtime)
+		m.shedder, m.processor = flow.NewShedder(m.runtime), sched.NewSemaphore(m.runtime, 1)
 		for range senderCount {
 			m.gates = append(m.gates, flow.NewGate(m.runtime))
 		}
@@ -387,14 +390,25 @@ func TestPauseOfTheProcessIsNotOverload(t *testing.T) {
 }
 
 // newLocalSender models a process whose CPU spends a tenth of a request's cost on its headers, and the rest only if it is admitted.
+// As on an event loop, input passes that of others if its sender's latest request was below its share.
 func (m *model) newLocalSender(input *sched.Semaphore, tenant flow.Tenant) func() error {
+	wasBelowShare := false
 	return func() error {
 		arrivedAt := m.Now()
-		input.Acquire(1, sched.Forever)
-		defer input.Release(1)
-		permit := flow.Permit{Destination: m.gates[0], Tenant: tenant, Cost: 1}
+		var backlogDelay time.Duration
+		if !wasBelowShare {
+			m.queuedCount++
+			listedCount := m.queuedCount
+			input.Acquire(1, sched.Forever)
+			defer input.Release(1)
+			backlogDelay, m.queuedCount = (m.Now()-arrivedAt)*time.Duration(m.queuedCount)/time.Duration(listedCount), m.queuedCount-1
+		}
+		m.processor.Acquire(1, sched.Forever)
+		defer m.processor.Release(1)
+		permit := flow.Permit{Destination: m.gates[0], Tenant: tenant, Cost: 1, BacklogDelay: backlogDelay}
 		defer permit.Release()
 		err := m.shedder.Admit(&permit, 1, m.Now()-arrivedAt, holdTimeout)
+		wasBelowShare = permit.IsBelowShare()
 		if m.runtime.Sleep(time.Second / capacity / 10); err == nil {
 			m.runtime.Sleep(time.Second / capacity * 9 / 10)
 		}

@@ -17,6 +17,8 @@ type Permit struct {
 	Cost int
 	// IsPart makes Join wait longer, for a transfer that is one of several of an upload or a download.
 	IsPart bool
+	// BacklogDelay is the expected wait for the CPU of the newest input behind the request's, if Shedder.Admit needs it.
+	BacklogDelay time.Duration
 
 	// isBelowShare lets the permit exceed a Gate's window, which other tenants may have shrunk through other gates.
 	isBelowShare bool
@@ -49,6 +51,9 @@ func (p *Permit) Join(timeout time.Duration) error {
 
 // TryAcquire takes the permit if that delays nobody, and reports whether it has.
 func (p *Permit) TryAcquire() bool { return p.Destination.FindGate().tryAcquire(p) }
+
+// IsBelowShare reports whether Shedder.Admit has found the gateway busy, and the permit's tenant below an equal share of it.
+func (p *Permit) IsBelowShare() bool { return p.isBelowShare }
 
 // GetWaitTime returns how long the permit last queued, or 0 if it never has.
 func (p *Permit) GetWaitTime() time.Duration { return p.waitTime }

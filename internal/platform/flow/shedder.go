@@ -74,7 +74,7 @@ func NewShedder(runtime sched.Runtime) *Shedder { return &Shedder{runtime: runti
 // Admit is Permit.Acquire for a request that has waited inputDelay for the CPU, and needs cpuCost of it.
 // A further step of an admitted request has a cpuCost of 0.
 func (s *Shedder) Admit(permit *Permit, cpuCost int, inputDelay, timeout time.Duration) (err error) {
-	if permit.isBelowShare, err = s.checkShare(permit.Tenant, cpuCost, inputDelay); err == nil {
+	if permit.isBelowShare, err = s.checkShare(permit.Tenant, cpuCost, inputDelay, permit.BacklogDelay); err == nil {
 		err = permit.Acquire(timeout)
 		s.recordResult(permit, cpuCost, err)
 	}
@@ -83,7 +83,7 @@ func (s *Shedder) Admit(permit *Permit, cpuCost int, inputDelay, timeout time.Du
 
 // checkShare never refuses a tenant that offers less than an equal share. Among the others,
 // the smaller an access key's part of the CPU, the longer the delay that it tolerates.
-func (s *Shedder) checkShare(tenant Tenant, cost int, inputDelay time.Duration) (isBelowShare bool, err error) {
+func (s *Shedder) checkShare(tenant Tenant, cost int, inputDelay, backlogDelay time.Duration) (isBelowShare bool, err error) {
 	if inputDelay < idleDelay && !s.isCounting.Load() {
 		return false, nil
 	}
@@ -103,12 +103,13 @@ func (s *Shedder) checkShare(tenant Tenant, cost int, inputDelay time.Duration) 
 		s.halvedAt = now
 	}
 	isBelowShare, hasSibling := s.addOfferedCost(tenant, cost)
-	// Input is served in order of arrival, so a tenant's burst may wait for long only if it delays no other tenant.
-	if !hasSibling && (s.sheddingUntil == 0 || now >= s.sheddingUntil+overloadMemory) {
+	accessKey := s.total.findChild(tenant.AccessKey)
+	limit += time.Duration((1 - (accessKey.usedCost+1)/(s.total.usedCost+1)) * float64(MaxWait))
+	// A backlog delays the new connections of other tenants too. So if it is longer than a burst, it is shed early for their sake.
+	if (!hasSibling || backlogDelay <= maxBurstWait) && (s.sheddingUntil == 0 || now >= s.sheddingUntil+overloadMemory) {
 		limit = maxBurstWait
 	}
-	accessKey := s.total.findChild(tenant.AccessKey)
-	if part := (accessKey.usedCost + 1) / (s.total.usedCost + 1); isBelowShare || inputDelay <= limit+time.Duration((1-part)*float64(MaxWait)) {
+	if isBelowShare || inputDelay <= limit {
 		return isBelowShare, nil
 	}
 	if inputDelay > MaxWait { // Otherwise the cost of refusals and their retries would sustain the shedding below the capacity.
