@@ -71,6 +71,8 @@ type observation struct {
 	activeAt time.Duration
 	// cutOffAt is when the member last answered that it does not, while this process's lists were fast.
 	cutOffAt time.Duration
+	// recoveredAt is when the member last answered after a failed probe.
+	recoveredAt time.Duration
 	// listStartedAt is when the latest list started, and listDuration how long the last finished one took.
 	listStartedAt, listDuration time.Duration
 }
@@ -298,8 +300,13 @@ func (d *detector) recordProbe(observed *observation, incarnation clustermap.Inc
 	if observed.utilization = reply.Utilization; !observed.answered {
 		d.firstAnswerAt, observed.hasEverAnswered, d.answeredMembers[incarnation] = d.runtime.Now(), true, true
 	}
+	if observed.failedProbeCount > 0 {
+		observed.recoveredAt = d.runtime.Now()
+	}
 	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
-	observed.cannotCallBack = reply.UnreachableController == d.getSelf()
+	// After a cut has healed, the member's own probe may still have to time out, and its next one to start.
+	isCurrent := d.runtime.Now()-observed.recoveredAt > d.options.getCallTimeout()+2*d.options.getTickInterval()
+	observed.cannotCallBack = reply.UnreachableController == d.getSelf() && isCurrent
 	if reply.ReachesBackend {
 		observed.activeAt = d.runtime.Now()
 	} else if observed.listed && d.isRecent(observed.listedAt) && observed.listDuration < d.options.getTickInterval()/4 {

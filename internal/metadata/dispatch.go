@@ -36,7 +36,10 @@ type inboundCall struct {
 	// waitedForMap is set once the owner has tried to reach the sender's map version.
 	waitedForMap bool
 	wasParked    bool
-	reply        metadatarpc.Reply
+	// isAdmitted is set once a write has passed the limit on the unflushed log. A second check after its reads would
+	// lose to the writes that need none, each time that a flush makes room.
+	isAdmitted bool
+	reply      metadatarpc.Reply
 }
 
 // handleRequest runs on an event loop, and never blocks.
@@ -130,9 +133,10 @@ func (c *inboundCall) decide(t *transaction) (err error) {
 	switch {
 	case t.prefetched != nil && c.hasExpired():
 		return errAttemptTimedOut
-	case c.owner.log.IsOverloaded() || addsData && c.owner.isBehindOnFlushes():
+	case c.owner.log.IsOverloaded() || addsData && !c.isAdmitted && c.owner.isBehindOnFlushes():
 		return errOverloaded
 	}
+	c.isAdmitted = true
 	c.reply.Outcome, err = decideWrite(t, c.request)
 	return err
 }

@@ -141,6 +141,30 @@ func TestUnflushedBytesRefuseOnlyWritesThatAddData(t *testing.T) {
 	})
 }
 
+// Creates read nothing, so they fill the room of each flush before a write that waits for the index is decided.
+func TestAdmittedWriteIsNotRefusedAfterItsReads(t *testing.T) {
+	runFixture(t, func(options *Options) { options.FlushBytes = 1 << 10 }, func(f *fixture) {
+		f.requireStatus(statusOK, f.newPut("overwritten", "[]"))
+		f.requireStatus(statusOK, f.newPut("patched", "[]"))
+		f.Sleep(3 * time.Second)
+		isReadHeld := true
+		f.store.Intercept = func(call backendtest.Call, execute func() error) error {
+			f.WaitUntil(time.Minute, func() bool { return call.Partition.Class != backend.ClassIndex || call.Method != "put" && !isReadHeld })
+			return execute()
+		}
+		requests := []*metadatarpc.Request{f.newPut("overwritten", "[1]"), f.newPatch("patched", `[{"op":"add","path":"/-","value":1}]`)}
+		admitted := f.sendRequests(len(requests), func(number int) *metadatarpc.Request { return requests[number] })
+		f.Sleep(50 * time.Millisecond)
+		creates := f.sendRequests(200, func(number int) *metadatarpc.Request { return f.newPut(findKey(0, number), "[]") })
+		f.Sleep(50 * time.Millisecond)
+		require.Positive(t, creates[statusOverloaded])
+		require.Empty(t, admitted)
+		isReadHeld = false
+		f.Sleep(time.Second)
+		require.Equal(t, statusCounts{statusOK: len(requests)}, admitted)
+	})
+}
+
 func TestPatchedDocumentsStayWithinTheirBudget(t *testing.T) {
 	const documentCount, budgetBytes, patch = 30, 1 << 20, `[{"op":"add","path":"/-","value":1}]`
 	runFixture(t, func(options *Options) { options.DocumentBytes = budgetBytes }, func(f *fixture) {

@@ -33,6 +33,8 @@ type patchGroup struct {
 	members  []patchMember
 	// decided is notified once the group no longer uses document.
 	decided sched.Signal
+	// isAdmitted is like that of inboundCall.
+	isAdmitted bool
 
 	// Step 1 sets these. stored is the key's index entry, and base is the version that conditions see. Both may be nil.
 	stored, base *object.Object
@@ -84,9 +86,10 @@ func (g *patchGroup) decide(t *transaction) (err error) {
 		g.isBucketUnavailable = true
 	case g.isPrepared:
 		err = g.stage(t, bucket)
-	case o.log.IsOverloaded() || o.isBehindOnFlushes():
+	case o.log.IsOverloaded() || !g.isAdmitted && o.isBehindOnFlushes():
 		err = errOverloaded
 	default:
+		g.isAdmitted = true
 		err = g.captureBase(t, bucket)
 	}
 	if !errors.Is(err, errNeedsRead) {

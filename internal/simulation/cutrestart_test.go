@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,4 +78,26 @@ func TestMetadataServersHandOverBehindEachCut(t *testing.T) {
 			w.Sleep(outageLimit)
 		}
 	})
+}
+
+// After a cut heals, the other server reports the controller as unreachable until its own pending probe has timed out.
+func TestControllerKeepsItsRoleWhenACutHeals(t *testing.T) {
+	t.Parallel()
+	scenario := Scenario{GatewayCount: 2, MetadataCount: 2, StorageCount: 3, Options: role.GetDefaultOptions()}
+	scenario.Options.Controller.ShardCount = 2
+	for seed := range uint64(40) {
+		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			c := startCluster(s, scenario, newLogger(s, getLogOutput()))
+			require.NoError(t, c.waitForFormation())
+			servers := c.listNodes(roleMetadata)
+			if !servers[0].metadata.Controller.IsLeading() {
+				slices.Reverse(servers)
+			}
+			heal := c.cutLinks([]string{servers[0].name}, c.listAddresses(roleGateway, roleMetadata, roleStorage), false)
+			require.True(t, s.WaitUntil(outageLimit, servers[1].metadata.Controller.IsLeading))
+			s.Sleep(c.DrawSkewedDuration(2 * time.Second))
+			heal()
+			require.False(t, s.WaitUntil(4*time.Second, func() bool { return !servers[1].metadata.Controller.IsLeading() }), "seed=%d", seed)
+		}))
+	}
 }

@@ -77,7 +77,7 @@ func TestDrainedControllerYieldsToAServerThatWasCutOff(t *testing.T) {
 	}))
 }
 
-// TestGatewayFollowsMapsThroughMetadataServers cuts one gateway from the backend, and later from the metadata servers too.
+// TestGatewayFollowsMapsThroughMetadataServers cuts one gateway from the backend, and later from the metadata and storage servers too.
 func TestGatewayFollowsMapsThroughMetadataServers(t *testing.T) {
 	t.Parallel()
 	scenario := Scenario{GatewayCount: 2, MetadataCount: 3, StorageCount: 3, Options: role.GetDefaultOptions()}
@@ -111,6 +111,10 @@ func TestGatewayFollowsMapsThroughMetadataServers(t *testing.T) {
 		require.NoError(t, watcher.CheckFreshness())
 
 		c.cutLinks([]string{cutOff.name}, c.listAddresses(roleMetadata), false)
+		s.Sleep(2 * scenario.Options.Watcher.MaxStaleness)
+		require.NoError(t, watcher.CheckFreshness(), "storage servers relay the reads")
+
+		c.cutLinks([]string{cutOff.name}, c.listAddresses(roleStorage), false)
 		s.Sleep(scenario.Options.Watcher.MaxStaleness + time.Second)
 		require.ErrorContains(t, watcher.CheckFreshness(), "the cluster map has been unreadable")
 		restoreBackend()

@@ -31,7 +31,7 @@ func init() {
 			setTest("internal/backend", "TestReplicaSetWithTwoEmptyDisksAnswersNothing"),
 		newMutant(24, "a replica set catches up with two old disks", "backend/replication/recovery.go", "return stored.IsOld || latest", "return false && latest").
 			setTest("internal/backend", "TestReplicaSetWithTwoOldDisksAnswersNothing"),
-		newMutant(9, "a log is sealed without a checkpoint that the map names", "controller/ownership.go", "!slices.ContainsFunc(sealed.Checkpoints, isInLog)", "!slices.ContainsFunc(sealed.Checkpoints, isInLog) && false").
+		newMutant(9, "a log is sealed without a checkpoint that the map names", "controller/ownership.go", "epochs[index] != shard.Epoch", "epochs[index] != shard.Epoch && false").
 			setTest("internal/controller", "TestLogThatLacksAnOpenedShardIsNotSealed"),
 		newMutant(24, "a backend disk serves another creation", "cluster/identity/admission.go", "1 + backends.countMembers(own)", "1 + len(backends.joined)").
 			setTest("internal/cluster/identity", admissionTest),
