@@ -7,10 +7,8 @@ const (
 	// destination, so the windows of competing senders converge to equal sizes, as in FAST TCP.
 	spareWindow = 16
 	minWindow   = 2
-	// shrinkGain is the part of its excess that a window loses in one round trip. A lower gain lets the excess of an overload's start delay light tenants for seconds.
-	shrinkGain = 0.75
-	// refusalGain is the part of a refused cost that a window loses.
-	refusalGain = 0.5
+	// shrinkGain is the part of its excess that a window loses in one round trip.
+	shrinkGain = 0.5
 	// baseLifetime is the time constant with which a base latency decays while the destination is saturated.
 	baseLifetime = 8 * TargetLatency
 )
@@ -57,4 +55,4 @@ func (w *window) addSample(cost float64, others load, latency, elapsed time.Dura
 }
 
 // shrink records that the destination refused cost. A whole window of refusals halves it.
-func (w *window) shrink(cost float64) { w.size = max(minWindow, w.size-refusalGain*cost) }
+func (w *window) shrink(cost float64) { w.size = max(minWindow, w.size-shrinkGain*cost) }
