@@ -74,7 +74,8 @@ func (c *cluster) startDuplicate(n *node) func() {
 		}
 	}
 	n.duplicate, n.mayExit = duplicate, true
-	if c.startNode(duplicate); duplicate.process == nil { // The host is lost.
+	if c.startNode(duplicate); duplicate.process == nil { // The host is lost, or the backend is rolled back.
+		n.duplicate = nil
 		return nil
 	}
 	return func() {
