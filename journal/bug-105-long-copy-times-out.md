@@ -1,4 +1,4 @@
-# Bug 105: a copy that took over 60 s could never succeed behind a proxy
+# Bug 105: a copy that took over 60 s could never succeed behind a proxy (partly open)
 
 **Found by** an independent model, testing the manual's HAProxy settings with the aws CLI.
 
@@ -13,8 +13,23 @@
 | Do that for every client | A script that checks only the status would take a failed condition for a success. So it needs `amz-sdk-invocation-id`, which the AWS SDKs send |
 | Finish an abandoned copy, for the retry to find | The retry starts another copy meanwhile, and a long copy outlasts all attempts |
 
-**Test.** `TestLongCopyKeepsTheConnectionOfAnSDKBusy`, with the Go SDK, and `TestLargeCopyReportsProgressAndItsRetryReadsNothing`.
+**Other clients.** An independent model found that pyarrow, which uses the SDK for C++, gives up after 3 s below one byte per second. A second task now reports progress, so that a copy which waits for storage
+does so too, and the form depends on the client's `User-Agent`:
 
-**Cost.** Such a response has no `x-amz-expiration`, and closes its connection. The access log has the outcome's status, not the 200. Other clients still need timeouts that cover the copy.
-`TestLongCopyKeepsTheConnectionOfAnyClientBusy` shows that, and is expected to fail.
-So is `TestLongCopyReportsProgressWithinThreeSeconds`: an independent model found that pyarrow gives up after 3 s. A byte every second would give most copies a 200 before their outcome, so that was not done.
+| Client | Form | Why |
+|---|---|---|
+| The SDK for C++ | 200 after 1 s, and eight spaces each second. A failure omits the last chunk | curl counts only bytes of the body. A truncated response fails in every version, whether or not it reads an error in a 200 |
+| Version 1 of the SDK for Go (s5cmd) | As for the other SDKs | It sends no request ID, but reads the error. s5cmd failed at the sixth interim response |
+| minio-go and curl | `100 Continue` every 45 s | The true status follows |
+
+**What remains.** Any other client gets no byte until its copy ends. `TestLongCopyKeepsTheConnectionOfAnyClientBusy` is expected to fail.
+
+| Attempt for every client | Result |
+|---|---|
+| `100 Continue` | s3cmd takes it for the final response, and sends no `User-Agent`. Copies that work today would fail |
+| Sending the nine bytes `HTTP/1.1 ` one at a time | HAProxy 2.6 does not count part of a head as activity, and answered 504 |
+
+**Tests.** `TestLongCopyKeepsTheConnectionOfAnSDKBusy`, with the Go SDK, and the other tests of `progress_test.go`; `TestLargeCopyReportsProgressAndItsRetryReadsNothing`.
+`TestPyarrowWaitsForALongCopy` failed with "Operation too slow" before the fix. `TestClientsGetTheOutcomeOfALongCopy` gives mc, s5cmd and curl a success and a refusal in their forms.
+
+**Cost.** A response that begins with 200 has no `x-amz-expiration`, and closes its connection. The access log has the outcome's status, not the 200. Each copy of these clients starts one more task.

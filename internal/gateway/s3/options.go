@@ -62,7 +62,7 @@ type Options struct {
 	IdleTimeout time.Duration
 	// StallTimeout bounds how far the client's side of a body transfer may fall behind minBytesPerSecond.
 	StallTimeout time.Duration
-	// ProgressInterval is the silence after which a copy begins or continues its response. It exceeds the time for which
+	// ProgressInterval is the silence after which an AWS SDK's copy begins or continues its response. It exceeds the time for which
 	// a request is held, so that an outage keeps its status, and is far below the idle timeouts of clients and proxies.
 	ProgressInterval time.Duration
 	// RequestTimeout bounds the time from a request's arrival to the end of its transfers.

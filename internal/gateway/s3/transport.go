@@ -183,6 +183,7 @@ func (c *clientConnection) serveRequest(head []byte, refusal error) (keepsOpen b
 	}
 	// An error is sent before the rest of the body is discarded, so that a client which reads meanwhile stops its upload.
 	r.payload.stopHashing()
+	r.stopProgress()
 	if r.releaseReceived(); err == nil && !r.progress.hasBegun() && r.inviteBody() == nil {
 		r.drainBody()
 	}
@@ -241,13 +242,15 @@ func (c *clientConnection) admitRequest(r *request, frame *framing) error {
 	return r.memory.grow(r.estimateMemory())
 }
 
+const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
+
 // inviteBody sends "100 Continue" if the client waits for it. A handler calls it once it has checked the headers, before it reads the body.
 func (r *request) inviteBody() error {
 	if r.invitee == nil {
 		return nil
 	}
 	_ = r.invitee.SetWriteDeadline(time.Now().Add(r.server.options.StallTimeout))
-	if _, err := io.WriteString(r.invitee, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {
+	if _, err := io.WriteString(r.invitee, continueResponse); err != nil {
 		return errIncompleteBody
 	}
 	r.invitee = nil

@@ -124,7 +124,7 @@ func parseCopySource(r *request) (*object.CopySource, error) {
 		return nil, err
 	}
 	source.Conditions = parseReadConditions(&r.fields, fieldCopyIfMatch, r.startedAt)
-	source.SentIfModifiedSince, source.ReportProgress = parseDate(r.fields[fieldCopyIfModifiedSince]), r.getProgressReporter()
+	source.SentIfModifiedSince = parseDate(r.fields[fieldCopyIfModifiedSince])
 	if r.hasField(fieldCopyRange) {
 		specification, hasUnit := cutPrefixFold(r.fields[fieldCopyRange], rangeUnit)
 		firstText, lastText, _ := bytes.Cut(specification, []byte("-"))
@@ -135,7 +135,11 @@ func parseCopySource(r *request) (*object.CopySource, error) {
 		}
 		source.Offset, source.Length = first, last-first+1
 	}
-	return source, checkEmptyBody(r)
+	if err := checkEmptyBody(r); err != nil {
+		return nil, err
+	}
+	source.ReportProgress = r.startProgress()
+	return source, nil
 }
 
 // checkEmptyBody refuses a copy that has content of its own, which would be discarded.
