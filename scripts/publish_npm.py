@@ -22,7 +22,9 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
 BUCKET = "registry"
-VERSION_PATTERN = re.compile(r"(\d+)\.(\d+)\.(\d+)(-[0-9A-Za-z.-]+)?")
+VERSION_PATTERN = re.compile(r"([0-9]+)\.([0-9]+)\.([0-9]+)(-[0-9A-Za-z.-]+)?")
+# npm takes 1.0.00 for 1.0.0, so such a version could replace a published one.
+LEADING_ZERO_PATTERN = re.compile(r"(^|[.])0[0-9]+($|[.])")
 
 
 def add_derived_members(manifest: dict[str, Any], files: list[PurePosixPath]) -> None:
@@ -49,10 +51,12 @@ def pack_package() -> tuple[bytes, dict[str, Any]]:
             return paths[0].read_bytes(), manifest
 
 
-def parse_release(version: str) -> tuple[int, ...]:
-    """Returns the numbers of a release. For a prerelease it returns (), which is less than any release."""
-    match = VERSION_PATTERN.fullmatch(version)
-    return tuple(map(int, match.group(1, 2, 3))) if match and not match[4] else ()
+def is_higher_release(version: str, latest: str) -> bool:
+    """Returns True if version is no prerelease, and follows latest, which may be a prerelease or empty."""
+    new, old = VERSION_PATTERN.fullmatch(version), VERSION_PATTERN.fullmatch(latest)
+    if new is None or new[4]:
+        return False
+    return old is None or (*map(int, new.group(1, 2, 3)), True) > (*map(int, old.group(1, 2, 3)), not old[4])
 
 
 def add_version(client: Any, manifest: dict[str, Any], tag: str | None) -> dict[str, str]:
@@ -70,7 +74,7 @@ def add_version(client: Any, manifest: dict[str, Any], tag: str | None) -> dict[
         tags: dict[str, str] = index["dist-tags"]
         if tag:
             tags[tag] = version
-        elif parse_release(version) > parse_release(tags.get("latest", "")):
+        elif is_higher_release(version, tags.get("latest", "")):
             tags["latest"] = version
         try:
             # Without Cache-Control, npm reuses an index for a tenth of its age.
@@ -93,7 +97,7 @@ def publish_package() -> None:
         sys.exit(f"{manifest['name']} is marked as private in package.json")
     # As for npm publish, build metadata is no part of a version.
     manifest["version"] = manifest["version"].removeprefix("v").partition("+")[0]
-    if not VERSION_PATTERN.fullmatch(manifest["version"]):
+    if not VERSION_PATTERN.fullmatch(manifest["version"]) or LEADING_ZERO_PATTERN.search(manifest["version"].replace("-", ".", 1)):
         sys.exit(f"version {manifest['version']!r} in package.json is not a semantic version")
 
     client = boto3.client("s3", config=Config(s3={"addressing_style": "path"}, retries={"mode": "standard", "max_attempts": 9}))

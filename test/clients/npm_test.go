@@ -60,6 +60,15 @@ func TestNpmLatestIsTheHighestRelease(t *testing.T) {
 	require.Equal(t, "2.10.0", f.installNpmPackage("@scope/demo"))
 }
 
+func TestNpmLatestNeverMovesBelowAPrerelease(t *testing.T) {
+	f := startNpmFixture(t)
+	f.runScript(f.buildNpmPublish(`"name": "demo", "version": "3.0.0-rc.1", "publishConfig": {"tag": "latest"}`))
+	for _, step := range [][2]string{{"1.9.1", "3.0.0-rc.1"}, {"3.1.0-rc.1", "3.0.0-rc.1"}, {"3.0.0", "3.0.0"}} {
+		f.runScript(f.buildNpmPublish(`"name": "demo", "version": "` + step[0] + `"`))
+		require.Equal(t, step[1], f.readNpmIndex("demo").Tags["latest"], "after %s", step[0])
+	}
+}
+
 func TestFailedNpmPublishChangesNothing(t *testing.T) {
 	f := startNpmFixture(t)
 	for cause, script := range map[string]string{
@@ -68,6 +77,8 @@ func TestFailedNpmPublishChangesNothing(t *testing.T) {
 		"prepublishOnly":   f.buildNpmPublish(`"name": "demo", "version": "1.0.0", "scripts": {"prepublishOnly": "false"}`),
 		"'pack'":           f.buildNpmPublish(`"name": "demo", "version": "1.0.0", "scripts": {"prepack": "false"}`),
 		"semantic version": f.buildNpmPublish(`"name": "demo", "version": "1.0"`),
+		"'1.0.00'":         f.buildNpmPublish(`"name": "demo", "version": "1.0.00"`),
+		"'1.0.0-rc.01'":    f.buildNpmPublish(`"name": "demo", "version": "1.0.0-rc.01"`),
 		"NPM_ENDPOINT_URL": "unset NPM_ENDPOINT_URL\n" + f.buildNpmPublish(`"name": "demo", "version": "1.0.0"`),
 	} {
 		output, err := f.buildCommand(script).CombinedOutput()
