@@ -16,4 +16,4 @@ The manual now claims exactly-once retries only for clients that are tested with
 **Tests.** `TestRcloneAppliesAWriteOnce` drops the reply to a PUT, a Complete, a copy and a delete, and lets another client write before the retry. It fails without the function.
 `TestAWSCommandLineAppliesAWriteOnce` and `TestCRTTransferClientAppliesAWriteOnce` do the same for those clients, which needed no change.
 
-**Cost.** rclone copies between keys through the client, and downloads each file in one stream.
+**Cost.** rclone downloads each file in one stream. A first version also made it copy between keys through the client, which caused [bug 199](bug-199-rclone-function-drops-headers.md).

@@ -77,3 +77,24 @@ func TestCRTTransferClientAppliesAWriteOnce(t *testing.T) {
 		`aws s3 rm --endpoint-url "$AWS_ENDPOINT_URL" s3://data/key`,
 	)
 }
+
+func TestRcloneKeepsHeadersWithinTheStore(t *testing.T) {
+	f := startFixture(t)
+	client := f.NewClient("builds")
+	headers := map[string]string{"content-encoding": "gzip", "cache-control": "no-cache", "content-disposition": "attachment", "expires": "0", "x-amz-meta-commit": "a", "x-amz-meta-mtime": "1"}
+	for _, command := range []string{"copy", "sync", "move"} {
+		sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "source/key", Body: []byte("current"), Headers: headers})
+		// An earlier version with the same time must not count as equal.
+		sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: command + "/key", Body: []byte("old"), Headers: map[string]string{"x-amz-meta-mtime": "1"}})
+		f.runScript(f.readSetup("rclone", "rclone sync") + "rclone " + command + " tenure:builds/source tenure:builds/" + command)
+		body, actual := readStoredObject(t, f.Cluster, command+"/key")
+		require.Equal(t, "current", body, command)
+		for name, value := range headers {
+			require.Equal(t, value, actual.Get(name), "%s: %s", command, name)
+		}
+	}
+	f.writeFile("tree/key", []byte("newer"))
+	f.runScript(f.readSetup("rclone", "rclone sync") + strings.Repeat("rclone sync --backup-dir tenure:builds/backup tree tenure:builds/copy\n", 2))
+	body, _ := readStoredObject(t, f.Cluster, "backup/key")
+	require.Equal(t, "current", body)
+}
