@@ -166,9 +166,9 @@ func TestClientAcceptsTheLossOfAdoptedObservations(t *testing.T) {
 				requireRefusal(t, successor, logPartition, client.ErrRolledBack)
 				c.BlockLink("successor", c.servers[2].GetName())
 			}
-			isAccepted, err := successor.AcceptLoss()
+			losses, err := successor.AcceptLoss()
 			require.NoError(t, err)
-			require.Equal(t, isRolledBack, isAccepted)
+			require.Equal(t, isRolledBack, len(losses) > 0)
 		}
 		c.UnblockLink("successor", c.servers[2].GetName())
 		c.crashServer(0)

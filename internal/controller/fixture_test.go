@@ -43,7 +43,8 @@ type metadataNode struct {
 
 type gatewayNode struct {
 	*gateway.Gateway
-	client *client.Client
+	client  *client.Client
+	process *simulator.Process
 }
 
 // cluster runs the production metadata servers, storage servers and gateways on virtual time.
@@ -173,7 +174,7 @@ func (c *cluster) startGateway(name string) {
 	data := extent.NewClient(c.t.Context(), endpoint, watcher, options, logger)
 	started := gateway.New(gateway.Dependencies{Endpoint: endpoint, Watcher: watcher, Data: data, Buckets: caller}, gateway.GetDefaultOptions())
 	caller.StartGatewayRegistration(c.t.Context(), node, started.GetUnreachableOwners, c.Fail)
-	c.gateways = append(c.gateways, gatewayNode{Gateway: started, client: caller})
+	c.gateways = append(c.gateways, gatewayNode{Gateway: started, client: caller, process: process})
 }
 
 func (c *cluster) getClient() *client.Client { return c.gateways[0].client }

@@ -179,7 +179,6 @@ func TestDiskOfAnotherHistoryWaitsUnchangedUntilTheLossIsAccepted(t *testing.T) 
 // With several groups of backend servers, the loss can include a log that the map still names.
 func TestShardsOpenAfterTheLossOfTheirLogIsAccepted(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runEmptyCluster(t, 1, func(c *cluster) {
 		c.startProcesses(shape{metadataCount: 1, storageCount: 2, gatewayCount: 1})
 		c.waitUntilBalanced(2*time.Second, 1)
@@ -190,9 +189,8 @@ func TestShardsOpenAfterTheLossOfTheirLogIsAccepted(t *testing.T) {
 		require.NoError(t, mapstore.CommitLoss(c.observer, store, nil))
 		c.startMetadata("metadata-0")
 		c.Sleep(20 * time.Second)
-		violation = c.putObject(0, bucketName, "key")
+		require.NoError(t, c.putObject(0, bucketName, "key"))
 	})
-	knownissue.Check(t, 131, violation)
 }
 
 // The abandoned history had moved the server to another machine, and given that volumes which the map lists elsewhere.

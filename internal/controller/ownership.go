@@ -132,10 +132,7 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 	logEvent("sealing a metadata server", "name", member.Name, "incarnation", incarnation, "reason", reason)
 	o.runtime.Go(func() {
 		for !o.maps.hasEnded() {
-			result, err := commitlog.Seal(o.runtime, o.backend, incarnation)
-			if err == nil {
-				err = checkSealedLog(o.maps.getMap(), incarnation, result)
-			}
+			result, err := o.sealLog(member)
 			if err != nil {
 				logger.Warn("seal failed and will be retried", "error", err)
 				o.runtime.Sleep(o.options.getTickInterval() / 4)
@@ -150,6 +147,18 @@ func (o *ownershipManager) startSeal(member clustermap.Member, reason string) {
 			return
 		}
 	})
+}
+
+// sealLog accepts any remains of a log that precedes an accepted loss (R32).
+func (o *ownershipManager) sealLog(member clustermap.Member) (commitlog.SealResult, error) {
+	if member.PrecedesLoss {
+		return commitlog.SealIncompleteLog(o.runtime, o.backend, member.Incarnation)
+	}
+	result, err := commitlog.Seal(o.runtime, o.backend, member.Incarnation)
+	if err == nil {
+		err = checkSealedLog(o.maps.getMap(), member.Incarnation, result)
+	}
+	return result, err
 }
 
 // checkSealedLog fails if the log lacks a checkpoint that current says it holds (R9). A map would make that loss permanent,

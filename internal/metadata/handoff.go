@@ -53,6 +53,10 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 		for position, target := range group {
 			ids[position] = target.id
 		}
+		if source.PrecedesLoss {
+			states, sourceErr = commitlog.ReadIncompleteLog(runtime, o.Backend, source.Incarnation, source.End, ids)
+			break
+		}
 		var successors []clustermap.IncarnationID
 		for _, assignment := range current.Shards {
 			if assignment.Source == source {
@@ -70,9 +74,9 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 	err := sched.RunParallel(runtime, len(group), len(group), func(position int) error {
 		target, err := group[position], sourceErr
 		if state := states[target.id]; state != nil {
-			err = target.open(state.Manifest, state.Segments, indexSlots)
+			err = target.open(state.Manifest, state.Segments, source.PrecedesLoss, indexSlots)
 		} else if err == nil {
-			err = target.open(source.Manifest, nil, indexSlots)
+			err = target.open(source.Manifest, nil, source.PrecedesLoss, indexSlots)
 		}
 		o.finishTransition(target, err)
 		return err
@@ -90,18 +94,29 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 }
 
 // open loads manifest, replays segments, and serves once its own checkpoint is committed. It holds one of indexSlots until that commit begins.
-func (s *shard) open(manifest string, segments []commitlog.Segment, indexSlots *sched.Semaphore) error {
+func (s *shard) open(manifest string, segments []commitlog.Segment, precedesLoss bool, indexSlots *sched.Semaphore) error {
 	indexSlots.Acquire(1, sched.Forever)
 	releaseSlot := sync.OnceFunc(func() { indexSlots.Release(1) })
 	defer releaseSlot()
-	opened, err := s.owner.indexStore.Open(s.id, s.epoch, manifest)
+	s.usage, s.applier = &usageTracker{epoch: s.epoch}, recordApplier{}
+	var opened *index.Index
+	var err error
+	if precedesLoss {
+		opened, err = s.salvageIndex(manifest, segments)
+	} else {
+		opened, err = s.owner.indexStore.Open(s.id, s.epoch, manifest)
+	}
 	if err != nil {
 		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
 	}
 	// The requests that have waited for the shard need its filters, so those load while the checkpoint is written.
 	s.owner.Endpoint.Runtime.Go(func() { s.preloadIndex(opened) })
-	s.usage, s.applier = &usageTracker{epoch: s.epoch}, recordApplier{}
-	if err := s.inheritSegments(opened, manifest, segments, releaseSlot); err != nil {
+	if precedesLoss {
+		err = s.commitCheckpoint(opened, false, nil)
+	} else {
+		err = s.inheritSegments(opened, manifest, segments, releaseSlot)
+	}
+	if err != nil {
 		opened.Close()
 		return fmt.Errorf("open shard=%d epoch=%d: %w", s.id, s.epoch, err)
 	}

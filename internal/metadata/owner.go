@@ -66,8 +66,11 @@ func (o *owner) stop() {
 }
 
 // applyMap starts the opens and releases that current asks for. It returns
-// false if a shard was taken away without a release, which means a seal (R8).
+// false if a shard was taken away without a release, which means a seal (R8), or if a loss was accepted (R32).
 func (o *owner) applyMap(current *clustermap.Map) bool {
+	if member := current.FindMember(o.incarnation); member != nil && member.PrecedesLoss {
+		return false
+	}
 	var opening []*shard
 	for id, assignment := range current.Shards {
 		held := o.shards[id].Load()

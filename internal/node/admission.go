@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/witness"
 	"tenure/internal/node/admin"
@@ -73,6 +74,13 @@ func (p *process) startMetadataAfterAdmission(ctx context.Context) service {
 		check := role.NewRollbackCheck(p.Environment, p.listOtherNodes(config.RoleMetadata), p.listOtherNodes(config.RoleStorage))
 		witnesses := p.newWitnessCheck()
 		check.CheckBackend = func() (bool, error) { return witnesses.AdoptObservations(p.arguments.AcceptLoss) }
+		commitLoss := check.CommitLoss
+		check.CommitLoss = func(abandoned []clustermap.Position) error {
+			if err := commitLoss(abandoned); err != nil {
+				return err
+			}
+			return witnesses.RecordLosses()
+		}
 		check.AcceptsLoss, check.ReportDelay = p.arguments.AcceptLoss, func(reason error) {
 			p.BackendClient.ForgetObservations() // The next attempt may find other disks.
 			reportDelay(reason)

@@ -7,13 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/backend"
 	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/platform/knownissue"
@@ -187,30 +186,58 @@ func TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused(t *testing.T) {
 // The map, the logs and the indexes are then from two instants.
 func TestAcceptLossOpensEveryShardAfterARollbackOfOneReplicaSet(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Options{MetadataServers: 2, BackendServers: 6})
-	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)[:3]...)
-	for _, process := range f.GetProcesses(config.RoleMetadata) {
-		f.Restart(process)
-	}
-	f.WaitForBalance()
-	f.createObjects()
-	f.waitForWitnesses()
-	f.KillAll()
-	mountSnapshots()
-	f.ResetAdminClient()
-	for _, process := range f.GetProcesses(config.RoleMetadata) {
-		process.Command = append(process.Command, "--accept-loss")
-	}
-	var violation error
-	f.waitUntil("the cluster serves, or a shard lacks its data", func() (bool, any) {
-		f.startStopped()
-		for _, process := range f.GetProcesses(config.RoleMetadata) {
-			if log := process.ReadLogTail(50); strings.Contains(log, backend.ErrMissing.Error()) || strings.Contains(log, "lacks the checkpoint") {
-				violation = fmt.Errorf("%s cannot open a shard after the loss was accepted", process.Name)
+	for _, firstIndex := range []int{0, 3} {
+		t.Run(fmt.Sprint("first_server=", firstIndex), func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, localcluster.Options{MetadataServers: 2, BackendServers: 6})
+			for _, process := range f.GetProcesses(config.RoleMetadata) { // A release flushes its shard.
+				f.requireCommand("drain", process.Name, "--wait", clustertest.ReadyTimeout.String())
+				f.requireCommand("drain", process.Name, "--cancel")
 			}
-		}
-		problems := f.GetAdminClient().ReadStatus().Problems
-		return violation != nil || len(problems) == 0, problems
-	})
-	knownissue.Report(t, 131, violation)
+			earlierKeys, mountSnapshots := f.keys, f.takeSnapshots(f.GetProcesses(config.RoleBackend)[firstIndex:firstIndex+3]...)
+			for _, process := range f.GetProcesses(config.RoleMetadata) {
+				f.Restart(process)
+			}
+			f.WaitForBalance()
+			f.createObjects()
+			f.waitForWitnesses()
+			f.KillAll()
+			mountSnapshots()
+			f.ResetAdminClient()
+			for _, process := range f.GetProcesses(config.RoleMetadata) {
+				process.Command = append(process.Command, "--accept-loss")
+			}
+			f.waitUntil("the cluster is healthy", func() (bool, any) {
+				f.startStopped()
+				problems := f.GetAdminClient().ReadStatus().Problems
+				return len(problems) == 0, problems
+			})
+			f.keys = earlierKeys
+			f.requireTwoCopies()
+		})
+	}
+}
+
+// The last disk of three may have gaps that no node can notice before it opens a shard.
+func TestMetadataServerAcceptsEachLossOfTheBackendOnce(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	servers := f.GetProcesses(config.RoleBackend)
+	for _, process := range f.GetProcesses(config.RoleMetadata) {
+		process.Kill()
+	}
+	f.Restart(servers[0]) // Its catch-up copies any write that had skipped it.
+	f.KillAll()
+	f.unmountDisks(servers[1:]...)
+	for _, server := range servers[1:] {
+		server.Command = append(server.Command, "--accept-loss")
+	}
+	f.ResetAdminClient()
+	f.startAcceptingLoss()
+	acceptedAt := f.readMap().LossAcceptedAt
+	require.NotZero(t, acceptedAt)
+	f.KillAll()
+	f.StartAll()
+	require.Equal(t, acceptedAt, f.readMap().LossAcceptedAt)
+	f.requireTwoCopies()
 }

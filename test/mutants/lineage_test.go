@@ -18,5 +18,9 @@ func init() {
 		"if r.isCaughtUp(membership) || r.hasRecorded(", "if true || r.hasRecorded("))
 	register("TestLayoutOfAnAbandonedHistoryIsNeverAdopted", newMutant(32, "a server adopts the layout of an abandoned history", "backend/client/directory.go",
 		"reply.Layout != nil && isSameHistory {", "reply.Layout != nil {"))
+	registerMutants(newMutant(32, "a shard stays closed after an accepted loss", "cluster/clustermap/history.go", "member.PrecedesLoss = true", "member.PrecedesLoss = false").
+		setTest("internal/controller", "TestShardsOpenAfterTheLossOfTheirLogIsAccepted"))
+	registerMutants(newMutant(32, "a shard keeps pointers into volumes that were given up", "metadata/salvage.go", "return current.FindVolume(piece.Volume) == nil", "return false && piece.Volume == 0").
+		setTest("internal/controller", "TestAcceptedLossGivesUpOnlyWhatTheBackendLacks"))
 	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
 }

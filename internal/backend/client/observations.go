@@ -96,28 +96,30 @@ func (c *Client) GetRefusal() (found *Refusal) {
 	return found
 }
 
-// AcceptLoss gives up the adopted observations that the backend lacks, for all processes, and reports whether there were any.
-func (c *Client) AcceptLoss() (isAccepted bool, err error) {
+// AcceptLoss gives up the adopted observations that the backend lacks, for all processes. It returns the count of each replica set that has ever accepted a loss.
+func (c *Client) AcceptLoss() (losses []backendrpc.AcceptLossRequest, err error) {
 	current := c.directory.routing.Load()
 	for slot, h := range &current.histories {
 		if slices.Index(current.histories[:], h) != slot {
 			continue
 		}
-		wasAccepted, setErr := c.acceptSetLoss(current, h)
-		isAccepted, err = isAccepted || wasAccepted, errors.Join(err, setErr)
+		lossCount, setErr := c.acceptSetLoss(current, h)
+		if err = errors.Join(err, setErr); lossCount > 0 {
+			losses = append(losses, backendrpc.AcceptLossRequest{Set: h.set, LossCount: lossCount})
+		}
 	}
-	return isAccepted, err
+	return losses, err
 }
 
 // acceptSetLoss needs a quorum of the set. The third replica takes the loss count from its peers.
-func (c *Client) acceptSetLoss(current *routing, h *setHistory) (isAccepted bool, err error) {
+func (c *Client) acceptSetLoss(current *routing, h *setHistory) (highestCount uint64, err error) {
 	var errs []error
 	for position, serverIndex := range h.set {
 		peer := current.servers[serverIndex].destination.Load().peer
 		reply, err := backendrpc.GetLineage.Call(c.endpoint, peer, c.options.Timeout, &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: h.set}})
 		if err == nil {
-			if lossCount := h.findRequiredLossCount(position, reply); lossCount > reply.Lineage.LossCount {
-				isAccepted = true
+			lossCount := h.findRequiredLossCount(position, reply)
+			if highestCount = max(highestCount, lossCount, reply.Lineage.LossCount); lossCount > reply.Lineage.LossCount {
 				_, err = backendrpc.AcceptLoss.Call(c.endpoint, peer, c.options.Timeout, &backendrpc.AcceptLossRequest{Set: h.set, LossCount: lossCount})
 			}
 		}
@@ -126,9 +128,9 @@ func (c *Client) acceptSetLoss(current *routing, h *setHistory) (isAccepted bool
 		}
 	}
 	if len(errs) >= quorumSize {
-		return isAccepted, fmt.Errorf("%w for replica set %v: %w", ErrNoQuorum, h.set, errors.Join(errs...))
+		return 0, fmt.Errorf("%w for replica set %v: %w", ErrNoQuorum, h.set, errors.Join(errs...))
 	}
-	return isAccepted, nil
+	return highestCount, nil
 }
 
 // findRequiredLossCount returns the lowest loss count that gives up each adopted observation that the replier lacks.

@@ -86,7 +86,7 @@ func (m *Map) SetTerm(id TermID, baseVersion Version) {
 }
 
 // AcceptLoss gives up the histories that have reached the positions abandoned, and reuses none of their versions and IDs (R32).
-// Every volume counts as changed, so a server to which such a history has moved a replica hands it back.
+// Every volume counts as changed, so a server to which such a history has moved a replica hands it back. Every shard opens again, from what remains.
 func (d *Draft) AcceptLoss(abandoned []Position) {
 	for _, position := range abandoned {
 		d.Version = max(d.Version, position.Version)
@@ -97,6 +97,13 @@ func (d *Draft) AcceptLoss(abandoned []Position) {
 	d.RefusedTerms = nil
 	for _, volume := range d.base.Volumes {
 		d.DiscardCopies(volume.ID)
+	}
+	for _, member := range d.base.Members {
+		member.PrecedesLoss = true
+		d.putMember(member)
+	}
+	for id := range d.Shards {
+		d.editShard(ShardID(id)).Source.PrecedesLoss = true
 	}
 }
 

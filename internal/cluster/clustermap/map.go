@@ -154,6 +154,8 @@ type Member struct {
 	// SlowCount counts the recent times that Slow was set, and SlowChangedAt is the time of its last change.
 	SlowCount     uint8       `msg:",omitempty"`
 	SlowChangedAt ClusterTime `msg:",omitempty"`
+	// PrecedesLoss is set if the member had joined when a loss was accepted. It ends, and passes the flag to the sources of its shards (R32).
+	PrecedesLoss bool `msg:",omitempty"`
 }
 
 // Shard is the assignment of one shard.
@@ -186,6 +188,8 @@ type Source struct {
 	Incarnation IncarnationID
 	End         uint64
 	Manifest    string
+	// PrecedesLoss means that an operator has given up whatever the backend lacks of this source (R32).
+	PrecedesLoss bool
 }
 
 // StorageServer is a storage server that has joined.

@@ -3604,8 +3604,8 @@ func (z *Map) Msgsize() (s int) {
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Slow == false {
 		zb0001Len--
@@ -3618,6 +3618,10 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SlowChangedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.PrecedesLoss == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3657,6 +3661,11 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SlowChangedAt"
 			o = append(o, 0xad, 0x53, 0x6c, 0x6f, 0x77, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendInt64(o, int64(z.SlowChangedAt))
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "PrecedesLoss"
+			o = append(o, 0xac, 0x50, 0x72, 0x65, 0x63, 0x65, 0x64, 0x65, 0x73, 0x4c, 0x6f, 0x73, 0x73)
+			o = msgp.AppendBool(o, z.PrecedesLoss)
 		}
 	}
 	return
@@ -3740,6 +3749,12 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.SlowChangedAt = ClusterTime(zb0003)
 			}
+		case "PrecedesLoss":
+			z.PrecedesLoss, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PrecedesLoss")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3754,7 +3769,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 10 + msgp.Uint8Size + 14 + msgp.Int64Size
+	s = 1 + 5 + z.Node.Msgsize() + 12 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 10 + msgp.Uint8Size + 14 + msgp.Int64Size + 13 + msgp.BoolSize
 	return
 }
 
@@ -4597,12 +4612,13 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Source) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	o = msgp.AppendUint64(o, z.End)
 	o = msgp.AppendString(o, z.Manifest)
+	o = msgp.AppendBool(o, z.PrecedesLoss)
 	return
 }
 
@@ -4655,6 +4671,14 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PrecedesLoss, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PrecedesLoss")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4669,7 +4693,7 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Source) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Manifest)
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Manifest) + msgp.BoolSize
 	return
 }
 

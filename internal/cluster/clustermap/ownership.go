@@ -45,12 +45,18 @@ func (d *Draft) putMember(member Member) {
 
 func (d *Draft) editShard(id ShardID) *Shard { return &unshareList(&d.Shards, d.base.Shards)[id] }
 
+func (m *Map) precedesLoss(incarnation IncarnationID) bool {
+	member := m.FindMember(incarnation)
+	return member != nil && member.PrecedesLoss
+}
+
 // SealMember removes incarnation, whose log is sealed at end and holds
 // checkpoints, and leaves its shards without an owner. This is step (e) of R9.
 func (d *Draft) SealMember(incarnation IncarnationID, end uint64, checkpoints []Checkpoint) {
 	if d.FindMember(incarnation) == nil {
 		return
 	}
+	precedesLoss := d.precedesLoss(incarnation)
 	removeSorted(&d.Members, d.base.Members, incarnation, getMemberKey)
 	putSorted(&d.SealedLogs, d.base.SealedLogs, incarnation, getIdentityKey)
 	putSorted(&d.LogSeals, d.base.LogSeals, LogSeal{incarnation, d.Version}, getLogSealKey)
@@ -63,7 +69,7 @@ func (d *Draft) SealMember(incarnation IncarnationID, end uint64, checkpoints []
 			return checkpoint.Shard == ShardID(index) && checkpoint.Epoch == shard.Epoch
 		})
 		if inLog {
-			shard.Source = Source{Kind: SourceLog, Incarnation: incarnation, End: end}
+			shard.Source = Source{Kind: SourceLog, Incarnation: incarnation, End: end, PrecedesLoss: precedesLoss}
 		}
 		*d.editShard(ShardID(index)) = Shard{Epoch: d.Version, Source: shard.Source, ExtraWeight: shard.ExtraWeight}
 	}
@@ -111,6 +117,7 @@ func (d *Draft) ApplyReport(report OwnerReport) {
 	}
 	for _, checkpoint := range unapplied.Released {
 		shard := d.editShard(checkpoint.Shard)
-		*shard = Shard{Epoch: d.Version, Source: Source{Kind: SourceManifest, Manifest: checkpoint.Manifest}, ExtraWeight: shard.ExtraWeight}
+		source := Source{Kind: SourceManifest, Manifest: checkpoint.Manifest, PrecedesLoss: d.precedesLoss(report.Incarnation)}
+		*shard = Shard{Epoch: d.Version, Source: source, ExtraWeight: shard.ExtraWeight}
 	}
 }

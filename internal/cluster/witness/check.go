@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/mapstore"
@@ -20,12 +21,13 @@ type Check struct {
 	// The other nodes of the configuration, by role.
 	MetadataServers, StorageServers []rpc.Peer
 
-	// hasAcceptedLoss outlasts the attempt, since the next one finds nothing to accept.
-	hasAcceptedLoss bool
+	// unrecordedLossKeys name the losses that replica sets have accepted, and that no map has given up yet.
+	unrecordedLossKeys []string
 }
 
 // AdoptObservations prepares the Client of a metadata server that has yet to start. It fails if the backend lacks what a witness or a
 // running metadata server has seen of the map's replica set, unless acceptsLoss. The Client checks the other sets when it uses them.
+// With acceptsLoss it reports whether any replica set has accepted a loss since the last RecordLosses, here or by a backend server's flag.
 func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err error) {
 	current, err := mapstore.LoadMap(c.Endpoint.Runtime, c.Client, nil)
 	if errors.Is(err, mapstore.ErrNoMap) {
@@ -45,8 +47,7 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 		}
 	}
 	if acceptsLoss {
-		isLossAccepted, err = c.Client.AcceptLoss()
-		if c.hasAcceptedLoss = c.hasAcceptedLoss || isLossAccepted; err != nil {
+		if err := c.acceptLoss(); err != nil {
 			return false, fmt.Errorf("waiting for the backend servers: %w", err)
 		}
 	}
@@ -54,7 +55,36 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 	if refusal := c.Client.GetRefusal(); refusal != nil {
 		err = refusal.Err
 	}
-	return c.hasAcceptedLoss, err
+	return len(c.unrecordedLossKeys) > 0, err
+}
+
+func getLossPartition() backend.Partition {
+	return backend.Partition{Class: backend.ClassControl, Name: "losses"}
+}
+
+func (c *Check) acceptLoss() error {
+	losses, err := c.Client.AcceptLoss()
+	if err != nil {
+		return err
+	}
+	recordedKeys, err := backend.ListAll(c.Client, getLossPartition(), "", "")
+	c.unrecordedLossKeys = nil
+	for _, loss := range losses {
+		if key := fmt.Sprintf("%d/%d/%d/%d", loss.Set[0], loss.Set[1], loss.Set[2], loss.LossCount); !slices.Contains(recordedKeys, key) {
+			c.unrecordedLossKeys = append(c.unrecordedLossKeys, key)
+		}
+	}
+	return err
+}
+
+// RecordLosses follows the commit of a map that gives up the losses which AdoptObservations has reported.
+func (c *Check) RecordLosses() error {
+	for _, key := range c.unrecordedLossKeys {
+		if err := c.Client.Put(getLossPartition(), key, nil); err != nil {
+			return fmt.Errorf("record loss %s: %w", key, err)
+		}
+	}
+	return nil
 }
 
 // StartFollowing lets a process that only reads the map leave a history which the metadata servers do not use, for example

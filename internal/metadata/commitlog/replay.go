@@ -39,6 +39,13 @@ func replayLog(runtime sched.Runtime, store backend.Backend, incarnation cluster
 	if err != nil {
 		return nil, err
 	}
+	return replayTable(runtime, table, incarnation, end, shards, readRecords)
+}
+
+// replayTable is replayLog from the checkpoints in table.
+func replayTable(runtime sched.Runtime, table []Checkpoint, incarnation clustermap.IncarnationID, end uint64, shards []clustermap.ShardID,
+	readRecords func(*stripeRequest) (*stripeReply, error),
+) (map[clustermap.ShardID]*ShardState, error) {
 	states := make(map[clustermap.ShardID]*ShardState, len(shards))
 	var logs []Range // For each log, the union of the shards' ranges.
 	for _, shard := range shards {
@@ -57,7 +64,7 @@ func replayLog(runtime sched.Runtime, store backend.Backend, incarnation cluster
 		requests = append(requests, listStripes(batches, slices.Sorted(slices.Values(shards)))...)
 	}
 	replies := make([]*stripeReply, len(requests))
-	err = sched.RunParallel(runtime, len(requests), replayConcurrency, func(index int) (err error) {
+	err := sched.RunParallel(runtime, len(requests), replayConcurrency, func(index int) (err error) {
 		replies[index], err = readRecords(&requests[index])
 		return err
 	})

@@ -60,10 +60,15 @@ func sealLog(runtime sched.Runtime, store backend.Backend, incarnation clusterma
 		})
 		return err
 	})
-	for _, checkpoint := range table {
-		result.Checkpoints = append(result.Checkpoints, checkpoint.Checkpoint)
-	}
+	result.Checkpoints = listCheckpoints(table)
 	return result, err
+}
+
+func listCheckpoints(table []Checkpoint) (checkpoints []clustermap.Checkpoint) {
+	for _, checkpoint := range table {
+		checkpoints = append(checkpoints, checkpoint.Checkpoint)
+	}
+	return checkpoints
 }
 
 // readTail returns the values of the batches after committed, up to the first gap.

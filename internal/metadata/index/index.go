@@ -59,12 +59,16 @@ type Statistics struct {
 	SummaryBytes int64
 }
 
+func getPartition(shard clustermap.ShardID) backend.Partition {
+	return backend.Partition{Class: backend.ClassIndex, Name: strconv.Itoa(int(shard))}
+}
+
 // Open returns the Index that manifest describes, or an empty one if manifest is
 // "". It reads only the manifest. At most one Index of a shard and epoch may be open.
 func (s *Store) Open(shard clustermap.ShardID, epoch clustermap.Version, manifest string) (*Index, error) {
 	x := &Index{
 		store:         s,
-		partition:     backend.Partition{Class: backend.ClassIndex, Name: strconv.Itoa(int(shard))},
+		partition:     getPartition(shard),
 		epoch:         epoch,
 		flushMutex:    sched.NewSemaphore(s.runtime, 1),
 		mergeMutex:    sched.NewSemaphore(s.runtime, 1),
