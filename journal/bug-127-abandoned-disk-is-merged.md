@@ -10,6 +10,8 @@ that disk was emptied. The previous release answered 404 for acknowledged keys i
 **Fix.** A lineage also has the last boots under which a client wrote. Within one history, the later of two disks knows those of the earlier. If neither knows the other's, or one has accepted a loss without the
 other's writes, both refuse each other's heartbeats before they record a boot. The odd server waits and says why, and its peers exclude it. A heartbeat carries the lineage only while the two sides' boots differ.
 
+That first fix had holes, which bugs 151 to 153 describe.
+
 | Option | Verdict |
 |---|---|
 | Refuse any disk that knows an unknown boot | Also refuses the current disk that ends a rollback on which nothing was written (bug 13) |
@@ -17,5 +19,7 @@ other's writes, both refuse each other's heartbeats before they record a boot. T
 
 **Test.** `TestDiskOfAnAbandonedHistoryIsNeverMerged`, with a mutant.
 
-**Cost.** One more synced write after each change of boots. A disk that only format 3 has written is not recognized, and the layout of an abandoned history is not refused.
-A snapshot from before an accepted loss may have to be emptied.
+**Cost.** One more synced write after each change of boots. A snapshot from before an accepted loss may have to be emptied.
+
+**Limit.** Histories are told apart by their boots. If the restored disks are snapshots of running servers, none of which restarted in the abandoned history, and no loss had to be accepted, an abandoned disk is not recognized.
+The manual's backup stops the cluster, so it is not affected.

@@ -1,0 +1,16 @@
+# Bug 152: the layout of an abandoned history made backend servers delete their slots
+
+**Found by** a model reviewing the fix of bug 127, and by an independent model testing the operator's tools.
+
+**How it showed.** Three backend servers were added after a backup, and the backup was restored. One server then started on its abandoned disk. It waited, but its peers adopted its newer layout and purged 128 slots, and 26 of 50 GETs got 503.
+
+**Cause.** Every process adopted any higher version of the layout from any server. A restore keeps the fingerprint.
+
+**Fix.** R32. A reply says whether its layout is confirmed: the replier's peers have accepted its disk, or a confirmed server has the same layout. An unconfirmed one is adopted only by a peer that has compared histories, which then joins the sender's,
+and by an empty disk, which takes the oldest on offer. A server with an unconfirmed layout commits no other.
+
+A chain of hashes would not help: usually the abandoned layout extends the restored one.
+
+**Test.** `TestLayoutOfAnAbandonedHistoryIsNeverAdopted`, with a mutant.
+
+**Cost.** After a start of all backend servers, clients learn a changed layout only once one replica set has begun to catch up. A server whose old disk shares no replica set with the present layout learns it only then too, so if every set needs that server, it must be excluded first.
