@@ -91,11 +91,12 @@ func (m *historyModel) startServers(maxDelay time.Duration, indexes ...int) {
 	}
 }
 
-func (m *historyModel) excludeServer(index int) {
-	m.Sleep(2 * time.Second)
-	require.NoError(m.t, m.callExclude((index+1)%3, index))
-	require.NoError(m.t, m.callExclude((index+2)%3, index))
-	m.waitForCatchUp(3 * time.Second)
+// excludeServer runs the operator's command for a stopped server of three, once its peers have found it missing.
+func (c *testCluster) excludeServer(index int) {
+	c.Sleep(2 * time.Second)
+	require.NoError(c.t, c.callExclude((index+1)%3, index))
+	require.NoError(c.t, c.callExclude((index+2)%3, index))
+	c.waitForCatchUp(3 * time.Second)
 }
 
 // restoreBackup abandons the present history. One server may miss the restore, and then stays down.

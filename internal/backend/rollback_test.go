@@ -293,3 +293,27 @@ func TestClientRefusesTwoServersUntilTheyHaveMergedTheThird(t *testing.T) {
 		requireValue(t, successor, logPartition, "key", "key")
 	})
 }
+
+// Servers 1 and 2 learn of server 0's last boot from its restarted process, and exclude that boot as silent. They do not hold its writes.
+func TestExclusionOfAnUnknownBootClaimsNoneOfItsWrites(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 4, func(t *testing.T, c *testCluster) {
+		c.crashServer(0)
+		c.waitForExclusion(0)
+		snapshot := c.cloneDisks(1)
+		c.crashServer(2)
+		c.startServer(0)
+		c.excludeServer(2)
+		putKeys(t, c.client, logPartition, "old")
+		c.crashServer(0)
+		c.exchangeDisks(snapshot)
+		c.startServer(2)
+		c.waitForCatchUp(time.Second)
+		c.Sleep(2 * c.options.ExclusionDelay)
+		// Server 0 can send its record, but cannot store a new boot.
+		c.startServer(0)
+		c.servers[0].disk.SetFaults(localstore.DiskFaults{StallsWrites: true})
+		c.Sleep(3 * c.options.ExclusionDelay)
+		requireRefusal(t, c.client, logPartition, client.ErrRolledBack)
+	})
+}

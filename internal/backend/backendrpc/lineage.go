@@ -57,6 +57,7 @@ func (l *Lineage) Merge(other *Lineage) {
 		if other.LossCount == l.LossCount {
 			l.RetainedBootIDs[position] = max(l.RetainedBootIDs[position], other.RetainedBootIDs[position])
 		}
+		l.CoveredBootIDs[position] = max(l.CoveredBootIDs[position], other.CoveredBootIDs[position])
 		l.WrittenBootIDs[position] = max(l.WrittenBootIDs[position], other.WrittenBootIDs[position])
 		for _, boot := range boots {
 			if !l.IncludesBoot(position, boot) {

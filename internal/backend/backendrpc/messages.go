@@ -48,6 +48,8 @@ type Lineage struct {
 	LossCount uint64
 	// RetainedBootIDs are the boots that were not excluded when LossCount last rose. Their disks belong to the history that continued.
 	RetainedBootIDs BootIDs
+	// CoveredBootIDs are the last boots that fell silent in this history, and whose exclusion a survivor has covered.
+	CoveredBootIDs BootIDs
 	// EndedBootID is the last boot on this disk whose final CommitCounts are in Boots.
 	EndedBootID uint64
 	// WrittenBootIDs are the last boots that have served a client's write on this disk, or on one that it has begun to merge. Boots lists them.

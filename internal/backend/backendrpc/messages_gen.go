@@ -2277,9 +2277,9 @@ func (z *LayoutServer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Boots"
-	o = append(o, 0x85, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+	o = append(o, 0x86, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.Boots {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Boots[za0001])))
@@ -2302,14 +2302,20 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.RetainedBootIDs {
 		o = msgp.AppendUint64(o, z.RetainedBootIDs[za0004])
 	}
+	// string "CoveredBootIDs"
+	o = append(o, 0xae, 0x43, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0005 := range z.CoveredBootIDs {
+		o = msgp.AppendUint64(o, z.CoveredBootIDs[za0005])
+	}
 	// string "EndedBootID"
 	o = append(o, 0xab, 0x45, 0x6e, 0x64, 0x65, 0x64, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.EndedBootID)
 	// string "WrittenBootIDs"
 	o = append(o, 0xae, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0005 := range z.WrittenBootIDs {
-		o = msgp.AppendUint64(o, z.WrittenBootIDs[za0005])
+	for za0006 := range z.WrittenBootIDs {
+		o = msgp.AppendUint64(o, z.WrittenBootIDs[za0006])
 	}
 	return
 }
@@ -2429,6 +2435,24 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "CoveredBootIDs":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CoveredBootIDs")
+				return
+			}
+			if zb0007 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0007}
+				return
+			}
+			for za0005 := range z.CoveredBootIDs {
+				z.CoveredBootIDs[za0005], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CoveredBootIDs", za0005)
+					return
+				}
+			}
 		case "EndedBootID":
 			z.EndedBootID, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -2436,20 +2460,20 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WrittenBootIDs":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WrittenBootIDs")
 				return
 			}
-			if zb0007 != uint32(ReplicaCount) {
-				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0007}
+			if zb0008 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0008}
 				return
 			}
-			for za0005 := range z.WrittenBootIDs {
-				z.WrittenBootIDs[za0005], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0006 := range z.WrittenBootIDs {
+				z.WrittenBootIDs[za0006], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "WrittenBootIDs", za0005)
+					err = msgp.WrapError(err, "WrittenBootIDs", za0006)
 					return
 				}
 			}
@@ -2471,7 +2495,7 @@ func (z *Lineage) Msgsize() (s int) {
 	for za0001 := range z.Boots {
 		s += msgp.ArrayHeaderSize + (len(z.Boots[za0001]) * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size))))
 	}
-	s += 10 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 12 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size))
+	s += 10 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 12 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size))
 	return
 }
 

@@ -173,13 +173,17 @@ func (d diskHistory) knowsWrittenBoots(other diskHistory) bool {
 	return knowsBoots(d.lineage, bootIDs)
 }
 
+// hasRun reports whether the disk lists bootID as one of its own server.
+func (d diskHistory) hasRun(bootID uint64) bool {
+	return bootID != 0 && d.lineage.IncludesBoot(d.position, backendrpc.BootProgress{BootID: bootID})
+}
+
 // hasGivenUp reports whether a loss was accepted on this disk without the writes of other.
 func (d diskHistory) hasGivenUp(other diskHistory) bool {
-	retained := backendrpc.BootProgress{BootID: d.lineage.RetainedBootIDs[other.position]}
-	if d.lineage.LossCount <= other.lineage.LossCount || retained.BootID != 0 && other.lineage.IncludesBoot(other.position, retained) {
+	bootID, coveredID := other.lineage.WrittenBootIDs[other.position], d.lineage.CoveredBootIDs[other.position]
+	if d.lineage.LossCount <= other.lineage.LossCount || other.hasRun(d.lineage.RetainedBootIDs[other.position]) || bootID <= coveredID && other.hasRun(coveredID) {
 		return false
 	}
-	bootID := other.lineage.WrittenBootIDs[other.position]
 	lacksCommits := !d.lineage.GetBoot(other.position, bootID).CommitCounts.Includes(other.lineage.GetBoot(other.position, bootID).CommitCounts)
 	return lacksCommits || !d.knowsWrittenBoots(other)
 }

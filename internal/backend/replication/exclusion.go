@@ -2,14 +2,10 @@ package replication
 
 import (
 	"fmt"
-	"math"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/platform/rpc"
 )
-
-// allCommits is what a disk holds of a boot whose exclusion it covers.
-var allCommits = backendrpc.CommitCounts{math.MaxUint64, math.MaxUint64, math.MaxUint64}
 
 func (r *replicaSet) excludeBoot(position int, boot backendrpc.Boot) error {
 	boot.ID |= 1
@@ -26,7 +22,9 @@ func (r *replicaSet) excludeSilentPeers() {
 			continue
 		}
 		if confirmation := other.getConfirmation(membership); confirmation != nil && confirmation.IsCaughtUp && confirmation.IsSilent[remote.position] {
-			remote.silentBootID.Store(boot.ID)
+			if last := remote.getState().heartbeat; last != nil && last.BootID == boot.ID {
+				remote.silentBootID.Store(boot.ID)
+			}
 			if r.excludeBoot(remote.position, boot) == nil {
 				r.server.logger.Info("excluded a silent backend peer from quorums", "peer", remote.name)
 			}
@@ -63,7 +61,7 @@ func (r *replicaSet) coverExclusion(membership *backendrpc.Membership) error {
 	}
 	// A boot that an operator has excluded may have continued in an abandoned history, since these disks may be from a backup.
 	if bootID := membership.Boots[excluded.position].GetRunID(); bootID == excluded.silentBootID.Load() {
-		lineage.AddBoot(excluded.position, backendrpc.BootProgress{BootID: bootID, CommitCounts: allCommits})
+		lineage.CoveredBootIDs[excluded.position] = bootID
 	}
 	if err := r.extendLineage(lineage); err != nil {
 		return err

@@ -28,7 +28,7 @@ type peer struct {
 	mergeTimes [placement.GroupCount]atomic.Int64
 	// waivedBootID is the exclusion that an operator has declared safe to catch up without (R25).
 	waivedBootID atomic.Uint64
-	// silentBootID is the run that this process has excluded as silent.
+	// silentBootID is the run that this process has heard, and then excluded as silent.
 	silentBootID atomic.Uint64
 
 	mutex sync.Mutex

@@ -96,7 +96,7 @@ func (p *peer) mergeWithLineage(membership *backendrpc.Membership, groups []*gro
 	// The counts of the peer's running boot always rise, and are not worth a write.
 	unchanged := *p.set.lineage.Load()
 	unchanged.AddBoot(p.position, merged.GetBoot(p.position, membership.Boots[p.position].ID))
-	if slices.EqualFunc(unchanged.Boots[:], merged.Boots[:], slices.Equal) {
+	if slices.EqualFunc(unchanged.Boots[:], merged.Boots[:], slices.Equal) && unchanged.CoveredBootIDs == merged.CoveredBootIDs {
 		return nil
 	}
 	return p.set.extendLineage(merged)
