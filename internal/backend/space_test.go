@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 )
 
 func TestAddedServersGetSlotsFromServersAtTheirReserve(t *testing.T) {
@@ -38,4 +39,32 @@ func TestAddedServerWithoutSpaceServesNoSlot(t *testing.T) {
 		c.servers[3].disk.SetSpaceLevel(backend.SpaceSufficient)
 		c.waitForPlacement(time.Minute)
 	})
+}
+
+// Each of four servers has three quarters of the bytes, and a drain gives it the last quarter.
+func TestDrainNeverTakesTheReserve(t *testing.T) {
+	t.Parallel()
+	const valueBytes, quarterBytes = 4 << 10, backendrpc.SlotCount / 4 * (4 << 10)
+	for _, isCrashed := range []bool{false, true} {
+		runCluster(t, backend.ModelOrdered, 4, 1, func(c *testCluster) {
+			for slot := range backendrpc.SlotCount {
+				require.NoError(t, c.client.Put(backend.Partition{Class: backend.ClassIndex, Name: fmt.Sprint(slot)}, "key", make([]byte, valueBytes)))
+			}
+			limitedBytes := c.getStatus(1).DiskUsedBytes + quarterBytes/2
+			c.servers[1].disk.SetReserveStart(limitedBytes)
+			if isCrashed {
+				c.crashServer(3)
+				require.NoError(t, c.callDrain(0, 3, true))
+			} else {
+				require.ErrorContains(t, c.callDrain(0, 3, true), "above its reserve")
+			}
+			c.Sleep(time.Minute)
+			status := c.getStatus(1)
+			require.LessOrEqual(t, status.DiskUsedBytes, limitedBytes+valueBytes*4) // The layouts take some space too.
+			require.Equal(t, isCrashed, status.SlotCount > backendrpc.SlotCount*3/4)
+			c.servers[1].disk.SetReserveStart(limitedBytes + 4*quarterBytes)
+			require.NoError(t, c.callDrain(0, 3, true))
+			c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.Layout.CountSlots(3) == 0 })
+		})
+	}
 }

@@ -97,6 +97,9 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 	if err != nil {
 		return err
 	}
+	if p.directory != nil {
+		go p.runIdentityScrub(ctx)
+	}
 	go reloadOnHangup(hangups, running, logger)
 	p.handleProbes(running)
 	go p.Transport.Serve(listener)

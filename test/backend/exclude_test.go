@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +43,20 @@ func TestEachServerOfALostHostCanBeExcludedInTurn(t *testing.T) {
 	require.Contains(t, output, "tenure exclude backend-4")
 	f.runCommand("exclude", "backend-4")
 	f.requireObjects(0)
+}
+
+// The other group of three answers, and has nothing to exclude.
+func TestExcludeFailsUntilThePeersOfTheServerAnswer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{Gateways: 1, MetadataServers: 1, BackendServers: 6}))
+	servers := f.GetProcesses(config.RoleBackend)
+	for _, server := range servers[:3] {
+		server.Pause()
+	}
+	for _, server := range servers[:3] {
+		server.Kill()
+	}
+	output, err := f.RunCommand("exclude", "backend-1", "--wait", "0")
+	require.Error(t, err, output)
+	require.Contains(t, fmt.Sprint(output, err), "backend-1 shares keys with backend-2")
 }

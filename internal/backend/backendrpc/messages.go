@@ -397,6 +397,9 @@ type Status struct {
 	CorruptKeyCount    int64 `json:"corrupt_key_count"`
 	DiskUsedBytes      int64 `json:"disk_used_bytes"`
 	DiskAvailableBytes int64 `json:"disk_available_bytes"`
+	// SpareBytes can be stored before the reserve begins. SlotBytes estimates the size of each slot's index values.
+	SpareBytes int64            `json:"-"`
+	SlotBytes  [SlotCount]int64 `json:"-"`
 	// IsSpaceLow concerns this server. RefusesGrowth means that one of its replica sets lacks two members with space,
 	// and RefusesDeletes that it has reached backend.SpaceExhausted.
 	IsSpaceLow     bool `json:"space_low"`

@@ -4318,9 +4318,9 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 25
+	// map header, size 27
 	// string "Name"
-	o = append(o, 0xde, 0x0, 0x19, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0xde, 0x0, 0x1b, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Layout"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
@@ -4390,6 +4390,15 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "DiskAvailableBytes"
 	o = append(o, 0xb2, 0x44, 0x69, 0x73, 0x6b, 0x41, 0x76, 0x61, 0x69, 0x6c, 0x61, 0x62, 0x6c, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.DiskAvailableBytes)
+	// string "SpareBytes"
+	o = append(o, 0xaa, 0x53, 0x70, 0x61, 0x72, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.SpareBytes)
+	// string "SlotBytes"
+	o = append(o, 0xa9, 0x53, 0x6c, 0x6f, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(SlotCount))
+	for za0004 := range z.SlotBytes {
+		o = msgp.AppendInt64(o, z.SlotBytes[za0004])
+	}
 	// string "IsSpaceLow"
 	o = append(o, 0xaa, 0x49, 0x73, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x6f, 0x77)
 	o = msgp.AppendBool(o, z.IsSpaceLow)
@@ -4405,20 +4414,20 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "FailingPeers"
 	o = append(o, 0xac, 0x46, 0x61, 0x69, 0x6c, 0x69, 0x6e, 0x67, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.FailingPeers)))
-	for za0004 := range z.FailingPeers {
-		o = msgp.AppendString(o, z.FailingPeers[za0004])
+	for za0005 := range z.FailingPeers {
+		o = msgp.AppendString(o, z.FailingPeers[za0005])
 	}
 	// string "AwaitedPeers"
 	o = append(o, 0xac, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
-	for za0005 := range z.AwaitedPeers {
-		o = msgp.AppendString(o, z.AwaitedPeers[za0005])
+	for za0006 := range z.AwaitedPeers {
+		o = msgp.AppendString(o, z.AwaitedPeers[za0006])
 	}
 	// string "ExcludedPeers"
 	o = append(o, 0xad, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64, 0x50, 0x65, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ExcludedPeers)))
-	for za0006 := range z.ExcludedPeers {
-		o = msgp.AppendString(o, z.ExcludedPeers[za0006])
+	for za0007 := range z.ExcludedPeers {
+		o = msgp.AppendString(o, z.ExcludedPeers[za0007])
 	}
 	return
 }
@@ -4611,6 +4620,30 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskAvailableBytes")
 				return
 			}
+		case "SpareBytes":
+			z.SpareBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SpareBytes")
+				return
+			}
+		case "SlotBytes":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SlotBytes")
+				return
+			}
+			if zb0005 != uint32(SlotCount) {
+				err = msgp.ArrayError{Wanted: uint32(SlotCount), Got: zb0005}
+				return
+			}
+			for za0004 := range z.SlotBytes {
+				z.SlotBytes[za0004], bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SlotBytes", za0004)
+					return
+				}
+			}
 		case "IsSpaceLow":
 			z.IsSpaceLow, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -4636,71 +4669,71 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "FailingPeers":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FailingPeers")
-				return
-			}
-			if zb0005 > z2c18a699limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.FailingPeers) >= int(zb0005) {
-				z.FailingPeers = (z.FailingPeers)[:zb0005]
-			} else {
-				z.FailingPeers = make([]string, zb0005)
-			}
-			for za0004 := range z.FailingPeers {
-				z.FailingPeers[za0004], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "FailingPeers", za0004)
-					return
-				}
-			}
-		case "AwaitedPeers":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AwaitedPeers")
+				err = msgp.WrapError(err, "FailingPeers")
 				return
 			}
 			if zb0006 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AwaitedPeers) >= int(zb0006) {
-				z.AwaitedPeers = (z.AwaitedPeers)[:zb0006]
+			if cap(z.FailingPeers) >= int(zb0006) {
+				z.FailingPeers = (z.FailingPeers)[:zb0006]
 			} else {
-				z.AwaitedPeers = make([]string, zb0006)
+				z.FailingPeers = make([]string, zb0006)
 			}
-			for za0005 := range z.AwaitedPeers {
-				z.AwaitedPeers[za0005], bts, err = msgp.ReadStringBytes(bts)
+			for za0005 := range z.FailingPeers {
+				z.FailingPeers[za0005], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AwaitedPeers", za0005)
+					err = msgp.WrapError(err, "FailingPeers", za0005)
 					return
 				}
 			}
-		case "ExcludedPeers":
+		case "AwaitedPeers":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ExcludedPeers")
+				err = msgp.WrapError(err, "AwaitedPeers")
 				return
 			}
 			if zb0007 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ExcludedPeers) >= int(zb0007) {
-				z.ExcludedPeers = (z.ExcludedPeers)[:zb0007]
+			if cap(z.AwaitedPeers) >= int(zb0007) {
+				z.AwaitedPeers = (z.AwaitedPeers)[:zb0007]
 			} else {
-				z.ExcludedPeers = make([]string, zb0007)
+				z.AwaitedPeers = make([]string, zb0007)
 			}
-			for za0006 := range z.ExcludedPeers {
-				z.ExcludedPeers[za0006], bts, err = msgp.ReadStringBytes(bts)
+			for za0006 := range z.AwaitedPeers {
+				z.AwaitedPeers[za0006], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ExcludedPeers", za0006)
+					err = msgp.WrapError(err, "AwaitedPeers", za0006)
+					return
+				}
+			}
+		case "ExcludedPeers":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExcludedPeers")
+				return
+			}
+			if zb0008 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ExcludedPeers) >= int(zb0008) {
+				z.ExcludedPeers = (z.ExcludedPeers)[:zb0008]
+			} else {
+				z.ExcludedPeers = make([]string, zb0008)
+			}
+			for za0007 := range z.ExcludedPeers {
+				z.ExcludedPeers[za0007], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExcludedPeers", za0007)
 					return
 				}
 			}
@@ -4736,17 +4769,17 @@ func (z *Status) Msgsize() (s int) {
 	for za0003 := range z.ConflictingPeers {
 		s += msgp.StringPrefixSize + len(z.ConflictingPeers[za0003])
 	}
-	s += 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
-	for za0004 := range z.FailingPeers {
-		s += msgp.StringPrefixSize + len(z.FailingPeers[za0004])
+	s += 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize + (SlotCount * (msgp.Int64Size)) + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
+	for za0005 := range z.FailingPeers {
+		s += msgp.StringPrefixSize + len(z.FailingPeers[za0005])
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0005 := range z.AwaitedPeers {
-		s += msgp.StringPrefixSize + len(z.AwaitedPeers[za0005])
+	for za0006 := range z.AwaitedPeers {
+		s += msgp.StringPrefixSize + len(z.AwaitedPeers[za0006])
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0006 := range z.ExcludedPeers {
-		s += msgp.StringPrefixSize + len(z.ExcludedPeers[za0006])
+	for za0007 := range z.ExcludedPeers {
+		s += msgp.StringPrefixSize + len(z.ExcludedPeers[za0007])
 	}
 	return
 }

@@ -158,8 +158,12 @@ func (c *coordinator) handleDrain(request *backendrpc.DrainRequest) (*backendrpc
 			return nil, fmt.Errorf("%w: layout %d has no backend server named %q", backendrpc.ErrRefused, latest.Version, request.Name)
 		}
 		next.Servers[index].IsDrained = request.IsDrained
-		if _, err := placement.PlanTargets(next); err != nil && request.IsDrained {
+		if targets, err := placement.PlanTargets(next); err != nil && request.IsDrained {
 			return nil, fmt.Errorf("%w: without %s, %w; add a server first", backendrpc.ErrRefused, request.Name, err)
+		} else if request.IsDrained && !latest.Servers[index].IsDrained {
+			if err := c.checkDrainSpace(next, index, &targets); err != nil {
+				return nil, err
+			}
 		}
 		committed, commitErr := c.commit(next)
 		if commitErr == nil && c.ownVersion.Load() == next.Version && committed.Servers[index].IsDrained == request.IsDrained {

@@ -37,7 +37,9 @@ func (c *coordinator) planMoves(latest *backendrpc.Layout) *backendrpc.Layout {
 		return nil
 	})
 	if len(movingSlots) == 0 && planErr == nil {
-		c.startCopies(next, &targets)
+		if c.startCopies(next, &targets); !c.hasSpaceForCopies(next, gainedCounts) {
+			return nil
+		}
 	}
 	if next.Slots == latest.Slots {
 		c.isFinal = len(movingSlots) == 0

@@ -247,4 +247,8 @@ func (s *Store) CheckSpace(class backend.Class) error {
 }
 
 // GetUsage implements localstore.Store.
-func (s *Store) GetUsage() localstore.Usage { return s.space.getUsage() }
+func (s *Store) GetUsage() localstore.Usage {
+	usage := s.space.getUsage()
+	usage.ValueBytes = s.logs[backend.ClassIndex].GetValueBytes()
+	return usage
+}

@@ -126,6 +126,8 @@ func (m *spaceMonitor) checkSpace(class backend.Class, grownBytes int64) error {
 
 func (m *spaceMonitor) getUsage() localstore.Usage {
 	usage := localstore.Usage{UsedBytes: m.usedBytes.Load(), AvailableBytes: m.availableBytes.Load(), Level: m.getLevel()}
+	// Each stored byte also enlarges the reserve.
+	usage.SpareBytes = max(0, usage.AvailableBytes-m.reservedBytes.Load()-usage.UsedBytes/mergeDivisor) / (mergeDivisor + 1) * mergeDivisor
 	if last := m.backgroundError.Load(); last != nil && time.Since(last.time) < backgroundErrorLifetime {
 		usage.BackgroundError = last.message
 	}

@@ -2,6 +2,7 @@ package localstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -27,10 +28,13 @@ type MemoryDisk struct {
 	mutex        sync.Mutex
 	classes      [backendrpc.ClassCount]map[string][]byte
 	usedBytes    int64
+	valueBytes   [backendrpc.ClassCount]int64
 	commitCounts backendrpc.CommitCounts
 	generation   int
 	isFull       bool
 	spaceLevel   backend.SpaceLevel
+	// reserveStart is 0, or the used bytes at which Usage.SpareBytes ends.
+	reserveStart int64
 	faults       DiskFaults
 }
 
@@ -91,7 +95,7 @@ func (d *MemoryDisk) Crash() {
 func (d *MemoryDisk) Clone() *MemoryDisk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	clone := &MemoryDisk{usedBytes: d.usedBytes, commitCounts: d.commitCounts}
+	clone := &MemoryDisk{usedBytes: d.usedBytes, valueBytes: d.valueBytes, commitCounts: d.commitCounts}
 	for class, values := range d.classes {
 		clone.classes[class] = maps.Clone(values)
 	}
@@ -117,6 +121,13 @@ func (d *MemoryDisk) SetSpaceLevel(level backend.SpaceLevel) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.spaceLevel = level
+}
+
+// SetReserveStart sets the used bytes at which the disk has nothing to spare.
+func (d *MemoryDisk) SetReserveStart(usedBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.reserveStart = usedBytes
 }
 
 // CorruptValues inverts one bit in every non-empty value of class.
@@ -209,12 +220,14 @@ func (s *memoryStore) Commit(class backend.Class, mutations []Mutation) error {
 		for _, mutation := range mutations {
 			if previous, exists := values[string(mutation.Key)]; exists {
 				s.disk.usedBytes -= int64(len(mutation.Key) + len(previous))
+				s.disk.valueBytes[class] -= int64(len(previous))
 			}
 			if mutation.Remove {
 				delete(values, string(mutation.Key))
 			} else {
 				values[string(mutation.Key)] = bytes.Clone(mutation.Value)
 				s.disk.usedBytes += int64(len(mutation.Key) + len(mutation.Value))
+				s.disk.valueBytes[class] += int64(len(mutation.Value))
 			}
 		}
 	})
@@ -240,6 +253,7 @@ func (s *memoryStore) GetUsage() Usage {
 	s.disk.mutex.Lock()
 	defer s.disk.mutex.Unlock()
 	usage := Usage{UsedBytes: s.disk.usedBytes, Level: s.disk.spaceLevel}
+	usage.ValueBytes, usage.SpareBytes = s.disk.valueBytes[backend.ClassIndex], max(0, cmp.Or(s.disk.reserveStart, memoryAvailableBytes)-s.disk.usedBytes)
 	if s.disk.isFull {
 		usage.Level = backend.SpaceExhausted
 	} else {

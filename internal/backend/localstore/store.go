@@ -25,6 +25,8 @@ type Mutation struct {
 type Usage struct {
 	UsedBytes      int64
 	AvailableBytes int64
+	// ValueBytes is the size of the values of ClassIndex, and SpareBytes how much more can be stored until Level rises.
+	ValueBytes, SpareBytes int64
 	// Level is only advice. Every class can store values until CheckSpace fails.
 	Level backend.SpaceLevel
 	// BackgroundError describes a recent failure of the Store's own maintenance.

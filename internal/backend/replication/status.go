@@ -6,6 +6,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
 )
 
 type counters struct {
@@ -50,6 +51,19 @@ func (s *Server) countKeys() (total keyCounts) {
 	return total
 }
 
+// estimateSlotBytes divides indexBytes among the slots by their numbers of values.
+func (s *Server) estimateSlotBytes(indexBytes int64) (slotBytes [backendrpc.SlotCount]int64) {
+	var valueCount int64
+	for slot := range slotBytes {
+		slotBytes[slot] = s.groups[placement.GetGroupID(backend.ClassIndex, slot)].getCounts().values
+		valueCount += slotBytes[slot]
+	}
+	for slot := range slotBytes {
+		slotBytes[slot] *= indexBytes / max(valueCount, 1)
+	}
+	return slotBytes
+}
+
 // GetStatus returns the reply of backendrpc.GetStatus. It never blocks.
 func (s *Server) GetStatus() backendrpc.Status {
 	usage, current := s.store.GetUsage(), s.view.Load()
@@ -59,6 +73,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 	}
 	counts := s.countKeys()
 	status.KeyCount, status.TombstoneCount, status.CorruptKeyCount = counts.values, counts.tombstones, counts.corruptValues
+	status.SpareBytes, status.SlotBytes = usage.SpareBytes, s.estimateSlotBytes(usage.ValueBytes)
 	if current.selfIndex < 0 {
 		if names := s.awaitedServers.Load(); names != nil && current.Version == 0 {
 			status.AwaitedPeers = *names

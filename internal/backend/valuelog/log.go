@@ -65,6 +65,8 @@ type Log struct {
 	// salt is random, so that no value can imitate a frame.
 	salt      uint64
 	usedBytes atomic.Int64
+	// valueBytes totals the lengths of the values in index.
+	valueBytes atomic.Int64
 	// commitCount is a copy of nextSequence.
 	commitCount atomic.Uint64
 	closing     chan struct{}
@@ -141,6 +143,9 @@ func (l *Log) Close() (err error) {
 
 // GetUsedBytes returns the size of the Log's files.
 func (l *Log) GetUsedBytes() int64 { return l.usedBytes.Load() }
+
+// GetValueBytes returns the size of the current values. It never blocks.
+func (l *Log) GetValueBytes() int64 { return l.valueBytes.Load() }
 
 // GetCommitCount returns the number of durable commits since the Log was created. It takes no lock.
 func (l *Log) GetCommitCount() uint64 { return l.commitCount.Load() }
@@ -238,6 +243,7 @@ func (l *Log) applyFrame(applied frame, segmentNumber uint64, offset int64) {
 func (l *Log) removeKey(key []byte) {
 	if previous, exists := l.index[string(key)]; exists {
 		delete(l.index, string(key))
+		l.valueBytes.Add(-int64(previous.length))
 		l.indexBytes -= int64(checkpointEntryBytes + len(key))
 		if holder := l.segments[previous.segment]; holder != nil {
 			holder.liveBytes -= int64(entryHeaderBytes+len(key)) + int64(previous.length)
@@ -251,6 +257,7 @@ func (l *Log) insertKey(key string, value location) {
 		value = location{}
 	}
 	l.index[key] = value
+	l.valueBytes.Add(int64(value.length))
 	l.indexBytes += int64(checkpointEntryBytes + len(key))
 	if holder := l.segments[value.segment]; holder != nil {
 		holder.liveBytes += int64(entryHeaderBytes+len(key)) + int64(value.length)

@@ -134,5 +134,24 @@ func (c *Client) ExcludeBackendServer(name string) (peers []string, err error) {
 	if len(peers) == 0 {
 		return nil, fmt.Errorf("no running backend server holds keys; start all but %s with their disks first", name)
 	}
+	if missing := listMissingPeers(s.placement, name, peers); len(missing) > 0 {
+		return nil, fmt.Errorf("%s shares keys with %s, which must answer for its exclusion; start them, see 'tenure status', and repeat the command", name, formatNames(missing))
+	}
 	return peers, nil
+}
+
+// listMissingPeers returns the servers that serve a slot with name, and are not in reached. layout may be nil.
+func listMissingPeers(layout *placement.Placement, name string, reached []string) (missing []string) {
+	if layout == nil {
+		return nil
+	}
+	for _, slot := range &layout.Slots {
+		for _, serverIndex := range slot.Replicas {
+			peer := layout.Servers[serverIndex].Name
+			if slot.Replicas.FindPosition(layout.FindServer(name)) >= 0 && peer != name && !slices.Contains(reached, peer) && !slices.Contains(missing, peer) {
+				missing = append(missing, peer)
+			}
+		}
+	}
+	return missing
 }

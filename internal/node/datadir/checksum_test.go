@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,4 +31,31 @@ func TestNoFlippedBitChangesWhatTheDiskRecords(t *testing.T) {
 			require.NoError(t, opened.Close())
 		}
 	}
+}
+
+func TestScrubRewritesADamagedIdentity(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node")
+	directory, err := Open(path, testIdentity)
+	require.NoError(t, err)
+	defer directory.Close()
+	require.NoError(t, directory.SaveDisk(identity.Disk{Joined: true, CreationID: 34}))
+	intact, err := os.ReadFile(directory.identityPath)
+	require.NoError(t, err)
+	for _, content := range [][]byte{intact, nil, intact[:len(intact)/2], bytes.Replace(intact, []byte("34"), []byte("35"), 1)} {
+		require.NoError(t, os.WriteFile(directory.identityPath, content, 0o600))
+		isRewritten, err := directory.ScrubIdentity()
+		require.NoError(t, err)
+		require.Equal(t, !bytes.Equal(content, intact), isRewritten)
+		found, err := os.ReadFile(directory.identityPath)
+		require.NoError(t, err)
+		require.Equal(t, intact, found)
+	}
+	// Another disk is mounted at the path.
+	require.NoError(t, os.Rename(path, path+".unmounted"))
+	other, err := Open(path, testIdentity)
+	require.NoError(t, err)
+	require.NoError(t, other.Close())
+	isRewritten, err := directory.ScrubIdentity()
+	require.NoError(t, err)
+	require.False(t, isRewritten)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -54,6 +55,8 @@ type Directory struct {
 	lock         *os.File
 	identityPath string
 	recorded     atomic.Pointer[Identity]
+	// saveMutex serializes the writes of the identity file.
+	saveMutex sync.Mutex
 }
 
 // GetContentPath returns the Directory.ContentPath of the data directory at path.

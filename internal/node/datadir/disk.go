@@ -20,6 +20,8 @@ func (d *Directory) SaveDisk(disk identity.Disk) error {
 }
 
 func (d *Directory) saveIdentity(next Identity) error {
+	d.saveMutex.Lock()
+	defer d.saveMutex.Unlock()
 	next.Checksum = next.computeChecksum()
 	if err := WriteJSON(d.identityPath, next); err != nil {
 		return err
