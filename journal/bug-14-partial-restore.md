@@ -15,6 +15,7 @@ A grace period would let a timer decide a deletion. A majority of running server
 
 **Cost.** A rolled-back disk also waits for a server that is merely down. The status names that server.
 
-**Limits.** A disk counts as rolled back if it predates its last registration, which the map keeps for a server's present and previous disk. The copy of a disk that was drained and removed, or replaced twice, since the backup
-still joins, and deletes its volumes. Unpacking the backup again restores them. Making every unknown disk wait was rejected: the same state arises when the last copy of a volume returns while its partner is down.
-`TestRestoredDisksOfDrainedServersWaitUnchanged` is expected to fail.
+**Removed and twice-replaced disks.** A first fix knew only a server's present and previous disk, so the copy of any earlier one still joined and deleted its volumes. The map now keeps the last 1,024 such disks, each with a version that it had recorded,
+and an older copy waits like any other (`TestRestoredDisksOfDrainedServersWaitUnchanged`). Making every unknown disk wait was rejected: the same state arises when the last copy of a volume returns while its partner is down.
+
+**Limit.** A disk that left the map before format 5, or more than 1,024 disks ago, is unknown.

@@ -2,7 +2,6 @@ package controller_test
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -18,7 +17,6 @@ import (
 	"tenure/internal/gateway"
 	"tenure/internal/metadata/commitlog"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagetest"
@@ -58,15 +56,17 @@ func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
 		mayJoin    bool
 		// isInstant restarts the servers before a poll has failed.
 		isInstant bool
-		// isReplaced gives the servers empty disks between the snapshots and the rollback.
-		isReplaced bool
+		// replacementCount is how often the servers get empty disks between the snapshots and the rollback.
+		replacementCount int
 	}{
-		"one":                    {rolledBack: []string{"storage-0"}, mayJoin: true},
-		"two of one host":        {rolledBack: []string{"storage-0", "storage-1"}, hosts: map[string]string{"storage-1": "storage-0"}, mayJoin: true},
-		"two":                    {rolledBack: []string{"storage-0", "storage-1"}},
-		"two at one instant":     {rolledBack: []string{"storage-0", "storage-1"}, isInstant: true},
-		"two that were replaced": {rolledBack: []string{"storage-0", "storage-1"}, isReplaced: true},
-		"all":                    {rolledBack: []string{"storage-0", "storage-1", "storage-2", "storage-3"}},
+		"one":                          {rolledBack: []string{"storage-0"}, mayJoin: true},
+		"two of one host":              {rolledBack: []string{"storage-0", "storage-1"}, hosts: map[string]string{"storage-1": "storage-0"}, mayJoin: true},
+		"two":                          {rolledBack: []string{"storage-0", "storage-1"}},
+		"two at one instant":           {rolledBack: []string{"storage-0", "storage-1"}, isInstant: true},
+		"two that were replaced":       {rolledBack: []string{"storage-0", "storage-1"}, replacementCount: 1},
+		"two that were replaced often": {rolledBack: []string{"storage-0", "storage-1"}, replacementCount: 3},
+		"one that was replaced often":  {rolledBack: []string{"storage-0"}, replacementCount: 3, mayJoin: true},
+		"all":                          {rolledBack: []string{"storage-0", "storage-1", "storage-2", "storage-3"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,7 +87,7 @@ func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
 				}
 				c.Sleep(3 * time.Second)
 				for _, name := range test.rolledBack {
-					if test.isReplaced {
+					for range test.replacementCount {
 						c.storage[name].Crash()
 						c.devices[name].Wipe()
 						c.startStorage(name)
@@ -119,10 +119,9 @@ func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
 	}
 }
 
-// The map has forgotten a server that was drained and stopped, so it cannot tell the restored copy of its disk from the current one.
+// The map no longer lists a server that was drained and stopped.
 func TestRestoredDisksOfDrainedServersWaitUnchanged(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, shape{metadataCount: 1, storageCount: 4, gatewayCount: 1}, func(c *cluster) {
 		c.writeObjects(40)
 		const name = "storage-0"
@@ -137,11 +136,16 @@ func TestRestoredDisksOfDrainedServersWaitUnchanged(t *testing.T) {
 		}
 		c.devices[name].RollBack(snapshot)
 		c.startStorage(name)
-		if c.Sleep(time.Minute); len(c.listStoredAddresses(name)) < len(addresses) {
-			violation = errors.New("the restored disk has deleted its volumes, although no other host runs")
+		restored := c.devices[name].GetDisk()
+		c.Sleep(time.Minute)
+		require.Equal(t, addresses, c.listStoredAddresses(name))
+		require.Equal(t, restored, c.devices[name].GetDisk())
+		// A single old disk is no restore.
+		for _, other := range []string{"storage-1", "storage-2", "storage-3"} {
+			c.startStorage(other)
 		}
+		c.waitForMap(time.Minute, "the server has not joined", func(current *clustermap.Map) bool { return current.FindStorageServer(name) != nil })
 	})
-	knownissue.Check(t, 14, violation)
 }
 
 func TestDiskOfAnotherHistoryWaitsUnchangedUntilTheLossIsAccepted(t *testing.T) {

@@ -32,7 +32,7 @@ func (s *storageManager) handleRegistration(claim *controllerrpc.StorageRegistra
 		return nil, fmt.Errorf("%w: the cluster already has %d storage servers", controllerrpc.ErrInvalidRequest, len(current.StorageServers))
 	case listed == nil:
 	case listed.BootID == claim.BootID:
-		s.recordHeartbeat(claim.Node.Name)
+		s.recordHeartbeat(claim)
 		return &controllerrpc.Reply{MapVersion: current.Version}, nil
 	case listed.BootID != claim.PreviousBootID:
 		return &controllerrpc.Reply{MapVersion: current.Version}, nil // The sender decides again from the newer map.
@@ -93,7 +93,7 @@ func (s *storageManager) checkOtherHostsCurrent(current *clustermap.Map, claim *
 		return nil
 	}
 	view := s.getView(current)
-	if listed := view.byName[claim.Node.Name]; listed == nil || listed.Lost {
+	if listed := view.byName[claim.Node.Name]; listed != nil && listed.Lost {
 		return nil
 	}
 	others := slices.DeleteFunc(view.servers, func(other *serverState) bool {
@@ -151,14 +151,28 @@ func (v storageView) mayNeedReplacedDisk(volume *clustermap.Volume, name string)
 	return volume.Lost || volume.FormerServer == name || volume.HasServer(name) && !v.byName[volume.GetPartner(name)].isReplicaComplete(volume.ID)
 }
 
-func (s *storageManager) recordHeartbeat(name string) {
+// diskReport is the version that the disk of one boot has recorded.
+type diskReport struct {
+	bootID  clustermap.BootID
+	version clustermap.Version
+}
+
+// getDiskVersion returns 0 for another boot, which may have another disk.
+func (r diskReport) getDiskVersion(bootID clustermap.BootID) clustermap.Version {
+	if r.bootID != bootID {
+		return 0
+	}
+	return r.version
+}
+
+func (s *storageManager) recordHeartbeat(claim *controllerrpc.StorageRegistration) {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	state := s.servers[name]
+	state := s.servers[claim.Node.Name]
 	if state == nil {
 		return
 	}
-	state.heardAt = s.runtime.Now()
+	state.heardAt, state.lastHeartbeat = s.runtime.Now(), diskReport{bootID: claim.BootID, version: claim.DiskVersion}
 	if state.isDown() {
 		state.nextPollAt = 0
 		s.wakeRound.Notify()

@@ -132,7 +132,11 @@ func (r *repairer) discardAbandonedCopies(current *clustermap.Map, view storageV
 func removeDrainedServers(current *clustermap.Map, view storageView) (transitions []transition) {
 	for _, server := range view.servers {
 		if server.isDown() && current.IsDrainFinished(&server.StorageServer) {
-			transitions = append(transitions, func(draft *clustermap.Draft) { draft.RemoveStorageServer(server.Name) })
+			transitions = append(transitions, func(draft *clustermap.Draft) {
+				if listed := draft.FindStorageServer(server.Name); listed != nil && listed.BootID == server.BootID {
+					draft.RemoveStorageServer(server.Name, server.lastHeartbeat.getDiskVersion(listed.BootID))
+				}
+			})
 		}
 	}
 	return transitions

@@ -25,7 +25,8 @@ type serverState struct {
 	polling          bool
 	nextPollAt       time.Duration
 	// heardAt is the time of the latest heartbeat, which may have been relayed.
-	heardAt time.Duration
+	heardAt       time.Duration
+	lastHeartbeat diskReport
 }
 
 func (s *serverState) isDown() bool { return s.failedPollCount >= downPollCount }

@@ -4,7 +4,7 @@ package clustermap
 import "time"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Request Volume Outcome Shard Source Term LogSeal
+//msgp:vartuple Request Volume Outcome Shard Source Term LogSeal FormerDisk
 //msgp:limit arrays:1048576 maps:65536
 
 // Version numbers published maps. Versions increase, and may have gaps.
@@ -97,6 +97,14 @@ type Map struct {
 	LossAcceptedBelow VolumeID `msg:",omitempty"`
 	// LogSeals dates SealedLogs, apart from those that were sealed in a map of format 3 or earlier. It is sorted by Incarnation.
 	LogSeals []LogSeal
+	// FormerDisks lists the latest storage disks that StorageServers no longer names. It is sorted by ID.
+	FormerDisks []FormerDisk `msg:",omitempty"`
+}
+
+// FormerDisk is a map version that the disk with ID has recorded. A copy with a lower one was rolled back (R32).
+type FormerDisk struct {
+	ID      DiskID
+	Version Version
 }
 
 // LogSeal is the version of the map that sealed the log of Incarnation.
@@ -418,6 +426,8 @@ type Delta struct {
 	LossAcceptedBelow     VolumeID        `msg:",omitempty"`
 	LogSeals              []LogSeal       `msg:",omitempty"`
 	RemovedLogSeals       []IncarnationID `msg:",omitempty"`
+	FormerDisks           []FormerDisk    `msg:",omitempty"`
+	RemovedFormerDisks    []DiskID        `msg:",omitempty"`
 	RefusedTerms          []TermID        `msg:",omitempty"`
 	RemovedRefusedTerms   []TermID        `msg:",omitempty"`
 }

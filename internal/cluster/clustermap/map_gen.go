@@ -943,8 +943,8 @@ func (z CreationID) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(40)
-	var zb0001Mask uint64 /* 40 bits */
+	zb0001Len := uint32(42)
+	var zb0001Mask uint64 /* 42 bits */
 	_ = zb0001Mask
 	if z.CreationID == 0 {
 		zb0001Len--
@@ -1074,13 +1074,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.RefusedTerms == nil {
+	if z.FormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.RemovedRefusedTerms == nil {
+	if z.RemovedFormerDisks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
+	}
+	if z.RefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000
+	}
+	if z.RemovedRefusedTerms == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1371,19 +1379,39 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "RefusedTerms"
-			o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
-			for za0022 := range z.RefusedTerms {
-				o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0022]))
+			// string "FormerDisks"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
+			for za0022 := range z.FormerDisks {
+				o, err = z.FormerDisks[za0022].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerDisks", za0022)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "RemovedFormerDisks"
+			o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedFormerDisks)))
+			for za0023 := range z.RemovedFormerDisks {
+				o = msgp.AppendUint32(o, uint32(z.RemovedFormerDisks[za0023]))
+			}
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+			// string "RefusedTerms"
+			o = append(o, 0xac, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedTerms)))
+			for za0024 := range z.RefusedTerms {
+				o = msgp.AppendUint64(o, uint64(z.RefusedTerms[za0024]))
+			}
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "RemovedRefusedTerms"
 			o = append(o, 0xb3, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x54, 0x65, 0x72, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RemovedRefusedTerms)))
-			for za0023 := range z.RemovedRefusedTerms {
-				o = msgp.AppendUint64(o, uint64(z.RemovedRefusedTerms[za0023]))
+			for za0025 := range z.RemovedRefusedTerms {
+				o = msgp.AppendUint64(o, uint64(z.RemovedRefusedTerms[za0025]))
 			}
 		}
 	}
@@ -2110,58 +2138,108 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.RemovedLogSeals[za0021] = IncarnationID(zb0043)
 				}
 			}
-		case "RefusedTerms":
+		case "FormerDisks":
 			var zb0044 uint32
 			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RefusedTerms")
+				err = msgp.WrapError(err, "FormerDisks")
 				return
 			}
 			if zb0044 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RefusedTerms) >= int(zb0044) {
-				z.RefusedTerms = (z.RefusedTerms)[:zb0044]
+			if cap(z.FormerDisks) >= int(zb0044) {
+				z.FormerDisks = (z.FormerDisks)[:zb0044]
 			} else {
-				z.RefusedTerms = make([]TermID, zb0044)
+				z.FormerDisks = make([]FormerDisk, zb0044)
 			}
-			for za0022 := range z.RefusedTerms {
+			for za0022 := range z.FormerDisks {
+				bts, err = z.FormerDisks[za0022].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerDisks", za0022)
+					return
+				}
+			}
+		case "RemovedFormerDisks":
+			var zb0045 uint32
+			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedFormerDisks")
+				return
+			}
+			if zb0045 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RemovedFormerDisks) >= int(zb0045) {
+				z.RemovedFormerDisks = (z.RemovedFormerDisks)[:zb0045]
+			} else {
+				z.RemovedFormerDisks = make([]DiskID, zb0045)
+			}
+			for za0023 := range z.RemovedFormerDisks {
 				{
-					var zb0045 uint64
-					zb0045, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0046 uint32
+					zb0046, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RefusedTerms", za0022)
+						err = msgp.WrapError(err, "RemovedFormerDisks", za0023)
 						return
 					}
-					z.RefusedTerms[za0022] = TermID(zb0045)
+					z.RemovedFormerDisks[za0023] = DiskID(zb0046)
+				}
+			}
+		case "RefusedTerms":
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusedTerms")
+				return
+			}
+			if zb0047 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RefusedTerms) >= int(zb0047) {
+				z.RefusedTerms = (z.RefusedTerms)[:zb0047]
+			} else {
+				z.RefusedTerms = make([]TermID, zb0047)
+			}
+			for za0024 := range z.RefusedTerms {
+				{
+					var zb0048 uint64
+					zb0048, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RefusedTerms", za0024)
+						return
+					}
+					z.RefusedTerms[za0024] = TermID(zb0048)
 				}
 			}
 		case "RemovedRefusedTerms":
-			var zb0046 uint32
-			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RemovedRefusedTerms")
 				return
 			}
-			if zb0046 > zaffed733limitArrays {
+			if zb0049 > zaffed733limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RemovedRefusedTerms) >= int(zb0046) {
-				z.RemovedRefusedTerms = (z.RemovedRefusedTerms)[:zb0046]
+			if cap(z.RemovedRefusedTerms) >= int(zb0049) {
+				z.RemovedRefusedTerms = (z.RemovedRefusedTerms)[:zb0049]
 			} else {
-				z.RemovedRefusedTerms = make([]TermID, zb0046)
+				z.RemovedRefusedTerms = make([]TermID, zb0049)
 			}
-			for za0023 := range z.RemovedRefusedTerms {
+			for za0025 := range z.RemovedRefusedTerms {
 				{
-					var zb0047 uint64
-					zb0047, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0050 uint64
+					zb0050, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RemovedRefusedTerms", za0023)
+						err = msgp.WrapError(err, "RemovedRefusedTerms", za0025)
 						return
 					}
-					z.RemovedRefusedTerms[za0023] = TermID(zb0047)
+					z.RemovedRefusedTerms[za0025] = TermID(zb0050)
 				}
 			}
 		default:
@@ -2234,7 +2312,11 @@ func (z *Delta) Msgsize() (s int) {
 	for za0020 := range z.LogSeals {
 		s += z.LogSeals[za0020].Msgsize()
 	}
-	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedLogSeals) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 20 + msgp.ArrayHeaderSize + (len(z.RemovedRefusedTerms) * (msgp.Uint64Size))
+	s += 16 + msgp.ArrayHeaderSize + (len(z.RemovedLogSeals) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize
+	for za0022 := range z.FormerDisks {
+		s += z.FormerDisks[za0022].Msgsize()
+	}
+	s += 19 + msgp.ArrayHeaderSize + (len(z.RemovedFormerDisks) * (msgp.Uint32Size)) + 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 20 + msgp.ArrayHeaderSize + (len(z.RemovedRefusedTerms) * (msgp.Uint64Size))
 	return
 }
 
@@ -2314,6 +2396,67 @@ func (z *DiskID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z DiskID) Msgsize() (s int) {
 	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z FormerDisk) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.ID))
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormerDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = DiskID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FormerDisk) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -2893,8 +3036,8 @@ func (z LogSeal) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.RevokedAt == 0 {
 		zb0001Len--
@@ -2915,6 +3058,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LossAcceptedBelow == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.FormerDisks == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3086,6 +3233,18 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "LogSeals", za0013)
 				return
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "FormerDisks"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x44, 0x69, 0x73, 0x6b, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerDisks)))
+			for za0014 := range z.FormerDisks {
+				o, err = z.FormerDisks[za0014].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerDisks", za0014)
+					return
+				}
 			}
 		}
 	}
@@ -3539,6 +3698,29 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "FormerDisks":
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerDisks")
+				return
+			}
+			if zb0027 > zaffed733limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.FormerDisks) >= int(zb0027) {
+				z.FormerDisks = (z.FormerDisks)[:zb0027]
+			} else {
+				z.FormerDisks = make([]FormerDisk, zb0027)
+			}
+			for za0014 := range z.FormerDisks {
+				bts, err = z.FormerDisks[za0014].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerDisks", za0014)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3596,6 +3778,10 @@ func (z *Map) Msgsize() (s int) {
 	s += 13 + msgp.ArrayHeaderSize + (len(z.RefusedTerms) * (msgp.Uint64Size)) + 15 + msgp.Uint64Size + 18 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize
 	for za0013 := range z.LogSeals {
 		s += z.LogSeals[za0013].Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0014 := range z.FormerDisks {
+		s += z.FormerDisks[za0014].Msgsize()
 	}
 	return
 }

@@ -175,7 +175,7 @@ func applyRandomTransition(t *rapid.T, draft *clustermap.Draft, history []*clust
 			draft.RegisterStorageServer(clustermap.StorageServer{Node: newNode(other)}, 0)
 		},
 		func() { draft.DeclareLost(node.Name) },
-		func() { draft.RemoveStorageServer(node.Name) },
+		func() { draft.RemoveStorageServer(node.Name, draft.Version) },
 		func() { draft.AddVolume(clustermap.ClassStable, [2]string{node.Name, newNode(other).Name}, 1) },
 		func() { draft.SealVolume(volume) },
 		func() { draft.CondemnVolume(volume) },

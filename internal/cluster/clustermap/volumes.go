@@ -45,6 +45,7 @@ func (d *Draft) RegisterStorageServer(server StorageServer, previous BootID) {
 		server.Lost, server.ReplacedDiskID, server.ReplacedDiskVersion = existing.Lost, existing.ReplacedDiskID, existing.ReplacedDiskVersion
 		server.Failed, server.FailedChangedAt, server.Downtime = existing.Failed, existing.FailedChangedAt, existing.Downtime
 		if existing.DiskID != server.DiskID {
+			d.addFormerDisk(existing.ReplacedDiskID, existing.ReplacedDiskVersion)
 			server.ReplacedDiskID, server.ReplacedDiskVersion = existing.DiskID, existing.DiskVersion
 		}
 	}
@@ -79,10 +80,12 @@ func (d *Draft) putStorageServer(server StorageServer) {
 	}
 }
 
-// RemoveStorageServer removes a draining storage server to which no volume refers.
-func (d *Draft) RemoveStorageServer(name string) {
+// RemoveStorageServer removes a draining storage server to which no volume refers. diskVersion is 0, or one that its disk has recorded.
+func (d *Draft) RemoveStorageServer(name string, diskVersion Version) {
 	server := d.FindStorageServer(name)
 	if server != nil && d.IsDrainFinished(server) {
+		d.addFormerDisk(server.ReplacedDiskID, server.ReplacedDiskVersion)
+		d.addFormerDisk(server.DiskID, max(server.DiskVersion, diskVersion))
 		removeSorted(&d.StorageServers, d.base.StorageServers, name, getStorageServerKey)
 	}
 }

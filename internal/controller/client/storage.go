@@ -85,9 +85,9 @@ func (r *StorageRegistration) observeMap(current *clustermap.Map) {
 
 // isRolledBack reports whether the disk is older than its last registration, and has not taken a new ID yet.
 func (r *StorageRegistration) isRolledBack(current *clustermap.Map) bool {
-	listed, disk := current.FindStorageServer(r.process.Node.Name), r.process.Disk.GetDisk()
-	return listed != nil && listed.BootID != r.process.BootID && !r.wasListed.Load() &&
-		r.initialDisk.Joined && r.initialDisk.ID == disk.ID && listed.IsRolledBack(disk.ID, r.initialDisk.MapVersion)
+	disk := r.process.Disk.GetDisk()
+	return !r.isListed(current) && !r.wasListed.Load() &&
+		r.initialDisk.Joined && r.initialDisk.ID == disk.ID && current.IsDiskRolledBack(r.process.Node.Name, disk.ID, r.initialDisk.MapVersion)
 }
 
 // updateDisk gives an empty or rolled-back disk a new ID, to which no volume is assigned (R23), and records the map's position (R24, R32).
