@@ -36,6 +36,15 @@ func (v storageView) listUnreadHolders(volume *clustermap.Volume) []*serverState
 	return unread
 }
 
+// listUnreadNames returns the names of listUnreadHolders, sorted.
+func (v storageView) listUnreadNames(volume *clustermap.Volume) (names []string) {
+	for _, holder := range v.listUnreadHolders(volume) {
+		names = append(names, holder.Name)
+	}
+	slices.Sort(names)
+	return names
+}
+
 // listHandovers returns for each volume the running servers that have yet to offer their records
 // to the listed replicas. A server that cannot read them counts only while they may be the last copy, and it is not declared lost.
 func (v storageView) listHandovers(current *clustermap.Map) map[clustermap.VolumeID][]*serverState {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/identity"
@@ -134,15 +135,24 @@ func (s *storageManager) checkDiskChange(current *clustermap.Map, claim *control
 	}
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
+		if first, second := view.getReplicas(volume); volume.FormerServer == name && !first.hasOwnCopy(volume) && !second.hasOwnCopy(volume) {
+			return fmt.Errorf("%w: data_dir is empty or was rolled back, and its current disk may hold the only copy of volume %d; mount that disk, or run 'tenure drain %s --lost' if the disks of those servers are lost",
+				controllerrpc.ErrDeferred, volume.ID, strings.Join(view.listUnreadNames(volume), " "))
+		}
 		if !volume.HasServer(name) {
 			continue
 		}
-		if partner := view.byName[volume.GetPartner(name)]; !partner.Lost && !volume.IsAssignedTo(partner.Name, partner.DiskID) && !partner.isReplicaComplete(volume.ID) {
+		if partner := view.byName[volume.GetPartner(name)]; !partner.Lost && !partner.hasOwnCopy(volume) {
 			return fmt.Errorf("%w: data_dir is empty or was rolled back, and %s has no complete copy of volume %d either; mount the current disk of either server, or run 'tenure drain %s %s --lost' if both are lost",
 				controllerrpc.ErrDeferred, partner.Name, volume.ID, name, partner.Name)
 		}
 	}
 	return nil
+}
+
+// hasOwnCopy reports whether the server's replica of volume is complete, or is on a disk that was assigned it (R23).
+func (s *serverState) hasOwnCopy(volume *clustermap.Volume) bool {
+	return volume.IsAssignedTo(s.Name, s.DiskID) || s.isReplicaComplete(volume.ID)
 }
 
 // mayNeedReplacedDisk reports whether an earlier disk of the stopped server name may hold the last reachable copy of records of volume.

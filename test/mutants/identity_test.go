@@ -15,6 +15,8 @@ func init() {
 			setTest("internal/storage", "TestMovedReplicaIsDeletedOnlyAfterBothReplicasHaveItsRecords"),
 		newMutant(23, "an empty disk replaces the last copy", "controller/registration.go", "; !partner.Lost && ", "; false && !partner.Lost && ").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
+		newMutant(27, "an empty disk replaces a former server's last copy", "controller/registration.go", "volume.FormerServer == name && !first", "false && !first").
+			setTest("internal/controller", "TestSecondMissingDiskWaitsAfterItsReplicasHaveMoved"),
 		newMutant(23, "a replaced disk regains its name", "controller/registration.go", "if !current.Includes(claim.DiskPosition) || ", "if true || ").
 			setTest("internal/controller", "TestRegistrationRefusesWrongDisks"),
 		newMutant(23, "the answer of a superseded process rejects its successor", "controller/registration.go", "refusal = nil //", "_ = refusal //").
