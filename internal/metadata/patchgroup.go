@@ -304,7 +304,7 @@ func (g *patchGroup) encodeBody() error {
 		return err
 	}
 	g.last.HotBody = text
-	g.version.Size, g.version.Attributes.Headers = int64(len(text)), g.base.Attributes.Headers
+	g.version.Size, g.version.Attributes.Headers = int64(len(text)), updateFileHeaders(g.base.Attributes.Headers, g.shard.owner.Endpoint.Runtime.GetWallTime())
 	algorithm := g.base.Attributes.Checksum.Algorithm
 	if hash, isSupported := checksum.New(algorithm); isSupported {
 		hash.Write(text)

@@ -10,7 +10,7 @@ import (
 	"tenure/internal/tools/s3client"
 )
 
-// Every version has the same size, and keeps the modification time that rclone stored.
+// Every version has the same size.
 func TestMirrorsSeeEveryChange(t *testing.T) {
 	f := startFixture(t)
 	f.writeFile("tree/manifest", []byte(`{"latest":1}`))
@@ -37,4 +37,19 @@ func TestMirrorsSeeEveryChange(t *testing.T) {
 	etag := sendRequest(t, client, &s3client.Request{Method: http.MethodHead, Key: "tree/manifest"}).ETag
 	require.Contains(t, sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "tree/manifest", IfMatch: etag, Body: []byte(`{"latest":2}`)}).ETag, "-")
 	checkMirrors(`{"latest":2}`)
+}
+
+// rclone skips an object with the size and the stored time of its local file, and trusts a stored MD5 if the ETag is none.
+func TestStockRcloneSeesAPatch(t *testing.T) {
+	f := startFixture(t)
+	client := f.NewClient("data")
+	setup := f.readSetup("rclone", "rclone() {")
+	f.writeFile("tree/manifest", []byte(`{"latest":1}`))
+	for _, uploadFlags := range []string{"", "--s3-upload-cutoff 0"} {
+		f.runScript(setup + "rclone copy --ignore-times " + uploadFlags + " tree tenure:data/tree; rclone sync tenure:data/tree mirror")
+		for _, value := range []string{"2", "1", "2"} {
+			sendRequest(t, client, s3client.NewPatch("tree/manifest", []byte(`[{"op": "replace", "path": "/latest", "value": `+value+`}]`)))
+			require.Equal(t, `{"latest":`+value+"}", f.runScript(setup+"rclone -q sync tenure:data/tree mirror; cat mirror/manifest"), uploadFlags)
+		}
+	}
 }

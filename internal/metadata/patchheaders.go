@@ -1,0 +1,31 @@
+package metadata
+
+import (
+	"fmt"
+	"regexp"
+	"time"
+
+	"tenure/internal/object"
+)
+
+// The user metadata in which rclone describes a file's bytes. It skips an object whose size and these are unchanged.
+const (
+	fileTimeHeader   = "x-amz-meta-mtime"
+	fileDigestHeader = "x-amz-meta-md5chksum"
+)
+
+// fileTimePattern matches seconds since 1970. Any other value has a meaning that only its writer knows.
+var fileTimePattern = regexp.MustCompile(`^[0-9]{1,10}(\.[0-9]+)?$`)
+
+// updateFileHeaders returns the stored headers for bytes that a patch has changed at now. It does not modify headers.
+func updateFileHeaders(headers []object.Header, now time.Time) (updated []object.Header) {
+	for _, header := range headers {
+		if header.Name == fileTimeHeader && fileTimePattern.MatchString(header.Value) {
+			header.Value = fmt.Sprintf("%d.%09d", now.Unix(), now.Nanosecond())
+		}
+		if header.Name != fileDigestHeader {
+			updated = append(updated, header)
+		}
+	}
+	return updated
+}
