@@ -30,6 +30,8 @@ does so too, and the form depends on the client's `User-Agent`:
 | Sending the nine bytes `HTTP/1.1 ` one at a time | HAProxy 2.6 does not count part of a head as activity, and answered 504 |
 
 **Tests.** `TestLongCopyKeepsTheConnectionOfAnSDKBusy`, with the Go SDK, and the other tests of `progress_test.go`; `TestLargeCopyReportsProgressAndItsRetryReadsNothing`.
+The first fails if no progress is reported, and the last without the query for the outcome.
 `TestPyarrowWaitsForALongCopy` failed with "Operation too slow" before the fix. `TestClientsGetTheOutcomeOfALongCopy` gives mc, s5cmd and curl a success and a refusal in their forms.
+On slow storage links, one request of mc copied 300 MiB in 77 s through the manual's HAProxy.
 
 **Cost.** A response that begins with 200 has no `x-amz-expiration`, and closes its connection. The access log has the outcome's status, not the 200. Each copy of these clients starts one more task.

@@ -11,7 +11,9 @@ Further flags stop the read after an upload, upon which rclone deletes a version
 
 The manual now claims exactly-once retries only for clients that are tested with dropped replies, and says that the SDKs for JavaScript, Java and Rust are not.
 
-**What remains.** Without these settings, and in long-running commands such as `mount`, rclone can still apply a write twice. Nothing in its retry identifies the first attempt, so a gateway cannot tell it from a new write.
+**What remains.** Without these settings, and in long-running commands such as `mount`, rclone can still apply a write twice. The gateway can do no more. In a capture of rclone 1.73, a retry and the upload of a later run
+each differed from the first attempt only in the invocation ID and the signature, and all three said `attempt=1; max=1`. Taking an equal upload for a retry would therefore acknowledge, and
+discard, a file that a user restores after another client has replaced or deleted it. Nor does a gateway know that a reply was lost behind a proxy.
 
 **Tests.** `TestRcloneAppliesAWriteOnce` drops the reply to a PUT, a Complete, a copy and a delete, and lets another client write before the retry. It fails without the function.
 `TestAWSCommandLineAppliesAWriteOnce` and `TestCRTTransferClientAppliesAWriteOnce` do the same for those clients, which needed no change.

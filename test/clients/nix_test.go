@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -39,6 +40,22 @@ func TestNixCacheIsCompleteAfterFreeingSpace(t *testing.T) {
 	download := f.createKey("--read", "registry/nix/") + selectNextNixCache(f.buildNixDownload())
 	f.runScript(useOwnNixStore + selectSecondPath + download)
 	f.runScript(useOwnNixStore + selectNextNixCache(f.readSnippet("Nix")) + download)
+}
+
+// This is the last check of TestNixCacheIsCompleteAfterFreeingSpace, with expiry in place of the manual's procedure.
+func TestExpiryBreaksANixCache(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("content", []byte("content\n"))
+	f.runScript(f.readSnippet("Settings for build tools"))
+	download := f.createKey("--read", "registry/nix/") + f.buildNixDownload()
+	upload := useOwnNixStore + "echo 'narinfo-cache-positive-ttl = 0' >>nix.conf\n" + f.readSnippet("Nix")
+	f.runScript(upload + download)
+	f.runScript("tenure bucket set registry --expire-after 1s --yes")
+	require.Eventually(t, func() bool { return len(f.listKeys("registry", "nix/")) == 0 }, time.Minute, 100*time.Millisecond)
+	f.runScript("tenure bucket set registry --expire-after 0\n" + upload)
+	output, err := f.buildCommand(useOwnNixStore + download).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "does not appear to be a binary cache")
 }
 
 func TestNixUploadSurvivesLostReplies(t *testing.T) {

@@ -66,6 +66,8 @@ type client struct {
 	*clustertest.Cluster
 	history
 	t *testing.T
+	// usesInvocationID makes recordWrite send its ID as an SDK does, except for a patch.
+	usesInvocationID bool
 }
 
 func startClient(t *testing.T) *client {
@@ -126,7 +128,11 @@ func (c *client) sendAsRoot(method, target, body string, headers ...string) stri
 // recordWrite sends a request with a new ID, and adds it to the history.
 func (c *client) recordWrite(expectedStatus int, method, target, body string, headers ...string) answer {
 	c.t.Helper()
-	sent := request{method, target, body, append(slices.Clone(headers), fmt.Sprint("Idempotency-Key: request-", len(c.Exchanges)))}
+	idHeaderName := "Idempotency-Key"
+	if c.usesInvocationID && method != "PATCH" {
+		idHeaderName = "amz-sdk-invocation-id"
+	}
+	sent := request{method, target, body, append(slices.Clone(headers), fmt.Sprint(idHeaderName, ": request-", len(c.Exchanges)))}
 	result := c.sendRequest(sent)
 	require.True(c.t, result.Status == expectedStatus || expectedStatus == anyStatus, "%+v: %+v", sent, result)
 	c.Exchanges = append(c.Exchanges, exchange{sent, result})
@@ -157,6 +163,7 @@ func formatSourceDate(date time.Time) string {
 func (c *client) writeHistory() {
 	c.recordBucketWrites()
 	c.recordObjectWrites("/bucket")
+	c.recordWriteVariants()
 	c.recordWrite(200, "PUT", "/deleted", "")
 	c.recordObjectWrites("/deleted")
 	for _, match := range regexp.MustCompile(`<Key>([^<]*)`).FindAllStringSubmatch(c.sendAsRoot("GET", "/deleted", ""), -1) {
@@ -217,6 +224,47 @@ func (c *client) recordObjectWrites(bucket string) {
 		c.sendAsRoot("PUT", bucket+"/"+name, `["last"]`)
 	}
 	time.Sleep(time.Until(nearDate.Add(time.Second)))
+}
+
+// recordWriteVariants records the other conditions, large bodies and write rules, under the request ID of an SDK.
+func (c *client) recordWriteVariants() {
+	c.usesInvocationID = true
+	defer func() { c.usesInvocationID = false }()
+	const key, source, stale = "/bucket/variant", "x-amz-copy-source: /bucket/large", `If-Match: "0123456789abcdef0123456789abcdef"`
+	formatMatch := func() string { return "If-Match: " + c.sendRequest(request{Method: "HEAD", Target: key}).ETag }
+	largeBody := strings.Repeat("a", 2<<20)
+	c.recordWrite(200, "PUT", "/bucket/large", largeBody)
+	c.recordWrite(412, "PUT", "/bucket/large", largeBody, "If-None-Match: *")
+	c.recordWrite(404, "PUT", key, "[]", stale)
+	c.recordWrite(404, "PATCH", key, patchBody, patchHeader)
+	c.recordWrite(200, "PUT", key, "", source, "If-None-Match: *")
+	c.recordWrite(412, "PUT", key, "", source, stale)
+	c.recordWrite(412, "PUT", key, "", source, "x-amz-copy-source-"+stale)
+	c.recordWrite(200, "PUT", key, "", source, formatMatch(), "x-amz-metadata-directive: REPLACE", "x-amz-meta-a: b")
+	c.recordWrite(200, "PUT", key, "[]", formatMatch())
+	c.recordWrite(200, "PUT", key, "[]", formatMatch()) // Its ETag is opaque.
+	c.recordWrite(200, "PATCH", key, patchBody, patchHeader, formatMatch())
+	c.recordWrite(412, "PATCH", key, patchBody, patchHeader, stale)
+	c.recordWrite(412, "PATCH", key, `[{"op":"test","path":"/0","value":2}]`, patchHeader)
+	c.recordWrite(412, "DELETE", key, "", stale)
+
+	upload, completion := c.startUpload(key)
+	c.recordWrite(200, "PUT", upload+"&partNumber=2", largeBody)
+	c.recordWrite(200, "PUT", upload+"&partNumber=3", "", source)
+	c.recordWrite(412, "POST", upload, completion, stale)
+	c.recordWrite(200, "POST", upload, completion, formatMatch())
+	c.recordWrite(404, "PUT", upload+"&partNumber=2", "late")
+	c.recordWrite(404, "DELETE", upload, "")
+	c.recordWrite(204, "DELETE", key, "", formatMatch())
+
+	c.runCommand("rule", "set", "bucket/fixed/", "create-only")
+	c.recordWrite(200, "PUT", "/bucket/fixed/key", "content")
+	c.recordWrite(200, "PUT", "/bucket/fixed/key", "content")
+	c.recordWrite(403, "PUT", "/bucket/fixed/key", "other")
+	c.runCommand("rule", "delete", "bucket/fixed/")
+	for _, target := range []string{key, "/bucket/large", "/bucket/fixed/key"} {
+		c.sendAsRoot("PUT", target, `["last"]`)
+	}
 }
 
 func (c *client) readState() (state []string) {
