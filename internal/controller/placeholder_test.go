@@ -17,7 +17,7 @@ func TestPlaceholdersAreLimitedAndNeverBlockABucket(t *testing.T) {
 		for index := range limit {
 			require.NoError(t, c.getClient().OpenPlaceholder(fmt.Sprint("absent-", index)))
 		}
-		require.ErrorIs(t, c.getClient().OpenPlaceholder("surplus"), object.ErrUnavailable)
+		require.ErrorIs(t, c.getClient().OpenPlaceholder("surplus"), object.ErrTooManyAbsentBuckets)
 		require.NoError(t, c.getClient().OpenPlaceholder("absent-0"))
 		require.Equal(t, limit, c.getMap().CountPlaceholders())
 

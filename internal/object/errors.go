@@ -38,6 +38,9 @@ var ErrOverloaded = errorcode.New("object.overloaded", "the load exceeds the clu
 // ErrClientGone means that the request was given up because its Client is gone. A write may still take effect.
 var ErrClientGone = fmt.Errorf("%w: the client has closed its connection", ErrUnavailable)
 
+// ErrTooManyAbsentBuckets means that the bucket does not exist, and that the map has no space to record that refusal (R15).
+var ErrTooManyAbsentBuckets = fmt.Errorf("%w: too many absent buckets were written to", ErrUnavailable)
+
 // ErrInsufficientStorage means that this attempt was not stored for lack of space. It is no outcome: a retry may succeed.
 var ErrInsufficientStorage = errorcode.New("object.insufficient_storage", "the cluster has no free space")
 

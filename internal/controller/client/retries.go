@@ -17,7 +17,7 @@ func (c *Client) OpenPlaceholder(name string) error {
 		return err
 	}
 	if reply.Refusal != "" {
-		return fmt.Errorf("%w: bucket %q does not exist, and the map has no space to record that refusal", object.ErrUnavailable, name)
+		return fmt.Errorf("%w: bucket %q does not exist, and the map has no space to record that refusal", object.ErrTooManyAbsentBuckets, name)
 	}
 	_, err = c.waitForVersion(reply.MapVersion, deadline)
 	return err

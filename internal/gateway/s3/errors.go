@@ -88,6 +88,7 @@ var storeErrors = []struct {
 	{object.ErrNoSuchBucket, newError(404, "NoSuchBucket", "The specified bucket does not exist.")},
 	{object.ErrBucketExists, newError(409, "BucketAlreadyOwnedByYou", "The bucket already exists.")},
 	{object.ErrBucketNotEmpty, newError(409, "BucketNotEmpty", "The bucket holds objects.")},
+	{object.ErrTooManyAbsentBuckets, newError(503, "SlowDown", "The bucket does not exist. So many absent buckets were written to recently that this refusal cannot be recorded. Create the bucket, or correct its name.")},
 	{object.ErrTooManyBuckets, newError(400, "TooManyBuckets", "The cluster has reached its bucket limit.")},
 	{object.ErrRequestMismatch, newError(400, "IdempotencyParameterMismatch", "The request ID was already used with other parameters.")},
 	{object.ErrCreateOnly, newError(403, "AccessDenied", "A create-only rule forbids changing or deleting the object. It admits only a PUT without a condition whose bytes and stored headers equal the object's.").setReason(RefusalWriteRule)},
