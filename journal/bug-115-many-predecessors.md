@@ -6,8 +6,19 @@
 
 **Cause.** Such a write asks each recent predecessor of its bucket for an outcome (R15), and its permit counted as one request.
 
-**Fix.** The permit counts each of those calls, so the sender uses only its own share of the owners. `TestQueriesOfPredecessorsCountTowardTheSendersShare` shows that.
+**Fix.** The permit counts each of those queries, so the sender uses only its own share of the owners. They go to each owner in batches of up to 128, which it executes as it would separate
+queries. A batch answers only that none of its buckets has the outcome. After any other answer, as for a true retry or during a handoff, the gateway asks each of them separately.
 
-**What remains.** The calls themselves, for two hours after each deletion. Nothing in a request ID says when it was first used, so any predecessor may hold its outcome, each in another shard.
-One call for each owner would still make as many lookups, and was not built. Placing outcomes by the bucket's name would change the stored layout: see [the options](outcomes-of-deleted-buckets.md).
-No answer is wrong. `TestWriteToARecreatedBucketMakesFewCalls` is expected to fail.
+With 500 deletions and 200 clients on four cores, the case above went from 94 and 96 writes/s, with nine in ten refused, to 912 and 943 with none refused. Another bucket got 1,003, which may be the client's limit.
+
+**Tests.** `TestWriteToARecreatedBucketMakesFewCalls`, which failed before; `TestRetryFindsItsOutcomeInAnyOfManyPredecessors`; and `TestQueriesOfPredecessorsCountTowardTheSendersShare`.
+
+**What remains.** The owners still make one lookup in memory for each deletion of the last two hours, so thousands of them lower the write rate. No answer is wrong. `TestWriteToARecreatedBucketMakesFewLookups` is expected to fail.
+
+| Option | Why not |
+|---|---|
+| One lookup for each shard | An expired version of a deleted bucket is its creator's outcome (R21), and is stored under that bucket's ID |
+| Skip the queries if `amz-sdk-request` says `attempt=1` | A delayed first attempt can arrive after its retry was applied |
+| Place outcomes by the bucket's name | It changes the stored layout: see [the options](outcomes-of-deleted-buckets.md) |
+
+**Cost.** One more field in a request to an owner.

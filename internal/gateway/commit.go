@@ -220,12 +220,17 @@ func (g *Gateway) findEarlierOutcome(write *pendingWrite, deadline time.Duration
 	}
 	query := metadatarpc.Write{Operation: metadatarpc.OperationFindOutcome, Stamp: write.Stamp, Format3Fingerprint: write.Format3Fingerprint, Details: write.Details}
 	query.Object.Creator = write.Object.Creator
-	runtime, replies := g.endpoint.Runtime, make([]*metadatarpc.Reply, len(write.deletedBuckets))
 	// The write's permit is that of another owner, whose gate it must not fill. The queries run in parallel, so only one may touch it.
-	suspendPermit := sync.OnceFunc(write.request.Permit.Suspend)
-	err := sched.RunParallel(runtime, len(replies), outcomeQueryConcurrency, func(index int) (err error) {
-		request := &metadatarpc.Request{Bucket: write.deletedBuckets[index], Key: write.name.Key, Write: &query, HandleHold: suspendPermit}
-		replies[index], err = g.router.Call(g.watcher.GetMap().GetShardID(request.Bucket, request.Key), request, deadline)
+	template := metadatarpc.Request{Key: write.name.Key, Write: &query, HandleHold: sync.OnceFunc(write.request.Permit.Suspend)}
+	buckets, err := g.omitBucketsWithoutOutcome(write.deletedBuckets, template, deadline)
+	if err != nil {
+		return nil, err
+	}
+	replies := make([]*metadatarpc.Reply, len(buckets))
+	err = sched.RunParallel(g.endpoint.Runtime, len(replies), outcomeQueryConcurrency, func(index int) (err error) {
+		request := template
+		request.Bucket = buckets[index]
+		replies[index], err = g.router.Call(g.watcher.GetMap().GetShardID(request.Bucket, request.Key), &request, deadline)
 		return err
 	})
 	if err != nil {

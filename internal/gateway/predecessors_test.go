@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
@@ -22,7 +23,6 @@ func (f *fixture) recreateBucketOften() {
 }
 
 func TestWriteToARecreatedBucketMakesFewCalls(t *testing.T) {
-	var violation error
 	runFixture(t, func(f *fixture) {
 		f.recreateBucketOften()
 		callCount := 0
@@ -32,11 +32,47 @@ func TestWriteToARecreatedBucketMakesFewCalls(t *testing.T) {
 			}
 		})
 		f.requirePut(newPut("key", "A", "id", unconditional))
-		if callCount >= predecessorCount {
-			violation = fmt.Errorf("one write made %d calls after %d deletions of its bucket", callCount, predecessorCount)
+		require.Less(t, callCount, 10)
+	})
+}
+
+func TestWriteToARecreatedBucketMakesFewLookups(t *testing.T) {
+	var violation error
+	runFixture(t, func(f *fixture) {
+		f.recreateBucketOften()
+		f.requirePut(newPut("key", "A", "id", unconditional))
+		lookupCount := uint64(0)
+		for _, server := range f.servers {
+			lookupCount += server.GetRequestCount()
+		}
+		if lookupCount >= predecessorCount {
+			violation = fmt.Errorf("one write made %d lookups after %d deletions of its bucket", lookupCount, predecessorCount)
 		}
 	})
 	knownissue.Check(t, 115, violation)
+}
+
+// There are enough predecessors for several batches at each owner. Each holds the outcome of one delete of the key.
+func TestRetryFindsItsOutcomeInAnyOfManyPredecessors(t *testing.T) {
+	const deletionCount = 3 * metadatarpc.MaxQueryBucketCount
+	runFixture(t, func(f *fixture) {
+		sendDelete := func(index int) error {
+			return f.DeleteObject(newWrite("key", fmt.Sprint("delete-", index), unconditional))
+		}
+		for index := range deletionCount {
+			require.NoError(t, sendDelete(index))
+			f.removeBucket(fmt.Sprint("deletion-", index))
+			f.addBucket()
+		}
+		f.requirePut(newPut("key", "current", "", unconditional))
+		for index := range deletionCount {
+			if index == deletionCount/2 { // One owner's batches then reach a server that has replayed its log.
+				f.takeOver("key")
+			}
+			require.NoError(t, sendDelete(index))
+			f.requireContent("key", "current")
+		}
+	})
 }
 
 func TestQueriesOfPredecessorsCountTowardTheSendersShare(t *testing.T) {
@@ -44,7 +80,7 @@ func TestQueriesOfPredecessorsCountTowardTheSendersShare(t *testing.T) {
 		f.recreateBucketOften()
 		f.editDraft(func(draft *clustermap.Draft) { draft.CreateBucket("other", 0) })
 		for _, server := range f.servers {
-			f.DegradeLinks(simulator.Degradation{Destination: server.process.GetName(), MessageCost: 200 * time.Microsecond})
+			f.DegradeLinks(simulator.Degradation{Destination: server.process.GetName(), MessageCost: 5 * time.Millisecond})
 		}
 		const duration = 5 * time.Second
 		endTime, counts := f.Now()+duration, map[string]int{}

@@ -65,6 +65,8 @@ func (c *inboundCall) dispatch() {
 	switch {
 	case c.owner.log.IsOverloaded():
 		c.finish(errOverloaded)
+	case request.Write != nil && len(request.QueryBuckets) > 0:
+		c.dispatchQueryBatch()
 	case request.Write != nil:
 		c.dispatchWrite()
 	case request.Lookup != nil:

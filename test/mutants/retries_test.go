@@ -24,6 +24,8 @@ func init() {
 			setTest(gatewayPackage, "TestRefusalForAnAbsentBucketIsAnOutcome"),
 		newMutant(15, "an owner answers a query with an older map than its sender", "metadata/write.go", " || needsNewerMap(t.clusterMap, request)", "").
 			setTest(gatewayPackage, "TestPlaceholderRecordsNothingAfterAQueryHasPassedIt"),
+		newMutant(15, "a batch of queries hides an outcome", "metadata/querybatch.go", "isInconclusive.Store(true)", "isInconclusive.Store(false)").
+			setTest(gatewayPackage, "TestRetryFindsItsOutcomeInAnyOfManyPredecessors"),
 		newMutant(15, "a placeholder accepts refusals beside a bucket", "cluster/clustermap/placeholder.go", "placeholderCode || m.FindBucketByName(name) != nil", "placeholderCode").
 			setTest(gatewayPackage, "TestPlaceholderRecordsNothingAfterAQueryHasPassedIt"),
 	)

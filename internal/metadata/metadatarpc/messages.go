@@ -39,6 +39,8 @@ type Request struct {
 	Authorization clustermap.Authorization
 	// Owner, unless it is 0, is the only incarnation that may execute the request. No other history has it (R32).
 	Owner clustermap.IncarnationID
+	// QueryBuckets, if set, replaces Bucket in an OperationFindOutcome. The answer is StatusUndecided only if it is that in each.
+	QueryBuckets []clustermap.BucketID
 	// Deadline is set by the receiver's transport.
 	rpc.Deadline `msg:"-"`
 	// Client, if set, lets the sender stop resending. It is not transmitted.
@@ -50,6 +52,9 @@ type Request struct {
 	// ReplyStorage, if set, is overwritten by the reply, which is then not allocated. It is not transmitted.
 	ReplyStorage *Reply `msg:"-"`
 }
+
+// MaxQueryBucketCount limits Request.QueryBuckets, and so the time for which one request occupies an event loop.
+const MaxQueryBucketCount = 128
 
 // Reply answers a Request.
 type Reply struct {

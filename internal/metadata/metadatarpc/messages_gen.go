@@ -1136,8 +1136,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, uint64(z.MapVersion))
 	o = msgp.AppendUint32(o, uint32(z.Bucket))
 	o = msgp.AppendString(o, z.Key)
@@ -1195,6 +1195,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Owner))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.QueryBuckets)))
+	for za0002 := range z.QueryBuckets {
+		o = msgp.AppendUint32(o, uint32(z.QueryBuckets[za0002]))
+	}
 	return
 }
 
@@ -1497,6 +1501,35 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "QueryBuckets")
+			return
+		}
+		if zb0012 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.QueryBuckets) >= int(zb0012) {
+			z.QueryBuckets = (z.QueryBuckets)[:zb0012]
+		} else {
+			z.QueryBuckets = make([]clustermap.BucketID, zb0012)
+		}
+		for za0002 := range z.QueryBuckets {
+			{
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "QueryBuckets", za0002)
+					return
+				}
+				z.QueryBuckets[za0002] = clustermap.BucketID(zb0013)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1537,7 +1570,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.BytesPrefixSize + len(z.Scan.Cursor) + msgp.IntSize
 	}
-	s += msgp.DurationSize + z.Authorization.Msgsize() + msgp.Uint64Size
+	s += msgp.DurationSize + z.Authorization.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.QueryBuckets) * (msgp.Uint32Size))
 	return
 }
 

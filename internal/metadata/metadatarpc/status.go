@@ -64,6 +64,8 @@ const (
 	StatusNeedsComparison
 	// StatusDataLost means that the write needs the bytes of a lost version (R2).
 	StatusDataLost
+	// StatusNeedsSeparateQueries means that one of Request.QueryBuckets has an answer other than StatusUndecided.
+	StatusNeedsSeparateQueries
 )
 
 var refusalErrors = [...]error{
