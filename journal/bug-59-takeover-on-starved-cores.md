@@ -1,11 +1,21 @@
-# Bug 59: a takeover on starved cores takes over 10 s (open)
+# Bug 59: a takeover or a rebalance of thousands of shards took over 10 s
 
 **Found by** an independent model, testing the core, and earlier audits (`audit.md`).
 
-**How it shows.** With the backend at 2% of a core under a flood, keys waited 13.5 s after an owner's death. With 16,384 shards on a crowded machine, listings waited 42 s. Neither shows on idle cores.
+**How it showed.** With 16,384 shards on a crowded machine, listings waited 42 s after an owner's death. With the whole cluster on one core, keys waited 9.8 s and listings 10.5 to 19.3 s.
+With the backend at 2% of a core under a flood, keys waited 13.5 s.
 
-**Cause.** Not traced. By reading, a listing fails at an owner while any of its shards is opening or being released, and starts over for all of that owner's shards.
+**Cause.** In a profile of the run on one core, the election, the seal and the read of the log took 1.3 s. Opening 8,163 empty shards took the other 8.5 s.
 
-**Attempts.** None yet, apart from making it repeat without cgroups.
+- Shards opened 64 at a time, and each waited for its own commit. So there were 128 commits in sequence, each with the checkpoints of all shards, and most caused a new map in every process.
+- Each checkpoint visited every shard to update the size of the unflushed log. The seal and the replay searched the checkpoints linearly for each shard.
+- An owner refused a listing if any of its shards was moving, and a gateway abandoned its call whenever a map moved one. A rebalance moves eight shards at a time, so one of thousands starved listings until its end.
 
-**Test.** `TestTakeoverOfThousandsOfShardsOnOneCore` reports it. In one run on a loaded machine, keys waited 10.3 s and listings 10.9 s.
+**Fix.** The limit of 64 covers only the work on the index, so shards share their commits. The quadratic steps are gone.
+An owner answers a listing for the shards that it serves, if those are at least half, and names the others. The gateway waits for that answer, and asks again only for the rest.
+
+On one core, keys then waited 1.3 s and listings 1.4 s.
+
+**Tests.** `TestTakeoverOfThousandsOfShardsOnASlowBackend` and `TestListingsSucceedDuringALongRebalance` both failed before the fix. `TestTakeoverOfThousandsOfShardsOnOneCore` now requires P5 on real processes.
+
+**Cost.** A new field in a reply. A takeover has a goroutine for each shard.

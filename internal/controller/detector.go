@@ -47,6 +47,8 @@ type health struct {
 	exited bool
 	// suspected is set while the member has neither renewed its lease nor answered a probe for suspicionTickCount ticks.
 	suspected bool
+	// isSteady is set while the member has renewed its lease within every suspicionTickCount ticks of the last lease duration.
+	isSteady bool
 	// expired is set once leaseAge has reached the lease duration.
 	expired bool
 	// leadingAt is when the member last answered that it leads.
@@ -71,6 +73,8 @@ type observation struct {
 	activeAt time.Duration
 	// cutOffAt is when the member last answered that it does not, while this process's lists were fast.
 	cutOffAt time.Duration
+	// lateAt is when the member last had no batch, or a leaseAge of suspicionTickCount ticks.
+	lateAt time.Duration
 	// recoveredAt is when the member last answered after a failed probe.
 	recoveredAt time.Duration
 	// listStartedAt is when the latest list started, and listDuration how long the last finished one took.
@@ -197,7 +201,7 @@ func (d *detector) startObservations(current *clustermap.Map, members []clusterm
 	for _, member := range members {
 		observed := previous[member.Incarnation]
 		if observed == nil {
-			observed = &observation{hasEverAnswered: d.answeredMembers[member.Incarnation]}
+			observed = &observation{hasEverAnswered: d.answeredMembers[member.Incarnation], lateAt: d.runtime.Now()}
 		}
 		d.observations[member.Incarnation] = observed
 		if !observed.listing {
@@ -285,7 +289,12 @@ func (d *detector) recordSequence(observed *observation, sequence uint64, err er
 	// Lists are one tick apart, give or take their latency. The slack avoids waiting a whole tick for that.
 	slack := options.getTickInterval() / 4
 	observed.expired = observed.leaseAge >= options.LeaseDuration-slack
-	observed.suspected = min(observed.leaseAge, now-observed.activeAt) >= suspicionTickCount*options.getTickInterval()-slack
+	suspicionAge := suspicionTickCount*options.getTickInterval() - slack
+	observed.suspected = min(observed.leaseAge, now-observed.activeAt) >= suspicionAge
+	if observed.sequence == 0 || observed.leaseAge >= suspicionAge {
+		observed.lateAt = now
+	}
+	observed.isSteady = now-observed.lateAt >= options.LeaseDuration
 }
 
 func (d *detector) recordProbe(observed *observation, incarnation clustermap.IncarnationID, reply *controllerrpc.ProbeReply, err error) {

@@ -42,6 +42,8 @@ type ownershipManager struct {
 	lastSealedAt clustermap.Version
 	// preparedAt has the time of each recent call of prepareTakeover.
 	preparedAt map[clustermap.IncarnationID]time.Duration
+	// expiredNames holds the servers whose leases have expired in this term, until they renew steadily.
+	expiredNames map[string]bool
 	// predecessors holds the members from before the term, if this process was none of them, until one is found running.
 	predecessors []clustermap.Member
 }
@@ -224,6 +226,7 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
 		case observed.exited:
 			o.startSeal(member, "its process has exited")
 		case observed.expired:
+			o.expiredNames[member.Name] = true
 			o.startSeal(member, "its lease has expired")
 		case trustsProbes && !observed.isReachable() && hasPendingRelease(&draft.Map, member):
 			o.startSeal(member, "it must release shards, and is unreachable")
@@ -236,14 +239,15 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
 		return
 	}
 	sets = o.classifyMembers(&draft.Map)
+	targets := o.omitUnsteadyMembers(&draft.Map, sets.preferred)
 	// A shard goes to the best set that is not empty; AssignShards leaves none for the others.
-	draft.AssignShards(o.omitSilentMembers(&draft.Map, sets.preferred))
+	draft.AssignShards(o.omitSilentMembers(&draft.Map, targets))
 	draft.AssignShards(sets.preferred)
 	draft.AssignShards(sets.usable)
 	draft.AssignShards(sets.eligible)
 	draft.AssignShards(sets.live)
 	if len(o.sealing) == 0 {
-		draft.RequestReleases(o.omitUnprobedMembers(&draft.Map, sets.preferred), o.options.MaxConcurrentMoves)
+		draft.RequestReleases(o.omitUnprobedMembers(&draft.Map, targets), o.options.MaxConcurrentMoves)
 	}
 }
 
@@ -276,6 +280,22 @@ func (o *ownershipManager) omitUnprobedMembers(current *clustermap.Map, members 
 	return slices.DeleteFunc(slices.Clone(members), func(member clustermap.IncarnationID) bool {
 		return member != o.self && shardCounts[member] == 0 && !o.hasAnswered(member)
 	})
+}
+
+// omitUnsteadyMembers removes the members in expiredNames, unless there are no others. A server with slow links to
+// the backend joins again at once, and would otherwise hold shards until its next expiry, mostly without serving them.
+func (o *ownershipManager) omitUnsteadyMembers(current *clustermap.Map, members []clustermap.IncarnationID) []clustermap.IncarnationID {
+	steady := slices.DeleteFunc(slices.Clone(members), func(member clustermap.IncarnationID) bool {
+		name := current.FindMember(member).Name
+		if o.detector.getHealth(member).isSteady {
+			delete(o.expiredNames, name)
+		}
+		return o.expiredNames[name]
+	})
+	if len(steady) == 0 {
+		return members
+	}
+	return steady
 }
 
 // omitSilentMembers removes the members that have not answered a probe, and whose address is known not to answer.

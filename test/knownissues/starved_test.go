@@ -124,7 +124,7 @@ func TestTakeoverOfThousandsOfShardsOnOneCore(t *testing.T) {
 	f.confineToOneCore(f.Processes)
 	f.startFlood(8)
 	controller.Kill()
-	knownissue.Report(t, 59, f.checkAvailability())
+	require.NoError(t, f.checkAvailability())
 }
 
 func TestLossOfTheControllerAndItsStandbysOnOneCore(t *testing.T) {

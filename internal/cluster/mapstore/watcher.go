@@ -18,6 +18,9 @@ import (
 // calls that until the next map, and reads from the three backend servers that the election needs.
 const refreshIntervalPerServer = time.Millisecond
 
+// refreshPauseFactor paces it too, as a multiple of the duration of the previous read. So slow backend servers get fewer such reads.
+const refreshPauseFactor = 4
+
 // refreshTimeout limits a Refresh call.
 const refreshTimeout = 5 * time.Second
 
@@ -91,13 +94,14 @@ func (w *Watcher) startReads(ctx context.Context, store backend.Backend) {
 	w.store = store
 	w.runtime.Go(func() {
 		for ctx.Err() == nil {
+			startedAt := w.runtime.Now()
 			w.readNewestMap()
-			w.waitForNextRead()
+			w.waitForNextRead(w.runtime.Now() - startedAt)
 		}
 	})
 }
 
-func (w *Watcher) waitForNextRead() {
+func (w *Watcher) waitForNextRead(readDuration time.Duration) {
 	start := w.runtime.Now()
 	for {
 		w.mutex.Lock()
@@ -115,7 +119,8 @@ func (w *Watcher) waitForNextRead() {
 			interval = min(w.options.StartupInterval, interval)
 		}
 		if current := w.GetMap(); current != nil && !required && !w.awaited.Load() {
-			interval = max(interval, min(time.Duration(len(current.Members)+len(current.StorageServers))*refreshIntervalPerServer, w.options.PollInterval))
+			pause := max(time.Duration(len(current.Members)+len(current.StorageServers))*refreshIntervalPerServer, refreshPauseFactor*readDuration)
+			interval = max(interval, min(pause, w.options.PollInterval))
 		}
 		remaining := interval - (w.runtime.Now() - start)
 		if remaining <= 0 {

@@ -33,6 +33,8 @@ const (
 	// Beyond fullRatePeerCount unresponsive peers, the probes of all of them together do not increase, and the searches
 	// for relays decrease. So many suggest an overload, which probes and the connections of relays would sustain.
 	fullRatePeerCount = 8
+	// A relayed peer shows a cut link instead. The others are then probed through its relay every knownRelayTicks, whatever their number.
+	knownRelayTicks = 4 * ticksPerProbe
 )
 
 var probeMethod = NewMethod[Empty, Empty]("rpc.probe", LaneLiveness)
@@ -51,6 +53,8 @@ type HealthTable struct {
 	latestRelay Peer
 	// unresponsiveCount is the number of peers that were silent or refused at the last tick. It belongs to the monitor.
 	unresponsiveCount int
+	// hasRelayedPeer is set if any peer had a relay at the last tick. It belongs to the monitor.
+	hasRelayedPeer bool
 
 	mutex sync.Mutex
 	// added holds the peers that the monitor takes over at its next tick.
@@ -138,10 +142,12 @@ func (t *HealthTable) runMonitor() {
 			return
 		}
 		timer.Wait(tickInterval)
-		t.unresponsiveCount = 0
+		t.unresponsiveCount, t.hasRelayedPeer = 0, false
 		for _, health := range monitored {
-			if PeerState(health.state.Load()) > PeerRelayed {
+			if state := PeerState(health.state.Load()); state > PeerRelayed {
 				t.unresponsiveCount++
+			} else if state == PeerRelayed {
+				t.hasRelayedPeer = true
 			}
 		}
 		monitored = slices.DeleteFunc(monitored, func(health *Health) bool { return !health.advanceTick() })
@@ -230,6 +236,9 @@ func (t *HealthTable) drawProbe() bool {
 // sendProbes probes the peer directly. If it is not responsive, it also checks its relay, or looks for one.
 func (h *Health) sendProbes() {
 	if PeerState(h.state.Load()) > PeerRelayed && !h.table.drawProbe() {
+		if h.table.hasRelayedPeer && h.listRelays.Load() != nil && h.ticks.unused < idleTick && h.ticks.quiet%knownRelayTicks == firstProbeTick {
+			h.probeThrough(h.table.latestRelay)
+		}
 		return
 	}
 	// A second probe would wait behind the first. With hundreds of peers, such copies keep a slow link saturated.
