@@ -1,8 +1,13 @@
 package clients_test
 
 import (
+	"bytes"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,14 +15,46 @@ import (
 	"tenure/internal/tools/s3client"
 )
 
+// readMirrorCommands returns the settings of every tool but mc, and for each tool its row, name and command.
+func (f *fixture) readMirrorCommands() (setup string, rows [][]string) {
+	rows = regexp.MustCompile("(?m)^\\| (\\w+).* \\| `(.*)` \\|$").FindAllStringSubmatch(readSection(f.t, "clients.md", "Mirrors"), -1)
+	require.Len(f.t, rows, 5)
+	return f.readSetup("rclone", "rclone sync") + f.readSetup("s5cmd", "s5cmd sync") + f.readSetup("s3cmd", "s3cmd sync"), rows
+}
+
+// The object exceeds the size above which s5cmd and the aws CLI read ranges. It is replaced before the first reply arrives.
+func TestMirrorsNeverMixTwoVersions(t *testing.T) {
+	f := startFixture(t)
+	client := f.NewClient("data")
+	setup, rows := f.readMirrorCommands()
+	versions := [][]byte{bytes.Repeat([]byte("a"), 52<<20), bytes.Repeat([]byte("b"), 52<<20)}
+	for _, row := range rows {
+		sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "tree/large", Body: versions[0]})
+		replaceOnce := sync.OnceValue(func() error {
+			return client.Do(t.Context(), &s3client.Request{Method: http.MethodPut, Key: "tree/large", Body: versions[1]}, new(s3client.Response))
+		})
+		endpoint := f.startProxy(func(response *http.Response) error {
+			if response.Request.Method == http.MethodGet && strings.HasSuffix(response.Request.URL.Path, "/large") {
+				return replaceOnce()
+			}
+			return nil
+		})
+		script := "export AWS_ENDPOINT_URL=" + endpoint + "\n" + setup + `mc alias set tenure "$AWS_ENDPOINT_URL" "$AWS_ACCESS_KEY_ID" "$AWS_SECRET_ACCESS_KEY" --api S3v4`
+		f.runScript(script + "\nrm -rf mirror; mkdir mirror")
+		if f.buildCommand(script+"\n"+row[2]).Run() == nil {
+			content, err := os.ReadFile(filepath.Join(f.directory, "mirror", "large"))
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(content, versions[0]) || bytes.Equal(content, versions[1]), row[2])
+		}
+	}
+}
+
 // Every version has the same size.
 func TestMirrorsSeeEveryChange(t *testing.T) {
 	f := startFixture(t)
 	f.writeFile("tree/manifest", []byte(`{"latest":1}`))
-	setup := f.readSetup("rclone", "rclone sync") + f.readSetup("s5cmd", "s5cmd sync") + f.readSetup("s3cmd", "s3cmd sync")
+	setup, rows := f.readMirrorCommands()
 	f.runScript(f.readSnippet("mc") + "mc rm tenure/data/tree/manifest\n" + f.readSnippet("rclone"))
-	rows := regexp.MustCompile("(?m)^\\| (\\w+).* \\| `(.*)` \\|$").FindAllStringSubmatch(readSection(t, "clients.md", "Mirrors"), -1)
-	require.Len(t, rows, 5)
 	checkMirrors := func(expected string) {
 		for _, row := range rows {
 			script := setup + "mkdir -p " + row[1] + "/mirror; cd " + row[1] + "\n" + row[2] + " >log 2>&1; cat mirror/manifest"

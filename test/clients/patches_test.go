@@ -5,18 +5,24 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// TestPatchSnippets runs each snippet of docs/patches.md through a proxy that drops the first reply to every patch.
+// TestPatchSnippets runs each snippet of docs/patches.md through a proxy that drops the first reply to every patch,
+// and replaces the next two by the statuses with which a load balancer reports a lost reply.
 func TestPatchSnippets(t *testing.T) {
 	f := startFixture(t)
 	var requestIDs sync.Map
 	endpoint, dropCount := f.startLossyProxy(func(response *http.Response) bool {
-		_, isRetry := requestIDs.LoadOrStore(response.Request.Header.Get("Idempotency-Key"), true)
-		return !isRetry
+		stored, _ := requestIDs.LoadOrStore(response.Request.Header.Get("Idempotency-Key"), new(atomic.Int32))
+		attempt := stored.(*atomic.Int32).Add(1)
+		if status, isReplaced := map[int32]int{2: http.StatusBadGateway, 3: http.StatusGatewayTimeout}[attempt]; isReplaced {
+			response.StatusCode = status
+		}
+		return attempt == 1
 	})
 	f.writeFile("snippet.py", []byte(readPageSnippet(t, "patches.md", "Python")+`
 import os
