@@ -73,7 +73,9 @@ func (p *process) startGateway(ctx context.Context) (service, error) {
 		return nil, err
 	}
 	options.Domain, options.Region, options.ProxyTerminatesTLS, options.AccessLog = settings.Domain, settings.Region, settings.ProxyTerminatesTLS, gateway.accessLog
-	gateway.Gateway = role.StartGateway(ctx, p.Environment, p.Options)
+	roleOptions := p.Options
+	roleOptions.Watcher.CheckFirstMap = p.newWitnessCheck().CheckFirstMap
+	gateway.Gateway = role.StartGateway(ctx, p.Environment, roleOptions)
 	options.RecordRefusal = gateway.Store.RecordOwnRefusal
 	gateway.server = s3.NewServer(gateway.Store, p.loops, options, p.Logger)
 	gateway.traffic = startTrafficRecorder(ctx, p.Endpoint.Runtime, gateway.server, gateway.Store)

@@ -88,6 +88,26 @@ func TestRunningNodesWaitOnRolledBackBackendAndContinueOnTheCurrentDisks(t *test
 	f.requireTwoCopies()
 }
 
+func TestGatewayThatStartsOnARolledBackBackendUsesNoOldMap(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	client := f.NewClient("later")
+	f.waitForWitnesses()
+	f.KillAll()
+	mountCurrent := mountSnapshots()
+	f.ResetAdminClient()
+	f.startStopped()
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	var response s3client.Response
+	err := client.Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key", SingleAttempt: true}, &response)
+	require.True(t, err != nil || response.Status == http.StatusServiceUnavailable, "status=%d body=%s", response.Status, response.Body)
+	mountCurrent()
+	f.ResetAdminClient()
+	f.StartAll()
+	f.requireTwoCopies()
+}
+
 func TestBackendAcceptLossEndsTheOwners(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})

@@ -36,6 +36,8 @@ type Options struct {
 	MaxStaleness time.Duration
 	// Exit, if set, is called with clustermap.ErrOtherHistory once the backend has a map that contradicts the known one (R32). It does not block.
 	Exit func(reason error)
+	// CheckFirstMap, if set, must succeed before the Watcher has any map. It may block.
+	CheckFirstMap func(loaded *clustermap.Map) error
 }
 
 // GetDefaultOptions returns the default Options.
@@ -138,6 +140,12 @@ func (w *Watcher) readNewestMap() {
 	w.mutex.Unlock()
 	known, startedAt := w.GetMap(), w.runtime.Now()
 	loaded, err := LoadMap(w.runtime, w.store, known)
+	if err == nil && known == nil && w.options.CheckFirstMap != nil {
+		if err := w.options.CheckFirstMap(loaded); err != nil {
+			w.finishRead(nil, err)
+			return
+		}
+	}
 	if errors.Is(err, clustermap.ErrOtherHistory) && w.options.Exit != nil {
 		w.options.Exit(fmt.Errorf("%w; start this node again", err))
 	}
@@ -153,6 +161,10 @@ func (w *Watcher) readNewestMap() {
 			listener()
 		}
 	}
+	w.finishRead(known, err)
+}
+
+func (w *Watcher) finishRead(known *clustermap.Map, err error) {
 	w.mutex.Lock()
 	firstFailure := err != nil && w.lastError == nil && known != nil
 	w.finishedCount, w.lastError = w.startedCount, err

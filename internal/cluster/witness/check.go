@@ -9,6 +9,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	backendclient "tenure/internal/backend/client"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
@@ -35,6 +36,27 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 	} else if err != nil {
 		return false, fmt.Errorf("waiting for the backend servers: %w", err)
 	}
+	c.adoptRecords(current)
+	if acceptsLoss {
+		if err := c.acceptLoss(); err != nil {
+			return false, fmt.Errorf("waiting for the backend servers: %w", err)
+		}
+	}
+	return len(c.unrecordedLossKeys) > 0, c.readMapAgain(current)
+}
+
+// CheckFirstMap keeps a starting gateway from using the buckets and access keys of a backend that was rolled back.
+func (c *Check) CheckFirstMap(current *clustermap.Map) error {
+	c.adoptRecords(current)
+	err := c.readMapAgain(current)
+	if err != nil {
+		c.Client.ForgetObservations() // The next attempt may find other disks.
+	}
+	return err
+}
+
+// adoptRecords asks the witnesses of current, and some metadata servers.
+func (c *Check) adoptRecords(current *clustermap.Map) {
 	peers := listWitnesses(current)
 	for index, peer := range peers { // After a restore on other machines, only the configuration has the addresses.
 		if configured := slices.IndexFunc(c.StorageServers, func(other rpc.Peer) bool { return other.Name == peer.Name }); configured >= 0 {
@@ -46,16 +68,15 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 			c.Client.AdoptObservations(record.Observations)
 		}
 	}
-	if acceptsLoss {
-		if err := c.acceptLoss(); err != nil {
-			return false, fmt.Errorf("waiting for the backend servers: %w", err)
-		}
-	}
-	_, err = mapstore.LoadMap(c.Endpoint.Runtime, c.Client, current)
+}
+
+// readMapAgain fails if the replica set of current lacks an adopted observation.
+func (c *Check) readMapAgain(current *clustermap.Map) error {
+	_, err := mapstore.LoadMap(c.Endpoint.Runtime, c.Client, current)
 	if refusal := c.Client.GetRefusal(); refusal != nil {
-		err = refusal.Err
+		return refusal.Err
 	}
-	return len(c.unrecordedLossKeys) > 0, err
+	return err
 }
 
 func getLossPartition() backend.Partition {

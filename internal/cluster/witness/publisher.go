@@ -16,6 +16,8 @@ const (
 	maxWitnessCount = 5
 	// exchangeInterval is below half of the default lease. So a successor knows what an owner has seen before it takes over from that owner.
 	exchangeInterval = time.Second
+	// writeExchangeInterval replaces it while clients write. A rollback of the last writes is noticed only if a witness knows of them.
+	writeExchangeInterval = 100 * time.Millisecond
 	// intervalPerMember limits the calls that a witness gets in a large cluster.
 	intervalPerMember = 10 * time.Millisecond
 	callTimeout       = 500 * time.Millisecond
@@ -43,6 +45,8 @@ type PublisherDependencies struct {
 	Watcher        clustermap.Watcher
 	Client         *backendclient.Client
 	GetIncarnation func() clustermap.IncarnationID
+	// GetWriteCount returns the number of clients' writes that the server has received. It does not block.
+	GetWriteCount func() uint64
 }
 
 type publisher struct {
@@ -66,16 +70,24 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) {
 	})
 	p.Client.SetPublisher(p.waitForRound)
 	p.Endpoint.Runtime.Go(func() {
+		var writeCount uint64
 		for ctx.Err() == nil {
-			round, interval, isDeclined := p.startedCount.Add(1), exchangeInterval, true
+			round, minInterval, isDeclined := p.startedCount.Add(1), writeExchangeInterval, true
+			// A write that this round counts may be committed only after it, so another round follows.
+			hasRecentWrites := p.GetWriteCount() != writeCount
+			writeCount = p.GetWriteCount()
 			if current := p.Watcher.GetMap(); current != nil {
 				isDeclined = p.exchangeObservations(current)
-				interval = max(interval, time.Duration(len(current.Members))*intervalPerMember)
+				minInterval = max(minInterval, time.Duration(len(current.Members))*intervalPerMember)
 			}
 			p.isDeclined.Store(isDeclined)
 			p.finishedCount.Store(round)
 			p.finished.Broadcast()
-			p.wake.Wait(interval)
+			for waited := minInterval; !p.wake.Wait(minInterval); waited += minInterval {
+				if hasRecentWrites || p.GetWriteCount() != writeCount || waited+minInterval > exchangeInterval {
+					break
+				}
+			}
 		}
 	})
 }

@@ -17,7 +17,7 @@ import (
 const (
 	recordFormatVersion = 1
 	// minSaveInterval limits the writes that only raise commit counts.
-	minSaveInterval = exchangeInterval / 2
+	minSaveInterval = 2 * writeExchangeInterval
 )
 
 // Store keeps an encoded Record on the disk of a storage server.
@@ -46,6 +46,8 @@ type server struct {
 	// observations starts empty, since the saved ones may be of a history that was given up while this server was down.
 	observations []backendrpc.Observation
 	saveTime     time.Duration
+	// isSaveScheduled means that observations has commit counts which saveLater will store.
+	isSaveScheduled bool
 }
 
 // Serve makes a storage server a witness. It disregards a record that it cannot read, since the next exchange replaces that.
@@ -86,18 +88,37 @@ func (s *server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error
 		return &ExchangeReply{BootID: s.BootID, Observations: s.observations}, nil
 	}
 	s.observations = mergeObservations(s.observations, request.Observations)
-	now := s.Endpoint.Runtime.Now()
 	hasSameBoots := slices.EqualFunc(s.observations, s.saved.Load().Observations, func(left, right backendrpc.Observation) bool { return left.BootIDs == right.BootIDs })
-	if !hasSameBoots || now-s.saveTime >= minSaveInterval {
-		record := &Record{CreationID: current.CreationID, Position: current.GetPosition(), Observations: s.observations}
-		encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.
-		if err := s.Store.SaveWitnessRecord(envelope.Wrap(recordFormatVersion, encoded)); err != nil {
-			return nil, fmt.Errorf("save the observations: %w", err)
+	if delay := s.saveTime + minSaveInterval - s.Endpoint.Runtime.Now(); !hasSameBoots || delay <= 0 {
+		if err := s.saveObservations(current); err != nil {
+			return nil, err
 		}
-		s.saved.Store(record)
-		s.saveTime = now
+	} else if !s.isSaveScheduled {
+		s.isSaveScheduled = true
+		s.Endpoint.Runtime.Go(func() { s.saveLater(current, delay) })
 	}
 	return &ExchangeReply{BootID: s.BootID, Observations: s.observations, IsRecorded: true}, nil
+}
+
+// saveObservations needs s.lock.
+func (s *server) saveObservations(current *clustermap.Map) error {
+	record := &Record{CreationID: current.CreationID, Position: current.GetPosition(), Observations: s.observations}
+	encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.
+	s.saveTime, s.isSaveScheduled = s.Endpoint.Runtime.Now(), false
+	if err := s.Store.SaveWitnessRecord(envelope.Wrap(recordFormatVersion, encoded)); err != nil {
+		return fmt.Errorf("save the observations: %w", err)
+	}
+	s.saved.Store(record)
+	return nil
+}
+
+func (s *server) saveLater(current *clustermap.Map, delay time.Duration) {
+	s.Endpoint.Runtime.Sleep(delay)
+	s.lock.Acquire(1, sched.Forever)
+	defer s.lock.Release(1)
+	if s.isSaveScheduled {
+		_ = s.saveObservations(current) // A later exchange repeats it, and reports the error.
+	}
 }
 
 // mergeObservations modifies neither argument.

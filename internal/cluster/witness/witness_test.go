@@ -2,6 +2,7 @@ package witness
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,8 +52,16 @@ func startWitness(s *simulator.Simulator, listedBootID clustermap.BootID, store 
 
 // runPublisher returns what a new metadata server has after a few exchanges.
 func runPublisher(t *testing.T, s *simulator.Simulator, listedBootID clustermap.BootID, incarnation clustermap.IncarnationID, seen ...backendrpc.Observation) []backendrpc.Observation {
-	process, topology := s.StartProcess("metadata-0"), backend.Topology{Model: backend.ModelOrdered}
+	process, client := startPublisher(t, s, listedBootID, incarnation, new(uint64), seen...)
 	defer process.Crash()
+	s.Sleep(3 * time.Second)
+	return client.ListObservations()
+}
+
+func startPublisher(t *testing.T, s *simulator.Simulator, listedBootID clustermap.BootID, incarnation clustermap.IncarnationID, writeCount *uint64,
+	seen ...backendrpc.Observation,
+) (*simulator.Process, *backendclient.Client) {
+	process, topology := s.StartProcess("metadata-0"), backend.Topology{Model: backend.ModelOrdered}
 	for _, name := range []string{"backend-0", "backend-1", "backend-2"} {
 		topology.Servers = append(topology.Servers, backend.Server{Name: name, Address: name, Host: name})
 	}
@@ -61,9 +70,30 @@ func runPublisher(t *testing.T, s *simulator.Simulator, listedBootID clustermap.
 	client.AdoptObservations(seen)
 	StartPublisher(t.Context(), PublisherDependencies{
 		Endpoint: process.GetEndpoint(), Watcher: newFixedWatcher(listedBootID), Client: client, GetIncarnation: func() clustermap.IncarnationID { return incarnation },
+		GetWriteCount: func() uint64 { return *writeCount },
 	})
-	s.Sleep(3 * time.Second)
-	return client.ListObservations()
+	return process, client
+}
+
+func TestWitnessStoresEachWritePromptly(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		store, writeCount := &memoryStore{}, uint64(0)
+		startWitness(s, storageBootID, store)
+		_, client := startPublisher(t, s, storageBootID, memberIncarnation, &writeCount)
+		observation := backendrpc.Observation{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}
+		for range 100 {
+			s.Sleep(s.DrawSkewedDuration(2 * time.Second))
+			writeCount++
+			s.Sleep(s.DrawDuration(0, 50*time.Millisecond)) // The write is being committed.
+			observation.CommitCounts[1][backend.ClassLog]++
+			client.AdoptObservations([]backendrpc.Observation{observation})
+			require.True(t, s.WaitUntil(320*time.Millisecond, func() bool {
+				saved, err := loadRecord(store)
+				return err == nil && slices.Contains(saved.Observations, observation)
+			}))
+		}
+	}))
 }
 
 func TestObservationsPassOnlyBetweenProcessesOfOneMap(t *testing.T) {

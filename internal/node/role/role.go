@@ -136,7 +136,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	if environment.BackendClient != nil {
 		witness.StartPublisher(ctx, witness.PublisherDependencies{
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Client: environment.BackendClient,
-			GetIncarnation: func() clustermap.IncarnationID { return started.Server.GetReport().Incarnation },
+			GetIncarnation: func() clustermap.IncarnationID { return started.Server.GetReport().Incarnation }, GetWriteCount: started.Server.GetWriteCount,
 		})
 	}
 	options.Controller.RequestAgeLimit = options.Metadata.RequestAgeLimit
