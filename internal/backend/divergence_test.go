@@ -237,3 +237,77 @@ func TestLayoutOfAnAbandonedHistoryIsNeverAdopted(t *testing.T) {
 		})
 	}
 }
+
+// The added servers form replica sets of their own, so their disks pass every comparison with a peer.
+func TestServersThatJoinedInAnAbandonedHistoryPassOnNoLayout(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		runCluster(t, backend.ModelOrdered, 3, seed, func(c *testCluster) {
+			restored := c.cloneDisks(0, 1, 2)
+			c.addServers(3)
+			c.waitForPlacement(time.Minute)
+			for index := range c.servers {
+				c.crashServer(index)
+			}
+			if c.exchangeDisks(restored); seed%2 == 0 {
+				c.waitForCatchUp(time.Second)
+			}
+			for index := range 3 {
+				c.startServer(3 + index)
+			}
+			c.Sleep(3 * c.options.AntiEntropyInterval)
+			reader, _ := c.startClient("reader", client.GetDefaultOptions())
+			for index := range c.servers {
+				reader.GetDirectory().RequestLayout(c.topology.Servers[index].Name)
+			}
+			c.Sleep(time.Second)
+			layout, _ := reader.GetDirectory().GetPlacement()
+			require.EqualValues(t, 1, layout.Version)
+			for index := range 3 {
+				require.EqualValues(t, 1, c.getStatus(index).LayoutVersion)
+				require.Contains(t, c.getStatus(3+index).DescribeCatchUp(), "on an empty data_dir")
+				c.restartServer(3+index, localstore.NewMemoryDisk())
+			}
+			require.Len(t, c.waitForPlacement(time.Minute).Servers, 6)
+		})
+	}
+}
+
+// The restore has missed server 2, so its peers look like two old disks. Once it is restored too, nothing remains of the later history.
+func TestTwoOldDisksStayUnchangedBesideANewerOne(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		var partitions []backend.Partition
+		for slot := 0; slot < backendrpc.SlotCount; slot += 15 {
+			partitions = append(partitions, backend.Partition{Class: backend.ClassIndex, Name: fmt.Sprint(slot)})
+			putKeys(t, c.client, partitions[len(partitions)-1], "old")
+		}
+		c.Sleep(time.Second)
+		restored, topology := c.cloneDisks(0, 1, 2), c.topology
+		c.restartWithEmptyDisks(nil)
+		c.addServers(3)
+		c.waitForPlacement(time.Minute)
+		for index := range c.servers {
+			c.crashServer(index)
+		}
+		c.servers, c.topology = c.servers[:3], topology
+		c.servers[0].disk, c.servers[1].disk = restored[0], restored[1]
+		for _, index := range c.GetRandom().Perm(3) {
+			c.startServer(index)
+			c.Sleep(c.DrawSkewedDuration(3 * time.Second))
+		}
+		c.Sleep(3 * c.options.AntiEntropyInterval)
+		for index := range c.servers {
+			require.Contains(t, c.getStatus(index).DescribeCatchUp(), "backend-00 and backend-01 share keys")
+		}
+		c.crashServer(2)
+		c.Sleep(time.Second)
+		require.ErrorContains(t, c.callExclude(0, 2), "older than its last start")
+		c.restartServer(2, restored[2])
+		c.waitForCatchUp(3 * time.Second)
+		reader, _ := c.startClient("reader", client.GetDefaultOptions())
+		for _, partition := range partitions {
+			requireKeys(t, reader, partition, []string{"old"})
+		}
+	})
+}

@@ -344,6 +344,8 @@ type LayoutReply struct {
 	Layout *Layout
 	// IsConfirmed means that the replier's layout is not from a disk of an abandoned history (R32).
 	IsConfirmed bool
+	// ServerCount is that of the replier's layout.
+	ServerCount int
 }
 
 // DrainRequest starts or cancels the drain of the server with Name.
@@ -373,7 +375,7 @@ type Status struct {
 	// Layout is nil, and LayoutVersion is 0, until a layout names the server.
 	Layout        *Layout `json:"-"`
 	LayoutVersion uint64  `json:"layout_version"`
-	// IsLayoutUnconfirmed means that the layout gives the server no keys, and may be outdated or of an abandoned history.
+	// IsLayoutUnconfirmed means that the layout gives the server no keys and may be outdated, or that it may be of an abandoned history.
 	IsLayoutUnconfirmed bool `json:"-"`
 	// IsRefilling means that the disk was empty or old, and has yet to catch up in some replica set that holds keys.
 	IsRefilling bool `json:"-"`

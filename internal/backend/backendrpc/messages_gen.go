@@ -2042,9 +2042,9 @@ func (z *Layout) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LayoutReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Layout"
-	o = append(o, 0x82, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
+	o = append(o, 0x83, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
 	if z.Layout == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2057,6 +2057,9 @@ func (z *LayoutReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsConfirmed"
 	o = append(o, 0xab, 0x49, 0x73, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsConfirmed)
+	// string "ServerCount"
+	o = append(o, 0xab, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.ServerCount)
 	return
 }
 
@@ -2101,6 +2104,12 @@ func (z *LayoutReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsConfirmed")
 				return
 			}
+		case "ServerCount":
+			z.ServerCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ServerCount")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2121,7 +2130,7 @@ func (z *LayoutReply) Msgsize() (s int) {
 	} else {
 		s += z.Layout.Msgsize()
 	}
-	s += 12 + msgp.BoolSize
+	s += 12 + msgp.BoolSize + 12 + msgp.IntSize
 	return
 }
 

@@ -50,6 +50,8 @@ type serverState struct {
 	// refreshTime is the Runtime.Now of the last refresh that a failure of this server caused.
 	refreshTime atomic.Int64
 	backlogs    [rpc.LaneCount]backlog
+	// lacksSelf means that the server's last reply had a confirmed layout from before this process's server joined.
+	lacksSelf atomic.Bool
 }
 
 // destination is the address at which a server has last answered.
@@ -98,7 +100,19 @@ func (d *Directory) GetPlacement() (latest *placement.Placement, isCommitted boo
 }
 
 // IsLayoutConfirmed reports whether the known layout is of the history that the backend servers continue (R32).
-func (d *Directory) IsLayoutConfirmed() bool { return d.isConfirmed.Load() }
+func (d *Directory) IsLayoutConfirmed() bool { return d.isConfirmed.Load() && !d.IsUnknownToOthers() }
+
+// IsUnknownToOthers reports whether two working servers have never heard of this one. Servers that joined
+// in an abandoned history can form replica sets of their own, in which no peer exposes them.
+func (d *Directory) IsUnknownToOthers() bool {
+	count := 0
+	for _, server := range d.routing.Load().servers {
+		if server.lacksSelf.Load() {
+			count++
+		}
+	}
+	return count >= quorumSize
+}
 
 // ConfirmLayout is called by a server whose peers have accepted its disk.
 func (d *Directory) ConfirmLayout() { d.isConfirmed.Store(true) }
@@ -157,12 +171,16 @@ func (d *Directory) requestLayout(name string, isSameHistory bool) {
 	if state == nil {
 		return
 	}
+	// A server that has really joined is in the layouts of the known ones too.
+	if d.options.SelfName != "" && d.isConfirmed.Load() && current.FindServer(name) < 0 {
+		return
+	}
 	addresses := []string{state.configuredAddress}
 	if index := current.FindServer(name); index >= 0 {
 		addresses = append(addresses, current.Servers[index].Address)
 	}
 	request := &backendrpc.LayoutRequest{Fingerprint: current.Fingerprint, Version: current.Version}
-	if d.options.SelfName != "" && !d.IsLayoutConfirmed() { // Two histories may have different layouts of one version.
+	if d.options.SelfName != "" && !d.isConfirmed.Load() { // Two histories may have different layouts of one version.
 		request.Version = 0
 	}
 	for _, address := range slices.Compact(addresses) {
@@ -171,6 +189,9 @@ func (d *Directory) requestLayout(name string, isSameHistory bool) {
 		}
 		peer := rpc.Peer{Name: name, Address: address}
 		backendrpc.GetLayout.Send(d.endpoint, peer, d.options.Timeout, request, func(reply *backendrpc.LayoutReply, err error) {
+			if err == nil || peer == state.destination.Load().peer {
+				state.lacksSelf.Store(err == nil && reply.IsConfirmed && d.options.SelfName != "" && current.FindServer(d.options.SelfName) >= reply.ServerCount && !current.isConfigured)
+			}
 			if err != nil {
 				return
 			}

@@ -105,20 +105,38 @@ func (r *replicaSet) checkHistory(sender *peer, heartbeat *backendrpc.Heartbeat)
 	if hasDiverged(own, diskHistory{position: sender.position, lineage: heartbeat.Lineage}) {
 		return false, backendrpc.ErrDiverged
 	}
-	sender.updateState(func(state *peerState) { state.lineage = heartbeat.Lineage })
+	sender.updateState(func(state *peerState) { state.compared, state.lineage = heartbeat, heartbeat.Lineage })
 	if r.isCaughtUp(membership) || r.hasRecorded(heartbeat.Membership.Boots) {
 		return true, nil
 	}
-	return !r.havePeersDiverged() && (knowsBoots(own.lineage, heartbeat.WrittenBootIDs) || !r.awaitsOtherPeer(sender, heartbeat)), nil
+	isBehind := !knowsBoots(own.lineage, heartbeat.WrittenBootIDs)
+	return !r.havePeersDiverged() && (!isBehind || !r.awaitsOtherPeer(sender, heartbeat) && !r.isSoleNewerDisk(sender)), nil
+}
+
+// isIncompleteBeside reports whether the disk at position, which holds stored, is empty or old by the record of newer.
+func isIncompleteBeside(stored *backendrpc.Membership, position int, newer *backendrpc.Heartbeat) bool {
+	return !stored.HasCaughtUp || isOldDisk(stored, &newer.Membership, position)
+}
+
+// isSoleNewerDisk reports whether remote was last heard with writes that both other disks lack. Those may be a restore
+// that has missed remote, so they wait (R24) and record nothing of its history, until an operator has accepted a loss.
+func (r *replicaSet) isSoleNewerDisk(remote *peer) bool {
+	otherState := r.getOtherPeer(remote).getState()
+	newer, other := remote.getState().compared, otherState.compared
+	if newer == nil || otherState.lineage == nil || r.server.options.AcceptsLoss || len(r.server.view.Load().setGroups[r.members]) == 0 {
+		return false
+	}
+	return !knowsBoots(r.lineage.Load(), newer.WrittenBootIDs) && isIncompleteBeside(r.membership.Load(), r.position, newer) &&
+		!knowsBoots(other.Lineage, newer.WrittenBootIDs) && isIncompleteBeside(&other.Membership, other.Position, newer) &&
+		!hasDiverged(diskHistory{newer.Position, newer.Lineage}, diskHistory{other.Position, other.Lineage})
 }
 
 // awaitsOtherPeer keeps a disk that precedes the sender's from choosing between two histories by whose heartbeat comes first.
 // If the other peer is down, only a disk that cannot catch up without it waits.
 func (r *replicaSet) awaitsOtherPeer(sender *peer, heartbeat *backendrpc.Heartbeat) bool {
-	other, membership := r.getOtherPeer(sender), r.membership.Load()
+	other := r.getOtherPeer(sender)
 	state := other.getState()
-	isIncomplete := !membership.HasCaughtUp || isOldDisk(membership, &heartbeat.Membership, r.position)
-	isRequired := isIncomplete && !heartbeat.Membership.IsCovered[other.position] && !r.server.options.AcceptsLoss
+	isRequired := isIncompleteBeside(r.membership.Load(), r.position, heartbeat) && !heartbeat.Membership.IsCovered[other.position] && !r.server.options.AcceptsLoss
 	return state.lineage == nil && (!state.isFailing || isRequired)
 }
 

@@ -110,7 +110,7 @@ func (r *replicaSet) waivePeer(remote *peer) error {
 		return fmt.Errorf(lostDiskFormat, selfName, remote.name)
 	case !isUnrecorded && !survivorState.heartbeat.Membership.HasCaughtUp:
 		return fmt.Errorf(lostDiskFormat, survivor.name, remote.name)
-	case isUnrecorded || (isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot()) && !r.server.options.AcceptsLoss:
+	case isUnrecorded || r.isSoleNewerDisk(remote) || (isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot()) && !r.server.options.AcceptsLoss:
 		return fmt.Errorf("the disk of %s is older than its last start, so writes that only it and %s held would be lost; "+
 			"mount its current disk, bring %[2]s back, or start %[1]s with --accept-loss", selfName, remote.name)
 	}

@@ -48,8 +48,9 @@ type peerState struct {
 	refusedBootID uint64
 	// hasDiverged means that the last call found the peer on a disk of another history (R32).
 	hasDiverged bool
-	// lineage is the last one that the peer has sent, or nil if a call has failed since.
-	lineage *backendrpc.Lineage
+	// compared is the last heartbeat with a lineage that agreed with this disk's. lineage is that one, or nil if a call has failed since.
+	compared *backendrpc.Heartbeat
+	lineage  *backendrpc.Lineage
 }
 
 func (p *peer) getState() peerState {

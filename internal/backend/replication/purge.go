@@ -90,7 +90,7 @@ func (s *Server) purgeGroups() {
 		var err error
 		if set := current.servingSets[replica.id.GetSlot()]; set != nil && counts.tombstones > 0 {
 			err = s.purgeTombstones(set, replica)
-		} else if counts.values+counts.tombstones > 0 && !current.holdsSlot(replica.id.GetSlot()) {
+		} else if counts.values+counts.tombstones > 0 && !current.holdsSlot(replica.id.GetSlot()) && s.directory.IsLayoutConfirmed() {
 			err = s.purgeMovedGroup(replica)
 		}
 		if err != nil {

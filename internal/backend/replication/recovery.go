@@ -155,6 +155,9 @@ func isOldDisk(stored, latest *backendrpc.Membership, position int) bool {
 // listBlockingDisks returns the names of the members whose disks have never caught up or are known to be old, if they keep
 // the set from catching up. Two such disks may replace the only two that hold an acknowledged write (R24).
 func (r *replicaSet) listBlockingDisks(membership *backendrpc.Membership, current *view) []string {
+	if index := slices.IndexFunc(r.peers[:], r.isSoleNewerDisk); index >= 0 {
+		return []string{r.server.self.Name, r.getOtherPeer(r.peers[index]).name}
+	}
 	names := r.listIncompleteDisks(membership, current)
 	hasUsedDisk := membership.HasCaughtUp || slices.ContainsFunc(r.peers[:], func(remote *peer) bool {
 		heartbeat := remote.getState().heartbeat

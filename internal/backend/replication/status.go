@@ -86,7 +86,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 		set.addStatus(&status, current)
 	}
 	// Without a group, no peer has confirmed the layout, which may be from an old disk.
-	if latest, _ := s.directory.GetPlacement(); status.GroupCount == 0 && (!s.directory.IsLayoutConfirmed() || latest.Version > current.Version) {
+	if latest, _ := s.directory.GetPlacement(); status.GroupCount == 0 && (!s.directory.IsLayoutConfirmed() || latest.Version > current.Version) || s.directory.IsUnknownToOthers() {
 		status.IsLayoutUnconfirmed = true
 	}
 	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers, &status.BlockingServers, &status.DivergedPeers, &status.ConflictingPeers} {

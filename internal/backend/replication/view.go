@@ -112,9 +112,9 @@ func (s *Server) registerLayoutHandlers() {
 		case !isCommitted:
 			respond(nil, backendrpc.ErrNoLayout)
 		case request.Fingerprint == latest.Fingerprint && request.Version >= latest.Version:
-			respond(&backendrpc.LayoutReply{}, nil)
+			respond(&backendrpc.LayoutReply{IsConfirmed: isConfirmed, ServerCount: len(latest.Servers)}, nil)
 		default:
-			respond(&backendrpc.LayoutReply{Layout: latest.Layout, IsConfirmed: isConfirmed}, nil)
+			respond(&backendrpc.LayoutReply{Layout: latest.Layout, IsConfirmed: isConfirmed, ServerCount: len(latest.Servers)}, nil)
 		}
 	})
 	backendrpc.OfferLayout.HandleInline(s.endpoint, func(layout *backendrpc.Layout, respond func(*rpc.Empty, error)) {
@@ -128,6 +128,9 @@ func (s *Server) registerLayoutHandlers() {
 
 // runLayoutUpdates stores and installs each layout that the directory adopts, and keeps the directory asking for more.
 func (s *Server) runLayoutUpdates() {
+	for _, server := range s.view.Load().Servers { // They may not know this one: see client.Directory.IsUnknownToOthers.
+		s.directory.RequestLayout(server.Name)
+	}
 	for s.ctx.Err() == nil {
 		latest, isCommitted := s.directory.GetPlacement()
 		switch current := s.view.Load(); {
