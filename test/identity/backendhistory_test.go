@@ -100,8 +100,11 @@ func TestGatewayThatStartsOnARolledBackBackendUsesNoOldMap(t *testing.T) {
 	f.startStopped()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 	var response s3client.Response
-	err := client.Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key", SingleAttempt: true}, &response)
-	require.True(t, err != nil || response.Status == http.StatusServiceUnavailable, "status=%d body=%s", response.Status, response.Body)
+	f.waitUntil("the restarted gateway answers", func() (bool, any) {
+		err := client.Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key", SingleAttempt: true}, &response)
+		return response.Status != 0, err
+	})
+	require.Equal(t, http.StatusServiceUnavailable, response.Status, "%s", response.Body)
 	mountCurrent()
 	f.ResetAdminClient()
 	f.StartAll()
