@@ -25,6 +25,8 @@ const (
 	lockFileName     = "lock"
 	contentName      = "data"
 	temporarySuffix  = ".tmp"
+	// setAsideSuffix marks the files that the manual's restore has set aside. A number may follow it.
+	setAsideSuffix = ".before-restore"
 )
 
 // Errors that Open and Lock report.
@@ -123,6 +125,9 @@ func (d *Directory) claimDirectory(path string, owner Identity) error {
 		return err
 	}
 	for _, entry := range entries {
+		if strings.Contains(entry.Name(), setAsideSuffix) {
+			continue
+		}
 		if name := entry.Name(); name != lockFileName && name != permitFileName && name != "lost+found" && !strings.HasPrefix(name, identityFileName) && !strings.HasPrefix(name, witnessFileName) {
 			return fmt.Errorf("%w: it holds %q and no %s; set data_dir to an empty directory", ErrForeign, name, identityFileName)
 		}

@@ -68,3 +68,14 @@ func TestOpenMigratesFormat1(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(encoded), `"format_version": 5`)
 }
+
+func TestDirectoryWhoseFilesWereSetAsideIsEmpty(t *testing.T) {
+	path := t.TempDir()
+	for _, name := range []string{"data.before-restore", "data.before-restore.~1~", "lock.before-restore", "identity.json.before-restore"} {
+		require.NoError(t, os.WriteFile(filepath.Join(path, name), nil, 0o600))
+	}
+	directory, err := Open(path, testIdentity)
+	require.NoError(t, err)
+	require.False(t, directory.GetDisk().Joined)
+	require.NoError(t, directory.Close())
+}
