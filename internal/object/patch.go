@@ -8,8 +8,10 @@ const (
 	MaxPatchOperations = 1000
 	// MaxPatchCopiedBytes limits the total size of the values that one patch moves and copies.
 	MaxPatchCopiedBytes = 16 << 20
-	// MaxPatchReadBytes limits the total size of the values that one patch enters, compares, copies and removes.
+	// MaxPatchReadBytes limits the total size of the values that one patch compares, copies and removes.
 	MaxPatchReadBytes = 64 << 20
+	// MaxPatchEnteredBytes limits the total size of the objects and arrays that one patch enters. It admits all those of any document, so only copies can exceed it.
+	MaxPatchEnteredBytes = MaxDocumentDepth * (MaxDocumentBytes + MaxPatchBytes)
 	// MaxPatchMemoryBytes limits the memory of a document while a patch runs. It admits the largest array or object that a document can hold.
 	MaxPatchMemoryBytes = 128 << 20
 	// MaxDocumentBytes and MaxDocumentDepth limit the object before a patch, and after each of its operations.

@@ -27,8 +27,8 @@ type costs struct {
 	Meter Meter
 	// memoryBytes includes every allocation since the document was last plain text. It never subtracts a removed
 	// value, because the rollback keeps that, and each remaining child keeps the whole text that it was part of.
-	memoryBytes int64
-	readBytes   int
+	memoryBytes             int64
+	readBytes, enteredBytes int
 	// exceeded is set once the patch has passed a bound. Nothing is expanded after that, so its result is void.
 	exceeded *Refusal
 }
@@ -50,10 +50,19 @@ func (c *costs) chargeMemory(byteCount int) bool {
 
 // chargeRead reports whether the patch may continue, and read byteCount of text.
 func (c *costs) chargeRead(byteCount int) bool {
-	switch c.readBytes += byteCount; {
+	return c.chargeWork(&c.readBytes, byteCount, object.MaxPatchReadBytes, "compares, copies and removes")
+}
+
+// chargeEntry is chargeRead for a container's text. A path reads a nested value once for each container around it.
+func (c *costs) chargeEntry(byteCount int) bool {
+	return c.chargeWork(&c.enteredBytes, byteCount, object.MaxPatchEnteredBytes, "enters")
+}
+
+func (c *costs) chargeWork(totalBytes *int, byteCount, limitBytes int, verbs string) bool {
+	switch *totalBytes += byteCount; {
 	case c.exceeded != nil:
-	case c.readBytes > object.MaxPatchReadBytes:
-		c.exceeded = newRefusal(object.ErrPatchLimit, "the patch would read more than %d bytes of the values that it enters, compares, copies and removes", object.MaxPatchReadBytes)
+	case *totalBytes > limitBytes:
+		c.exceeded = newRefusal(object.ErrPatchLimit, "the patch would read more than %d bytes of the values that it %s", limitBytes, verbs)
 	case c.Meter != nil:
 		c.Meter.AddWork(byteCount)
 	}

@@ -73,7 +73,7 @@ func TestPatchBeyondABoundIsRefused(t *testing.T) {
 		{`{}`, expandCopies(formatZeros(100_000), "100000", 80), "bytes of memory"},
 		{`{}`, expandCopies(formatMembers(20_000), "absent", 90), "bytes of memory"},
 		{`[1.` + large + `]`, repeatOperation(`{"op":"test","path":"/0","value":1}`, 40), "would read"},
-		{strings.Repeat("[", 90) + `"` + large + `"` + strings.Repeat("]", 90), `[{"op":"test-absent","path":"` + strings.Repeat("/0", 90) + `"}]`, "would read"},
+		{strings.Repeat("[", 90) + `"` + large + `"` + strings.Repeat("]", 90), repeatOperation(`{"op":"test-absent","path":"`+strings.Repeat("/0", 90)+`/0"},{"op":"copy","from":"","path":""}`, 3), "that it enters"},
 	} {
 		document := parseText(t, test.document)
 		_, refusal := applyText(t, document, test.patch)
@@ -91,6 +91,15 @@ func TestSmallPatchesOfTheDensestDocumentsMeetNoBound(t *testing.T) {
 			require.Nil(t, applyPatch(t, document, repeatOperation(`{"op":"add","path":"/0","value":1},{"op":"remove","path":"/0"}`, object.MaxPatchOperations/2)))
 		}
 	}
+}
+
+func TestDeepestValueOfTheLargestDocumentCanBePatched(t *testing.T) {
+	const depth = object.MaxDocumentDepth
+	large := `"` + strings.Repeat("a", object.MaxDocumentBytes-1000) + `"`
+	document := parseText(t, strings.Repeat(`{"a":`, depth-1)+"["+large+"]"+strings.Repeat("}", depth-1))
+	actual, refusal := applyText(t, document, `[{"op":"add","path":"`+strings.Repeat("/a", depth-1)+`/-","value":1}]`)
+	require.Nil(t, refusal)
+	require.True(t, strings.HasSuffix(actual, `a",1]`+strings.Repeat("}", depth-1)))
 }
 
 func TestLongArrayAgreesWithASlice(t *testing.T) {

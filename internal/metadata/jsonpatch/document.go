@@ -81,7 +81,7 @@ func (d *Document) Apply(patch *Patch, quotaBytes int) *Refusal {
 		wasRebuilt := d.isRebuilt
 		refusal := d.applyOnce(patch, quotaBytes)
 		hasExceeded := d.exceeded != nil
-		if d.exceeded, d.readBytes, d.isRebuilt = nil, 0, false; hasExceeded || d.memoryBytes > d.rebuildBytes {
+		if d.exceeded, d.readBytes, d.enteredBytes, d.isRebuilt = nil, 0, 0, false; hasExceeded || d.memoryBytes > d.rebuildBytes {
 			d.setText(d.AppendText(nil))
 		}
 		// What earlier patches have left is no reason to refuse this one.

@@ -40,7 +40,7 @@ func isContainerText(text []byte) bool { return text[0] == '{' || text[0] == '['
 
 // expand returns nil if v is neither an object nor an array, or if it exceeds a bound of budget.
 func (v *value) expand(budget *costs) *container {
-	if v.container != nil || !isContainerText(v.text) || !budget.chargeRead(len(v.text)) || !budget.chargeMemory(containerMemoryBytes) {
+	if v.container != nil || !isContainerText(v.text) || !budget.chargeEntry(len(v.text)) || !budget.chargeMemory(containerMemoryBytes) {
 		return v.container
 	}
 	expanded, decoder := &container{}, newDecoder(v.text)
