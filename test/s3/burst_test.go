@@ -1,31 +1,37 @@
 package s3_test
 
 import (
-	"fmt"
-	"strings"
+	"slices"
 	"testing"
+	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
-
-	"tenure/internal/platform/knownissue"
 )
 
-// A burst is refused if the cluster lacks the CPU time to serve it within 1.5 s, so the result depends on the machine's load.
-func TestBurstsAreServedWithoutRetries(t *testing.T) {
-	f, disposition := startFaultFixture(t, nil, disableRetries), strings.Repeat("d", 8000)
-	keys := f.selectKeysOfShard(0, strings.Repeat("k", 1000), 480)
-	entryCounts := runConcurrently(len(keys), func(index int) string {
-		return getCode(f.putObject(keys[index], []byte("content"), func(input *s3.PutObjectInput) { input.ContentDisposition = &disposition }))
+// maxBurstWait is the wait of docs/overload.md. A machine that is too busy to serve a burst within it may refuse requests.
+const maxBurstWait = 1500 * time.Millisecond
+
+// requireBurstServed starts count calls at once, as part of a burst that began at startedAt. A call may get SlowDown only
+// if the burst, with the repetitions of such calls, lasts for longer than maxBurstWait. Every call then succeeds in the end.
+func requireBurstServed(t *testing.T, startedAt time.Time, count int, call func(index int) string) {
+	t.Helper()
+	isRefused := make([]bool, count)
+	counts := runConcurrently(count, func(index int) string {
+		code := call(index)
+		for isRefused[index] = code == "SlowDown"; code == "SlowDown" && time.Since(startedAt) < time.Minute; {
+			code = call(index)
+		}
+		return code
 	})
-	var violation error
-	for name, counts := range map[string]map[string]int{"large entries": entryCounts, "overwrites": f.overwriteThroughHandoff()} {
-		for code := range counts {
-			require.Contains(t, []string{"OK", "SlowDown"}, code)
-		}
-		if counts["SlowDown"] > 0 {
-			violation = fmt.Errorf("%d requests of the burst of %s were refused", counts["SlowDown"], name)
-		}
+	require.Equal(t, map[string]int{"OK": count}, counts)
+	if duration := time.Since(startedAt); slices.Contains(isRefused, true) {
+		require.Greater(t, duration, maxBurstWait, "a burst below the documented wait was refused")
+		t.Logf("the burst took %v, and was partly refused", duration)
 	}
-	knownissue.Report(t, 53, violation)
+}
+
+func TestBurstOfOverwritesIsServedThroughAHandoff(t *testing.T) {
+	f := startFaultFixture(t, nil, disableRetries)
+	requireBurstServed(t, time.Now(), overwriterCount, f.newOverwriter())
+	f.requireContent(overwrittenKey, []byte("Hello, World!"))
 }

@@ -109,18 +109,18 @@ func TestLostReplyIsReplayedForEveryKindOfWrite(t *testing.T) {
 func TestOverwritesOfOneKeyDuringHandoff(t *testing.T) {
 	f := newFixture(t, startCluster(t, nil), disableRetries)
 	f.WaitForBalance()
-	require.Equal(t, map[string]int{"OK": overwriterCount}, f.overwriteThroughHandoff())
+	require.Equal(t, map[string]int{"OK": overwriterCount}, runConcurrently(overwriterCount, f.newOverwriter()))
 	f.requireContent(overwrittenKey, []byte("Hello, World!"))
 }
 
 const overwriterCount, overwrittenKey = 2000, ".sccache_check"
 
-// overwriteThroughHandoff has each client put one key twice, kills its owner meanwhile, and counts the clients' results.
-func (f *fixture) overwriteThroughHandoff() map[string]int {
+// newOverwriter returns the work of one client, which puts one key twice. The key's owner is killed meanwhile.
+func (f *fixture) newOverwriter() func(index int) string {
 	const clientCount, key = overwriterCount, overwrittenKey
 	owner := f.FindOwner(*f.bucket, key)
 	var finishedCount atomic.Int32
-	return runConcurrently(clientCount, func(index int) string {
+	return func(index int) string {
 		code := getCode(f.putThrough(f.selectClient(index), key, []byte("Hello, World!")))
 		if finishedCount.Add(1) == clientCount/20 {
 			owner.Kill()
@@ -129,7 +129,7 @@ func (f *fixture) overwriteThroughHandoff() map[string]int {
 			return code
 		}
 		return getCode(f.putThrough(f.selectClient(index), key, []byte("Hello, World!")))
-	})
+	}
 }
 
 func TestClientsCannotExhaustTheDescriptorsOfNodeConnections(t *testing.T) {

@@ -125,11 +125,11 @@ func (f *fixture) requirePut(key string, content []byte, edits ...putEdit) (tag 
 	return *mustSucceed(f.putObject(key, content, edits...))(f.t).ETag
 }
 
-func (f *fixture) putKeys(count int, formatKey func(index int) string, edits ...putEdit) {
+func (f *fixture) putKeys(count int, formatKey func(index int) string) {
 	var nextIndex atomic.Int64
 	require.Equal(f.t, map[string]int{"OK": 8}, runConcurrently(8, func(int) string {
 		for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
-			if code := getCode(f.putObject(formatKey(index), nil, edits...)); code != "OK" {
+			if code := getCode(f.putObject(formatKey(index), nil)); code != "OK" {
 				return code
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -94,10 +95,10 @@ func TestListingsBesideDeletedKeys(t *testing.T) {
 func TestScanSplitsLargeEntriesIntoPages(t *testing.T) {
 	t.Parallel()
 	const keyCount, maxPageBytes = 480, 4 << 20
-	f, disposition := newFixture(t, startCluster(t, nil)), strings.Repeat("d", 8000)
+	f, disposition := newFixture(t, startCluster(t, nil), disableRetries), strings.Repeat("d", 8000)
 	keys := f.selectKeysOfShard(0, strings.Repeat("k", 1000), keyCount)
-	f.putKeys(keyCount, func(index int) string { return keys[index] }, func(input *s3.PutObjectInput) {
-		input.Body, input.ContentDisposition = strings.NewReader("content"), &disposition
+	requireBurstServed(t, time.Now(), keyCount, func(index int) string {
+		return getCode(f.putObject(keys[index], []byte("content"), func(input *s3.PutObjectInput) { input.ContentDisposition = &disposition }))
 	})
 	var objectCounts []int64
 	report := mustSucceed(f.GetAdminClient().CheckPointers(1, func(progress admin.CheckReport) { objectCounts = append(objectCounts, progress.ObjectCount) }))(t)

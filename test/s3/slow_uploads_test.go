@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,7 @@ func TestSlowUploadsDoNotStarveFastOnes(t *testing.T) {
 	// The declared sizes exceed the budgets of small bodies and of large ones.
 	const sentBytes, smallBytes = 48 << 10, 256 << 10
 	var connections []net.Conn
+	startedAt := time.Now()
 	for index := range 1700 {
 		size := smallBytes
 		if index >= 1100 {
@@ -27,11 +29,10 @@ func TestSlowUploadsDoNotStarveFastOnes(t *testing.T) {
 		}
 		text := fmt.Sprintf("Content-Length: %d\r\n\r\n%s", size, strings.Repeat("a", sentBytes))
 		connections = append(connections, f.startRawPut(fmt.Sprint("slow-", index), "HTTP/1.1", text))
-		// Every upload must be in progress. A backlog of unaccepted connections would be an overload.
-		if len(connections)%100 == 0 {
-			f.waitForRequestsInFlight(len(connections))
-		}
 	}
+	// It arrives behind the connections that are not yet accepted.
+	requireBurstServed(t, startedAt, 1, func(int) string { return getCode(f.putObject("fast", generateContent(0, 8<<10))) })
+	f.waitForRequestsInFlight(len(connections))
 	for index, size := range []int{8 << 10, smallBytes, 2 << 20} {
 		f.requirePut("fast", generateContent(index, size))
 		f.requireContent("fast", generateContent(index, size))

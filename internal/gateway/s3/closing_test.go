@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -88,8 +87,7 @@ func TestRequestOfAClientThatLeftWhileItWaitedDoesNotStart(t *testing.T) {
 	time.Sleep(2 * halfCloseStartGrace) // Both requests wait in the listener's backlog.
 	server := NewServer(f.store, f.server.loops, getTestOptions(), f.server.logger)
 	go func() { _ = server.Serve(listener) }()
-	_, err = departed.Read(make([]byte, 1))
-	require.ErrorIs(t, err, syscall.ECONNRESET)
+	departed.readReply().requireStatus(t, 503, "SlowDown")
 	waiting.readReply().requireStatus(t, 404, "NoSuchKey")
 	require.Zero(t, f.store.getLastWrite())
 	require.NoError(t, errors.Join(departed.Close(), waiting.Close(), server.Shutdown(t.Context())))

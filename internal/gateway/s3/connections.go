@@ -25,7 +25,7 @@ const (
 	evictionDivisor = 64
 
 	// TCP does not distinguish a client that has left from one that has only closed its sending side. So after a hang-up,
-	// input that has waited for halfCloseStartGrace is not read. Any other request starts, and continues for halfCloseGrace.
+	// input that has waited for halfCloseStartGrace is not executed. Any other request starts, and continues for halfCloseGrace.
 	halfCloseStartGrace = 100 * time.Millisecond
 	halfCloseGrace      = 2 * time.Second
 )

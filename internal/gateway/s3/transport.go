@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/object"
 	"tenure/internal/platform/eventloop"
 )
 
@@ -27,6 +28,8 @@ type clientConnection struct {
 	isSurplus bool
 	// wasRefused is set if the latest response was a 503.
 	wasRefused bool
+	// isAbandoned is set if the client has hung up while its input waited.
+	isAbandoned bool
 	// needsHandshake is set until the TLS handshake.
 	needsHandshake bool
 	input          connectionInput
@@ -60,7 +63,9 @@ func (c *clientConnection) ServeInput() (keepsOpen bool) {
 
 // serveRequests returns when the connection has no more input, or must close.
 func (c *clientConnection) serveRequests() (keepsOpen bool, err error) {
-	if c.discard.remainingBytes == 0 && c.socket.IsHungUp() && c.socket.GetInputDelay() >= halfCloseStartGrace {
+	c.isAbandoned = c.discard.remainingBytes == 0 && c.socket.IsHungUp() && c.socket.GetInputDelay() >= halfCloseStartGrace
+	// Its client has probably left, so it gets a refusal only if that delays no backlog.
+	if c.isAbandoned && (c.needsHandshake || c.socket.GetBacklogDelay() >= halfCloseStartGrace) {
 		return false, nil
 	}
 	if c.needsHandshake {
@@ -227,7 +232,10 @@ func (c *clientConnection) reserveResponseMemory(r *request, frame *framing) tim
 // admitRequest makes the decisions that need nothing of the request but its framing.
 func (c *clientConnection) admitRequest(r *request, frame *framing) error {
 	c.socket.SetClass(eventloop.ClassRegular)
-	r.memory.followsRefusal = c.wasRefused
+	if r.memory.followsRefusal = c.wasRefused; c.isAbandoned {
+		frame.keepsAlive = false
+		return object.ErrClientGone
+	}
 	// One connection must close, and a request that has arrived goes before one that has not.
 	if c.isSurplus = c.isSurplus && c.server.connectionCount.Load() > int64(c.server.options.MaxConnections) && c.server.closeUnfinishedConnections(0, 1) == 0; c.isSurplus {
 		frame.keepsAlive = false
