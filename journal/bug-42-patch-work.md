@@ -18,5 +18,5 @@ The first version lacked that estimate. An independent model found that two inde
 **Tests.** `TestCostlyPatchesDelayNeitherOtherDocumentsNorTheirOwnAnswers` in `internal/metadata`; `TestPatchBeyondABoundIsRefused` and `TestLongArrayAgreesWithASlice` in `jsonpatch`.
 On real processes, the 120 patches of the symptom succeed in 1.1 s together.
 
-**Cost.** A value of 4 MiB that is nested over 15 deep can no longer be entered. `BenchmarkLargeIndex`, a small patch of an index of nearly 4 MiB, went from 107 to 14 µs, rebuilds included, in one run each on a busy machine.
+**Cost.** The bound on reading at first refused [valid deep paths](bug-221-deep-patch-refused.md). `BenchmarkLargeIndex`, a small patch of an index of nearly 4 MiB, went from 107 to 14 µs, rebuilds included, in one run each on a busy machine.
 Four indexes of 3 MB that do not fit an owner of 512 MiB together got 169 to 273 patches/s, and 192 to 306 before, in five runs each on a busy machine.
