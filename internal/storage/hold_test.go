@@ -13,6 +13,7 @@ import (
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/storagerpc"
+	"tenure/internal/storage/storagetest"
 )
 
 func TestDownloadKeepsRemovedVolumesUntilItEnds(t *testing.T) {
@@ -122,4 +123,29 @@ func TestDownloadOfARemovedVolumeOutlastsAnyPauseOfItsGateway(t *testing.T) {
 		violation = readAfterPause(t, c, storagerpc.MaxHoldDuration+time.Second, body, reader)
 	})
 	knownissue.Check(t, 67, violation)
+}
+
+func TestDownloadHoldsTheSegmentsThatItHasRequestedAhead(t *testing.T) {
+	extenttest.Run(t, 6, 2, func(c *extenttest.Cluster) {
+		volume := c.AddVolume(0, 1)
+		body, readCount := c.Write(3<<20), 0
+		for _, server := range c.Servers {
+			server.Hook = func(operation storagetest.Operation) error {
+				if operation == storagetest.OperationRead && server.GetStatistics().ReadCount > 0 {
+					if readCount++; readCount == 3 {
+						server.Process.Sleep(5 * time.Second) // The call times out, and is repeated once the client has read that far.
+					}
+				}
+				return nil
+			}
+		}
+		reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
+		require.NoError(t, err)
+		c.Sleep(10 * time.Millisecond)
+		c.RemoveVolume(volume)
+		c.Sleep(2 * storagerpc.HoldDuration)
+		data, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(body.Data, data))
+	})
 }

@@ -88,8 +88,9 @@ func (c *Client) OpenLimited(pieces []object.Piece, offset, length int64, limite
 	}
 	reader := &streamReader{client: c, limiter: limiter, pieces: pieces, offset: offset, unrequestedBytes: length}
 	err := reader.loadSegment()
-	if err == nil && reader.unrequestedBytes > 0 {
-		reader.heldVolumes, err = c.reader.holdPieces(reader.pieces, reader.offset, reader.unrequestedBytes)
+	// A segment that was requested ahead may fail, and is then read again much later.
+	if loadedBytes := int64(len(reader.unread)); err == nil && loadedBytes < length {
+		reader.heldVolumes, err = c.reader.holdPieces(pieces, offset+loadedBytes, length-loadedBytes)
 	}
 	if err != nil {
 		_ = reader.Close()
