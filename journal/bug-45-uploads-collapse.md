@@ -29,7 +29,16 @@ About 6% of the appends were still repeats. Where chunks are slow, failover from
 A part now waits for 20 s (`TestPartsWaitLongerForTheBandwidthThanOtherUploads`). Never refusing one would leave nothing to limit a flood of parts. All 8 jobs then finished, in 87 s against 77 s before bug 45's fix,
 and all 12 at 100 Mbit/s, in the same 67 s. A range of an object waits as long (`TestRangesWaitAsLongForTheBandwidthAsParts`): none of 8 parallel downloads then failed at 40 Mbit/s, against 5, and all 8 before bug 45's fix.
 
-**What remains.** The same model found that the collapse returns once one chunk from each gateway takes about 2 s. With 40 gateways and three servers at 100 Mbit/s, over 95% of the uploads got 503,
+**Many gateways.** The same model found that the collapse returned once one chunk from each gateway took about 2 s. With 40 gateways and three servers at 100 Mbit/s, over 95% of the uploads got 503,
 at 1.0 to 1.6 of 18.8 MB/s, and no refusal was counted. A gate cannot go below one chunk, and a gateway learns the latency only from successes, so it repeats every chunk.
 Raising the mean after a chunk's timeout was tried in three forms: to half of the wait, to all of it, and also for a server that seems unreachable. The first two saved 34 and 30 of 40 uploads in the simulator.
-On real processes the goodput was 1.1, 0.5 and 0.2 MB/s, so none was kept. `TestGatewaysWhoseChunksAllTimeOutBackOff` is expected to fail.
+On real processes the goodput was 1.1, 0.5 and 0.2 MB/s, so none was kept.
+
+Only the storage server sees all senders, so it now has a gate for each direction, whose permits are **slots**. A gateway asks for one before each large append or read, but only for 3 s after one took over a second or a server reported a queue.
+A chunk's late reply counts, and the wait for a slot is neither a stall nor base latency. With 40 gateways and three servers at 100 Mbit/s, none of 117 uploads failed, at 17.8 of 18.8 MB/s, and none of 184 downloads, at 33.6 of 37.5 MB/s.
+The tests are `TestGatewaysWhoseChunksAllTimeOutBackOff` and `TestDownloadsThroughManyGatewaysFinishOnSlowStorage`.
+
+Slots cost two calls for each chunk and server while they are in use. A gateway that dies with many delays the others' large transfers by 3 s (`TestSlotsOfAnotherGatewayDelayTransfersOnlyIfTheyAreManyAndBriefly`).
+A chunk that is lost on its way to a server that answers others is repeated after 5 s instead of 3 s.
+
+**What remains.** The wait for a slot counts toward a chunk's 10 s, so uploads time out once the queue approaches that. `TestUploadsAreRefusedOrFinishAtAnyBandwidth` is expected to fail.

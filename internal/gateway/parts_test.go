@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagetest"
 )
@@ -63,20 +61,6 @@ func TestPartsWaitLongerForTheBandwidthThanOtherUploads(t *testing.T) {
 			})
 		})
 	}
-}
-
-// One chunk of each gateway takes longer than a call's initial timeout, so no gateway learns the latency from a success.
-func TestGatewaysWhoseChunksAllTimeOutBackOff(t *testing.T) {
-	const gatewayCount = 40
-	var violation error
-	runStorageFixture(t, gatewayCount, func(f *storageFixture) {
-		f.limitDisks(storagetest.OperationWrite, 120*time.Millisecond)
-		f.uploadConcurrently(gatewayCount, 2*mebibyte)
-		if counts := f.uploadConcurrently(gatewayCount, 4*mebibyte); counts.failedCount > 0 {
-			violation = fmt.Errorf("%d of %d uploads timed out", counts.failedCount, gatewayCount)
-		}
-	})
-	knownissue.Check(t, 45, violation)
 }
 
 // A transfer manager downloads an object as parallel ranges, and fails once one has been refused three times.

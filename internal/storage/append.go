@@ -25,9 +25,10 @@ type recordWriter struct {
 	health  *diskHealth
 	files   *fileCache
 	table   *replicaTable
+	slots   *slotQueue
 	// table.mutex guards the remaining fields.
 	queuedAppendBytes int64
-	// reply is shared by all appends under one map version, and is never modified.
+	// reply is shared by all appends with the same answer, and is never modified.
 	reply *storagerpc.AppendReply
 }
 
@@ -193,8 +194,8 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 	if v.sealed && v.pendingAppendCount == 0 {
 		w.table.volumeChanged.Broadcast()
 	}
-	if version := w.table.getMapVersion(); w.reply == nil || w.reply.MapVersion != version {
-		w.reply = &storagerpc.AppendReply{MapVersion: version}
+	if current := (storagerpc.AppendReply{MapVersion: w.table.getMapVersion(), HasSlotWaiters: w.slots.hasWaiters()}); w.reply == nil || *w.reply != current {
+		w.reply = new(current)
 	}
 	reply := w.reply
 	w.table.mutex.Unlock()

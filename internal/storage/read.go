@@ -20,6 +20,7 @@ type recordReader struct {
 	files     *fileCache
 	table     *replicaTable
 	readSlots *sched.Semaphore
+	slots     *slotQueue
 	// table.mutex guards queuedReadBytes.
 	queuedReadBytes int64
 }
@@ -32,7 +33,7 @@ func (r *recordReader) handleRead(request *storagerpc.ReadRequest, respond func(
 	}
 	r.runtime.GoOnLoop(func() {
 		records, err := r.serveRead(v, request)
-		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil}
+		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil, HasSlotWaiters: r.slots.hasWaiters()}
 		if request.Unverified && records != nil {
 			err = nil
 		}

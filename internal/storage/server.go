@@ -42,9 +42,10 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	table := &replicaTable{
 		runtime: runtime, logger: logger, watcher: dependencies.Watcher, name: dependencies.Name, bootID: dependencies.BootID, maintenanceWake: runtime.NewSignal(),
 	}
-	writer := &recordWriter{runtime: runtime, logger: logger, options: &options, health: health, files: files, table: table}
+	slots := newSlotTable(runtime)
+	writer := &recordWriter{slots: &slots.appends, runtime: runtime, logger: logger, options: &options, health: health, files: files, table: table}
 	reader := &recordReader{
-		runtime: runtime, options: &options, files: files, table: table, readSlots: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
+		slots: &slots.reads, runtime: runtime, options: &options, files: files, table: table, readSlots: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
 	}
 	loader := &replicaLoader{ctx: ctx, runtime: runtime, logger: logger, disk: disk, files: files, table: table, reader: reader}
 	tasks := &taskRunner{ctx: ctx, runtime: runtime, logger: logger, table: table}
@@ -67,6 +68,8 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 
 	storagerpc.Append.HandleInline(endpoint, writer.handleAppend)
 	storagerpc.Read.HandleInline(endpoint, reader.handleRead)
+	storagerpc.AcquireSlot.HandleInline(endpoint, slots.handleAcquire)
+	storagerpc.ReleaseSlot.HandleInline(endpoint, slots.handleRelease)
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)
 	storagerpc.Hold.HandleInline(endpoint, table.handleHold)
 	storagerpc.ProbeDisk.Handle(endpoint, prober.handleProbeDisk)

@@ -235,7 +235,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 	case exitCompleted:
 		elapsed := min(max(now-g.lastCompletionAt, 0), TargetLatency)
 		g.progressTime, g.lastCompletionAt = g.progressTime+elapsed, max(now, g.lastCompletionAt)
-		g.window.addSample(float64(permit.Cost), permit.others, now-permit.grantedAt, elapsed)
+		g.window.addSample(float64(permit.Cost), permit.others, now-permit.grantedAt, permit.QueueTime, elapsed)
 		g.trend.addSample(g.progressTime, permit.Cost, g.waitingCost, g.inFlightCost, g.window.size)
 	case exitOverloaded:
 		g.window.shrink(float64(permit.Cost))

@@ -30,7 +30,8 @@ func (w *window) measureLoad(inFlightCost int) load {
 }
 
 // addSample records that cost, which started beside others, completed after latency, and elapsed after the previous sample.
-func (w *window) addSample(cost float64, others load, latency, elapsed time.Duration) {
+// queueTime is the part of latency that is known to be queueing, or 0.
+func (w *window) addSample(cost float64, others load, latency, queueTime, elapsed time.Duration) {
 	const targetDelay = float64(TargetLatency)
 	w.latency += (float64(latency) - w.latency) * cost / (others.cost + cost)
 	switch {
@@ -41,7 +42,9 @@ func (w *window) addSample(cost float64, others load, latency, elapsed time.Dura
 	case w.latency > w.baseLatency+targetDelay/2:
 		w.baseLatency -= w.baseLatency * float64(elapsed) / float64(baseLifetime)
 	}
-	w.baseLatency = min(w.baseLatency, w.latency)
+	if w.baseLatency = min(w.baseLatency, w.latency); queueTime > 0 {
+		w.baseLatency = min(w.baseLatency, float64(latency-queueTime))
+	}
 	target, addedQueue := w.baseLatency+targetDelay, float64(spareWindow)
 	if w.latency <= target {
 		w.referenceSize = w.size

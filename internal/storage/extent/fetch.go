@@ -46,6 +46,7 @@ type replicaReader struct {
 	options   *Options
 	peers     *peerTable
 	holds     holdTable
+	slots     slotClient
 	fetchPool sync.Pool // Of *fetch.
 	// outageUntil is OperationTimeout after a fetch last found its preferred replica unreachable.
 	outageUntil atomic.Int64
@@ -161,15 +162,45 @@ func (f *fetch) sendRead(now time.Duration) {
 		f.reader.retryCount.Add(1)
 	}
 	timeout := f.reader.latencies[f.getLane()].getCallTimeout(f.reader.options)
-	storagerpc.Read.WithLane(f.getLane()).Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, f.receivers[index])
+	if f.reader.slots.isRequired(f.request.RecordCount, now) {
+		f.sendReadInSlot(index, timeout)
+	} else {
+		storagerpc.Read.WithLane(f.getLane()).Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, f.receivers[index])
+	}
+}
+
+// sendReadInSlot calls the server with index once that has granted a slot, unless the other has answered by then.
+func (f *fetch) sendReadInSlot(index int, timeout time.Duration) {
+	f.reader.slots.acquireSlot(f.servers[index], f.request.RecordCount, max(timeout, f.reader.options.OperationTimeout/2), func(release func(error), err error) {
+		f.mutex.Lock()
+		isNeeded := f.records == nil
+		if f.permit != nil {
+			f.permit.QueueTime = f.reader.runtime.Now() - f.sentAt[index]
+		}
+		f.mutex.Unlock()
+		if err == nil && isNeeded {
+			storagerpc.Read.WithLane(f.getLane()).Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, func(reply *storagerpc.ReadReply, err error) {
+				release(err)
+				f.receiveReply(index, reply, err)
+			})
+			return
+		}
+		if err == nil {
+			err = errSuperseded
+			release(err)
+		}
+		f.receiveReply(index, nil, err)
+	})
 }
 
 func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) {
+	hasSlotWaiters := err == nil && reply.HasSlotWaiters
 	records, err := verifyReadReply(&f.request, reply, err)
 	now := f.reader.runtime.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.permit.FinishStep(err)
+	f.reader.slots.recordTransfer(f.request.RecordCount, now-f.sentAt[index], hasSlotWaiters, now)
 	switch f.pendingCount--; {
 	case err != nil:
 		if f.errs = append(f.errs, err); errors.Is(err, rpc.ErrTimeout) {

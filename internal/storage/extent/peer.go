@@ -46,7 +46,8 @@ type peer struct {
 	overdueCount            atomic.Int32
 
 	// appender.mutex guards the remaining fields.
-	acknowledgedAt time.Duration
+	// acknowledgedAt and lastLatency are those of the last append that has succeeded.
+	acknowledgedAt, lastLatency time.Duration
 	// batchLatency is that of the last batch, which the server acknowledged at batchTime.
 	batchLatency, batchTime time.Duration
 	lagCount                int
@@ -141,6 +142,13 @@ func (m *meanLatency) addSample(sample time.Duration) {
 	const sampleWeightDivisor = 8
 	mean := m.getMean()
 	m.nanoseconds.Store(int64(mean + (sample-mean)/sampleWeightDivisor))
+}
+
+// raiseMean makes the mean at least minimum.
+func (m *meanLatency) raiseMean(minimum time.Duration) {
+	if m.getMean() < minimum {
+		m.nanoseconds.Store(int64(minimum))
+	}
 }
 
 // getOverdueDelay returns the latency beyond which a call is an outlier.

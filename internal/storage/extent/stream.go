@@ -90,15 +90,19 @@ func (w *streamWriter) startChunk(body io.Reader, length int, isLast bool, class
 		bodyCount = 1
 	}
 	chunk := &chunkWrite{done: w.runtime.NewSignal()}
-	w.appender.startUpload(&upload{class: class, records: records, bodyCount: bodyCount, reservation: reserved, done: func(address record.Address, err error) {
-		w.window.Release(capacity)
+	started := &upload{class: class, records: records, bodyCount: bodyCount, reservation: reserved}
+	started.done = func(address record.Address, err error) {
+		if w.window.Release(capacity); permit != nil {
+			permit.QueueTime = started.slotWait
+		}
 		if permit.FinishStep(err); err != nil {
 			reserved.hasFailed.Store(true)
 		}
 		chunk.piece = object.Piece{Volume: address.Volume, Extent: address.Extent, Offset: address.Index * record.PayloadSize, Length: int64(length), Checksum: checksum}
 		chunk.err = err
 		chunk.done.Notify()
-	}}, length)
+	}
+	w.appender.startUpload(started, length)
 	return chunk, nil
 }
 

@@ -49,18 +49,32 @@ type upload struct {
 	lastTarget *target
 	lastErr    error
 	finished   bool
+	// slotWait is how long the successful attempt has waited for its slots.
+	slotWait time.Duration
 }
+
+// isLargeChunk reports whether u is a chunk, other than the short last one of a body.
+func (u *upload) isLargeChunk() bool { return u.reservation != nil && isLargeTransfer(u.recordCount) }
 
 // attempt is one append, sent to two servers.
 type attempt struct {
-	target    *target
-	servers   [2]*peer
-	address   record.Address
-	sentAt    time.Duration
-	pending   [2]bool
+	target  *target
+	servers [2]*peer
+	address record.Address
+	sentAt  time.Duration
+	pending [2]bool
+	// grantedAt is when each server granted its slot: sched.Forever until then, and 0 if none is needed.
+	grantedAt [2]time.Duration
 	latencies [2]time.Duration
-	overdue   bool
-	failed    bool
+	// resendDelay is the time after which a chunk counts as lost, unless its server is as slow with others. It is 0 unless isLargeChunk.
+	resendDelay time.Duration
+	overdue     bool
+	failed      bool
+}
+
+// isSlowOnBothServers reports whether both servers are reachable and have not answered, which suggests a queue and no fault.
+func (a *attempt) isSlowOnBothServers() bool {
+	return a.pending == [2]bool{true, true} && a.servers[0].health.IsReachable() && a.servers[1].health.IsReachable()
 }
 
 // appender runs uploads: it sends their attempts, and repeats those that fail or are slow.
@@ -73,6 +87,7 @@ type appender struct {
 	logger   *slog.Logger
 	// latency is that of batches, and chunkLatency that of the chunks of large bodies.
 	latency, chunkLatency meanLatency
+	slots                 slotClient
 	// timedOutAt is the time at which an upload last timed out, or 0 if one has succeeded since.
 	timedOutAt atomic.Int64
 
@@ -141,6 +156,14 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 		a.statistics.AppendRetryCount++
 	}
 	records, timeout := u.records, a.getLatency(u).getCallTimeout(a.options)
+	if u.isLargeChunk() {
+		// A chunk that has timed out would still take its bandwidth, so a late reply counts.
+		started.resendDelay, timeout = max(timeout, a.options.OperationTimeout/2), a.options.OperationTimeout
+	}
+	needsSlots := u.isLargeChunk() && a.slots.isRequired(u.recordCount, now)
+	if needsSlots {
+		started.grantedAt = [2]time.Duration{sched.Forever, sched.Forever}
+	}
 	records.Retain()
 	return func() {
 		if isRetry { // Checksums depend on the address, and the transport may still be reading the original.
@@ -148,16 +171,49 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 		}
 		record.PutChecksums(records.Bytes, address)
 		request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion, MayUseHeadroom: a.options.MayUseHeadroom}
-		for index, server := range started.servers {
-			storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(a.endpoint, server.destination, timeout, request, func(reply *storagerpc.AppendReply, err error) {
-				if err == nil && reply.MapVersion > mapVersion && reply.MapVersion > a.watcher.GetMap().Version {
-					a.watcher.RequestRefresh()
-				}
-				a.handleAppendReply(u, started, index, err)
-			})
+		for index := range started.servers {
+			if needsSlots {
+				a.sendAppendInSlot(u, started, index, request, timeout)
+			} else {
+				a.sendAppend(u, started, index, request, timeout, nil)
+			}
 		}
 		records.Release()
 	}
+}
+
+// sendAppend calls the server of started with index. releaseSlot may be nil.
+func (a *appender) sendAppend(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration, releaseSlot func(error)) {
+	storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(a.endpoint, started.servers[index].destination, timeout, request, func(reply *storagerpc.AppendReply, err error) {
+		if releaseSlot != nil {
+			releaseSlot(err)
+		}
+		if err == nil && reply.MapVersion > request.MapVersion && reply.MapVersion > a.watcher.GetMap().Version {
+			a.watcher.RequestRefresh()
+		}
+		a.handleAppendReply(u, started, index, err == nil && reply.HasSlotWaiters, err)
+	})
+}
+
+// sendAppendInSlot is sendAppend once the server has granted a slot. It sends nothing if u has finished by then.
+func (a *appender) sendAppendInSlot(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration) {
+	request.Data.Retain()
+	a.slots.acquireSlot(started.servers[index], u.recordCount, timeout, func(release func(error), err error) {
+		defer request.Data.Release()
+		a.mutex.Lock()
+		started.grantedAt[index] = a.runtime.Now()
+		isNeeded := !u.finished && !started.failed
+		a.mutex.Unlock()
+		if err == nil && isNeeded {
+			a.sendAppend(u, started, index, request, timeout, release)
+			return
+		}
+		if err == nil {
+			err = errSuperseded
+			release(err)
+		}
+		a.handleAppendReply(u, started, index, false, err)
+	})
 }
 
 // copyPayloads releases source.
@@ -170,13 +226,14 @@ func copyPayloads(source *buffer.Buffer) *buffer.Buffer {
 	return copied
 }
 
-func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, err error) {
+func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, hasSlotWaiters bool, err error) {
 	var next func()
 	a.mutex.Lock()
 	now, server := a.runtime.Now(), answered.servers[index]
 	answered.pending[index], answered.latencies[index] = false, now-answered.sentAt
+	a.slots.recordTransfer(u.recordCount, answered.latencies[index], hasSlotWaiters, now)
 	if err == nil {
-		if server.acknowledgedAt = now; u.reservation == nil {
+		if server.acknowledgedAt, server.lastLatency = now, answered.latencies[index]; u.reservation == nil {
 			server.batchLatency, server.batchTime = answered.latencies[index], now
 		}
 	}
@@ -199,6 +256,7 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, er
 	} else if !answered.failed && !answered.pending[1-index] {
 		a.recordLatencies(u, answered, now)
 		if !u.finished { // P1: both servers have synced the records.
+			u.slotWait = max(answered.sentAt, answered.grantedAt[0], answered.grantedAt[1]) - answered.sentAt
 			next = a.finishUpload(u, answered.address, nil)
 		}
 	}
@@ -233,6 +291,7 @@ func (a *appender) recordLatencies(u *upload, succeeded *attempt, now time.Durat
 // recordAppendError requires a.mutex. Afterwards refused accepts no appends or is not healthy, so an immediate retry goes elsewhere.
 func (a *appender) recordAppendError(refused *target, server *peer, err error, now time.Duration) {
 	switch {
+	case errors.Is(err, errSuperseded):
 	case errors.Is(err, storagerpc.ErrSealed), errors.Is(err, storagerpc.ErrUnknownVolume):
 		refused.refusedUntil = now + avoidanceDuration
 	case errors.Is(err, storagerpc.ErrDiskFull):
@@ -289,9 +348,14 @@ func (a *appender) runMonitor() {
 // getOverdueDelay is longer for a chunk, since a repeated one starts a new piece, which enlarges the index entry.
 func (a *appender) getOverdueDelay(u *upload) time.Duration {
 	if u.reservation != nil {
-		return a.getLatency(u).getOverdueDelay(minStallDuration)
+		return a.getStallDuration(u)
 	}
 	return a.latency.getOverdueDelay(minAppendHedgeDelay)
+}
+
+// getStallDuration returns the time without an acknowledgement after which u leaves a server. It leaves time for the next attempt.
+func (a *appender) getStallDuration(u *upload) time.Duration {
+	return min(a.getLatency(u).getOverdueDelay(minStallDuration), a.options.OperationTimeout/2)
 }
 
 // checkUpload requires a.mutex, and returns nil or a function to be called without it.
@@ -314,9 +378,14 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		}
 		return a.prepareAttempt(u, rankFailing, now)
 	}
+	a.slots.recordTransfer(u.recordCount, now-u.startedAt, false, now)
+	if u.isLargeChunk() && u.latest.isSlowOnBothServers() {
+		// Successes alone would teach nothing if every chunk is repeated before it can succeed.
+		a.chunkLatency.raiseMean(waited / 2)
+	}
 	slow, isOverdue := u.latest, waited >= a.getOverdueDelay(u)
 	var slowServer *peer
-	isStalled := false
+	isStalled, isLost := false, false
 	for index, server := range slow.servers {
 		if !slow.pending[index] {
 			continue
@@ -324,11 +393,14 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		if slowServer = server; isOverdue && !slow.overdue {
 			server.overdueCount.Add(1)
 		}
-		// A server that acknowledges other appends is only busy.
-		isStalled = isStalled || !server.health.IsReachable() || now-max(slow.sentAt, server.acknowledgedAt) >= a.getLatency(u).getOverdueDelay(minStallDuration)
+		// A server that acknowledges other appends is only busy. So is one that has yet to grant a slot, since it fails that call in a stall.
+		isStalled = isStalled || !server.health.IsReachable() || now-max(slow.sentAt, slow.grantedAt[index], server.acknowledgedAt) >= a.getStallDuration(u)
+		isLost = isLost || slow.resendDelay > 0 && waited >= max(slow.resendDelay, 2*server.lastLatency)
 	}
 	slow.overdue = slow.overdue || isOverdue
 	switch {
+	case isLost:
+		return a.prepareAttempt(u, rankFailing, now)
 	case u.attemptCount > 2 && waited < u.attemptedAt-u.startedAt:
 		// Three slow volumes suggest that all are slow. Each further one may need new connections, so the waits double.
 	case isStalled:

@@ -32,6 +32,10 @@ var (
 	Append = rpc.NewMethod[AppendRequest, AppendReply]("storage.append", rpc.LaneData)
 	// Read returns consecutive records.
 	Read = rpc.NewMethod[ReadRequest, ReadReply]("storage.read", rpc.LaneData)
+	// AcquireSlot replies once the server has bandwidth for one large append or read. ReleaseSlot ends that.
+	// They only keep senders from saturating a slow server together, and no append or read needs them.
+	AcquireSlot = rpc.NewMethod[SlotRequest, rpc.Empty]("storage.acquire_slot", rpc.LaneInteractive)
+	ReleaseSlot = rpc.NewMethod[SlotRelease, rpc.Empty]("storage.release_slot", rpc.LaneInteractive)
 	// GetStatus reports space and volume states from memory.
 	GetStatus = rpc.NewMethod[StatusRequest, Status]("storage.get_status", rpc.LaneLiveness)
 	// ProbeDisk succeeds once a write that starts after the call has been synced and read back.
@@ -74,6 +78,8 @@ type AppendRequest struct {
 // AppendReply tells the gateway the server's map version, so that it learns of new volumes early.
 type AppendReply struct {
 	MapVersion clustermap.Version
+	// HasSlotWaiters is set while many others wait for slots in this direction, so that the caller should too.
+	HasSlotWaiters bool
 }
 
 // ReadRequest selects RecordCount records, starting at Address.
@@ -90,6 +96,22 @@ type ReadReply struct {
 	rpc.Attachment `msg:"-"`
 	// Unreadable is set if the disk failed to read some records of an Unverified read.
 	Unreadable bool
+	// HasSlotWaiters is as in AppendReply.
+	HasSlotWaiters bool
+}
+
+// SlotRequest asks for the bandwidth to append RecordCount records, or to read them if IsRead is set. ID is random for each slot, and ClientID for each client.
+type SlotRequest struct {
+	rpc.Deadline `msg:"-"`
+	ID, ClientID uint64
+	IsRead       bool
+	RecordCount  int64
+}
+
+// SlotRelease ends the slot with ID. IsCompleted is set if its transfer has succeeded.
+type SlotRelease struct {
+	ID          uint64
+	IsCompleted bool
 }
 
 // HoldRequest names the volumes that downloads in progress have yet to read.
