@@ -40,5 +40,9 @@ The tests are `TestGatewaysWhoseChunksAllTimeOutBackOff` and `TestDownloadsThrou
 
 Slots cost two calls for each chunk and server while they are in use. A gateway that dies with many delays the others' large transfers by 3 s (`TestSlotsOfAnotherGatewayDelayTransfersOnlyIfTheyAreManyAndBriefly`).
 A chunk that is lost on its way to a server that answers others is repeated after 5 s instead of 3 s.
+On a fast network, one short run each showed no loss against `0afbe3f`: 695 against 562 MB/s for uploads, and 1,757 against 1,467 for downloads. Behind a paused server, uploads made 500 to 540 MB/s against 580 to 860.
 
-**What remains.** The wait for a slot counts toward a chunk's 10 s, so uploads time out once the queue approaches that. `TestUploadsAreRefusedOrFinishAtAnyBandwidth` is expected to fail.
+**What remains.** The wait for a slot counts toward a chunk's 10 s, so uploads time out once the queue approaches that. None does in the simulator if one MiB from each gateway takes 3.2 s.
+On real processes, 30 of 71 did at 5.6 s (40 Mbit/s), at 5.3 of 7.5 MB/s, and 115 of 119 at 9 s (25 Mbit/s).
+Counting the timeout and the resend from the grant of the slot was tried, and was worse: 59 of 79 failed, and all 131. Refusing an upload's first chunk at the server's gate has not been tried.
+`TestUploadsAreRefusedOrFinishAtAnyBandwidth` is expected to fail.
