@@ -28,6 +28,13 @@ type storageSpace struct {
 	usedBytes, freeBytes int64
 	// relocatableBytes is how much relocation can write, in two copies on different hosts. It includes the headroom.
 	relocatableBytes int64
+	// exclusiveBytes is the part of relocatableBytes that neither clients nor repair can take.
+	exclusiveBytes int64
+	// isUnusable is set for the servers that did not answer, or can get no volume.
+	isUnusable map[string]bool
+	// serverHosts has the host of each other server, and hostBytes the space of each host, with its headroom.
+	serverHosts map[string]string
+	hostBytes   map[string]int64
 }
 
 func (s storageSpace) isShort(current *clustermap.Map) bool {
@@ -81,16 +88,21 @@ func (c candidate) hasEnoughGarbage(peakLiveBytes int64, isSpaceShort bool, opti
 func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clustermap.VolumeID]volumeActivity, space storageSpace, options *Options) plan {
 	var result plan
 	var candidates, small []candidate
-	var backlogBytes int64
+	var backlogBytes, repairBytes int64
+	budget := degradedBudget{space: space, isSpaceShort: space.isShort(current), hostBytes: space.hostBytes}
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
 		observed := activity[volume.ID]
 		usage := candidate{volume, observed.storedBytes, counts.volumes[volume.ID].LiveBytes}
 		result.storedBytes, result.liveBytes = result.storedBytes+usage.storedBytes, result.liveBytes+usage.liveBytes
+		if len(space.listFreedHosts(volume)) < len(volume.Servers) {
+			repairBytes += usage.storedBytes
+		}
 		switch {
 		case volume.State == clustermap.VolumeCondemned:
 			if !volume.Lost { // Its live bytes may wait for an operator, and must not keep other volumes from being collected.
 				backlogBytes += usage.liveBytes
+				budget.chargeVolume(usage)
 			}
 		case !observed.isMeasured || counts.countedAt < observed.lastActive.Add(options.GracePeriod):
 		case usage.hasEnoughGarbage(observed.peakLiveBytes, space.isShort(current), options):
@@ -108,8 +120,8 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.getLiveRatio(), right.getLiveRatio()) })
 	backlogLimit := max(options.RelocationBacklogBytes*int64(len(current.Members)), result.storedBytes/minBacklogDivisor)
 	// A volume is freed only after its last piece has moved, so the backlog must fit, or no space would ever be freed again.
-	// The margin is for failed appends, and is smaller for a single volume.
-	spaceLimit, singleVolumeLimit := space.relocatableBytes/2, space.relocatableBytes/4*3
+	// The margin is for failed appends, and is smaller for a single volume. A pending repair may take its space first.
+	spaceLimit, singleVolumeLimit := max(space.relocatableBytes-repairBytes, space.exclusiveBytes)/2, space.relocatableBytes/4*3
 	for _, selected := range candidates {
 		switch {
 		case selected.volume.State == clustermap.VolumeOpen:
@@ -119,8 +131,11 @@ func buildPlan(current *clustermap.Map, counts *volumeCounts, activity map[clust
 			}
 		case selected.liveBytes == 0 || backlogBytes == 0 && selected.liveBytes <= singleVolumeLimit ||
 			backlogBytes < backlogLimit && backlogBytes+selected.liveBytes <= spaceLimit:
-			result.condemned = append(result.condemned, selected.volume.ID)
-			backlogBytes += selected.liveBytes
+			if budget.allowsVolume(selected) {
+				result.condemned = append(result.condemned, selected.volume.ID)
+				backlogBytes += selected.liveBytes
+				budget.chargeVolume(selected)
+			}
 		}
 	}
 	result.sealed = append(result.sealed, selectAgingVolumes(current, counts, activity)...)

@@ -152,22 +152,28 @@ func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clu
 		p.Logger.Debug("reading volume sizes failed", "error", err)
 	}
 	sizes = make(map[clustermap.VolumeID]int64, len(current.Volumes))
-	hostBytes := map[string]int64{}
+	hostBytes, exclusiveBytes := map[string]int64{}, map[string]int64{}
+	space.hostBytes, space.serverHosts, space.isUnusable = hostBytes, map[string]string{}, map[string]bool{}
 	for index, status := range statuses {
+		server := &current.StorageServers[index]
+		space.isUnusable[server.Name] = status == nil || status.DiskError != "" || server.Lost || current.IsDrainFinished(server)
 		if status == nil {
 			continue
 		}
 		space.usedBytes += status.UsedBytes
 		// Only the space of a server that can get a volume counts.
-		if server := &current.StorageServers[index]; status.DiskError == "" && !server.Lost && !current.IsDrainFinished(server) {
+		if !space.isUnusable[server.Name] {
 			space.freeBytes += status.FreeBytes
 			hostBytes[server.Host] += status.FreeBytes + status.HeadroomBytes
+			exclusiveBytes[server.Host] += status.HeadroomBytes - status.RepairHeadroomBytes
+			space.serverHosts[server.Name] = server.Host
 		}
 		for _, replica := range status.Volumes {
 			sizes[replica.ID] = max(sizes[replica.ID], replica.UsedBytes)
 		}
 	}
 	space.relocatableBytes = computeRelocatableBytes(slices.Collect(maps.Values(hostBytes)))
+	space.exclusiveBytes = computeRelocatableBytes(slices.Collect(maps.Values(exclusiveBytes)))
 	return sizes, space
 }
 
