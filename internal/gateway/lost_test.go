@@ -75,3 +75,13 @@ func TestNoWriteIsAcknowledgedOnBytesWhoseLossIsNotYetDeclared(t *testing.T) {
 		})
 	}
 }
+
+// The patch leaves the document in the caches of its owner.
+func TestSelfCopyOfALostDocumentIgnoresTheOwnersCaches(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.prepareWrites()
+		require.NoError(t, getError(writeKinds["patch"](f, *newWrite("key", "patch", unconditional), nil)))
+		f.loseVolume(`{"a":1}`)
+		require.ErrorIs(t, getError(writeKinds["self-copy"](f, *newWrite("key", "copy", unconditional), nil)), object.ErrDataLost)
+	})
+}
