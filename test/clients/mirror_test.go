@@ -8,8 +8,10 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/tools/s3client"
@@ -24,17 +26,45 @@ func (f *fixture) readMirrorCommands() (setup string, rows [][]string) {
 
 // The object exceeds the size above which s5cmd and the aws CLI read ranges. It is replaced before the first reply arrives.
 func TestMirrorsNeverMixTwoVersions(t *testing.T) {
+	checkMirrorsDuringReplace(t, [2][]byte{bytes.Repeat([]byte("a"), 52<<20), bytes.Repeat([]byte("b"), 52<<20)}, func(*http.Response, bool) {})
+}
+
+// The first reply is cut off in its body. The ETags are no MD5s, as for multipart uploads, so no tool can verify its file.
+func TestMirrorsNeverResumeInAnotherVersion(t *testing.T) {
+	t.Parallel()
+	for name, replacementBytes := range map[string]int{"equal size": 4 << 20, "shorter": 1 << 20} {
+		t.Run(name, func(t *testing.T) {
+			versions := [2][]byte{bytes.Repeat([]byte("a"), 4<<20), bytes.Repeat([]byte("b"), replacementBytes)}
+			checkMirrorsDuringReplace(t, versions, func(response *http.Response, isFirst bool) {
+				if isFirst {
+					response.Body = http.MaxBytesReader(nil, response.Body, 2<<20)
+				} else if etag := response.Header.Get("ETag"); etag != "" {
+					response.Header.Set("ETag", strings.TrimSuffix(etag, `"`)+`-1"`)
+				}
+			})
+		})
+	}
+}
+
+// checkMirrorsDuringReplace requires that each command fails or downloads one of versions. editResponse gets each reply to a GET of the object.
+func checkMirrorsDuringReplace(t *testing.T, versions [2][]byte, editResponse func(response *http.Response, isFirst bool)) {
 	f := startFixture(t)
 	client := f.NewClient("data")
 	setup, rows := f.readMirrorCommands()
-	versions := [][]byte{bytes.Repeat([]byte("a"), 52<<20), bytes.Repeat([]byte("b"), 52<<20)}
 	for _, row := range rows {
-		sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "tree/large", Body: versions[0]})
+		// Content that a conditional write restores gets an opaque ETag.
+		etag := ""
+		for _, body := range [][]byte{versions[0], []byte("other"), versions[0]} {
+			etag = sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "tree/large", IfMatch: etag, Body: body}).ETag
+		}
+		require.Contains(t, etag, "-")
+		var replyCount atomic.Int64
 		replaceOnce := sync.OnceValue(func() error {
 			return client.Do(t.Context(), &s3client.Request{Method: http.MethodPut, Key: "tree/large", Body: versions[1]}, new(s3client.Response))
 		})
 		endpoint := f.startProxy(func(response *http.Response) error {
 			if response.Request.Method == http.MethodGet && strings.HasSuffix(response.Request.URL.Path, "/large") {
+				editResponse(response, replyCount.Add(1) == 1)
 				return replaceOnce()
 			}
 			return nil
@@ -44,7 +74,7 @@ func TestMirrorsNeverMixTwoVersions(t *testing.T) {
 		if f.buildCommand(script+"\n"+row[2]).Run() == nil {
 			content, err := os.ReadFile(filepath.Join(f.directory, "mirror", "large"))
 			require.NoError(t, err)
-			require.True(t, bytes.Equal(content, versions[0]) || bytes.Equal(content, versions[1]), row[2])
+			assert.True(t, bytes.Equal(content, versions[0]) || bytes.Equal(content, versions[1]), row[2])
 		}
 	}
 }
