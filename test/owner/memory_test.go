@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,33 @@ import (
 	"tenure/internal/platform/sched"
 	"tenure/internal/tools/s3client"
 )
+
+// sendToEachDocument requires that every request succeeds, and that one does so in each maxProgressInterval.
+// Their total duration depends on the machine: the owner's memory admits one document at a time, and parsing it takes CPU time.
+func sendToEachDocument(t *testing.T, client *s3client.Client, documentCount, concurrency int, build func(key string) *s3client.Request) {
+	const maxProgressInterval = 15 * time.Second
+	results := make(chan error, documentCount)
+	go func() {
+		_ = sched.RunParallel(sched.NewSystem(), documentCount, concurrency, func(index int) error {
+			request, response := build(fmt.Sprint(index)), s3client.Response{}
+			request.Timeout = time.Duration(documentCount) * maxProgressInterval
+			err := client.Do(t.Context(), request, &response)
+			if err == nil && response.Status != http.StatusOK {
+				err = response.GetError()
+			}
+			results <- err
+			return err
+		})
+	}()
+	for finishedCount := range documentCount {
+		select {
+		case err := <-results:
+			require.NoError(t, err)
+		case <-time.After(maxProgressInterval):
+			t.Fatalf("no request finished for %v, after %d of %d", maxProgressInterval, finishedCount, documentCount)
+		}
+	}
+}
 
 func TestLargePatchedDocumentsStayWithinTheMemoryLimit(t *testing.T) {
 	const documentCount, memberCount, limitBytes = 40, 120_000, 384 << 20
@@ -32,19 +60,10 @@ func TestLargePatchedDocumentsStayWithinTheMemoryLimit(t *testing.T) {
 		members[index] = fmt.Sprintf(`"version-%07d":"abcdefghijk"`, index)
 	}
 	client, document := cluster.NewClient("bucket"), []byte("{"+strings.Join(members, ",")+"}")
-	sendToEachDocument := func(concurrency int, build func(key string) *s3client.Request) {
-		require.NoError(t, sched.RunParallel(sched.NewSystem(), documentCount, concurrency, func(index int) error {
-			var response s3client.Response
-			if err := client.Do(t.Context(), build(fmt.Sprint(index)), &response); err != nil || response.Status == http.StatusOK {
-				return err
-			}
-			return response.GetError()
-		}))
-	}
-	sendToEachDocument(4, func(key string) *s3client.Request {
+	sendToEachDocument(t, client, documentCount, 4, func(key string) *s3client.Request {
 		return &s3client.Request{Method: http.MethodPut, Key: key, Body: document}
 	})
-	sendToEachDocument(documentCount, func(key string) *s3client.Request {
+	sendToEachDocument(t, client, documentCount, documentCount, func(key string) *s3client.Request {
 		return s3client.NewPatch(key, []byte(`[{"op":"add","path":"/a","value":1}]`))
 	})
 
@@ -54,4 +73,8 @@ func TestLargePatchedDocumentsStayWithinTheMemoryLimit(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("the owner's peak resident memory is %d MiB", status.VmHWM>>20)
 	require.Less(t, status.VmHWM, uint64(limitBytes))
+	statistics, err := process.Stat()
+	require.NoError(t, err)
+	t.Logf("the owner's CPU time is %.1f s", statistics.CPUTime())
+	require.Less(t, statistics.CPUTime(), s3client.GetDefaultOptions().Timeout.Seconds(), "one core must apply all patches within a client's timeout")
 }

@@ -1,11 +1,13 @@
 package collector
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/platform/flow"
 )
 
@@ -84,5 +86,38 @@ func TestPacerFillsASlowLinkWithoutDelayingTheLease(t *testing.T) {
 	}, func(load *pacedLoad) {
 		require.InEpsilon(t, float64(time.Second/transferTime), load.measureRate(), 0.05)
 		require.Less(t, longestWait, flow.TargetLatency)
+	})
+}
+
+// The credit that a burst earns on a fast backend must not start the next burst at once on a slow one.
+func TestRelocationBurstIsPacedByCommitLatency(t *testing.T) {
+	const objectCount, keyBytes, roundTrip = 400, 1000, 2 * time.Millisecond
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		shared, entry := c.owners[1].collector.shared, &metadatarpc.Entry{Key: strings.Repeat("k", keyBytes)}
+		relocations, runtime := newPacer(shared, 10, true), shared.Endpoint.Runtime
+		// measureBurst relocates every object at once, while a commit takes roundTrip plus its turn on a link of bytesPerSecond.
+		measureBurst := func(bytesPerSecond int) (burstDuration, transferDuration, longestCommit time.Duration) {
+			c.Sleep(time.Second)
+			entryDuration := time.Duration(entry.Msgsize()) * time.Second / time.Duration(bytesPerSecond)
+			startedAt, idleAt, relocatedCount := c.Now(), c.Now(), 0
+			runtime.Go(func() {
+				for range objectCount {
+					relocations.startTask(getTaskCost(entry), 0, func() bool {
+						idleAt = max(idleAt, c.Now()) + entryDuration
+						delay := idleAt - c.Now() + roundTrip
+						runtime.Sleep(delay)
+						relocatedCount, burstDuration, longestCommit = relocatedCount+1, c.Now()-startedAt, max(longestCommit, delay)
+						return true
+					})
+				}
+			})
+			require.True(t, c.WaitUntil(time.Minute, func() bool { return relocatedCount == objectCount }))
+			return burstDuration, objectCount * entryDuration, longestCommit
+		}
+		burstDuration, _, _ := measureBurst(1 << 30)
+		require.Less(t, burstDuration, 50*time.Millisecond, "the rate must double with each fast commit")
+		burstDuration, transferDuration, longestCommit := measureBurst(64 << 10)
+		require.Less(t, longestCommit, flow.TargetLatency)
+		require.Less(t, burstDuration, transferDuration*11/10, "the burst must use the bandwidth of an idle backend")
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/platform/flow"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/sched"
 )
 
@@ -91,4 +92,21 @@ func TestLoneTenantIsShedOnlyBeyondTheWaitOfABurst(t *testing.T) {
 			require.Equal(t, expectsRefusal, errors.Is(err, flow.ErrShed), "inputDelay=%v", inputDelay)
 		})
 	}
+}
+
+// A refusal costs the model a tenth of a request, so it can refuse ten times its capacity.
+func TestProcessThatIsOfferedMoreThanItCanRefuseAnswersInTime(t *testing.T) {
+	var violation error
+	runModel(t, 1, func(m *model) {
+		send := m.newLocalSender(sched.NewSemaphore(m.runtime, 1), heavyTenant)
+		overload := m.offerLoad(15, 4*time.Second, send)
+		m.offerLoad(0.5, 5*time.Second, send)
+		after := m.offerLoad(0.5, time.Second, send)
+		require.Zero(t, overload.pendingCount+after.refusalCount, "the process must recover when the overload ends")
+		require.Less(t, after.getP99(), flow.TargetLatency)
+		if overload.longestRefusal > 2*time.Second {
+			violation = fmt.Errorf("the longest refusal took %v, expected at most 2s", overload.longestRefusal)
+		}
+	})
+	knownissue.Check(t, 53, violation)
 }
