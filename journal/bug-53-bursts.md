@@ -6,10 +6,11 @@
 |---|---|---|---|
 | A gate refused a burst after 0.6 s | Any growing backlog counted as an overload, and every burst grows at first | Growth counts only if the backlog has lasted for 1.5 s, or would take longer at the recent rate | `TestBurstBelowTheDocumentedWaitIsServed` |
 | A gateway whose CPU was the limit refused a burst of requests or connections after 0.6 s | The shedder had no allowance for bursts | While one tenant sends, and none was shed in the last 10 s, input may wait for 1.5 s | The same, and `TestLoneTenantIsShedOnlyBeyondTheWaitOfABurst` |
+| The same beside another tenant; and a flood's refused clients overtook a light key's input | Input was served in order of arrival, so a long backlog delayed everyone | A connection whose latest request was below its tenant's share goes first. A backlog below 1.5 s is not shed | `TestBurstOnTheCPUIsServedBesideAnotherTenant`, `TestRefusedInputNeverOvertakesLightInput` |
+| Flushes on a very slow backend delayed a light key beyond 1 s, in the simulator | A batch of half a MiB blocked every commit behind it | Batches are sized by the measured bandwidth | `TestFlushBatchesShrinkOnlyForLowBandwidth`, and `TestOverloadOfEachRoleKeepsGoodputAndOwnership` with the default chunks |
 | Connections that never sent a byte displaced a working client's | Eviction knew only idle connections | They go first, after 0.25 s. While they are a quarter of the limit, no other is closed | `TestConnectionsWithoutInputAreClosedBeforeAClientsIdleOne` |
 
-The test of the idle connection at the limit has its original form again. Three others in `test/s3` were restored and then reverted, since they depend on the machine serving a burst within 1.5 s:
-on four cores beside twelve busy loops, the overwrites of one key and the backlog of slow uploads each got `SlowDown` in 2 of 6 runs. `TestBurstsAreServedWithoutRetries` sends the strict bursts, and reports a refusal without failing.
+[Bug 71](bug-71-loosened-tests.md) lists the restored tests.
 
 Counting consecutive periods of growth did not work: noise restarted the count, and at 1.5 times the capacity the model's refusals took over a second.
 
@@ -23,21 +24,34 @@ On real processes, one run each at a machine load of about 200:
 | The same at 20% | 23 | 0, and 18 in another run, in which requests waited 1.6 s |
 | 2,000 writers of one key, backend at 2 Mbit/s | 624 to 789 | 742. Their wait is 2 s, so this is an overload, in which later requests are refused after 0.6 s |
 
+With all fixes, one run each on two cores at a machine load of about 25, nothing was refused in these: the 480 PUTs at 5% of a core; the 200 PUTs beside new connections at 20%;
+and the 2,000 writers with a backend of 3 or 4 Mbit/s, or with gateways at 8% and their owner killed. A light key beside a flood got all of its answers within 1 s.
+
 ## What remains
 
-- **A burst that delays another tenant on a gateway's CPU** is still refused after 0.6 s. Input is served in order of arrival, and its tenant is unknown until it is parsed, so the other would wait as long.
-  `TestBurstOnTheCPUIsServedBesideAnotherTenant` shows it.
-- **A flood's refused clients can overtake a light key's input** (`TestRefusedInputNeverOvertakesOlderRegularInput`). The one known fix cost a third of the goodput [on separate machines](flow-control.md#open-the-matrixs-misses), and none was tried again.
-- **A gateway that is offered more than it can refuse** answers late, since a refusal costs CPU. It stayed alive in the runs below, and recovered in 4 to 5 s.
-- **Flushes on a very slow backend** delay a light key in the simulator, whose test still uses small chunks. No fix was tried.
+**A gateway that is offered more than it can refuse answers late.** At 8% of a core and three times its capacity, it answered or refused 32% within 2 s, and 582 of about 31,000 requests failed, with a p99 of 20 s.
+In earlier runs it stayed alive, and recovered in 4 to 5 s. `TestProcessThatIsOfferedMoreThanItCanRefuseAnswersInTime` requires the recovery, and is expected to fail on the delay.
+
+No complete fix exists. A 503 on a connection that stays open needs a read and a write, which cost a third of a request, mostly in the kernel. So at three times the capacity, the refusals alone need the whole CPU.
+Giving them more time takes it from the goodput, and [giving them less](flow-control.md#open-the-matrixs-misses) was tried and reverted.
+
+**A burst just above the documented wait is treated as an overload.** The 2,000 writers on a backend of 2 Mbit/s would wait for 2 s, and 683 of 4,000 PUTs were refused, the first after 0.7 s. Two changes were tried, and neither was kept:
+
+| Attempt | Refused | Earliest refusal | Goodput of a lasting overload in the model |
+|---|---|---|---|
+| Do not predict a backlog's duration | 772 | 0.6 s | Above 0.95 of the capacity, as before |
+| Always wait for 1.5 s | 996 | 1.6 s | 0.62 to 0.71 |
 
 ## Cost
 
-The first refusals of an overload can take 1.5 s. `scripts/bench-overload` ran for 12 to 15 s on four or eight cores of a machine with a load of 35 to 260. The spread between runs exceeds every difference.
+The first refusals of an overload can take 1.5 s. `scripts/bench-overload` on an idle machine, three runs each, so with every other change between these commits:
 
-| Bottleneck | Goodput of `overload-3` in C: before | After | Light key within 1 s beside `flood-creates`, %: before | After |
-|---|---|---|---|---|
-| Gateway | 0.52 | 0.59 | 99.97 | 99.8 |
-| Metadata | 0.84, 0.66, 0.88 | 0.47, 0.96, 0.69 | 77, 98.9, 98.6 | 99.8, 100, 78 |
-| Backend | 0.75, 0.69, 0.95 | 0.73, 0.64, 0.98 | 92, 99.99, 68 | 38, 62, 100 |
-| Storage | 1.13 | 1.09 | 99.8 | 99.99 |
+| | `7f9a478` | `077d22a` |
+|---|---|---|
+| Goodput at 3 C, in C: gateways as the limit | 0.51–0.61 | 0.53–0.58 |
+| Owners | 0.92–1.16 | 0.75–0.87 |
+| Storage | 1.28–1.38 | 1.28 |
+| Backend | 0.97–1.06 | 1.02–1.11 |
+| p99 after the overload of storage, ms | 44–103 | 381–586 |
+
+No request failed, and the light key had at least 99.97% of its requests served. The owners' goodput and that p99 are worse. Which change costs them was not isolated.
