@@ -16,6 +16,9 @@ const (
 	lateMargin = 20 * time.Millisecond
 	// pingTimeout exceeds Options.AttemptTimeout, beyond which a member is reported as unreachable instead.
 	pingTimeout = time.Second
+	// slowRoundPauseFactor is the pause after a round whose first answer exceeded lateMargin, as a multiple of that round trip.
+	// Such a round shows no late member, and further pings would add to the load that delayed it.
+	slowRoundPauseFactor = 10
 	// idleTimeout lets a pinger without targets observe a shutdown.
 	idleTimeout = 5 * time.Second
 )
@@ -31,6 +34,8 @@ type pinger struct {
 	mutex   sync.Mutex
 	targets []clustermap.IncarnationID
 	counts  []controllerrpc.PingCounts
+	// pausedUntil is the earliest start of the next round.
+	pausedUntil time.Duration
 }
 
 // pingRound is one simultaneous ping of every target. pinger.mutex guards it.
@@ -69,10 +74,13 @@ func (p *pinger) takeCounts() []controllerrpc.PingCounts {
 // sendRound does not wait for the answers. A failed ping is not counted, since failure detection covers it.
 func (p *pinger) sendRound() {
 	p.mutex.Lock()
-	targets := p.targets
+	targets, isPaused := p.targets, p.endpoint.Runtime.Now() < p.pausedUntil
 	p.mutex.Unlock()
 	if len(targets) == 0 {
 		p.hasTargets.Wait(idleTimeout)
+		return
+	}
+	if isPaused {
 		return
 	}
 	current, runtime := p.watcher.GetMap(), p.endpoint.Runtime
@@ -81,7 +89,8 @@ func (p *pinger) sendRound() {
 	firstIndex := int(runtime.Random() % uint64(len(targets)))
 	for offset := range targets {
 		target := targets[(firstIndex+offset)%len(targets)]
-		if member := current.FindMember(target); member != nil {
+		// Each ping of a member that refuses connections would cost a dial.
+		if member := current.FindMember(target); member != nil && p.endpoint.GetHealth(member.GetPeer()).GetState() != rpc.PeerRefused {
 			controllerrpc.Ping.Send(p.endpoint, member.GetPeer(), pingTimeout, &rpc.Empty{}, func(_ *rpc.Empty, err error) {
 				if err == nil {
 					p.countAnswer(round, target)
@@ -101,5 +110,8 @@ func (p *pinger) countAnswer(round *pingRound, member clustermap.IncarnationID) 
 	p.counts[index].AnsweredCount++
 	if round.recordAnswer(p.endpoint.Runtime.Now() - round.startedAt) {
 		p.counts[index].LateCount++
+	}
+	if round.fastestAnswer > lateMargin {
+		p.pausedUntil = max(p.pausedUntil, round.startedAt+round.fastestAnswer+min(slowRoundPauseFactor*round.fastestAnswer, pingTimeout))
 	}
 }
