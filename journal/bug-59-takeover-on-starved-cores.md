@@ -14,7 +14,8 @@ With the backend at 2% of a core under a flood, keys waited 13.5 s.
 **Fix.** The limit of 64 covers only the work on the index, so shards share their commits. The quadratic steps are gone.
 An owner answers a listing for the shards that it serves, if those are at least half, and names the others. The gateway waits for that answer, and asks again only for the rest.
 
-On one core, keys then waited 1.3 s and listings 1.4 s.
+On one core, keys then waited 1.3 s and listings 1.4 s. With the backend at 2% of a core, they waited 3.9 and 3.6 s in one run.
+That case had failed only on a crowded machine, so this run does not show that the fix was what it needed.
 
 **Tests.** `TestTakeoverOfThousandsOfShardsOnASlowBackend` and `TestListingsSucceedDuringALongRebalance` both failed before the fix. `TestTakeoverOfThousandsOfShardsOnOneCore` now requires P5 on real processes.
 
