@@ -64,7 +64,7 @@ func (c *Check) adoptRecords(current *clustermap.Map) {
 		}
 	}
 	for _, record := range c.getRecords(append(peers, c.drawMetadataServers()...)) {
-		if record.CreationID == current.CreationID && !current.Contradicts(record.Position) {
+		if record.CreationID == current.CreationID && !current.Contradicts(record.Position) && !current.Contradicts(record.DiskPosition) {
 			c.Client.AdoptObservations(record.Observations)
 		}
 	}

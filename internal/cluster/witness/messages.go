@@ -28,6 +28,8 @@ type Record struct {
 	// Position is that of a storage server's map when it saved the record.
 	Position     clustermap.Position
 	Observations []backendrpc.Observation
+	// DiskPosition is set in a storage server's reply. It is the position by which a controller refuses the disk, and may be of another term than Position.
+	DiskPosition clustermap.Position
 }
 
 // ExchangeRequest carries the observations of a metadata server.

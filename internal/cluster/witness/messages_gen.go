@@ -211,9 +211,9 @@ func (z *ExchangeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "CreationID"
-	o = append(o, 0x83, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
+	o = append(o, 0x84, 0xaa, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.CreationID))
 	// string "Position"
 	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
@@ -231,6 +231,13 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Observations", za0001)
 			return
 		}
+	}
+	// string "DiskPosition"
+	o = append(o, 0xac, 0x44, 0x69, 0x73, 0x6b, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o, err = z.DiskPosition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "DiskPosition")
+		return
 	}
 	return
 }
@@ -292,6 +299,12 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "DiskPosition":
+			bts, err = z.DiskPosition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiskPosition")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -310,5 +323,6 @@ func (z *Record) Msgsize() (s int) {
 	for za0001 := range z.Observations {
 		s += z.Observations[za0001].Msgsize()
 	}
+	s += 13 + z.DiskPosition.Msgsize()
 	return
 }

@@ -36,6 +36,8 @@ type ServerDependencies struct {
 	// BootID is that of the storage server.
 	BootID clustermap.BootID
 	Logger *slog.Logger
+	// GetDiskPosition returns the position in the identity of the disk.
+	GetDiskPosition func() clustermap.Position
 }
 
 type server struct {
@@ -59,7 +61,11 @@ func Serve(dependencies ServerDependencies) {
 		saved = &Record{}
 	}
 	s.saved.Store(saved)
-	getRecord.HandleInline(s.Endpoint, func(_ *rpc.Empty, respond func(*Record, error)) { respond(s.saved.Load(), nil) })
+	getRecord.Handle(s.Endpoint, func(*rpc.Empty) (*Record, error) {
+		record := *s.saved.Load()
+		record.DiskPosition = s.GetDiskPosition()
+		return &record, nil
+	})
 	exchange.Handle(s.Endpoint, s.handleExchange)
 }
 

@@ -12,6 +12,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/envelope"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -21,7 +22,10 @@ const (
 	memberIncarnation clustermap.IncarnationID = 9
 )
 
-type memoryStore struct{ encoded []byte }
+type memoryStore struct {
+	encoded      []byte
+	diskPosition clustermap.Position
+}
 
 func (m *memoryStore) LoadWitnessRecord() ([]byte, error) { return m.encoded, nil }
 
@@ -44,9 +48,12 @@ func newFixedWatcher(listedBootID clustermap.BootID) fixedWatcher {
 	}}
 }
 
-func startWitness(s *simulator.Simulator, listedBootID clustermap.BootID, store Store) *simulator.Process {
+func startWitness(s *simulator.Simulator, listedBootID clustermap.BootID, store *memoryStore) *simulator.Process {
 	process := s.StartProcess(storageName)
-	Serve(ServerDependencies{Endpoint: process.GetEndpoint(), Watcher: newFixedWatcher(listedBootID), Store: store, BootID: storageBootID, Logger: slog.New(slog.DiscardHandler)})
+	Serve(ServerDependencies{
+		Endpoint: process.GetEndpoint(), Watcher: newFixedWatcher(listedBootID), Store: store, BootID: storageBootID, Logger: slog.New(slog.DiscardHandler),
+		GetDiskPosition: func() clustermap.Position { return store.diskPosition },
+	})
 	return process
 }
 
@@ -120,4 +127,27 @@ func TestObservationsPassOnlyBetweenProcessesOfOneMap(t *testing.T) {
 		startWitness(s, storageBootID, store)
 		require.Empty(t, runPublisher(t, s, storageBootID, memberIncarnation), "a saved record has reached a running server")
 	}))
+}
+
+// A server saves its record and its identity at different times, and a controller refuses only the term of the identity.
+func TestRefusedDiskIsNoWitnessWhateverTheTermOfItsRecord(t *testing.T) {
+	t.Parallel()
+	observations := []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}}
+	diskPosition := clustermap.Position{Version: 30, TermID: 3}
+	for _, recordPosition := range []clustermap.Position{{Version: 20, TermID: 2}, diskPosition, {Version: 40, TermID: 4}} {
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			encoded, err := (&Record{Position: recordPosition, Observations: observations}).MarshalMsg(nil)
+			require.NoError(t, err)
+			startWitness(s, storageBootID+1, &memoryStore{encoded: envelope.Wrap(recordFormatVersion, encoded), diskPosition: diskPosition})
+			process, client := startPublisher(t, s, storageBootID+1, memberIncarnation, new(uint64))
+			check, restored := &Check{Endpoint: process.GetEndpoint(), Client: client}, newFixedWatcher(storageBootID+1).current
+			restored.Version, restored.RefusedTerms = 10, []clustermap.TermID{diskPosition.TermID}
+			restored.SetTerm(1, 0)
+			check.adoptRecords(restored)
+			require.Empty(t, client.ListObservations(), "recordPosition=%+v", recordPosition)
+			restored.RefusedTerms = nil
+			check.adoptRecords(restored)
+			require.Equal(t, observations, client.ListObservations())
+		}))
+	}
 }

@@ -185,6 +185,10 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 	if environment.WitnessStore != nil {
 		witness.Serve(witness.ServerDependencies{
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Store: environment.WitnessStore, BootID: bootID, Logger: environment.Logger,
+			GetDiskPosition: func() clustermap.Position {
+				recorded := diskIdentity.GetDisk()
+				return recorded.GetPosition()
+			},
 		})
 	}
 	started.Server = storage.Start(ctx, storage.Dependencies{
