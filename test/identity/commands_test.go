@@ -27,6 +27,7 @@ func TestDeletingLostObjectsFailsWhileAnotherPieceIsDamaged(t *testing.T) {
 	f.unmountDisks(servers...)
 	f.declareLost(servers)
 	f.requireReportedLoss(keys)
+	f.createObjects() // All earlier objects may have been on the lost servers.
 	damagedKey := f.keys[slices.IndexFunc(f.keys, func(key string) bool { return !slices.Contains(keys, key) })]
 	paths, err := filepath.Glob(filepath.Join(f.Directory, "storage-*", "data", "volumes", "*", "*.extent"))
 	require.NoError(t, err)
