@@ -9,6 +9,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/knownissue"
 )
 
 func TestAddedServersGetSlotsFromServersAtTheirReserve(t *testing.T) {
@@ -65,6 +66,37 @@ func TestDrainNeverTakesTheReserve(t *testing.T) {
 			c.servers[1].disk.SetReserveStart(limitedBytes + 4*quarterBytes)
 			require.NoError(t, c.callDrain(0, 3, true))
 			c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.Layout.CountSlots(3) == 0 })
+		})
+	}
+}
+
+// The plan also exchanges slots among the old servers, each of which has space for that only once it has lost some.
+func TestAddedServerGetsSlotsFromExhaustedServers(t *testing.T) {
+	t.Parallel()
+	for _, fullCount := range []int{4, 5, 6} {
+		t.Run(fmt.Sprint(fullCount), func(t *testing.T) {
+			t.Parallel()
+			var violation error
+			runCluster(t, backend.ModelOrdered, fullCount, 1, func(c *testCluster) {
+				initial := c.getStatus(0).Layout
+				for _, node := range c.servers {
+					node.disk.SetSpaceLevel(backend.SpaceExhausted)
+				}
+				c.addServers(1)
+				for range 100 {
+					c.Sleep(200 * time.Millisecond)
+					current := c.getStatus(0).Layout
+					for index, node := range c.servers[:fullCount] {
+						if current.CountSlots(index) < initial.CountSlots(index)*9/10 {
+							node.disk.SetSpaceLevel(backend.SpaceLow)
+						}
+					}
+				}
+				if slotCount, expected := c.getStatus(0).Layout.CountSlots(fullCount), backendrpc.SlotCount*backendrpc.ReplicaCount/(fullCount+1); slotCount < expected {
+					violation = fmt.Errorf("the added server has %d slots, expected %d", slotCount, expected)
+				}
+			})
+			knownissue.Check(t, 160, violation)
 		})
 	}
 }
