@@ -91,7 +91,8 @@ func (p *process) startMetadataAfterAdmission(ctx context.Context) service {
 
 func (p *process) newWitnessCheck() *witness.Check {
 	return &witness.Check{
-		Endpoint: p.Endpoint, Client: p.BackendClient, MetadataServers: p.listOtherNodes(config.RoleMetadata), StorageServers: p.listOtherNodes(config.RoleStorage),
+		Endpoint: p.Endpoint, Client: p.BackendClient, Name: p.self.Name,
+		MetadataServers: p.listOtherNodes(config.RoleMetadata), StorageServers: p.listOtherNodes(config.RoleStorage),
 	}
 }
 

@@ -36,7 +36,7 @@ func (m *memoryWitnessStore) SaveWitnessRecord(encoded []byte) error {
 func (c *cluster) connectWitnesses(n *node, environment *role.Environment) {
 	client, _ := backendmodel.Unwrap(environment.Backend).(*backendclient.Client)
 	environment.BackendClient, environment.WitnessStore = client, &n.witnessStore
-	check := &witness.Check{Endpoint: environment.Endpoint, Client: client}
+	check := &witness.Check{Endpoint: environment.Endpoint, Client: client, Name: environment.Node.Name}
 	for n.role == roleMetadata {
 		if _, err := check.AdoptObservations(false); err == nil {
 			break

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 type Check struct {
 	Endpoint rpc.Endpoint
 	Client   *backendclient.Client
+	// Name is that of this node.
+	Name string
 	// The other nodes of the configuration, by role.
 	MetadataServers, StorageServers []rpc.Peer
 
@@ -27,7 +30,7 @@ type Check struct {
 }
 
 // AdoptObservations prepares the Client of a metadata server that has yet to start. It fails if the backend lacks what a witness or a
-// running metadata server has seen of the map's replica set, unless acceptsLoss. The Client checks the other sets when it uses them.
+// running metadata server has seen of the map's replica set, or if too few of them answer, unless acceptsLoss. The Client checks the other sets when it uses them.
 // With acceptsLoss it reports whether any replica set has accepted a loss since the last RecordLosses, here or by a backend server's flag.
 func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err error) {
 	current, err := mapstore.LoadMap(c.Endpoint.Runtime, c.Client, nil)
@@ -36,19 +39,24 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 	} else if err != nil {
 		return false, fmt.Errorf("waiting for the backend servers: %w", err)
 	}
-	c.adoptRecords(current)
-	if acceptsLoss {
-		if err := c.acceptLoss(); err != nil {
-			return false, fmt.Errorf("waiting for the backend servers: %w", err)
-		}
+	replies := c.adoptRecords(current)
+	if !acceptsLoss {
+		return false, cmp.Or(c.readMapAgain(current), replies.checkWitnessQuorum())
+	}
+	if err := c.acceptLoss(); err != nil {
+		return false, fmt.Errorf("waiting for the backend servers: %w", err)
 	}
 	return len(c.unrecordedLossKeys) > 0, c.readMapAgain(current)
 }
 
 // CheckFirstMap keeps a starting gateway from using the buckets and access keys of a backend that was rolled back.
+// It needs a running metadata server, since only that has compared the backend with the witnesses and with the versions on the storage disks.
 func (c *Check) CheckFirstMap(current *clustermap.Map) error {
-	c.adoptRecords(current)
+	replies := c.adoptRecords(current)
 	err := c.readMapAgain(current)
+	if err == nil && !replies.hasMetadataServer {
+		err = errNoMetadataServer
+	}
 	if err != nil {
 		c.Client.ForgetObservations() // The next attempt may find other disks.
 	}
@@ -56,18 +64,33 @@ func (c *Check) CheckFirstMap(current *clustermap.Map) error {
 }
 
 // adoptRecords asks the witnesses of current, and some metadata servers.
-func (c *Check) adoptRecords(current *clustermap.Map) {
-	peers := listWitnesses(current)
+func (c *Check) adoptRecords(current *clustermap.Map) (replies replySummary) {
+	witnesses := listWitnesses(current)
+	peers := slices.Clone(witnesses)
 	for index, peer := range peers { // After a restore on other machines, only the configuration has the addresses.
 		if configured := slices.IndexFunc(c.StorageServers, func(other rpc.Peer) bool { return other.Name == peer.Name }); configured >= 0 {
 			peers[index] = c.StorageServers[configured]
 		}
 	}
-	for _, record := range c.getRecords(append(peers, c.drawMetadataServers()...)) {
-		if record.CreationID == current.CreationID && !current.Contradicts(record.Position) && !current.Contradicts(record.DiskPosition) {
-			c.Client.AdoptObservations(record.Observations)
+	peers = append(peers, c.drawMetadataServers()...)
+	// The configuration may predate every running metadata server.
+	for _, member := range clustermap.DrawPeers(current.Members, maxWitnessCount, c.Endpoint.Runtime.Random()) {
+		if !slices.ContainsFunc(c.MetadataServers, func(other rpc.Peer) bool { return other.Name == member.Name }) && member.Name != c.Name {
+			peers = append(peers, member)
 		}
 	}
+	replies.witnessCount = len(witnesses)
+	for index, record := range c.getRecords(peers) {
+		if record == nil {
+			if index < len(witnesses) {
+				replies.silentWitnesses = append(replies.silentWitnesses, current.FindStorageServer(witnesses[index].Name).Node)
+			}
+		} else if record.CreationID == current.CreationID && !current.Contradicts(record.Position) && !current.Contradicts(record.DiskPosition) {
+			c.Client.AdoptObservations(record.Observations)
+			replies.hasMetadataServer = replies.hasMetadataServer || index >= len(witnesses) && len(record.Observations) > 0
+		}
+	}
+	return replies
 }
 
 // readMapAgain fails if the replica set of current lacks an adopted observation.
@@ -119,7 +142,9 @@ func (c *Check) StartFollowing(ctx context.Context) {
 		namesRefusedBoots := func(observation backendrpc.Observation) bool {
 			return observation.Set == refusal.Set && observation.BootIDs == refusal.BootIDs
 		}
-		if slices.ContainsFunc(c.getRecords(c.drawMetadataServers()), func(record Record) bool { return slices.ContainsFunc(record.Observations, namesRefusedBoots) }) {
+		if slices.ContainsFunc(c.getRecords(c.drawMetadataServers()), func(record *Record) bool {
+			return record != nil && slices.ContainsFunc(record.Observations, namesRefusedBoots)
+		}) {
 			c.Client.ForgetObservations()
 		}
 	})
@@ -133,12 +158,12 @@ func (c *Check) drawMetadataServers() []rpc.Peer {
 	return slices.Concat(c.MetadataServers[first:], c.MetadataServers[:first])[:maxWitnessCount]
 }
 
-// getRecords returns an empty Record for a peer that does not answer.
-func (c *Check) getRecords(peers []rpc.Peer) []Record {
-	records := make([]Record, len(peers))
+// getRecords returns nil for a peer that does not answer.
+func (c *Check) getRecords(peers []rpc.Peer) []*Record {
+	records := make([]*Record, len(peers))
 	_ = sched.RunParallel(c.Endpoint.Runtime, len(peers), len(peers), func(index int) error {
 		if record, err := getRecord.Call(c.Endpoint, peers[index], callTimeout, &rpc.Empty{}); err == nil {
-			records[index] = *record
+			records[index] = record
 		}
 		return nil
 	})

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,20 +24,37 @@ const (
 	callTimeout       = 500 * time.Millisecond
 )
 
-// listWitnesses returns the first storage servers of current, on as many hosts as possible.
+// listWitnesses returns the first storage servers of current, on as many hosts as possible, and spread evenly over the zones.
 func listWitnesses(current *clustermap.Map) (witnesses []rpc.Peer) {
-	var hosts []string
-	var others []rpc.Peer
-	for _, listed := range current.StorageServers {
-		switch {
-		case listed.Lost || listed.Draining:
-		case len(hosts) == maxWitnessCount || slices.Contains(hosts, listed.Host):
-			others = append(others, listed.GetPeer())
-		default:
-			hosts, witnesses = append(hosts, listed.Host), append(witnesses, listed.GetPeer())
+	var chosen []*clustermap.StorageServer
+	for len(chosen) < maxWitnessCount {
+		var best *clustermap.StorageServer
+		lowestOverlap := math.MaxInt
+		for index := range current.StorageServers {
+			if listed := &current.StorageServers[index]; !listed.Lost && !listed.Draining && !slices.Contains(chosen, listed) {
+				if overlap := measureOverlap(listed, chosen); overlap < lowestOverlap {
+					best, lowestOverlap = listed, overlap
+				}
+			}
+		}
+		if best == nil {
+			break
+		}
+		chosen, witnesses = append(chosen, best), append(witnesses, best.GetPeer())
+	}
+	return witnesses
+}
+
+// measureOverlap counts the servers of chosen in the zone of candidate. One on its host outweighs all of those.
+func measureOverlap(candidate *clustermap.StorageServer, chosen []*clustermap.StorageServer) (overlap int) {
+	for _, other := range chosen {
+		if other.Host == candidate.Host {
+			overlap += maxWitnessCount
+		} else if other.Zone == candidate.Zone {
+			overlap++
 		}
 	}
-	return append(witnesses, others[:min(len(others), maxWitnessCount-len(witnesses))]...)
+	return overlap
 }
 
 // PublisherDependencies is what a metadata server's exchanges run on.

@@ -1,0 +1,71 @@
+package identity
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/cli/localcluster"
+	"tenure/internal/node/admin"
+	"tenure/internal/node/config"
+	"tenure/internal/tools/s3client"
+)
+
+// startDelay is how long a test lets some nodes run before it starts the others.
+const startDelay = 3 * time.Second
+
+// startAllExcept starts the stopped processes that are not in omitted, and does not wait for them.
+func (f *fixture) startAllExcept(omitted ...*localcluster.Process) {
+	f.t.Helper()
+	f.ResetAdminClient()
+	for _, process := range f.Processes {
+		if !process.IsRunning() && !slices.Contains(omitted, process) {
+			require.NoError(f.t, process.Start())
+		}
+	}
+}
+
+func TestGatewayThatStartsBeforeTheWitnessesUsesNoOldMap(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	client := f.NewClient("later")
+	f.waitForWitnesses()
+	f.KillAll()
+	mountSnapshots()
+	f.startAllExcept(f.GetProcesses(config.RoleStorage)...)
+	time.Sleep(startDelay)
+	f.startStopped()
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	var response s3client.Response
+	f.waitUntil("the restarted gateway answers", func() (bool, any) {
+		err := client.Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "key", SingleAttempt: true}, &response)
+		return response.Status != 0, err
+	})
+	require.Equal(t, http.StatusServiceUnavailable, response.Status, "%s", response.Body)
+}
+
+// The first storage server to start was down during the writes, so it confirms the snapshots.
+func TestMetadataServerThatStartsBeforeMostWitnessesUsesNoOldBackend(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	servers := f.GetProcesses(config.RoleStorage)
+	servers[0].Kill()
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	f.createObjects()
+	time.Sleep(startDelay) // The other two witnesses save their records.
+	f.KillAll()
+	mountCurrent := mountSnapshots()
+	f.startAllExcept(servers[1:]...)
+	time.Sleep(startDelay)
+	f.startStopped()
+	f.requireNoWrongAnswer()
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	mountCurrent()
+	f.startAllExcept(servers[2])
+	f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
+	f.requireObjects()
+}
