@@ -53,6 +53,7 @@ func (l *Lineage) Merge(other *Lineage) {
 	if other.LossCount > l.LossCount {
 		l.LossCount, l.RetainedBootIDs = other.LossCount, BootIDs{}
 	}
+	l.InheritedLosses = MergeLosses(l.InheritedLosses, other.InheritedLosses)
 	for position, boots := range other.Boots {
 		if other.LossCount == l.LossCount {
 			l.RetainedBootIDs[position] = max(l.RetainedBootIDs[position], other.RetainedBootIDs[position])
@@ -65,6 +66,24 @@ func (l *Lineage) Merge(other *Lineage) {
 			}
 		}
 	}
+}
+
+// ListLosses returns the count of each replica set whose accepted loss may have left gaps in the slots of set, whose lineage l is.
+func (l *Lineage) ListLosses(set ReplicaSet) []AcceptLossRequest {
+	return MergeLosses(l.InheritedLosses, []AcceptLossRequest{{Set: set, LossCount: l.LossCount}})
+}
+
+// MergeLosses returns the highest count of each set that has one above 0, in the order of known and then of added. It modifies neither.
+func MergeLosses(known, added []AcceptLossRequest) []AcceptLossRequest {
+	merged := slices.Clone(known)
+	for _, loss := range added {
+		if index := slices.IndexFunc(merged, func(other AcceptLossRequest) bool { return other.Set == loss.Set }); index >= 0 {
+			merged[index].LossCount = max(merged[index].LossCount, loss.LossCount)
+		} else if loss.LossCount > 0 {
+			merged = append(merged, loss)
+		}
+	}
+	return merged
 }
 
 // IncludesBoot reports whether the disk holds boot. One that is older than a full list counts as included.

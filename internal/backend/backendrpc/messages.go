@@ -54,6 +54,8 @@ type Lineage struct {
 	EndedBootID uint64
 	// WrittenBootIDs are the last boots that have served a client's write on this disk, or on one that it has begun to merge. Boots lists them.
 	WrittenBootIDs BootIDs
+	// InheritedLosses are the loss counts of the other sets from which slots have moved to this one, directly or not.
+	InheritedLosses []AcceptLossRequest
 }
 
 // Observation summarizes the quorums that two boots of a replica set have formed (R32).
@@ -367,6 +369,8 @@ type ProbeReply struct {
 	IsCopied bool
 	// SpaceLevel is the backend.SpaceLevel of the replier's own disk.
 	SpaceLevel uint8
+	// Losses is Lineage.ListLosses of the probed set.
+	Losses []AcceptLossRequest
 }
 
 // Status describes one backend server.

@@ -2286,9 +2286,9 @@ func (z *LayoutServer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Boots"
-	o = append(o, 0x86, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+	o = append(o, 0x87, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.Boots {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Boots[za0001])))
@@ -2325,6 +2325,21 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0006 := range z.WrittenBootIDs {
 		o = msgp.AppendUint64(o, z.WrittenBootIDs[za0006])
+	}
+	// string "InheritedLosses"
+	o = append(o, 0xaf, 0x49, 0x6e, 0x68, 0x65, 0x72, 0x69, 0x74, 0x65, 0x64, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.InheritedLosses)))
+	for za0007 := range z.InheritedLosses {
+		// map header, size 2
+		// string "Set"
+		o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+		for za0008 := range z.InheritedLosses[za0007].Set {
+			o = msgp.AppendInt(o, z.InheritedLosses[za0007].Set[za0008])
+		}
+		// string "LossCount"
+		o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, z.InheritedLosses[za0007].LossCount)
 	}
 	return
 }
@@ -2486,6 +2501,70 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "InheritedLosses":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InheritedLosses")
+				return
+			}
+			if zb0009 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.InheritedLosses) >= int(zb0009) {
+				z.InheritedLosses = (z.InheritedLosses)[:zb0009]
+			} else {
+				z.InheritedLosses = make([]AcceptLossRequest, zb0009)
+			}
+			for za0007 := range z.InheritedLosses {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "InheritedLosses", za0007)
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "InheritedLosses", za0007)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Set":
+						var zb0011 uint32
+						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "InheritedLosses", za0007, "Set")
+							return
+						}
+						if zb0011 != uint32(ReplicaCount) {
+							err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0011}
+							return
+						}
+						for za0008 := range z.InheritedLosses[za0007].Set {
+							z.InheritedLosses[za0007].Set[za0008], bts, err = msgp.ReadIntBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "InheritedLosses", za0007, "Set", za0008)
+								return
+							}
+						}
+					case "LossCount":
+						z.InheritedLosses[za0007].LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "InheritedLosses", za0007, "LossCount")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "InheritedLosses", za0007)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2504,7 +2583,7 @@ func (z *Lineage) Msgsize() (s int) {
 	for za0001 := range z.Boots {
 		s += msgp.ArrayHeaderSize + (len(z.Boots[za0001]) * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size))))
 	}
-	s += 10 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 12 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size))
+	s += 10 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 12 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 16 + msgp.ArrayHeaderSize + (len(z.InheritedLosses) * (15 + (ReplicaCount * (msgp.IntSize)) + msgp.Uint64Size))
 	return
 }
 
@@ -3387,9 +3466,9 @@ func (z Phase) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "BootIDs"
-	o = append(o, 0x83, 0xa7, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
+	o = append(o, 0x84, 0xa7, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.BootIDs {
 		o = msgp.AppendUint64(o, z.BootIDs[za0001])
@@ -3400,6 +3479,21 @@ func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "SpaceLevel"
 	o = append(o, 0xaa, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x65, 0x76, 0x65, 0x6c)
 	o = msgp.AppendUint8(o, z.SpaceLevel)
+	// string "Losses"
+	o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
+	for za0002 := range z.Losses {
+		// map header, size 2
+		// string "Set"
+		o = append(o, 0x82, 0xa3, 0x53, 0x65, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+		for za0003 := range z.Losses[za0002].Set {
+			o = msgp.AppendInt(o, z.Losses[za0002].Set[za0003])
+		}
+		// string "LossCount"
+		o = append(o, 0xa9, 0x4c, 0x6f, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, z.Losses[za0002].LossCount)
+	}
 	return
 }
 
@@ -3451,6 +3545,70 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SpaceLevel")
 				return
 			}
+		case "Losses":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Losses")
+				return
+			}
+			if zb0003 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Losses) >= int(zb0003) {
+				z.Losses = (z.Losses)[:zb0003]
+			} else {
+				z.Losses = make([]AcceptLossRequest, zb0003)
+			}
+			for za0002 := range z.Losses {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Losses", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Losses", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Set":
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0002, "Set")
+							return
+						}
+						if zb0005 != uint32(ReplicaCount) {
+							err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0005}
+							return
+						}
+						for za0003 := range z.Losses[za0002].Set {
+							z.Losses[za0002].Set[za0003], bts, err = msgp.ReadIntBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Losses", za0002, "Set", za0003)
+								return
+							}
+						}
+					case "LossCount":
+						z.Losses[za0002].LossCount, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0002, "LossCount")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Losses", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3465,7 +3623,7 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProbeReply) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 9 + msgp.BoolSize + 11 + msgp.Uint8Size
+	s = 1 + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 9 + msgp.BoolSize + 11 + msgp.Uint8Size + 7 + msgp.ArrayHeaderSize + (len(z.Losses) * (15 + (ReplicaCount * (msgp.IntSize)) + msgp.Uint64Size))
 	return
 }
 

@@ -96,30 +96,29 @@ func (c *Client) GetRefusal() (found *Refusal) {
 	return found
 }
 
-// AcceptLoss gives up the adopted observations that the backend lacks, for all processes. It returns the count of each replica set that has ever accepted a loss.
+// AcceptLoss gives up the adopted observations that the backend lacks, for all processes. It returns the count of each replica set that has ever accepted a loss, even if its slots have moved since.
 func (c *Client) AcceptLoss() (losses []backendrpc.AcceptLossRequest, err error) {
 	current := c.directory.routing.Load()
 	for slot, h := range &current.histories {
 		if slices.Index(current.histories[:], h) != slot {
 			continue
 		}
-		lossCount, setErr := c.acceptSetLoss(current, h)
-		if err = errors.Join(err, setErr); lossCount > 0 {
-			losses = append(losses, backendrpc.AcceptLossRequest{Set: h.set, LossCount: lossCount})
-		}
+		setLosses, setErr := c.acceptSetLoss(current, h)
+		losses, err = backendrpc.MergeLosses(losses, setLosses), errors.Join(err, setErr)
 	}
 	return losses, err
 }
 
 // acceptSetLoss needs a quorum of the set. The third replica takes the loss count from its peers.
-func (c *Client) acceptSetLoss(current *routing, h *setHistory) (highestCount uint64, err error) {
+func (c *Client) acceptSetLoss(current *routing, h *setHistory) (losses []backendrpc.AcceptLossRequest, err error) {
 	var errs []error
 	for position, serverIndex := range h.set {
 		peer := current.servers[serverIndex].destination.Load().peer
 		reply, err := backendrpc.GetLineage.Call(c.endpoint, peer, c.options.Timeout, &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: h.set}})
 		if err == nil {
 			lossCount := h.findRequiredLossCount(position, reply)
-			if highestCount = max(highestCount, lossCount, reply.Lineage.LossCount); lossCount > reply.Lineage.LossCount {
+			losses = backendrpc.MergeLosses(losses, append(reply.Lineage.ListLosses(h.set), backendrpc.AcceptLossRequest{Set: h.set, LossCount: lossCount}))
+			if lossCount > reply.Lineage.LossCount {
 				_, err = backendrpc.AcceptLoss.Call(c.endpoint, peer, c.options.Timeout, &backendrpc.AcceptLossRequest{Set: h.set, LossCount: lossCount})
 			}
 		}
@@ -128,9 +127,9 @@ func (c *Client) acceptSetLoss(current *routing, h *setHistory) (highestCount ui
 		}
 	}
 	if len(errs) >= quorumSize {
-		return 0, fmt.Errorf("%w for replica set %v: %w", ErrNoQuorum, h.set, errors.Join(errs...))
+		return nil, fmt.Errorf("%w for replica set %v: %w", ErrNoQuorum, h.set, errors.Join(errs...))
 	}
-	return highestCount, nil
+	return losses, nil
 }
 
 // findRequiredLossCount returns the lowest loss count that gives up each adopted observation that the replier lacks.

@@ -15,6 +15,8 @@ import (
 type ProbedMember struct {
 	Peer   rpc.Peer
 	BootID uint64
+	// Losses is that of the member's reply.
+	Losses []backendrpc.AcceptLossRequest
 }
 
 // ProbeQuorum asks each member of request.Set once, and returns two whose replies pass isAccepted and form a quorum (R3).
@@ -39,7 +41,7 @@ func (d *Directory) ProbeQuorum(request *backendrpc.ProbeRequest, timeout time.D
 			if errs = append(errs, callErr); callErr == nil && isAccepted(reply) {
 				for otherPosition, other := range replies {
 					if other != nil && backendrpc.CanFormQuorum(reply.BootIDs, position, other.BootIDs, otherPosition) {
-						quorum = []ProbedMember{{peers[otherPosition], other.BootIDs[otherPosition]}, {peers[position], reply.BootIDs[position]}}
+						quorum = []ProbedMember{{peers[otherPosition], other.BootIDs[otherPosition], other.Losses}, {peers[position], reply.BootIDs[position], reply.Losses}}
 					}
 				}
 				replies[position] = reply

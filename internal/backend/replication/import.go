@@ -34,7 +34,7 @@ func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.Prob
 	if slot.Phase == backendrpc.PhaseCopying {
 		isCopied = isCopied && set.isCaughtUp(set.membership.Load()) && !current.isRefilling()
 	}
-	return &backendrpc.ProbeReply{BootIDs: set.getBootIDs(bootID), IsCopied: isCopied, SpaceLevel: uint8(s.store.GetUsage().Level)}, nil
+	return &backendrpc.ProbeReply{BootIDs: set.getBootIDs(bootID), IsCopied: isCopied, SpaceLevel: uint8(s.store.GetUsage().Level), Losses: set.listLosses()}, nil
 }
 
 // listIncomingGroups returns the groups that are moving to this server, and whose slots are in phase.
@@ -115,13 +115,16 @@ func (s *Server) importGroup(current *view, replica *group) error {
 	if isOutdated() {
 		return errMergeOutdated
 	}
-	sourceSet, _ := slot.GetMove()
+	sourceSet, targetSet := slot.GetMove()
 	request := &backendrpc.ProbeRequest{Set: sourceSet, Group: uint16(replica.id), PhaseVersion: slot.PhaseVersion}
 	quorum, err := s.directory.ProbeQuorum(request, s.options.PeerTimeout, func(*backendrpc.ProbeReply) bool { return true })
 	if err != nil {
 		return err
 	}
 	for _, member := range quorum {
+		if err := current.sets[targetSet].inheritLosses(member.Losses); err != nil {
+			return err
+		}
 		source := &mergeSource{
 			server: s, peer: member.Peer, route: backendrpc.PeerRoute{Set: sourceSet, BootID: member.BootID},
 			isUrgent: slot.Phase == backendrpc.PhaseSwitching, isOutdated: isOutdated,

@@ -119,6 +119,23 @@ func (r *replicaSet) raiseLossCount(lossCount uint64) error {
 	return r.extendLineage(describeLoss(lossCount, r.membership.Load()))
 }
 
+// listLosses includes the loss of a catch-up in progress, since a group serves before that ends.
+func (r *replicaSet) listLosses() []backendrpc.AcceptLossRequest {
+	losses := r.lineage.Load().ListLosses(r.members)
+	if pending := r.pendingLineage.Load(); pending != nil {
+		return backendrpc.MergeLosses(losses, pending.Lineage.ListLosses(r.members))
+	}
+	return losses
+}
+
+// inheritLosses precedes the import of a slot, whose gaps only a metadata server's --accept-loss can give up.
+func (r *replicaSet) inheritLosses(losses []backendrpc.AcceptLossRequest) error {
+	if known := r.lineage.Load().InheritedLosses; slices.Equal(known, backendrpc.MergeLosses(known, losses)) {
+		return nil
+	}
+	return r.extendLineage(&backendrpc.Lineage{InheritedLosses: losses})
+}
+
 // describeLoss returns what a loss that is accepted under membership adds to a lineage.
 func describeLoss(lossCount uint64, membership *backendrpc.Membership) *backendrpc.Lineage {
 	loss := &backendrpc.Lineage{LossCount: lossCount}
