@@ -12,10 +12,14 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
+	"tenure/internal/platform/sched"
 )
 
 // maxPieceCount keeps the log record of a completed upload below backend.MaxValueBytes.
 const maxPieceCount = 1 << 17
+
+// maxSmallUploadPartCount is the number of decoded parts, of about 512 bytes each, that a request's reservation covers.
+const maxSmallUploadPartCount = pageBytes / 512
 
 func (w *clientWrite) decideCreateUpload() (metadatarpc.Outcome, error) {
 	upload := metadatarpc.Entry{Bucket: w.bucket.ID, Key: w.key, UploadID: w.Details.UploadID, Object: w.Object, Conditions: w.Conditions}
@@ -67,6 +71,11 @@ func (w *clientWrite) decidePutPart() (metadatarpc.Outcome, error) {
 	w.stampVersion(&part.Object)
 	w.stageValue(index.KindSet, getPartKey(part.UploadID, part.PartNumber), &part)
 	return w.recordOutcome(getCreatorOutcome(&part.Object).Outcome), nil
+}
+
+// readsParts reports whether the decision of operation calls loadParts.
+func readsParts(operation metadatarpc.Operation) bool {
+	return operation == metadatarpc.OperationCompleteUpload || operation == metadatarpc.OperationAbortUpload
 }
 
 // loadUploadWithParts returns a nil upload if the key has none with the request's upload ID.
@@ -159,27 +168,38 @@ type uploadParts struct {
 	removal []byte
 }
 
-// loadParts has a goroutine read the parts of an upload, of which there may be 10,000.
+// loadParts has a goroutine read the parts of an upload, of which there may be 10,000. Above maxSmallUploadPartCount,
+// it first waits for one of largeUploadSlots. The decision then runs again, so a request that has expired reads no more.
 func (t *transaction) loadParts(uploadID string) (*uploadParts, error) {
 	values, target := t.prefetched, t.shard
 	if values != nil && values.parts != nil {
 		return values.parts, nil
 	}
 	return nil, t.runBlocking(func() (err error) {
-		values.parts, err = target.readUploadParts(uploadID)
+		limit := maxSmallUploadPartCount
+		if values.hasLargeUploadSlot {
+			limit = -1
+		}
+		if values.parts, err = target.readUploadParts(uploadID, limit); values.parts == nil && err == nil {
+			values.hasLargeUploadSlot = target.owner.largeUploadSlots.Acquire(1, sched.Forever)
+		}
 		return err
 	})
 }
 
-func (s *shard) readUploadParts(uploadID string) (*uploadParts, error) {
+// readUploadParts returns nil if limit is not negative and the upload has more parts.
+func (s *shard) readUploadParts(uploadID string, limit int) (*uploadParts, error) {
 	view, err := s.takeView()
 	if err != nil {
 		return nil, err
 	}
 	defer view.snapshot.Close()
-	parts := &uploadParts{}
+	entries, truncated, err := readParts(view.snapshot, uploadID, 0, limit)
+	if truncated {
+		return nil, err
+	}
+	parts := &uploadParts{entries: entries}
 	var encoded []byte
-	parts.entries, _, err = readParts(view.snapshot, uploadID, 0, -1)
 	for position := 0; err == nil && position < len(parts.entries); position++ {
 		part := &parts.entries[position]
 		footprint := getEntryFootprint(part)
@@ -280,13 +300,14 @@ func summarizeParts(parts []object.Part, includeChecksums bool) []object.PartSum
 	return summaries
 }
 
-// readParts returns the first limit parts after afterNumber, or all of them if limit is negative.
+// readParts returns the first limit parts after afterNumber, or all of them if limit is negative. It omits their Key and UploadID.
 func readParts(snapshot *index.Snapshot, uploadID string, afterNumber int32, limit int) (parts []metadatarpc.Entry, truncated bool, err error) {
 	lower := append(getPartKey(uploadID, afterNumber), 0)
 	err = visitEntries(snapshot, lower, index.GetPrefixEnd(getPartPrefix(uploadID)), false, func(_ []byte, part *metadatarpc.Entry) error {
 		if truncated = len(parts) == limit; truncated {
 			return errStopVisit
 		}
+		part.Key, part.UploadID = "", ""
 		parts = append(parts, *part)
 		return nil
 	})

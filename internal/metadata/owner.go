@@ -15,6 +15,8 @@ const (
 	computationConcurrency = 4
 	// pageReadConcurrency is higher, since a page read spends most of its time waiting for the backend.
 	pageReadConcurrency = 8
+	// largeUploadConcurrency also bounds memory: the decision on an upload of 10,000 parts holds about 8 MB.
+	largeUploadConcurrency = 4
 )
 
 // owner is one incarnation: a commit log and the shards that maps have assigned to it.
@@ -33,6 +35,8 @@ type owner struct {
 	hotBodies hotBodies
 	// computationSlots is held while patches are applied, pageSlots while a page is read, and preloadSlot while a shard's filters are.
 	computationSlots, pageSlots, preloadSlot *sched.Semaphore
+	// largeUploadSlots is held from the read of over maxSmallUploadPartCount parts until the decision on them.
+	largeUploadSlots *sched.Semaphore
 	// releaseSlots has a slot for each shard. The first flush of a release holds one, and its last flushes on a saturated backend hold all.
 	releaseSlots *sched.Semaphore
 	// flushedBytes is the size that the log had before the oldest decision that a takeover would replay.
@@ -48,6 +52,7 @@ func startOwner(ctx context.Context, dependencies Dependencies, state *serverSta
 		patches: patchQueues{waiting: map[patchTarget][]*inboundCall{}}, documents: newDocumentCache(runtime, state.options.DocumentBytes),
 		computationSlots: sched.NewSemaphore(runtime, computationConcurrency), pageSlots: sched.NewSemaphore(runtime, pageReadConcurrency),
 		preloadSlot: sched.NewSemaphore(runtime, 1), releaseSlots: sched.NewSemaphore(runtime, int64(shardCount)),
+		largeUploadSlots: sched.NewSemaphore(runtime, largeUploadConcurrency),
 	}
 	started.startMaintenance()
 	dependencies.Logger.Info("joined the cluster", "incarnation", incarnation)

@@ -70,6 +70,8 @@ func (c *inboundCall) reserveMemory() bool {
 	requested := reservation{account: int(c.keyHash % uint64(shardCount)), keyHash: c.keyHash, byteCount: waitingCallBytes + int64(request.Msgsize())}
 	if request.Write == nil && request.Lookup == nil {
 		requested.account, requested.byteCount = shardCount, requested.byteCount+pageBytes
+	} else if request.Write != nil && readsParts(request.Write.Operation) {
+		requested.byteCount += pageBytes
 	}
 	if !c.owner.queues.reserveMemory(requested) {
 		return false

@@ -91,6 +91,9 @@ func (s *shard) drainKeyQueue(keyHash uint64) {
 			s.executeVerdict(request, result)
 			break
 		}
+		if values.hasLargeUploadSlot {
+			s.owner.largeUploadSlots.Release(1)
+		}
 	}
 }
 

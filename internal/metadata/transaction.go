@@ -23,6 +23,8 @@ type prefetched struct {
 	// parts is set once the parts of the request's upload are read, and assembly once a completion has joined them.
 	parts    *uploadParts
 	assembly *assembly
+	// hasLargeUploadSlot is set while the request holds one of largeUploadSlots, which bounds the memory of both.
+	hasLargeUploadSlot bool
 	// pieceChecks is what checkPiecesSurvive has read, and lossErr its result.
 	pieceChecks []pieceCheck
 	lossErr     error
