@@ -16,6 +16,6 @@ A chain of hashes would not help: usually the abandoned layout extends the resto
 
 **Tests.** `TestLayoutOfAnAbandonedHistoryIsNeverAdopted`, with a mutant, `TestTwoOldDisksStayUnchangedBesideANewerOne` and `TestServersThatJoinedInAnAbandonedHistoryPassOnNoLayout`.
 
-**Cost.** After a start of all backend servers, clients learn a changed layout only once one replica set has begun to catch up. A server whose old disk shares no replica set with the present layout learns it only then too, so if every set needs that server, it must be excluded first.
+**Cost.** After a start of all backend servers, clients learn a changed layout only once one replica set has begun to catch up. Bugs 212 and 213 describe two holes of this fix.
 
 **Limit.** A backend server that keeps running across a restore, or a whole replica set that the restore misses, is confirmed, and its layout is adopted.

@@ -1,11 +1,16 @@
-# Bug 213: an empty backend disk takes a drained server's stale layout, and the backend never starts (open)
+# Bug 213: an empty or old backend disk kept a drained server's stale layout, and the backend never started
 
 **Found by** an independent model, testing the operator's tools.
 
-**How it shows.** A backend server was drained while it was down. After a power loss it started with all others, and another one started on an empty disk. No backend server became ready, although two had current disks.
+**How it showed.** A backend server was drained while it was down. After a power loss it started with all others, and another one started on an empty disk. No backend server became ready, although two had current disks. An old snapshot in place of the empty disk did the same.
 
-**Cause.** The fix of bug 152. An empty disk takes the oldest unconfirmed layout, and expects the newer one from its peers. Here the two layouts share no replica set, so no heartbeat succeeds, and the peers cannot confirm theirs without that server.
+**Cause.** The fix of bug 152. An unconfirmed layout passes only between peers that have compared their histories, and a server that restarted forgot the replica sets that it had left. Here the two layouts shared no set, so no heartbeat succeeded, and the newer one could not be confirmed without that server.
 
-**Why it stays.** No fix has been attempted yet. Taking the newest layout would bring back bug 152, which deletes metadata.
+**Fix.** A server answers the heartbeats of a set that it has left from the records on its disk, as it did from memory before a restart. The sender compares the histories, and follows. An empty disk also skips layouts that give it no slot, since those have no peers to follow.
+Taking the newest layout instead would bring back bug 152.
 
-**Test.** `TestEmptyDiskCatchesUpBesideTheStaleLayoutOfADrainedServer` is marked as expected to fail.
+**Test.** `TestReplacedDiskCatchesUpBesideTheStaleLayoutOfADrainedServer`, with empty and old disks in random orders of starts. On real processes both cases went from 0 to 60 of 60 readable objects.
+
+**Cost.** Two reads of records for each such heartbeat.
+
+**Limit.** If the only former peer that has the newer layout has been emptied since it left the set, run `tenure exclude` for the server that waits.

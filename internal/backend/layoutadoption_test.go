@@ -1,6 +1,7 @@
 package backend_test
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -8,21 +9,60 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/platform/knownissue"
 )
 
+var adoptionSeedCount = flag.Uint64("adoption-seed-count", 12, "seeds of the tests that start backend servers on disks with different layouts")
+
+// putKeyInManySlots returns the partitions, in each of which it has stored "key".
+func (c *testCluster) putKeyInManySlots() (partitions []backend.Partition) {
+	for slot := 0; slot < backendrpc.SlotCount; slot += 15 {
+		partitions = append(partitions, backend.Partition{Class: backend.ClassIndex, Name: fmt.Sprint(slot)})
+		putKeys(c.t, c.client, partitions[len(partitions)-1], "key")
+	}
+	c.Sleep(time.Second)
+	return partitions
+}
+
+func (c *testCluster) requireKeyInSlots(partitions []backend.Partition) {
+	reader, _ := c.startClient("slot-reader", client.GetDefaultOptions())
+	for _, partition := range partitions {
+		requireKeys(c.t, reader, partition, []string{"key"})
+	}
+}
+
+func (c *testCluster) crashAllServers() {
+	for index := range c.servers {
+		c.crashServer(index)
+	}
+}
+
+func (c *testCluster) startAllInRandomOrder() {
+	for _, index := range c.GetRandom().Perm(len(c.servers)) {
+		c.startServer(index)
+		c.Sleep(c.DrawSkewedDuration(3 * time.Second))
+	}
+}
+
+func runAdoptionSeeds(t *testing.T, test func(t *testing.T, c *testCluster)) {
+	for seed := range *adoptionSeedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, models[seed%2], 3, seed, func(c *testCluster) { test(t, c) })
+		})
+	}
+}
+
 func TestAbandonedServersPassOnNoLayoutDuringAStart(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		restored := c.cloneDisks(0, 1, 2)
 		c.addServers(3)
 		c.waitForPlacement(time.Minute)
-		for index := range c.servers {
-			c.crashServer(index)
-		}
+		c.crashAllServers()
 		for index := range 3 {
 			c.servers[index].disk = restored[index]
 			c.startServer(3 + index)
@@ -36,39 +76,162 @@ func TestAbandonedServersPassOnNoLayoutDuringAStart(t *testing.T) {
 		c.startServer(2)
 		c.Sleep(3 * c.options.AntiEntropyInterval)
 		for index := range 3 {
-			if version := c.getStatus(index).LayoutVersion; version != 1 {
-				violation = fmt.Errorf("server %d has layout %d, expected 1", index, version)
-			}
+			require.EqualValues(t, 1, c.getStatus(index).LayoutVersion, "server=%d", index)
 		}
-		if layout, _ := reader.GetDirectory().GetPlacement(); layout.Version != 1 && violation == nil {
-			violation = fmt.Errorf("a client has layout %d, expected 1", layout.Version)
-		}
+		layout, _ := reader.GetDirectory().GetPlacement()
+		require.EqualValues(t, 1, layout.Version)
 	})
-	knownissue.Check(t, 212, violation)
 }
 
-func TestEmptyDiskCatchesUpBesideTheStaleLayoutOfADrainedServer(t *testing.T) {
+// The abandoned history has added servers, and may have drained any of the restored ones, of which one may be empty.
+func TestRestoredDisksKeepTheirSlotsInAnyOrderOfStarts(t *testing.T) {
+	t.Parallel()
+	runAdoptionSeeds(t, func(t *testing.T, c *testCluster) {
+		partitions, random := c.putKeyInManySlots(), c.GetRandom()
+		restored := c.cloneDisks(0, 1, 2)
+		c.restartWithEmptyDisks(nil)
+		c.addServers(3 + random.IntN(2))
+		c.waitForPlacement(time.Minute)
+		for _, index := range random.Perm(3)[:random.IntN(4)] {
+			require.NoError(t, c.callDrain(3, index, true))
+		}
+		c.Sleep(time.Second)
+		c.waitForPlacement(time.Minute)
+		c.crashAllServers()
+		emptiedIndex := random.IntN(6)
+		for index, disk := range restored {
+			if c.servers[index].disk = disk; index == emptiedIndex {
+				c.servers[index].disk = localstore.NewMemoryDisk()
+			}
+		}
+		c.startAllInRandomOrder()
+		c.Sleep(3 * c.options.AntiEntropyInterval)
+		c.crashAllServers()
+		c.servers, c.topology = c.servers[:3], buildTopology(c.topology.Model, 3)
+		c.restartWithEmptyDisks([]int{emptiedIndex % 3})
+		c.waitForCatchUp(5 * time.Second)
+		c.requireKeyInSlots(partitions)
+	})
+}
+
+// Server 1 would otherwise catch up from its restored peers under the abandoned layout, and so confirm it.
+func TestEmptyDiskTakesNoLayoutThatItsPeersLack(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		restored := c.cloneDisks(0, 2)
+		restored[1] = localstore.NewMemoryDisk()
+		c.addServers(3)
+		c.waitForPlacement(time.Minute)
+		c.crashAllServers()
+		for _, index := range []int{3, 4, 5, 1, 0, 2} {
+			if index < 3 {
+				c.servers[index].disk = restored[index]
+			}
+			c.startServer(index)
+			c.Sleep(time.Second)
+		}
+		c.Sleep(3 * c.options.AntiEntropyInterval)
+		require.EqualValues(t, 1, c.getStatus(1).LayoutVersion)
+		c.requireKeyInSlots(partitions)
+	})
+}
+
+// Without the restored servers, this start equals an ordinary one after a migration to new servers.
+func TestClientIgnoresAbandonedServersThatHadReplacedAllRestoredOnes(t *testing.T) {
 	t.Parallel()
 	var violation error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		restored := c.cloneDisks(0, 1, 2)
+		c.addServers(3)
+		c.waitForPlacement(time.Minute)
+		for index := range 3 {
+			require.NoError(t, c.callDrain(3, index, true))
+		}
+		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.Layout.CountSlots(3) == backendrpc.SlotCount })
+		c.waitForPlacement(time.Minute)
+		c.crashAllServers()
+		for index := range 3 {
+			c.startServer(3 + index)
+		}
+		c.Sleep(3 * time.Second)
+		reader, _ := c.startClient("reader", client.GetDefaultOptions())
+		reader.GetDirectory().RequestLayout(c.topology.Servers[3].Name)
+		c.Sleep(time.Second)
+		c.exchangeDisks(restored)
+		c.Sleep(3 * c.options.AntiEntropyInterval)
+		for index := range 3 {
+			require.EqualValues(t, 1, c.getStatus(index).LayoutVersion, "server=%d", index)
+		}
+		if layout, _ := reader.GetDirectory().GetPlacement(); layout.Version != 1 {
+			violation = fmt.Errorf("a client has layout %d, expected 1", layout.Version)
+		}
+	})
+	knownissue.Check(t, 214, violation)
+}
+
+// The stale layout of server 2 and the present one share no replica set, and the present one needs server 0.
+func TestReplacedDiskCatchesUpBesideTheStaleLayoutOfADrainedServer(t *testing.T) {
+	t.Parallel()
+	runAdoptionSeeds(t, func(t *testing.T, c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		disks := []*localstore.MemoryDisk{localstore.NewMemoryDisk(), c.servers[0].disk.Clone()}
+		c.restartWithEmptyDisks(nil)
+		c.waitForCatchUp(5 * time.Second)
 		c.crashServer(2)
 		c.addServers(1)
 		c.Sleep(10 * time.Second)
 		require.NoError(t, c.callDrain(0, 2, true))
-		c.Sleep(time.Minute)
-		require.Zero(t, c.getStatus(0).Layout.CountSlots(2))
-		for _, index := range []int{0, 1, 3} {
-			c.crashServer(index)
-		}
-		c.servers[0].disk = localstore.NewMemoryDisk()
-		for _, index := range []int{1, 2, 3, 0} {
-			c.startServer(index)
-			c.Sleep(time.Second)
-		}
-		c.Sleep(20 * time.Second)
-		if status := c.getStatus(1); status.CaughtUpGroupCount < status.GroupCount {
-			violation = fmt.Errorf("server 1 has caught up in %d of %d groups", status.CaughtUpGroupCount, status.GroupCount)
-		}
+		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.Layout.CountSlots(2) == 0 })
+		c.crashAllServers()
+		c.servers[0].disk = disks[c.GetRandom().IntN(2)]
+		c.startAllInRandomOrder()
+		c.waitForPlacement(20 * time.Second)
+		c.requireKeyInSlots(partitions)
 	})
-	knownissue.Check(t, 213, violation)
+}
+
+// The servers then have different layouts, and those of the oldest server may be behind or ahead.
+func TestLayoutIsConfirmedAfterPowerLossesDuringAMigration(t *testing.T) {
+	t.Parallel()
+	runAdoptionSeeds(t, func(t *testing.T, c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		c.addServers(3)
+		c.waitForPlacement(time.Minute)
+		for index := range 3 {
+			require.NoError(t, c.callDrain(3, index, true))
+		}
+		for range 6 {
+			heal := c.isolateServer(c.GetRandom().IntN(6))
+			c.Sleep(c.DrawDuration(0, 3*time.Second))
+			c.crashAllServers()
+			heal()
+			c.startAllInRandomOrder()
+			c.waitForCatchUp(10 * time.Second)
+		}
+		require.Zero(t, c.waitForPlacement(time.Minute).CountSlots(0))
+		c.requireKeyInSlots(partitions)
+	})
+}
+
+// Its disk looks like a restored one whose peers start late.
+func TestStaleServerWithoutAnyFormerPeerKeepsItsSlots(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		stale := c.servers[2].disk.Clone()
+		c.addServers(2)
+		c.waitForPlacement(time.Minute)
+		require.NoError(t, c.callDrain(3, 0, true))
+		require.NoError(t, c.callDrain(3, 1, true))
+		c.Sleep(time.Second)
+		c.waitForPlacement(time.Minute)
+		c.crashServer(0)
+		c.crashServer(1)
+		c.restartServer(2, stale)
+		c.Sleep(10 * time.Second)
+		require.EqualValues(t, 1, c.getStatus(2).LayoutVersion)
+		require.Contains(t, c.getStatus(2).DescribeCatchUp(), "start this server on an empty data_dir")
+		c.restartServer(2, localstore.NewMemoryDisk())
+		c.waitForPlacement(time.Minute)
+	})
 }

@@ -339,6 +339,8 @@ type Layout struct {
 type LayoutRequest struct {
 	Fingerprint uint64
 	Version     uint64
+	// CallerName is set by a backend server.
+	CallerName string
 }
 
 // LayoutReply has a nil Layout if the caller's is as recent.
@@ -346,8 +348,8 @@ type LayoutReply struct {
 	Layout *Layout
 	// IsConfirmed means that the replier's layout is not from a disk of an abandoned history (R32).
 	IsConfirmed bool
-	// ServerCount is that of the replier's layout.
-	ServerCount int
+	// HasCaller means that the replier's layout has a server with the request's CallerName.
+	HasCaller bool
 }
 
 // DrainRequest starts or cancels the drain of the server with Name.
@@ -381,6 +383,8 @@ type Status struct {
 	LayoutVersion uint64  `json:"layout_version"`
 	// IsLayoutUnconfirmed means that the layout gives the server no keys and may be outdated, or that it may be of an abandoned history.
 	IsLayoutUnconfirmed bool `json:"-"`
+	// RefusedLayoutVersion is that of a newer layout which would delete slots of this disk, and which none of its peers has (R32), or 0.
+	RefusedLayoutVersion uint64 `json:"-"`
 	// IsRefilling means that the disk was empty or old, and has yet to catch up in some replica set that holds keys.
 	IsRefilling bool `json:"-"`
 	// BlockingServers names the servers, this one included, whose empty or old disks keep a replica set from catching up (R24).

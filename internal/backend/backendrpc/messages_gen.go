@@ -2057,9 +2057,9 @@ func (z *LayoutReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsConfirmed"
 	o = append(o, 0xab, 0x49, 0x73, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsConfirmed)
-	// string "ServerCount"
-	o = append(o, 0xab, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.ServerCount)
+	// string "HasCaller"
+	o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x43, 0x61, 0x6c, 0x6c, 0x65, 0x72)
+	o = msgp.AppendBool(o, z.HasCaller)
 	return
 }
 
@@ -2104,10 +2104,10 @@ func (z *LayoutReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsConfirmed")
 				return
 			}
-		case "ServerCount":
-			z.ServerCount, bts, err = msgp.ReadIntBytes(bts)
+		case "HasCaller":
+			z.HasCaller, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ServerCount")
+				err = msgp.WrapError(err, "HasCaller")
 				return
 			}
 		default:
@@ -2130,20 +2130,23 @@ func (z *LayoutReply) Msgsize() (s int) {
 	} else {
 		s += z.Layout.Msgsize()
 	}
-	s += 12 + msgp.BoolSize + 12 + msgp.IntSize
+	s += 12 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z LayoutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Fingerprint"
-	o = append(o, 0x82, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
+	o = append(o, 0x83, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
+	// string "CallerName"
+	o = append(o, 0xaa, 0x43, 0x61, 0x6c, 0x6c, 0x65, 0x72, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.CallerName)
 	return
 }
 
@@ -2177,6 +2180,12 @@ func (z *LayoutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Version")
 				return
 			}
+		case "CallerName":
+			z.CallerName, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CallerName")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2191,7 +2200,7 @@ func (z *LayoutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LayoutRequest) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.Uint64Size
+	s = 1 + 12 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.StringPrefixSize + len(z.CallerName)
 	return
 }
 
@@ -4485,9 +4494,9 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 27
+	// map header, size 28
 	// string "Name"
-	o = append(o, 0xde, 0x0, 0x1b, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0xde, 0x0, 0x1c, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Layout"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
@@ -4506,6 +4515,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsLayoutUnconfirmed"
 	o = append(o, 0xb3, 0x49, 0x73, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsLayoutUnconfirmed)
+	// string "RefusedLayoutVersion"
+	o = append(o, 0xb4, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.RefusedLayoutVersion)
 	// string "IsRefilling"
 	o = append(o, 0xab, 0x49, 0x73, 0x52, 0x65, 0x66, 0x69, 0x6c, 0x6c, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.IsRefilling)
@@ -4650,6 +4662,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.IsLayoutUnconfirmed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "IsLayoutUnconfirmed")
+				return
+			}
+		case "RefusedLayoutVersion":
+			z.RefusedLayoutVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusedLayoutVersion")
 				return
 			}
 		case "IsRefilling":
@@ -4924,7 +4942,7 @@ func (z *Status) Msgsize() (s int) {
 	} else {
 		s += z.Layout.Msgsize()
 	}
-	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 12 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
+	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 21 + msgp.Uint64Size + 12 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
 	for za0001 := range z.BlockingServers {
 		s += msgp.StringPrefixSize + len(z.BlockingServers[za0001])
 	}

@@ -28,6 +28,9 @@ func (s *Status) DescribeCatchUp() string {
 	case len(s.BlockingServers) > 0:
 		return fmt.Sprintf("%s share keys, and each has an empty data_dir or an old copy; mount their disks and restart them. "+
 			"If no newer disks exist, start those servers with --accept-loss", strings.Join(s.BlockingServers, " and "))
+	case len(s.AwaitedPeers) > 0 && s.RefusedLayoutVersion != 0:
+		return fmt.Sprintf("cannot catch up without %s, and no peer confirms that its slots have moved in layout %d; start its peers, "+
+			"or if they have been drained or replaced, start this server on an empty data_dir", strings.Join(s.AwaitedPeers, " and "), s.RefusedLayoutVersion)
 	case len(s.AwaitedPeers) > 0:
 		return fmt.Sprintf("cannot catch up without %s; start it, or if it stays down, run 'tenure exclude %s'",
 			strings.Join(s.AwaitedPeers, " and "), s.AwaitedPeers[0])

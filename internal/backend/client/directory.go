@@ -24,6 +24,8 @@ type Directory struct {
 	rotation atomic.Uint64
 	// isConfirmed is that of a backendrpc.LayoutReply.
 	isConfirmed atomic.Bool
+	// isDiskAccepted means that the peers of this process's server have accepted its disk.
+	isDiskAccepted atomic.Bool
 
 	mutex   sync.Mutex
 	servers map[string]*serverState
@@ -114,7 +116,10 @@ func (d *Directory) IsUnknownToOthers() bool {
 	return count >= quorumSize
 }
 
-// ConfirmLayout is called by a server whose peers have accepted its disk.
+// RecordAcceptedDisk is called by a server whose peers have accepted its disk. Any confirmed layout that names the server then confirms its own.
+func (d *Directory) RecordAcceptedDisk() { d.isDiskAccepted.Store(true) }
+
+// ConfirmLayout replaces RecordAcceptedDisk in a replica set that has the oldest server.
 func (d *Directory) ConfirmLayout() { d.isConfirmed.Store(true) }
 
 // AdoptConfirmedLayout is AdoptLayout for a layout of the present history. It confirms the known layout if that then equals it.
@@ -145,6 +150,9 @@ func (d *Directory) AdoptLayout(layout *backendrpc.Layout) {
 	current := d.routing.Load()
 	isNewer := current.isConfigured || layout.Fingerprint == current.Fingerprint && layout.Version > current.Version && len(layout.Servers) >= len(current.Servers)
 	if !isNewer || layout.Model != string(d.topology.Model) {
+		return
+	}
+	if !current.isConfigured && d.options.CanAdoptLayout != nil && !d.options.CanAdoptLayout(current.Layout, layout) {
 		return
 	}
 	if next, err := placement.Load(layout); err == nil {
@@ -179,7 +187,7 @@ func (d *Directory) requestLayout(name string, isSameHistory bool) {
 	if index := current.FindServer(name); index >= 0 {
 		addresses = append(addresses, current.Servers[index].Address)
 	}
-	request := &backendrpc.LayoutRequest{Fingerprint: current.Fingerprint, Version: current.Version}
+	request := &backendrpc.LayoutRequest{Fingerprint: current.Fingerprint, Version: current.Version, CallerName: d.options.SelfName}
 	if d.options.SelfName != "" && !d.isConfirmed.Load() { // Two histories may have different layouts of one version.
 		request.Version = 0
 	}
@@ -190,12 +198,15 @@ func (d *Directory) requestLayout(name string, isSameHistory bool) {
 		peer := rpc.Peer{Name: name, Address: address}
 		backendrpc.GetLayout.Send(d.endpoint, peer, d.options.Timeout, request, func(reply *backendrpc.LayoutReply, err error) {
 			if err == nil || peer == state.destination.Load().peer {
-				state.lacksSelf.Store(err == nil && reply.IsConfirmed && d.options.SelfName != "" && current.FindServer(d.options.SelfName) >= reply.ServerCount && !current.isConfigured)
+				state.lacksSelf.Store(err == nil && reply.IsConfirmed && !reply.HasCaller && current.FindServer(d.options.SelfName) >= 0 && !current.isConfigured)
 			}
 			if err != nil {
 				return
 			}
 			d.setDestination(state, peer)
+			if reply.IsConfirmed && reply.HasCaller && d.isDiskAccepted.Load() {
+				d.ConfirmLayout()
+			}
 			if reply.Layout != nil && reply.IsConfirmed {
 				d.AdoptConfirmedLayout(reply.Layout)
 			} else if reply.Layout != nil && isSameHistory {

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,11 +34,14 @@ func (s *Server) findFirstLayout(configured *placement.Placement) {
 		}
 		return nil
 	})
-	// Of unconfirmed layouts the oldest is safe. A newer one may be of an abandoned history, and otherwise follows from the peers.
-	if layouts = slices.DeleteFunc(layouts, func(layout *backendrpc.Layout) bool { return layout == nil }); len(layouts) > 0 {
-		if _, isCommitted := s.directory.GetPlacement(); !isCommitted {
-			s.directory.AdoptLayout(slices.MinFunc(layouts, func(left, right *backendrpc.Layout) int { return cmp.Compare(left.Version, right.Version) }))
+	if slices.ContainsFunc(layouts, func(layout *backendrpc.Layout) bool { return layout != nil }) {
+		if chosen := chooseUnconfirmedLayout(s.self.Name, configured.Layout, layouts, errs); chosen != nil {
+			if _, isCommitted := s.directory.GetPlacement(); !isCommitted {
+				s.directory.AdoptLayout(chosen)
+			}
 		}
+		s.awaitedServers.Store(nil)
+		return
 	}
 	var awaitedNames []string
 	areAllFounders := true

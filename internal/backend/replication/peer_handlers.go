@@ -34,6 +34,9 @@ func (s *Server) handleHeartbeat(request *backendrpc.Heartbeat) (*backendrpc.Hea
 	case s.ctx.Err() != nil:
 		return nil, backendrpc.ErrStopped
 	case set == nil || request.Fingerprint != current.Fingerprint:
+		if reply := s.buildFormerHeartbeat(current, request); reply != nil {
+			return reply, nil
+		}
 		s.directory.RequestLayoutFromNextServer()
 		return nil, fmt.Errorf("%w: %s is not in replica set %v of backend %016x", backendrpc.ErrTopologyMismatch, s.self.Name, request.Set, request.Fingerprint)
 	case request.Position < 0 || request.Position >= backendrpc.ReplicaCount || request.Position == set.position:

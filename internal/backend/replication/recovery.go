@@ -208,7 +208,7 @@ func (r *replicaSet) catchUp(membership *backendrpc.Membership) error {
 	r.pendingLineage.Store(&backendrpc.LineageReply{BootID: bootID, Lineage: *lineage})
 	groups := current.setGroups[r.members]
 	if len(groups) > 0 {
-		r.server.directory.ConfirmLayout()
+		r.recordAcceptedDisk(current)
 	}
 	var pending [backendrpc.ClassCount][]*group
 	for _, replica := range r.server.groups {

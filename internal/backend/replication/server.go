@@ -62,6 +62,8 @@ type Server struct {
 	view       atomic.Pointer[view]
 	// awaitedServers names the configured servers that keep this one from creating the first layout.
 	awaitedServers atomic.Pointer[[]string]
+	// refusedLayoutVersion is that of the last layout that canAdoptLayout has refused.
+	refusedLayoutVersion atomic.Uint64
 	// isFounder means that the disk is older than the first layout, and so lacks no write of that layout's replica sets.
 	isFounder atomic.Bool
 	// startCommitCounts is what the disk had when this process started.
@@ -94,7 +96,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s.records = newRecordStore(s.store, runtime, s.logger)
 	clientOptions := client.GetDefaultOptions()
 	clientOptions.SelfName, clientOptions.OnLayoutChange = s.self.Name, s.layoutWake.Notify
-	clientOptions.OnLossAccepted = s.stop
+	clientOptions.OnLossAccepted, clientOptions.CanAdoptLayout = s.stop, s.canAdoptLayout
 	backendClient, err := client.New(s.endpoint, topology, clientOptions)
 	if err != nil {
 		return nil, err

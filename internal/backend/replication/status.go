@@ -82,6 +82,9 @@ func (s *Server) GetStatus() backendrpc.Status {
 	}
 	status.Layout, status.LayoutVersion = current.Layout, current.Version
 	status.SlotCount, status.IsRefilling = current.CountSlots(current.selfIndex), current.isRefilling()
+	if version := s.refusedLayoutVersion.Load(); version > current.Version {
+		status.RefusedLayoutVersion = version
+	}
 	for _, set := range current.activeSets {
 		set.addStatus(&status, current)
 	}

@@ -103,8 +103,9 @@ func (s *Server) installView(next *placement.Placement) (err error) {
 
 func (s *Server) registerLayoutHandlers() {
 	backendrpc.GetLayout.HandleInline(s.endpoint, func(request *backendrpc.LayoutRequest, respond func(*backendrpc.LayoutReply, error)) {
-		isConfirmed := s.directory.IsLayoutConfirmed()
-		switch latest, isCommitted := s.directory.GetPlacement(); {
+		reply := &backendrpc.LayoutReply{IsConfirmed: s.directory.IsLayoutConfirmed()}
+		latest, isCommitted := s.directory.GetPlacement()
+		switch reply.HasCaller = latest.FindServer(request.CallerName) >= 0; {
 		case s.ctx.Err() != nil:
 			respond(nil, backendrpc.ErrStopped)
 		case !isCommitted && !s.isFounder.Load():
@@ -112,9 +113,10 @@ func (s *Server) registerLayoutHandlers() {
 		case !isCommitted:
 			respond(nil, backendrpc.ErrNoLayout)
 		case request.Fingerprint == latest.Fingerprint && request.Version >= latest.Version:
-			respond(&backendrpc.LayoutReply{IsConfirmed: isConfirmed, ServerCount: len(latest.Servers)}, nil)
+			respond(reply, nil)
 		default:
-			respond(&backendrpc.LayoutReply{Layout: latest.Layout, IsConfirmed: isConfirmed, ServerCount: len(latest.Servers)}, nil)
+			reply.Layout = latest.Layout
+			respond(reply, nil)
 		}
 	})
 	backendrpc.OfferLayout.HandleInline(s.endpoint, func(layout *backendrpc.Layout, respond func(*rpc.Empty, error)) {
@@ -169,6 +171,9 @@ func (s *Server) requestLayouts(current *view) {
 				s.directory.RequestLayout(current.Servers[serverIndex].Name)
 			}
 		}
+	}
+	if !s.directory.IsLayoutConfirmed() {
+		s.directory.RequestLayout(current.Servers[findOldestSet(current.Layout)[s.endpoint.Runtime.Random()%backendrpc.ReplicaCount]].Name)
 	}
 	s.directory.RequestLayoutFromNextServer()
 }
