@@ -160,9 +160,11 @@ func (c *Check) drawMetadataServers() []rpc.Peer {
 
 // getRecords returns nil for a peer that does not answer.
 func (c *Check) getRecords(peers []rpc.Peer) []*Record {
+	// The process may have no map yet, so the configuration stands for clustermap.ListRelays. A search outlasts the call, and serves the next one.
+	endpoint := c.Endpoint.WithRelays(func() []rpc.Peer { return slices.Concat(c.MetadataServers, c.StorageServers) })
 	records := make([]*Record, len(peers))
 	_ = sched.RunParallel(c.Endpoint.Runtime, len(peers), len(peers), func(index int) error {
-		if record, err := getRecord.Call(c.Endpoint, peers[index], callTimeout, &rpc.Empty{}); err == nil {
+		if record, err := getRecord.Call(endpoint, peers[index], callTimeout, &rpc.Empty{}); err == nil {
 			records[index] = record
 		}
 		return nil

@@ -69,7 +69,8 @@ type PublisherDependencies struct {
 
 type publisher struct {
 	PublisherDependencies
-	wake sched.Signal
+	relaying rpc.Endpoint
+	wake     sched.Signal
 	// isDeclined means that the last round found no map, or only witnesses that cannot record yet.
 	isDeclined atomic.Bool
 	// Rounds of exchanges are numbered from 1, and never overlap.
@@ -80,6 +81,7 @@ type publisher struct {
 // StartPublisher exchanges the observations of a metadata server with the witnesses until ctx is canceled.
 func StartPublisher(ctx context.Context, dependencies PublisherDependencies) {
 	p := &publisher{PublisherDependencies: dependencies, wake: dependencies.Endpoint.Runtime.NewSignal()}
+	p.relaying = p.Endpoint.WithRelays(clustermap.ListRelays(p.Watcher))
 	getRecord.Handle(p.Endpoint, func(*rpc.Empty) (*Record, error) {
 		if current := p.Watcher.GetMap(); current != nil {
 			return &Record{CreationID: current.CreationID, Observations: p.Client.ListObservations()}, nil
@@ -117,18 +119,28 @@ func (p *publisher) waitForRound() bool {
 	return !p.finished.WaitUntil(p.Endpoint.Runtime, callTimeout, func() bool { return p.finishedCount.Load() >= round }) || !p.isDeclined.Load()
 }
 
+// selectEndpoint uses relays unless most witnesses answer directly, which suffices. A merge of observations is safe to repeat.
+// Every metadata server would otherwise keep searching for a relay to a dead or overloaded witness.
+func (p *publisher) selectEndpoint(witnesses []rpc.Peer) rpc.Endpoint {
+	responsive := slices.DeleteFunc(slices.Clone(witnesses), func(peer rpc.Peer) bool { return !p.Endpoint.GetHealth(peer).IsResponsive() })
+	if 2*len(responsive) > len(witnesses) {
+		return p.Endpoint
+	}
+	return p.relaying
+}
+
 // exchangeObservations returns once most witnesses have recorded the observations, or all that are not silent have answered.
 func (p *publisher) exchangeObservations(current *clustermap.Map) (isDeclined bool) {
 	witnesses := listWitnesses(current)
 	request := &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}
 	var pendingCount, answeredCount, recordedCount atomic.Int64
-	progress := p.Endpoint.Runtime.NewSignal()
+	endpoint, progress := p.selectEndpoint(witnesses), p.Endpoint.Runtime.NewSignal()
 	for _, peer := range witnesses {
-		isAwaited := p.Endpoint.GetHealth(peer).IsResponsive()
+		isAwaited := endpoint.GetHealth(peer).IsResponsive() || endpoint == p.relaying && endpoint.GetHealth(peer).IsReachable()
 		if isAwaited {
 			pendingCount.Add(1)
 		}
-		exchange.Send(p.Endpoint, peer, callTimeout, request, func(reply *ExchangeReply, err error) {
+		exchange.Send(endpoint, peer, callTimeout, request, func(reply *ExchangeReply, err error) {
 			if err == nil {
 				answeredCount.Add(1)
 			}

@@ -1,0 +1,36 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/simulation/simulator"
+)
+
+func TestWitnessBehindACutLinkRecordsAndAnswers(t *testing.T) {
+	t.Parallel()
+	observation := backendrpc.Observation{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		store, relay := &memoryStore{}, s.StartProcess("relay").GetPeer()
+		witness := startWitness(s, storageBootID, store).GetPeer()
+		s.BlockLink("metadata-0", storageName)
+		publishing, _ := startPublisher(t, s, storageBootID, memberIncarnation, new(uint64), observation)
+		publishing.SetFallbackRelays(func() []rpc.Peer { return []rpc.Peer{relay} })
+		require.True(t, s.WaitUntil(5*time.Second, func() bool { return store.encoded != nil }), "the witness has recorded nothing")
+
+		s.BlockLink("metadata-1", storageName)
+		starting, finished := s.StartProcess("metadata-1"), s.NewSignal()
+		check := &Check{Endpoint: starting.GetEndpoint(), StorageServers: []rpc.Peer{witness, relay}}
+		starting.Go(func() {
+			for check.getRecords([]rpc.Peer{witness})[0] == nil {
+				starting.Sleep(time.Second)
+			}
+			finished.Notify()
+		})
+		require.True(t, finished.Wait(5*time.Second), "the starting server has got no record")
+	}))
+}
