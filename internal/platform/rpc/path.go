@@ -3,8 +3,8 @@ package rpc
 import "sync/atomic"
 
 const (
-	// paddingBytes fills a packet of any usual MTU, jumbo frames included.
-	paddingBytes = 9000
+	// PaddingBytes fills a packet of any usual MTU, jumbo frames included.
+	PaddingBytes = 9000
 	// A lane that owes a reply, and on which no call ends for stalledTick ticks, starts a check of the path.
 	stalledTick = 20
 	// failedPathProbeCount padded probes that fail in sequence start the search for a relay.
@@ -20,7 +20,7 @@ var paddedProbeMethod = NewMethod[padding, padding]("rpc.padded_probe", LaneInte
 type padding struct{}
 
 func (*padding) MarshalMsg(data []byte) ([]byte, error) {
-	return append(data, make([]byte, paddingBytes)...), nil
+	return append(data, make([]byte, PaddingBytes)...), nil
 }
 
 func (*padding) UnmarshalMsg([]byte) ([]byte, error) { return nil, nil }

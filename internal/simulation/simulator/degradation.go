@@ -18,6 +18,8 @@ type Degradation struct {
 	// MessageCost is the time for which each message occupies a queue that all matching messages share, such as
 	// the CPU of Destination. A request also occupies it for ByteCost for each of its bytes.
 	MessageCost, ByteCost time.Duration
+	// MaxMessageBytes, if set, drops each larger message, as a link with a wrong MTU does. It needs Source and Destination.
+	MaxMessageBytes int
 	// BusyTime, if set, accumulates those costs.
 	BusyTime *time.Duration
 
@@ -35,6 +37,12 @@ func (s *Simulator) DegradeLinks(degradation Degradation) (restore func()) {
 // DrawLinkDelay returns the delay that degradations add to one message from source to destination.
 func (s *Simulator) DrawLinkDelay(source, destination string) time.Duration {
 	return s.drawMessageDelay(source, destination, 0)
+}
+
+func (s *Simulator) isTooLarge(route link, messageBytes int) bool {
+	return slices.ContainsFunc(s.network.degradations, func(d *Degradation) bool {
+		return d.MaxMessageBytes > 0 && messageBytes > d.MaxMessageBytes && route == link{d.Source, d.Destination}
+	})
 }
 
 func (s *Simulator) drawMessageDelay(source, destination string, byteCount int) (delay time.Duration) {

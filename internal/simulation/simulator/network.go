@@ -86,8 +86,11 @@ func (s *Simulator) drawLatency() time.Duration {
 	return latency
 }
 
-// transmit calls deliver when a message of e crosses route, unless it is lost.
-func (s *Simulator) transmit(c *callInFlight, route link, deliver func()) {
+// transmit calls deliver when a message of c with messageBytes crosses route, unless it is lost.
+func (s *Simulator) transmit(c *callInFlight, route link, messageBytes int, deliver func()) {
+	if s.isTooLarge(route, messageBytes) {
+		return
+	}
 	if len(s.network.blockedLinks) > 0 {
 		if blocked := s.network.blockedLinks[route]; blocked != nil {
 			s.CountFault("message blocked by a partition")
@@ -106,7 +109,7 @@ func (s *Simulator) transmit(c *callInFlight, route link, deliver func()) {
 	}
 	byteCount := 0
 	if route.source == c.caller.name {
-		byteCount = len(c.request) + len(c.call.Attachment.GetBytes())
+		byteCount = messageBytes
 	}
 	s.Schedule(s.drawLatency()+s.drawMessageDelay(route.source, route.destination, byteCount), deliver)
 }
@@ -159,7 +162,7 @@ func (p *Process) Send(call rpc.Call) {
 	if route.destination != route.source && s.IsLinkBlocked(AnyCaller, route.destination) {
 		route.source = AnyCaller
 	}
-	s.transmit(c, route, c.deliverRequest)
+	s.transmit(c, route, len(c.request)+len(call.Attachment.GetBytes()), c.deliverRequest)
 }
 
 func (c *callInFlight) deliverRequest() {
@@ -220,7 +223,7 @@ func (c *callInFlight) Respond(message msgp.Marshaler, attachment *buffer.Buffer
 
 func (c *callInFlight) sendReply(reply []byte, attachment *buffer.Buffer, err error) {
 	c.caller.simulator.MixTrace(uint64(len(reply)))
-	c.transmitToCaller(func() {
+	c.transmitToCaller(len(reply)+len(attachment.GetBytes()), func() {
 		if c.health.RecordFrame(); c.finish(nil) {
 			c.call.Done(reply, copyAttachment(attachment), err)
 			poisonMessage(reply)
@@ -229,11 +232,11 @@ func (c *callInFlight) sendReply(reply []byte, attachment *buffer.Buffer, err er
 }
 
 // sendFailure delivers err from the callee's kernel, which is no sign of life of the callee.
-func (c *callInFlight) sendFailure(err error) { c.transmitToCaller(func() { c.fail(err) }) }
+func (c *callInFlight) sendFailure(err error) { c.transmitToCaller(0, func() { c.fail(err) }) }
 
-func (c *callInFlight) transmitToCaller(callback func()) {
+func (c *callInFlight) transmitToCaller(messageBytes int, callback func()) {
 	s := c.caller.simulator
-	s.transmit(c, link{c.call.Peer.Address, c.caller.name}, func() { s.runStep(step{process: c.caller, callback: callback}) })
+	s.transmit(c, link{c.call.Peer.Address, c.caller.name}, messageBytes, func() { s.runStep(step{process: c.caller, callback: callback}) })
 }
 
 func (c *callInFlight) fail(err error) {
