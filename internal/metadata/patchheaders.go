@@ -3,6 +3,7 @@ package metadata
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"tenure/internal/object"
@@ -26,6 +27,12 @@ func updateFileHeaders(headers []object.Header, now time.Time) (updated []object
 		if header.Name != fileDigestHeader {
 			updated = append(updated, header)
 		}
+	}
+	// No request could store such headers, so a client could not copy the object. Without the time, rclone uses Last-Modified.
+	if _, _, isWithinLimits := object.MeasureHeaders(updated); !isWithinLimits {
+		return slices.DeleteFunc(updated, func(header object.Header) bool {
+			return header.Name == fileTimeHeader && fileTimePattern.MatchString(header.Value)
+		})
 	}
 	return updated
 }

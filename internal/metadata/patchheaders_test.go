@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -15,5 +16,16 @@ func TestPatchUpdatesOnlyTheHeadersThatDescribeTheOldBytes(t *testing.T) {
 		headers := []object.Header{other, {Name: fileDigestHeader, Value: "digest"}, {Name: fileTimeHeader, Value: stored}}
 		require.Equal(t, []object.Header{other, {Name: fileTimeHeader, Value: expected}}, updateFileHeaders(headers, time.Unix(17e8, 5)))
 		require.Equal(t, stored, headers[2].Value)
+	}
+}
+
+func TestPatchKeepsTheHeadersWithinTheirLimits(t *testing.T) {
+	const newTime = "1700000000.000000005"
+	for name, limitBytes := range map[string]int{"x-amz-meta-a": object.MaxUserMetadataBytes - len("a"), "cache-control": object.MaxStoredHeaderBytes} {
+		other := object.Header{Name: name, Value: strings.Repeat("x", limitBytes-len("mtime"+newTime))}
+		stored := object.Header{Name: fileTimeHeader, Value: "1600000000"}
+		require.Equal(t, []object.Header{other, {Name: fileTimeHeader, Value: newTime}}, updateFileHeaders([]object.Header{other, stored}, time.Unix(17e8, 5)))
+		other.Value += "x"
+		require.Equal(t, []object.Header{other}, updateFileHeaders([]object.Header{other, stored}, time.Unix(17e8, 5)))
 	}
 }

@@ -82,8 +82,6 @@ const (
 	optionFields fieldSet = 1<<fieldDecodedLength | 1<<fieldTrailer | (1<<fieldIfMatch - 1<<fieldChecksumMode) | 1<<fieldObjectSize | attributeFields
 )
 
-const userMetadataPrefix = "x-amz-meta-"
-
 var fieldNames = [fieldCount]string{
 	fieldCacheControl:          "cache-control",
 	fieldContentDisposition:    "content-disposition",

@@ -114,7 +114,7 @@ func TestBodyIsRequestedOnlyAfterEveryHeaderIsChecked(t *testing.T) {
 		request, header string
 		contentLength   int64
 	}{
-		{"PUT /bucket/key", "x-amz-meta-a: " + strings.Repeat("a", maxUserMetadataBytes+1), 4},
+		{"PUT /bucket/key", "x-amz-meta-a: " + strings.Repeat("a", object.MaxUserMetadataBytes+1), 4},
 		{"PUT /bucket/key", "Content-MD5: AAAA", 4},
 		{"PUT /bucket/key", "x-amz-checksum-crc32: A", 4},
 		{"PUT /bucket/key", "Accept: */*", object.MaxPutBytes + 1},

@@ -117,7 +117,7 @@ func (m *message) classifyHeader(name, value []byte) {
 		if isConditionName(name) {
 			m.unsupportedHeader = name
 		}
-	case bytes.HasPrefix(name, []byte(userMetadataPrefix)):
+	case bytes.HasPrefix(name, []byte(object.UserMetadataPrefix)):
 		m.userMetadata = append(m.userMetadata, pair{Name: name, Value: value})
 	case !isIgnorable(name, value):
 		m.unsupportedHeader = name

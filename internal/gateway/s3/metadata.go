@@ -28,7 +28,6 @@ func isValidHeader(name, value []byte) bool {
 // collectStoredHeaders returns the content headers and user metadata, sorted by lower-case name.
 func collectStoredHeaders(m *message) ([]object.Header, error) {
 	var headers []object.Header
-	totalBytes, userBytes := 0, 0
 	for id := fieldCacheControl; id <= fieldExpires; id++ {
 		value := m.fields[id]
 		if id == fieldContentEncoding && len(value) > 0 {
@@ -36,7 +35,6 @@ func collectStoredHeaders(m *message) ([]object.Header, error) {
 		}
 		if len(value) > 0 {
 			headers = append(headers, object.Header{Name: fieldNames[id], Value: string(value)})
-			totalBytes += len(value)
 		}
 	}
 	slices.SortStableFunc(m.userMetadata, func(left, right pair) int { return bytes.Compare(left.Name, right.Name) })
@@ -46,11 +44,10 @@ func collectStoredHeaders(m *message) ([]object.Header, error) {
 		} else {
 			headers = append(headers, object.Header{Name: string(item.Name), Value: string(item.Value)})
 		}
-		userBytes += len(item.Name) - len(userMetadataPrefix) + len(item.Value)
 	}
-	if userBytes > maxUserMetadataBytes || totalBytes+userBytes > maxStoredHeaderBytes {
+	if userBytes, contentBytes, isWithinLimits := object.MeasureHeaders(headers); !isWithinLimits {
 		return nil, newError(400, "MetadataTooLarge", "User metadata has %d bytes and content headers have %d; the limits are %d, and %d together.",
-			userBytes, totalBytes, maxUserMetadataBytes, maxStoredHeaderBytes)
+			userBytes, contentBytes, object.MaxUserMetadataBytes, object.MaxStoredHeaderBytes)
 	}
 	return headers, nil
 }

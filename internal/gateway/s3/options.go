@@ -10,8 +10,6 @@ import (
 // Fixed limits. docs/s3.md lists them.
 const (
 	maxKeyBytes            = 1024
-	maxUserMetadataBytes   = 2 << 10
-	maxStoredHeaderBytes   = 8 << 10
 	maxHeaderBytes         = 32 << 10
 	maxHeaderCount         = 256
 	maxParameterCount      = 128
