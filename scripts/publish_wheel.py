@@ -15,7 +15,7 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
 BUCKET = "registry"
-WHEEL_PATTERN = re.compile(r"([A-Za-z0-9][A-Za-z0-9_.]*)(-[^-]+){4,5}\.whl")
+WHEEL_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.]*(-[^-]+){4,5}\.whl")
 
 
 def put_conditionally(client: Any, key: str, body: bytes, **parameters: str) -> bool:
@@ -29,6 +29,17 @@ def put_conditionally(client: Any, key: str, body: bytes, **parameters: str) -> 
     return True
 
 
+def list_names(client: Any, prefix: str) -> list[str]:
+    listing = client.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=prefix, Delimiter="/")
+    return [entry["Key"].removeprefix(prefix) for page in listing for entry in page.get("Contents", []) if entry["Key"] != prefix]
+
+
+def normalize_wheel_name(name: str) -> str:
+    """Returns one name for all spellings of the project's name, which pip does not distinguish."""
+    project, separator, remainder = name.partition("-")
+    return re.sub(r"[_.]+", "_", project).lower() + separator + remainder
+
+
 def write_page(client: Any, prefix: str) -> None:
     """Lists the files under prefix on the page with that key. The ETag is read before the listing, so no other publisher's link is lost."""
     while True:
@@ -36,9 +47,7 @@ def write_page(client: Any, prefix: str) -> None:
             condition = {"IfMatch": client.get_object(Bucket=BUCKET, Key=prefix)["ETag"]}
         except client.exceptions.NoSuchKey:
             condition = {"IfNoneMatch": "*"}
-        listing = client.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=prefix, Delimiter="/")
-        names = [entry["Key"].removeprefix(prefix) for page in listing for entry in page.get("Contents", [])]
-        links = "".join(f'<a href="{quote(name)}">{html.escape(name)}</a>\n' for name in names if name)
+        links = "".join(f'<a href="{quote(name)}">{html.escape(name)}</a>\n' for name in list_names(client, prefix))
         if put_conditionally(client, prefix, f"<!DOCTYPE html>\n{links}".encode(), ContentType="text/html", CacheControl="no-cache", **condition):
             return
 
@@ -49,13 +58,13 @@ def publish_wheel() -> None:
     path = parser.parse_args().wheel
     if not os.environ.get("AWS_ENDPOINT_URL"):
         parser.error("the variable AWS_ENDPOINT_URL is not set")
-    match = WHEEL_PATTERN.fullmatch(path.name)
-    if match is None:
+    if not WHEEL_PATTERN.fullmatch(path.name):
         parser.error(f"{path.name!r} is not the name of a wheel, expected PROJECT-VERSION-PYTHON-ABI-PLATFORM.whl")
-    prefix = f"simple/{re.sub(r'[_.]+', '-', match[1]).lower()}/"
-    key, body = prefix + path.name, path.read_bytes()
+    name, body = normalize_wheel_name(path.name), path.read_bytes()
+    prefix = f"simple/{name.partition('-')[0].replace('_', '-')}/"
 
     client = boto3.client("s3", config=Config(s3={"addressing_style": "path"}, retries={"mode": "standard", "max_attempts": 9}))
+    key = prefix + next((listed for listed in list_names(client, prefix) if normalize_wheel_name(listed) == name), name)
     if not put_conditionally(client, key, body, IfNoneMatch="*") and client.get_object(Bucket=BUCKET, Key=key)["Body"].read() != body:
         sys.exit(f"{path.name} is already published with other bytes")
     write_page(client, prefix)

@@ -4,12 +4,15 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/json"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"tenure/internal/tools/s3client"
 )
 
 // createKey returns a shell command that selects a new access key with the given grants.
@@ -84,6 +87,21 @@ func TestPip(t *testing.T) {
 		` + f.createKey("--read", "registry/simple/") + `
 		pip install --index-url "http://$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY@${AWS_ENDPOINT_URL#*://}/registry/simple/" demo
 		test -s installed/demo.py`)
+}
+
+// pip takes all of these names for one wheel. The first is stored as the manual's earlier snippet stored it.
+func TestPublishedWheelIsNotReplacedUnderAnotherSpelling(t *testing.T) {
+	f := startFixture(t)
+	client := f.NewClient("registry")
+	sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "simple/my-demo/My.Demo-1.0-py3-none-any.whl", Body: []byte("first")})
+	f.runScript(`publish() { printf "$2" >"$1-py3-none-any.whl"; publish_wheel.py "$1-py3-none-any.whl"; }
+		publish MY_demo-2.0 first
+		for name in my_demo-1.0 My_Demo-1.0 my_demo-2.0 my.Demo-2.0; do
+			if publish $name second 2>log; then exit 1; fi; grep 'already published' log
+			publish $name first
+		done`)
+	page := sendRequest(t, client, &s3client.Request{Method: http.MethodGet, Key: "simple/my-demo/"}).Body
+	require.Equal(t, 2, bytes.Count(page, []byte("<a ")), "%s", page)
 }
 
 func TestPipIndexKeepsEveryWheel(t *testing.T) {
