@@ -12,4 +12,6 @@ So no later map is ahead of a write's date by more than 4 s plus the time that h
 **Test.** `TestNoObjectExpiresEarlyAfterAStall` stalls the backend, an owner and the controller for random times. Its first case failed before.
 On real processes, with an owner and the controller each paused for 1.5 and 6 s, the first of 260 objects with a lifetime of 10 s was absent after 13.1 s.
 
+A later run paused each of three owners for 0.5 to 13 s, and all of them for 3 and 8 s, with writes in flight. The first of 2,496 such objects was absent 11.1 s after its acknowledgement.
+
 **Cost.** One read of the clock for each write. An object that is written while its owner cannot read the map, and the cluster time stands still, expires later by the length of that outage.
