@@ -158,9 +158,15 @@ func (f *fixture) startProxy(modifyResponse func(*http.Response) error) (endpoin
 	return startProxyTo(f.t, f.GetEndpoints()[0], modifyResponse)
 }
 
-// startProxyTo adds no X-Forwarded-For, with which a gateway would refuse Basic credentials.
 func startProxyTo(t *testing.T, address string, modifyResponse func(*http.Response) error) (endpoint string) {
-	server := httptest.NewServer(&httputil.ReverseProxy{
+	server := httptest.NewServer(newProxy(address, modifyResponse))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// newProxy adds no X-Forwarded-For, with which a gateway would refuse Basic credentials.
+func newProxy(address string, modifyResponse func(*http.Response) error) http.Handler {
+	return &httputil.ReverseProxy{
 		Transport: &http.Transport{DisableCompression: true}, ModifyResponse: modifyResponse,
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.URL.Scheme, request.Out.URL.Host = "http", address
@@ -169,9 +175,7 @@ func startProxyTo(t *testing.T, address string, modifyResponse func(*http.Respon
 				request.Out.Body, request.Out.TransferEncoding = http.NoBody, []string{"identity"}
 			}
 		},
-	})
-	t.Cleanup(server.Close)
-	return server.URL
+	}
 }
 
 func (f *fixture) writeFile(name string, content []byte) {

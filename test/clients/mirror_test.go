@@ -3,6 +3,7 @@ package clients_test
 import (
 	"bytes"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -17,11 +18,11 @@ import (
 	"tenure/internal/tools/s3client"
 )
 
-// readMirrorCommands returns the settings of every tool but mc, and for each tool its row, name and command.
+// readMirrorCommands returns the tools' settings without rclone's shell function, and for each tool its row, name and command.
 func (f *fixture) readMirrorCommands() (setup string, rows [][]string) {
 	rows = regexp.MustCompile("(?m)^\\| (\\w+).* \\| `(.*)` \\|$").FindAllStringSubmatch(readSection(f.t, "clients.md", "Mirrors"), -1)
-	require.Len(f.t, rows, 5)
-	return f.readSetup("rclone", "rclone sync") + f.readSetup("s5cmd", "s5cmd sync") + f.readSetup("s3cmd", "s3cmd sync"), rows
+	require.Len(f.t, rows, 4)
+	return f.readSetup("rclone", "rclone() {") + f.readSetup("s5cmd", "s5cmd sync") + f.readSetup("s3cmd", "s3cmd sync"), rows
 }
 
 // The object exceeds the size above which s5cmd and the aws CLI read ranges. It is replaced before the first reply arrives.
@@ -46,18 +47,56 @@ func TestMirrorsNeverResumeInAnotherVersion(t *testing.T) {
 	}
 }
 
+// The object changes after the listing: before its first GET, or between two ranges.
+func TestMirrorsOfAnObjectThatChangesBeforeARead(t *testing.T) {
+	f := startFixture(t)
+	client := f.NewClient("data")
+	setup, rows := f.readMirrorCommands()
+	setup += "aws configure set s3.preferred_transfer_client crt\n"
+	proxy := newProxy(f.GetEndpoints()[0], nil)
+	for _, row := range rows {
+		for _, change := range []struct{ oldBytes, newBytes, readNumber int }{{1 << 10, 2 << 10, 1}, {2 << 10, 1 << 10, 1}, {17 << 20, 17 << 20, 2}} {
+			versions := [2][]byte{bytes.Repeat([]byte("a"), change.oldBytes), bytes.Repeat([]byte("b"), change.newBytes)}
+			f.storeWithOpaqueETag(client, versions[0])
+			var mutex sync.Mutex
+			readCount := 0
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, "/large") {
+					if readCount++; readCount == change.readNumber {
+						f.storeWithOpaqueETag(client, versions[1])
+					}
+				}
+				// The CRT client signs the length of a read, which Go's transport omits under the canonical name.
+				if lengths := request.Header["Content-Length"]; lengths != nil {
+					request.Header["content-length"] = lengths
+				}
+				proxy.ServeHTTP(writer, request)
+			}))
+			f.checkMirror(server.URL, setup, strings.Replace(row[2], "aws s3 cp", `aws s3 cp --endpoint-url "$AWS_ENDPOINT_URL"`, 1), versions)
+			server.Close()
+			assert.Positive(t, readCount, row[2])
+		}
+	}
+}
+
+// storeWithOpaqueETag stores content as tree/large. Content that a conditional write restores gets an opaque ETag.
+func (f *fixture) storeWithOpaqueETag(client *s3client.Client, content []byte) {
+	etag := ""
+	for _, body := range [][]byte{content, []byte("other"), content} {
+		etag = sendRequest(f.t, client, &s3client.Request{Method: http.MethodPut, Key: "tree/large", IfMatch: etag, Body: body}).ETag
+	}
+	require.Contains(f.t, etag, "-")
+}
+
 // checkMirrorsDuringReplace requires that each command fails or downloads one of versions. editResponse gets each reply to a GET of the object.
 func checkMirrorsDuringReplace(t *testing.T, versions [2][]byte, editResponse func(response *http.Response, isFirst bool)) {
 	f := startFixture(t)
 	client := f.NewClient("data")
 	setup, rows := f.readMirrorCommands()
 	for _, row := range rows {
-		// Content that a conditional write restores gets an opaque ETag.
-		etag := ""
-		for _, body := range [][]byte{versions[0], []byte("other"), versions[0]} {
-			etag = sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "tree/large", IfMatch: etag, Body: body}).ETag
-		}
-		require.Contains(t, etag, "-")
+		f.storeWithOpaqueETag(client, versions[0])
 		var replyCount atomic.Int64
 		replaceOnce := sync.OnceValue(func() error {
 			return client.Do(t.Context(), &s3client.Request{Method: http.MethodPut, Key: "tree/large", Body: versions[1]}, new(s3client.Response))
@@ -69,13 +108,19 @@ func checkMirrorsDuringReplace(t *testing.T, versions [2][]byte, editResponse fu
 			}
 			return nil
 		})
-		script := "export AWS_ENDPOINT_URL=" + endpoint + "\n" + setup + `mc alias set tenure "$AWS_ENDPOINT_URL" "$AWS_ACCESS_KEY_ID" "$AWS_SECRET_ACCESS_KEY" --api S3v4`
-		f.runScript(script + "\nrm -rf mirror; mkdir mirror")
-		if f.buildCommand(script+"\n"+row[2]).Run() == nil {
-			content, err := os.ReadFile(filepath.Join(f.directory, "mirror", "large"))
-			require.NoError(t, err)
-			assert.True(t, bytes.Equal(content, versions[0]) || bytes.Equal(content, versions[1]), row[2])
-		}
+		f.checkMirror(endpoint, setup, row[2], versions)
+	}
+}
+
+// checkMirror requires that command fails or downloads one of versions.
+// rclone is set to read ranges of objects above 1 MiB, where its default is 256 MiB.
+func (f *fixture) checkMirror(endpoint, setup, command string, versions [2][]byte) {
+	script := "export RCLONE_MULTI_THREAD_CUTOFF=1M RCLONE_MULTI_THREAD_CHUNK_SIZE=8M AWS_ENDPOINT_URL=" + endpoint + "\n" + setup
+	f.runScript(script + "\nrm -rf mirror; mkdir mirror")
+	if f.buildCommand(script+"\n"+command).Run() == nil {
+		content, err := os.ReadFile(filepath.Join(f.directory, "mirror", "large"))
+		assert.NoError(f.t, err, command)
+		assert.True(f.t, bytes.Equal(content, versions[0]) || bytes.Equal(content, versions[1]), "%s: size=%d", command, len(content))
 	}
 }
 
