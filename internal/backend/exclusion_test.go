@@ -432,3 +432,23 @@ func TestTwoServersServeAfterPowerLossWithoutAnOperator(t *testing.T) {
 	})
 	knownissue.Check(t, 62, violation)
 }
+
+// Neither survivor has a boot yet, so each also looks for the other at its recorded address.
+func TestExclusionSucceedsAfterAllAddressesHaveChanged(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.crashAllServers()
+		c.topology.Servers = slices.Clone(c.topology.Servers)
+		for index := range c.servers {
+			c.topology.Servers[index].Address += "-new"
+		}
+		c.startServer(0)
+		c.startServer(1)
+		c.Sleep(3 * time.Second)
+		for range 100 {
+			require.Equal(t, []string{"backend-02"}, c.getStatus(0).AwaitedPeers)
+			c.Sleep(10 * time.Millisecond)
+		}
+		c.excludeServer(2)
+	})
+}

@@ -9,26 +9,37 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/platform/knownissue"
 )
 
 func TestReplacedDrainedServerRegistersNoAddress(t *testing.T) {
 	t.Parallel()
-	var violation error
-	runCluster(t, backend.ModelOrdered, 4, 1, func(c *testCluster) {
-		replaced := c.servers[0]
-		require.NoError(t, c.callDrain(1, 0, true))
-		c.Sleep(30 * time.Second)
-		require.Zero(t, c.getStatus(0).SlotCount)
-		c.crashServer(0)
-		c.startDuplicate("new-address", localstore.NewMemoryDisk())
-		c.Sleep(5 * time.Second)
-		require.Equal(t, "new-address", c.getStatus(1).Layout.Servers[0].Address)
-		c.startDuplicate(replaced.GetName(), replaced.disk)
-		c.Sleep(5 * time.Second)
-		if address := c.getStatus(1).Layout.Servers[0].Address; address != "new-address" {
-			violation = fmt.Errorf("the layout has address %q of the replaced process", address)
-		}
-	})
-	knownissue.Check(t, 211, violation)
+	for _, keepsRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("keepsRunning=", keepsRunning), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, backend.ModelOrdered, 4, 1, func(c *testCluster) {
+				replaced := c.servers[0]
+				require.NoError(t, c.callDrain(1, 0, true))
+				c.Sleep(30 * time.Second)
+				require.Zero(t, c.getStatus(0).SlotCount)
+				if !keepsRunning {
+					c.crashServer(0)
+				}
+				c.servers[0] = c.startDuplicate("new-address", localstore.NewMemoryDisk())
+				if c.Sleep(5 * time.Second); keepsRunning {
+					c.requireSuperseded(replaced)
+				}
+				for range 2 {
+					c.requireSuperseded(c.startDuplicate(replaced.GetName(), replaced.disk))
+					require.Equal(t, "new-address", c.getStatus(1).Layout.Servers[0].Address)
+				}
+				// The replacement's own disk may still change its address.
+				c.crashServer(0)
+				c.servers[0] = c.startDuplicate("third-address", c.servers[0].disk)
+				c.Sleep(5 * time.Second)
+				require.NoError(t, c.callDrain(1, 0, false))
+				c.Sleep(time.Second)
+				require.Equal(t, "third-address", c.waitForPlacement(time.Minute).Servers[0].Address)
+			})
+		})
+	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
-	"tenure/internal/platform/knownissue"
 )
 
 func TestAddedServersGetSlotsFromServersAtTheirReserve(t *testing.T) {
@@ -73,10 +72,9 @@ func TestDrainNeverTakesTheReserve(t *testing.T) {
 // The plan also exchanges slots among the old servers, each of which has space for that only once it has lost some.
 func TestAddedServerGetsSlotsFromExhaustedServers(t *testing.T) {
 	t.Parallel()
-	for _, fullCount := range []int{4, 5, 6} {
+	for _, fullCount := range []int{3, 4, 5, 6, 7, 8, 9} {
 		t.Run(fmt.Sprint(fullCount), func(t *testing.T) {
 			t.Parallel()
-			var violation error
 			runCluster(t, backend.ModelOrdered, fullCount, 1, func(c *testCluster) {
 				initial := c.getStatus(0).Layout
 				for _, node := range c.servers {
@@ -92,11 +90,8 @@ func TestAddedServerGetsSlotsFromExhaustedServers(t *testing.T) {
 						}
 					}
 				}
-				if slotCount, expected := c.getStatus(0).Layout.CountSlots(fullCount), backendrpc.SlotCount*backendrpc.ReplicaCount/(fullCount+1); slotCount < expected {
-					violation = fmt.Errorf("the added server has %d slots, expected %d", slotCount, expected)
-				}
+				require.GreaterOrEqual(t, c.getStatus(0).Layout.CountSlots(fullCount), backendrpc.SlotCount*backendrpc.ReplicaCount/(fullCount+1))
 			})
-			knownissue.Check(t, 160, violation)
 		})
 	}
 }

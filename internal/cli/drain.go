@@ -180,7 +180,7 @@ func cancelDrain(c adminContext, name string) error {
 func describeDrain(status *admin.Status, name string) (string, error) {
 	node := status.FindNode(name)
 	switch {
-	case status.Controller == "":
+	case status.Controller == "" && !status.IsBackendServer(name): // Only the layout records the drain of a backend server.
 		return status.FormatProblems(), nil
 	case node == nil || node.State == admin.StateDrained:
 		return "", nil

@@ -105,6 +105,17 @@ func TestServersAreAddedAndDrainedUnderLoad(t *testing.T) {
 	}
 }
 
+func TestDrainReturnsWithoutAController(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Gateways: 1, MetadataServers: 2, BackendServers: 4})
+	for _, process := range cluster.GetProcesses(config.RoleMetadata) {
+		process.Kill()
+	}
+	output, err := cluster.RunCommand("drain", "backend-4", "--wait", "1m")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "backend-4 is drained")
+}
+
 // This is what `tenure up --backend-servers 6` does with a directory of three.
 func TestLocalClusterGrowsAtItsNextStart(t *testing.T) {
 	t.Parallel()

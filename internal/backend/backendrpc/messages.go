@@ -419,6 +419,8 @@ type Status struct {
 	IsSpaceLow     bool `json:"space_low"`
 	RefusesGrowth  bool `json:"refuses_growth"`
 	RefusesDeletes bool `json:"refuses_deletes"`
+	// IsSpaceExhausted means that this server has reached backend.SpaceExhausted.
+	IsSpaceExhausted bool `json:"-"`
 	// DiskError describes a recent read error, or a write that does not complete.
 	DiskError string `json:"disk_error,omitempty"`
 	// FailingPeers names the peers that the last heartbeat did not reach.

@@ -4503,9 +4503,9 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 28
+	// map header, size 29
 	// string "Name"
-	o = append(o, 0xde, 0x0, 0x1c, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0xde, 0x0, 0x1d, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Layout"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
@@ -4596,6 +4596,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RefusesDeletes"
 	o = append(o, 0xae, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x73, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x73)
 	o = msgp.AppendBool(o, z.RefusesDeletes)
+	// string "IsSpaceExhausted"
+	o = append(o, 0xb0, 0x49, 0x73, 0x53, 0x70, 0x61, 0x63, 0x65, 0x45, 0x78, 0x68, 0x61, 0x75, 0x73, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsSpaceExhausted)
 	// string "DiskError"
 	o = append(o, 0xa9, 0x44, 0x69, 0x73, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
 	o = msgp.AppendString(o, z.DiskError)
@@ -4856,6 +4859,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RefusesDeletes")
 				return
 			}
+		case "IsSpaceExhausted":
+			z.IsSpaceExhausted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSpaceExhausted")
+				return
+			}
 		case "DiskError":
 			z.DiskError, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -4963,7 +4972,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0003 := range z.ConflictingPeers {
 		s += msgp.StringPrefixSize + len(z.ConflictingPeers[za0003])
 	}
-	s += 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize + (SlotCount * (msgp.Int64Size)) + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
+	s += 10 + msgp.IntSize + 11 + msgp.IntSize + 19 + msgp.IntSize + 16 + msgp.Int64Size + 13 + msgp.Int64Size + 9 + msgp.Int64Size + 15 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 19 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize + (SlotCount * (msgp.Int64Size)) + 11 + msgp.BoolSize + 14 + msgp.BoolSize + 15 + msgp.BoolSize + 17 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 13 + msgp.ArrayHeaderSize
 	for za0005 := range z.FailingPeers {
 		s += msgp.StringPrefixSize + len(z.FailingPeers[za0005])
 	}

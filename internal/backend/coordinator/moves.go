@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
@@ -36,8 +37,9 @@ func (c *coordinator) planMoves(latest *backendrpc.Layout) *backendrpc.Layout {
 		}
 		return nil
 	})
-	if len(movingSlots) == 0 && planErr == nil {
-		if c.startCopies(next, &targets); !c.hasSpaceForCopies(next, gainedCounts) {
+	if len(movingSlots) == 0 && planErr == nil && targets.CountPendingSlots(latest) > 0 {
+		report := c.readSpaceReport(latest)
+		if c.startCopies(next, &targets, report, slices.Clone(gainedCounts)) == 0 || !c.hasSpaceForCopies(next, report, gainedCounts) {
 			return nil
 		}
 	}
@@ -48,14 +50,37 @@ func (c *coordinator) planMoves(latest *backendrpc.Layout) *backendrpc.Layout {
 	return next
 }
 
-func (c *coordinator) startCopies(next *backendrpc.Layout, targets *placement.Assignment) {
-	startedCount := 0
+// startCopies postpones the moves to an exhausted server that also loses slots, since those moves free its space. Meanwhile no server loses so many slots
+// that it would have to regain more than one step copies, for which checkAllCopies would deny it its reserve. It updates gainedCounts.
+func (c *coordinator) startCopies(next *backendrpc.Layout, targets *placement.Assignment, report spaceReport, gainedCounts []int) (startedCount int) {
+	hasPostponed := false
 	for index := range next.Slots {
-		if slot := &next.Slots[index]; slot.Replicas != targets[index] && startedCount < c.maxMovingSlots {
-			slot.Phase, slot.Others, slot.PhaseVersion = backendrpc.PhaseCopying, targets[index], next.Version
-			startedCount++
+		slot, target := &next.Slots[index], targets[index]
+		if slot.Replicas == target || startedCount == c.maxMovingSlots {
+			continue
 		}
+		receivers, senders := subtractSet(target, slot.Replicas), subtractSet(slot.Replicas, target)
+		isAtLimit := func(serverIndex int) bool { return gainedCounts[serverIndex] >= c.maxMovingSlots }
+		awaitsSpace := func(serverIndex int) bool {
+			return report.isExhausted(serverIndex) && gainedCounts[serverIndex] <= c.maxMovingSlots
+		}
+		if slices.ContainsFunc(receivers, awaitsSpace) || hasPostponed && slices.ContainsFunc(senders, isAtLimit) {
+			hasPostponed = true
+			continue
+		}
+		for position := range receivers {
+			gainedCounts[receivers[position]]--
+			gainedCounts[senders[position]]++
+		}
+		slot.Phase, slot.Others, slot.PhaseVersion = backendrpc.PhaseCopying, target, next.Version
+		startedCount++
 	}
+	return startedCount
+}
+
+// subtractSet returns the members of left that right lacks.
+func subtractSet(left, right backendrpc.ReplicaSet) []int {
+	return slices.DeleteFunc(left[:], func(serverIndex int) bool { return right.FindPosition(serverIndex) >= 0 })
 }
 
 func advancePhase(slot *backendrpc.Slot, version uint64) {

@@ -56,6 +56,10 @@ func (r spaceReport) lacksSpace(serverIndex int, growth []int64) bool {
 	return r[serverIndex] != nil && growth[serverIndex] > r[serverIndex].SpareBytes
 }
 
+func (r spaceReport) isExhausted(serverIndex int) bool {
+	return r[serverIndex] != nil && r[serverIndex].IsSpaceExhausted
+}
+
 // checkDrainSpace fails if the slots of a working server do not fit. Those of a failed one move as far as they do.
 func (c *coordinator) checkDrainSpace(next *backendrpc.Layout, drainedIndex int, targets *placement.Assignment) error {
 	report := c.readSpaceReport(next)
@@ -73,24 +77,16 @@ func (c *coordinator) checkDrainSpace(next *backendrpc.Layout, drainedIndex int,
 }
 
 // hasSpaceForCopies reports whether the copies that next starts fit. As in checkAllCopies, a server that gains no more slots than one step copies may use its reserve.
-func (c *coordinator) hasSpaceForCopies(next *backendrpc.Layout, gainedCounts []int) bool {
-	var report spaceReport
-	var growth []int64
+func (c *coordinator) hasSpaceForCopies(next *backendrpc.Layout, report spaceReport, gainedCounts []int) bool {
+	var targets placement.Assignment
+	for index, slot := range &next.Slots {
+		if targets[index] = slot.Replicas; slot.Phase == backendrpc.PhaseCopying {
+			targets[index] = slot.Others
+		}
+	}
+	growth := report.estimateGrowth(next, &targets)
 	for serverIndex, gainedCount := range gainedCounts {
-		if gainedCount <= c.maxMovingSlots {
-			continue
-		}
-		if report == nil {
-			var targets placement.Assignment
-			for index, slot := range &next.Slots {
-				if targets[index] = slot.Replicas; slot.Phase == backendrpc.PhaseCopying {
-					targets[index] = slot.Others
-				}
-			}
-			report = c.readSpaceReport(next)
-			growth = report.estimateGrowth(next, &targets)
-		}
-		if report.lacksSpace(serverIndex, growth) {
+		if gainedCount > c.maxMovingSlots && report.lacksSpace(serverIndex, growth) {
 			return false
 		}
 	}

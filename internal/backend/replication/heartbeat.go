@@ -144,6 +144,8 @@ func (p *peer) runHeartbeats() {
 	r, s := p.set, p.set.server
 	// A peer that has moved while this server was down is not at its recorded address, so failed calls alternate.
 	usesRecordedAddress := false
+	// startingAddress is where the previous call found the peer without its recorded boot, or is empty.
+	startingAddress := ""
 	for s.ctx.Err() == nil {
 		if !r.isActive() {
 			p.updateState(func(state *peerState) { *state = peerState{} })
@@ -156,6 +158,12 @@ func (p *peer) runHeartbeats() {
 		}
 		r.recordWrites()
 		err := p.exchangeHeartbeats(destination)
+		isStartingElsewhere := startingAddress != "" && startingAddress != destination.Address
+		if startingAddress = ""; errors.Is(err, errPeerNotCurrent) {
+			startingAddress = destination.Address
+		} else if err != nil && isStartingElsewhere {
+			err = errors.Join(errPeerNotCurrent, err)
+		}
 		p.recordResult(boot, destination, err)
 		if err != nil {
 			usesRecordedAddress = !usesRecordedAddress

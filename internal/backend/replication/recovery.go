@@ -107,14 +107,29 @@ func (r *replicaSet) checkSuccession(membership *backendrpc.Membership) error {
 		return nil
 	}
 	if membership.OwnBootID != 0 && runID != membership.OwnBootID && recorded.Address != s.self.Address {
-		return fmt.Errorf("%w: %s has run at %s since this data directory was last used; to move it back here, stop it there and empty this directory",
-			ErrSuperseded, s.self.Name, recorded.Address)
+		return s.describeSuccessor(recorded.Address)
 	}
 	holder := rpc.Peer{Name: s.self.Name, Address: recorded.Address}
 	if _, err := backendrpc.CheckBoot.Call(s.endpoint, holder, s.options.PeerTimeout, &backendrpc.PeerRoute{Set: r.members, BootID: runID}); err == nil {
 		return fmt.Errorf("%w: %s is running at %s; stop one of the two", ErrSuperseded, s.self.Name, recorded.Address)
 	}
 	return nil
+}
+
+// checkRegistration is checkSuccession for a server without slots, which has no peers. It stops the server and returns false if next has
+// replaced its address by another. The disk then never stores next, so every later start fails too, and registers nothing.
+func (s *Server) checkRegistration(current, next *backendrpc.Layout) bool {
+	index := current.FindServer(s.self.Name)
+	if index < 0 || current.Servers[index].Address != s.self.Address || next.Servers[index].Address == s.self.Address || next.CountSlots(index) > 0 {
+		return true
+	}
+	s.stop(s.describeSuccessor(next.Servers[index].Address))
+	return false
+}
+
+func (s *Server) describeSuccessor(address string) error {
+	return fmt.Errorf("%w: %s has run at %s since this data directory was last used; to move it back here, stop it there and empty this directory",
+		ErrSuperseded, s.self.Name, address)
 }
 
 // isCoveredBySurvivor reports whether the third member's disk covers the current exclusion of remote.

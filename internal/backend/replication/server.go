@@ -96,7 +96,9 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s.records = newRecordStore(s.store, runtime, s.logger)
 	clientOptions := client.GetDefaultOptions()
 	clientOptions.SelfName, clientOptions.OnLayoutChange = s.self.Name, s.layoutWake.Notify
-	clientOptions.OnLossAccepted, clientOptions.CanAdoptLayout = s.stop, s.canAdoptLayout
+	clientOptions.OnLossAccepted, clientOptions.CanAdoptLayout = s.stop, func(current, next *backendrpc.Layout) bool {
+		return s.canAdoptLayout(current, next) && s.checkRegistration(current, next)
+	}
 	backendClient, err := client.New(s.endpoint, topology, clientOptions)
 	if err != nil {
 		return nil, err

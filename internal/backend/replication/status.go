@@ -73,6 +73,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 	}
 	counts := s.countKeys()
 	status.KeyCount, status.TombstoneCount, status.CorruptKeyCount = counts.values, counts.tombstones, counts.corruptValues
+	status.IsSpaceExhausted = usage.Level >= backend.SpaceExhausted
 	status.SpareBytes, status.SlotBytes = usage.SpareBytes, s.estimateSlotBytes(usage.ValueBytes)
 	if current.selfIndex < 0 {
 		if names := s.awaitedServers.Load(); names != nil && current.Version == 0 {

@@ -62,9 +62,13 @@ func (s *Status) listSwitchingSources(layout *placement.Placement) (sets [][]*No
 	return sets
 }
 
+// IsBackendServer reports whether the backend's layout has a server with name.
+func (s *Status) IsBackendServer(name string) bool { return slices.Contains(s.backendNames, name) }
+
 // markBackendStates must follow markDrains.
 func (s *Status) markBackendStates(layout *placement.Placement) {
 	for index, server := range layout.Servers {
+		s.backendNames = append(s.backendNames, server.Name)
 		switch node, slotCount := s.FindNode(server.Name), layout.CountSlots(index); {
 		case node == nil:
 		case server.IsDrained && slotCount == 0:

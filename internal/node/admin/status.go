@@ -62,6 +62,8 @@ type Status struct {
 
 	// nodeIndexes is set while the Status is built, which looks up every node several times.
 	nodeIndexes map[string]int
+	// backendNames lists the servers of the backend's layout, including those that were removed.
+	backendNames []string
 }
 
 // NodeStatus is the state of one node that the configuration or the map lists.
