@@ -56,6 +56,8 @@ type fixture struct {
 	mayExit sync.Map
 	// skipReason is set if the machine does not permit the current scenario.
 	skipReason error
+	// safeStopCount counts the calls of stopSafeNodes that found a node to stop.
+	safeStopCount int
 }
 
 func startFixture(t *testing.T, seed uint64, directory string, edits ...func(*config.Config)) *fixture {

@@ -83,6 +83,7 @@ func (f *fixture) stopSafeNodes(status *admin.Status) {
 	if len(candidates) == 0 {
 		return
 	}
+	f.safeStopCount++
 	stopped := candidates[random.IntN(len(candidates))]
 	f.t.Logf("    stopping %s despite: %.200s", strings.Join(listNames(stopped), ", "), status.FormatProblems())
 	for _, p := range stopped {
