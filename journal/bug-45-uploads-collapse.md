@@ -34,15 +34,36 @@ at 1.0 to 1.6 of 18.8 MB/s, and no refusal was counted. A gate cannot go below o
 Raising the mean after a chunk's timeout was tried in three forms: to half of the wait, to all of it, and also for a server that seems unreachable. The first two saved 34 and 30 of 40 uploads in the simulator.
 On real processes the goodput was 1.1, 0.5 and 0.2 MB/s, so none was kept.
 
-Only the storage server sees all senders, so it now has a gate for each direction, whose permits are **slots**. A gateway asks for one before each large append or read, but only for 3 s after one took over a second or a server reported a queue.
+Only the storage server sees all senders, so it now has a gate for each direction, whose permits are **slots**. A gateway asks for one before each large append or read, unless [it has reason not to](bug-186-slots-held-by-slow-gateways.md).
 A chunk's late reply counts, and the wait for a slot is neither a stall nor base latency. With 40 gateways and three servers at 100 Mbit/s, none of 117 uploads failed, at 17.8 of 18.8 MB/s, and none of 184 downloads, at 33.6 of 37.5 MB/s.
 The tests are `TestGatewaysWhoseChunksAllTimeOutBackOff` and `TestDownloadsThroughManyGatewaysFinishOnSlowStorage`.
 
-Slots cost two calls for each chunk and server while they are in use. A gateway that dies with many delays the others' large transfers by 3 s (`TestSlotsOfAnotherGatewayDelayTransfersOnlyIfTheyAreManyAndBriefly`).
+Slots cost two calls for each chunk and server while they are in use. A gateway that dies with many delays the others' slow transfers by 3 s (`TestSlotsOfADeadGatewayDelaySlowTransfersBriefly`).
 A chunk that is lost on its way to a server that answers others is repeated after 5 s instead of 3 s.
 On a fast network, one short run each showed no loss against `0afbe3f`: 695 against 562 MB/s for uploads, and 1,757 against 1,467 for downloads. Behind a paused server, uploads made 500 to 540 MB/s against 580 to 860.
 
-**What remains.** The wait for a slot counts toward a chunk's 10 s, so uploads time out once the queue approaches that. None does in the simulator if one MiB from each gateway takes 3.2 s.
-On real processes, 30 of 71 did at 5.6 s (40 Mbit/s), at 5.3 of 7.5 MB/s, and 115 of 119 at 9 s (25 Mbit/s).
-Counting the timeout and the resend from the grant of the slot was tried, and was worse: 59 of 79 failed, and all 131. Refusing an upload's first chunk at the server's gate has not been tried.
-`TestUploadsAreRefusedOrFinishAtAnyBandwidth` is expected to fail.
+**Long queues.** Uploads still timed out once one MiB from each gateway took over about 4 s, and no refusal was counted. Counting the timeout from the grant of the slot had been tried alone, and was worse. There were four causes:
+
+| Cause | Fix |
+|---|---|
+| Idle gateways all sent their first MiB without a slot, which is where most failures began | A gateway that has no recent transfer with a server asks for a slot |
+| The wait for a slot counted toward the chunk's 10 s, the call's timeout, and the 12 s of a stall in the gateway's gate | The server answers its waiters each second while it completes transfers. That restarts all three |
+| Nothing limited the queue | The server refuses an upload's first MiB after 6 s, and serves access keys in turn. The gateway counts that as an overload of storage. With 3 s, as in a gateway, the queue of `TestGatewaysWhoseChunksAllTimeOutBackOff` would be too long |
+| A transfer that outlasted its slot was no progress, so all waiters failed together | Its late release counts |
+
+Real processes, 40 gateways and three storage servers, once each on four heavily shared cores:
+
+| Load | Before | After |
+|---|---|---|
+| 40 uploaders, 40 Mbit/s | 20 of 60 fail, 5.3 of 7.5 MB/s | 3 of 47 are refused and none fails, 6.5 MB/s |
+| 40 uploaders, 25 Mbit/s | 115 of 119 fail | None of 40 fails, 3.8 of 4.7 MB/s |
+| 160 uploaders, 40 Mbit/s | Not run | 181 of 307 are refused and none fails, 6.7 MB/s. The status reports the overload |
+| 40 uploaders, 100 Mbit/s | None fails, 17.8 of 18.8 MB/s on idle cores | None of 98 fails, 16.4 MB/s |
+| 40 downloaders, 25 Mbit/s | 9 of 49 fail with all but the first fix | None of 53 fails |
+
+The tests are `TestUploadsAreRefusedOrFinishAtAnyBandwidth` and `TestPartsOutlastALongQueueForSlots`.
+A gateway's first large transfer with a server in 3 s costs a round trip more, and an upload then sends its second MiB only once the first is stored. A refusal may waste one MiB on the other server. Refusals took up to 17 s, with the wait in the gateway.
+
+**What remains.** At 10 Mbit/s, where one MiB takes 0.84 s, 76 of 83 uploads through 40 gateways still failed, as all 160 had before, and so did 122 of 123 downloads. Small PUTs beside them now succeed, where 76 of 80 failed.
+The link's queue and its losses make the servers look silent, so chunks are repeated, and transfers outlast their slots. Letting two gateways skip the queue instead of four, and counting late releases, did not suffice.
+Renewing slots was not tried: one gateway with a slow link could then stall the queue. `TestUploadsAreRefusedOrFinishIfSlotsExpire` is expected to fail.

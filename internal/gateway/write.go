@@ -10,6 +10,7 @@ import (
 	"tenure/internal/metadata/metadatarpc"
 	"tenure/internal/object"
 	"tenure/internal/object/checksum"
+	"tenure/internal/platform/flow"
 )
 
 func (g *Gateway) selectVolumeClass(write *pendingWrite) clustermap.VolumeClass {
@@ -102,7 +103,12 @@ func (g *Gateway) writePieces(write *pendingWrite, body io.Reader, size int64) (
 	}
 	write.permit.Suspend()
 	write.admissionWait = 0 // The transfer has made progress since.
-	return g.data.Write(uploadReader{body, g.newWriteTransfer(g.entrance.uploads, write)}, size, g.selectVolumeClass(write))
+	pieces, err := g.data.Write(uploadReader{body, g.newWriteTransfer(g.entrance.uploads, write)}, size, g.selectVolumeClass(write))
+	if errors.Is(err, flow.ErrRefused) {
+		g.recordRefusal(write.permit.Tenant, Bottleneck{Role: RoleStorage})
+		return nil, object.ErrOverloaded
+	}
+	return pieces, err
 }
 
 // describeBody requires that body has been read to its end.

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,12 +24,26 @@ const (
 	maxSlotStall = 4 * time.Second
 	// minReportedWaiterCount exceeds the waiters of one client whose own link is slow, behind whom no other should queue.
 	minReportedWaiterCount = 8
+	// maxUnqueuedClientCount is the number of clients that may hold optional slots without a permit. Their transfers show whether they need slots.
+	maxUnqueuedClientCount = 2
+	// extraJoinWait doubles the wait of an upload's first chunk. This queue has a chunk of every gateway, and
+	// a refusal wastes the bandwidth of the partner that has granted its slot.
+	extraJoinWait = 3 * time.Second
+	// progressInterval is the least time between two rounds of ErrSlotQueued.
+	progressInterval = time.Second
 )
 
 // slotQueue is the gate of one direction.
 type slotQueue struct {
 	gate        *flow.Gate
 	waiterCount atomic.Int64
+
+	// slotTable.mutex guards the remaining fields.
+	waiters []*slot
+	// unqueuedCounts has, by ClientID, the number of slots that are held without a permit.
+	unqueuedCounts map[uint64]int
+	// reportedAt is when the waiters last got ErrSlotQueued.
+	reportedAt time.Duration
 }
 
 func (q *slotQueue) hasWaiters() bool { return q.waiterCount.Load() >= minReportedWaiterCount }
@@ -38,22 +54,47 @@ type slotTable struct {
 	runtime        sched.Runtime
 	appends, reads slotQueue
 
-	mutex   sync.Mutex
-	granted map[uint64]*grantedSlot
+	mutex sync.Mutex
+	slots map[uint64]*slot
 	// expiredAt has, by ClientID, the recent time at which a slot last expired.
 	expiredAt map[uint64]time.Duration
 }
 
-type grantedSlot struct {
+type slot struct {
 	released    sched.Signal
 	isCompleted atomic.Bool
+
+	// slotTable.mutex guards the remaining fields. request is that of the latest call, and respond is nil once that is answered.
+	request *storagerpc.SlotRequest
+	respond func(*rpc.Empty, error)
+	// result is ErrSlotQueued until the slot is granted or has failed.
+	result error
+}
+
+// takeReply requires slotTable.mutex. It returns a function, to be called without it, that answers the pending call, if there is one.
+func (s *slot) takeReply() func() {
+	respond, result := s.respond, s.result
+	s.respond = nil
+	return func() {
+		if respond != nil {
+			respond(&rpc.Empty{}, result)
+		}
+	}
 }
 
 func newSlotTable(runtime sched.Runtime) *slotTable {
 	return &slotTable{
-		runtime: runtime, appends: slotQueue{gate: flow.NewGate(runtime)}, reads: slotQueue{gate: flow.NewGate(runtime)},
-		granted: map[uint64]*grantedSlot{}, expiredAt: map[uint64]time.Duration{},
+		runtime: runtime, slots: map[uint64]*slot{}, expiredAt: map[uint64]time.Duration{},
+		appends: slotQueue{gate: flow.NewGate(runtime), unqueuedCounts: map[uint64]int{}},
+		reads:   slotQueue{gate: flow.NewGate(runtime), unqueuedCounts: map[uint64]int{}},
 	}
+}
+
+func (t *slotTable) getQueue(isRead bool) *slotQueue {
+	if isRead {
+		return &t.reads
+	}
+	return &t.appends
 }
 
 func (t *slotTable) handleAcquire(request *storagerpc.SlotRequest, respond func(*rpc.Empty, error)) {
@@ -61,54 +102,134 @@ func (t *slotTable) handleAcquire(request *storagerpc.SlotRequest, respond func(
 		respond(nil, fmt.Errorf("%w: slot for %d records", storagerpc.ErrBadRequest, request.RecordCount))
 		return
 	}
-	t.runtime.Go(func() { t.runSlot(request, respond) })
-}
-
-// runSlot waits for a permit, and holds it until the slot is released or expires.
-func (t *slotTable) runSlot(request *storagerpc.SlotRequest, respond func(*rpc.Empty, error)) {
-	queue := &t.appends
-	if request.IsRead {
-		queue = &t.reads
-	}
-	permit := &flow.Permit{Destination: queue.gate, Cost: 1 + int(request.RecordCount/recordsPerSlotCost)}
-	defer permit.Suspend()
-	queue.waiterCount.Add(1)
-	arrivedAt := t.runtime.Now()
-	err := permit.Continue(maxSlotStall)
-	if queue.waiterCount.Add(-1); err != nil || request.HasExpired(t.runtime.Now()) {
-		respond(nil, rpc.ErrTimeout)
-		return
-	}
-	slot := &grantedSlot{released: t.runtime.NewSignal()}
 	t.mutex.Lock()
-	// The earlier requests of a client that may be dead keep no permit, or each would block the others in turn.
-	mayBeDead := t.expiredAt[request.ClientID] > arrivedAt
-	if !mayBeDead {
-		t.granted[request.ID] = slot
+	requested := t.slots[request.ID]
+	if requested == nil {
+		requested = &slot{released: t.runtime.NewSignal(), result: storagerpc.ErrSlotQueued}
+		t.slots[request.ID] = requested
+		defer t.runtime.Go(func() { t.runSlot(requested, request) })
+	}
+	// The earlier call is pending only if this one is its duplicate.
+	defer requested.takeReply()()
+	requested.request, requested.respond = request, respond
+	if !errors.Is(requested.result, storagerpc.ErrSlotQueued) {
+		defer requested.takeReply()()
 	}
 	t.mutex.Unlock()
-	if respond(&rpc.Empty{}, nil); mayBeDead {
-		return
+}
+
+// runSlot waits for a permit, and holds it until the slot is released or expires. The result of a slot that has failed is kept as long.
+func (t *slotTable) runSlot(requested *slot, request *storagerpc.SlotRequest) {
+	queue := t.getQueue(request.IsRead)
+	permit := &flow.Permit{
+		Destination: queue.gate, Tenant: flow.Tenant{AccessKey: request.AccessKey, Bucket: request.Bucket},
+		Cost: 1 + int(request.RecordCount/recordsPerSlotCost), IsPart: request.IsPart, ExtraJoinWait: extraJoinWait,
 	}
-	isReleased := slot.released.Wait(maxSlotDuration)
+	defer permit.Suspend()
+	arrivedAt := t.runtime.Now()
+	var err error
+	if request.IsOptional && t.trySkipQueue(queue, request.ClientID) {
+		defer t.finishUnqueuedSlot(queue, request.ClientID)
+	} else {
+		err = t.waitForPermit(queue, requested, permit, request.IsFirst)
+	}
 	t.mutex.Lock()
-	delete(t.granted, request.ID)
-	if now := t.runtime.Now(); !isReleased {
+	if err == nil && requested.request.HasExpired(t.runtime.Now()) {
+		err = rpc.ErrTimeout
+	}
+	// The earlier requests of a client that may be dead keep no permit, or each would block the others in turn.
+	isHeld := err == nil && t.expiredAt[request.ClientID] <= arrivedAt
+	requested.result = err
+	sendReply := requested.takeReply()
+	t.mutex.Unlock()
+	if sendReply(); !isHeld {
+		permit.Suspend()
+	}
+	isReleased := requested.released.Wait(maxSlotDuration)
+	t.mutex.Lock()
+	delete(t.slots, request.ID)
+	if now := t.runtime.Now(); isHeld && !isReleased {
 		maps.DeleteFunc(t.expiredAt, func(_ uint64, expiredAt time.Duration) bool { return now-expiredAt > time.Minute })
 		t.expiredAt[request.ClientID] = now
 	}
 	t.mutex.Unlock()
-	if slot.isCompleted.Load() {
-		permit.Release()
+	if !isReleased {
+		permit.FinishStep(rpc.ErrTimeout)
+	} else if requested.isCompleted.Load() {
+		permit.FinishStep(nil)
+		t.reportProgress(queue)
+	}
+}
+
+// trySkipQueue reports whether clientID may hold a slot without a permit. If so, finishUnqueuedSlot must follow.
+func (t *slotTable) trySkipQueue(queue *slotQueue, clientID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maySkip := queue.unqueuedCounts[clientID] > 0 || len(queue.unqueuedCounts) < maxUnqueuedClientCount
+	if maySkip {
+		queue.unqueuedCounts[clientID]++
+	}
+	return maySkip
+}
+
+func (t *slotTable) finishUnqueuedSlot(queue *slotQueue, clientID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if queue.unqueuedCounts[clientID]--; queue.unqueuedCounts[clientID] == 0 {
+		delete(queue.unqueuedCounts, clientID)
+	}
+}
+
+// waitForPermit returns nil once permit is held.
+func (t *slotTable) waitForPermit(queue *slotQueue, requested *slot, permit *flow.Permit, isFirst bool) error {
+	t.mutex.Lock()
+	queue.waiters = append(queue.waiters, requested)
+	queue.waiterCount.Add(1)
+	t.mutex.Unlock()
+	acquirePermit := permit.Continue
+	if isFirst {
+		acquirePermit = permit.Join
+	}
+	err := acquirePermit(maxSlotStall)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queue.waiters = slices.DeleteFunc(queue.waiters, func(other *slot) bool { return other == requested })
+	queue.waiterCount.Add(-1)
+	switch {
+	case errors.Is(err, flow.ErrRefused):
+		return storagerpc.ErrSlotRefused
+	case err != nil:
+		return rpc.ErrTimeout
+	}
+	return nil
+}
+
+// reportProgress follows a completed transfer, which may have held no permit. It answers the waiters of queue, so that they can tell a long queue from a stall or a lost call.
+func (t *slotTable) reportProgress(queue *slotQueue) {
+	queue.gate.ReportProgress()
+	var replies []func()
+	t.mutex.Lock()
+	if now := t.runtime.Now(); now-queue.reportedAt >= progressInterval {
+		queue.reportedAt = now
+		for _, waiter := range queue.waiters {
+			replies = append(replies, waiter.takeReply())
+		}
+	}
+	t.mutex.Unlock()
+	for _, sendReply := range replies {
+		sendReply()
 	}
 }
 
 func (t *slotTable) handleRelease(request *storagerpc.SlotRelease, respond func(*rpc.Empty, error)) {
 	t.mutex.Lock()
-	if slot := t.granted[request.ID]; slot != nil {
-		slot.isCompleted.Store(request.IsCompleted)
-		slot.released.Notify()
-	}
+	released := t.slots[request.ID]
 	t.mutex.Unlock()
+	if released != nil {
+		released.isCompleted.Store(request.IsCompleted)
+		released.released.Notify()
+	} else if request.IsCompleted { // The slot has expired.
+		t.reportProgress(t.getQueue(request.IsRead))
+	}
 	respond(&rpc.Empty{}, nil)
 }

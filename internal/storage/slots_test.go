@@ -24,29 +24,66 @@ func abandonSlots(c *extenttest.Cluster, count int) {
 	c.Sleep(10 * time.Millisecond)
 }
 
-func TestSlotsOfAnotherGatewayDelayTransfersOnlyIfTheyAreManyAndBriefly(t *testing.T) {
-	for _, test := range []struct {
-		abandonedCount           int
-		minDuration, maxDuration time.Duration
-	}{{4, 0, 100 * time.Millisecond}, {100, time.Second, 5 * time.Second}} {
-		for _, isRead := range []bool{false, true} {
-			extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
-				const bodyBytes = 32 << 20
-				c.AddVolume(0, 1)
-				body := c.Write(bodyBytes)
-				abandonSlots(c, test.abandonedCount)
-				startedAt := c.Now()
-				if isRead {
-					_, err := c.Read(body.Pieces, 0, bodyBytes)
-					require.NoError(t, err)
-				} else {
-					c.Write(bodyBytes)
-				}
-				duration := c.Now() - startedAt
-				require.True(t, test.minDuration <= duration && duration <= test.maxDuration, "%+v is_read=%t duration=%v", test, isRead, duration)
-			})
+// measureTransfer returns how long c.Client needs to write body again, or to read it if isRead is set.
+func measureTransfer(t *testing.T, c *extenttest.Cluster, body extenttest.Body, isRead bool) time.Duration {
+	startedAt := c.Now()
+	if isRead {
+		_, err := c.Read(body.Pieces, 0, len(body.Data))
+		require.NoError(t, err)
+	} else {
+		c.Write(len(body.Data))
+	}
+	return c.Now() - startedAt
+}
+
+// The holders of the slots may be dead, or behind a slow link. The client has just used the servers, or has been idle.
+func TestSlotsOfOtherGatewaysDoNotDelayFastTransfers(t *testing.T) {
+	for _, abandonedCount := range []int{4, 100} {
+		for _, idleTime := range []time.Duration{0, time.Minute} {
+			for _, isRead := range []bool{false, true} {
+				extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+					c.AddVolume(0, 1)
+					body := c.Write(32 << 20)
+					c.Sleep(idleTime)
+					abandonSlots(c, abandonedCount)
+					require.Less(t, measureTransfer(t, c, body, isRead), 100*time.Millisecond, "abandoned_count=%d idle_time=%v is_read=%t", abandonedCount, idleTime, isRead)
+				})
+			}
 		}
 	}
+}
+
+func TestSlotsOfADeadGatewayDelaySlowTransfersBriefly(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+			c.AddVolume(0, 1)
+			body := c.Write(8 << 20)
+			c.DegradeLinks(simulator.Degradation{Source: c.Gateway.GetName(), Delay: 130 * time.Millisecond})
+			abandonSlots(c, 100)
+			duration := measureTransfer(t, c, body, isRead)
+			require.True(t, time.Second <= duration && duration <= 5*time.Second, "is_read=%t duration=%v", isRead, duration)
+		})
+	}
+}
+
+func TestChunkLeavesTheOnlyServerWithAQueueForSlots(t *testing.T) {
+	extenttest.Run(t, 1, 3, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		c.AddVolume(1, 2)
+		endpoint := c.StartProcess("other").GetEndpoint()
+		for round := range uint64(10) {
+			c.Sleep(time.Minute)
+			// Other clients hold every slot of the first server, with or without a permit.
+			for index := range uint64(10) {
+				request := &storagerpc.SlotRequest{ID: 10*round + index, ClientID: index, RecordCount: 256, IsOptional: true}
+				storagerpc.AcquireSlot.Send(endpoint, simulator.GetDefaultPeer(c.Servers[0].Name), time.Minute, request, func(*rpc.Empty, error) {})
+			}
+			c.Sleep(10 * time.Millisecond)
+			startedAt := c.Now()
+			c.Write(1 << 20)
+			require.Less(t, c.Now()-startedAt, time.Second)
+		}
+	})
 }
 
 func TestServerRejectsASlotOfAnInvalidSize(t *testing.T) {

@@ -133,7 +133,7 @@ func (g *Gate) extendWait(waiting *waiter, kind entryKind, startedAt, timeout ti
 	if waiting.permit.IsPart {
 		limit = maxPartJoinWait
 	}
-	if !waiting.isDone && kind == entryJoining && g.progressTime-waiting.arrivedAt >= limit {
+	if !waiting.isDone && kind == entryJoining && g.progressTime-waiting.arrivedAt >= limit+waiting.permit.ExtraJoinWait {
 		g.finishWaiter(waiting, ErrRefused)
 	}
 	if waiting.isDone {
@@ -233,8 +233,7 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 	permit.gate = nil
 	switch kind {
 	case exitCompleted:
-		elapsed := min(max(now-g.lastCompletionAt, 0), TargetLatency)
-		g.progressTime, g.lastCompletionAt = g.progressTime+elapsed, max(now, g.lastCompletionAt)
+		elapsed := g.recordProgress(now)
 		g.window.addSample(float64(permit.Cost), permit.others, now-permit.grantedAt, permit.QueueTime, elapsed)
 		g.trend.addSample(g.progressTime, permit.Cost, g.waitingCost, g.inFlightCost, g.window.size)
 	case exitOverloaded:
@@ -244,6 +243,20 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 		g.grantWaiters(now)
 		g.refuseExpiredWaiters()
 	}
+}
+
+// ReportProgress records that the destination has completed work that holds no permit of g. So the waiters are in no stall.
+func (g *Gate) ReportProgress() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.recordProgress(g.runtime.Now())
+}
+
+// recordProgress advances progressTime, and returns by how much.
+func (g *Gate) recordProgress(now time.Duration) time.Duration {
+	elapsed := min(max(now-g.lastCompletionAt, 0), TargetLatency)
+	g.progressTime, g.lastCompletionAt = g.progressTime+elapsed, max(now, g.lastCompletionAt)
+	return elapsed
 }
 
 func (g *Gate) refuseExpiredWaiters() {

@@ -17,6 +17,8 @@ type Permit struct {
 	Cost int
 	// IsPart makes Join wait longer, for a transfer that is one of several of an upload or a download.
 	IsPart bool
+	// ExtraJoinWait is added to the time after which Join is refused.
+	ExtraJoinWait time.Duration
 	// QueueTime, if it is set before Release, is how long the destination has queued the work. That is no base latency.
 	QueueTime time.Duration
 	// BacklogDelay is the expected wait for the CPU of the newest input behind the request's, if Shedder.Admit needs it.

@@ -1,5 +1,10 @@
 package flow
 
+import "time"
+
+// excessiveStepDuration is the duration of a step, without its QueueTime, beyond which calls begin to time out.
+const excessiveStepDuration = 3 * time.Second
+
 // TransferLimiter admits the steps of one large body, each from its request to the storage servers to their reply.
 // So a slow client holds no capacity, and nothing is in flight that a Gate does not count. Only the body's task calls it.
 type TransferLimiter interface {
@@ -12,6 +17,15 @@ type TransferLimiter interface {
 // FinishStep releases the permit of a step, which may be nil. A step that has failed lowers the limit, and is no progress.
 // Any goroutine may call it, if nothing else uses the permit.
 func (p *Permit) FinishStep(err error) {
+	if p == nil || p.gate == nil {
+		return
+	}
+	gate := p.gate
+	gate.mutex.Lock()
+	if duration := gate.runtime.Now() - p.grantedAt - p.QueueTime; duration >= excessiveStepDuration {
+		gate.window.reset(p.others.cost, duration)
+	}
+	gate.mutex.Unlock()
 	if err != nil {
 		p.ReportOverload()
 	} else {

@@ -57,5 +57,12 @@ func (w *window) addSample(cost float64, others load, latency, queueTime, elapse
 	w.size = max(minWindow, w.size+cost*min(1, max(step, shrinkGain*step)))
 }
 
+// reset lowers the size at once to the part of othersCost that would complete within TargetLatency, since work beside it took latency.
+// A window grows to many times the cost in flight while latency is low, and samples alone would need minutes to undo that once the bandwidth drops.
+func (w *window) reset(othersCost float64, latency time.Duration) {
+	w.size = min(w.size, othersCost*float64(TargetLatency)/float64(latency)+spareWindow)
+	w.referenceSize = min(w.referenceSize, w.size)
+}
+
 // shrink records that the destination refused cost. A whole window of refusals halves it.
 func (w *window) shrink(cost float64) { w.size = max(minWindow, w.size-shrinkGain*cost) }

@@ -34,6 +34,8 @@ type fetch struct {
 	pendingCount int
 	errs         []error
 	records      *buffer.Buffer
+	// slotWaits is how long each call has waited for its slot.
+	slotWaits [2]time.Duration
 	// permit, if set, is held until the first reply.
 	permit *flow.Permit
 }
@@ -156,13 +158,13 @@ func (f *fetch) sendRead(now time.Duration) {
 		return
 	}
 	f.mutex.Lock()
-	f.sentCount, f.pendingCount, f.sentAt[index] = index+1, f.pendingCount+1, now
+	f.sentCount, f.pendingCount, f.sentAt[index], f.slotWaits[index] = index+1, f.pendingCount+1, now, 0
 	f.mutex.Unlock()
 	if f.reader.readCount.Add(1); index > 0 {
 		f.reader.retryCount.Add(1)
 	}
 	timeout := f.reader.latencies[f.getLane()].getCallTimeout(f.reader.options)
-	if f.reader.slots.isRequired(f.request.RecordCount, now) {
+	if f.reader.slots.isRequired(f.servers[index], f.request.RecordCount, now) {
 		f.sendReadInSlot(index, timeout)
 	} else {
 		storagerpc.Read.WithLane(f.getLane()).Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, f.receivers[index])
@@ -171,11 +173,19 @@ func (f *fetch) sendRead(now time.Duration) {
 
 // sendReadInSlot calls the server with index once that has granted a slot, unless the other has answered by then.
 func (f *fetch) sendReadInSlot(index int, timeout time.Duration) {
-	f.reader.slots.acquireSlot(f.servers[index], f.request.RecordCount, max(timeout, f.reader.options.OperationTimeout/2), func(release func(error), err error) {
+	f.mutex.Lock()
+	waiter := slotWaiter{recordCount: f.request.RecordCount, permit: f.permit, timeout: max(timeout, f.reader.options.OperationTimeout/2)}
+	f.mutex.Unlock()
+	waiter.keepWaiting = func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return f.records == nil
+	}
+	waiter.done = func(release func(error), err error) {
 		f.mutex.Lock()
 		isNeeded := f.records == nil
-		if f.permit != nil {
-			f.permit.QueueTime = f.reader.runtime.Now() - f.sentAt[index]
+		if f.slotWaits[index] = f.reader.runtime.Now() - f.sentAt[index]; f.permit != nil {
+			f.permit.QueueTime = f.slotWaits[index]
 		}
 		f.mutex.Unlock()
 		if err == nil && isNeeded {
@@ -190,7 +200,8 @@ func (f *fetch) sendReadInSlot(index int, timeout time.Duration) {
 			release(err)
 		}
 		f.receiveReply(index, nil, err)
-	})
+	}
+	f.reader.slots.acquireSlot(f.servers[index], waiter)
 }
 
 func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) {
@@ -200,7 +211,9 @@ func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.permit.FinishStep(err)
-	f.reader.slots.recordTransfer(f.request.RecordCount, now-f.sentAt[index], hasSlotWaiters, now)
+	if err == nil {
+		f.reader.slots.recordSuccess(f.servers[index], f.request.RecordCount, now-f.sentAt[index], f.slotWaits[index], hasSlotWaiters, now)
+	}
 	switch f.pendingCount--; {
 	case err != nil:
 		if f.errs = append(f.errs, err); errors.Is(err, rpc.ErrTimeout) {

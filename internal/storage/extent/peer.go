@@ -44,6 +44,8 @@ type peer struct {
 	// slowUntil and failingUntil are values of Runtime.Now.
 	slowUntil, failingUntil atomic.Int64
 	overdueCount            atomic.Int32
+	// See slotClient.getExemption.
+	appendExemptUntil, readExemptUntil atomic.Int64
 
 	// appender.mutex guards the remaining fields.
 	// acknowledgedAt and lastLatency are those of the last append that has succeeded.

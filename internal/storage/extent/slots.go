@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
@@ -13,47 +14,103 @@ import (
 const (
 	// congestedLatency is the duration of a large transfer that starts the use of slots. The gates of a few gateways keep it lower.
 	congestedLatency = time.Second
-	// slotUseDuration is how long slots stay in use after the last sign of congestion.
+	// unimpededLatency is below that of a transfer at a saturated server, whose gate lets each take TargetLatency. A faster
+	// one shows that the waiters for slots are limited by something else, such as their own links.
+	unimpededLatency = flow.TargetLatency / 2
+	// slotUseDuration is how long a transfer's evidence of congestion, or of its absence, is valid.
 	slotUseDuration = 3 * time.Second
 )
 
 // errSuperseded ends a transfer that another call has made needless while it waited for its slot.
 var errSuperseded = errors.New("another call has completed the transfer")
 
-// slotClient makes the large transfers of one direction wait for a slot of their storage server, while
-// they are slow or others wait for slots. Otherwise it adds no round trip.
+// slotClient makes the large transfers of one direction wait for a slot of their storage server, unless a
+// recent one has shown that they need none. So a busy gateway on a fast network adds no round trip.
 type slotClient struct {
 	endpoint rpc.Endpoint
 	isRead   bool
 	// id is 0 until the first slot.
 	id atomic.Uint64
-	// usedUntil is a value of Runtime.Now.
-	usedUntil atomic.Int64
+	// congestedUntil is a value of Runtime.Now. Until then the client's slots are not optional.
+	congestedUntil atomic.Int64
 }
 
-// isRequired reports whether a transfer of recordCount records must start with acquireSlot.
-func (c *slotClient) isRequired(recordCount int64, now time.Duration) bool {
-	return isLargeTransfer(recordCount) && int64(now) < c.usedUntil.Load()
+// isRequired reports whether a transfer of recordCount records with server must start with acquireSlot.
+func (c *slotClient) isRequired(server *peer, recordCount int64, now time.Duration) bool {
+	return isLargeTransfer(recordCount) && int64(now) >= c.getExemption(server).Load()
+}
+
+// getExemption returns the value of Runtime.Now until which transfers with server need no slot.
+func (c *slotClient) getExemption(server *peer) *atomic.Int64 {
+	if c.isRead {
+		return &server.readExemptUntil
+	}
+	return &server.appendExemptUntil
 }
 
 func isLargeTransfer(recordCount int64) bool { return recordCount > record.GetCount(smallBodyBytes)+1 }
 
-// recordTransfer notes a transfer of recordCount records that has taken latency so far, and whether its server has reported waiters.
-func (c *slotClient) recordTransfer(recordCount int64, latency time.Duration, hasWaiters bool, now time.Duration) {
-	if (hasWaiters || latency >= congestedLatency) && isLargeTransfer(recordCount) {
-		c.usedUntil.Store(int64(now + slotUseDuration))
+// recordSuccess notes a transfer of recordCount records that took latency, of which it waited slotWait for its slot, and whether server has reported waiters.
+func (c *slotClient) recordSuccess(server *peer, recordCount int64, latency, slotWait time.Duration, hasWaiters bool, now time.Duration) {
+	switch {
+	case !isLargeTransfer(recordCount):
+	case latency-slotWait < unimpededLatency || latency < congestedLatency && !hasWaiters:
+		c.getExemption(server).Store(int64(now + slotUseDuration))
+	default:
+		c.recordCongestion(server, now)
 	}
 }
 
-// acquireSlot calls done once server has granted a slot, or with an error. done must not block. Unless
-// it gets an error, it must call release, at any time, with the result of the transfer.
-func (c *slotClient) acquireSlot(server *peer, recordCount int64, timeout time.Duration, done func(release func(error), err error)) {
+func (c *slotClient) recordCongestion(server *peer, now time.Duration) {
+	c.getExemption(server).Store(0)
+	c.congestedUntil.Store(int64(now + slotUseDuration))
+}
+
+// slotWaiter is a transfer that waits for a slot. Its functions must not block.
+type slotWaiter struct {
+	recordCount int64
+	// permit is the transfer's step in the gateway's gate, or nil. isFirst lets the server refuse the transfer.
+	permit  *flow.Permit
+	isFirst bool
+	// timeout limits the time without a reply.
+	timeout time.Duration
+	// keepWaiting is called about once a second while the server completes other transfers. If it returns false, done gets errSuperseded.
+	keepWaiting func() bool
+	// done is called once. Unless it gets an error, it must call release, at any time, with the result of the transfer.
+	done func(release func(error), err error)
+}
+
+// acquireSlot calls waiter.done once server has granted a slot, or with an error.
+func (c *slotClient) acquireSlot(server *peer, waiter slotWaiter) {
 	slotID := c.endpoint.Runtime.Random()
 	c.id.CompareAndSwap(0, slotID)
-	request := &storagerpc.SlotRequest{ID: slotID, ClientID: c.id.Load(), IsRead: c.isRead, RecordCount: recordCount}
-	storagerpc.AcquireSlot.Send(c.endpoint, server.destination, timeout, request, func(_ *rpc.Empty, err error) {
-		done(func(err error) {
-			storagerpc.ReleaseSlot.Send(c.endpoint, server.destination, callTimeout, &storagerpc.SlotRelease{ID: request.ID, IsCompleted: err == nil}, func(*rpc.Empty, error) {})
-		}, err)
-	})
+	request := &storagerpc.SlotRequest{
+		ID: slotID, ClientID: c.id.Load(), IsRead: c.isRead, RecordCount: waiter.recordCount,
+		IsOptional: int64(c.endpoint.Runtime.Now()) >= c.congestedUntil.Load(),
+	}
+	if permit := waiter.permit; permit != nil {
+		request.IsFirst, request.IsPart, request.AccessKey, request.Bucket = waiter.isFirst, permit.IsPart, permit.Tenant.AccessKey, permit.Tenant.Bucket
+	}
+	release := func(err error) {
+		storagerpc.ReleaseSlot.Send(c.endpoint, server.destination, callTimeout, &storagerpc.SlotRelease{ID: slotID, IsCompleted: err == nil, IsRead: c.isRead}, func(*rpc.Empty, error) {})
+	}
+	var handleReply func(*rpc.Empty, error)
+	handleReply = func(_ *rpc.Empty, err error) {
+		switch {
+		case errors.Is(err, storagerpc.ErrSlotRefused):
+			c.recordCongestion(server, c.endpoint.Runtime.Now())
+			waiter.done(nil, err)
+		case !errors.Is(err, storagerpc.ErrSlotQueued):
+			waiter.done(release, err)
+		case waiter.keepWaiting():
+			if waiter.permit != nil {
+				waiter.permit.Destination.FindGate().ReportProgress()
+			}
+			storagerpc.AcquireSlot.Send(c.endpoint, server.destination, waiter.timeout, request, handleReply)
+		default:
+			release(errSuperseded)
+			waiter.done(nil, errSuperseded)
+		}
+	}
+	storagerpc.AcquireSlot.Send(c.endpoint, server.destination, waiter.timeout, request, handleReply)
 }

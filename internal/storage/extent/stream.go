@@ -18,6 +18,8 @@ type chunkWrite struct {
 	piece object.Piece
 	err   error
 	done  sched.Signal
+	// mayBeRefused is set for a first chunk that waits for slots. No other follows it until it is stored.
+	mayBeRefused bool
 }
 
 // streamWriter writes the bodies that are too large for a batch.
@@ -59,10 +61,10 @@ func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.
 		w.reservations = slices.DeleteFunc(w.reservations, func(other *reservation) bool { return other == reserved })
 	}()
 	for remaining := size; remaining > 0 || len(inFlight) > 0; {
-		if remaining > 0 && len(inFlight) < w.options.StreamDepth && !reserved.hasFailed.Load() {
-			length := min(remaining, chunkPayloadBytes)
+		if remaining > 0 && len(inFlight) < w.options.StreamDepth && !reserved.hasFailed.Load() && (len(inFlight) == 0 || !inFlight[0].mayBeRefused) {
+			length, isFirst := min(remaining, chunkPayloadBytes), remaining == size
 			remaining -= length
-			chunk, err := w.startChunk(body, int(length), remaining == 0, class, reserved)
+			chunk, err := w.startChunk(body, int(length), isFirst, remaining == 0, class, reserved)
 			if err != nil {
 				return nil, err
 			}
@@ -79,7 +81,7 @@ func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.
 	return pieces, nil
 }
 
-func (w *streamWriter) startChunk(body io.Reader, length int, isLast bool, class clustermap.VolumeClass, reserved *reservation) (*chunkWrite, error) {
+func (w *streamWriter) startChunk(body io.Reader, length int, isFirst, isLast bool, class clustermap.VolumeClass, reserved *reservation) (*chunkWrite, error) {
 	records, checksum, permit, err := w.receiveChunk(body, length, isLast)
 	if err != nil {
 		return nil, err
@@ -90,7 +92,7 @@ func (w *streamWriter) startChunk(body io.Reader, length int, isLast bool, class
 		bodyCount = 1
 	}
 	chunk := &chunkWrite{done: w.runtime.NewSignal()}
-	started := &upload{class: class, records: records, bodyCount: bodyCount, reservation: reserved}
+	started := &upload{class: class, records: records, bodyCount: bodyCount, reservation: reserved, permit: permit, isFirst: isFirst}
 	started.done = func(address record.Address, err error) {
 		if w.window.Release(capacity); permit != nil {
 			permit.QueueTime = started.slotWait
@@ -103,6 +105,7 @@ func (w *streamWriter) startChunk(body io.Reader, length int, isLast bool, class
 		chunk.done.Notify()
 	}
 	w.appender.startUpload(started, length)
+	chunk.mayBeRefused = isFirst && permit != nil && started.hasRequestedSlot.Load()
 	return chunk, nil
 }
 
@@ -121,7 +124,7 @@ func (w *streamWriter) receiveChunk(body io.Reader, length int, isLast bool) (re
 	if err != nil {
 		return nil, 0, nil, err
 	}
-	// Each chunk in the window ends within OperationTimeout, and those that wait fail with it, so the wait needs no limit.
+	// Each chunk in the window ends within OperationTimeout of its last progress, and those that wait fail with it, so the wait needs no limit.
 	capacity := int64(buffer.GetCapacity(int(record.GetCount(int64(length))) * record.Size))
 	w.window.Acquire(capacity, sched.Forever)
 	if err := w.appender.checkOutage(waitStart); err != nil {

@@ -13,6 +13,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
@@ -26,6 +27,8 @@ const (
 	monitorLinger = time.Second
 	// maxOutageWait is how long a write may have waited behind one that timed out, and still get an OperationTimeout of its own.
 	maxOutageWait = 2 * time.Second
+	// maxQueuedAttemptCount is the number of attempts whose wait for slots extends OperationTimeout. One server's queue may advance while its partner fails every attempt.
+	maxQueuedAttemptCount = 2
 )
 
 // upload stores one run of records on both servers of some volume. It makes an
@@ -38,10 +41,17 @@ type upload struct {
 	bodyCount   int
 	// reservation is nil for a batch.
 	reservation *reservation
+	// permit is a chunk's step of its transfer, or nil. isFirst is set for a body's first chunk.
+	permit  *flow.Permit
+	isFirst bool
+	// hasRequestedSlot needs no mutex.
+	hasRequestedSlot atomic.Bool
 	// done is called once, without appender.mutex. It must not block.
 	done func(record.Address, error)
 
-	startedAt    time.Duration
+	startedAt time.Duration
+	// queuedAt is when a server last reported progress in the queue in which the upload waits for a slot, or 0.
+	queuedAt     time.Duration
 	attemptedAt  time.Duration
 	attemptCount int
 	// latest is the last attempt, unless it has failed.
@@ -65,6 +75,8 @@ type attempt struct {
 	pending [2]bool
 	// grantedAt is when each server granted its slot: sched.Forever until then, and 0 if none is needed.
 	grantedAt [2]time.Duration
+	// queuedAt is when each server last answered the request for its slot, or 0.
+	queuedAt  [2]time.Duration
 	latencies [2]time.Duration
 	// resendDelay is the time after which a chunk counts as lost, unless its server is as slow with others. It is 0 unless isLargeChunk.
 	resendDelay time.Duration
@@ -160,9 +172,12 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 		// A chunk that has timed out would still take its bandwidth, so a late reply counts.
 		started.resendDelay, timeout = max(timeout, a.options.OperationTimeout/2), a.options.OperationTimeout
 	}
-	needsSlots := u.isLargeChunk() && a.slots.isRequired(u.recordCount, now)
-	if needsSlots {
-		started.grantedAt = [2]time.Duration{sched.Forever, sched.Forever}
+	var needsSlot [2]bool
+	for index, server := range started.servers {
+		if needsSlot[index] = u.isLargeChunk() && a.slots.isRequired(server, u.recordCount, now); needsSlot[index] {
+			started.grantedAt[index] = sched.Forever
+			u.hasRequestedSlot.Store(true)
+		}
 	}
 	records.Retain()
 	return func() {
@@ -172,7 +187,7 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 		record.PutChecksums(records.Bytes, address)
 		request := &storagerpc.AppendRequest{Attachment: rpc.Attachment{Data: records}, Address: address, MapVersion: mapVersion, MayUseHeadroom: a.options.MayUseHeadroom}
 		for index := range started.servers {
-			if needsSlots {
+			if needsSlot[index] {
 				a.sendAppendInSlot(u, started, index, request, timeout)
 			} else {
 				a.sendAppend(u, started, index, request, timeout, nil)
@@ -198,10 +213,19 @@ func (a *appender) sendAppend(u *upload, started *attempt, index int, request *s
 // sendAppendInSlot is sendAppend once the server has granted a slot. It sends nothing if u has finished by then.
 func (a *appender) sendAppendInSlot(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration) {
 	request.Data.Retain()
-	a.slots.acquireSlot(started.servers[index], u.recordCount, timeout, func(release func(error), err error) {
+	waiter := slotWaiter{recordCount: u.recordCount, permit: u.permit, isFirst: u.isFirst, timeout: timeout}
+	waiter.keepWaiting = func() bool {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if started.queuedAt[index] = a.runtime.Now(); u.attemptCount <= maxQueuedAttemptCount {
+			u.queuedAt = started.queuedAt[index]
+		}
+		return !u.finished && !started.failed
+	}
+	waiter.done = func(release func(error), err error) {
 		defer request.Data.Release()
 		a.mutex.Lock()
-		started.grantedAt[index] = a.runtime.Now()
+		started.grantedAt[index], started.queuedAt[index] = a.runtime.Now(), a.runtime.Now()
 		isNeeded := !u.finished && !started.failed
 		a.mutex.Unlock()
 		if err == nil && isNeeded {
@@ -213,7 +237,8 @@ func (a *appender) sendAppendInSlot(u *upload, started *attempt, index int, requ
 			release(err)
 		}
 		a.handleAppendReply(u, started, index, false, err)
-	})
+	}
+	a.slots.acquireSlot(started.servers[index], waiter)
 }
 
 // copyPayloads releases source.
@@ -231,8 +256,8 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, ha
 	a.mutex.Lock()
 	now, server := a.runtime.Now(), answered.servers[index]
 	answered.pending[index], answered.latencies[index] = false, now-answered.sentAt
-	a.slots.recordTransfer(u.recordCount, answered.latencies[index], hasSlotWaiters, now)
 	if err == nil {
+		a.slots.recordSuccess(server, u.recordCount, answered.latencies[index], max(answered.grantedAt[index]-answered.sentAt, 0), hasSlotWaiters, now)
 		if server.acknowledgedAt, server.lastLatency = now, answered.latencies[index]; u.reservation == nil {
 			server.batchLatency, server.batchTime = answered.latencies[index], now
 		}
@@ -249,7 +274,9 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, ha
 	if err != nil {
 		a.recordAppendError(answered.target, server, err, now)
 		answered.failed, u.lastErr = true, err
-		if u.latest == answered && !u.finished {
+		if errors.Is(err, storagerpc.ErrSlotRefused) && u.latest == answered && !u.finished {
+			next = a.finishUpload(u, record.Address{}, flow.ErrRefused)
+		} else if u.latest == answered && !u.finished {
 			u.latest = nil
 			next = a.prepareAttempt(u, rankHealthy, now)
 		}
@@ -296,7 +323,7 @@ func (a *appender) recordAppendError(refused *target, server *peer, err error, n
 		refused.refusedUntil = now + avoidanceDuration
 	case errors.Is(err, storagerpc.ErrDiskFull):
 		server.fullUntil = now + avoidanceDuration
-	case errors.Is(err, rpc.ErrOverloaded):
+	case errors.Is(err, rpc.ErrOverloaded), errors.Is(err, storagerpc.ErrSlotRefused):
 		server.markSlow(now)
 	default:
 		a.logger.Debug("avoiding a storage server", "server", server.destination.String(), "error", err)
@@ -360,7 +387,7 @@ func (a *appender) getStallDuration(u *upload) time.Duration {
 
 // checkUpload requires a.mutex, and returns nil or a function to be called without it.
 func (a *appender) checkUpload(u *upload, now time.Duration) func() {
-	if now-u.startedAt > a.options.OperationTimeout {
+	if now-max(u.startedAt, u.queuedAt) > a.options.OperationTimeout {
 		a.timedOutAt.Store(int64(now))
 		reason := "the map has no open volume"
 		if u.lastErr != nil {
@@ -378,7 +405,6 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		}
 		return a.prepareAttempt(u, rankFailing, now)
 	}
-	a.slots.recordTransfer(u.recordCount, now-u.startedAt, false, now)
 	if u.isLargeChunk() && u.latest.isSlowOnBothServers() {
 		// Successes alone would teach nothing if every chunk is repeated before it can succeed.
 		a.chunkLatency.raiseMean(waited / 2)
@@ -393,9 +419,17 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		if slowServer = server; isOverdue && !slow.overdue {
 			server.overdueCount.Add(1)
 		}
-		// A server that acknowledges other appends is only busy. So is one that has yet to grant a slot, since it fails that call in a stall.
-		isStalled = isStalled || !server.health.IsReachable() || now-max(slow.sentAt, slow.grantedAt[index], server.acknowledgedAt) >= a.getStallDuration(u)
-		isLost = isLost || slow.resendDelay > 0 && waited >= max(slow.resendDelay, 2*server.lastLatency)
+		busyAt := max(slow.sentAt, slow.grantedAt[index])
+		if u.isLargeChunk() && now-busyAt >= congestedLatency {
+			a.slots.recordCongestion(server, now)
+		}
+		// A server that acknowledges other appends is only busy. So is one that has yet to grant a slot, since it
+		// fails that call in a stall, unless its partner shows that other servers have no such queue.
+		if busyAt == sched.Forever && !slow.pending[1-index] && !a.slots.isRequired(slow.servers[1-index], u.recordCount, now) && slow.latencies[1-index] < congestedLatency {
+			busyAt = slow.sentAt
+		}
+		isStalled = isStalled || !server.health.IsReachable() || now-max(busyAt, server.acknowledgedAt) >= a.getStallDuration(u)
+		isLost = isLost || slow.resendDelay > 0 && now-max(slow.sentAt, slow.queuedAt[index]) >= max(slow.resendDelay, 2*server.lastLatency)
 	}
 	slow.overdue = slow.overdue || isOverdue
 	switch {

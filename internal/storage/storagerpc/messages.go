@@ -33,6 +33,7 @@ var (
 	// Read returns consecutive records.
 	Read = rpc.NewMethod[ReadRequest, ReadReply]("storage.read", rpc.LaneData)
 	// AcquireSlot replies once the server has bandwidth for one large append or read. ReleaseSlot ends that.
+	// After ErrSlotQueued, a call with the same ID keeps the position in the queue.
 	// They only keep senders from saturating a slow server together, and no append or read needs them.
 	AcquireSlot = rpc.NewMethod[SlotRequest, rpc.Empty]("storage.acquire_slot", rpc.LaneInteractive)
 	ReleaseSlot = rpc.NewMethod[SlotRelease, rpc.Empty]("storage.release_slot", rpc.LaneInteractive)
@@ -61,6 +62,8 @@ var (
 	ErrLost          = rpc.NewError("storage.lost", "a record is missing, and every other server that may hold it is declared lost")
 	ErrNoSource      = rpc.NewError("storage.no_source", "a server that may hold records of the volume cannot be read")
 	ErrStaleCopy     = rpc.NewError("storage.stale_copy", "the volume is open, removed or changed since the copy was requested")
+	ErrSlotQueued    = rpc.NewError("storage.slot_queued", "the storage server completes other transfers, and the slot is still queued")
+	ErrSlotRefused   = rpc.NewError("storage.slot_refused", "the storage server has no bandwidth for another upload")
 	ErrBadRequest    = rpc.NewError("storage.bad_request", "the request is malformed")
 )
 
@@ -106,12 +109,19 @@ type SlotRequest struct {
 	ID, ClientID uint64
 	IsRead       bool
 	RecordCount  int64
+	// IsOptional is set by a client that has seen no congestion. A few such clients at a time get their slots at once.
+	IsOptional bool
+	// IsFirst marks the first chunk of an upload, which may get ErrSlotRefused. That takes longer if IsPart is set.
+	IsFirst, IsPart bool
+	// The server serves each AccessKey in turn, and each Bucket within it.
+	AccessKey, Bucket string
 }
 
 // SlotRelease ends the slot with ID. IsCompleted is set if its transfer has succeeded.
 type SlotRelease struct {
 	ID          uint64
 	IsCompleted bool
+	IsRead      bool
 }
 
 // HoldRequest names the volumes that downloads in progress have yet to read.

@@ -874,13 +874,16 @@ func (z SealRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z SlotRelease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "ID"
-	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "IsCompleted"
 	o = append(o, 0xab, 0x49, 0x73, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsCompleted)
+	// string "IsRead"
+	o = append(o, 0xa6, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64)
+	o = msgp.AppendBool(o, z.IsRead)
 	return
 }
 
@@ -914,6 +917,12 @@ func (z *SlotRelease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsCompleted")
 				return
 			}
+		case "IsRead":
+			z.IsRead, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRead")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -928,16 +937,16 @@ func (z *SlotRelease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SlotRelease) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 12 + msgp.BoolSize
+	s = 1 + 3 + msgp.Uint64Size + 12 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SlotRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 9
 	// string "ID"
-	o = append(o, 0x84, 0xa2, 0x49, 0x44)
+	o = append(o, 0x89, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "ClientID"
 	o = append(o, 0xa8, 0x43, 0x6c, 0x69, 0x65, 0x6e, 0x74, 0x49, 0x44)
@@ -948,6 +957,21 @@ func (z *SlotRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RecordCount"
 	o = append(o, 0xab, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.RecordCount)
+	// string "IsOptional"
+	o = append(o, 0xaa, 0x49, 0x73, 0x4f, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x61, 0x6c)
+	o = msgp.AppendBool(o, z.IsOptional)
+	// string "IsFirst"
+	o = append(o, 0xa7, 0x49, 0x73, 0x46, 0x69, 0x72, 0x73, 0x74)
+	o = msgp.AppendBool(o, z.IsFirst)
+	// string "IsPart"
+	o = append(o, 0xa6, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74)
+	o = msgp.AppendBool(o, z.IsPart)
+	// string "AccessKey"
+	o = append(o, 0xa9, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
+	o = msgp.AppendString(o, z.AccessKey)
+	// string "Bucket"
+	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o = msgp.AppendString(o, z.Bucket)
 	return
 }
 
@@ -993,6 +1017,36 @@ func (z *SlotRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RecordCount")
 				return
 			}
+		case "IsOptional":
+			z.IsOptional, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsOptional")
+				return
+			}
+		case "IsFirst":
+			z.IsFirst, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsFirst")
+				return
+			}
+		case "IsPart":
+			z.IsPart, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPart")
+				return
+			}
+		case "AccessKey":
+			z.AccessKey, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessKey")
+				return
+			}
+		case "Bucket":
+			z.Bucket, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1007,7 +1061,7 @@ func (z *SlotRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SlotRequest) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Int64Size
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Int64Size + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.AccessKey) + 7 + msgp.StringPrefixSize + len(z.Bucket)
 	return
 }
 
