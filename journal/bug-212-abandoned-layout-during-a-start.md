@@ -13,6 +13,7 @@
 - Servers are compared by name, and no longer by index.
 
 A first version failed for 1 of 60 seeds: an empty disk took the abandoned layout, caught up from its restored peers, and so confirmed it. An empty disk now takes an unconfirmed layout only if a peer in each of its sets has it, or is empty too.
+A second hole was a peer that the restore had missed, and that confirmed the layout with two added servers. An old disk now first hears its other peer, unless that was drained (`TestRestoredDiskAwaitsItsLatePeerBesideOneThatTheRestoreMissed`).
 
 | Option | Verdict |
 |---|---|
@@ -22,6 +23,6 @@ A first version failed for 1 of 60 seeds: an empty disk took the abandoned layou
 
 **Tests.** `TestAbandonedServersPassOnNoLayoutDuringAStart` and `TestRestoredDisksKeepTheirSlotsInAnyOrderOfStarts`, each with a mutant, `TestEmptyDiskTakesNoLayoutThatItsPeersLack` and `TestLayoutIsConfirmedAfterPowerLossesDuringAMigration`. On real processes the procedure now leaves 60 of 60 objects readable.
 
-**Cost.** A disk from before a move, whose former peers are all gone or emptied, waits until it is emptied (`TestStaleServerWithoutAnyFormerPeerKeepsItsSlots`). After a start of all backend servers, nodes learn a changed layout only once a set of the oldest server catches up. `get_layout` has new fields.
+**Cost.** A disk from before a move, whose former peers are all gone or emptied, waits until it is emptied, and an old one also waits for a former peer that is down and not drained (`TestStaleServerWithoutAnyFormerPeerKeepsItsSlots`). After a start of all backend servers, nodes learn a changed layout only once a set of the oldest server catches up. `get_layout` has new fields.
 
 **Limit.** Bug 214.

@@ -5,6 +5,8 @@
 **How it shows.** After a backup, three backend servers are added and the three original ones are drained. The backup is restored, and the added servers start on their old directories before the restored ones have caught up. Nodes that start meanwhile keep the abandoned layout.
 On real processes, 60 of 60 GETs then got 503. The restored backend disks keep their slots, and the status names the abandoned servers.
 
+Nodes follow likewise if the restore has missed the oldest backend server, and that forms a replica set with two added ones. That case follows from the code, and was not run.
+
 **Cause.** The added servers are the oldest that have slots in their own layout, so they confirm it. The restored servers revoke that once they run, but a node never returns to a lower version.
 
 **Why it stays.** Until a restored server answers, the start equals an ordinary one after a migration to new servers. Waiting for drained servers that the file still lists would stop every such cluster whose old machines are gone.

@@ -235,3 +235,32 @@ func TestStaleServerWithoutAnyFormerPeerKeepsItsSlots(t *testing.T) {
 		c.waitForPlacement(time.Minute)
 	})
 }
+
+// The restore has missed server 0, which confirms the abandoned layout with the two added servers before server 2 starts.
+func TestRestoredDiskAwaitsItsLatePeerBesideOneThatTheRestoreMissed(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		restored := c.cloneDisks(0, 1, 2)
+		c.restartWithEmptyDisks(nil)
+		c.addServers(2)
+		c.waitForPlacement(time.Minute)
+		c.crashAllServers()
+		c.servers[1].disk, c.servers[2].disk = restored[1], restored[2]
+		for index := range c.servers {
+			if index != 2 {
+				c.startServer(index)
+			}
+		}
+		c.Sleep(5 * time.Second)
+		c.startServer(2)
+		c.Sleep(3 * c.options.AntiEntropyInterval)
+		c.crashAllServers()
+		c.servers, c.topology = c.servers[:3], buildTopology(c.topology.Model, 3)
+		c.servers[0].disk = restored[0]
+		c.restartWithEmptyDisks(nil)
+		c.waitForCatchUp(5 * time.Second)
+		require.EqualValues(t, 1, c.getStatus(1).LayoutVersion)
+		c.requireKeyInSlots(partitions)
+	})
+}

@@ -36,7 +36,7 @@ func (s *Server) canAdoptLayout(current, next *backendrpc.Layout) bool {
 		if set == nil || !set.membership.Load().HasCaughtUp || slices.Contains(moved.ListSets(), slot.Replicas) {
 			continue
 		}
-		if installed.hasPeerWithLayout(moved.Epoch) {
+		if installed.hasPeerWithLayout(moved.Epoch, next) {
 			return true
 		}
 		needsEvidence = true
@@ -48,14 +48,16 @@ func (s *Server) canAdoptLayout(current, next *backendrpc.Layout) bool {
 }
 
 // hasPeerWithLayout reports whether a disk that has shared keys with this one, and is of its history, has at least layout version.
-func (v *view) hasPeerWithLayout(version uint64) bool {
+// While this disk awaits its other peer, only the drain of that one in next ends the wait, since the two may be a restore that has missed the third.
+func (v *view) hasPeerWithLayout(version uint64, next *backendrpc.Layout) bool {
 	isEvidence := func(heartbeat *backendrpc.Heartbeat) bool {
 		return heartbeat != nil && heartbeat.Membership.HasCaughtUp && heartbeat.LayoutVersion >= version
 	}
 	return slices.ContainsFunc(v.activeSets, func(set *replicaSet) bool {
 		return slices.ContainsFunc(set.peers[:], func(remote *peer) bool {
-			state := remote.getState()
-			return (isEvidence(state.heartbeat) || isEvidence(state.compared)) && !set.isSoleNewerDisk(remote)
+			state, other := remote.getState(), set.getOtherPeer(remote)
+			isAwaiting := other.getState().lineage == nil && !next.Servers[set.members[other.position]].IsDrained
+			return (isEvidence(state.heartbeat) || isEvidence(state.compared) && !isAwaiting) && !set.isSoleNewerDisk(remote)
 		})
 	})
 }
