@@ -19,4 +19,4 @@ So the owner also reads one byte from each other volume of the version, and the 
 
 **Test.** `TestNoWriteIsAcknowledgedOnLostBytes`, `TestNoWriteIsAcknowledgedOnBytesWhoseLossIsNotYetDeclared` and `TestIdenticalPutOfALostObjectReportsTheLoss`.
 
-**Cost.** Other writes of the key wait while the owner reads. If that outlasts the request, it gets 503 until collection has moved the intact pieces. Every Complete and self-copy now takes a round trip to a storage server, and needs one reachable replica of each volume. That time was not measured.
+**Cost.** Other writes of the key wait while the owner reads. That could outlast the request: see [bug 180](bug-180-completion-reads-whole-pieces.md). Every Complete and self-copy now takes a round trip to a storage server, and needs one reachable replica of each volume. That time was not measured.

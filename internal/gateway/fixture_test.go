@@ -56,6 +56,8 @@ func (d *memoryData) IsReachable(pieces []object.Piece) bool {
 	return len(pieces) == 0 || string(d.bodies[pieces[0].Extent]) != d.unreachableBody
 }
 
+func (*memoryData) FindIntactPieces(pieces []object.Piece) []bool { return make([]bool, len(pieces)) }
+
 func (d *memoryData) Write(body io.Reader, size int64, _ clustermap.VolumeClass) ([]object.Piece, error) {
 	content, err := io.ReadAll(body)
 	if err = cmp.Or(err, d.writeErr); err != nil || size == 0 {

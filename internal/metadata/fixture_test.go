@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,12 +35,15 @@ type fixture struct {
 	beforeTransfer       func(isRead bool)
 	isStorageUnreachable bool
 	requestCount         int
+	// intactExtents selects the pieces that FindIntactPieces reports, and readLengths has the length of the last Open of each extent.
+	intactExtents []uint64
+	readLengths   map[uint64]int64
 }
 
 func runFixture(t *testing.T, edit func(*Options), test func(*fixture)) {
 	t.Helper()
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		f := &fixture{Simulator: s, t: t, client: s.StartProcess("client"), store: &backendtest.Interceptor{Backend: backendtest.NewMemory()}, timeout: time.Minute}
+		f := &fixture{Simulator: s, t: t, client: s.StartProcess("client"), store: &backendtest.Interceptor{Backend: backendtest.NewMemory()}, timeout: time.Minute, readLengths: map[uint64]int64{}}
 		process, options := s.StartProcess("owner"), GetDefaultOptions()
 		options.FlushInterval, options.Index.CacheBytes = time.Second, 1
 		edit(&options)
@@ -69,7 +73,8 @@ func (f *fixture) Write(body io.Reader, size int64, _ clustermap.VolumeClass) ([
 }
 
 // Open implements DataStore.
-func (f *fixture) Open(pieces []object.Piece, _, _ int64) (io.ReadCloser, error) {
+func (f *fixture) Open(pieces []object.Piece, _, length int64) (io.ReadCloser, error) {
+	f.readLengths[pieces[0].Extent] = length
 	if f.beforeTransfer != nil {
 		f.beforeTransfer(true)
 	}
@@ -78,6 +83,14 @@ func (f *fixture) Open(pieces []object.Piece, _, _ int64) (io.ReadCloser, error)
 
 // IsReachable implements DataStore.
 func (f *fixture) IsReachable([]object.Piece) bool { return !f.isStorageUnreachable }
+
+// FindIntactPieces implements DataStore.
+func (f *fixture) FindIntactPieces(pieces []object.Piece) (isIntact []bool) {
+	for _, piece := range pieces {
+		isIntact = append(isIntact, slices.Contains(f.intactExtents, piece.Extent))
+	}
+	return isIntact
+}
 
 // findKey returns the key with the given number among those of shard.
 func findKey(shard, number int) string {

@@ -31,7 +31,8 @@ func (t *transaction) checkPiecesSurvive(pieces []object.Piece) error {
 		return values.lossErr
 	}
 	return t.runBlocking(func() error {
-		err := sched.RunParallel(o.Endpoint.Runtime, len(checks), pieceCheckConcurrency, func(index int) error { return checks[index].readBytes(o.Data) })
+		reads := shortenIntactChecks(o.Data, checks)
+		err := sched.RunParallel(o.Endpoint.Runtime, len(reads), pieceCheckConcurrency, func(index int) error { return reads[index].readBytes(o.Data) })
 		if err != nil && !errors.Is(err, object.ErrDataLost) {
 			return fmt.Errorf("check that the stored pieces of a new version exist: %w", err)
 		}
@@ -51,6 +52,26 @@ func listPieceChecks(current *clustermap.Map, pieces []object.Piece) (checks []p
 		}
 	}
 	return checks
+}
+
+// shortenIntactChecks returns checks with one byte of each piece that its replicas list as intact, since gigabytes would outlast the request.
+func shortenIntactChecks(data DataStore, checks []pieceCheck) (shortened []pieceCheck) {
+	var whole []object.Piece
+	for _, check := range checks {
+		if check.length > 1 {
+			whole = append(whole, check.piece)
+		} else {
+			shortened = append(shortened, check)
+		}
+	}
+	for index, isIntact := range data.FindIntactPieces(whole) {
+		check := pieceCheck{whole[index], whole[index].Length}
+		if isIntact {
+			check.length = 1
+		}
+		shortened = append(shortened, check)
+	}
+	return shortened
 }
 
 func (c pieceCheck) readBytes(data DataStore) error {

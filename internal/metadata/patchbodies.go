@@ -17,6 +17,8 @@ type DataStore interface {
 	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
 	// IsReachable is false if Open would wait for servers that do not answer.
 	IsReachable(pieces []object.Piece) bool
+	// FindIntactPieces reports for each of pieces whether both replicas list all of its records as intact. It reads none.
+	FindIntactPieces(pieces []object.Piece) []bool
 }
 
 // readBody returns the bytes of version, which has at most object.MaxDocumentBytes, in a new slice.
