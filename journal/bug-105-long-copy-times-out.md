@@ -28,6 +28,11 @@ does so too, and the form depends on the client's `User-Agent`:
 |---|---|
 | `100 Continue` | s3cmd takes it for the final response, and sends no `User-Agent`. Copies that work today would fail |
 | Sending the nine bytes `HTTP/1.1 ` one at a time | HAProxy 2.6 does not count part of a head as activity, and answered 504 |
+| Status 200 for s3cmd, which reads an error in it | It cannot be recognized. Scripts without a `User-Agent` would get that form too, and could delete the source of a failed copy |
+| A copy that shares its source's pieces, and so is never long | Not built. The ETag and a new checksum need every byte, unless the source has them already, and a condemned volume accepts no new pointer (R19) |
+
+Nothing is left to try for a client that gives no sign of what it understands: each form of output misleads some client, and a wrong answer is worse than a timeout. A client can give that sign by sending `amz-sdk-invocation-id`.
+On slow links, s3cmd with a timeout of 20 s failed a copy of 100 MiB. With that header it succeeded after 48 s, and reported a condition that failed after 56 s.
 
 **Tests.** `TestLongCopyKeepsTheConnectionOfAnSDKBusy`, with the Go SDK, and the other tests of `progress_test.go`; `TestLargeCopyReportsProgressAndItsRetryReadsNothing`.
 The first fails if no progress is reported, and the last without the query for the outcome.
