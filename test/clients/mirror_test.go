@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -21,7 +23,7 @@ import (
 // readMirrorCommands returns the tools' settings without rclone's shell function, and for each tool its row, name and command.
 func (f *fixture) readMirrorCommands() (setup string, rows [][]string) {
 	rows = regexp.MustCompile("(?m)^\\| (\\w+).* \\| `(.*)` \\|$").FindAllStringSubmatch(readSection(f.t, "clients.md", "Mirrors"), -1)
-	require.Len(f.t, rows, 4)
+	require.Len(f.t, rows, 3)
 	return f.readSetup("rclone", "rclone() {") + f.readSetup("s5cmd", "s5cmd sync") + f.readSetup("s3cmd", "s3cmd sync"), rows
 }
 
@@ -45,6 +47,30 @@ func TestMirrorsNeverResumeInAnotherVersion(t *testing.T) {
 			})
 		})
 	}
+}
+
+// stalledBody returns an error from its first Read, once the client has given up or 5 s have passed.
+type stalledBody struct{ request *http.Request }
+
+func (b stalledBody) Read([]byte) (int, error) {
+	select {
+	case <-b.request.Context().Done():
+	case <-time.After(5 * time.Second):
+	}
+	return 0, os.ErrDeadlineExceeded
+}
+
+// The first reply goes silent in its body, for longer than the timeouts that checkMirror sets.
+func TestMirrorsNeverResumeAfterATimeout(t *testing.T) {
+	versions := [2][]byte{bytes.Repeat([]byte("a"), 4<<20), bytes.Repeat([]byte("b"), 1<<20)}
+	checkMirrorsDuringReplace(t, versions, func(response *http.Response, isFirst bool) {
+		if isFirst {
+			response.Body = struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(io.LimitReader(response.Body, 3<<20), stalledBody{response.Request}), response.Body}
+		}
+	})
 }
 
 // The object changes after the listing: before its first GET, or between two ranges.
@@ -113,9 +139,10 @@ func checkMirrorsDuringReplace(t *testing.T, versions [2][]byte, editResponse fu
 }
 
 // checkMirror requires that command fails or downloads one of versions.
-// rclone is set to read ranges of objects above 1 MiB, where its default is 256 MiB.
+// rclone is set to read ranges of objects above 1 MiB, where its default is 256 MiB. Read timeouts are 3 s.
 func (f *fixture) checkMirror(endpoint, setup, command string, versions [2][]byte) {
 	script := "export RCLONE_MULTI_THREAD_CUTOFF=1M RCLONE_MULTI_THREAD_CHUNK_SIZE=8M AWS_ENDPOINT_URL=" + endpoint + "\n" + setup
+	script += `export RCLONE_TIMEOUT=3s; echo socket_timeout = 3 >>~/.s3cfg; aws() { command aws --cli-read-timeout 3 "$@"; }`
 	f.runScript(script + "\nrm -rf mirror; mkdir mirror")
 	if f.buildCommand(script+"\n"+command).Run() == nil {
 		content, err := os.ReadFile(filepath.Join(f.directory, "mirror", "large"))
