@@ -32,7 +32,7 @@ certificate and reopen its access log, and has no effect on other roles.`,
 		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "refill an empty or old data_dir from the only disk that is left of its three, which may lack the latest writes")
 	}
 	if role == config.RoleMetadata {
-		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "start although the backend disks were rolled back, and give up every later write")
+		command.Flags().BoolVar(&arguments.AcceptLoss, "accept-loss", false, "start although the backend disks were rolled back, and give up the writes that they lack; if the disks are from different instants, those include some from before the oldest")
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		signals := make(chan os.Signal, 2)

@@ -15,7 +15,9 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/object"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/backendmodel"
+	"tenure/internal/storage/storagerpc"
 )
 
 // flushDelay is the time after which every shard has flushed a write.
@@ -34,7 +36,7 @@ func (c *cluster) stopAndCopyBackend() (values []backendValue) {
 	}
 	c.Sleep(100 * time.Millisecond)
 	current, store := c.getMap(), c.backend.Connect(c.observer)
-	partitions := []backend.Partition{{Class: backend.ClassControl, Name: "cluster"}}
+	partitions := []backend.Partition{{Class: backend.ClassControl, Name: "cluster"}, {Class: backend.ClassControl, Name: "started"}}
 	logs := slices.Clone(current.SealedLogs)
 	for _, member := range current.Members {
 		logs = append(logs, member.Incarnation)
@@ -61,6 +63,11 @@ func (c *cluster) stopAndCopyBackend() (values []backendValue) {
 // acceptLossOn restarts every process on a backend that has only values.
 func (c *cluster) acceptLossOn(values []backendValue, size shape) {
 	abandoned := c.getMap().GetPosition()
+	var servers []rpc.Peer
+	for _, server := range c.getMap().StorageServers {
+		servers = append(servers, server.GetPeer())
+	}
+	holders := storagerpc.FindVolumeHolders(c.observer.GetEndpoint(), servers)
 	for _, name := range slices.Sorted(maps.Keys(c.storage)) {
 		c.storage[name].Crash()
 	}
@@ -70,7 +77,7 @@ func (c *cluster) acceptLossOn(values []backendValue, size shape) {
 	for _, stored := range values {
 		require.NoError(c.t, store.Put(stored.partition, stored.key, stored.value))
 	}
-	require.NoError(c.t, mapstore.CommitLoss(c.observer, store, []clustermap.Position{abandoned}))
+	require.NoError(c.t, mapstore.CommitLoss(c.observer, store, []clustermap.Position{abandoned}, holders))
 	c.startProcesses(size)
 	c.waitUntilReopened(size.metadataCount)
 }
@@ -131,10 +138,10 @@ func TestAcceptedLossGivesUpOnlyWhatTheBackendLacks(t *testing.T) {
 				), size)
 
 				expected := slices.Clone(earlyKeys)
-				if !isOld[backend.ClassIndex] || isOld[backend.ClassControl] && isOld[backend.ClassLog] {
+				if !isOld[backend.ClassIndex] || isOld[backend.ClassLog] {
 					expected = append(expected, earlyTailKeys...)
 				}
-				if !isOld[backend.ClassControl] && !isOld[backend.ClassIndex] {
+				if !isOld[backend.ClassIndex] {
 					expected = append(expected, flushedKeys...)
 				}
 				if !isOld[backend.ClassControl] && !isOld[backend.ClassLog] {
@@ -182,8 +189,66 @@ func TestRunningOwnerOpensItsShardsAgainAfterAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
 	runCluster(t, getDefaultShape(), func(c *cluster) {
 		c.writeObjects(40)
-		require.NoError(t, mapstore.CommitLoss(c.observer, c.backend.Connect(c.observer), nil))
+		require.NoError(t, mapstore.CommitLoss(c.observer, c.backend.Connect(c.observer), nil, nil))
 		c.waitUntilReopened(getDefaultShape().metadataCount)
+		require.Equal(t, c.written, c.listPresentKeys())
+	})
+}
+
+// No storage server names the later volumes, so they are given up.
+func TestAcceptedLossKeepsNoPointerIntoAnUnlistedVolume(t *testing.T) {
+	t.Parallel()
+	size := shape{metadataCount: 2, storageCount: 2, gatewayCount: 1}
+	runCluster(t, size, func(c *cluster) {
+		earlyKeys := c.writeNewObjects(20)
+		oldValues := c.stopAndCopyBackend()
+		c.restartMetadataServers(size)
+		c.storage["storage-0"].Crash()
+		c.startStorage("storage-0")
+		c.writeObjects(20)
+		c.Sleep(flushDelay)
+		values := c.stopAndCopyBackend()
+		c.storage["storage-0"].Crash()
+		c.storage["storage-1"].Crash()
+		c.acceptLossOn(replaceClass(values, oldValues, backend.ClassControl), size)
+		require.Equal(t, earlyKeys, c.listPresentKeys())
+	})
+}
+
+func replaceClass(values, replacements []backendValue, class backend.Class) []backendValue {
+	return slices.Concat(
+		slices.DeleteFunc(slices.Clone(values), func(stored backendValue) bool { return stored.partition.Class == class }),
+		slices.DeleteFunc(slices.Clone(replacements), func(stored backendValue) bool { return stored.partition.Class != class }),
+	)
+}
+
+// The batches of a retired log have returned with an old disk. The controller runs for some time before the operator accepts the loss.
+func TestRetiredLogIsKeptWhileAShardIsClosed(t *testing.T) {
+	t.Parallel()
+	size := shape{metadataCount: 2, storageCount: 2, gatewayCount: 1}
+	runCluster(t, size, func(c *cluster) {
+		c.writeObjects(40)
+		oldValues := c.stopAndCopyBackend()
+		retiredLog := c.getMap().Members[0].Incarnation
+		c.restartMetadataServers(size)
+		c.Sleep(2 * flushDelay)
+		values := replaceClass(oldValues, c.stopAndCopyBackend(), backend.ClassControl)
+		c.backend = backendmodel.NewHostile(c.Simulator)
+		store := c.backend.Connect(c.observer)
+		for _, stored := range values {
+			require.NoError(t, store.Put(stored.partition, stored.key, stored.value))
+		}
+		require.NoError(t, store.Put(backend.Partition{Class: backend.ClassControl, Name: "retired"}, retiredLog.String(), nil))
+		c.restartMetadataServers(size)
+		c.Sleep(2 * flushDelay)
+		require.NoError(t, mapstore.CommitLoss(c.observer, store, nil, nil))
+		c.stopAndCopyBackend()
+		c.storage["storage-0"].Crash()
+		c.storage["storage-1"].Crash()
+		c.gateways[0].process.Crash()
+		c.newest, c.gateways = nil, nil
+		c.startProcesses(size)
+		c.waitUntilReopened(size.metadataCount)
 		require.Equal(t, c.written, c.listPresentKeys())
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -324,7 +325,7 @@ func (t *term) deleteGarbage() {
 	current, logger := t.getMap(), t.dependencies.Logger
 	var deleted []clustermap.IncarnationID
 	for _, incarnation := range current.SealedLogs {
-		if current.NeedsSealedLog(incarnation) {
+		if current.NeedsSealedLog(incarnation) || current.IsRecoveringFromLoss() {
 			continue
 		}
 		if err := commitlog.RetireLog(t.dependencies.Backend, incarnation); err != nil {
@@ -349,8 +350,20 @@ func (t *term) deleteGarbage() {
 func (t *term) startLogCollection(ctx context.Context) {
 	logCollector := commitlog.NewRetiredLogCollector(t.runtime, t.dependencies.Backend)
 	sched.RunPeriodically(ctx, t.runtime, t.options.MaintenanceInterval, func() {
+		if !t.isServingEveryShard() { // After a rollback, those batches may be all that is left of a flush (R32).
+			return
+		}
 		if err := logCollector.CollectNextPage(); err != nil {
 			t.dependencies.Logger.Warn("cannot delete the batches of retired logs", "error", err)
 		}
+	})
+}
+
+// isServingEveryShard reports whether each shard has been opened by a member that still runs.
+func (t *term) isServingEveryShard() bool {
+	current := t.getMap()
+	return !current.IsRecoveringFromLoss() && !slices.ContainsFunc(current.Shards, func(shard clustermap.Shard) bool {
+		observed := t.ownership.detector.getHealth(shard.Owner)
+		return shard.Source.Kind != clustermap.SourceOpened || shard.Owner != t.self && (!observed.answered || observed.isFailed())
 	})
 }

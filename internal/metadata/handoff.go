@@ -47,12 +47,16 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 	startTime := runtime.Now()
 	var states map[clustermap.ShardID]*commitlog.ShardState
 	var sourceErr error
+	ids := make([]clustermap.ShardID, len(group))
+	for position, target := range group {
+		ids[position] = target.id
+	}
+	var remainingLogs *commitlog.RemainingLogs
+	if source.PrecedesLoss {
+		remainingLogs = commitlog.NewRemainingLogs(runtime, o.Backend, current, ids)
+	}
 	switch source.Kind {
 	case clustermap.SourceLog:
-		ids := make([]clustermap.ShardID, len(group))
-		for position, target := range group {
-			ids[position] = target.id
-		}
 		if source.PrecedesLoss {
 			states, sourceErr = commitlog.ReadIncompleteLog(runtime, o.Backend, source.Incarnation, source.End, ids)
 			break
@@ -74,9 +78,9 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 	err := sched.RunParallel(runtime, len(group), len(group), func(position int) error {
 		target, err := group[position], sourceErr
 		if state := states[target.id]; state != nil {
-			err = target.open(state.Manifest, state.Segments, source.PrecedesLoss, indexSlots)
+			err = target.open(state.Manifest, state.Segments, remainingLogs, indexSlots)
 		} else if err == nil {
-			err = target.open(source.Manifest, nil, source.PrecedesLoss, indexSlots)
+			err = target.open(source.Manifest, nil, remainingLogs, indexSlots)
 		}
 		o.finishTransition(target, err)
 		return err
@@ -94,7 +98,9 @@ func (o *owner) openFromSource(current *clustermap.Map, source clustermap.Source
 }
 
 // open loads manifest, replays segments, and serves once its own checkpoint is committed. It holds one of indexSlots until that commit begins.
-func (s *shard) open(manifest string, segments []commitlog.Segment, precedesLoss bool, indexSlots *sched.Semaphore) error {
+// remainingLogs is nil unless the source precedes an accepted loss.
+func (s *shard) open(manifest string, segments []commitlog.Segment, remainingLogs *commitlog.RemainingLogs, indexSlots *sched.Semaphore) error {
+	precedesLoss := remainingLogs != nil
 	indexSlots.Acquire(1, sched.Forever)
 	releaseSlot := sync.OnceFunc(func() { indexSlots.Release(1) })
 	defer releaseSlot()
@@ -102,7 +108,7 @@ func (s *shard) open(manifest string, segments []commitlog.Segment, precedesLoss
 	var opened *index.Index
 	var err error
 	if precedesLoss {
-		opened, err = s.salvageIndex(manifest, segments)
+		opened, err = s.salvageIndex(manifest, segments, remainingLogs)
 	} else {
 		opened, err = s.owner.indexStore.Open(s.id, s.epoch, manifest)
 	}

@@ -14,7 +14,7 @@ import (
 // This file opens a shard whose source precedes an accepted loss. The map, the log and the index may then be from three instants (R32).
 
 // salvageIndex returns what remains of manifest and segments. The first checkpoint must flush it.
-func (s *shard) salvageIndex(manifest string, segments []commitlog.Segment) (*index.Index, error) {
+func (s *shard) salvageIndex(manifest string, segments []commitlog.Segment, remainingLogs *commitlog.RemainingLogs) (*index.Index, error) {
 	o := s.owner
 	opened, salvage, err := o.indexStore.OpenIncomplete(s.id, s.epoch, manifest)
 	if err != nil {
@@ -33,8 +33,27 @@ func (s *shard) salvageIndex(manifest string, segments []commitlog.Segment) (*in
 			return nil, err
 		}
 	}
+	if manifest == "" || salvage.Manifest != manifest || salvage.RewrittenRunCount > 0 { // The source's log, or its index, may be missing.
+		if err := s.replayRemainingLogs(opened, current, salvage, remainingLogs); err != nil {
+			return nil, err
+		}
+	}
 	s.applier.changes = usage.Table{}
 	return opened, s.removeDanglingReferences(opened, current)
+}
+
+// replayRemainingLogs applies the decisions of lost flushes, as far as any log has them.
+func (s *shard) replayRemainingLogs(opened *index.Index, current *clustermap.Map, salvage index.Salvage, remainingLogs *commitlog.RemainingLogs) error {
+	periods, err := remainingLogs.ListPeriods(s.id)
+	if err != nil {
+		return err
+	}
+	for _, period := range periods {
+		if err := s.applier.replayRecords(opened, current, period.ListMissingDecisions(salvage.CompareManifest, salvage.RewrittenRunCount > 0), 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // removeDanglingReferences deletes the entries of buckets and volumes that current lacks. It also deletes the stored

@@ -73,6 +73,10 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 	storagerpc.GetStatus.HandleInline(endpoint, s.handleGetStatus)
 	storagerpc.Hold.HandleInline(endpoint, table.handleHold)
 	storagerpc.ProbeDisk.Handle(endpoint, prober.handleProbeDisk)
+	storagerpc.ListVolumes.Handle(endpoint, func(*rpc.Empty) (*storagerpc.VolumeList, error) {
+		ids, err := dependencies.Disk.ListVolumes()
+		return &storagerpc.VolumeList{IDs: ids}, err
+	})
 	storagerpc.Seal.Handle(endpoint, replication.handleSeal)
 	storagerpc.Restore.Handle(endpoint, replication.handleRestore)
 	storagerpc.Copy.Handle(endpoint, replication.handleCopy)

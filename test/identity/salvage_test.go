@@ -1,13 +1,19 @@
 package identity
 
 import (
+	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/config"
+	"tenure/internal/tools/s3client"
 )
 
 // The drain ends the replica set that has counted the loss.
@@ -38,4 +44,62 @@ func TestMetadataServerAcceptsALossWhoseSlotsHaveMoved(t *testing.T) {
 	f.ResetAdminClient()
 	require.Equal(t, acceptedAt, f.readMap().LossAcceptedAt)
 	f.requireTwoCopies()
+}
+
+// listLogServers returns the backend servers that hold the log of the metadata server named name.
+func (f *fixture) listLogServers(name string) (servers []*localcluster.Process) {
+	f.t.Helper()
+	key, err := backendrpc.EncodeKey(backend.Partition{Class: backend.ClassLog, Name: f.readMap().FindMemberByName(name).Incarnation.String()}, "")
+	require.NoError(f.t, err)
+	layout, _ := f.GetAdminClient().BackendClient.GetDirectory().GetPlacement()
+	for _, index := range layout.GetReplicas(layout.LocateGroup(key)) {
+		servers = append(servers, f.FindProcess(layout.Servers[index].Name))
+	}
+	return servers
+}
+
+// The snapshots hold the log of the objects. One of the two logs shares its servers with the map, which then lacks
+// the volumes of the replacements. The other is in no map by the time of the rollback.
+func TestAcceptLossKeepsTheObjectsThatPrecedeTheSnapshots(t *testing.T) {
+	t.Parallel()
+	for owner, drained := range map[string]string{"metadata-1": "metadata-2", "metadata-2": "metadata-1"} {
+		t.Run(owner, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, localcluster.Options{MetadataServers: 2, BackendServers: 6})
+			f.requireCommand("drain", drained, "--wait", clustertest.ReadyTimeout.String())
+			replacedKeys := f.keys
+			f.createObjects()
+			mountSnapshots := f.takeSnapshots(f.listLogServers(owner)...)
+			f.KillAll() // The restart seals every volume.
+			f.ResetAdminClient()
+			f.StartAll()
+			for _, key := range replacedKeys {
+				require.Equal(t, http.StatusOK, f.sendRequest(s3client.Request{Method: http.MethodPut, Key: key, Body: []byte("replaced")}).Status)
+			}
+			f.requireCommand("drain", drained, "--cancel")
+			f.requireCommand("drain", owner, "--wait", clustertest.ReadyTimeout.String()) // A release flushes its shard.
+			f.WaitForMap(func(current *clustermap.Map) bool { return len(current.SealedLogs) == 0 })
+			f.waitForWitnesses()
+			f.KillAll()
+			mountSnapshots()
+			f.ResetAdminClient()
+			for _, process := range f.GetProcesses(config.RoleMetadata) {
+				process.Command = append(process.Command, "--accept-loss")
+			}
+			f.waitUntil("the cluster is healthy", func() (bool, any) {
+				f.startStopped()
+				problems := f.GetAdminClient().ReadStatus().Problems
+				return len(problems) == 0, problems
+			})
+			var failures []string
+			for _, key := range f.keys {
+				response := f.sendRequest(s3client.Request{Method: http.MethodGet, Key: key})
+				if body := string(response.Body); body != "replaced" && body != string(buildBody(key)) {
+					failures = append(failures, fmt.Sprintf("%s: status %d", key, response.Status))
+				}
+			}
+			require.Empty(t, failures)
+			f.requireCommand("fsck")
+		})
+	}
 }

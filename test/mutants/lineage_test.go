@@ -24,6 +24,8 @@ func init() {
 	registerMutants(newMutant(32, "a shard stays closed after an accepted loss", "cluster/clustermap/history.go", "member.PrecedesLoss = true", "member.PrecedesLoss = false").
 		setTest("internal/controller", "TestShardsOpenAfterTheLossOfTheirLogIsAccepted"))
 	registerMutants(newMutant(32, "a shard keeps pointers into volumes that were given up", "metadata/salvage.go", "return current.FindVolume(piece.Volume) == nil", "return false && piece.Volume == 0").
-		setTest("internal/controller", "TestAcceptedLossGivesUpOnlyWhatTheBackendLacks"))
+		setTest("internal/controller", "TestAcceptedLossKeepsNoPointerIntoAnUnlistedVolume"))
+	registerMutants(newMutant(32, "the only copy of a lost flush is collected", "controller/term.go", "if !t.isServingEveryShard() {", "if false {").
+		setTest("internal/controller", "TestRetiredLogIsKeptWhileAShardIsClosed"))
 	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
 }

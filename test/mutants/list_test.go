@@ -62,7 +62,7 @@ func listLogMutants() []mutant {
 			"return store.Put(partition, getBatchKey(committed+uint64(index)+1), tail[index])", "return nil").
 			setTest("internal/metadata/commitlog", "TestSealPutsWalkedBatchesAgain"),
 		newMutant(9, "a seal does not walk past committed", "metadata/commitlog/seal.go", "if !isFound[index] {", "if !isFound[index] || true {"),
-		newMutant(10, "an open replays no decisions", "metadata/handoff.go", "target.open(state.Manifest, state.Segments, source.PrecedesLoss, indexSlots)", "target.open(state.Manifest, nil, source.PrecedesLoss, indexSlots)"),
+		newMutant(10, "an open replays no decisions", "metadata/handoff.go", "target.open(state.Manifest, state.Segments, remainingLogs, indexSlots)", "target.open(state.Manifest, nil, remainingLogs, indexSlots)"),
 	}
 }
 

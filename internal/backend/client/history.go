@@ -16,7 +16,7 @@ import (
 // Errors of a replica that lacks writes which the Client has seen (R32).
 var (
 	ErrRolledBack = errors.New("its disk lacks writes that the cluster has used, so the backend disks were rolled back; mount the current ones. " +
-		"After a restore of all directories, restart the nodes that kept running. To give up every later write instead, start a metadata server with --accept-loss")
+		"After a restore of all directories, restart the nodes that kept running. To give up the writes that these disks lack instead, start a metadata server with --accept-loss")
 	ErrLossAccepted = errors.New("an operator has accepted the loss of backend writes that this process has used, so it must start again")
 )
 

@@ -107,6 +107,12 @@ func (d *Draft) AcceptLoss(abandoned []Position) {
 	}
 }
 
+// IsRecoveringFromLoss reports whether a shard has yet to open after an accepted loss. It may then need any log.
+func (m *Map) IsRecoveringFromLoss() bool {
+	return slices.ContainsFunc(m.Shards, func(shard Shard) bool { return shard.Source.PrecedesLoss }) ||
+		slices.ContainsFunc(m.Members, func(member Member) bool { return member.PrecedesLoss })
+}
+
 // GetBaseVersion returns the version of the map to which d applies.
 func (d *Delta) GetBaseVersion() Version { return d.Version - 1 - d.SkippedVersionCount }
 

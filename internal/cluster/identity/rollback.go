@@ -136,7 +136,7 @@ func classifyDisks(storage pollResult, published *clustermap.Map) (witnesses pol
 func checkProposedVersion(witnesses pollResult, proposed clustermap.Version) error {
 	if index := slices.IndexFunc(witnesses.positions, func(position clustermap.Position) bool { return position.Version > proposed }); index >= 0 {
 		return fmt.Errorf("the backend disks were rolled back: they end at map version %d, and %s has used version %d; mount the current backend disks, "+
-			"or stop every node and restore the storage directories from the same backup. To give up every later write instead, start a metadata server with --accept-loss",
+			"or stop every node and restore the storage directories from the same backup. To give up the writes that these disks lack instead, start a metadata server with --accept-loss",
 			proposed, witnesses.joined[index], witnesses.positions[index].Version)
 	}
 	return nil

@@ -174,7 +174,7 @@ func ReadProposedVersion(store backend.Backend) (clustermap.Version, error) {
 }
 
 // CommitLoss wins an election under a random candidate ID, and commits the map that gives up the histories abandoned (R32).
-func CommitLoss(runtime sched.Runtime, store backend.Backend, abandoned []clustermap.Position) error {
+func CommitLoss(runtime sched.Runtime, store backend.Backend, abandoned []clustermap.Position, holders clustermap.VolumeHolders) error {
 	writer, err := Elect(runtime, store, clustermap.IncarnationID(max(1, runtime.Random())), nil)
 	if err != nil {
 		return err
@@ -183,5 +183,6 @@ func CommitLoss(runtime sched.Runtime, store backend.Backend, abandoned []cluste
 	}
 	draft := clustermap.NewDraft(writer.GetBase())
 	draft.AcceptLoss(abandoned)
+	draft.AdoptVolumes(holders)
 	return writer.Commit(&draft.Map)
 }

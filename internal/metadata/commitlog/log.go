@@ -116,6 +116,7 @@ func Start(ctx context.Context, runtime sched.Runtime, store backend.Backend, in
 	log.ctx, log.cancel = context.WithCancel(ctx)
 	log.startRenewal()
 	log.startTruncation()
+	runtime.Go(log.recordStart)
 	return log
 }
 

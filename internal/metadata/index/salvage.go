@@ -30,6 +30,9 @@ type Salvage struct {
 	RewrittenRunCount int
 }
 
+// CompareManifest is negative if the manifest named name precedes the opened one, and positive if it follows it.
+func (s Salvage) CompareManifest(name string) int { return compareNames(name, s.Manifest) }
+
 // inventoryListing holds the number of stored values of each name of a shard.
 type inventoryListing map[string]uint32
 

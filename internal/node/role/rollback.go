@@ -7,6 +7,7 @@ import (
 	"tenure/internal/cluster/identity"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/storage/storagerpc"
 )
 
 // NewRollbackCheck returns the check that precedes StartMetadata. The caller sets ReportDelay.
@@ -23,8 +24,8 @@ func NewRollbackCheck(environment Environment, metadataServers, storageServers [
 			return published, err
 		},
 		CommitLoss: func(abandoned []clustermap.Position) error {
-			environment.Logger.Warn("giving up the writes that the backend disks lack; run 'tenure fsck' once the cluster serves")
-			return mapstore.CommitLoss(runtime, store, abandoned)
+			environment.Logger.Warn("giving up the writes that the backend disks lack, which may include some from the last seconds before the oldest disk; run 'tenure fsck' once the cluster serves")
+			return mapstore.CommitLoss(runtime, store, abandoned, storagerpc.FindVolumeHolders(environment.Endpoint, storageServers))
 		},
 	}
 }
