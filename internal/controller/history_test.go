@@ -76,6 +76,9 @@ func TestRolledBackDisksWaitUnchangedUnlessTheyShareAHost(t *testing.T) {
 				c.waitUntilBalanced(2*time.Second, 1)
 				require.NoError(t, c.getClient().CreateBucket(object.Caller{}, bucketName))
 				c.writeObjects(40)
+				for slices.ContainsFunc(test.rolledBack, func(name string) bool { return len(c.listStoredAddresses(name)) == 0 }) {
+					c.writeObjects(40) // The first volumes may omit a server that registered later.
+				}
 				snapshots, addresses := map[string]storagetest.Snapshot{}, map[string][]record.Address{}
 				for _, name := range test.rolledBack {
 					c.storage[name].Crash()

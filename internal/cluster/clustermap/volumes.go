@@ -85,6 +85,9 @@ func (d *Draft) RemoveStorageServer(name string, diskVersion Version) {
 	server := d.FindStorageServer(name)
 	if server != nil && d.IsDrainFinished(server) {
 		d.addFormerDisk(server.ReplacedDiskID, server.ReplacedDiskVersion)
+		if !server.Lost { // No copy of this disk is needed, and a snapshot may record the same version as the disk itself (R32).
+			diskVersion = d.Version
+		}
 		d.addFormerDisk(server.DiskID, max(server.DiskVersion, diskVersion))
 		removeSorted(&d.StorageServers, d.base.StorageServers, name, getStorageServerKey)
 	}

@@ -153,7 +153,7 @@ func TestTruncationKeepsWhatReplayNeeds(t *testing.T) {
 
 		f.Sleep(time.Second)
 		require.NoError(t, RetireLog(f.memory, testIncarnation))
-		require.Equal(t, 2, f.memory.GetKeyCount(), "only the fence and the record of the retired log remain")
+		require.Equal(t, 3, f.memory.GetKeyCount(), "only the fence and the records of the log's start and retirement remain")
 	})
 }
 
