@@ -38,6 +38,10 @@ func (c *cluster) connectWitnesses(n *node, environment *role.Environment) {
 	environment.BackendClient, environment.WitnessStore = client, &n.witnessStore
 	check := &witness.Check{Endpoint: environment.Endpoint, Client: client, Name: environment.Node.Name}
 	for n.role == roleMetadata {
+		check.StorageServers = nil // As in a configuration file, whose addresses may be newer than the map's.
+		for _, server := range c.listNodes(roleStorage) {
+			check.StorageServers = append(check.StorageServers, server.getPeer())
+		}
 		if _, err := check.AdoptObservations(false); err == nil {
 			break
 		}

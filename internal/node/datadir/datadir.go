@@ -75,12 +75,13 @@ func Open(path string, expected Identity) (*Directory, error) {
 		return nil, err
 	}
 	directory := &Directory{ContentPath: GetContentPath(path), identityPath: filepath.Join(path, identityFileName), lock: lock}
+	_, statErr := os.Stat(directory.identityPath)
 	err = directory.verifyIdentity(path, expected)
 	if err == nil {
 		err = os.MkdirAll(directory.ContentPath, 0o700)
 	}
 	if err == nil {
-		err = errors.Join(syncPath(path), syncPath(filepath.Dir(path)))
+		err = errors.Join(syncPath(path), syncPath(filepath.Dir(path)), directory.syncIfCopied(path, errors.Is(statErr, fs.ErrNotExist)))
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), directory.Close())
@@ -128,7 +129,7 @@ func (d *Directory) claimDirectory(path string, owner Identity) error {
 		if strings.Contains(entry.Name(), setAsideSuffix) {
 			continue
 		}
-		if name := entry.Name(); name != lockFileName && name != permitFileName && name != "lost+found" && !strings.HasPrefix(name, identityFileName) && !strings.HasPrefix(name, witnessFileName) {
+		if name := entry.Name(); name != lockFileName && name != permitFileName && name != syncStampFileName && name != "lost+found" && !strings.HasPrefix(name, identityFileName) && !strings.HasPrefix(name, witnessFileName) {
 			return fmt.Errorf("%w: it holds %q and no %s; set data_dir to an empty directory", ErrForeign, name, identityFileName)
 		}
 	}
