@@ -1,4 +1,4 @@
-# Bug 15: two snapshots of the current boots lose acknowledged writes (narrowed, still open)
+# Bug 15: two snapshots of the current boots lose acknowledged writes (fixed unless the witnesses fail too)
 
 **Found by** an independent model, testing disk faults.
 
@@ -6,15 +6,39 @@
 
 **Cause.** Both disks that held the writes are gone. Only a storage server's map version, recorded about every 10 s, could expose that.
 
-**What changed.** Every node that keeps running now notices exactly (bug 10), a running third server notices within a heartbeat, and the witnesses of bug 13 record the commit counts.
-The cluster then answers 503, and the status names the rollback.
+**Fix.** R32. Every node that keeps running notices exactly (bug 10), and a running third server within a heartbeat. For a restart of all, an owner or the controller answers a commit only after most witnesses (bug 13) have synced its commit counts,
+and a starting metadata server hears most of them (bug 171). The cluster then answers 503, and the status names the rollback. The lease, later batches and reads of other keys do not wait for the witnesses.
+A witness overwrites two files in turn, so a save is one synced write, which concurrent calls share.
 
-The witnesses first learned once a second, and dropped a report that followed a save by less than 0.5 s. Now a metadata server reports every 100 ms while it receives writes, and a witness stores each report within 200 ms.
-Above ten metadata servers the interval is 10 ms for each.
+| Attempt or option | Verdict |
+|---|---|
+| Report once a second | Built first. It missed snapshots of the last 1.2 s |
+| Report every 100 ms during writes | Built second. It missed those of the last 0.3 s: 4 of 4 runs of the original case, against 0 of 4 now. Any report after the answer leaves a window |
+| Tell the witnesses in parallel with the put | After an ordinary power loss they could be ahead of the backend, which looks like a rollback |
+| Await the third backend replica | Stops writes whenever a machine is down, and fails when all three disks are rolled back |
+| Await the witnesses without a limit | One stalled disk of two would stop deletes and takeovers, against P5 |
 
-**What remains.** If every metadata server restarts too, and the snapshots are from the last 0.3 s before that, or no witness answers, no remaining disk knows of the writes. The original script is such a case, and still shows the bug.
-Closing it needs a third synced write before each acknowledgement, after the commit. On the third replica that would stop writes whenever a machine is down. On a witness it would add a sync to every write, and still fail when that witness is down.
+**What remains.** A rollback of two or three backend disks is missed only if every metadata server restarts too, and no storage disk that answers at that start has recorded a later commit. That takes one of these as well:
 
-**Tests.** `TestWitnessStoresEachWritePromptly`, `TestWitnessExposesSnapshotsOfTheCurrentBoots` and `TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots`. `TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused` is marked as expected to fail.
+- The witnesses that recorded the commit are down at the start. They are a minority, or share a host, only if the others were down or took over 250 ms at the commit, or storage has two hosts.
+- Their disks were emptied or rolled back too. With all disks that is a restore.
+- The operator starts with `--accept-loss` while most witnesses are down.
 
-**Cost.** That of bug 13. Under writes, each metadata server makes up to 50 small calls a second instead of 5, and each witness up to five saves instead of two. The effect on speed was not measured.
+**Why that cannot be fixed.** The disks that answer are then, byte for byte, those of a cluster that never received the write and has lost one host or one disk. P5 requires that cluster to serve, and no process can tell the two apart.
+Refusing the write instead would make a delete, or a takeover, fail while one of two storage hosts is down. All cases exceed the assumption that one disk at a time is lost or rolled back.
+
+Two more cases could be narrowed, and are not. A witness that returns later is not compared with the running cluster, unless its map version contradicts it. And if backend slots move on the rolled-back disks before a metadata server starts,
+the observations name replica sets that no longer hold them, so only the map's version exposes the rollback. Both come from reading the code.
+
+**Tests.** `TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused` and `TestSnapshotsFromJustBeforeTheCreationOfABucketAreRefused` on real processes, `TestWitnessStoresEachCommitBeforeItsAnswerUnlessItsDiskStalls`,
+`TestOnlyTheAnswersOfABatchWaitForItsWitnesses` and `TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots`. `TestSnapshotsAreRefusedWhileTheOnlyWitnessOfAWriteIsDown` shows the remainder, and is expected to fail.
+
+**Cost.** Each answer to a write waits for one more call and sync. These are three alternating runs of 4 s with a first version of the fix, with all servers on three cores that other work shared:
+
+| Figure | Before | After |
+|---|---|---|
+| One client's create, median in ms | 2.1, 1.8, 2.2 | 3.3, 2.3, 2.6 |
+| Replaces/s of one key | 265, 485, 338 | 260, 390, 349 |
+| CPU for each of 4,000 writes/s, in µs | 407, 412, 363 | 258 (in a stall), 544, 539 |
+
+Each witness gets one small call for each commit of each owner. That was not measured in a large cluster.

@@ -39,6 +39,8 @@ type Dependencies struct {
 	Logger   *slog.Logger
 	// GetBusyTime returns the total time for which the owner's event loop has not been waiting. It is nil without a loop.
 	GetBusyTime func() time.Duration
+	// RecordChange may be nil. It tells the witnesses of a requested change before that is answered (R32), and blocks for a bounded time.
+	RecordChange func()
 	// Exit ends the process. It does not block.
 	Exit func(reason error)
 }

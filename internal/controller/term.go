@@ -309,6 +309,9 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 		t.refusals.recordResult(request.Storage.Node, err, t.runtime.Now())
 		return reply, err
 	case request.Change != nil:
+		if t.dependencies.RecordChange != nil {
+			defer t.dependencies.RecordChange()
+		}
 		return t.changes.handleChange(request.Change)
 	case request.Placeholder != "":
 		return t.changes.handlePlaceholder(request.Placeholder)

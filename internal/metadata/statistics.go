@@ -47,9 +47,6 @@ type hotKeySampler struct {
 	next  int
 }
 
-// GetWriteCount returns the number of writes that the server has received. It does not block.
-func (s *Server) GetWriteCount() uint64 { return s.counters.writes.Load() }
-
 // VisitShardLoads passes visit the number of reads and writes of each held shard at its epoch. It does not block.
 func (s *Server) VisitShardLoads(visit func(shard clustermap.ShardID, epoch clustermap.Version, requestCount uint64)) {
 	current := s.owner.Load()

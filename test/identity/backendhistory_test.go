@@ -15,7 +15,6 @@ import (
 	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/tools/s3client"
 )
 
@@ -188,22 +187,12 @@ func TestWitnessExposesSnapshotsOfTheCurrentBoots(t *testing.T) {
 	f.requireTwoCopies()
 }
 
-// No process and no other disk may know of the writes of the last second before a power loss.
 func TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{})
 	f.loseLastWrites(func() {})
-	isHealthy := false
-	f.waitUntil("the cluster serves, or reports the rollback", func() (bool, any) {
-		problems := f.GetAdminClient().ReadStatus().Problems
-		isHealthy = len(problems) == 0
-		return isHealthy || bytes.Contains(fmt.Append(nil, problems), []byte(rollbackMessage)), problems
-	})
-	var violation error
-	if key := f.keys[len(f.keys)-1]; isHealthy && f.sendRequest(s3client.Request{Method: http.MethodGet, Key: key}).Status == http.StatusNotFound {
-		violation = fmt.Errorf("the acknowledged key %q gets 404 under a healthy status", key)
-	}
-	knownissue.Report(t, 15, violation)
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	f.requireNoWrongAnswer()
 }
 
 // The map, the logs and the indexes are then from two instants.

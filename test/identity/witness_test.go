@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/tools/s3client"
 )
 
@@ -56,7 +58,6 @@ func TestMetadataServerThatStartsBeforeMostWitnessesUsesNoOldBackend(t *testing.
 	servers[0].Kill()
 	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
 	f.createObjects()
-	time.Sleep(startDelay) // The other two witnesses save their records.
 	f.KillAll()
 	mountCurrent := mountSnapshots()
 	f.startAllExcept(servers[1:]...)
@@ -68,4 +69,36 @@ func TestMetadataServerThatStartsBeforeMostWitnessesUsesNoOldBackend(t *testing.
 	f.startAllExcept(servers[2])
 	f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
 	f.requireObjects()
+}
+
+func TestSnapshotsFromJustBeforeTheCreationOfABucketAreRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	for _, name := range []string{"first", "second", "third"} {
+		f.NewClient(name)
+	}
+	f.KillAll()
+	mountSnapshots()
+	f.startAllExcept()
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+}
+
+// The disks that start are those of a cluster that never got the delete, and has lost one host. That cluster must serve.
+func TestSnapshotsAreRefusedWhileTheOnlyWitnessOfAWriteIsDown(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 2})
+	servers := f.GetProcesses(config.RoleStorage)
+	servers[0].Kill()
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	require.Equal(t, http.StatusNoContent, f.sendRequest(s3client.Request{Method: http.MethodDelete, Key: f.keys[0]}).Status)
+	f.KillAll()
+	mountSnapshots()
+	f.startAllExcept(servers[1])
+	f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
+	var violation error
+	if f.sendRequest(s3client.Request{Method: http.MethodHead, Key: f.keys[0]}).Status == http.StatusOK {
+		violation = errors.New("an object exists again after its acknowledged delete")
+	}
+	knownissue.Check(t, 15, violation)
 }

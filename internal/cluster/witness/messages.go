@@ -14,6 +14,7 @@ import (
 //msgp:replace clustermap.CreationID with:uint64
 //msgp:replace clustermap.IncarnationID with:uint64
 //msgp:replace clustermap.BootID with:uint64
+//msgp:replace clustermap.Version with:uint64
 //msgp:limit arrays:65536
 
 var (
@@ -34,7 +35,11 @@ type Record struct {
 
 // ExchangeRequest carries the observations of a metadata server.
 type ExchangeRequest struct {
-	Incarnation  clustermap.IncarnationID
+	Incarnation clustermap.IncarnationID
+	// MapVersion is that of the sender's map, which the witness may have yet to read.
+	MapVersion clustermap.Version
+	// IsForCommit asks for a reply without observations.
+	IsForCommit  bool
 	Observations []backendrpc.Observation
 }
 
@@ -42,6 +47,6 @@ type ExchangeRequest struct {
 type ExchangeReply struct {
 	BootID       clustermap.BootID
 	Observations []backendrpc.Observation
-	// IsRecorded means that the witness has taken the request's observations, and that their boots are on its disk.
+	// IsRecorded means that the witness has taken the request's observations, and that they are on its disk.
 	IsRecorded bool
 }

@@ -119,10 +119,16 @@ func (z *ExchangeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExchangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 4
 	// string "Incarnation"
-	o = append(o, 0x82, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x84, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
+	// string "MapVersion"
+	o = append(o, 0xaa, 0x4d, 0x61, 0x70, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.MapVersion))
+	// string "IsForCommit"
+	o = append(o, 0xab, 0x49, 0x73, 0x46, 0x6f, 0x72, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74)
+	o = msgp.AppendBool(o, z.IsForCommit)
 	// string "Observations"
 	o = append(o, 0xac, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Observations)))
@@ -164,21 +170,37 @@ func (z *ExchangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Incarnation = clustermap.IncarnationID(zb0002)
 			}
+		case "MapVersion":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MapVersion")
+					return
+				}
+				z.MapVersion = clustermap.Version(zb0003)
+			}
+		case "IsForCommit":
+			z.IsForCommit, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsForCommit")
+				return
+			}
 		case "Observations":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Observations")
 				return
 			}
-			if zb0003 > z2c18a699limitArrays {
+			if zb0004 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Observations) >= int(zb0003) {
-				z.Observations = (z.Observations)[:zb0003]
+			if cap(z.Observations) >= int(zb0004) {
+				z.Observations = (z.Observations)[:zb0004]
 			} else {
-				z.Observations = make([]backendrpc.Observation, zb0003)
+				z.Observations = make([]backendrpc.Observation, zb0004)
 			}
 			for za0001 := range z.Observations {
 				bts, err = z.Observations[za0001].UnmarshalMsg(bts)
@@ -201,7 +223,7 @@ func (z *ExchangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExchangeRequest) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 13 + msgp.ArrayHeaderSize
+	s = 1 + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.BoolSize + 13 + msgp.ArrayHeaderSize
 	for za0001 := range z.Observations {
 		s += z.Observations[za0001].Msgsize()
 	}

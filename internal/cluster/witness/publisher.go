@@ -17,8 +17,6 @@ const (
 	maxWitnessCount = 5
 	// exchangeInterval is below half of the default lease. So a successor knows what an owner has seen before it takes over from that owner.
 	exchangeInterval = time.Second
-	// writeExchangeInterval replaces it while clients write. A rollback of the last writes is noticed only if a witness knows of them.
-	writeExchangeInterval = 100 * time.Millisecond
 	// intervalPerMember limits the calls that a witness gets in a large cluster.
 	intervalPerMember = 10 * time.Millisecond
 	callTimeout       = 500 * time.Millisecond
@@ -63,11 +61,10 @@ type PublisherDependencies struct {
 	Watcher        clustermap.Watcher
 	Client         *backendclient.Client
 	GetIncarnation func() clustermap.IncarnationID
-	// GetWriteCount returns the number of clients' writes that the server has received. It does not block.
-	GetWriteCount func() uint64
 }
 
-type publisher struct {
+// Publisher passes the observations of a metadata server to the witnesses.
+type Publisher struct {
 	PublisherDependencies
 	relaying rpc.Endpoint
 	wake     sched.Signal
@@ -76,11 +73,19 @@ type publisher struct {
 	// Rounds of exchanges are numbered from 1, and never overlap.
 	startedCount, finishedCount atomic.Uint64
 	finished                    sched.Condition
+	failures                    failureSet
+	listed                      atomic.Pointer[witnessList]
+}
+
+// witnessList caches listWitnesses.
+type witnessList struct {
+	source *clustermap.Map
+	peers  []rpc.Peer
 }
 
 // StartPublisher exchanges the observations of a metadata server with the witnesses until ctx is canceled.
-func StartPublisher(ctx context.Context, dependencies PublisherDependencies) {
-	p := &publisher{PublisherDependencies: dependencies, wake: dependencies.Endpoint.Runtime.NewSignal()}
+func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Publisher {
+	p := &Publisher{PublisherDependencies: dependencies, wake: dependencies.Endpoint.Runtime.NewSignal()}
 	p.relaying = p.Endpoint.WithRelays(clustermap.ListRelays(p.Watcher))
 	getRecord.Handle(p.Endpoint, func(*rpc.Empty) (*Record, error) {
 		if current := p.Watcher.GetMap(); current != nil {
@@ -90,30 +95,23 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) {
 	})
 	p.Client.SetPublisher(p.waitForRound)
 	p.Endpoint.Runtime.Go(func() {
-		var writeCount uint64
 		for ctx.Err() == nil {
-			round, minInterval, isDeclined := p.startedCount.Add(1), writeExchangeInterval, true
-			// A write that this round counts may be committed only after it, so another round follows.
-			hasRecentWrites := p.GetWriteCount() != writeCount
-			writeCount = p.GetWriteCount()
+			round, interval, isDeclined := p.startedCount.Add(1), exchangeInterval, true
 			if current := p.Watcher.GetMap(); current != nil {
-				isDeclined = p.exchangeObservations(current)
-				minInterval = max(minInterval, time.Duration(len(current.Members))*intervalPerMember)
+				isDeclined = p.exchangeObservations(current, &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}, callTimeout)
+				interval = max(interval, time.Duration(len(current.Members))*intervalPerMember)
 			}
 			p.isDeclined.Store(isDeclined)
 			p.finishedCount.Store(round)
 			p.finished.Broadcast()
-			for waited := minInterval; !p.wake.Wait(minInterval); waited += minInterval {
-				if hasRecentWrites || p.GetWriteCount() != writeCount || waited+minInterval > exchangeInterval {
-					break
-				}
-			}
+			p.wake.Wait(interval)
 		}
 	})
+	return p
 }
 
 // waitForRound waits, for at most callTimeout, for a round that starts after the call. It returns false if the witnesses have declined.
-func (p *publisher) waitForRound() bool {
+func (p *Publisher) waitForRound() bool {
 	round := p.startedCount.Load() + 1
 	p.wake.Notify()
 	return !p.finished.WaitUntil(p.Endpoint.Runtime, callTimeout, func() bool { return p.finishedCount.Load() >= round }) || !p.isDeclined.Load()
@@ -121,7 +119,7 @@ func (p *publisher) waitForRound() bool {
 
 // selectEndpoint uses relays unless most witnesses answer directly, which suffices. A merge of observations is safe to repeat.
 // Every metadata server would otherwise keep searching for a relay to a dead or overloaded witness.
-func (p *publisher) selectEndpoint(witnesses []rpc.Peer) rpc.Endpoint {
+func (p *Publisher) selectEndpoint(witnesses []rpc.Peer) rpc.Endpoint {
 	responsive := slices.DeleteFunc(slices.Clone(witnesses), func(peer rpc.Peer) bool { return !p.Endpoint.GetHealth(peer).IsResponsive() })
 	if 2*len(responsive) > len(witnesses) {
 		return p.Endpoint
@@ -130,17 +128,25 @@ func (p *publisher) selectEndpoint(witnesses []rpc.Peer) rpc.Endpoint {
 }
 
 // exchangeObservations returns once most witnesses have recorded the observations, or all that are not silent have answered.
-func (p *publisher) exchangeObservations(current *clustermap.Map) (isDeclined bool) {
-	witnesses := listWitnesses(current)
-	request := &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}
+func (p *Publisher) exchangeObservations(current *clustermap.Map, request *ExchangeRequest, timeout time.Duration) (isDeclined bool) {
+	listed := p.listed.Load()
+	if listed == nil || listed.source != current {
+		listed = &witnessList{source: current, peers: listWitnesses(current)}
+		p.listed.Store(listed)
+	}
+	witnesses := listed.peers
+	request.MapVersion = current.Version
 	var pendingCount, answeredCount, recordedCount atomic.Int64
 	endpoint, progress := p.selectEndpoint(witnesses), p.Endpoint.Runtime.NewSignal()
 	for _, peer := range witnesses {
 		isAwaited := endpoint.GetHealth(peer).IsResponsive() || endpoint == p.relaying && endpoint.GetHealth(peer).IsReachable()
-		if isAwaited {
+		if isAwaited = isAwaited && !(request.IsForCommit && p.failures.hasFailed(peer)); isAwaited {
 			pendingCount.Add(1)
 		}
-		exchange.Send(endpoint, peer, callTimeout, request, func(reply *ExchangeReply, err error) {
+		exchange.Send(endpoint, peer, timeout, request, func(reply *ExchangeReply, err error) {
+			if request.IsForCommit {
+				p.failures.recordResult(peer, err)
+			}
 			if err == nil {
 				answeredCount.Add(1)
 			}

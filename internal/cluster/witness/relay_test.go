@@ -18,7 +18,7 @@ func TestWitnessBehindACutLinkRecordsAndAnswers(t *testing.T) {
 		store, relay := &memoryStore{}, s.StartProcess("relay").GetPeer()
 		witness := startWitness(s, storageBootID, store).GetPeer()
 		s.BlockLink("metadata-0", storageName)
-		publishing, _ := startPublisher(t, s, storageBootID, memberIncarnation, new(uint64), observation)
+		publishing, _ := startPublisher(t, s, storageBootID, memberIncarnation, observation)
 		publishing.SetFallbackRelays(func() []rpc.Peer { return []rpc.Peer{relay} })
 		require.True(t, s.WaitUntil(5*time.Second, func() bool { return store.encoded != nil }), "the witness has recorded nothing")
 

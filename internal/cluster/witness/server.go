@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
@@ -14,17 +14,13 @@ import (
 	"tenure/internal/platform/sched"
 )
 
-const (
-	recordFormatVersion = 1
-	// minSaveInterval limits the writes that only raise commit counts.
-	minSaveInterval = 2 * writeExchangeInterval
-)
+const recordFormatVersion = 1
 
 // Store keeps an encoded Record on the disk of a storage server.
 type Store interface {
 	// LoadWitnessRecord returns nil if none was saved.
 	LoadWitnessRecord() ([]byte, error)
-	// SaveWitnessRecord replaces the record atomically and durably.
+	// SaveWitnessRecord replaces the record atomically and durably. Its calls follow LoadWitnessRecord, and do not overlap.
 	SaveWitnessRecord(encoded []byte) error
 }
 
@@ -43,18 +39,19 @@ type ServerDependencies struct {
 type server struct {
 	ServerDependencies
 	saved atomic.Pointer[Record]
-	// lock guards the remaining fields, and is held during a write.
-	lock *sched.Semaphore
+	// lock is held during a write, and guards savedCount, the receivedCount that saved includes.
+	lock       *sched.Semaphore
+	savedCount uint64
+
+	mutex sync.Mutex
 	// observations starts empty, since the saved ones may be of a history that was given up while this server was down.
-	observations []backendrpc.Observation
-	saveTime     time.Duration
-	// isSaveScheduled means that observations has commit counts which saveLater will store.
-	isSaveScheduled bool
+	observations  []backendrpc.Observation
+	receivedCount uint64
 }
 
 // Serve makes a storage server a witness. It disregards a record that it cannot read, since the next exchange replaces that.
 func Serve(dependencies ServerDependencies) {
-	s := &server{ServerDependencies: dependencies, lock: sched.NewSemaphore(dependencies.Endpoint.Runtime, 1), saveTime: -sched.Forever / 2}
+	s := &server{ServerDependencies: dependencies, lock: sched.NewSemaphore(dependencies.Endpoint.Runtime, 1)}
 	saved, err := loadRecord(s.Store)
 	if err != nil {
 		s.Logger.Warn("cannot read the observations of the backend", "error", err)
@@ -84,47 +81,52 @@ func loadRecord(store Store) (*Record, error) {
 // handleExchange records only between a registered server and a member of its map. So a disk that waits for
 // an operator stays unchanged, and a process of another history leaves nothing that would veto this one.
 func (s *server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error) {
-	if !s.lock.Acquire(1, callTimeout) {
-		return nil, fmt.Errorf("%w: a write of the observations has taken more than %s", rpc.ErrOverloaded, callTimeout)
-	}
-	defer s.lock.Release(1)
 	current := s.Watcher.GetMap()
-	isRegistered := current != nil && slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.BootID == s.BootID })
-	if !isRegistered || current.FindMember(request.Incarnation) == nil {
-		return &ExchangeReply{BootID: s.BootID, Observations: s.observations}, nil
+	if current != nil && current.Version < request.MapVersion && current.FindMember(request.Incarnation) == nil { // It has just joined.
+		current = s.Watcher.WaitForVersion(request.MapVersion, commitTimeout/2)
 	}
-	s.observations = mergeObservations(s.observations, request.Observations)
-	hasSameBoots := slices.EqualFunc(s.observations, s.saved.Load().Observations, func(left, right backendrpc.Observation) bool { return left.BootIDs == right.BootIDs })
-	if delay := s.saveTime + minSaveInterval - s.Endpoint.Runtime.Now(); !hasSameBoots || delay <= 0 {
-		if err := s.saveObservations(current); err != nil {
+	isRegistered := current != nil && slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.BootID == s.BootID })
+	reply := &ExchangeReply{BootID: s.BootID, IsRecorded: isRegistered && current.FindMember(request.Incarnation) != nil}
+	if reply.IsRecorded {
+		_, receivedCount := s.addObservations(request.Observations)
+		if err := s.saveObservations(current, receivedCount); err != nil {
 			return nil, err
 		}
-	} else if !s.isSaveScheduled {
-		s.isSaveScheduled = true
-		s.Endpoint.Runtime.Go(func() { s.saveLater(current, delay) })
 	}
-	return &ExchangeReply{BootID: s.BootID, Observations: s.observations, IsRecorded: true}, nil
+	if !request.IsForCommit {
+		reply.Observations, _ = s.addObservations(nil)
+	}
+	return reply, nil
 }
 
-// saveObservations needs s.lock.
-func (s *server) saveObservations(current *clustermap.Map) error {
-	record := &Record{CreationID: current.CreationID, Position: current.GetPosition(), Observations: s.observations}
+// addObservations returns all that the server has received, and the number of calls that have added some.
+func (s *server) addObservations(received []backendrpc.Observation) (observations []backendrpc.Observation, receivedCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(received) > 0 {
+		s.observations, s.receivedCount = mergeObservations(s.observations, received), s.receivedCount+1
+	}
+	return s.observations, s.receivedCount
+}
+
+// saveObservations returns once the disk has the first requiredCount calls of addObservations. Concurrent callers share a write.
+func (s *server) saveObservations(current *clustermap.Map, requiredCount uint64) error {
+	if !s.lock.Acquire(1, callTimeout) {
+		return fmt.Errorf("%w: a write of the observations has taken more than %s", rpc.ErrOverloaded, callTimeout)
+	}
+	defer s.lock.Release(1)
+	if s.savedCount >= requiredCount {
+		return nil
+	}
+	observations, receivedCount := s.addObservations(nil)
+	record := &Record{CreationID: current.CreationID, Position: current.GetPosition(), Observations: observations}
 	encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.
-	s.saveTime, s.isSaveScheduled = s.Endpoint.Runtime.Now(), false
 	if err := s.Store.SaveWitnessRecord(envelope.Wrap(recordFormatVersion, encoded)); err != nil {
 		return fmt.Errorf("save the observations: %w", err)
 	}
 	s.saved.Store(record)
+	s.savedCount = receivedCount
 	return nil
-}
-
-func (s *server) saveLater(current *clustermap.Map, delay time.Duration) {
-	s.Endpoint.Runtime.Sleep(delay)
-	s.lock.Acquire(1, sched.Forever)
-	defer s.lock.Release(1)
-	if s.isSaveScheduled {
-		_ = s.saveObservations(current) // A later exchange repeats it, and reports the error.
-	}
 }
 
 // mergeObservations modifies neither argument.

@@ -25,11 +25,15 @@ const (
 type memoryStore struct {
 	encoded      []byte
 	diskPosition clustermap.Position
+	beforeSave   func()
 }
 
 func (m *memoryStore) LoadWitnessRecord() ([]byte, error) { return m.encoded, nil }
 
 func (m *memoryStore) SaveWitnessRecord(encoded []byte) error {
+	if m.beforeSave != nil {
+		m.beforeSave()
+	}
 	m.encoded = encoded
 	return nil
 }
@@ -59,15 +63,15 @@ func startWitness(s *simulator.Simulator, listedBootID clustermap.BootID, store 
 
 // runPublisher returns what a new metadata server has after a few exchanges.
 func runPublisher(t *testing.T, s *simulator.Simulator, listedBootID clustermap.BootID, incarnation clustermap.IncarnationID, seen ...backendrpc.Observation) []backendrpc.Observation {
-	process, client := startPublisher(t, s, listedBootID, incarnation, new(uint64), seen...)
+	process, publisher := startPublisher(t, s, listedBootID, incarnation, seen...)
 	defer process.Crash()
 	s.Sleep(3 * time.Second)
-	return client.ListObservations()
+	return publisher.Client.ListObservations()
 }
 
-func startPublisher(t *testing.T, s *simulator.Simulator, listedBootID clustermap.BootID, incarnation clustermap.IncarnationID, writeCount *uint64,
+func startPublisher(t *testing.T, s *simulator.Simulator, listedBootID clustermap.BootID, incarnation clustermap.IncarnationID,
 	seen ...backendrpc.Observation,
-) (*simulator.Process, *backendclient.Client) {
+) (*simulator.Process, *Publisher) {
 	process, topology := s.StartProcess("metadata-0"), backend.Topology{Model: backend.ModelOrdered}
 	for _, name := range []string{"backend-0", "backend-1", "backend-2"} {
 		topology.Servers = append(topology.Servers, backend.Server{Name: name, Address: name, Host: name})
@@ -75,31 +79,45 @@ func startPublisher(t *testing.T, s *simulator.Simulator, listedBootID clusterma
 	client, err := backendclient.New(process.GetEndpoint(), topology, backendclient.GetDefaultOptions())
 	require.NoError(t, err)
 	client.AdoptObservations(seen)
-	StartPublisher(t.Context(), PublisherDependencies{
+	return process, StartPublisher(t.Context(), PublisherDependencies{
 		Endpoint: process.GetEndpoint(), Watcher: newFixedWatcher(listedBootID), Client: client, GetIncarnation: func() clustermap.IncarnationID { return incarnation },
-		GetWriteCount: func() uint64 { return *writeCount },
 	})
-	return process, client
 }
 
-func TestWitnessStoresEachWritePromptly(t *testing.T) {
+func TestWitnessStoresEachCommitBeforeItsAnswerUnlessItsDiskStalls(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		store, writeCount := &memoryStore{}, uint64(0)
-		startWitness(s, storageBootID, store)
-		_, client := startPublisher(t, s, storageBootID, memberIncarnation, &writeCount)
+		store := &memoryStore{}
+		witness := startWitness(s, storageBootID, store)
+		_, publisher := startPublisher(t, s, storageBootID, memberIncarnation)
 		observation := backendrpc.Observation{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}
-		for range 100 {
-			s.Sleep(s.DrawSkewedDuration(2 * time.Second))
-			writeCount++
-			s.Sleep(s.DrawDuration(0, 50*time.Millisecond)) // The write is being committed.
-			observation.CommitCounts[1][backend.ClassLog]++
-			client.AdoptObservations([]backendrpc.Observation{observation})
-			require.True(t, s.WaitUntil(320*time.Millisecond, func() bool {
-				saved, err := loadRecord(store)
-				return err == nil && slices.Contains(saved.Observations, observation)
-			}))
+		commitBatches := func(count int) (storedCount int, duration time.Duration) {
+			for range count {
+				s.Sleep(s.DrawSkewedDuration(2 * time.Second))
+				observation.CommitCounts[1][backend.ClassLog]++
+				publisher.Client.AdoptObservations([]backendrpc.Observation{observation})
+				startTime := s.Now()
+				publisher.RecordLog(memberIncarnation, backend.Partition{Class: backend.ClassLog, Name: "log"})
+				duration += s.Now() - startTime
+				if saved, err := loadRecord(store); err == nil && slices.Contains(saved.Observations, observation) {
+					storedCount++
+				}
+			}
+			return storedCount, duration
 		}
+		storedCount, _ := commitBatches(100)
+		require.Equal(t, 100, storedCount)
+
+		store.beforeSave = func() { witness.Sleep(time.Second) }
+		_, duration := commitBatches(100)
+		require.Less(t, duration, 2*commitTimeout)
+
+		store.beforeSave = nil
+		s.Sleep(2 * time.Second)
+		commitBatches(1)
+		s.Sleep(commitTimeout)
+		storedCount, _ = commitBatches(100)
+		require.Equal(t, 100, storedCount)
 	}))
 }
 
@@ -139,7 +157,8 @@ func TestRefusedDiskIsNoWitnessWhateverTheTermOfItsRecord(t *testing.T) {
 			encoded, err := (&Record{Position: recordPosition, Observations: observations}).MarshalMsg(nil)
 			require.NoError(t, err)
 			startWitness(s, storageBootID+1, &memoryStore{encoded: envelope.Wrap(recordFormatVersion, encoded), diskPosition: diskPosition})
-			process, client := startPublisher(t, s, storageBootID+1, memberIncarnation, new(uint64))
+			process, publisher := startPublisher(t, s, storageBootID+1, memberIncarnation)
+			client := publisher.Client
 			check, restored := &Check{Endpoint: process.GetEndpoint(), Client: client}, newFixedWatcher(storageBootID+1).current
 			restored.Version, restored.RefusedTerms = 10, []clustermap.TermID{diskPosition.TermID}
 			restored.SetTerm(1, 0)

@@ -86,7 +86,11 @@ func (l *Log) markWritten(written *pendingBatch, latency time.Duration) bool {
 		l.writtenPrefix++
 		l.writtenReplayStart = first.replayStart
 		l.pendingBytes -= len(first.records)
-		l.unchecked = append(l.unchecked, first.waiters...)
+		if l.needsWitnesses(l.writtenPrefix) {
+			l.uncheckedCommits = append(l.uncheckedCommits, first.waiters...)
+		} else {
+			l.unchecked = append(l.unchecked, first.waiters...)
+		}
 		if clear(first.waiters); cap(first.records) <= maxSpareBytes {
 			*l.spare = pendingBatch{records: first.records[:0], waiters: first.waiters[:0]}
 		}
@@ -102,22 +106,23 @@ func (l *Log) markWritten(written *pendingBatch, latency time.Duration) bool {
 // runFenceChecks commits written batches and confirms reads, until none waits.
 // Each get covers only what was written or waiting before it started (R4, R5).
 func (l *Log) runFenceChecks() {
-	var waiters []Waiter
+	var waiters, commits []Waiter
 	for {
 		l.mutex.Lock()
-		if l.committed == l.writtenPrefix && len(l.unchecked) == 0 {
+		if l.committed == l.writtenPrefix && len(l.unchecked)+len(l.uncheckedCommits) == 0 {
 			l.checkerRunning = false
 			l.mutex.Unlock()
 			return
 		}
 		waiters, l.unchecked = l.unchecked, waiters[:0]
+		commits, l.uncheckedCommits = l.uncheckedCommits, commits[:0]
 		coveredPrefix, coveredReplayStart := l.writtenPrefix, l.writtenReplayStart
 		l.mutex.Unlock()
 
 		startTime := l.runtime.Now()
 		if !l.checkFenceAbsent() {
 			l.Stop()
-			notifyWaiters(waiters, ErrFenced)
+			notifyWaiters(slices.Concat(waiters, commits), ErrFenced)
 			return
 		}
 
@@ -126,10 +131,12 @@ func (l *Log) runFenceChecks() {
 		l.statistics.FenceCheckCount++
 		l.checkLatency += (l.runtime.Now() - startTime - l.checkLatency) / latencySampleCount
 		l.addWaiters(-len(waiters))
+		l.queueForWitnesses(commits)
 		l.startWriter()
 		l.mutex.Unlock()
 		notifyWaiters(waiters, nil)
 		clear(waiters)
+		clear(commits)
 	}
 }
 

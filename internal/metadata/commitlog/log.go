@@ -38,6 +38,8 @@ type Options struct {
 	MaxConcurrentPuts int
 	// OverlapDelay is the age from which an uncommitted batch no longer holds back the next. No timer enforces it.
 	OverlapDelay time.Duration
+	// RecordLog, if set, runs between a commit and its answers (R32). It blocks for a bounded time.
+	RecordLog func(incarnation clustermap.IncarnationID, log backend.Partition)
 }
 
 // GetDefaultOptions returns the options for a lease of 2 s.
@@ -75,11 +77,12 @@ type pendingBatch struct {
 
 // Log is the writer of one incarnation's log. It is safe for concurrent use.
 type Log struct {
-	runtime   sched.Runtime
-	store     backend.Backend
-	partition backend.Partition
-	options   Options
-	logger    *slog.Logger
+	runtime     sched.Runtime
+	store       backend.Backend
+	incarnation clustermap.IncarnationID
+	partition   backend.Partition
+	options     Options
+	logger      *slog.Logger
 	// ctx ends when the incarnation is fenced.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -96,6 +99,11 @@ type Log struct {
 	spare *pendingBatch
 	// unchecked holds the waiters that need only a fence get that has not yet started.
 	unchecked []Waiter
+	// uncheckedCommits need that, and then a call of Options.RecordLog. unwitnessed need only such a call that has not yet started.
+	uncheckedCommits, unwitnessed []Waiter
+	// witnessed is the last batch that such a call has covered.
+	witnessed       uint64
+	recorderRunning bool
 	// writtenReplayStart and committedReplayStart are from the headers of batches writtenPrefix and committed.
 	writtenReplayStart, committedReplayStart uint64
 	committed                                uint64
@@ -110,7 +118,7 @@ type Log struct {
 // Start returns the log of incarnation, and renews its lease until ctx ends or it is fenced.
 func Start(ctx context.Context, runtime sched.Runtime, store backend.Backend, incarnation clustermap.IncarnationID, options Options, logger *slog.Logger) *Log {
 	log := &Log{
-		runtime: runtime, store: store, partition: getPartition(incarnation), options: options, logger: logger,
+		runtime: runtime, store: store, incarnation: incarnation, partition: getPartition(incarnation), options: options, logger: logger,
 		pending: []*pendingBatch{{}}, spare: &pendingBatch{},
 	}
 	log.ctx, log.cancel = context.WithCancel(ctx)
@@ -164,7 +172,11 @@ func (l *Log) Confirm(sequence uint64, waiter Waiter) {
 		target.waiters = append(target.waiters, waiter)
 		return
 	}
-	l.unchecked = append(l.unchecked, waiter)
+	if l.needsWitnesses(sequence) {
+		l.uncheckedCommits = append(l.uncheckedCommits, waiter)
+	} else {
+		l.unchecked = append(l.unchecked, waiter)
+	}
 	if !l.checkerRunning {
 		l.checkerRunning = true
 		l.runtime.GoOnLoop(l.runFenceChecks)
@@ -242,8 +254,8 @@ func (l *Log) GetStatistics() Statistics {
 func (l *Log) Stop() {
 	l.mutex.Lock()
 	l.cancel()
-	waiters := l.unchecked
-	l.unchecked = nil
+	waiters := slices.Concat(l.unchecked, l.uncheckedCommits)
+	l.unchecked, l.uncheckedCommits = nil, nil
 	for _, pending := range l.pending {
 		waiters = append(waiters, pending.waiters...)
 		pending.waiters = nil

@@ -59,6 +59,8 @@ type Directory struct {
 	recorded     atomic.Pointer[Identity]
 	// saveMutex serializes the writes of the identity file.
 	saveMutex sync.Mutex
+	// witnessSaveNumber is that of the last record that was loaded or saved.
+	witnessSaveNumber uint64
 }
 
 // GetContentPath returns the Directory.ContentPath of the data directory at path.

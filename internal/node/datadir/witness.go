@@ -1,29 +1,78 @@
 package datadir
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
 )
 
-// witnessFileName holds a storage server's observations of the backend (R32).
+// witnessFileName holds a storage server's observations of the backend (R32). Each commit waits for a save, so two files
+// are overwritten in turn, which needs one sync and no change of the file system's metadata. A torn one fails its checksum.
 const witnessFileName = "backend-observations"
 
-func (d *Directory) getWitnessPath() string {
-	return filepath.Join(filepath.Dir(d.identityPath), witnessFileName)
+const (
+	witnessFileCount = 2
+	// witnessHeaderBytes holds a checksum of the rest, the number of the save, and the length of the record.
+	witnessHeaderBytes = 20
+)
+
+func (d *Directory) getWitnessPath(saveNumber uint64) string {
+	return filepath.Join(filepath.Dir(d.identityPath), witnessFileName+[witnessFileCount]string{"", ".odd"}[saveNumber%witnessFileCount])
 }
 
 // LoadWitnessRecord implements witness.Store.
-func (d *Directory) LoadWitnessRecord() ([]byte, error) {
-	encoded, err := os.ReadFile(d.getWitnessPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+func (d *Directory) LoadWitnessRecord() (encoded []byte, err error) {
+	for index := range uint64(witnessFileCount) {
+		content, readErr := os.ReadFile(d.getWitnessPath(index))
+		if errors.Is(readErr, fs.ErrNotExist) {
+			continue
+		}
+		if saveNumber, record, isValid := parseWitnessFile(content); !isValid {
+			err = errors.Join(fmt.Errorf("%s is corrupt", d.getWitnessPath(index)), readErr)
+		} else if saveNumber > d.witnessSaveNumber {
+			d.witnessSaveNumber, encoded = saveNumber, record
+		}
 	}
-	return encoded, err
+	if encoded != nil {
+		return encoded, nil
+	}
+	return nil, err
+}
+
+func parseWitnessFile(content []byte) (saveNumber uint64, record []byte, isValid bool) {
+	if len(content) < witnessHeaderBytes {
+		return 0, nil, false
+	}
+	end := witnessHeaderBytes + int(binary.LittleEndian.Uint32(content[16:]))
+	if end > len(content) || binary.LittleEndian.Uint64(content) != xxh3.Hash(content[8:end]) {
+		return 0, nil, false
+	}
+	return binary.LittleEndian.Uint64(content[8:]), content[witnessHeaderBytes:end], true
 }
 
 // SaveWitnessRecord implements witness.Store.
 func (d *Directory) SaveWitnessRecord(encoded []byte) error {
-	return WriteFile(d.getWitnessPath(), encoded)
+	saveNumber := d.witnessSaveNumber + 1
+	content := append(make([]byte, witnessHeaderBytes, witnessHeaderBytes+len(encoded)), encoded...)
+	binary.LittleEndian.PutUint64(content[8:], saveNumber)
+	binary.LittleEndian.PutUint32(content[16:], uint32(len(encoded)))
+	binary.LittleEndian.PutUint64(content, xxh3.Hash(content[8:]))
+	path := d.getWitnessPath(saveNumber)
+	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DSYNC, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = WriteFile(path, content)
+	} else if err == nil {
+		_, err = file.Write(content)
+		err = errors.Join(err, file.Close())
+	}
+	if err == nil {
+		d.witnessSaveNumber = saveNumber
+	}
+	return err
 }

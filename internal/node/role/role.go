@@ -129,20 +129,28 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	store.Start(ctx, started.Watcher, environment.Node.Name)
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
+	var publisher *witness.Publisher // It is set before the server can join, and so before any commit.
+	var recordChange func()
+	if environment.BackendClient != nil {
+		options.Metadata.Log.RecordLog = func(incarnation clustermap.IncarnationID, log backend.Partition) {
+			publisher.RecordLog(incarnation, log)
+		}
+	}
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, BackendHints: environment.BackendHints, Watcher: started.Watcher, Logger: environment.Logger,
 		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger),
 	}, options.Metadata)
 	if environment.BackendClient != nil {
-		witness.StartPublisher(ctx, witness.PublisherDependencies{
+		publisher = witness.StartPublisher(ctx, witness.PublisherDependencies{
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Client: environment.BackendClient,
-			GetIncarnation: func() clustermap.IncarnationID { return started.Server.GetReport().Incarnation }, GetWriteCount: started.Server.GetWriteCount,
+			GetIncarnation: func() clustermap.IncarnationID { return started.Server.GetReport().Incarnation },
 		})
+		recordChange = publisher.RecordAll
 	}
 	options.Controller.RequestAgeLimit = options.Metadata.RequestAgeLimit
 	started.Controller = controller.Start(ctx, controller.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, Watcher: started.Watcher,
-		Node: environment.Node, Owner: started.Server, Logger: environment.Logger, Exit: environment.Exit, GetBusyTime: environment.GetBusyTime,
+		Node: environment.Node, Owner: started.Server, Logger: environment.Logger, Exit: environment.Exit, GetBusyTime: environment.GetBusyTime, RecordChange: recordChange,
 	}, options.Controller)
 	// The collector reads each body once.
 	options.Extent.CacheBytes = 0
