@@ -110,3 +110,15 @@ func TestProcessThatIsOfferedMoreThanItCanRefuseAnswersInTime(t *testing.T) {
 	})
 	knownissue.Check(t, 53, violation)
 }
+
+// The server answers in rare batches, so no wait has ended when the light tenant's request arrives.
+func TestLightTenantIsRecognizedAtTheStartOfAnOverload(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		m.batchInterval = time.Second
+		m.Sleep(m.batchInterval - m.Now()%m.batchInterval)
+		m.offerLoad(1, 200*time.Millisecond, m.newSender(heavyTenant, 1))
+		permit := flow.Permit{Destination: m.gates[0], Tenant: lightTenants["access key"], Cost: 1}
+		require.NoError(t, m.shedder.Admit(&permit, 1, 0, holdTimeout))
+		require.Zero(t, permit.GetWaitTime())
+	})
+}

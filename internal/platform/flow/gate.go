@@ -149,6 +149,7 @@ func (g *Gate) tryAcquire(permit *Permit) bool {
 	defer g.mutex.Unlock()
 	isGranted := g.hasRoom() && g.waitingCost == 0
 	if isGranted {
+		permit.isResumed = false
 		g.grant(permit, now)
 	}
 	return isGranted

@@ -74,7 +74,11 @@ func NewShedder(runtime sched.Runtime) *Shedder { return &Shedder{runtime: runti
 // Admit is Permit.Acquire for a request that has waited inputDelay for the CPU, and needs cpuCost of it.
 // A further step of an admitted request has a cpuCost of 0.
 func (s *Shedder) Admit(permit *Permit, cpuCost int, inputDelay, timeout time.Duration) (err error) {
-	if permit.isBelowShare, err = s.checkShare(permit.Tenant, cpuCost, inputDelay, permit.BacklogDelay); err == nil {
+	isIdle := inputDelay < idleDelay && !s.isCounting.Load()
+	if permit.isBelowShare = false; isIdle && permit.TryAcquire() {
+		return nil
+	}
+	if permit.isBelowShare, err = s.checkShare(permit.Tenant, cpuCost, inputDelay, permit.BacklogDelay, isIdle); err == nil {
 		err = permit.Acquire(timeout)
 		s.recordResult(permit, cpuCost, err)
 	}
@@ -83,14 +87,12 @@ func (s *Shedder) Admit(permit *Permit, cpuCost int, inputDelay, timeout time.Du
 
 // checkShare never refuses a tenant that offers less than an equal share. Among the others,
 // the smaller an access key's part of the CPU, the longer the delay that it tolerates.
-func (s *Shedder) checkShare(tenant Tenant, cost int, inputDelay, backlogDelay time.Duration) (isBelowShare bool, err error) {
-	if inputDelay < idleDelay && !s.isCounting.Load() {
-		return false, nil
-	}
+// startsQueue is set for a request that finds its Gate full while nothing is counted. No wait may end before the first refusals.
+func (s *Shedder) checkShare(tenant Tenant, cost int, inputDelay, backlogDelay time.Duration, startsQueue bool) (isBelowShare bool, err error) {
 	now, limit := s.runtime.Now(), MaxWait
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if inputDelay >= idleDelay {
+	if inputDelay >= idleDelay || startsQueue {
 		s.recordDelay(now)
 	}
 	// A longer delay stems from a pause of the process, which is no overload.
