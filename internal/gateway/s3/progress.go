@@ -65,6 +65,8 @@ func (r *request) startProgress() func() error {
 	switch {
 	case r.hasUserAgent("aws-sdk-cpp/"):
 		p.style = styleMinimumRate
+	case bytes.HasPrefix(r.getUserAgent(), []byte("curl/")): // It reports only the status, even if it sends the SDKs' request ID.
+		p.style = styleInterim
 	case r.hasField(fieldInvocationID), r.hasUserAgent("aws-sdk-go/"): // Version 1 of the SDK for Go sends no request ID.
 		p.style = styleDocument
 	case r.hasUserAgent("minio-go/"), r.hasUserAgent("curl/"):
@@ -82,9 +84,14 @@ func (r *request) startProgress() func() error {
 }
 
 func (r *request) hasUserAgent(product string) bool {
-	return slices.ContainsFunc(r.headers, func(header pair) bool {
-		return string(header.Name) == "user-agent" && bytes.Contains(header.Value, []byte(product))
-	})
+	return bytes.Contains(r.getUserAgent(), []byte(product))
+}
+
+func (r *request) getUserAgent() []byte {
+	if index := slices.IndexFunc(r.headers, func(header pair) bool { return string(header.Name) == "user-agent" }); index >= 0 {
+		return r.headers[index].Value
+	}
+	return nil
 }
 
 // stopProgress returns once only the calling task uses the request.

@@ -131,3 +131,11 @@ func TestLongCopyKeepsTheConnectionOfAnyClientBusy(t *testing.T) {
 	_, err := connection.reader.Peek(1)
 	knownissue.Check(t, 105, err)
 }
+
+// curl reports only the status, whichever header holds its request ID.
+func TestLongCopyOfCurlWithAnInvocationIDKeepsItsStatus(t *testing.T) {
+	f := startFixture(t, func(options *Options) { options.ProgressInterval = 0 })
+	connection, release := f.holdCopy(nil, "user-agent: curl/8.0.0", "amz-sdk-invocation-id: id")
+	defer release()
+	connection.readReply().requireStatus(t, 100, "")
+}
