@@ -13,6 +13,7 @@ import re
 import subprocess
 import sys
 import tarfile
+from datetime import UTC, datetime
 from pathlib import Path, PurePosixPath
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -25,6 +26,8 @@ BUCKET = "registry"
 VERSION_PATTERN = re.compile(r"([0-9]+)\.([0-9]+)\.([0-9]+)(-[0-9A-Za-z.-]+)?")
 # npm takes 1.0.00 for 1.0.0, so such a version could replace a published one.
 LEADING_ZERO_PATTERN = re.compile(r"(^|[.])0[0-9]+($|[.])")
+# npm takes such a tag for a version or a range.
+RANGE_PATTERN = re.compile(r"v?([0-9]+|[xX])((\.([0-9]+|[xX])){0,2}|(\.([0-9]+|[xX])){2}-.+)|.*[ *<=>^|~].*")
 
 
 def add_derived_members(manifest: dict[str, Any], files: list[PurePosixPath]) -> None:
@@ -71,6 +74,7 @@ def add_version(client: Any, manifest: dict[str, Any], tag: str | None) -> dict[
         if version in index["versions"]:
             sys.exit(f"{name}@{version} is already published")
         index["versions"][version] = manifest
+        index.setdefault("time", {})[version] = datetime.now(UTC).isoformat(timespec="milliseconds")
         tags: dict[str, str] = index["dist-tags"]
         if tag:
             tags[tag] = version
@@ -99,6 +103,9 @@ def publish_package() -> None:
     manifest["version"] = manifest["version"].removeprefix("v").partition("+")[0]
     if not VERSION_PATTERN.fullmatch(manifest["version"]) or LEADING_ZERO_PATTERN.search(manifest["version"].replace("-", ".", 1)):
         sys.exit(f"version {manifest['version']!r} in package.json is not a semantic version")
+    tag = arguments.tag or manifest.get("publishConfig", {}).get("tag")
+    if tag and RANGE_PATTERN.fullmatch(tag):
+        sys.exit(f"tag {tag!r} is a version range, so npm could not install it")
 
     client = boto3.client("s3", config=Config(s3={"addressing_style": "path"}, retries={"mode": "standard", "max_attempts": 9}))
     key = f"tarballs/{hashlib.sha256(tarball).hexdigest()}.tgz"
@@ -107,7 +114,7 @@ def publish_package() -> None:
         "tarball": f"{os.environ['NPM_ENDPOINT_URL'].rstrip('/')}/{BUCKET}/{key}",
         "integrity": "sha512-" + base64.b64encode(hashlib.sha512(tarball).digest()).decode(),
     }
-    tags = add_version(client, manifest, arguments.tag or manifest.get("publishConfig", {}).get("tag"))
+    tags = add_version(client, manifest, tag)
     print(f"published {manifest['name']}@{manifest['version']}; the tags are {json.dumps(tags)}")
 
 

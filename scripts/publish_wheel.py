@@ -35,9 +35,22 @@ def list_names(client: Any, prefix: str) -> list[str]:
 
 
 def normalize_wheel_name(name: str) -> str:
-    """Returns one name for all spellings of the project's name, which pip does not distinguish."""
-    project, separator, remainder = name.partition("-")
-    return re.sub(r"[_.]+", "_", project).lower() + separator + remainder
+    """Returns one name for the spellings that pip does not distinguish, such as My.Demo-1.0.0 and my_demo-1."""
+    project, version, remainder = name.lower().split("-", 2)
+    version = re.sub(r"(?<![0-9])0+(?=[0-9])", "", version)
+    version = re.sub(r"^((?:[0-9]+!)?[0-9]+(?:\.[0-9]+)*?)(?:\.0)+(?!\.?[0-9])", r"\1", version)
+    return "-".join((re.sub(r"[_.]+", "_", project), version, remainder))
+
+
+def reserve_name(client: Any, prefix: str, name: str) -> str:
+    """Returns the first spelling of name that was published or reserved under prefix, which may be name itself."""
+    normalized = normalize_wheel_name(name)
+    for listed in list_names(client, prefix):
+        if WHEEL_PATTERN.fullmatch(listed) and normalize_wheel_name(listed) == normalized:
+            return listed
+    key = f"{prefix}names/{normalized}"
+    put_conditionally(client, key, name.encode(), IfNoneMatch="*")
+    return str(client.get_object(Bucket=BUCKET, Key=key)["Body"].read().decode())
 
 
 def write_page(client: Any, prefix: str) -> None:
@@ -60,11 +73,11 @@ def publish_wheel() -> None:
         parser.error("the variable AWS_ENDPOINT_URL is not set")
     if not WHEEL_PATTERN.fullmatch(path.name):
         parser.error(f"{path.name!r} is not the name of a wheel, expected PROJECT-VERSION-PYTHON-ABI-PLATFORM.whl")
-    name, body = normalize_wheel_name(path.name), path.read_bytes()
-    prefix = f"simple/{name.partition('-')[0].replace('_', '-')}/"
+    prefix = f"simple/{normalize_wheel_name(path.name).partition('-')[0].replace('_', '-')}/"
+    body = path.read_bytes()
 
     client = boto3.client("s3", config=Config(s3={"addressing_style": "path"}, retries={"mode": "standard", "max_attempts": 9}))
-    key = prefix + next((listed for listed in list_names(client, prefix) if normalize_wheel_name(listed) == name), name)
+    key = prefix + reserve_name(client, prefix, path.name)
     if not put_conditionally(client, key, body, IfNoneMatch="*") and client.get_object(Bucket=BUCKET, Key=key)["Body"].read() != body:
         sys.exit(f"{path.name} is already published with other bytes")
     write_page(client, prefix)

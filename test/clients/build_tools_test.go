@@ -96,12 +96,14 @@ func TestPublishedWheelIsNotReplacedUnderAnotherSpelling(t *testing.T) {
 	sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "simple/my-demo/My.Demo-1.0-py3-none-any.whl", Body: []byte("first")})
 	f.runScript(`publish() { printf "$2" >"$1-py3-none-any.whl"; publish_wheel.py "$1-py3-none-any.whl"; }
 		publish MY_demo-2.0 first
-		for name in my_demo-1.0 My_Demo-1.0 my_demo-2.0 my.Demo-2.0; do
+		for name in my_demo-1.0 My_Demo-1.0 my_demo-1.0.0 my_demo-2.0 my.Demo-2.0 my_demo-2 my_demo-02.0.0; do
 			if publish $name second 2>log; then exit 1; fi; grep 'already published' log
 			publish $name first
-		done`)
+		done
+		publish my_demo-20 second
+		(publish my_demo-3 first || touch refused) & (publish my_demo-3.0 second || touch refused); wait; test -e refused`)
 	page := sendRequest(t, client, &s3client.Request{Method: http.MethodGet, Key: "simple/my-demo/"}).Body
-	require.Equal(t, 2, bytes.Count(page, []byte("<a ")), "%s", page)
+	require.Equal(t, 4, bytes.Count(page, []byte("<a ")), "%s", page)
 }
 
 func TestPipIndexKeepsEveryWheel(t *testing.T) {

@@ -133,3 +133,22 @@ echo '{"name": "tool", "version": "1.0.0", "dependencies": {"library": "^1.0.0"}
 		f.readSetup("npm", "npm install") + "npm install --silent --prefer-online tool; npm ls --all; test -e node_modules/.bin/run")
 	require.Contains(t, output, "library@1.0.0")
 }
+
+// npm would resolve such a tag as a range, and so install another version.
+func TestNpmPublishRefusesATagThatIsAVersionRange(t *testing.T) {
+	f := startNpmFixture(t)
+	for _, tag := range []string{"1.x", "v2", "^1"} {
+		output, err := f.buildCommand(f.buildNpmPublish(`"name": "demo", "version": "1.0.0", "publishConfig": {"tag": "` + tag + `"}`)).CombinedOutput()
+		require.Error(t, err, tag)
+		require.Contains(t, string(output), "version range")
+	}
+	f.runScript(f.buildNpmPublish(`"name": "demo", "version": "1.0.0", "publishConfig": {"tag": "v1-lts"}`))
+}
+
+func TestNpmInstallsNothingThatWasPublishedAfterItsCutoff(t *testing.T) {
+	f := startNpmFixture(t)
+	f.runScript(f.buildNpmPublish(`"name": "demo", "version": "1.0.0"`))
+	f.runScript("echo {} >package.json\n" + f.readSetup("npm", "npm install") + `true
+		if npm install --before 2020-01-01 demo; then exit 1; fi
+		npm install --before 2200-01-01 demo`)
+}
