@@ -41,7 +41,10 @@ func (c *Client) confirmUnreachable(current *clustermap.Map, suspects []clusterm
 	}
 	unreachable := make([]clustermap.IncarnationID, len(probed))
 	_ = sched.RunParallel(c.runtime, len(probed), len(probed), func(index int) error {
-		if _, err := controllerrpc.Probe.Call(c.endpoint, probed[index].GetPeer(), c.options.AttemptTimeout, &rpc.Empty{}); err != nil {
+		peer := probed[index].GetPeer()
+		if c.endpoint.GetHealth(peer).GetState() == rpc.PeerRefused { // The transport probes it already, and each probe costs a dial.
+			unreachable[index] = probed[index].Incarnation
+		} else if _, err := controllerrpc.Probe.Call(c.endpoint, peer, c.options.AttemptTimeout, &rpc.Empty{}); err != nil {
 			unreachable[index] = probed[index].Incarnation
 		}
 		return nil

@@ -40,8 +40,9 @@ type Health struct {
 	// listRelays is that of the latest Endpoint with relays that has used the peer.
 	listRelays atomic.Pointer[func() []Peer]
 	// lanes counts the calls other than probes.
-	lanes [LaneCount]struct{ startedCount, endedCount atomic.Uint64 }
-	path  pathCheck
+	lanes   [LaneCount]struct{ startedCount, endedCount atomic.Uint64 }
+	path    pathCheck
+	refusal refusalCheck
 	// usesOtherLanes is set by a call outside LaneLiveness, until the peer owes no reply.
 	usesOtherLanes atomic.Bool
 	// hasReceived, isQueried and answeringRelay report events to the next tick of the monitor.

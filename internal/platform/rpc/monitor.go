@@ -53,6 +53,8 @@ type HealthTable struct {
 	latestRelay Peer
 	// unresponsiveCount is the number of peers that were silent or refused at the last tick. It belongs to the monitor.
 	unresponsiveCount int
+	// refusedCount is the number of those that were refused. It belongs to the monitor.
+	refusedCount int
 	// hasRelayedPeer is set if any peer had a relay at the last tick. It belongs to the monitor.
 	hasRelayedPeer bool
 
@@ -142,10 +144,12 @@ func (t *HealthTable) runMonitor() {
 			return
 		}
 		timer.Wait(tickInterval)
-		t.unresponsiveCount, t.hasRelayedPeer = 0, false
+		t.unresponsiveCount, t.refusedCount, t.hasRelayedPeer = 0, 0, false
 		for _, health := range monitored {
 			if state := PeerState(health.state.Load()); state > PeerRelayed {
-				t.unresponsiveCount++
+				if t.unresponsiveCount++; state == PeerRefused {
+					t.refusedCount++
+				}
 			} else if state == PeerRelayed {
 				t.hasRelayedPeer = true
 			}
@@ -160,6 +164,8 @@ type tickCounts struct {
 	quiet, relayQuiet, unused int
 	// The next round of the search for a relay is when quiet reaches nextSearch, searchInterval after the previous one.
 	nextSearch, searchInterval int
+	// directProbe is the value of quiet at the latest direct probe, or 0.
+	directProbe int
 	// startedCount is the number of started calls at the previous tick.
 	startedCount uint64
 }
@@ -187,6 +193,7 @@ func (h *Health) advanceTick() bool {
 	}
 	if h.hasReceived.Swap(false) {
 		*ticks = tickCounts{startedCount: startedCount}
+		h.refusal.confirmedCount.Store(0)
 		return isPending || h.stopMonitoring()
 	}
 	ticks.quiet++
@@ -244,7 +251,8 @@ func (h *Health) sendProbes() {
 	// A second probe would wait behind the first. With hundreds of peers, such copies keep a slow link saturated.
 	if h.path.isBypassed.Load() {
 		h.sendPaddedProbe()
-	} else if !h.isProbePending.Swap(true) {
+	} else if h.isDirectProbeDue() && !h.isProbePending.Swap(true) {
+		h.ticks.directProbe = h.ticks.quiet
 		probeMethod.Send(h.table.getEndpoint(), h.peer, probeTimeout, &Empty{}, func(*Empty, error) { h.isProbePending.Store(false) })
 	}
 	listRelays := h.listRelays.Load()
@@ -255,7 +263,7 @@ func (h *Health) sendProbes() {
 		h.probeThrough(*relay)
 		return
 	}
-	if h.ticks.quiet < h.ticks.nextSearch {
+	if h.postponeSearch() || h.ticks.quiet < h.ticks.nextSearch {
 		return
 	}
 	h.ticks.searchInterval = min(max(2*h.ticks.searchInterval, ticksPerProbe), maxSearchTicks)

@@ -149,6 +149,7 @@ func (h *Health) probeThrough(relay Peer) {
 	probe := Call{
 		Peer: h.peer, Method: probeMethod.id, Lane: probeMethod.lane, Timeout: probeTimeout, Message: &Empty{},
 		Done: func(_ []byte, _ *buffer.Buffer, err error) {
+			h.refusal.recordResult(err)
 			if err == nil && (PeerState(h.state.Load()) != PeerResponsive || h.path.isFailing()) {
 				h.answeringRelay.CompareAndSwap(nil, &relay)
 			}
@@ -160,6 +161,7 @@ func (h *Health) probeThrough(relay Peer) {
 	if isPadded {
 		probe.Method, probe.Lane, probe.Message = paddedProbeMethod.id, paddedProbeMethod.lane, &padding{}
 	}
+	h.refusal.pendingCount.Add(1)
 	h.sendThrough(relay, probe)
 }
 
@@ -193,6 +195,9 @@ func (t *HealthTable) forwardCall(message []byte, attachment *buffer.Buffer, res
 	}
 	call.Timeout, call.Attachment = responder.GetDeadline()-t.runtime.Now(), attachment
 	call.Done = func(reply []byte, attachment *buffer.Buffer, err error) {
+		if isProbe(call.Method) && errors.Is(err, ErrRefused) {
+			err = errRefusedAtRelay
+		}
 		responder.Respond((*encodedMessage)(&reply), attachment, err)
 		attachment.Release()
 	}
