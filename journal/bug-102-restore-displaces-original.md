@@ -17,3 +17,6 @@ Distrusting stored addresses only in a backend server that has moved was rejecte
 **Cost.** The handshake's nonce has 16 random bytes instead of 32. A restored file that keeps the original's address for one of the first backend servers is not protected.
 A rolling restart onto new addresses for all nodes looks the same as such a restore, so it now gives 503 until the last node has restarted; `7f9a478` served throughout. An independent model found that. The fix stays, since
 the displaced original was worse. Keeping the first backend server's address until the end avoids it, with no failed request in one run.
+
+That needs the order backend, storage, metadata, gateway, as another independent model found: a starting node calls the roles before it at the addresses of its own file, as in `7f9a478`. `TestEveryAddressChangesInARollingRestart` follows the manual.
+The single edit cannot be allowed again. Its first restarted backend server has the same file and disk as the first one of a restored cluster whose counterpart in the original is down, and must be accepted where that must be refused.

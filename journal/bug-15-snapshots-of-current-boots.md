@@ -27,8 +27,7 @@ A witness overwrites two files in turn, so a save is one synced write, which con
 **Why that cannot be fixed.** The disks that answer are then, byte for byte, those of a cluster that never received the write and has lost one host or one disk. P5 requires that cluster to serve, and no process can tell the two apart.
 Refusing the write instead would make a delete, or a takeover, fail while one of two storage hosts is down. All cases exceed the assumption that one disk at a time is lost or rolled back.
 
-Two more cases could be narrowed, and are not. A witness that returns later is not compared with the running cluster, unless its map version contradicts it. And if backend slots move on the rolled-back disks before a metadata server starts,
-the observations name replica sets that no longer hold them, so only the map's version exposes the rollback. Both come from reading the code.
+A witness that returns after that start is not compared with the running cluster, unless its map version contradicts it. That could report the loss, but not prevent the wrong answers before it. Bug 271 was another remainder.
 
 **Tests.** `TestSnapshotsFromTheLastSecondBeforeAPowerLossAreRefused` and `TestSnapshotsFromJustBeforeTheCreationOfABucketAreRefused` on real processes, `TestWitnessStoresEachCommitBeforeItsAnswerUnlessItsDiskStalls`,
 `TestOnlyTheAnswersOfABatchWaitForItsWitnesses` and `TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots`. `TestSnapshotsAreRefusedWhileTheOnlyWitnessOfAWriteIsDown` shows the remainder, and is expected to fail.

@@ -8,7 +8,7 @@ A metadata server that heard only a storage server which had been down during th
 **Cause.** The check ran once, and took a call that failed for a record without objections. A metadata server waited for one storage server, which need not be a current witness.
 
 **Fix.** R32. A gateway uses its first map only after a running metadata server has answered, since that has passed every check. A metadata server needs one too, or most witnesses, or all but those of one host.
-Both also ask the map's members, which an old configuration may lack. The witnesses are now spread over the zones, so that no zone of three has most of them.
+Both also ask the map's members, whose names or addresses the configuration may lack (`TestGatewayStartsBeforeTheMetadataServersMoveToTheirNewAddresses`). The witnesses are now spread over the zones, so that no zone of three has most of them.
 The controller runs only in a metadata server that has passed, and a storage server changes nothing until a controller has registered it.
 
 | Option | Verdict |

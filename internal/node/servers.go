@@ -97,6 +97,7 @@ func (p *process) startBackend(ctx context.Context) (service, error) {
 	options.ScrubPeriod, options.AcceptsLoss = p.settings.Cluster.ScrubPeriod.GetValue(), p.arguments.AcceptLoss
 	server, err := replication.Start(ctx, replication.Dependencies{
 		Endpoint: p.Endpoint, Topology: buildTopology(p.settings), Name: p.self.Name, Store: store, Logger: p.Logger, Exit: p.reportFailure,
+		ListWitnessed: p.newWitnessCheck().ListObservations,
 	}, options)
 	return &backendService{server}, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster"
+	"tenure/internal/cli/localcluster/clustertest"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/platform/knownissue"
@@ -101,4 +102,31 @@ func TestSnapshotsAreRefusedWhileTheOnlyWitnessOfAWriteIsDown(t *testing.T) {
 		violation = errors.New("an object exists again after its acknowledged delete")
 	}
 	knownissue.Check(t, 15, violation)
+}
+
+// The drain would end the replica set that the witnesses' records name.
+func TestRollbackIsNoticedAfterABackendDrain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1, BackendServers: 4})
+	servers, metadata := f.GetProcesses(config.RoleBackend), f.GetProcesses(config.RoleMetadata)[0]
+	f.requireCommand("drain", servers[3].Name, "--wait", clustertest.ReadyTimeout.String())
+	mountSnapshots := f.takeSnapshots(servers...)
+	f.createObjects()
+	f.KillAll()
+	mountSnapshots()
+	f.startAllExcept(metadata)
+	for _, server := range servers {
+		f.waitUntilReady(server)
+	}
+	f.requireCommand("drain", servers[3].Name, "--cancel", "--wait", "0")
+	f.requireCommand("drain", servers[0].Name, "--wait", "0")
+	time.Sleep(3 * startDelay)
+	f.startStopped()
+	f.requireNoWrongAnswer()
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+
+	f.startAcceptingLoss()
+	f.requireCommand("drain", servers[0].Name, "--wait", clustertest.ReadyTimeout.String())
+	f.keys = f.keys[:objectBatchSize]
+	f.requireObjects()
 }

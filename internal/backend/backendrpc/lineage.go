@@ -102,6 +102,13 @@ func (l *Lineage) Includes(observation *Observation) bool {
 	return false
 }
 
+// LacksWrites reports whether the boot at position, whose lineage l is, contradicts observation. A boot that the observation
+// names was running then, so it has either acknowledged the writes, or has no quorum without a replica that has.
+func (l *Lineage) LacksWrites(observation *Observation, position int, bootID uint64) bool {
+	isNamed := Boot{ID: observation.BootIDs[position]}.GetRunID() == bootID
+	return !isNamed && !l.Includes(observation)
+}
+
 // IsEmpty reports whether the Observation describes no quorum.
 func (o *Observation) IsEmpty() bool { return o.BootIDs == BootIDs{} }
 

@@ -99,11 +99,9 @@ func (h *setHistory) listVerifiedBootIDs() (bootIDs backendrpc.BootIDs) {
 	return bootIDs
 }
 
-// lacksWritesLocked reports whether the boot at position contradicts observation. A boot that the observation
-// names was running then, so it has either acknowledged the writes, or has no quorum without a replica that has.
+// lacksWritesLocked reports whether the boot at position contradicts observation.
 func (h *setHistory) lacksWritesLocked(observation *backendrpc.Observation, position int, bootID uint64, lineage *backendrpc.Lineage) bool {
-	isNamed := backendrpc.Boot{ID: observation.BootIDs[position]}.GetRunID() == bootID
-	return !observation.IsEmpty() && observation.Epoch >= h.firstEpoch && !isNamed && !lineage.Includes(observation)
+	return !observation.IsEmpty() && observation.Epoch >= h.firstEpoch && lineage.LacksWrites(observation, position, bootID)
 }
 
 // checkBootLocked compares a boot with every observation. Without the boot's lineage, only success is final.

@@ -31,6 +31,11 @@ func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.Prob
 	if bootID == 0 {
 		return nil, backendrpc.ErrCatchingUp
 	}
+	if slot.Phase == backendrpc.PhaseCopying && request.Set == slot.Replicas {
+		if err := s.checkWitnessed(set, slot); err != nil {
+			return nil, err
+		}
+	}
 	if slot.Phase == backendrpc.PhaseCopying {
 		isCopied = isCopied && set.isCaughtUp(set.membership.Load()) && !current.isRefilling()
 	}

@@ -37,6 +37,8 @@ type Dependencies struct {
 	Logger *slog.Logger
 	// Exit is called once if the Server has stopped because it was superseded or its disk failed. It must not block.
 	Exit func(error)
+	// ListWitnessed returns the observations of enough witnesses, and may block. If it is nil, slots move without that check (R32).
+	ListWitnessed func() ([]backendrpc.Observation, error)
 }
 
 // Server holds one server's replicas.
@@ -68,6 +70,10 @@ type Server struct {
 	isFounder atomic.Bool
 	// startCommitCounts is what the disk had when this process started.
 	startCommitCounts backendrpc.CommitCounts
+	// witnessed is nil until a call of listWitnessed has succeeded.
+	listWitnessed      func() ([]backendrpc.Observation, error)
+	witnessed          atomic.Pointer[[]backendrpc.Observation]
+	isReadingWitnesses atomic.Bool
 	// These end the waits of their goroutines.
 	layoutWake, copyWake, importWake sched.Signal
 
@@ -89,7 +95,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s := &Server{
 		endpoint: dependencies.Endpoint, topology: topology, self: topology.Servers[selfIndex], options: options, logger: dependencies.Logger,
 		layoutLock: sched.NewSemaphore(runtime, 1), layoutWake: runtime.NewSignal(), copyWake: runtime.NewSignal(), importWake: runtime.NewSignal(),
-		fetchThrottle: sched.NewThrottle(runtime, options.FetchBytesPerSecond),
+		fetchThrottle: sched.NewThrottle(runtime, options.FetchBytesPerSecond), listWitnessed: dependencies.ListWitnessed,
 	}
 	s.ctx, s.stop = newStopFunction(ctx, dependencies.Exit)
 	s.store = &monitoredStore{Store: dependencies.Store, runtime: runtime, stallTimeout: options.StallTimeout, onWriteError: s.stop}

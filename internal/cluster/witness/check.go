@@ -63,8 +63,27 @@ func (c *Check) CheckFirstMap(current *clustermap.Map) error {
 	return err
 }
 
-// adoptRecords asks the witnesses of current, and some metadata servers.
-func (c *Check) adoptRecords(current *clustermap.Map) (replies replySummary) {
+// ListObservations returns what a starting metadata server would adopt. It serves a process that uses its Client for nothing else.
+func (c *Check) ListObservations() ([]backendrpc.Observation, error) {
+	current, err := mapstore.LoadMap(c.Endpoint.Runtime, c.Client, nil)
+	c.Client.ForgetObservations()
+	if errors.Is(err, mapstore.ErrNoMap) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read the cluster map: %w", err)
+	}
+	replies := c.collectRecords(current)
+	return replies.observations, replies.checkWitnessQuorum()
+}
+
+func (c *Check) adoptRecords(current *clustermap.Map) replySummary {
+	replies := c.collectRecords(current)
+	c.Client.AdoptObservations(replies.observations)
+	return replies
+}
+
+// collectRecords asks the witnesses of current, and some metadata servers.
+func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 	witnesses := listWitnesses(current)
 	peers := slices.Clone(witnesses)
 	for index, peer := range peers { // After a restore on other machines, only the configuration has the addresses.
@@ -73,9 +92,9 @@ func (c *Check) adoptRecords(current *clustermap.Map) (replies replySummary) {
 		}
 	}
 	peers = append(peers, c.drawMetadataServers()...)
-	// The configuration may predate every running metadata server.
+	// The configuration may lack the names or the addresses of the running metadata servers.
 	for _, member := range clustermap.DrawPeers(current.Members, maxWitnessCount, c.Endpoint.Runtime.Random()) {
-		if !slices.ContainsFunc(c.MetadataServers, func(other rpc.Peer) bool { return other.Name == member.Name }) && member.Name != c.Name {
+		if !slices.Contains(peers, member) && member.Name != c.Name {
 			peers = append(peers, member)
 		}
 	}
@@ -86,7 +105,7 @@ func (c *Check) adoptRecords(current *clustermap.Map) (replies replySummary) {
 				replies.silentWitnesses = append(replies.silentWitnesses, current.FindStorageServer(witnesses[index].Name).Node)
 			}
 		} else if record.CreationID == current.CreationID && !current.Contradicts(record.Position) && !current.Contradicts(record.DiskPosition) {
-			c.Client.AdoptObservations(record.Observations)
+			replies.observations = append(replies.observations, record.Observations...)
 			replies.hasMetadataServer = replies.hasMetadataServer || index >= len(witnesses) && len(record.Observations) > 0
 		}
 	}

@@ -14,17 +14,31 @@ import (
 // commitTimeout limits what the witnesses add to an answer.
 const commitTimeout = 250 * time.Millisecond
 
-// failureSet holds the witnesses whose last call for a commit has failed. They are called, and not awaited, so a stalled disk delays only one commit.
-type failureSet struct{ names sync.Map }
-
-func (f *failureSet) hasFailed(peer rpc.Peer) bool {
-	hasFailed, _ := f.names.Load(peer.Name)
-	return hasFailed == true
+// failureSet holds the witnesses whose last call for a commit has failed. They get one such call at a time, and are not awaited.
+// So a paused witness, or one whose disk has stalled, delays at most one commit, and collects no backlog.
+type failureSet struct {
+	mutex sync.Mutex
+	// isProbed has the name of each such witness, and whether that call is pending.
+	isProbed map[string]bool
 }
 
-func (f *failureSet) recordResult(peer rpc.Peer, err error) {
-	if f.hasFailed(peer) != (err != nil) {
-		f.names.Store(peer.Name, err != nil)
+func (f *failureSet) startCall(peer rpc.Peer) (maySend, hasFailed bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isProbed, hasFailed := f.isProbed[peer.Name]
+	if hasFailed {
+		f.isProbed[peer.Name] = true
+	}
+	return !isProbed, hasFailed
+}
+
+func (f *failureSet) finishCall(peer rpc.Peer, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err == nil {
+		delete(f.isProbed, peer.Name)
+	} else {
+		f.isProbed[peer.Name] = false
 	}
 }
 

@@ -85,7 +85,7 @@ type witnessList struct {
 
 // StartPublisher exchanges the observations of a metadata server with the witnesses until ctx is canceled.
 func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Publisher {
-	p := &Publisher{PublisherDependencies: dependencies, wake: dependencies.Endpoint.Runtime.NewSignal()}
+	p := &Publisher{PublisherDependencies: dependencies, wake: dependencies.Endpoint.Runtime.NewSignal(), failures: failureSet{isProbed: map[string]bool{}}}
 	p.relaying = p.Endpoint.WithRelays(clustermap.ListRelays(p.Watcher))
 	getRecord.Handle(p.Endpoint, func(*rpc.Empty) (*Record, error) {
 		if current := p.Watcher.GetMap(); current != nil {
@@ -140,12 +140,18 @@ func (p *Publisher) exchangeObservations(current *clustermap.Map, request *Excha
 	endpoint, progress := p.selectEndpoint(witnesses), p.Endpoint.Runtime.NewSignal()
 	for _, peer := range witnesses {
 		isAwaited := endpoint.GetHealth(peer).IsResponsive() || endpoint == p.relaying && endpoint.GetHealth(peer).IsReachable()
-		if isAwaited = isAwaited && !(request.IsForCommit && p.failures.hasFailed(peer)); isAwaited {
+		if request.IsForCommit {
+			maySend, hasFailed := p.failures.startCall(peer)
+			if isAwaited = isAwaited && !hasFailed; !maySend {
+				continue
+			}
+		}
+		if isAwaited {
 			pendingCount.Add(1)
 		}
 		exchange.Send(endpoint, peer, timeout, request, func(reply *ExchangeReply, err error) {
 			if request.IsForCommit {
-				p.failures.recordResult(peer, err)
+				p.failures.finishCall(peer, err)
 			}
 			if err == nil {
 				answeredCount.Add(1)

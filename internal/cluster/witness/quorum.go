@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
 )
 
@@ -15,6 +16,7 @@ var errNoMetadataServer = errors.New("waiting for a metadata server to confirm t
 
 // replySummary describes who has answered one round of getRecord.
 type replySummary struct {
+	observations []backendrpc.Observation
 	// hasMetadataServer means that a running metadata server of the map's creation has sent its observations.
 	hasMetadataServer bool
 	witnessCount      int
