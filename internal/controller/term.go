@@ -328,7 +328,10 @@ func (t *term) deleteGarbage() {
 	current, logger := t.getMap(), t.dependencies.Logger
 	var deleted []clustermap.IncarnationID
 	for _, incarnation := range current.SealedLogs {
-		if current.NeedsSealedLog(incarnation) || current.IsRecoveringFromLoss() {
+		if current.IsRecoveringFromLoss() {
+			break
+		}
+		if current.NeedsSealedLog(incarnation) {
 			continue
 		}
 		if err := commitlog.RetireLog(t.dependencies.Backend, incarnation); err != nil {
