@@ -7,7 +7,7 @@
 **Cause.** Both disks that held the writes are gone. Only a storage server's map version, recorded about every 10 s, could expose that.
 
 **Fix.** R32. Every node that keeps running notices exactly (bug 10), and a running third server within a heartbeat. For a restart of all, an owner or the controller answers a commit only after most witnesses (bug 13) have synced its commit counts,
-and a starting metadata server hears most of them (bug 171). The cluster then answers 503, and the status names the rollback. The lease, later batches and reads of other keys do not wait for the witnesses.
+and a starting metadata server hears at least half of them (bug 171). The cluster then answers 503, and the status names the rollback. The lease, later batches and reads of other keys do not wait for the witnesses.
 A witness overwrites two files in turn, so a save is one synced write, which concurrent calls share.
 
 | Attempt or option | Verdict |
@@ -20,7 +20,7 @@ A witness overwrites two files in turn, so a save is one synced write, which con
 
 **What remains.** A rollback of two or three backend disks is missed only if every metadata server restarts too, and no storage disk that answers at that start has recorded a later commit. That takes one of these as well:
 
-- The witnesses that recorded the commit are down at the start. They are a minority, or share a host, only if the others were down or took over 250 ms at the commit, or storage has two hosts.
+- The witnesses that recorded the commit are down at the start. They are at most half, or share a host, only if the others were down or took over 250 ms at the commit, or storage has two hosts.
 - Their disks were emptied or rolled back too. With all disks that is a restore.
 - The operator starts with `--accept-loss` while most witnesses are down.
 

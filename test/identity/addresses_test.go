@@ -51,3 +51,15 @@ func TestGatewayStartsBeforeTheMetadataServersMoveToTheirNewAddresses(t *testing
 	f.Restart(f.GetProcesses(config.RoleGateway)[0])
 	f.requireObjects()
 }
+
+// Its file predates the moves of two of the three witnesses.
+func TestMetadataServerFindsTheWitnessesAtTheAddressesInTheMap(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	for _, process := range f.GetProcesses(config.RoleStorage)[1:] {
+		process.Kill()
+		f.waitForStorageAddress(f.startVariant(process.Name, moveNode(t, process.DataDirectory)))
+	}
+	f.Restart(f.FindProcess("metadata-1"))
+	f.requireObjects()
+}

@@ -11,6 +11,7 @@ import (
 
 	"tenure/internal/cli/localcluster"
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/node/admin"
 	"tenure/internal/node/config"
 	"tenure/internal/platform/knownissue"
@@ -128,5 +129,19 @@ func TestRollbackIsNoticedAfterABackendDrain(t *testing.T) {
 	f.startAcceptingLoss()
 	f.requireCommand("drain", servers[0].Name, "--wait", clustertest.ReadyTimeout.String())
 	f.keys = f.keys[:objectBatchSize]
+	f.requireObjects()
+}
+
+func TestMetadataServerStartsWithoutTheWitnessesThatWereRepaired(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 5, Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "2s" }})
+	for _, process := range f.GetProcesses(config.RoleStorage)[:3] {
+		process.Kill()
+		f.WaitForMap(func(current *clustermap.Map) bool {
+			return current.FindStorageServer(process.Name).Failed &&
+				!slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.RefersTo(process.Name) })
+		})
+	}
+	f.Restart(f.FindProcess("metadata-1"))
 	f.requireObjects()
 }

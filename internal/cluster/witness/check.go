@@ -86,11 +86,12 @@ func (c *Check) adoptRecords(current *clustermap.Map) replySummary {
 func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 	witnesses := listWitnesses(current)
 	peers := slices.Clone(witnesses)
-	for index, peer := range peers { // After a restore on other machines, only the configuration has the addresses.
-		if configured := slices.IndexFunc(c.StorageServers, func(other rpc.Peer) bool { return other.Name == peer.Name }); configured >= 0 {
-			peers[index] = c.StorageServers[configured]
+	for _, configured := range c.StorageServers { // After a restore on other machines, only the configuration has the addresses.
+		if slices.ContainsFunc(witnesses, func(listed rpc.Peer) bool { return listed.Name == configured.Name && listed != configured }) {
+			peers = append(peers, configured)
 		}
 	}
+	storagePeerCount := len(peers)
 	peers = append(peers, c.drawMetadataServers()...)
 	// The configuration may lack the names or the addresses of the running metadata servers.
 	for _, member := range clustermap.DrawPeers(current.Members, maxWitnessCount, c.Endpoint.Runtime.Random()) {
@@ -99,14 +100,17 @@ func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 		}
 	}
 	replies.witnessCount = len(witnesses)
+	for _, listed := range witnesses {
+		replies.silentWitnesses = append(replies.silentWitnesses, current.FindStorageServer(listed.Name).Node)
+	}
 	for index, record := range c.getRecords(peers) {
 		if record == nil {
-			if index < len(witnesses) {
-				replies.silentWitnesses = append(replies.silentWitnesses, current.FindStorageServer(witnesses[index].Name).Node)
-			}
-		} else if record.CreationID == current.CreationID && !current.Contradicts(record.Position) && !current.Contradicts(record.DiskPosition) {
+			continue
+		}
+		replies.silentWitnesses = slices.DeleteFunc(replies.silentWitnesses, func(silent clustermap.Node) bool { return silent.Name == peers[index].Name })
+		if record.CreationID == current.CreationID && !current.Contradicts(record.Position) && !current.Contradicts(record.DiskPosition) {
 			replies.observations = append(replies.observations, record.Observations...)
-			replies.hasMetadataServer = replies.hasMetadataServer || index >= len(witnesses) && len(record.Observations) > 0
+			replies.hasMetadataServer = replies.hasMetadataServer || index >= storagePeerCount && len(record.Observations) > 0
 		}
 	}
 	return replies

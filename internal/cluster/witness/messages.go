@@ -1,7 +1,7 @@
 // Package witness keeps the observations of backend clients beyond the life of a process (R32).
 //
 // Each metadata server exchanges its observations with a few storage servers, the witnesses, which keep them on their disks.
-// A starting metadata server adopts those of most witnesses, or of a running metadata server. So any witness can veto a backend, but nothing waits for one host.
+// A starting metadata server adopts those of half of the witnesses, or of a running metadata server. So any witness can veto a backend, but nothing waits for one host.
 package witness
 
 import (

@@ -25,11 +25,12 @@ const (
 // listWitnesses returns the first storage servers of current, on as many hosts as possible, and spread evenly over the zones.
 func listWitnesses(current *clustermap.Map) (witnesses []rpc.Peer) {
 	var chosen []*clustermap.StorageServer
+	candidates := listCandidates(current)
 	for len(chosen) < maxWitnessCount {
 		var best *clustermap.StorageServer
 		lowestOverlap := math.MaxInt
-		for index := range current.StorageServers {
-			if listed := &current.StorageServers[index]; !listed.Lost && !listed.Draining && !slices.Contains(chosen, listed) {
+		for _, listed := range candidates {
+			if !slices.Contains(chosen, listed) {
 				if overlap := measureOverlap(listed, chosen); overlap < lowestOverlap {
 					best, lowestOverlap = listed, overlap
 				}
@@ -41,6 +42,18 @@ func listWitnesses(current *clustermap.Map) (witnesses []rpc.Peer) {
 		chosen, witnesses = append(chosen, best), append(witnesses, best.GetPeer())
 	}
 	return witnesses
+}
+
+// listCandidates omits the servers that are leaving, and the failed ones that repair has replaced. Nobody has to bring those back.
+func listCandidates(current *clustermap.Map) (candidates []*clustermap.StorageServer) {
+	for index := range current.StorageServers {
+		listed := &current.StorageServers[index]
+		isReplaced := listed.Failed && !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(listed.Name) })
+		if !listed.Lost && !listed.Draining && !isReplaced {
+			candidates = append(candidates, listed)
+		}
+	}
+	return candidates
 }
 
 // measureOverlap counts the servers of chosen in the zone of candidate. One on its host outweighs all of those.

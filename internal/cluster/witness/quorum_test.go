@@ -9,7 +9,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 )
 
-func TestStartNeedsMostWitnessesUnlessTheSilentOnesShareAHost(t *testing.T) {
+func TestStartNeedsHalfOfTheWitnessesUnlessTheSilentOnesShareAHost(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		witnessCount      int
@@ -18,7 +18,7 @@ func TestStartNeedsMostWitnessesUnlessTheSilentOnesShareAHost(t *testing.T) {
 		mayStart          bool
 	}{
 		{0, "", false, true}, {2, "a", false, true}, {2, "ab", false, false}, {3, "a", false, true}, {3, "ab", false, false}, {3, "abc", true, true},
-		{4, "ab", false, false}, {5, "ab", false, true}, {5, "aaa", false, true}, {5, "aab", false, false},
+		{4, "ab", false, true}, {4, "abc", false, false}, {5, "ab", false, true}, {5, "aaa", false, true}, {5, "aab", false, false},
 	} {
 		replies := replySummary{hasMetadataServer: test.hasMetadataServer, witnessCount: test.witnessCount}
 		for _, host := range test.silentHosts {
