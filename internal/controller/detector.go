@@ -108,8 +108,10 @@ type detector struct {
 	renewedAt time.Duration
 	// firstAnswerAt is when any member last answered for the first time.
 	firstAnswerAt time.Duration
-	meter         utilizationMeter
-	utilization   float64
+	// tickAt is when the latest tick started, and resumedAt when the latest one started that a stall of this process had delayed.
+	tickAt, resumedAt time.Duration
+	meter             utilizationMeter
+	utilization       float64
 }
 
 func newDetector(dependencies Dependencies, options *Options, findTermMap func() *clustermap.Map, notifyChange func()) *detector {
@@ -146,13 +148,17 @@ func (d *detector) isRecent(instant time.Duration) bool {
 	return d.runtime.Now()-instant < 2*d.options.getTickInterval()
 }
 
-// buildProbeReply describes this process. It reaches the backend if it has recently listed its own log.
+// wasStalled reports whether this process has just missed a tick, as it does when a CPU quota stops it for most of
+// each period. The lack of a recent list or probe is then no evidence against anyone. It needs d.mutex.
+func (d *detector) wasStalled() bool { return !d.isRecent(d.tickAt) || d.isRecent(d.resumedAt) }
+
+// buildProbeReply describes this process. It reaches the backend if it has recently listed its own log, or was stalled since.
 func (d *detector) buildProbeReply(isLeading bool) *controllerrpc.ProbeReply {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	own := d.observations[d.getSelf()]
 	reply := &controllerrpc.ProbeReply{
-		Incarnation: d.getSelf(), Leading: isLeading, ReachesBackend: own == nil || own.listed && d.isRecent(own.listedAt), Utilization: d.utilization,
+		Incarnation: d.getSelf(), Leading: isLeading, ReachesBackend: own == nil || own.listed && (d.wasStalled() || d.isRecent(own.listedAt)), Utilization: d.utilization,
 	}
 	if current := d.watcher.GetMap(); current != nil {
 		if observed := d.observations[current.Controller]; observed != nil && observed.failedProbeCount >= unreachableProbeCount && !observed.isRelayed {
@@ -192,6 +198,10 @@ func (d *detector) runObservations(ctx context.Context) {
 func (d *detector) startObservations(current *clustermap.Map, members []clustermap.Member, isStandby bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if !d.isRecent(d.tickAt) {
+		d.resumedAt = d.runtime.Now()
+	}
+	d.tickAt = d.runtime.Now()
 	if d.getBusyTime != nil {
 		d.utilization = d.meter.recordSample(d.runtime.Now(), d.getBusyTime())
 	}
@@ -258,7 +268,7 @@ func (d *detector) updateObservation(observed *observation, update func()) {
 // failed list does not count. It stays 0 while no log grows, this process's included, since the backend is then at fault.
 //
 // A new batch does not prove that the member runs: the put of a dead process can land late. So it lowers the age
-//   - to 0, if a recent probe shows that the member reaches the backend, or if this list was slow;
+//   - to 0, if a recent probe shows that the member reaches the backend, or if this list was slow or this process stalled;
 //   - not at all, if the member has answered that it cannot reach a backend that answers this process quickly;
 //   - otherwise by 1.5 ticks, which sustains a member that renews once per tick.
 func (d *detector) recordSequence(observed *observation, sequence uint64, err error) {
@@ -277,7 +287,7 @@ func (d *detector) recordSequence(observed *observation, sequence uint64, err er
 		switch {
 		case observed.cutOffAt > observed.activeAt && d.isRecent(observed.cutOffAt):
 			credit = 0
-		case !d.isRecent(observed.activeAt) && backendDelay == 0:
+		case !d.isRecent(observed.activeAt) && backendDelay == 0 && !d.wasStalled():
 			credit = options.getTickInterval() * 3 / 2
 		}
 		observed.sequence, observed.leaseAge = sequence, max(0, observed.leaseAge-credit)
