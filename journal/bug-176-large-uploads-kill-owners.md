@@ -14,7 +14,8 @@ In the same run both owners lived, and their largest live heap fell from 531 to 
 | Charge each part as it is read, and refuse at the limit | Concurrent reads would each fail halfway, and one upload can exceed its key's share |
 | Use the slots of page reads | A flood of listings would delay every completion |
 
-**Other work of owners.** Under 256 MiB, they also survived 1,000 concurrent ListParts, 1,000 listings, and 2,000 HEADs of objects with 10,000 pieces. A build without the minimum part size had completed those objects.
+**Other work of owners.** The removal of those uploads after DeleteBucket takes the same slots, and its live heap fell from 394 to 263 MB.
+Under 256 MiB, the owners also survived 1,000 concurrent ListParts, 1,000 listings, and 2,000 HEADs of objects with 10,000 pieces. A build without the minimum part size had completed those objects.
 Such lookups and pages exceed their reservations, and are bounded by the gateways' flow control and the send queues.
 
 **Tests.** `TestFewLargeUploadsAreInMemoryAtOnce` and `TestReadsOfPartsAreChargedToTheQueueBudget`. Both failed before.
