@@ -40,4 +40,6 @@ A witness that returns after that start is not compared with the running cluster
 | Replaces/s of one key | 265, 485, 338 | 260, 390, 349 |
 | CPU for each of 4,000 writes/s, in µs | 407, 412, 363 | 258 (in a stall), 544, 539 |
 
+On an idle machine with four cores for the servers, the median at 16,000 writes/s rose from 6-9 ms to 16-17, and the peak rate fell by 15%: see [performance](../docs/performance.md#the-current-release-beside-the-third).
+
 Each witness gets one small call for each commit of each owner. That was not measured in a large cluster.
