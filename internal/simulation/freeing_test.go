@@ -12,6 +12,7 @@ import (
 	"tenure/internal/node/role"
 	"tenure/internal/object"
 	"tenure/internal/platform/sched"
+	"tenure/internal/simulation/simulator"
 )
 
 func newFreeingScenario(shardCount int) Scenario {
@@ -134,5 +135,34 @@ func TestCopiesOntoThemselvesKeepNoExpiredNeighborsOnDisk(t *testing.T) {
 		for _, key := range keptKeys {
 			f.requireObject(key)
 		}
+	})
+}
+
+// Each copy takes several grace periods, during which no pointer refers to the volumes that it has filled.
+func TestSlowRelocationKeepsItsTargetVolumes(t *testing.T) {
+	const objectCount, objectBytes = 32, 6 << 20
+	scenario := newFreeingScenario(2)
+	scenario.Options.Controller.VolumeCapacityBytes, scenario.Options.Collector.MinOpenGarbageBytes = 16<<20, 1
+	scenario.Options.Extent.StreamDepth, scenario.Options.Collector.GracePeriod = 1, time.Second
+	runPlacementTest(t, scenario, func(f *placementFixture) {
+		for index := range objectCount {
+			f.putCachedObject(fmt.Sprint(index, "."), objectBytes)
+		}
+		for _, n := range f.listNodes(roleMetadata) {
+			for _, server := range f.listNodes(roleStorage) {
+				f.DegradeLinks(simulator.Degradation{Source: n.getPeer().Address, Destination: server.getPeer().Address, Delay: 400 * time.Millisecond})
+			}
+		}
+		for index := 0; index < objectCount; index += 2 {
+			require.NoError(t, f.callAnyGateway(func(gateway *role.Gateway) error {
+				return gateway.Store.DeleteObject(&object.Write{Name: getName(fmt.Sprint(index, "."))})
+			}))
+		}
+		f.Sleep(3 * time.Minute)
+		require.Positive(t, f.countRelocations())
+		for _, n := range f.listNodes(roleMetadata) {
+			require.Zero(t, n.metadata.Collector.GetStatistics().FailureCount)
+		}
+		require.Less(t, f.getStoredBytes(), int64(objectCount*objectBytes*3/4))
 	})
 }

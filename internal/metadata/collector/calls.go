@@ -17,7 +17,7 @@ const controllerCheckInterval = 50 * time.Millisecond
 
 var errNoController = errors.New("the map names no controller")
 
-// StartUploadReports runs on a gateway until ctx is canceled. It reports the result
+// StartUploadReports runs on a gateway or a metadata server until ctx is canceled. It reports the result
 // of getVolumes, the volumes of unfinished uploads, so that they are not condemned
 // although no pointer refers to them yet. A lost report can only fail an upload (R19).
 func StartUploadReports(ctx context.Context, endpoint rpc.Endpoint, watcher clustermap.Watcher,

@@ -6,6 +6,7 @@ package role
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"tenure/internal/backend"
@@ -136,9 +137,10 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 			publisher.RecordLog(incarnation, log)
 		}
 	}
+	patchData := extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger)
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
 		Endpoint: environment.Endpoint, Backend: environment.Backend, BackendHints: environment.BackendHints, Watcher: started.Watcher, Logger: environment.Logger,
-		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger),
+		Data: patchData,
 	}, options.Metadata)
 	if environment.BackendClient != nil {
 		publisher = witness.StartPublisher(ctx, witness.PublisherDependencies{
@@ -155,11 +157,14 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	// The collector reads each body once.
 	options.Extent.CacheBytes = 0
 	refreshData := extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger)
-	collector.StartUploadReports(ctx, environment.Endpoint, started.Watcher, refreshData.GetStreamingVolumes, options.Collector, environment.Logger)
 	options.Extent.MayUseHeadroom = true
+	relocationData := extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger)
+	collector.StartUploadReports(ctx, environment.Endpoint, started.Watcher, func() []clustermap.VolumeID {
+		return slices.Concat(patchData.GetStreamingVolumes(), refreshData.GetStreamingVolumes(), relocationData.GetStreamingVolumes())
+	}, options.Collector, environment.Logger)
 	started.Collector = collector.Start(ctx, collector.Dependencies{
 		Endpoint: environment.Endpoint, Watcher: started.Watcher, Owner: started.Server, Backend: environment.Backend, Controller: started.Controller,
-		Data: extent.NewClient(ctx, environment.Endpoint, started.Watcher, options.Extent, environment.Logger), RefreshData: refreshData,
+		Data: relocationData, RefreshData: refreshData,
 		Name: environment.Node.Name, Logger: environment.Logger,
 	}, options.Collector)
 	return started
