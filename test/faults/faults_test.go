@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cli/localcluster/clustertest"
+	"tenure/internal/node/config"
 	"tenure/internal/tools/verify"
 )
 
@@ -62,7 +63,7 @@ func TestFaults(t *testing.T) {
 	}
 }
 
-func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary) {
+func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary, edits ...func(*config.Config)) {
 	directory := ""
 	if *outputDirectory != "" {
 		directory = filepath.Join(*outputDirectory, fmt.Sprintf("seed-%d", seed))
@@ -74,7 +75,7 @@ func runSeed(t *testing.T, seed uint64, scenarios []scenario, totals *summary) {
 		})
 	}
 	t.Logf("running %d of %d scenarios", len(scenarios), len(registeredScenarios))
-	f := startFixture(t, seed, directory)
+	f := startFixture(t, seed, directory, edits...)
 	options := verify.GetDefaultOptions()
 	options.GroupCount, options.Rate = 8, 200
 	options.CheckCopies = verify.NewCopyCheck(f.GetAdminClient(), clustertest.ReadyTimeout)

@@ -1,12 +1,15 @@
 package eventloop
 
 import (
+	"fmt"
 	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/knownissue"
 )
 
 func TestBulkAndRefusedInputYieldToOtherClients(t *testing.T) {
@@ -43,10 +46,8 @@ func sendByte(t *testing.T, client net.Conn) {
 	require.NoError(t, err)
 }
 
-// The light clients send last, and behind a backlog.
-func TestRefusedInputNeverOvertakesLightInput(t *testing.T) {
-	const lightCount, backlogCount = 3, 6
-	classes := slices.Concat([]ClientClass{ClassRefused}, slices.Repeat([]ClientClass{ClassRegular}, backlogCount), slices.Repeat([]ClientClass{ClassLight}, lightCount))
+// serveBacklog has one client of each of classes send to a blocked loop, in that order. It returns the order in which they are served.
+func serveBacklog(t *testing.T, classes []ClientClass) []ClientClass {
 	pool, served := startPool(t), make(chan ClientClass, len(classes))
 	var clients []net.Conn
 	for _, class := range classes {
@@ -77,9 +78,27 @@ func TestRefusedInputNeverOvertakesLightInput(t *testing.T) {
 	for range classes {
 		order = append(order, <-served)
 	}
+	return order
+}
+
+// The light clients send last, and behind a backlog.
+func TestRefusedInputNeverOvertakesLightInput(t *testing.T) {
+	const lightCount, backlogCount = 3, 6
+	classes := slices.Concat([]ClientClass{ClassRefused}, slices.Repeat([]ClientClass{ClassRegular}, backlogCount), slices.Repeat([]ClientClass{ClassLight}, lightCount))
+	order := serveBacklog(t, classes)
 	// Each turn also serves one regular client, so that none starves.
 	require.NotContains(t, order[2*lightCount:], ClassLight, "order=%v", order)
 	require.NotContains(t, order[slices.Index(order, ClassRefused):], ClassLight, "order=%v", order)
+}
+
+// A regular client's sender is not known to be light, as with a connection's first request in an overload.
+func TestRefusedInputNeverOvertakesOlderRegularInput(t *testing.T) {
+	classes := []ClientClass{ClassRegular, ClassRegular, ClassRegular, ClassRefused}
+	var violation error
+	if order := serveBacklog(t, classes); !slices.Equal(classes, order) {
+		violation = fmt.Errorf("order=%v, expected %v", order, classes)
+	}
+	knownissue.Report(t, 53, violation)
 }
 
 func TestBacklogDelayFollowsTheClientsBehind(t *testing.T) {
