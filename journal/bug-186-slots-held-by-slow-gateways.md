@@ -15,6 +15,9 @@ An idle gateway finds out through a slot that skips the queue. A chunk leaves a 
 | Its 30 downloads, at most | 7.0 s | 0.04 s |
 | 320 uploads beside one server at 20 Mbit/s | 12 take over 3 s | At most 0.84 s |
 
+**The first fix was incomplete,** as another independent model found. Two gateways at a time may skip the queue, and a third that arrived in the same milliseconds stayed behind the slow ones for up to 16 s. It now waits up to 1 s for its own turn to skip.
+In four runs with bursts from 12 idle gateways beside 4 to 20 slow ones, no transfer then took over 0.38 s (`TestSlotsOfOtherGatewaysDoNotDelayABurstOfIdleOnes`).
+
 **Test.** `TestSlotsOfOtherGatewaysDoNotDelayFastTransfers` and `TestChunkLeavesTheOnlyServerWithAQueueForSlots`. The first replaces a test that required the delay.
 
 **Cost.** An upload whose first MiB skips the queue cannot be refused by that server. A gateway whose transfers take over 125 ms for reasons of its own still queues behind slower ones.

@@ -64,6 +64,6 @@ Real processes, 40 gateways and three storage servers, once each on four heavily
 The tests are `TestUploadsAreRefusedOrFinishAtAnyBandwidth` and `TestPartsOutlastALongQueueForSlots`.
 A gateway's first large transfer with a server in 3 s costs a round trip more, and an upload then sends its second MiB only once the first is stored. A refusal may waste one MiB on the other server. Refusals took up to 17 s, with the wait in the gateway.
 
-**What remains.** At 10 Mbit/s, where one MiB takes 0.84 s, 76 of 83 uploads through 40 gateways still failed, as all 160 had before, and so did 122 of 123 downloads. Small PUTs beside them now succeed, where 76 of 80 failed.
+**What remains.** At 10 Mbit/s, where one MiB takes 0.84 s, 76 of 83 uploads through 40 gateways still failed, as all 160 had before, and so did 122 of 123 downloads. Small PUTs beside them now succeed, where 76 of 80 failed. Uploads through four gateways that share one such link fail too.
 The link's queue and its losses make the servers look silent, so chunks are repeated, and transfers outlast their slots. Letting two gateways skip the queue instead of four, and counting late releases, did not suffice.
 Renewing slots was not tried: one gateway with a slow link could then stall the queue. `TestUploadsAreRefusedOrFinishIfSlotsExpire` is expected to fail.

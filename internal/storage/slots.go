@@ -26,6 +26,8 @@ const (
 	minReportedWaiterCount = 8
 	// maxUnqueuedClientCount is the number of clients that may hold optional slots without a permit. Their transfers show whether they need slots.
 	maxUnqueuedClientCount = 2
+	// Another optional slot waits up to maxSkipWait for one of those to finish, which takes milliseconds unless the server is saturated.
+	maxSkipWait, skipPollInterval = time.Second, 4 * time.Millisecond
 	// extraJoinWait doubles the wait of an upload's first chunk. This queue has a chunk of every gateway, and
 	// a refusal wastes the bandwidth of the partner that has granted its slot.
 	extraJoinWait = 3 * time.Second
@@ -128,7 +130,7 @@ func (t *slotTable) runSlot(requested *slot, request *storagerpc.SlotRequest) {
 	defer permit.Suspend()
 	arrivedAt := t.runtime.Now()
 	var err error
-	if request.IsOptional && t.trySkipQueue(queue, request.ClientID) {
+	if request.IsOptional && t.waitToSkipQueue(queue, request.ClientID) {
 		defer t.finishUnqueuedSlot(queue, request.ClientID)
 	} else {
 		err = t.waitForPermit(queue, requested, permit, request.IsFirst)
@@ -161,7 +163,16 @@ func (t *slotTable) runSlot(requested *slot, request *storagerpc.SlotRequest) {
 	}
 }
 
-// trySkipQueue reports whether clientID may hold a slot without a permit. If so, finishUnqueuedSlot must follow.
+// waitToSkipQueue reports whether clientID may hold a slot without a permit. If so, finishUnqueuedSlot must follow.
+func (t *slotTable) waitToSkipQueue(queue *slotQueue, clientID uint64) bool {
+	for deadline := t.runtime.Now() + maxSkipWait; t.runtime.Now() < deadline; t.runtime.Sleep(skipPollInterval) {
+		if t.trySkipQueue(queue, clientID) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *slotTable) trySkipQueue(queue *slotQueue, clientID uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

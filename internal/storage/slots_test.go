@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/storagerpc"
 )
@@ -92,5 +94,21 @@ func TestServerRejectsASlotOfAnInvalidSize(t *testing.T) {
 			_, err := storagerpc.AcquireSlot.Call(c.Gateway.GetEndpoint(), simulator.GetDefaultPeer(c.Servers[0].Name), time.Second, &storagerpc.SlotRequest{RecordCount: count})
 			require.ErrorIs(t, err, storagerpc.ErrBadRequest)
 		}
+	})
+}
+
+func TestSlotsOfOtherGatewaysDoNotDelayABurstOfIdleOnes(t *testing.T) {
+	const clientCount = 12
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		c.Write(1)
+		abandonSlots(c, 100)
+		startedAt := c.Now()
+		require.NoError(t, sched.RunParallel(c.Gateway, clientCount, clientCount, func(int) error {
+			c.ConfigureClient(func(*extent.Options) {})
+			c.Write(1 << 20)
+			return nil
+		}))
+		require.Less(t, c.Now()-startedAt, 100*time.Millisecond)
 	})
 }
