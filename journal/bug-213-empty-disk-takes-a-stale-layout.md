@@ -13,4 +13,4 @@ Taking the newest layout instead would bring back bug 152.
 
 **Cost.** Two reads of records for each such heartbeat.
 
-**Limit.** If the only former peer that has the newer layout has been emptied since it left the set, run `tenure exclude` for the server that waits.
+**Limit.** Bug 218 describes a hole of this fix.

@@ -264,3 +264,26 @@ func TestRestoredDiskAwaitsItsLatePeerBesideOneThatTheRestoreMissed(t *testing.T
 		c.requireKeyInSlots(partitions)
 	})
 }
+
+// In the stale layout of server 2, no peer can lead the empty disk on, since server 0 is gone.
+func TestEmptyDiskLeavesAStaleLayoutWhosePeerIsGone(t *testing.T) {
+	t.Parallel()
+	runAdoptionSeeds(t, func(t *testing.T, c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		c.crashServer(2)
+		c.addServers(2)
+		c.Sleep(10 * time.Second)
+		require.NoError(t, c.callDrain(1, 2, true))
+		require.NoError(t, c.callDrain(1, 0, true))
+		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool {
+			return status.Layout.CountSlots(0)+status.Layout.CountSlots(2) == 0
+		})
+		c.crashAllServers()
+		c.servers[1].disk = localstore.NewMemoryDisk()
+		c.startServers(3*time.Second, 1, 2, 3, 4)
+		c.Sleep(5 * time.Second)
+		c.crashServer(2)
+		c.waitForCatchUp(time.Second)
+		c.requireKeyInSlots(partitions)
+	})
+}

@@ -84,10 +84,10 @@ func (m *historyModel) stopAndBackUp() {
 }
 
 // startServers starts the servers at indexes in a random order, each after a delay of up to maxDelay.
-func (m *historyModel) startServers(maxDelay time.Duration, indexes ...int) {
-	for _, drawn := range m.GetRandom().Perm(len(indexes)) {
-		m.Sleep(m.DrawDuration(0, maxDelay))
-		m.startServer(indexes[drawn])
+func (c *testCluster) startServers(maxDelay time.Duration, indexes ...int) {
+	for _, drawn := range c.GetRandom().Perm(len(indexes)) {
+		c.Sleep(c.DrawDuration(0, maxDelay))
+		c.startServer(indexes[drawn])
 	}
 }
 

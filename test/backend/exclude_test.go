@@ -2,6 +2,8 @@ package backend
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,4 +61,45 @@ func TestExcludeFailsUntilThePeersOfTheServerAnswer(t *testing.T) {
 	output, err := f.RunCommand("exclude", "backend-1", "--wait", "0")
 	require.Error(t, err, output)
 	require.Contains(t, fmt.Sprint(output, err), "backend-1 shares keys with backend-2")
+}
+
+// backend-3 still has slots in its own layout, and does not reach backend-1.
+func TestDrainedServerWithAStaleLayoutPreventsNoExclusion(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Create(t, localcluster.Options{Gateways: 1, MetadataServers: 2, BackendServers: 5})
+	allProcesses, firstSettings := cluster.Processes, *cluster.Config
+	firstSettings.Nodes, cluster.Processes = firstSettings.Nodes[:len(allProcesses)-2], allProcesses[:len(allProcesses)-2]
+	require.NoError(t, firstSettings.Save(cluster.ConfigPath))
+	cluster.StartAll()
+	f := newFixture(t, cluster)
+	f.FindProcess("backend-3").Kill()
+	cluster.Processes = allProcesses
+	require.NoError(t, cluster.Config.Save(cluster.ConfigPath))
+	for _, added := range allProcesses[len(allProcesses)-2:] {
+		require.NoError(t, added.Start())
+		f.waitForStatus("the added server has joined", func(status *admin.Status) bool { return status.FindNode(added.Name).State == admin.StateReady })
+	}
+	f.runCommand("drain", "backend-3")
+	f.runCommand("drain", "backend-1")
+	for _, process := range f.GetProcesses(config.RoleBackend) {
+		if process.Name != "backend-3" {
+			process.Pause()
+		}
+	}
+	f.KillAll()
+	for _, process := range f.Processes {
+		if process.Name != "backend-1" && process.Name != "backend-2" {
+			require.NoError(t, process.Start())
+		}
+	}
+	f.waitForStatus("the running backend servers wait for exactly the stopped ones", func(status *admin.Status) bool {
+		stale, first, second := status.FindNode("backend-3").Backend, status.FindNode("backend-4").Backend, status.FindNode("backend-5").Backend
+		return stale != nil && first != nil && second != nil && slices.Contains(stale.FailingPeers, "backend-1") && len(first.FailingPeers) == 1 && len(second.FailingPeers) == 1
+	})
+	f.waitUntil("the exclusion succeeds", func() bool {
+		_, err := f.RunCommand("exclude", "backend-2", "--wait", "20s")
+		return err == nil
+	})
+	f.waitUntil("a create succeeds", func() bool { return f.createObject(formatKey(0)) == http.StatusPreconditionFailed })
+	f.requireObjects(0)
 }

@@ -15,25 +15,22 @@ import (
 // waitForFirstLayout has its own goroutine, so that a layout is installed while other calls still wait for a dead server.
 func (s *Server) waitForFirstLayout() {
 	for s.ctx.Err() == nil {
-		configured, isCommitted := s.directory.GetPlacement()
-		if isCommitted {
+		switch _, isCommitted := s.directory.GetPlacement(); {
+		case !isCommitted:
+			s.findFirstLayout(s.locator)
+		case s.directory.IsLayoutConfirmed() || s.view.Load().hasCaughtUp():
 			return
+		case s.view.Load().hasFailingPeer():
+			s.leaveStaleLayout(s.locator)
 		}
-		s.findFirstLayout(configured)
-		s.endpoint.Runtime.Sleep(s.options.RetryInterval * time.Duration(len(configured.Servers)) / backendrpc.ReplicaCount)
+		s.endpoint.Runtime.Sleep(s.options.RetryInterval * time.Duration(len(s.locator.Servers)) / backendrpc.ReplicaCount)
 	}
 }
 
 // findFirstLayout adopts the layout of any configured server. If none has one, this disk becomes a founder, and once all are
 // founders it creates the backend. So a disk that finds a layout without being a founder is an addition or a replacement (R24).
 func (s *Server) findFirstLayout(configured *placement.Placement) {
-	errs, layouts := make([]error, len(configured.Servers)), make([]*backendrpc.Layout, len(configured.Servers))
-	_ = sched.RunParallel(s.endpoint.Runtime, len(errs), len(errs), func(index int) error {
-		if errs[index] = backendrpc.ErrNoLayout; configured.Servers[index].Name != s.self.Name {
-			layouts[index], errs[index] = s.requestFirstLayout(configured.Servers[index].GetPeer())
-		}
-		return nil
-	})
+	layouts, errs := s.requestFirstLayouts(configured)
 	if slices.ContainsFunc(layouts, func(layout *backendrpc.Layout) bool { return layout != nil }) {
 		if chosen := chooseUnconfirmedLayout(s.self.Name, configured.Layout, layouts, errs); chosen != nil {
 			if _, isCommitted := s.directory.GetPlacement(); !isCommitted {
@@ -61,6 +58,37 @@ func (s *Server) findFirstLayout(configured *placement.Placement) {
 	if s.isFounder.Store(true); areAllFounders {
 		s.directory.AdoptLayout(configured.Layout)
 	}
+}
+
+// leaveStaleLayout serves an empty disk whose peers do not all answer. It may have taken the layout of a server that was drained while
+// it was down. A newer one replaces that if every peer in it has it, so no disk with an older layout takes part in the catch-up.
+func (s *Server) leaveStaleLayout(configured *placement.Placement) {
+	layouts, _ := s.requestFirstLayouts(configured)
+	for _, layout := range layouts {
+		if layout == nil || !s.view.Load().hasFailingPeer() {
+			continue
+		}
+		lacksLayout := func(serverIndex int) bool {
+			name := layout.Servers[serverIndex].Name
+			return name != s.self.Name && !offersLayout(configured.FindServer(name), layouts, layout.Version)
+		}
+		sets := listSets(layout, layout.FindServer(s.self.Name))
+		if len(sets) > 0 && !slices.ContainsFunc(sets, func(set backendrpc.ReplicaSet) bool { return slices.ContainsFunc(set[:], lacksLayout) }) {
+			s.directory.AdoptLayout(layout)
+		}
+	}
+}
+
+// requestFirstLayouts returns the results of requestFirstLayout, parallel to configured.Servers.
+func (s *Server) requestFirstLayouts(configured *placement.Placement) ([]*backendrpc.Layout, []error) {
+	errs, layouts := make([]error, len(configured.Servers)), make([]*backendrpc.Layout, len(configured.Servers))
+	_ = sched.RunParallel(s.endpoint.Runtime, len(errs), len(errs), func(index int) error {
+		if errs[index] = backendrpc.ErrNoLayout; configured.Servers[index].Name != s.self.Name {
+			layouts[index], errs[index] = s.requestFirstLayout(configured.Servers[index].GetPeer())
+		}
+		return nil
+	})
+	return layouts, errs
 }
 
 // requestFirstLayout returns the layout of other, if it has one, and adopts it if it is confirmed.

@@ -79,7 +79,7 @@ func chooseUnconfirmedLayout(selfName string, configured *backendrpc.Layout, off
 		if index < 0 || configured.Servers[index].Name == selfName {
 			return false
 		}
-		return offered[index] != nil && offered[index].Version >= oldest.Version || errors.Is(errs[index], backendrpc.ErrNoLayout) || errors.Is(errs[index], backendrpc.ErrNotFounder)
+		return offersLayout(index, offered, oldest.Version) || errors.Is(errs[index], backendrpc.ErrNoLayout) || errors.Is(errs[index], backendrpc.ErrNotFounder)
 	}
 	for _, set := range listSets(oldest, oldest.FindServer(selfName)) {
 		if !slices.ContainsFunc(set[:], isAgreeingPeer) {
@@ -87,6 +87,22 @@ func chooseUnconfirmedLayout(selfName string, configured *backendrpc.Layout, off
 		}
 	}
 	return oldest
+}
+
+// offersLayout reports whether the configured server at index, which may be -1, has at least layout version.
+func offersLayout(index int, offered []*backendrpc.Layout, version uint64) bool {
+	return index >= 0 && offered[index] != nil && offered[index].Version >= version
+}
+
+// hasCaughtUp reports whether the disk has ever caught up in one of its replica sets.
+func (v *view) hasCaughtUp() bool {
+	return slices.ContainsFunc(v.activeSets, func(set *replicaSet) bool { return set.membership.Load().HasCaughtUp })
+}
+
+func (v *view) hasFailingPeer() bool {
+	return slices.ContainsFunc(v.activeSets, func(set *replicaSet) bool {
+		return set.peers[0].getState().isFailing || set.peers[1].getState().isFailing
+	})
 }
 
 // buildFormerHeartbeat answers a member of a replica set that this disk left before the process started, so that the

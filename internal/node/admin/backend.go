@@ -135,10 +135,11 @@ func (c *Client) ExcludeBackendServer(name string) (peers []string, err error) {
 		if node.backend == nil || node.backend.SlotCount == 0 {
 			continue
 		}
-		if _, err := backendrpc.Exclude.Call(c.Endpoint, node.GetPeer(), probeTimeout, &backendrpc.ExcludeRequest{Name: name}); err != nil {
+		if _, err := backendrpc.Exclude.Call(c.Endpoint, node.GetPeer(), probeTimeout, &backendrpc.ExcludeRequest{Name: name}); err == nil {
+			peers = append(peers, node.Name)
+		} else if s.placement == nil || s.placement.CountSlots(s.placement.FindServer(node.Name)) > 0 { // Otherwise its layout is stale, and it serves no key.
 			return nil, fmt.Errorf("exclude %s: %w", name, err)
 		}
-		peers = append(peers, node.Name)
 	}
 	if len(peers) == 0 {
 		return nil, fmt.Errorf("no running backend server holds keys; start all but %s with their disks first", name)
