@@ -27,5 +27,7 @@ func init() {
 		setTest("internal/controller", "TestAcceptedLossKeepsNoPointerIntoAnUnlistedVolume"))
 	registerMutants(newMutant(32, "the only copy of a lost flush is collected", "controller/term.go", "if !t.isServingEveryShard() {", "if false {").
 		setTest("internal/controller", "TestRetiredLogIsKeptWhileAShardIsClosed"))
+	registerMutants(newMutant(32, "a commit records one replica set", "cluster/witness/commit.go", "range p.Client.ListObservations() {", "range p.Client.ListObservations()[:1] {").
+		setTest("internal/cluster/witness", "TestCommitRecordsEveryReplicaSetThatHasChanged"))
 	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
 }

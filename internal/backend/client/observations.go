@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 )
 
@@ -50,28 +49,13 @@ func (h *setHistory) adoptObservation(observation *backendrpc.Observation) {
 
 // ListObservations returns what the Client has seen or adopted.
 func (c *Client) ListObservations() (observations []backendrpc.Observation) {
-	c.visitHistories(func(h *setHistory) { observations = h.appendObservationsLocked(observations) })
-	return observations
-}
-
-// ListPartitionObservations is ListObservations for the replica set that holds partition.
-func (c *Client) ListPartitionObservations(partition backend.Partition) []backendrpc.Observation {
-	key, err := backendrpc.EncodeKey(partition, "")
-	if err != nil {
-		return nil
-	}
-	h := c.directory.routing.Load().histories[c.placement.LocateGroup(key).GetSlot()]
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.appendObservationsLocked(nil)
-}
-
-func (h *setHistory) appendObservationsLocked(observations []backendrpc.Observation) []backendrpc.Observation {
-	for omitted, merged := range h.adopted {
-		if merged.Merge(&h.own[omitted]); !merged.IsEmpty() {
-			observations = append(observations, merged)
+	c.visitHistories(func(h *setHistory) {
+		for omitted, merged := range h.adopted {
+			if merged.Merge(&h.own[omitted]); !merged.IsEmpty() {
+				observations = append(observations, merged)
+			}
 		}
-	}
+	})
 	return observations
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
 )
@@ -42,19 +43,28 @@ func (f *failureSet) finishCall(peer rpc.Peer, err error) {
 	}
 }
 
-// RecordLog returns once most witnesses have stored how far the replica set of incarnation's log has come, or no other one can be expected to.
-func (p *Publisher) RecordLog(incarnation clustermap.IncarnationID, log backend.Partition) {
-	p.recordCommit(&ExchangeRequest{Incarnation: incarnation, Observations: p.Client.ListPartitionObservations(log)})
+// RecordLog is RecordAll for an owner. Its answers also depend on the map and on the index, which may be in other replica sets than its log.
+func (p *Publisher) RecordLog(incarnation clustermap.IncarnationID, _ backend.Partition) {
+	p.recordCommit(incarnation)
 }
 
-// RecordAll is RecordLog for every replica set, that of the map included.
-func (p *Publisher) RecordAll() {
-	p.recordCommit(&ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()})
-}
+// RecordAll returns once most witnesses have stored the Client's observations, or no other one can be expected to.
+func (p *Publisher) RecordAll() { p.recordCommit(p.GetIncarnation()) }
 
-func (p *Publisher) recordCommit(request *ExchangeRequest) {
-	if current := p.Watcher.GetMap(); current != nil {
-		request.IsForCommit = true
-		p.exchangeObservations(current, request, commitTimeout)
+// recordCommit sends only the observations that have changed.
+func (p *Publisher) recordCommit(incarnation clustermap.IncarnationID) {
+	current := p.Watcher.GetMap()
+	if current == nil {
+		return
+	}
+	listed, observations := p.getWitnessList(current), map[backendrpc.Observation]bool{}
+	request, recorded := &ExchangeRequest{Incarnation: incarnation, IsForCommit: true}, listed.recorded.Load()
+	for _, observation := range p.Client.ListObservations() {
+		if observations[observation] = true; recorded == nil || !(*recorded)[observation] {
+			request.Observations = append(request.Observations, observation)
+		}
+	}
+	if recordedCount, _ := p.exchangeObservations(listed, request, commitTimeout); 2*recordedCount > len(listed.peers) {
+		listed.recorded.Store(&observations)
 	}
 }

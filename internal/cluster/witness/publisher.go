@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tenure/internal/backend/backendrpc"
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
@@ -94,6 +95,8 @@ type Publisher struct {
 type witnessList struct {
 	source *clustermap.Map
 	peers  []rpc.Peer
+	// recorded is nil, or holds the observations that most of peers have stored for a commit. A restart of one makes a new map.
+	recorded atomic.Pointer[map[backendrpc.Observation]bool]
 }
 
 // StartPublisher exchanges the observations of a metadata server with the witnesses until ctx is canceled.
@@ -111,7 +114,9 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 		for ctx.Err() == nil {
 			round, interval, isDeclined := p.startedCount.Add(1), exchangeInterval, true
 			if current := p.Watcher.GetMap(); current != nil {
-				isDeclined = p.exchangeObservations(current, &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}, callTimeout)
+				request := &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}
+				recordedCount, answeredCount := p.exchangeObservations(p.getWitnessList(current), request, callTimeout)
+				isDeclined = recordedCount == 0 && answeredCount > 0
 				interval = max(interval, time.Duration(len(current.Members))*intervalPerMember)
 			}
 			p.isDeclined.Store(isDeclined)
@@ -140,14 +145,18 @@ func (p *Publisher) selectEndpoint(witnesses []rpc.Peer) rpc.Endpoint {
 	return p.relaying
 }
 
-// exchangeObservations returns once most witnesses have recorded the observations, or all that are not silent have answered.
-func (p *Publisher) exchangeObservations(current *clustermap.Map, request *ExchangeRequest, timeout time.Duration) (isDeclined bool) {
+func (p *Publisher) getWitnessList(current *clustermap.Map) *witnessList {
 	listed := p.listed.Load()
 	if listed == nil || listed.source != current {
 		listed = &witnessList{source: current, peers: listWitnesses(current)}
 		p.listed.Store(listed)
 	}
-	witnesses := listed.peers
+	return listed
+}
+
+// exchangeObservations returns how many witnesses have recorded the observations and have answered, once most have recorded them, or all that are not silent have answered.
+func (p *Publisher) exchangeObservations(listed *witnessList, request *ExchangeRequest, timeout time.Duration) (int, int) {
+	current, witnesses := listed.source, listed.peers
 	request.MapVersion = current.Version
 	var pendingCount, answeredCount, recordedCount atomic.Int64
 	endpoint, progress := p.selectEndpoint(witnesses), p.Endpoint.Runtime.NewSignal()
@@ -185,5 +194,5 @@ func (p *Publisher) exchangeObservations(current *clustermap.Map, request *Excha
 	for pendingCount.Load() > 0 && 2*int(recordedCount.Load()) <= len(witnesses) {
 		progress.Wait(sched.Forever)
 	}
-	return recordedCount.Load() == 0 && answeredCount.Load() > 0
+	return int(recordedCount.Load()), int(answeredCount.Load())
 }

@@ -121,6 +121,27 @@ func TestWitnessStoresEachCommitBeforeItsAnswerUnlessItsDiskStalls(t *testing.T)
 	}))
 }
 
+// The log is in only one of the replica sets.
+func TestCommitRecordsEveryReplicaSetThatHasChanged(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		store := &memoryStore{}
+		startWitness(s, storageBootID, store)
+		observations := []backendrpc.Observation{
+			{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}, {Set: backendrpc.ReplicaSet{3, 4, 5}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1},
+		}
+		_, publisher := startPublisher(t, s, storageBootID, memberIncarnation, observations...)
+		for range 50 {
+			observations[s.GetRandom().IntN(len(observations))].CommitCounts[1][backend.ClassControl]++
+			publisher.Client.AdoptObservations(observations)
+			publisher.RecordLog(memberIncarnation, backend.Partition{Class: backend.ClassLog, Name: "log"})
+			saved, err := loadRecord(store)
+			require.NoError(t, err)
+			require.ElementsMatch(t, observations, saved.Observations)
+		}
+	}))
+}
+
 func TestObservationsPassOnlyBetweenProcessesOfOneMap(t *testing.T) {
 	t.Parallel()
 	observation := backendrpc.Observation{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}
