@@ -41,7 +41,7 @@ func TestThrottledMembersKeepEachOthersLeases(t *testing.T) {
 		sealCount := c.countSeals()
 		for _, name := range slices.Sorted(maps.Keys(c.metadata)) {
 			c.Sleep(c.DrawDuration(50*time.Millisecond, 400*time.Millisecond))
-			c.Go(func() { c.throttleMember(name, 1010*time.Millisecond, 60) })
+			c.Go(func() { c.throttleMember(name, 1300*time.Millisecond, 60) })
 		}
 		c.Sleep(time.Minute)
 		require.Equal(t, sealCount, c.countSeals())
