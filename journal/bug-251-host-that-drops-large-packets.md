@@ -8,16 +8,19 @@ until a flush happened to end the lease. With only the inbound packets dropped, 
 **Cause.** The fix of [bug 57](bug-57-link-that-drops-large-packets.md) needs a relay that reaches the owner with large packets, and there is none. Probes, renewals of the lease and most maps are small, so the server looked healthy.
 Large requests never arrived, so they made no batch of the log large either.
 
-**Fix.** A put to a log is padded with 9,000 bytes, which the reply returns, unless such a put has succeeded within the last second. So the lease needs large packets in both directions, and its expiry moves the shards and the role.
-The rule of [bug 185](bug-185-slow-links-to-the-backend.md) keeps the shards from returning. The same faults now cost 2.2 to 4.6 s in eight runs.
+**Fix.** Each metadata server sends a padded probe to the three backend servers of the first slot, once a second. Its breaker opens if two such rounds fail while small probes pass, and the padded probes of another member succeed.
+The lease then expires, which moves the shards and the role, and the server cannot join until its probes pass. The same faults now cost 2.7 to 6.8 s in six runs.
+
+**What failed.** The first fix padded one put of the log each second, and its reply, so that the lease itself needed large packets. That took only 2.2 to 4.6 s. A tester then had two backend servers drop large packets:
+every lease ended, and 998 of 1,000 small writes failed, all of which had succeeded before. Only a comparison with another member shows that giving up helps. With the second fix, that script has no failure.
 
 | Option | Why it was not chosen |
 |---|---|
 | Gateways report an owner whose padded probes fail | Those probes also fail at an overloaded owner. The gateway on the faulty host reports all others, and a release needs large writes |
-| Pad the stored batch | It costs disk space, and shows only one direction |
+| Stop padding the log if nobody takes over within seconds | A new incarnation on the faulty host can wait that long for its admission, and would then get shards |
 
-**Test.** `TestHostThatDropsLargePacketsLosesItsShardsAndRole`, for each direction, with and without the controller. All six cases failed before the fix. The simulator can now drop large messages.
+**Tests.** `TestHostThatDropsLargePacketsLosesItsShardsAndRole`, for each direction, with and without the controller. All six cases failed before the fix. `TestOwnersKeepTheirLeasesIfTheBackendDropsLargePackets` failed with the first fix. The simulator can now drop large messages.
 
 **Left.** The gateway on that host serves nothing that needs a large packet, as if the host were cut off.
 
-**Cost.** A field in a put and its reply, in protocol 5. Each metadata server sends and receives 27 kB/s more.
+**Cost.** A new method in protocol 5. Each metadata server sends and receives 27 kB/s more, on three more connections.

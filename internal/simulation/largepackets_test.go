@@ -10,6 +10,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/node/role"
+	"tenure/internal/object"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -66,4 +67,25 @@ func TestHostThatDropsLargePacketsLosesItsShardsAndRole(t *testing.T) {
 			})
 		}
 	}
+}
+
+// No other server could do better, so the owners keep serving what fits in small packets.
+func TestOwnersKeepTheirLeasesIfTheBackendDropsLargePackets(t *testing.T) {
+	t.Parallel()
+	scenario := Scenario{BackendModel: backend.ModelOrdered, Options: role.GetDefaultOptions()}
+	scenario.setHostCount(3)
+	scenario.Options.Controller.ShardCount = 6
+	require.NoError(t, simulator.Run(*firstSeed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		w := &workload{cluster: startCluster(s, scenario, newLogger(s, getLogOutput())), etags: map[string]string{}}
+		require.NoError(t, w.waitForFormation())
+		initial, faulty := w.maps.latest, w.listAddresses(roleBackend)[:2]
+		w.dropLargeMessages(faulty, w.listAddresses(roleMetadata))
+		w.dropLargeMessages(w.listAddresses(roleMetadata), faulty)
+		s.Sleep(20 * time.Second)
+		require.NoError(t, w.callGateway(w.listNodes(roleGateway)[0], time.Second, func(gateway *role.Gateway) error {
+			_, err := gateway.Store.PutObject(w.newPayloadOfSize(8).newInput(object.Write{Caller: w.newCaller(), Name: getName("key")}))
+			return err
+		}))
+		require.Equal(t, initial.Shards, w.maps.latest.Shards)
+	}))
 }

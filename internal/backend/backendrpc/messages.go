@@ -126,10 +126,8 @@ type PutRequest struct {
 	Entry Entry
 	// VerifiedBootIDs names the boots that may store the write, which would damage another history (R32). All may if it is zero.
 	VerifiedBootIDs BootIDs
-	// Padding is returned in the reply. It makes the put fail on a link that drops large packets in either direction.
-	Padding        string
-	rpc.Attachment `msg:"-"`
-	rpc.Deadline   `msg:"-"`
+	rpc.Attachment  `msg:"-"`
+	rpc.Deadline    `msg:"-"`
 }
 
 // DeleteRequest stores tombstones for Keys, which belong to one group.
@@ -152,8 +150,6 @@ type WriteReply struct {
 	Progress   Progress
 	// IsSkipped means that the replica has stored nothing, because its boot is not in VerifiedBootIDs.
 	IsSkipped bool
-	// Padding is that of a PutRequest.
-	Padding string
 }
 
 // GetRequest asks for one key. Offset and Length are those of backend.GetOptions.

@@ -3792,8 +3792,8 @@ func (z *Progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Route.Fingerprint)
@@ -3807,7 +3807,6 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.VerifiedBootIDs {
 		o = msgp.AppendUint64(o, z.VerifiedBootIDs[za0001])
 	}
-	o = msgp.AppendString(o, z.Padding)
 	return
 }
 
@@ -3882,14 +3881,6 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Padding, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Padding")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3904,7 +3895,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Entry.Msgsize() + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Padding)
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Entry.Msgsize() + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size))
 	return
 }
 
@@ -4990,8 +4981,8 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.BootIDs {
 		o = msgp.AppendUint64(o, z.BootIDs[za0001])
@@ -5006,7 +4997,6 @@ func (z *WriteReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Progress.CommitCounts[za0002])
 	}
 	o = msgp.AppendBool(o, z.IsSkipped)
-	o = msgp.AppendString(o, z.Padding)
 	return
 }
 
@@ -5109,14 +5099,6 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Padding, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Padding")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5131,6 +5113,6 @@ func (z *WriteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.Padding)
+	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (ClassCount * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }

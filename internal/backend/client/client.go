@@ -12,7 +12,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -28,9 +27,6 @@ const (
 	maxLivenessBytes = 32 << 10
 	// maxPacketBytes is the size up to which the copy of a log batch costs no more than a probe, so a lost renewal is sent again within its lease.
 	maxPacketBytes = 1 << 10
-	// paddingInterval is the time after a padded put of a log from which each such put is padded, until one succeeds. So an owner whose
-	// links carry only small packets loses its lease. No relay could deliver large requests to it, and it answers every probe.
-	paddingInterval = time.Second
 	// lineageTimeoutDivisor leaves a call the time to repeat a lost request for a lineage.
 	lineageTimeoutDivisor = 4
 	// refreshInterval is the shortest period between two requests for the layout, or for the space level, that have one cause.
@@ -81,8 +77,6 @@ type Client struct {
 	spaceReports [backend.SpaceExhausted]spaceReport
 	// publishObservations is set by SetPublisher.
 	publishObservations atomic.Pointer[func() bool]
-	// nextPaddingTime is a value of Runtime.Now.
-	nextPaddingTime atomic.Int64
 
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }
@@ -136,18 +130,11 @@ func (c *Client) Put(partition backend.Partition, key string, value []byte) erro
 		Entry:      backendrpc.Entry{Key: encodedKey, Stamp: backendrpc.Stamp{Checksum: backendrpc.ComputeChecksum(value)}},
 		Attachment: rpc.Attachment{Data: buffer.Wrap(value)},
 	}
-	if partition.Class == backend.ClassLog && int64(c.endpoint.Runtime.Now()) >= c.nextPaddingTime.Load() {
-		request.Padding = strings.Repeat("\x00", rpc.PaddingBytes)
-	}
-	err = c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[backendrpc.PutRequest, backendrpc.WriteReply]{
+	return c.writeVersion(&request.Entry.Stamp.Version, false, &quorumCall[backendrpc.PutRequest, backendrpc.WriteReply]{
 		method: backendrpc.Put, lane: lane, group: c.placement.LocateGroup(encodedKey), request: request, route: &request.Route,
 		verifiedBootIDs: &request.VerifiedBootIDs, getOrigin: getWriteOrigin, initialCount: backendrpc.ReplicaCount,
 		isBulky: partition.Class == backend.ClassIndex || partition.Class == backend.ClassLog && len(value) > maxPacketBytes,
 	})
-	if err == nil && request.Padding != "" {
-		c.nextPaddingTime.Store(int64(c.endpoint.Runtime.Now() + paddingInterval))
-	}
-	return err
 }
 
 // Delete implements backend.Backend.

@@ -86,19 +86,7 @@ func (s *Server) handlePut(request *backendrpc.PutRequest, respond func(*backend
 	s.counters.putCount.Add(1)
 	s.counters.putBytes.Add(int64(len(request.Data.GetBytes())))
 	records := []backendrpc.Record{{Entry: request.Entry, Value: request.Data.GetBytes()}}
-	if request.Padding != "" {
-		respond = addPadding(respond, request.Padding)
-	}
 	s.submitClientWrite(request.Route, request.VerifiedBootIDs, write{records: records, deadline: request.Deadline}, request.Data, respond)
-}
-
-func addPadding(respond func(*backendrpc.WriteReply, error), padding string) func(*backendrpc.WriteReply, error) {
-	return func(reply *backendrpc.WriteReply, err error) {
-		if err == nil {
-			reply.Padding = padding
-		}
-		respond(reply, err)
-	}
 }
 
 func (s *Server) handleDelete(request *backendrpc.DeleteRequest, respond func(*backendrpc.WriteReply, error)) {

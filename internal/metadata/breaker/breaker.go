@@ -4,7 +4,8 @@
 // so keep its lease, although it cannot read the map or open a shard. While a
 // partition is unavailable to this server and available to another, the Breaker
 // refuses every call. The lease then expires, and the server cannot join again
-// until it reaches that partition. No safety rule depends on this.
+// until it reaches that partition. The same holds while only this server's links
+// to the backend drop large packets. No safety rule depends on this.
 package breaker
 
 import (
@@ -50,7 +51,9 @@ type Breaker struct {
 	store    backend.Backend
 	logger   *slog.Logger
 	open     atomic.Bool
-	closed   sched.Condition
+	// dropsLargePackets also opens the Breaker.
+	dropsLargePackets atomic.Bool
+	closed            sched.Condition
 
 	mutex sync.Mutex
 	// pendingCalls holds values of type pendingCall, in order of start.
@@ -102,9 +105,17 @@ func (b *Breaker) isCutOff(partition backend.Partition, watcher clustermap.Watch
 			succeeded.Notify()
 		}
 	})
-	if succeeded.Wait(localProbeTimeout) || watcher.GetMap() == nil {
+	return !succeeded.Wait(localProbeTimeout) && b.askPeers(watcher, name, func(peer rpc.Peer, done func(*rpc.Empty, error)) {
+		probePartition.Send(b.endpoint, peer, peerProbeTimeout, &probeRequest{Class: uint8(partition.Class), Name: partition.Name}, done)
+	}) && !succeeded.Wait(0)
+}
+
+// askPeers reports whether sendProbe succeeds for any of peerCount members other than the one named name.
+func (b *Breaker) askPeers(watcher clustermap.Watcher, name string, sendProbe func(peer rpc.Peer, done func(*rpc.Empty, error))) bool {
+	if watcher.GetMap() == nil {
 		return false
 	}
+	runtime := b.endpoint.Runtime
 	peers := slices.DeleteFunc(slices.Clone(watcher.GetMap().Members), func(member clustermap.Member) bool { return member.Name == name })
 	probedPeers := clustermap.DrawPeers(peers, peerCount, runtime.Random())
 	if len(probedPeers) == 0 {
@@ -112,15 +123,15 @@ func (b *Breaker) isCutOff(partition backend.Partition, watcher clustermap.Watch
 	}
 	race := rpc.NewRace[rpc.Empty](runtime, len(probedPeers))
 	for _, probedPeer := range probedPeers {
-		probePartition.Send(b.endpoint, probedPeer, peerProbeTimeout, &probeRequest{Class: uint8(partition.Class), Name: partition.Name}, race.ReceiveReply)
+		sendProbe(probedPeer, race.ReceiveReply)
 	}
 	race.Done.Wait(sched.Forever)
-	return race.Err == nil && !succeeded.Wait(0)
+	return race.Err == nil
 }
 
 func (b *Breaker) runCall(partition backend.Partition, execute func() error) error {
 	runtime := b.endpoint.Runtime
-	if !b.closed.WaitUntil(runtime, holdTimeout, func() bool { return !b.open.Load() }) {
+	if !b.closed.WaitUntil(runtime, holdTimeout, func() bool { return !b.open.Load() && !b.dropsLargePackets.Load() }) {
 		return errOpen
 	}
 	b.mutex.Lock()

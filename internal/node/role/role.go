@@ -128,6 +128,9 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	environment.Backend = store
 	started := &Metadata{Follower: StartFollower(ctx, environment, options)}
 	store.Start(ctx, started.Watcher, environment.Node.Name)
+	if environment.BackendClient != nil {
+		store.StartPacketChecks(ctx, started.Watcher, environment.Node.Name, environment.BackendClient.GetDirectory().ListFirstReplicas)
+	}
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
 	var publisher *witness.Publisher // It is set before the server can join, and so before any commit.

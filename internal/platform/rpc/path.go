@@ -1,10 +1,13 @@
 package rpc
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
-	// PaddingBytes fills a packet of any usual MTU, jumbo frames included.
-	PaddingBytes = 9000
+	// paddingBytes fills a packet of any usual MTU, jumbo frames included.
+	paddingBytes = 9000
 	// A lane that owes a reply, and on which no call ends for stalledTick ticks, starts a check of the path.
 	stalledTick = 20
 	// failedPathProbeCount padded probes that fail in sequence start the search for a relay.
@@ -20,7 +23,7 @@ var paddedProbeMethod = NewMethod[padding, padding]("rpc.padded_probe", LaneInte
 type padding struct{}
 
 func (*padding) MarshalMsg(data []byte) ([]byte, error) {
-	return append(data, make([]byte, PaddingBytes)...), nil
+	return append(data, make([]byte, paddingBytes)...), nil
 }
 
 func (*padding) UnmarshalMsg([]byte) ([]byte, error) { return nil, nil }
@@ -89,4 +92,13 @@ func (h *Health) endPathCheck() {
 	h.path.failedCount.Store(0)
 	h.path.isRequested.Store(false)
 	h.path.isBypassed.Store(false)
+}
+
+// SendPathProbe sends peer a direct probe on lane, which is large in both directions if isPadded. done follows the rules of Call.Done.
+func SendPathProbe(endpoint Endpoint, peer Peer, lane Lane, isPadded bool, timeout time.Duration, done func(error)) {
+	if isPadded {
+		paddedProbeMethod.WithLane(lane).Send(endpoint, peer, timeout, &padding{}, func(_ *padding, err error) { done(err) })
+	} else {
+		probeMethod.WithLane(lane).Send(endpoint, peer, timeout, &Empty{}, func(_ *Empty, err error) { done(err) })
+	}
 }
