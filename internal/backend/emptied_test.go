@@ -157,6 +157,7 @@ func TestEmptyDisksTakeNoBootInASetWithoutKeys(t *testing.T) {
 		c.Sleep(5 * time.Second)
 		getRunIDs := func() [2]uint64 {
 			request := &backendrpc.Heartbeat{Fingerprint: c.getStatus(3).Layout.Fingerprint, Set: backendrpc.ReplicaSet{0, 1, 3}}
+			request.JoinIDs = c.getStatus(3).Layout.ListJoinIDs(request.Set)
 			reply, err := backendrpc.ExchangeHeartbeats.Call(c.clientProcess.GetEndpoint(), c.servers[3].GetPeer(), time.Second, request)
 			require.NoError(t, err)
 			return [2]uint64{reply.Membership.Boots[0].GetRunID(), reply.Membership.Boots[1].GetRunID()}

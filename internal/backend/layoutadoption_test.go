@@ -287,3 +287,36 @@ func TestEmptyDiskLeavesAStaleLayoutWhosePeerIsGone(t *testing.T) {
 		c.requireKeyInSlots(partitions)
 	})
 }
+
+// Whichever server joins first gets the index that a waiting one has in the abandoned layout.
+func TestAbandonedServersAreEmptiedAndAddedAgainInTurn(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][]int{{3, 4}, {4, 3}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+				partitions := c.putKeyInManySlots()
+				restored := c.cloneDisks(0, 1, 2)
+				for range 2 {
+					c.addServers(1)
+					c.waitForPlacement(time.Minute)
+				}
+				c.startServerAgain(3) // Its boots then exceed those of a new server.
+				c.startServerAgain(4)
+				c.crashAllServers()
+				c.exchangeDisks(restored)
+				c.waitForCatchUp(5 * time.Second)
+				c.startServers(time.Second, 3, 4)
+				for _, index := range order {
+					c.Sleep(3 * time.Second)
+					c.restartServer(index, localstore.NewMemoryDisk())
+					c.Sleep(20 * time.Second)
+					require.NoError(t, c.servers[index].exitErr)
+					require.True(t, c.getStatus(index).IsCaughtUp())
+				}
+				c.waitForPlacement(time.Minute)
+				c.requireKeyInSlots(partitions)
+			})
+		})
+	}
+}

@@ -39,6 +39,23 @@ func (l *Layout) FindServer(name string) int {
 	return slices.IndexFunc(l.Servers, func(server LayoutServer) bool { return server.Name == name })
 }
 
+// ListJoinIDs returns the JoinID of each member of set, or 0 for an index that the layout lacks.
+func (l *Layout) ListJoinIDs(set ReplicaSet) (joinIDs [ReplicaCount]uint64) {
+	for position, serverIndex := range set {
+		if serverIndex >= 0 && serverIndex < len(l.Servers) {
+			joinIDs[position] = l.Servers[serverIndex].JoinID
+		}
+	}
+	return joinIDs
+}
+
+// HasServersOf reports whether every server of earlier has the same index in l.
+func (l *Layout) HasServersOf(earlier *Layout) bool {
+	return len(l.Servers) >= len(earlier.Servers) && slices.EqualFunc(l.Servers[:len(earlier.Servers)], earlier.Servers, func(left, right LayoutServer) bool {
+		return left.Name == right.Name && left.JoinID == right.JoinID
+	})
+}
+
 // CountSlots returns the number of slots whose keys the server at serverIndex holds.
 func (l *Layout) CountSlots(serverIndex int) (slotCount int) {
 	for _, slot := range l.Slots {

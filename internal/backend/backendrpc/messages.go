@@ -270,6 +270,8 @@ type Heartbeat struct {
 	Fingerprint uint64
 	Set         ReplicaSet
 	Position    int
+	// JoinIDs are those of the members of Set in the sender's layout. Only a request needs them.
+	JoinIDs [ReplicaCount]uint64
 	// BootID is 0 until the sender has chosen one.
 	BootID uint64
 	// Membership is on the sender's disk.
@@ -322,6 +324,8 @@ type LayoutServer struct {
 	Host      string
 	Zone      string
 	IsDrained bool
+	// JoinID is drawn when the server is added, and tells it from the one that has its index in another history (R32). It is 0 in the first layout.
+	JoinID uint64
 }
 
 // Layout assigns every slot to a replica set. Each Version has one content (R26).

@@ -1603,9 +1603,9 @@ func (z *GetRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 15
 	// string "Fingerprint"
-	o = append(o, 0x8e, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
+	o = append(o, 0x8f, 0xab, 0x46, 0x69, 0x6e, 0x67, 0x65, 0x72, 0x70, 0x72, 0x69, 0x6e, 0x74)
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	// string "Set"
 	o = append(o, 0xa3, 0x53, 0x65, 0x74)
@@ -1616,6 +1616,12 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Position"
 	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendInt(o, z.Position)
+	// string "JoinIDs"
+	o = append(o, 0xa7, 0x4a, 0x6f, 0x69, 0x6e, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
+	for za0002 := range z.JoinIDs {
+		o = msgp.AppendUint64(o, z.JoinIDs[za0002])
+	}
 	// string "BootID"
 	o = append(o, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.BootID)
@@ -1641,19 +1647,19 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsSilent"
 	o = append(o, 0xa8, 0x49, 0x73, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0002 := range z.IsSilent {
-		o = msgp.AppendBool(o, z.IsSilent[za0002])
+	for za0003 := range z.IsSilent {
+		o = msgp.AppendBool(o, z.IsSilent[za0003])
 	}
 	// string "Progress"
 	o = append(o, 0xa8, 0x50, 0x72, 0x6f, 0x67, 0x72, 0x65, 0x73, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0003 := range z.Progress {
+	for za0004 := range z.Progress {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Progress[za0003].BootID)
+		o = msgp.AppendUint64(o, z.Progress[za0004].BootID)
 		o = msgp.AppendArrayHeader(o, uint32(ClassCount))
-		for za0004 := range z.Progress[za0003].CommitCounts {
-			o = msgp.AppendUint64(o, z.Progress[za0003].CommitCounts[za0004])
+		for za0005 := range z.Progress[za0004].CommitCounts {
+			o = msgp.AppendUint64(o, z.Progress[za0004].CommitCounts[za0005])
 		}
 	}
 	// string "LossCount"
@@ -1662,8 +1668,8 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "WrittenBootIDs"
 	o = append(o, 0xae, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
-	for za0005 := range z.WrittenBootIDs {
-		o = msgp.AppendUint64(o, z.WrittenBootIDs[za0005])
+	for za0006 := range z.WrittenBootIDs {
+		o = msgp.AppendUint64(o, z.WrittenBootIDs[za0006])
 	}
 	// string "Lineage"
 	o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
@@ -1727,6 +1733,24 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Position")
 				return
 			}
+		case "JoinIDs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "JoinIDs")
+				return
+			}
+			if zb0003 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
+				return
+			}
+			for za0002 := range z.JoinIDs {
+				z.JoinIDs[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "JoinIDs", za0002)
+					return
+				}
+			}
 		case "BootID":
 			z.BootID, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1764,71 +1788,71 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "IsSilent":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsSilent")
-				return
-			}
-			if zb0003 != uint32(ReplicaCount) {
-				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0003}
-				return
-			}
-			for za0002 := range z.IsSilent {
-				z.IsSilent[za0002], bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "IsSilent", za0002)
-					return
-				}
-			}
-		case "Progress":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Progress")
+				err = msgp.WrapError(err, "IsSilent")
 				return
 			}
 			if zb0004 != uint32(ReplicaCount) {
 				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0004}
 				return
 			}
-			for za0003 := range z.Progress {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0003 := range z.IsSilent {
+				z.IsSilent[za0003], bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Progress", za0003)
+					err = msgp.WrapError(err, "IsSilent", za0003)
 					return
 				}
-				for zb0005 > 0 {
-					z.Progress[za0003].BootID, bts, err = msgp.ReadUint64Bytes(bts)
+			}
+		case "Progress":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress")
+				return
+			}
+			if zb0005 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0005}
+				return
+			}
+			for za0004 := range z.Progress {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Progress", za0004)
+					return
+				}
+				for zb0006 > 0 {
+					z.Progress[za0004].BootID, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Progress", za0003, "BootID")
+						err = msgp.WrapError(err, "Progress", za0004, "BootID")
 						return
 					}
-					if zb0005--; zb0005 == 0 {
+					if zb0006--; zb0006 == 0 {
 						break
 					}
-					var zb0006 uint32
-					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Progress", za0003, "CommitCounts")
+						err = msgp.WrapError(err, "Progress", za0004, "CommitCounts")
 						return
 					}
-					if zb0006 != uint32(ClassCount) {
-						err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0006}
+					if zb0007 != uint32(ClassCount) {
+						err = msgp.ArrayError{Wanted: uint32(ClassCount), Got: zb0007}
 						return
 					}
-					for za0004 := range z.Progress[za0003].CommitCounts {
-						z.Progress[za0003].CommitCounts[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+					for za0005 := range z.Progress[za0004].CommitCounts {
+						z.Progress[za0004].CommitCounts[za0005], bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Progress", za0003, "CommitCounts", za0004)
+							err = msgp.WrapError(err, "Progress", za0004, "CommitCounts", za0005)
 							return
 						}
 					}
-					if zb0005--; zb0005 == 0 {
+					if zb0006--; zb0006 == 0 {
 						break
 					}
-					for ; zb0005 > 0; zb0005-- {
+					for ; zb0006 > 0; zb0006-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1844,20 +1868,20 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "WrittenBootIDs":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "WrittenBootIDs")
 				return
 			}
-			if zb0007 != uint32(ReplicaCount) {
-				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0007}
+			if zb0008 != uint32(ReplicaCount) {
+				err = msgp.ArrayError{Wanted: uint32(ReplicaCount), Got: zb0008}
 				return
 			}
-			for za0005 := range z.WrittenBootIDs {
-				z.WrittenBootIDs[za0005], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0006 := range z.WrittenBootIDs {
+				z.WrittenBootIDs[za0006], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "WrittenBootIDs", za0005)
+					err = msgp.WrapError(err, "WrittenBootIDs", za0006)
 					return
 				}
 			}
@@ -1892,7 +1916,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Uint8Size + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size)))) + 10 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 8
+	s = 1 + 12 + msgp.Uint64Size + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 9 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 7 + msgp.Uint64Size + 11 + z.Membership.Msgsize() + 14 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Uint8Size + 14 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 9 + msgp.ArrayHeaderSize + (ReplicaCount * (21 + msgp.Uint64Size + (ClassCount * (msgp.Uint64Size)))) + 10 + msgp.Uint64Size + 15 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 8
 	if z.Lineage == nil {
 		s += msgp.NilSize
 	} else {
@@ -2207,9 +2231,9 @@ func (z LayoutRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LayoutServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Name"
-	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Address"
 	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
@@ -2223,6 +2247,9 @@ func (z *LayoutServer) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsDrained"
 	o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.IsDrained)
+	// string "JoinID"
+	o = append(o, 0xa6, 0x4a, 0x6f, 0x69, 0x6e, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.JoinID)
 	return
 }
 
@@ -2274,6 +2301,12 @@ func (z *LayoutServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsDrained")
 				return
 			}
+		case "JoinID":
+			z.JoinID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "JoinID")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2288,7 +2321,7 @@ func (z *LayoutServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LayoutServer) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Address) + 5 + msgp.StringPrefixSize + len(z.Host) + 5 + msgp.StringPrefixSize + len(z.Zone) + 10 + msgp.BoolSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.StringPrefixSize + len(z.Address) + 5 + msgp.StringPrefixSize + len(z.Host) + 5 + msgp.StringPrefixSize + len(z.Zone) + 10 + msgp.BoolSize + 7 + msgp.Uint64Size
 	return
 }
 

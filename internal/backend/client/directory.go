@@ -148,7 +148,7 @@ func (d *Directory) AdoptLayout(layout *backendrpc.Layout) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	current := d.routing.Load()
-	isNewer := current.isConfigured || layout.Fingerprint == current.Fingerprint && layout.Version > current.Version && len(layout.Servers) >= len(current.Servers)
+	isNewer := current.isConfigured || layout.Fingerprint == current.Fingerprint && layout.Version > current.Version && layout.HasServersOf(current.Layout)
 	if !isNewer || layout.Model != string(d.topology.Model) {
 		return
 	}

@@ -115,10 +115,11 @@ func (c *coordinator) planRegistration(latest *backendrpc.Layout) *backendrpc.La
 	next, entry := latest.NewSuccessor(), placement.NewLayoutServer(c.Self)
 	index := latest.FindServer(entry.Name)
 	if index < 0 {
+		entry.JoinID = c.Endpoint.Runtime.Random()
 		next.Servers = append(next.Servers, entry)
 		return next
 	}
-	if entry.IsDrained = latest.Servers[index].IsDrained; entry == latest.Servers[index] {
+	if entry.IsDrained, entry.JoinID = latest.Servers[index].IsDrained, latest.Servers[index].JoinID; entry == latest.Servers[index] {
 		return nil
 	}
 	next.Servers[index] = entry

@@ -95,7 +95,7 @@ func (r *replicaSet) buildHeartbeat(received *backendrpc.Heartbeat) *backendrpc.
 	heartbeat := &backendrpc.Heartbeat{
 		Fingerprint: current.Fingerprint, Set: r.members, Position: r.position, BootID: bootID, Membership: *membership, LayoutVersion: current.Version,
 		IsCaughtUp: r.isCaughtUp(membership), SpaceLevel: uint8(s.store.GetUsage().Level), IsDiskStalled: s.store.isStalled(),
-		Progress: r.listProgress(bootID), LossCount: lineage.LossCount, WrittenBootIDs: lineage.WrittenBootIDs,
+		Progress: r.listProgress(bootID), LossCount: lineage.LossCount, WrittenBootIDs: lineage.WrittenBootIDs, JoinIDs: current.ListJoinIDs(r.members),
 	}
 	if received == nil || r.needsLineages(received, membership) {
 		heartbeat.Lineage = r.getOwnHistory().lineage

@@ -109,7 +109,7 @@ func (v *view) hasFailingPeer() bool {
 // sender can compare their histories and follow to the newer layout. It stores nothing, and returns nil for any other request.
 func (s *Server) buildFormerHeartbeat(current *view, request *backendrpc.Heartbeat) *backendrpc.Heartbeat {
 	position := request.Set.FindPosition(current.selfIndex)
-	if position < 0 || request.Fingerprint != current.Fingerprint || request.LayoutVersion >= current.Version {
+	if position < 0 || request.Fingerprint != current.Fingerprint || request.LayoutVersion >= current.Version || request.JoinIDs != current.ListJoinIDs(request.Set) {
 		return nil
 	}
 	reply := &backendrpc.Heartbeat{Fingerprint: current.Fingerprint, Set: request.Set, Position: position, LayoutVersion: current.Version}

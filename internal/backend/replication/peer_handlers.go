@@ -33,6 +33,8 @@ func (s *Server) handleHeartbeat(request *backendrpc.Heartbeat) (*backendrpc.Hea
 	switch {
 	case s.ctx.Err() != nil:
 		return nil, backendrpc.ErrStopped
+	case set != nil && request.JoinIDs != current.ListJoinIDs(request.Set):
+		return nil, fmt.Errorf("%w: replica set %v of %s has other members, so the sender's layout is of another history", backendrpc.ErrTopologyMismatch, request.Set, s.self.Name)
 	case set == nil || request.Fingerprint != current.Fingerprint:
 		if reply := s.buildFormerHeartbeat(current, request); reply != nil {
 			return reply, nil
