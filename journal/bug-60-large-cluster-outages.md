@@ -1,27 +1,46 @@
-# Bug 60: the loss of the controller and several owners takes over 20 s in a large cluster (open)
+# Bug 60: the loss of the controller and several owners takes over 10 s in a large cluster on starved cores (open)
 
 **Found by** runs on 779 machines (`scale.md`, `large-clusters.md`), and repeated on one machine by an independent model, testing the core.
 
-**How it shows.** 779 servers had elections without a fault, and outages of 14.5 and 21 s after the controller and seven owners died. On one machine it shows only on starved cores.
+**How it shows.** 779 servers had elections without a fault, and outages of 14.5 and 21 s after the controller and seven owners died. Nothing was run on 779 servers again.
+On one machine it shows only on starved cores. All figures below are for 63 processes (40 gateways, 16 metadata servers) without TLS on one core, with 40 flooding clients. The controller and its four successors are killed.
+The machine's other cores were busy, and equal runs differ by a factor of two or more.
 
-**Cause.** It was traced on 63 processes (40 gateways, 16 metadata servers) without TLS on one core, with 40 flooding clients. The controller and its four successors were killed. Nothing was run on 779 servers again.
+**What the code added.** Every process kept probing each dead server, and each probe costs a dial.
 
-- The idle cluster takes 62 to 85% of the core. Under the flood, keys already wait for 3.4 to 6.8 s without a fault.
-- The election took 4.7 and 6.2 s in two runs. All eleven survivors campaigned, since a backend call outlasted their stagger. In the second, the first sealed shards reached their new owners 5.5 s later, and the last opened after 3.5 s more.
-- Those steps wait for the three backend servers, which got 7% of the core together. The gateways got 55%.
-- Gateways sent 1,600 to 2,100 pings/s, also to the dead members, and up to 1,700 probes/s, direct or relayed. Opening connections took 23% of a profile.
+- In the first seconds, the gateways sent 1,000 direct probes a second, 950 through relays, and 500 before their heartbeats. About 1,800 dials a second failed, and opening connections took 37% of the gateways' profile.
+- The gateways got 57% of the core, and the three backend servers 5%. A backend call then took 150 to 950 ms at the median.
 
-**Attempts.** Each has two runs of that setup.
+**Fixes.**
 
-| Change | Longest outage | Kept |
-|---|---|---|
-| None | 13.3 s, and over 15 s | |
-| A gateway does not ping a member that refuses connections, and pauses its pings after a round in which every answer was slow | 7.9 and 8.7 s | Yes |
-| Also, several refused peers are probed once a second instead of five times | 6.6 and 9.3 s | No: it showed no gain, and a restart would be noticed later |
+- Refused peers take turns at being probed, each at least once a second.
+- A relay reports that the peer has refused it too. Three such reports pause the search for 3.2 s, and no round starts while the previous one is pending.
+- A gateway reports a member that refuses connections without probing it again.
+- Earlier: a gateway does not ping such a member, and slow answers pace its pings and its reads of the map.
 
-All of these runs already paced the reads of the map by the duration of the previous read. Not tried: a stagger of the candidates that grows with the backend's latency.
+| Code | Cores | Longest outage of a key | Median | Runs over 10 s |
+|---|---|---|---|---|
+| Before the first three fixes | 1 | 7.4 to 19.2 s | 12.5 s | 4 of 6 |
+| With them | 1 | 4.2 to 13.8 s, and once over 18 s with three elections | 8.1 s | 7 of 22 |
+| With them | 2 | 3.3 to 6.3 s | 3.7 s | 0 of 3 |
 
-**Tests.** `TestPingRateFallsOnlyWhileEveryAnswerIsSlow` and `TestMemberThatRefusesConnectionsIsNotPingedAgain` failed before the change.
-`TestLossOfTheControllerAndItsStandbysOnOneCore` still reports the bug: listings failed for all of its 25 s in one run with the change, on four cores that it shared with its clients and two other such tests.
+**What is left is the core.**
 
-**Cost.** After a slow round, a gateway takes no sample of slow owners for up to 1 s.
+- The idle cluster takes 55 to 77% of it. Under the flood it is saturated, and keys wait for 1.9 to 5.5 s without a fault.
+- The kernel needs 1.2 to 1.7 s to close the port of a killed process.
+- The protocol needs over 20 backend calls in sequence: 9 to elect, 6 to seal, 3 to commit the map, and the successors' reads and commits. Each waits in the run queue of 63 processes.
+  Even without any search for relays, a call took 100 to 310 ms at the median, and the outage 7.6 to 10.8 s in three runs.
+- With a quota for each process instead (2% of a core for a gateway, 4% for a metadata server, 5% for the others), the outage was 5.2 s in one run before the fixes.
+
+| Attempt | Result |
+|---|---|
+| Pace the probes of refused peers by the latency of the last search | 10.0 to over 16 s in three runs. The first result of a round is usually fast |
+| Also, send no pings during a takeover | 10.1 to over 16 s in three runs |
+| A stagger of the candidates that grows with the backend's latency | Not built. In the traces the winner's calls follow each other without a retry, so the ten losers cost only their own few calls |
+| Data directories in memory | 8.8 s in one run, with puts as slow as on the disk |
+
+**Tests.** `TestExitedPeersGetFewProbesAndAreSeenToReturn`, `TestHeartbeatsReportARefusingMemberWithoutProbingItAgain`, `TestPingRateFallsOnlyWhileEveryAnswerIsSlow` and `TestMemberThatRefusesConnectionsIsNotPingedAgain` failed before their fixes.
+`TestLossOfTheControllerAndItsStandbysOnOneCore` reports the bug.
+
+**Cost.** When several servers are down, the restart of one is noticed within 1 s instead of 0.2 s. A relay to a server that restarts behind a cut link is found within 3.2 s instead of 1.6 s.
+A link that is cut by a firewall's resets cost 0.4 to 0.8 s, as against 0.3 to 0.7 s before. After a slow round, a gateway takes no sample of slow owners for up to 1 s.
