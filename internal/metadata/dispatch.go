@@ -125,6 +125,11 @@ func (c *inboundCall) dispatchWrite() {
 		c.dispatchPatch(target)
 		return
 	}
+	// A list of parts is large, and is held until the commit even if the decision needs no read.
+	if c.request.Write.Operation == metadatarpc.OperationCompleteUpload && !c.reserveMemory() {
+		c.finish(errOverloaded)
+		return
+	}
 	target.submit(c.keyHash, c)
 }
 

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,6 +86,25 @@ func TestReadsOfPartsAreChargedToTheQueueBudget(t *testing.T) {
 		require.GreaterOrEqual(t, counts[statusOverloaded], uploadCount-capacity)
 		held.isReleased = true
 		f.Sleep(time.Second)
+		f.requireFreeQueueBudget()
+	})
+}
+
+// A completion of an absent upload reads nothing, but keeps its list of parts until its refusal is committed.
+func TestListsOfPartsAreChargedWhileTheyWaitForACommit(t *testing.T) {
+	const requestCount, capacity, decodedPartBytes = 40, 10, 120
+	runFixture(t, func(options *Options) { options.QueueBytes = capacity * object.MaxPartNumber * decodedPartBytes }, func(f *fixture) {
+		held := f.holdCalls(func(call backendtest.Call) bool { return call.Partition.Class == backend.ClassLog })
+		counts := f.sendRequests(requestCount, func(number int) *metadatarpc.Request {
+			request := f.newUploadWrite(fmt.Sprint(number), metadatarpc.OperationCompleteUpload)
+			request.Write.Details.Parts = slices.Repeat([]object.CompletedPart{{ETag: object.ETag{}.String()}}, object.MaxPartNumber)
+			return request
+		})
+		f.Sleep(time.Second)
+		require.GreaterOrEqual(t, counts[statusOverloaded], requestCount-capacity)
+		held.isReleased = true
+		f.Sleep(time.Second)
+		require.Equal(t, requestCount, counts[statusOverloaded]+counts[metadatarpc.StatusNoSuchUpload])
 		f.requireFreeQueueBudget()
 	})
 }

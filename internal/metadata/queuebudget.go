@@ -7,12 +7,14 @@ const (
 	waitingCallBytes = 8 << 10
 	// pageBytes estimates the memory of a page of 1,000 entries.
 	pageBytes = 128 << 10
+	// listedPartBytes is the memory of a decoded object.CompletedPart besides its strings.
+	listedPartBytes = 72
 	// keyAccountCount is the number of accounts among which the hashes of keys are divided.
 	keyAccountCount = 4096
 )
 
 // queueBudget bounds the memory of the requests that wait for anything but a commit: a backend read, their key's
-// turn, a map, a handoff or a worker. A request that is decided at once never consults it.
+// turn, a map, a handoff or a worker. A request that is decided at once never consults it, unless it is a completion.
 //
 // A request may wait only while its shard and its key together hold less than is free. So one shard
 // gets at most half of the budget and one key a third, and any number of them leave room for another.
@@ -71,7 +73,7 @@ func (c *inboundCall) reserveMemory() bool {
 	if request.Write == nil && request.Lookup == nil {
 		requested.account, requested.byteCount = shardCount, requested.byteCount+pageBytes
 	} else if request.Write != nil && readsParts(request.Write.Operation) {
-		requested.byteCount += pageBytes
+		requested.byteCount += pageBytes + listedPartBytes*int64(len(request.Write.Details.Parts))
 	}
 	if !c.owner.queues.reserveMemory(requested) {
 		return false
