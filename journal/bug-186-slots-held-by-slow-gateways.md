@@ -6,18 +6,16 @@
 
 **Cause.** A slot is held for as long as its client's link needs, so the server's gate took that link for its own limit. Its report of waiters then sent every gateway into the same queue. And a chunk that waited for a slot never counted as stalled.
 
-**Fix.** At a saturated server every transfer takes about the gate's 250 ms. So a gateway whose last transfer with a server took under half of that, without its wait for the slot, ignores the waiters. That state is now kept for each server.
-An idle gateway finds out through a slot that skips the queue. A chunk leaves a server's queue if its other server has answered quickly.
+**Fix.** A gateway starts to use slots only after a transfer of its own has taken 2 s, and not because others wait. It needs none at a server whose last transfer took under 125 ms. A chunk leaves a server's queue if its other server has answered quickly.
+A first fix let two idle gateways at a time skip the queue. Another independent model found that a third then waited for up to 16 s, and [bug 190](bug-190-slots-hold-back-bursts.md) ended that design.
 
 | Real processes, once each | Before | After |
 |---|---|---|
-| The fast gateway's 30 uploads | 6 fail, median 3.9 s | None fails, median 0.06 s, at most 0.22 s |
-| Its 30 downloads, at most | 7.0 s | 0.04 s |
-| 320 uploads beside one server at 20 Mbit/s | 12 take over 3 s | At most 0.84 s |
+| The fast gateway's 30 uploads | 6 fail, median 3.9 s | None fails, at most 0.51 s |
+| Its 150 patches of a 500 KB manifest | 17 and 33 fail | None fails, at most 0.30 s |
+| Bursts from 12 idle gateways, beside 4 or 20 slow ones | Up to 12 s, with the first fix | At most 0.80 s |
+| 320 uploads beside one server at 20 Mbit/s | 12 take over 3 s | At most 0.89 s |
 
-**The first fix was incomplete,** as another independent model found. Two gateways at a time may skip the queue, and a third that arrived in the same milliseconds stayed behind the slow ones for up to 16 s. It now waits up to 1 s for its own turn to skip.
-In four runs with bursts from 12 idle gateways beside 4 to 20 slow ones, no transfer then took over 0.38 s (`TestSlotsOfOtherGatewaysDoNotDelayABurstOfIdleOnes`).
+**Test.** `TestSlotsOfOtherGatewaysDoNotDelayFastTransfers`, `TestSlotsOfOtherGatewaysDoNotDelayABurstOfIdleOnes` and `TestChunkLeavesTheOnlyServerWithAQueueForSlots`. The first replaces a test that required the delay.
 
-**Test.** `TestSlotsOfOtherGatewaysDoNotDelayFastTransfers` and `TestChunkLeavesTheOnlyServerWithAQueueForSlots`. The first replaces a test that required the delay.
-
-**Cost.** An upload whose first MiB skips the queue cannot be refused by that server. A gateway whose transfers take over 125 ms for reasons of its own still queues behind slower ones.
+**Cost.** A gateway that has had one transfer of 2 s, as after a stall, queues behind slower ones until its own take under 125 ms.

@@ -42,28 +42,26 @@ Slots cost two calls for each chunk and server while they are in use. A gateway 
 A chunk that is lost on its way to a server that answers others is repeated after 5 s instead of 3 s.
 On a fast network, one short run each showed no loss against `0afbe3f`: 695 against 562 MB/s for uploads, and 1,757 against 1,467 for downloads. Behind a paused server, uploads made 500 to 540 MB/s against 580 to 860.
 
-**Long queues.** Uploads still timed out once one MiB from each gateway took over about 4 s, and no refusal was counted. Counting the timeout from the grant of the slot had been tried alone, and was worse. There were four causes:
+**Long queues.** Uploads still timed out once one MiB from each gateway took over about 4 s, and no refusal was counted. Counting the timeout from the grant of the slot had been tried alone, and was worse.
 
 | Cause | Fix |
 |---|---|
-| Idle gateways all sent their first MiB without a slot, which is where most failures began | A gateway that has no recent transfer with a server asks for a slot |
 | The wait for a slot counted toward the chunk's 10 s, the call's timeout, and the 12 s of a stall in the gateway's gate | The server answers its waiters each second while it completes transfers. That restarts all three |
-| Nothing limited the queue | The server refuses an upload's first MiB after 6 s, and serves access keys in turn. The gateway counts that as an overload of storage. With 3 s, as in a gateway, the queue of `TestGatewaysWhoseChunksAllTimeOutBackOff` would be too long |
+| Nothing limited the queue | The server refuses an upload's first MiB after 6 s, and serves access keys in turn. The gateway counts that as an overload of storage. The 3 s of a gateway are below the queue of `TestGatewaysWhoseChunksAllTimeOutBackOff` |
 | A transfer that outlasted its slot was no progress, so all waiters failed together | Its late release counts |
 
 Real processes, 40 gateways and three storage servers, once each on four heavily shared cores:
 
 | Load | Before | After |
 |---|---|---|
-| 40 uploaders, 40 Mbit/s | 20 of 60 fail, 5.3 of 7.5 MB/s | 3 of 47 are refused and none fails, 6.5 MB/s |
-| 40 uploaders, 25 Mbit/s | 115 of 119 fail | None of 40 fails, 3.8 of 4.7 MB/s |
-| 160 uploaders, 40 Mbit/s | Not run | 181 of 307 are refused and none fails, 6.7 MB/s. The status reports the overload |
-| 40 uploaders, 100 Mbit/s | None fails, 17.8 of 18.8 MB/s on idle cores | None of 98 fails, 16.4 MB/s |
-| 40 downloaders, 25 Mbit/s | 9 of 49 fail with all but the first fix | None of 53 fails |
+| 40 uploaders, 40 Mbit/s | 20 of 60 fail, 5.3 of 7.5 MB/s | 2 of 83 smaller uploads are refused and none fails, 6.1 MB/s. The status reports the overload |
+| 40 uploaders, 100 Mbit/s | None fails, 17.8 of 18.8 MB/s on idle cores | None of 105 fails, 16.9 MB/s |
+| 40 downloaders, 40 Mbit/s | Not run | None of 113 fails |
 
-The tests are `TestUploadsAreRefusedOrFinishAtAnyBandwidth` and `TestPartsOutlastALongQueueForSlots`.
-A gateway's first large transfer with a server in 3 s costs a round trip more, and an upload then sends its second MiB only once the first is stored. A refusal may waste one MiB on the other server. Refusals took up to 17 s, with the wait in the gateway.
+The tests are `TestUploadsInALongQueueForSlotsFinishAndNewOnesAreRefused` and `TestPartsOutlastALongQueueForSlots`.
+An upload that uses slots sends its second MiB only once the first is stored. A refusal may waste one MiB on the other server, and took 9 s.
 
-**What remains.** At 10 Mbit/s, where one MiB takes 0.84 s, 76 of 83 uploads through 40 gateways still failed, as all 160 had before, and so did 122 of 123 downloads. Small PUTs beside them now succeed, where 76 of 80 failed. Uploads through four gateways that share one such link fail too.
-The link's queue and its losses make the servers look silent, so chunks are repeated, and transfers outlast their slots. Letting two gateways skip the queue instead of four, and counting late releases, did not suffice.
-Renewing slots was not tried: one gateway with a slow link could then stall the queue. `TestUploadsAreRefusedOrFinishIfSlotsExpire` is expected to fail.
+**What remains.** Each gateway sends its first chunks without slots. If those need about 10 s in all, they and their repeats time out: at 25 Mbit/s, all 131 uploads failed. `TestUploadsAreRefusedOrFinishAtAnyBandwidth` is expected to fail.
+
+Having idle gateways ask for a slot first did fix that: none of 40 uploads failed at 25 Mbit/s. It was taken out again, because it held back ordinary bursts ([bug 190](bug-190-slots-hold-back-bursts.md)).
+Even then 76 of 83 uploads and 122 of 123 downloads failed at 10 Mbit/s. There the link's queue and its losses make the servers look silent, so chunks are repeated, and transfers outlast their slots.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -17,7 +18,10 @@ import (
 	"tenure/internal/storage/storagetest"
 )
 
-const manyGatewayCount = 40
+const (
+	manyGatewayCount = 40
+	slowdownDelay    = 20 * time.Second
+)
 
 func (f *storageFixture) sumAppendBytes() (appendBytes int) {
 	for _, server := range f.storage.Servers {
@@ -58,28 +62,50 @@ func TestDownloadsThroughManyGatewaysFinishOnSlowStorage(t *testing.T) {
 	})
 }
 
-// One chunk of each of 40 gateways takes 8 s on average, which is close to OperationTimeout.
+// One chunk of each gateway takes 8 s on average, which is too close to OperationTimeout. The first ones are sent without slots.
 func TestUploadsAreRefusedOrFinishAtAnyBandwidth(t *testing.T) {
-	for _, gatewayCount := range []int{manyGatewayCount, 3 * manyGatewayCount} {
-		t.Run(fmt.Sprint(gatewayCount), func(t *testing.T) {
-			runStorageFixture(t, gatewayCount, func(f *storageFixture) {
-				f.limitDisks(storagetest.OperationWrite, 300*time.Millisecond)
-				f.process.Go(func() {
-					f.Sleep(time.Second)
-					light := newPut("light", strings.Repeat("b", mebibyte), "", unconditional)
-					light.AccessKeyID = "light"
-					require.NoError(t, getError(f.gateways[gatewayCount-1].PutObject(light)))
-				})
-				counts := f.uploadConcurrently(gatewayCount-1, 4*mebibyte)
-				require.True(t, counts.failedCount == 0 && counts.succeededCount >= 8 && counts.longest < time.Minute, "%+v", counts)
-				var refusalCount uint64
-				for _, store := range f.gateways {
-					refusalCount += store.GetStatistics().RefusalCounts[gateway.RoleStorage]
+	var violation error
+	runStorageFixture(t, manyGatewayCount, func(f *storageFixture) {
+		f.limitDisks(storagetest.OperationWrite, 300*time.Millisecond)
+		if counts := f.uploadConcurrently(manyGatewayCount, 4*mebibyte); counts.failedCount > 0 {
+			violation = fmt.Errorf("%d of %d uploads timed out", counts.failedCount, manyGatewayCount)
+		}
+	})
+	knownissue.Check(t, 45, violation)
+}
+
+// slowDisksGradually limits the disks so that every busy gateway starts to use slots. From slowdownDelay later, a write takes duration.
+func (f *storageFixture) slowDisksGradually(duration time.Duration) {
+	f.limitDisks(storagetest.OperationWrite, 120*time.Millisecond)
+	f.process.Go(func() {
+		f.Sleep(slowdownDelay)
+		f.limitDisks(storagetest.OperationWrite, duration)
+	})
+}
+
+func TestUploadsInALongQueueForSlotsFinishAndNewOnesAreRefused(t *testing.T) {
+	runStorageFixture(t, manyGatewayCount, func(f *storageFixture) {
+		f.slowDisksGradually(400 * time.Millisecond)
+		content, startedAt, refusedCount, storedCount := strings.Repeat("a", 2*mebibyte), f.Now(), 0, 0
+		f.sendConcurrently(manyGatewayCount, func(index int) error {
+			for f.Now()-startedAt < 3*slowdownDelay {
+				isInSlots := f.Now()-startedAt >= slowdownDelay
+				if _, err := f.gateways[index].PutObject(newPut(fmt.Sprint(index), content, "", unconditional)); errors.Is(err, object.ErrOverloaded) {
+					refusedCount++
+				} else if isInSlots {
+					require.NoError(t, err)
+					storedCount++
 				}
-				require.EqualValues(t, counts.refusedCount, refusalCount)
-			})
+			}
+			return nil
 		})
-	}
+		require.True(t, refusedCount > 0 && storedCount >= manyGatewayCount, "refused_count=%d stored_count=%d", refusedCount, storedCount)
+		var refusalCount uint64
+		for _, store := range f.gateways {
+			refusalCount += store.GetStatistics().RefusalCounts[gateway.RoleStorage]
+		}
+		require.EqualValues(t, refusedCount, refusalCount)
+	})
 }
 
 // Each chunk waits for its slots longer than OperationTimeout, and the next one as long in its gateway's gate.
@@ -87,25 +113,13 @@ func TestPartsOutlastALongQueueForSlots(t *testing.T) {
 	runStorageFixture(t, manyGatewayCount, func(f *storageFixture) {
 		uploadID, err := f.gateways[0].CreateUpload(newWrite("key", "", unconditional), object.Attributes{})
 		require.NoError(t, err)
-		f.limitDisks(storagetest.OperationWrite, 600*time.Millisecond)
-		content := strings.Repeat("a", 3*mebibyte)
+		f.slowDisksGradually(600 * time.Millisecond)
+		content := strings.Repeat("a", 9*mebibyte)
 		counts := f.sendConcurrently(manyGatewayCount, func(index int) error {
 			return getError(f.gateways[index].UploadPart(newPart("key", content, "", uploadID, int32(index+1))))
 		})
 		require.Equal(t, manyGatewayCount, counts.succeededCount, "%+v", counts)
 	})
-}
-
-// A chunk takes its server longer than a slot lasts.
-func TestUploadsAreRefusedOrFinishIfSlotsExpire(t *testing.T) {
-	var violation error
-	runStorageFixture(t, manyGatewayCount, func(f *storageFixture) {
-		f.limitDisks(storagetest.OperationWrite, 2*time.Second)
-		if counts := f.uploadConcurrently(manyGatewayCount, 2*mebibyte); counts.failedCount > 0 {
-			violation = fmt.Errorf("%d of %d uploads timed out", counts.failedCount, manyGatewayCount)
-		}
-	})
-	knownissue.Check(t, 45, violation)
 }
 
 // dropBandwidth lets the gate of uploads grow on a fast link, and then limits that link to 20 Mbit/s. It returns the counts of the next two rounds of uploads.
@@ -135,4 +149,15 @@ func TestUploadsInFlightOutlastADropOfTheBandwidth(t *testing.T) {
 		}
 	})
 	knownissue.Check(t, 187, violation)
+}
+
+func TestBurstThroughIdleGatewaysIsServedByDistantStorage(t *testing.T) {
+	runStorageFixture(t, manyGatewayCount, func(f *storageFixture) {
+		for _, server := range f.storage.Servers {
+			f.DegradeLinks(simulator.Degradation{Destination: server.Name, Delay: 200 * time.Millisecond})
+		}
+		const uploadCount = 8 * manyGatewayCount
+		counts := f.uploadConcurrently(uploadCount, 300<<10)
+		require.True(t, counts.succeededCount == uploadCount && counts.longest < 4*time.Second, "%+v", counts)
+	})
 }

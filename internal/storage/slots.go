@@ -22,12 +22,8 @@ const (
 	maxSlotDuration = 3 * time.Second
 	// maxSlotStall is the time without a completed transfer after which the waiters fail, and try another server.
 	maxSlotStall = 4 * time.Second
-	// minReportedWaiterCount exceeds the waiters of one client whose own link is slow, behind whom no other should queue.
+	// minReportedWaiterCount exceeds the waiters of one client whose own link is slow.
 	minReportedWaiterCount = 8
-	// maxUnqueuedClientCount is the number of clients that may hold optional slots without a permit. Their transfers show whether they need slots.
-	maxUnqueuedClientCount = 2
-	// Another optional slot waits up to maxSkipWait for one of those to finish, which takes milliseconds unless the server is saturated.
-	maxSkipWait, skipPollInterval = time.Second, 4 * time.Millisecond
 	// extraJoinWait doubles the wait of an upload's first chunk. This queue has a chunk of every gateway, and
 	// a refusal wastes the bandwidth of the partner that has granted its slot.
 	extraJoinWait = 3 * time.Second
@@ -42,8 +38,6 @@ type slotQueue struct {
 
 	// slotTable.mutex guards the remaining fields.
 	waiters []*slot
-	// unqueuedCounts has, by ClientID, the number of slots that are held without a permit.
-	unqueuedCounts map[uint64]int
 	// reportedAt is when the waiters last got ErrSlotQueued.
 	reportedAt time.Duration
 }
@@ -87,8 +81,7 @@ func (s *slot) takeReply() func() {
 func newSlotTable(runtime sched.Runtime) *slotTable {
 	return &slotTable{
 		runtime: runtime, slots: map[uint64]*slot{}, expiredAt: map[uint64]time.Duration{},
-		appends: slotQueue{gate: flow.NewGate(runtime), unqueuedCounts: map[uint64]int{}},
-		reads:   slotQueue{gate: flow.NewGate(runtime), unqueuedCounts: map[uint64]int{}},
+		appends: slotQueue{gate: flow.NewGate(runtime)}, reads: slotQueue{gate: flow.NewGate(runtime)},
 	}
 }
 
@@ -129,12 +122,7 @@ func (t *slotTable) runSlot(requested *slot, request *storagerpc.SlotRequest) {
 	}
 	defer permit.Suspend()
 	arrivedAt := t.runtime.Now()
-	var err error
-	if request.IsOptional && t.waitToSkipQueue(queue, request.ClientID) {
-		defer t.finishUnqueuedSlot(queue, request.ClientID)
-	} else {
-		err = t.waitForPermit(queue, requested, permit, request.IsFirst)
-	}
+	err := t.waitForPermit(queue, requested, permit, request.IsFirst)
 	t.mutex.Lock()
 	if err == nil && requested.request.HasExpired(t.runtime.Now()) {
 		err = rpc.ErrTimeout
@@ -160,34 +148,6 @@ func (t *slotTable) runSlot(requested *slot, request *storagerpc.SlotRequest) {
 	} else if requested.isCompleted.Load() {
 		permit.FinishStep(nil)
 		t.reportProgress(queue)
-	}
-}
-
-// waitToSkipQueue reports whether clientID may hold a slot without a permit. If so, finishUnqueuedSlot must follow.
-func (t *slotTable) waitToSkipQueue(queue *slotQueue, clientID uint64) bool {
-	for deadline := t.runtime.Now() + maxSkipWait; t.runtime.Now() < deadline; t.runtime.Sleep(skipPollInterval) {
-		if t.trySkipQueue(queue, clientID) {
-			return true
-		}
-	}
-	return false
-}
-
-func (t *slotTable) trySkipQueue(queue *slotQueue, clientID uint64) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	maySkip := queue.unqueuedCounts[clientID] > 0 || len(queue.unqueuedCounts) < maxUnqueuedClientCount
-	if maySkip {
-		queue.unqueuedCounts[clientID]++
-	}
-	return maySkip
-}
-
-func (t *slotTable) finishUnqueuedSlot(queue *slotQueue, clientID uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if queue.unqueuedCounts[clientID]--; queue.unqueuedCounts[clientID] == 0 {
-		delete(queue.unqueuedCounts, clientID)
 	}
 }
 

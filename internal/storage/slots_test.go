@@ -12,6 +12,7 @@ import (
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/storagerpc"
+	"tenure/internal/storage/storagetest"
 )
 
 // abandonSlots has another process request count slots of each server in each direction, and release none.
@@ -55,11 +56,29 @@ func TestSlotsOfOtherGatewaysDoNotDelayFastTransfers(t *testing.T) {
 	}
 }
 
+// startUsingSlots has c.Client do one transfer of a MiB of body for which slowServers need over 2 s.
+func startUsingSlots(t *testing.T, c *extenttest.Cluster, slowServers []*extenttest.Server, body extenttest.Body, isRead bool) {
+	for _, server := range slowServers {
+		server.Hook = func(operation storagetest.Operation) error {
+			if operation == storagetest.OperationSync || operation == storagetest.OperationRead {
+				server.Process.Sleep(2100 * time.Millisecond)
+			}
+			return nil
+		}
+	}
+	measureTransfer(t, c, extenttest.Body{Data: body.Data[:1000<<10], Pieces: body.Pieces}, isRead)
+	for _, server := range c.Servers {
+		server.Hook = nil
+	}
+	c.Sleep(2800 * time.Millisecond) // The repeats of that transfer end.
+}
+
 func TestSlotsOfADeadGatewayDelaySlowTransfersBriefly(t *testing.T) {
 	for _, isRead := range []bool{false, true} {
 		extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 			c.AddVolume(0, 1)
 			body := c.Write(8 << 20)
+			startUsingSlots(t, c, c.Servers, body, isRead)
 			c.DegradeLinks(simulator.Degradation{Source: c.Gateway.GetName(), Delay: 130 * time.Millisecond})
 			abandonSlots(c, 100)
 			duration := measureTransfer(t, c, body, isRead)
@@ -72,12 +91,13 @@ func TestChunkLeavesTheOnlyServerWithAQueueForSlots(t *testing.T) {
 	extenttest.Run(t, 1, 3, func(c *extenttest.Cluster) {
 		c.AddVolume(0, 1)
 		c.AddVolume(1, 2)
-		endpoint := c.StartProcess("other").GetEndpoint()
-		for round := range uint64(10) {
+		body, endpoint := c.Write(1<<20), c.StartProcess("other").GetEndpoint()
+		for round := range uint64(20) {
 			c.Sleep(time.Minute)
-			// Other clients hold every slot of the first server, with or without a permit.
+			startUsingSlots(t, c, c.Servers[:1], body, false)
+			// Other clients hold every slot of the first server.
 			for index := range uint64(10) {
-				request := &storagerpc.SlotRequest{ID: 10*round + index, ClientID: index, RecordCount: 256, IsOptional: true}
+				request := &storagerpc.SlotRequest{ID: 10*round + index, ClientID: index, RecordCount: 256}
 				storagerpc.AcquireSlot.Send(endpoint, simulator.GetDefaultPeer(c.Servers[0].Name), time.Minute, request, func(*rpc.Empty, error) {})
 			}
 			c.Sleep(10 * time.Millisecond)

@@ -213,6 +213,8 @@ func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) 
 	f.permit.FinishStep(err)
 	if err == nil {
 		f.reader.slots.recordSuccess(f.servers[index], f.request.RecordCount, now-f.sentAt[index], f.slotWaits[index], hasSlotWaiters, now)
+	} else if errors.Is(err, rpc.ErrTimeout) && isLargeTransfer(f.request.RecordCount) {
+		f.reader.slots.recordCongestion(f.servers[index], now)
 	}
 	switch f.pendingCount--; {
 	case err != nil:

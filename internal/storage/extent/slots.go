@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	// congestedLatency is the duration of a large transfer that starts the use of slots. The gates of a few gateways keep it lower.
+	// saturatedLatency is the duration of a large transfer that starts the use of slots. The gates of a few gateways keep it
+	// lower, and so does a server that has latency and spare bandwidth. congestedLatency, with the wait for the slot, continues it.
+	saturatedLatency = 2 * time.Second
 	congestedLatency = time.Second
 	// unimpededLatency is below that of a transfer at a saturated server, whose gate lets each take TargetLatency. A faster
 	// one shows that the waiters for slots are limited by something else, such as their own links.
@@ -24,20 +26,20 @@ const (
 // errSuperseded ends a transfer that another call has made needless while it waited for its slot.
 var errSuperseded = errors.New("another call has completed the transfer")
 
-// slotClient makes the large transfers of one direction wait for a slot of their storage server, unless a
-// recent one has shown that they need none. So a busy gateway on a fast network adds no round trip.
+// slotClient makes the large transfers of one direction wait for a slot of their storage server, while
+// this client's own transfers are very slow. Otherwise it adds no round trip, and waits behind no other client.
 type slotClient struct {
 	endpoint rpc.Endpoint
 	isRead   bool
 	// id is 0 until the first slot.
 	id atomic.Uint64
-	// congestedUntil is a value of Runtime.Now. Until then the client's slots are not optional.
+	// congestedUntil is a value of Runtime.Now. Until then the client uses slots.
 	congestedUntil atomic.Int64
 }
 
 // isRequired reports whether a transfer of recordCount records with server must start with acquireSlot.
 func (c *slotClient) isRequired(server *peer, recordCount int64, now time.Duration) bool {
-	return isLargeTransfer(recordCount) && int64(now) >= c.getExemption(server).Load()
+	return isLargeTransfer(recordCount) && int64(now) < c.congestedUntil.Load() && int64(now) >= c.getExemption(server).Load()
 }
 
 // getExemption returns the value of Runtime.Now until which transfers with server need no slot.
@@ -52,11 +54,11 @@ func isLargeTransfer(recordCount int64) bool { return recordCount > record.GetCo
 
 // recordSuccess notes a transfer of recordCount records that took latency, of which it waited slotWait for its slot, and whether server has reported waiters.
 func (c *slotClient) recordSuccess(server *peer, recordCount int64, latency, slotWait time.Duration, hasWaiters bool, now time.Duration) {
-	switch {
+	switch duration := latency - slotWait; {
 	case !isLargeTransfer(recordCount):
-	case latency-slotWait < unimpededLatency || latency < congestedLatency && !hasWaiters:
+	case duration < unimpededLatency:
 		c.getExemption(server).Store(int64(now + slotUseDuration))
-	default:
+	case duration >= saturatedLatency, slotWait > 0 && (hasWaiters || latency >= congestedLatency):
 		c.recordCongestion(server, now)
 	}
 }
@@ -86,7 +88,6 @@ func (c *slotClient) acquireSlot(server *peer, waiter slotWaiter) {
 	c.id.CompareAndSwap(0, slotID)
 	request := &storagerpc.SlotRequest{
 		ID: slotID, ClientID: c.id.Load(), IsRead: c.isRead, RecordCount: waiter.recordCount,
-		IsOptional: int64(c.endpoint.Runtime.Now()) >= c.congestedUntil.Load(),
 	}
 	if permit := waiter.permit; permit != nil {
 		request.IsFirst, request.IsPart, request.AccessKey, request.Bucket = waiter.isFirst, permit.IsPart, permit.Tenant.AccessKey, permit.Tenant.Bucket
@@ -96,10 +97,10 @@ func (c *slotClient) acquireSlot(server *peer, waiter slotWaiter) {
 	}
 	var handleReply func(*rpc.Empty, error)
 	handleReply = func(_ *rpc.Empty, err error) {
+		if errors.Is(err, storagerpc.ErrSlotQueued) || errors.Is(err, storagerpc.ErrSlotRefused) {
+			c.recordCongestion(server, c.endpoint.Runtime.Now()) // A repeat during a long wait needs a slot too.
+		}
 		switch {
-		case errors.Is(err, storagerpc.ErrSlotRefused):
-			c.recordCongestion(server, c.endpoint.Runtime.Now())
-			waiter.done(nil, err)
 		case !errors.Is(err, storagerpc.ErrSlotQueued):
 			waiter.done(release, err)
 		case waiter.keepWaiting():

@@ -420,7 +420,7 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 			server.overdueCount.Add(1)
 		}
 		busyAt := max(slow.sentAt, slow.grantedAt[index])
-		if u.isLargeChunk() && now-busyAt >= congestedLatency {
+		if u.isLargeChunk() && now-busyAt >= saturatedLatency {
 			a.slots.recordCongestion(server, now)
 		}
 		// A server that acknowledges other appends is only busy. So is one that has yet to grant a slot, since it

@@ -81,7 +81,7 @@ type AppendRequest struct {
 // AppendReply tells the gateway the server's map version, so that it learns of new volumes early.
 type AppendReply struct {
 	MapVersion clustermap.Version
-	// HasSlotWaiters is set while many others wait for slots in this direction, so that the caller should too.
+	// HasSlotWaiters is set while many others wait for slots in this direction, so that a caller that uses slots should continue to.
 	HasSlotWaiters bool
 }
 
@@ -109,8 +109,6 @@ type SlotRequest struct {
 	ID, ClientID uint64
 	IsRead       bool
 	RecordCount  int64
-	// IsOptional is set by a client that has seen no congestion. A few such clients at a time get their slots at once.
-	IsOptional bool
 	// IsFirst marks the first chunk of an upload, which may get ErrSlotRefused. That takes longer if IsPart is set.
 	IsFirst, IsPart bool
 	// The server serves each AccessKey in turn, and each Bucket within it.

@@ -944,9 +944,9 @@ func (z SlotRelease) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SlotRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 8
 	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
+	o = append(o, 0x88, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "ClientID"
 	o = append(o, 0xa8, 0x43, 0x6c, 0x69, 0x65, 0x6e, 0x74, 0x49, 0x44)
@@ -957,9 +957,6 @@ func (z *SlotRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RecordCount"
 	o = append(o, 0xab, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.RecordCount)
-	// string "IsOptional"
-	o = append(o, 0xaa, 0x49, 0x73, 0x4f, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x61, 0x6c)
-	o = msgp.AppendBool(o, z.IsOptional)
 	// string "IsFirst"
 	o = append(o, 0xa7, 0x49, 0x73, 0x46, 0x69, 0x72, 0x73, 0x74)
 	o = msgp.AppendBool(o, z.IsFirst)
@@ -1017,12 +1014,6 @@ func (z *SlotRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RecordCount")
 				return
 			}
-		case "IsOptional":
-			z.IsOptional, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsOptional")
-				return
-			}
 		case "IsFirst":
 			z.IsFirst, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1061,7 +1052,7 @@ func (z *SlotRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SlotRequest) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Int64Size + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.AccessKey) + 7 + msgp.StringPrefixSize + len(z.Bucket)
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Int64Size + 8 + msgp.BoolSize + 7 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.AccessKey) + 7 + msgp.StringPrefixSize + len(z.Bucket)
 	return
 }
 
