@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
@@ -43,16 +42,9 @@ func (f *failureSet) finishCall(peer rpc.Peer, err error) {
 	}
 }
 
-// RecordLog is RecordAll for an owner. Its answers also depend on the map and on the index, which may be in other replica sets than its log.
-func (p *Publisher) RecordLog(incarnation clustermap.IncarnationID, _ backend.Partition) {
-	p.recordCommit(incarnation)
-}
-
-// RecordAll returns once most witnesses have stored the Client's observations, or no other one can be expected to.
-func (p *Publisher) RecordAll() { p.recordCommit(p.GetIncarnation()) }
-
-// recordCommit sends only the observations that have changed.
-func (p *Publisher) recordCommit(incarnation clustermap.IncarnationID) {
+// RecordCommit returns once most witnesses have stored the Client's observations, or no other one can be expected to.
+// An answer also depends on the map and on the index, so it sends those of every replica set that has changed.
+func (p *Publisher) RecordCommit(incarnation clustermap.IncarnationID) {
 	current := p.Watcher.GetMap()
 	if current == nil {
 		return

@@ -97,7 +97,7 @@ func TestWitnessStoresEachCommitBeforeItsAnswerUnlessItsDiskStalls(t *testing.T)
 				observation.CommitCounts[1][backend.ClassLog]++
 				publisher.Client.AdoptObservations([]backendrpc.Observation{observation})
 				startTime := s.Now()
-				publisher.RecordLog(memberIncarnation, backend.Partition{Class: backend.ClassLog, Name: "log"})
+				publisher.RecordCommit(memberIncarnation)
 				duration += s.Now() - startTime
 				if saved, err := loadRecord(store); err == nil && slices.Contains(saved.Observations, observation) {
 					storedCount++
@@ -134,7 +134,7 @@ func TestCommitRecordsEveryReplicaSetThatHasChanged(t *testing.T) {
 		for range 50 {
 			observations[s.GetRandom().IntN(len(observations))].CommitCounts[1][backend.ClassControl]++
 			publisher.Client.AdoptObservations(observations)
-			publisher.RecordLog(memberIncarnation, backend.Partition{Class: backend.ClassLog, Name: "log"})
+			publisher.RecordCommit(memberIncarnation)
 			saved, err := loadRecord(store)
 			require.NoError(t, err)
 			require.ElementsMatch(t, observations, saved.Observations)

@@ -38,8 +38,8 @@ type Options struct {
 	MaxConcurrentPuts int
 	// OverlapDelay is the age from which an uncommitted batch no longer holds back the next. No timer enforces it.
 	OverlapDelay time.Duration
-	// RecordLog, if set, runs between a commit and its answers (R32). It blocks for a bounded time.
-	RecordLog func(incarnation clustermap.IncarnationID, log backend.Partition)
+	// RecordCommit, if set, runs between a commit and its answers (R32). It blocks for a bounded time.
+	RecordCommit func(incarnation clustermap.IncarnationID)
 }
 
 // GetDefaultOptions returns the options for a lease of 2 s.
@@ -99,7 +99,7 @@ type Log struct {
 	spare *pendingBatch
 	// unchecked holds the waiters that need only a fence get that has not yet started.
 	unchecked []Waiter
-	// uncheckedCommits need that, and then a call of Options.RecordLog. unwitnessed need only such a call that has not yet started.
+	// uncheckedCommits need that, and then a call of Options.RecordCommit. unwitnessed need only such a call that has not yet started.
 	uncheckedCommits, unwitnessed []Waiter
 	// witnessed is the last batch that such a call has covered.
 	witnessed       uint64

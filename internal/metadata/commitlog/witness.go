@@ -4,7 +4,7 @@ package commitlog
 
 // needsWitnesses requires l.mutex.
 func (l *Log) needsWitnesses(sequence uint64) bool {
-	return l.options.RecordLog != nil && sequence > l.witnessed
+	return l.options.RecordCommit != nil && sequence > l.witnessed
 }
 
 // queueForWitnesses takes waiters whose batches are committed. It requires l.mutex.
@@ -24,7 +24,7 @@ func (l *Log) runWitnessRounds() {
 		waiters, l.unwitnessed = l.unwitnessed, waiters[:0]
 		covered := l.committed
 		l.mutex.Unlock()
-		l.options.RecordLog(l.incarnation, l.partition)
+		l.options.RecordCommit(l.incarnation)
 		l.mutex.Lock()
 		l.addWaiters(-len(waiters))
 		l.mutex.Unlock()

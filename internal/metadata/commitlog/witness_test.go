@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/backend"
 	"tenure/internal/backend/backendtest"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/simulation/simulator"
@@ -18,7 +17,7 @@ func TestOnlyTheAnswersOfABatchWaitForItsWitnesses(t *testing.T) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		const witnessDelay = 2 * time.Second
 		process, options := s.StartProcess("owner"), GetDefaultOptions()
-		options.RecordLog = func(clustermap.IncarnationID, backend.Partition) { process.Sleep(witnessDelay) }
+		options.RecordCommit = func(clustermap.IncarnationID) { process.Sleep(witnessDelay) }
 		log := Start(t.Context(), process, backendtest.NewMemory(), testIncarnation, options, slog.New(slog.DiscardHandler))
 		witnessed := log.SetCheckpoint(Checkpoint{})
 		require.NoError(t, log.WaitForCommit(witnessed))

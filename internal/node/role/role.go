@@ -136,9 +136,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	var publisher *witness.Publisher // It is set before the server can join, and so before any commit.
 	var recordChange func()
 	if environment.BackendClient != nil {
-		options.Metadata.Log.RecordLog = func(incarnation clustermap.IncarnationID, log backend.Partition) {
-			publisher.RecordLog(incarnation, log)
-		}
+		options.Metadata.Log.RecordCommit = func(incarnation clustermap.IncarnationID) { publisher.RecordCommit(incarnation) }
 	}
 	patchData := extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger)
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
@@ -150,7 +148,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Client: environment.BackendClient,
 			GetIncarnation: func() clustermap.IncarnationID { return started.Server.GetReport().Incarnation },
 		})
-		recordChange = publisher.RecordAll
+		recordChange = func() { publisher.RecordCommit(publisher.GetIncarnation()) }
 	}
 	options.Controller.RequestAgeLimit = options.Metadata.RequestAgeLimit
 	started.Controller = controller.Start(ctx, controller.Dependencies{
