@@ -8,7 +8,7 @@
 
 **Fix.** R32. Every node that keeps running notices exactly (bug 10), and a running third server within a heartbeat. For a restart of all, an owner or the controller answers a commit only after most witnesses (bug 13) have synced its commit counts,
 and a starting metadata server hears at least half of them (bug 171). The cluster then answers 503, and the status names the rollback. The lease, later batches and reads of other keys do not wait for the witnesses.
-A witness overwrites two files in turn, so a save is one synced write, which concurrent calls share.
+A witness overwrites two files in turn, so a save is one synced write, which concurrent calls share. A first version could not read format 4's single file (`TestWitnessRecordOfFormat4IsReadUntilItIsReplaced`).
 
 | Attempt or option | Verdict |
 |---|---|
@@ -44,4 +44,5 @@ On an idle machine with four cores for the servers, the median at 16,000 writes/
 
 Each witness gets one small call for each commit of each owner. That cost grows with the owners, and was not measured on separate machines. An independent model ran closed loops of 4 s with five storage servers, and all processes on four shared cores and one disk.
 Between `8171fc8` and `cfc3d9e`, which include other fixes, creates/s fell from 11,800 and 12,700 to 8,300 and 8,500 with 3 metadata servers, and from 4,800 to 5,000 to between 1,300 and 1,900 with 24.
+With 24, this fix alone took them from 8,675, 6,681 and 4,595 to 2,735, 2,144 and 1,779. With 10% of the packets to the storage servers lost, the median was 319 ms against 22.
 Calling only a majority, or holding the next batch until a round ends, might lower that. Neither was tried.

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/zeebo/xxh3"
+
+	"tenure/internal/platform/envelope"
 )
 
 // witnessFileName holds a storage server's observations of the backend (R32). Each commit waits for a save, so two files
@@ -35,7 +37,7 @@ func (d *Directory) LoadWitnessRecord() (encoded []byte, err error) {
 		}
 		if saveNumber, record, isValid := parseWitnessFile(content); !isValid {
 			err = errors.Join(fmt.Errorf("%s is corrupt", d.getWitnessPath(index)), readErr)
-		} else if saveNumber > d.witnessSaveNumber {
+		} else if encoded == nil || saveNumber > d.witnessSaveNumber {
 			d.witnessSaveNumber, encoded = saveNumber, record
 		}
 	}
@@ -46,6 +48,9 @@ func (d *Directory) LoadWitnessRecord() (encoded []byte, err error) {
 }
 
 func parseWitnessFile(content []byte) (saveNumber uint64, record []byte, isValid bool) {
+	if _, err := envelope.Unwrap(1, content); err == nil { // Format 4 has one file, without the header.
+		return 0, content, true
+	}
 	if len(content) < witnessHeaderBytes {
 		return 0, nil, false
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tenure/internal/platform/envelope"
 )
 
 func TestTornWitnessRecordLeavesThePreviousOne(t *testing.T) {
@@ -28,5 +30,20 @@ func TestTornWitnessRecordLeavesThePreviousOne(t *testing.T) {
 		directory = requireRecord("second")
 		require.NoError(t, directory.SaveWitnessRecord([]byte("fourth")))
 		requireRecord("fourth")
+	}
+}
+
+func TestWitnessRecordOfFormat4IsReadUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	identityPath := filepath.Join(t.TempDir(), identityFileName)
+	expected := envelope.Wrap(1, []byte("the record of format 4, which is longer than its successors"))
+	require.NoError(t, WriteFile(filepath.Join(filepath.Dir(identityPath), "backend-observations"), expected))
+	for _, next := range []string{"first", "second", "third", ""} {
+		directory := &Directory{identityPath: identityPath}
+		encoded, err := directory.LoadWitnessRecord()
+		require.NoError(t, err)
+		require.Equal(t, expected, encoded)
+		expected = []byte(next)
+		require.NoError(t, directory.SaveWitnessRecord(expected))
 	}
 }
