@@ -8,9 +8,9 @@
 
 **Fix.** A step that takes over 3 s, or a slot that expires, cuts the limit at once to what would complete in 250 ms. A threshold of 1 s was rejected without a run, since disks whose syncs take that long would then get only one chunk at a time.
 
-| 16 clients for 60 s, links limited to 14 Mbit/s after 3 s, once each | Before | After |
+| 16 clients for 60 s, links limited to 14 Mbit/s after 3 s | Before | After |
 |---|---|---|
-| Uploads of 2 MiB | 38 of 90 fail, and 7 are refused | None of 67 fails, and 3 are refused |
+| Uploads of 2 MiB | 38 of 90 fail, and 7 are refused | 0 and 4 of 67 fail in two runs, all in the first 5 s. 3 and 8 are refused |
 | Downloads of 4 MiB | 18 of 61 fail, until the end | 12 of 62 fail, all of which began in the first 5 s |
 
 **Test.** `TestGateShrinksAtOnceAfterTheBandwidthDrops`.

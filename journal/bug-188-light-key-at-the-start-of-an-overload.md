@@ -11,4 +11,5 @@ Until then a light key's request queued like the flood's, and was refused with t
 
 **Test.** `TestLightTenantIsRecognizedAtTheStartOfAnOverload`.
 
-**Cost.** Each request takes one more mutex for 0.6 s after any gate was full, where that needed a wait of 50 ms.
+**Cost.** Each request takes one more mutex for 0.6 s after any gate was full, where that needed a wait of 50 ms. The simulated goodput is 808 against 813 requests/s.
+`CAPACITY=4000 scripts/bench-overload metadata overload-3` on four shared cores, three alternating runs each, gave a goodput of 1.30 to 1.76 C with the fix, and 1.16 to 1.57 C without it. It recovered in 3 to 6 s, against 2 to 6 s. That is within the noise.

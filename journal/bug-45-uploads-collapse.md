@@ -50,16 +50,17 @@ On a fast network, one short run each showed no loss against `0afbe3f`: 695 agai
 | Nothing limited the queue | The server refuses an upload's first MiB after 6 s, and serves access keys in turn. The gateway counts that as an overload of storage. The 3 s of a gateway are below the queue of `TestGatewaysWhoseChunksAllTimeOutBackOff` |
 | A transfer that outlasted its slot was no progress, so all waiters failed together | Its late release counts |
 
-Real processes, 40 gateways and three storage servers, once each on four heavily shared cores:
+Real processes, 40 gateways and three storage servers, on four heavily shared cores:
 
 | Load | Before | After |
 |---|---|---|
-| 40 uploaders, 40 Mbit/s | 20 of 60 fail, 5.3 of 7.5 MB/s | 2 of 83 smaller uploads are refused and none fails, 6.1 MB/s. The status reports the overload |
+| 40 uploaders, 40 Mbit/s | 20 of 60 fail, 5.3 of 7.5 MB/s | With uploads half as large, 0 and 7 of about 82 fail in two runs, all among the first, at 6.1 and 5.6 MB/s. The status reports the refusals |
+| 160 uploaders, 40 Mbit/s | Not run | 109 of 250 are refused and one fails, 6.4 MB/s. 239 of 296 failed until a gateway kept using slots during a long wait |
 | 40 uploaders, 100 Mbit/s | None fails, 17.8 of 18.8 MB/s on idle cores | None of 105 fails, 16.9 MB/s |
 | 40 downloaders, 40 Mbit/s | Not run | None of 113 fails |
 
 The tests are `TestUploadsInALongQueueForSlotsFinishAndNewOnesAreRefused` and `TestPartsOutlastALongQueueForSlots`.
-An upload that uses slots sends its second MiB only once the first is stored. A refusal may waste one MiB on the other server, and took 9 s.
+An upload that uses slots sends its second MiB only once the first is stored. A refusal may waste one MiB on the other server, and took 9 s or more.
 
 **What remains.** Each gateway sends its first chunks without slots. If those need about 10 s in all, they and their repeats time out: at 25 Mbit/s, all 131 uploads failed. `TestUploadsAreRefusedOrFinishAtAnyBandwidth` is expected to fail.
 

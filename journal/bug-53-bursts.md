@@ -42,6 +42,12 @@ Giving them more time takes it from the goodput, and [giving them less](flow-con
 | Do not predict a backlog's duration | 772 | 0.6 s | Above 0.95 of the capacity, as before |
 | Always wait for 1.5 s | 996 | 1.6 s | 0.62 to 0.71 |
 
+**A refused client's input can overtake an older request whose sender is not known yet,** such as a connection's first in an overload. `TestRefusedInputNeverOvertakesOlderRegularInput` is expected to fail.
+The sender is known only after parsing, which is most of a refusal's cost. So the only order that prevents it serves all unknown input first, which is the change that was reverted for costing a third of the goodput.
+
+Nothing is left to try for these three. The first is a bound on CPU time. In the second, a burst cannot be told from an overload before it ends, and both ways to wait longer refused more. The third has been tried.
+A light key's refusal at the start of an overload had another cause, and is fixed as [bug 188](bug-188-light-key-at-the-start-of-an-overload.md).
+
 ## Cost
 
 The first refusals of an overload can take 1.5 s. `scripts/bench-overload` on an idle machine, three runs each, so with every other change between these commits:
