@@ -6,8 +6,9 @@
 
 **Cause.** The status computed the pending moves from the labels in the layout. A server records its new ones only after it has caught up, which is when it becomes ready.
 
-**Fix.** `backend_moving` is also reported while the layout has another `host` or `zone` for a running server than the file.
+**Fix.** `backend_moving` is also reported while the layout has another `host` or `zone` than its process has.
+A first version compared the layout with the command's file. An independent model showed that `status --wait` then timed out in a rolling restart that adds zones.
 
-**Test.** `TestBackendIsMovingUntilTheLayoutHasChangedLabels`. On real processes the status was healthy too early in 8 of 8 restarts before, and in none now.
+**Tests.** `TestBackendIsMovingUntilTheLayoutHasChangedLabels` and `TestChangedLabelsAreReportedUntilTheLayoutHasThem`. On real processes the status was healthy too early in 8 of 8 restarts before, and in none now.
 
-**Cost.** None.
+**Cost.** One more field in a backend server's status.

@@ -2,6 +2,7 @@ package backend_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,4 +43,19 @@ func TestReplacedDrainedServerRegistersNoAddress(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChangedLabelsAreReportedUntilTheLayoutHasThem(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.topology.Servers = slices.Clone(c.topology.Servers)
+		for _, label := range []*string{&c.topology.Servers[0].Host, &c.topology.Servers[0].Zone} {
+			c.crashServer(0)
+			*label = "changed"
+			c.startServer(0)
+			require.True(t, c.getStatus(0).HasUnrecordedLabels)
+			c.Sleep(5 * time.Second)
+			require.False(t, c.getStatus(0).HasUnrecordedLabels)
+		}
+	})
 }

@@ -19,7 +19,7 @@ type versions struct{ protocol, format int }
 // codecDigests has the digest of the generated codecs under each pair of versions.
 var codecDigests = map[versions]string{
 	{protocol: 4, format: 4}: "65ee478e7b60e718",
-	{protocol: 5, format: 5}: "4f32e56547cfdfbf",
+	{protocol: 5, format: 5}: "a4e380b642ee2ea6",
 }
 
 // A reader skips a field that it does not know, so no other test notices that two builds with the same versions disagree.

@@ -389,6 +389,8 @@ type Status struct {
 	IsLayoutUnconfirmed bool `json:"-"`
 	// RefusedLayoutVersion is that of a newer layout which would delete slots of this disk, and which none of its peers has (R32), or 0.
 	RefusedLayoutVersion uint64 `json:"-"`
+	// HasUnrecordedLabels means that Layout has another host or zone for the server than the running process.
+	HasUnrecordedLabels bool `json:"-"`
 	// IsRefilling means that the disk was empty or old, and has yet to catch up in some replica set that holds keys.
 	IsRefilling bool `json:"-"`
 	// BlockingServers names the servers, this one included, whose empty or old disks keep a replica set from catching up (R24).

@@ -4527,9 +4527,9 @@ func (z Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 29
+	// map header, size 30
 	// string "Name"
-	o = append(o, 0xde, 0x0, 0x1d, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0xde, 0x0, 0x1e, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Layout"
 	o = append(o, 0xa6, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74)
@@ -4551,6 +4551,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RefusedLayoutVersion"
 	o = append(o, 0xb4, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x4c, 0x61, 0x79, 0x6f, 0x75, 0x74, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.RefusedLayoutVersion)
+	// string "HasUnrecordedLabels"
+	o = append(o, 0xb3, 0x48, 0x61, 0x73, 0x55, 0x6e, 0x72, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x65, 0x64, 0x4c, 0x61, 0x62, 0x65, 0x6c, 0x73)
+	o = msgp.AppendBool(o, z.HasUnrecordedLabels)
 	// string "IsRefilling"
 	o = append(o, 0xab, 0x49, 0x73, 0x52, 0x65, 0x66, 0x69, 0x6c, 0x6c, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.IsRefilling)
@@ -4704,6 +4707,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.RefusedLayoutVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RefusedLayoutVersion")
+				return
+			}
+		case "HasUnrecordedLabels":
+			z.HasUnrecordedLabels, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasUnrecordedLabels")
 				return
 			}
 		case "IsRefilling":
@@ -4984,7 +4993,7 @@ func (z *Status) Msgsize() (s int) {
 	} else {
 		s += z.Layout.Msgsize()
 	}
-	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 21 + msgp.Uint64Size + 12 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
+	s += 14 + msgp.Uint64Size + 20 + msgp.BoolSize + 21 + msgp.Uint64Size + 20 + msgp.BoolSize + 12 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
 	for za0001 := range z.BlockingServers {
 		s += msgp.StringPrefixSize + len(z.BlockingServers[za0001])
 	}

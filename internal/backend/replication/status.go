@@ -82,6 +82,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 		return status
 	}
 	status.Layout, status.LayoutVersion = current.Layout, current.Version
+	status.HasUnrecordedLabels = current.Servers[current.selfIndex].Host != s.self.Host || current.Servers[current.selfIndex].Zone != s.self.Zone
 	status.SlotCount, status.IsRefilling = current.CountSlots(current.selfIndex), current.isRefilling()
 	if version := s.refusedLayoutVersion.Load(); version > current.Version {
 		status.RefusedLayoutVersion = version

@@ -94,10 +94,7 @@ func (s *Status) addBackendProblems(layout *placement.Placement) {
 		s.addProblem(KindBackendMoving, nil, "the backend's slots cannot be placed: %v; add a backend server on another host", err)
 	} else if count := targets.CountPendingSlots(layout.Layout); count > 0 {
 		s.addProblem(KindBackendMoving, nil, "%d of %d backend slots have yet to move; a move needs its three new servers running, with free space", count, backendrpc.SlotCount)
-	} else if names := s.listNodeNames(func(node *NodeStatus) bool {
-		index := layout.FindServer(node.Name)
-		return node.Backend != nil && index >= 0 && (layout.Servers[index].Host != node.Host || layout.Servers[index].Zone != node.Zone)
-	}); len(names) > 0 {
+	} else if names := s.listNodeNames(func(node *NodeStatus) bool { return node.Backend != nil && node.Backend.HasUnrecordedLabels }); len(names) > 0 {
 		s.addProblem(KindBackendMoving, names, "the backend's layout has yet to record the new host or zone of %s, for which slots may move", formatNames(names))
 	}
 }

@@ -18,12 +18,10 @@ func TestBackendIsMovingUntilTheLayoutHasChangedLabels(t *testing.T) {
 	}
 	layout, err := placement.New(topology)
 	require.NoError(t, err)
-	for _, test := range []struct {
-		host, zone string
-		isMoving   bool
-	}{{"a", "", false}, {"b", "", true}, {"a", "west", true}} {
-		status := &Status{Nodes: []NodeStatus{{Name: "a", Host: test.host, Zone: test.zone, Backend: &backendrpc.Status{}}}}
+	for _, isUnrecorded := range []bool{false, true} {
+		// The file's labels do not matter, since a server that has not restarted never records them.
+		status := &Status{Nodes: []NodeStatus{{Name: "a", Host: "edited", Zone: "edited", Backend: &backendrpc.Status{HasUnrecordedLabels: isUnrecorded}}}}
 		status.addBackendProblems(layout)
-		require.Equal(t, test.isMoving, status.FindProblem(KindBackendMoving) != nil, "%+v", test)
+		require.Equal(t, isUnrecorded, status.FindProblem(KindBackendMoving) != nil)
 	}
 }
