@@ -9,7 +9,7 @@
 **Fix.** R32. A reply says whether its layout is confirmed: the replier's peers have accepted its disk, or a confirmed server has the same layout. An unconfirmed one is adopted only by a peer that has compared histories, which then joins the sender's,
 and by an empty disk, which takes the oldest on offer. A server with an unconfirmed layout commits no other.
 
-The tester's script showed that this was not enough when the restore missed one disk: the other two are then merely old, and took its layout as that of their own history. Two old or empty disks now record nothing of the third,
+The finder's script showed that this was not enough when the restore missed one disk: the other two are then merely old, and took its layout as that of their own history. Two old or empty disks now record nothing of the third,
 and no server deletes a slot under an unconfirmed layout. Three servers that were added after the backup could also confirm each other. So a confirmed server asks only those of its own layout, and a server that two confirmed ones have never heard of is unconfirmed.
 
 A chain of hashes would not help: usually the abandoned layout extends the restored one.

@@ -9,7 +9,7 @@
 **Fix.** A node syncs the file system of a directory that is a copy, before it uses it. It recognizes one by the inode and change time of the lock file, which it has noted in the file `synced`. The manual's restore also syncs, for the configuration file.
 A sync at every start was rejected: on a shared file system, each restart would wait for all other writers.
 
-**Test.** `TestOpenSyncsACopiedDirectory`. The tester's script, with the old manual, reads 200 of 200 objects.
+**Test.** `TestOpenSyncsACopiedDirectory`. The finder's script, with the old manual, reads 200 of 200 objects.
 
 **Cost.** One small file, and one `syncfs` at the first start after a copy or an upgrade.
 

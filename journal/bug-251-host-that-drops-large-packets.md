@@ -11,8 +11,9 @@ Large requests never arrived, so they made no batch of the log large either.
 **Fix.** Each metadata server sends a padded probe to the three backend servers of the first slot, once a second. Its breaker opens if two such rounds fail while small probes pass, and the padded probes of another member succeed.
 The lease then expires, which moves the shards and the role, and the server cannot join until its probes pass. The same faults now cost 2.7 to 6.8 s in six runs.
 
-**What failed.** The first fix padded one put of the log each second, and its reply, so that the lease itself needed large packets. That took only 2.2 to 4.6 s. A tester then had two backend servers drop large packets:
+**What failed.** The first fix padded one put of the log each second, and its reply, so that the lease itself needed large packets. That took only 2.2 to 4.6 s. An independent model then had two backend servers drop large packets:
 every lease ended, and 998 of 1,000 small writes failed, all of which had succeeded before. Only a comparison with another member shows that giving up helps. With the second fix, that script has no failure.
+The padding also used up a limited link to the backend: the fault suite's pause of a backend server during an overload failed in 3 of 4 runs.
 
 | Option | Why it was not chosen |
 |---|---|

@@ -9,6 +9,6 @@ The status was healthy, 9 keys got 404, and their second creates won, in 5 of 5 
 
 **Fix.** R32. A commit's call carries every observation that has changed since most witnesses last stored one, and all of them after each new map.
 
-**Test.** `TestCommitRecordsEveryReplicaSetThatHasChanged`, with a mutant. The tester's script now ends with the rollback named in both variants.
+**Test.** `TestCommitRecordsEveryReplicaSetThatHasChanged`, with a mutant. The finder's script now ends with the rollback named in both variants.
 
 **Cost.** Each round lists the observations of all replica sets. Its effect on speed was not measured.
