@@ -76,6 +76,9 @@ func (p *process) startMetadataAfterAdmission(ctx context.Context) service {
 		check.CheckBackend = func() (bool, error) { return witnesses.AdoptObservations(p.arguments.AcceptLoss) }
 		commitLoss := check.CommitLoss
 		check.CommitLoss = func(abandoned []clustermap.Position) error {
+			if err := witnesses.AbandonSets(); err != nil {
+				return err
+			}
 			if err := commitLoss(abandoned); err != nil {
 				return err
 			}

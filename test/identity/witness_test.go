@@ -145,3 +145,36 @@ func TestMetadataServerStartsWithoutTheWitnessesThatWereRepaired(t *testing.T) {
 	f.Restart(f.FindProcess("metadata-1"))
 	f.requireObjects()
 }
+
+// Both drains create the same replica sets, and the witnesses have observed those of the first.
+func TestBackendDrainIsRepeatedAfterAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1, BackendServers: 4})
+	servers := f.GetProcesses(config.RoleBackend)
+	moveSlots := func() {
+		f.requireCommand("drain", servers[3].Name, "--cancel", "--wait", "0")
+		f.requireCommand("drain", servers[0].Name, "--wait", clustertest.ReadyTimeout.String())
+	}
+	f.requireCommand("drain", servers[3].Name, "--wait", clustertest.ReadyTimeout.String())
+	restore := f.backUpDisks()
+	f.StartAll()
+	moveSlots()
+	f.createObjects()
+	f.waitForWitnesses()
+	f.KillAll()
+	restore(config.RoleBackend)
+	f.startAcceptingLoss()
+	acceptedAt := f.readMap().LossAcceptedAt
+	require.NotZero(t, acceptedAt)
+
+	moveSlots()
+	f.keys = f.keys[:objectBatchSize]
+	f.createObjects()
+	f.requireObjects()
+
+	// The flag stays in the command, and has no further effect.
+	f.KillAll()
+	f.StartAll()
+	require.Equal(t, acceptedAt, f.readMap().LossAcceptedAt)
+	f.requireObjects()
+}

@@ -28,6 +28,8 @@ var (
 	Exclude    = rpc.NewMethod[ExcludeRequest, rpc.Empty]("backend.exclude", rpc.LaneInteractive)
 	Drain      = rpc.NewMethod[DrainRequest, Layout]("backend.drain", rpc.LaneInteractive)
 	AcceptLoss = rpc.NewMethod[AcceptLossRequest, rpc.Empty]("backend.accept_loss", rpc.LaneInteractive)
+	// AbandonSet is AcceptLoss for a replica set that has no slots. Every set of the server inherits the count.
+	AbandonSet = rpc.NewMethod[AcceptLossRequest, rpc.Empty]("backend.abandon_set", rpc.LaneInteractive)
 )
 
 // Calls between replicas. A replica answers them while it catches up.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/sched"
 )
 
 // This file passes a Client's observations to and from other processes (R32).
@@ -142,4 +143,46 @@ func (h *setHistory) findRequiredLossCount(position int, reply *backendrpc.Linea
 		}
 	}
 	return lossCount
+}
+
+// ListAbandonedSets returns the loss counts that give up the adopted observations of replica sets which only a later layout has had.
+// A move may create such a set again, and it would then lack the observed writes.
+func (c *Client) ListAbandonedSets() (losses []backendrpc.AcceptLossRequest) {
+	current, lastEpoch := c.directory.routing.Load(), uint64(0)
+	for _, slot := range &current.Slots {
+		lastEpoch = max(lastEpoch, slot.Epoch)
+	}
+	c.visitHistories(func(h *setHistory) {
+		for _, adopted := range h.adopted {
+			if adopted.Epoch > lastEpoch && !slices.Contains(current.histories[:], h) {
+				losses = backendrpc.MergeLosses(losses, []backendrpc.AcceptLossRequest{{Set: h.set, LossCount: adopted.LossCount + 1}})
+			}
+		}
+	})
+	return losses
+}
+
+// AbandonSets stores losses, from ListAbandonedSets, on a quorum of each replica set. Moves of slots then pass them on.
+func (c *Client) AbandonSets(losses []backendrpc.AcceptLossRequest) error {
+	current := c.directory.routing.Load()
+	errs := make([]error, len(current.servers))
+	_ = sched.RunParallel(c.endpoint.Runtime, len(errs), len(errs), func(serverIndex int) error {
+		peer := current.servers[serverIndex].destination.Load().peer
+		for index := 0; index < len(losses) && errs[serverIndex] == nil; index++ {
+			_, errs[serverIndex] = backendrpc.AbandonSet.Call(c.endpoint, peer, c.options.Timeout, &losses[index])
+		}
+		return nil
+	})
+	for _, slot := range &current.Slots {
+		var setErrs []error
+		for _, serverIndex := range slot.Replicas {
+			if errs[serverIndex] != nil {
+				setErrs = append(setErrs, errs[serverIndex])
+			}
+		}
+		if len(setErrs) >= quorumSize {
+			return fmt.Errorf("%w for replica set %v: %w", ErrNoQuorum, slot.Replicas, errors.Join(setErrs...))
+		}
+	}
+	return nil
 }

@@ -129,7 +129,15 @@ func (r *replicaSet) listLosses() []backendrpc.AcceptLossRequest {
 }
 
 // inheritLosses precedes the import of a slot, whose gaps only a metadata server's --accept-loss can give up.
+// A count that names this set becomes its own, so clients disregard their observations of it from an abandoned history.
 func (r *replicaSet) inheritLosses(losses []backendrpc.AcceptLossRequest) error {
+	for _, loss := range losses {
+		if loss.Set == r.members {
+			if err := r.raiseLossCount(loss.LossCount); err != nil {
+				return err
+			}
+		}
+	}
 	if known := r.lineage.Load().InheritedLosses; slices.Equal(known, backendrpc.MergeLosses(known, losses)) {
 		return nil
 	}
@@ -170,6 +178,14 @@ func (s *Server) registerLineageHandlers() {
 		}
 		s.logger.Warn("an operator has accepted the loss of acknowledged writes", "set", request.Set, "loss_count", request.LossCount)
 		return &rpc.Empty{}, set.raiseLossCount(request.LossCount)
+	})
+	backendrpc.AbandonSet.Handle(s.endpoint, func(request *backendrpc.AcceptLossRequest) (*rpc.Empty, error) {
+		for _, set := range s.view.Load().activeSets {
+			if err := set.inheritLosses([]backendrpc.AcceptLossRequest{*request}); err != nil {
+				return nil, err
+			}
+		}
+		return &rpc.Empty{}, nil
 	})
 }
 

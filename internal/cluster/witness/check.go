@@ -27,6 +27,8 @@ type Check struct {
 
 	// unrecordedLossKeys name the losses that replica sets have accepted, and that no map has given up yet.
 	unrecordedLossKeys []string
+	// abandonedSets is from before the accepted loss, which lets pending moves create those sets again.
+	abandonedSets []backendrpc.AcceptLossRequest
 }
 
 // AdoptObservations prepares the Client of a metadata server that has yet to start. It fails if the backend lacks what a witness or a
@@ -130,6 +132,7 @@ func getLossPartition() backend.Partition {
 }
 
 func (c *Check) acceptLoss() error {
+	c.abandonedSets = c.Client.ListAbandonedSets()
 	losses, err := c.Client.AcceptLoss()
 	if err != nil {
 		return err
@@ -137,11 +140,24 @@ func (c *Check) acceptLoss() error {
 	recordedKeys, err := backend.ListAll(c.Client, getLossPartition(), "", "")
 	c.unrecordedLossKeys = nil
 	for _, loss := range losses {
-		if key := fmt.Sprintf("%d/%d/%d/%d", loss.Set[0], loss.Set[1], loss.Set[2], loss.LossCount); !slices.Contains(recordedKeys, key) {
+		if key := formatLossKey(loss); !slices.Contains(recordedKeys, key) {
 			c.unrecordedLossKeys = append(c.unrecordedLossKeys, key)
 		}
 	}
 	return err
+}
+
+func formatLossKey(loss backendrpc.AcceptLossRequest) string {
+	return fmt.Sprintf("%d/%d/%d/%d", loss.Set[0], loss.Set[1], loss.Set[2], loss.LossCount)
+}
+
+// AbandonSets gives up the replica sets that only the lost history had. It precedes the commit of the map that accepts the loss.
+// Such a set is itself no evidence of a loss, since the Client's layout may be stale.
+func (c *Check) AbandonSets() error {
+	for _, loss := range c.abandonedSets {
+		c.unrecordedLossKeys = append(c.unrecordedLossKeys, formatLossKey(loss))
+	}
+	return c.Client.AbandonSets(c.abandonedSets)
 }
 
 // RecordLosses follows the commit of a map that gives up the losses which AdoptObservations has reported.

@@ -13,6 +13,8 @@ import (
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/envelope"
+	"tenure/internal/platform/knownissue"
+	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -190,4 +192,22 @@ func TestRefusedDiskIsNoWitnessWhateverTheTermOfItsRecord(t *testing.T) {
 			require.Equal(t, observations, client.ListObservations())
 		}))
 	}
+}
+
+// The maps of earlier releases lack StorageServer.Failed, so a server that repair has replaced looks like a new, empty one.
+func TestUpgradeDoesNotWaitForRepairedStorageServers(t *testing.T) {
+	t.Parallel()
+	var violation error
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		upgraded := &clustermap.Map{}
+		for index, name := range []string{"storage-1", "storage-2", "storage-3", "storage-4", "storage-5", "storage-6"} {
+			upgraded.StorageServers = append(upgraded.StorageServers, clustermap.StorageServer{Node: clustermap.Node{Name: name, Address: name, Host: name}})
+			if index >= 3 {
+				getRecord.Handle(s.StartProcess(name).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{}, nil })
+			}
+		}
+		replies := (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(upgraded)
+		violation = replies.checkWitnessQuorum()
+	}))
+	knownissue.Check(t, 274, violation)
 }
