@@ -320,3 +320,32 @@ func TestAbandonedServersAreEmptiedAndAddedAgainInTurn(t *testing.T) {
 		})
 	}
 }
+
+// Whether an empty disk takes the abandoned layout of server 4 depends on the seed. A second empty disk must then join.
+func TestEmptiedServersJoinAfterAStartBesideAnAbandonedOne(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(0); seed < 4 && violation == nil; seed++ {
+		runCluster(t, models[seed%2], 3, seed, func(c *testCluster) {
+			restored := c.cloneDisks(0, 1, 2)
+			c.addServers(3)
+			c.waitForPlacement(time.Minute)
+			c.crashAllServers()
+			c.servers[3].disk, c.servers[5].disk = localstore.NewMemoryDisk(), localstore.NewMemoryDisk()
+			c.startServers(time.Second, 4, 3, 5)
+			c.Sleep(2 * time.Second)
+			c.exchangeDisks(restored)
+			c.Sleep(5 * time.Second)
+			c.restartServer(4, localstore.NewMemoryDisk())
+			c.Sleep(time.Minute)
+			for _, index := range []int{3, 5} {
+				if status := c.getStatus(index); !status.IsCaughtUp() {
+					violation = fmt.Errorf("seed=%d: server %d has not joined: %s", seed, index, status.DescribeCatchUp())
+					c.restartServer(index, localstore.NewMemoryDisk())
+				}
+			}
+			c.waitForPlacement(time.Minute)
+		})
+	}
+	knownissue.Report(t, 275, violation)
+}
