@@ -19,3 +19,5 @@
 
 **What remains.** Chunks that were sent before the first slow one ended cannot be taken back, and fail if they need over 10 s in all. `TestUploadsInFlightOutlastADropOfTheBandwidth` is expected to fail.
 No fix was tried. It needs a timeout that follows a connection's progress.
+
+An independent model repeated the original case twice after the fix. 15 and 17 PUTs got 503, of which eight had begun after the drop, and none later than 45 s after it.

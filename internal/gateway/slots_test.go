@@ -161,3 +161,38 @@ func TestBurstThroughIdleGatewaysIsServedByDistantStorage(t *testing.T) {
 		require.True(t, counts.succeededCount == uploadCount && counts.longest < 4*time.Second, "%+v", counts)
 	})
 }
+
+// uploadAcrossPause sends 60 uploads/s to distant storage servers, of which pausedCount pause for 3 s. It returns an error unless all succeed.
+func uploadAcrossPause(t *testing.T, pausedCount int) (violation error) {
+	const gatewayCount, uploadCount = 24, 1200
+	runStorageFixture(t, gatewayCount, func(f *storageFixture) {
+		for index, server := range f.storage.Servers {
+			f.DegradeLinks(simulator.Degradation{Destination: server.Name, Delay: 220 * time.Millisecond})
+			if index < pausedCount {
+				f.process.Go(func() {
+					f.Sleep(5 * time.Second)
+					server.Process.Pause()
+					f.Sleep(3 * time.Second)
+					server.Process.Resume()
+				})
+			}
+		}
+		content := strings.Repeat("a", 300<<10)
+		counts := f.sendConcurrently(uploadCount, func(index int) error {
+			f.process.Sleep(time.Duration(index) * time.Second / 60)
+			return getError(f.gateways[index%gatewayCount].PutObject(newPut(fmt.Sprint(index), content, "", unconditional)))
+		})
+		if counts.succeededCount < uploadCount {
+			violation = fmt.Errorf("%d of %d uploads succeeded", counts.succeededCount, uploadCount)
+		}
+	})
+	return violation
+}
+
+func TestUploadsToDistantStorageOutlastThePauseOfOneServer(t *testing.T) {
+	require.NoError(t, uploadAcrossPause(t, 1))
+}
+
+func TestUploadsToDistantStorageOutlastThePauseOfAllServers(t *testing.T) {
+	knownissue.Check(t, 231, uploadAcrossPause(t, 3))
+}

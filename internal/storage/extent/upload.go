@@ -257,7 +257,9 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, ha
 	now, server := a.runtime.Now(), answered.servers[index]
 	answered.pending[index], answered.latencies[index] = false, now-answered.sentAt
 	if err == nil {
-		a.slots.recordSuccess(server, u.recordCount, answered.latencies[index], max(answered.grantedAt[index]-answered.sentAt, 0), hasSlotWaiters, now)
+		if !u.finished { // Otherwise other servers have stored the records sooner, and so are not saturated.
+			a.slots.recordSuccess(server, u.recordCount, answered.latencies[index], max(answered.grantedAt[index]-answered.sentAt, 0), hasSlotWaiters, now)
+		}
 		if server.acknowledgedAt, server.lastLatency = now, answered.latencies[index]; u.reservation == nil {
 			server.batchLatency, server.batchTime = answered.latencies[index], now
 		}
