@@ -13,4 +13,4 @@ Two options were rejected. Join IDs in the observations (bug 219) are equal in b
 
 **Cost.** One call, `backend.abandon_set`, with an existing message.
 
-**Limit.** A set that only a silent witness has observed is not given up. If its record is read later, the flag is needed again.
+**Limit.** A set that only a silent witness has observed is not given up. If its record is read later, the flag is needed again. So it is after a loss that `0afbe3f` accepted (bug 276).

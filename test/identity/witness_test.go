@@ -151,14 +151,10 @@ func TestBackendDrainIsRepeatedAfterAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, BackendServers: 4})
 	servers := f.GetProcesses(config.RoleBackend)
-	moveSlots := func() {
-		f.requireCommand("drain", servers[3].Name, "--cancel", "--wait", "0")
-		f.requireCommand("drain", servers[0].Name, "--wait", clustertest.ReadyTimeout.String())
-	}
 	f.requireCommand("drain", servers[3].Name, "--wait", clustertest.ReadyTimeout.String())
 	restore := f.backUpDisks()
 	f.StartAll()
-	moveSlots()
+	f.drainFirstBackendServer()
 	f.createObjects()
 	f.waitForWitnesses()
 	f.KillAll()
@@ -167,7 +163,7 @@ func TestBackendDrainIsRepeatedAfterAnAcceptedLoss(t *testing.T) {
 	acceptedAt := f.readMap().LossAcceptedAt
 	require.NotZero(t, acceptedAt)
 
-	moveSlots()
+	f.drainFirstBackendServer()
 	f.keys = f.keys[:objectBatchSize]
 	f.createObjects()
 	f.requireObjects()
