@@ -35,11 +35,17 @@ func (r *recordStore) loadCopy(key string) {
 	}
 }
 
-func (r *recordStore) storeRecord(record localstore.Mutation) error {
+// storeRecord removes removedKeys in the same commit.
+func (r *recordStore) storeRecord(record localstore.Mutation, removedKeys ...string) error {
 	r.lock.Acquire(1, sched.Forever)
 	defer r.lock.Release(1)
 	r.copies[string(record.Key)] = record.Value
-	return r.store.Commit(backend.ClassControl, []localstore.Mutation{record})
+	mutations := []localstore.Mutation{record}
+	for _, key := range removedKeys {
+		delete(r.copies, key)
+		mutations = append(mutations, localstore.Mutation{Key: []byte(key), Remove: true})
+	}
+	return r.store.Commit(backend.ClassControl, mutations)
 }
 
 // scrubRecords reads every record from the device, and rewrites the damaged ones.
