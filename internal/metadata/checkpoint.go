@@ -14,6 +14,8 @@ import (
 const (
 	// unflushedLimitFactor is the multiple of FlushBytes above which writes are admitted only as fast as flushes proceed.
 	unflushedLimitFactor = 8
+	// flushCreditCount is the number of writes that are admitted above that limit after a flush for which any write has waited.
+	flushCreditCount = 64
 	// garbageIntervalFactor is the multiple of MaintenanceInterval between collections of index garbage.
 	garbageIntervalFactor = 30
 )
@@ -167,4 +169,21 @@ func (o *owner) getUnflushedBytes() uint64 {
 
 func (o *owner) isBehindOnFlushes() bool {
 	return o.getUnflushedBytes() > unflushedLimitFactor*o.options.FlushBytes
+}
+
+// admitUnflushedWrite reports whether a write that adds data may be decided. Above the limit, it takes one of flushCredits.
+// Without those, a few large records could use all the room that each flush makes before a refused write is sent again.
+func (o *owner) admitUnflushedWrite() bool {
+	if !o.isBehindOnFlushes() || o.flushCredits.Add(-1) >= 0 {
+		return true
+	}
+	o.hasRefusedWrite.Store(true)
+	return false
+}
+
+// grantFlushCredits follows a successful round of flushes. Credits do not accumulate, so a stalled flush still stops writes.
+func (o *owner) grantFlushCredits() {
+	if o.hasRefusedWrite.Swap(false) {
+		o.flushCredits.Store(flushCreditCount)
+	}
 }

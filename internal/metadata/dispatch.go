@@ -140,7 +140,7 @@ func (c *inboundCall) decide(t *transaction) (err error) {
 	switch {
 	case t.prefetched != nil && c.hasExpired():
 		return errAttemptTimedOut
-	case c.owner.log.IsOverloaded() || addsData && !c.isAdmitted && c.owner.isBehindOnFlushes():
+	case c.owner.log.IsOverloaded() || addsData && !c.isAdmitted && !c.owner.admitUnflushedWrite():
 		return errOverloaded
 	}
 	c.isAdmitted = true

@@ -34,7 +34,8 @@
 // memory from the queueBudget, of which no shard or key gets all, and is dropped if its
 // sender's timeout passes meanwhile. documentCache bounds patched documents. The log bounds
 // the records before the next renewal of the lease. Writes that add data also stop while
-// too much of the log is unflushed. At each bound the answer is StatusOverloaded.
+// too much of the log is unflushed, except for the credits that follow a round of flushes.
+// At each bound the answer is StatusOverloaded.
 //
 // # Threads
 //

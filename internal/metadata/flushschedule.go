@@ -72,6 +72,9 @@ func (f *flushSchedule) flushDueShards() {
 			f.dueShare = max(0, f.dueShare-1/float64(len(shards)))
 		}
 	}
+	if err == nil && len(due) > 0 {
+		o.grantFlushCredits()
+	}
 	if err != nil && o.ctx.Err() == nil {
 		o.logFailure("flushing a shard failed", err)
 	}

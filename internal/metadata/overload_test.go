@@ -141,6 +141,25 @@ func TestUnflushedBytesRefuseOnlyWritesThatAddData(t *testing.T) {
 	})
 }
 
+// Without credits, the first writes after a flush reach the limit again, and the others can lose that race each time.
+func TestFlushAdmitsABoundedNumberOfRefusedWrites(t *testing.T) {
+	runFixture(t, func(options *Options) { options.FlushBytes = 1 << 10 }, func(f *fixture) {
+		for round := range 3 {
+			held := f.holdCalls(func(call backendtest.Call) bool {
+				return call.Method == "put" && call.Partition.Class == backend.ClassIndex
+			})
+			counts := f.sendRequests(300, func(number int) *metadatarpc.Request { return f.newPut(findKey(0, number), "[]") })
+			f.Sleep(time.Second)
+			require.Positive(t, counts[statusOverloaded])
+			recordBytes := float64(f.server.GetStatistics().UnflushedBytes) / float64(counts[statusOK])
+			expectedCount := unflushedLimitFactor<<10/recordBytes + float64(min(round, 1)*flushCreditCount)
+			require.InDelta(t, expectedCount, counts[statusOK], 5, "round=%d", round)
+			held.isReleased = true
+			f.Sleep(time.Second)
+		}
+	})
+}
+
 // Creates read nothing, so they fill the room of each flush before a write that waits for the index is decided.
 func TestAdmittedWriteIsNotRefusedAfterItsReads(t *testing.T) {
 	runFixture(t, func(options *Options) { options.FlushBytes = 1 << 10 }, func(f *fixture) {

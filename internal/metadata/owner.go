@@ -41,6 +41,10 @@ type owner struct {
 	releaseSlots *sched.Semaphore
 	// flushedBytes is the size that the log had before the oldest decision that a takeover would replay.
 	flushedBytes atomic.Uint64
+	// flushCredits, if positive, is the number of writes that may exceed the limit on the unflushed log.
+	flushCredits atomic.Int64
+	// hasRefusedWrite is set if that limit has refused a write since flushCredits were last granted.
+	hasRefusedWrite atomic.Bool
 }
 
 func startOwner(ctx context.Context, dependencies Dependencies, state *serverState, incarnation clustermap.IncarnationID) *owner {

@@ -86,7 +86,7 @@ func (g *patchGroup) decide(t *transaction) (err error) {
 		g.isBucketUnavailable = true
 	case g.isPrepared:
 		err = g.stage(t, bucket)
-	case o.log.IsOverloaded() || !g.isAdmitted && o.isBehindOnFlushes():
+	case o.log.IsOverloaded() || !g.isAdmitted && !o.admitUnflushedWrite():
 		err = errOverloaded
 	default:
 		g.isAdmitted = true
