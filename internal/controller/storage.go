@@ -73,7 +73,9 @@ func (s *storageManager) isCutOff(isCutInherited func(rpc.Peer) bool) bool {
 	balance, directCount, relayedCount, now := 0, 0, 0, s.runtime.Now()
 	for _, state := range s.servers {
 		if !state.isDown() {
-			if balance--; s.endpoint.GetHealth(state.GetPeer()).GetFailureDuration() > 2*downPollCount*s.options.StorageTimeout && !isCutInherited(state.GetPeer()) {
+			// Health outlives a term. A server that no relay reaches either may be dead or have a new address, which is no evidence against this process.
+			health := s.endpoint.GetHealth(state.GetPeer())
+			if balance--; health.GetState() == rpc.PeerRelayed && health.GetFailureDuration() > 2*downPollCount*s.options.StorageTimeout && !isCutInherited(state.GetPeer()) {
 				relayedCount++
 			} else {
 				directCount++
