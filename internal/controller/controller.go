@@ -109,7 +109,7 @@ func serveOwner(endpoint rpc.Endpoint, owner Owner) {
 }
 
 // runCampaign runs an election and, if it is won, the whole term. known is the newest map, or nil.
-func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map) campaignResult {
+func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map, penaltyUntil time.Duration) campaignResult {
 	logger, self, startedAt := c.dependencies.Logger, c.detector.getSelf(), c.runtime.Now()
 	writer, err := mapstore.Elect(c.runtime, c.dependencies.Backend, self, known)
 	if err != nil {
@@ -117,6 +117,7 @@ func (c *Controller) runCampaign(ctx context.Context, known *clustermap.Map) cam
 		return campaignResult{}
 	}
 	elected := newTerm(c.dependencies, &c.options, c.detector, &c.counters, writer, self)
+	elected.ownership.penaltyUntil = penaltyUntil
 	result := campaignResult{endReason: elected.commitFirstMap(known)}
 	result.electionDuration = c.runtime.Now() - startedAt
 	if result.endReason != nil {

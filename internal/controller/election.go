@@ -54,7 +54,7 @@ type candidacy struct {
 	detector *detector
 	wake     sched.Signal
 	// runCampaign returns when the election is lost or its term has ended.
-	runCampaign func(ctx context.Context, known *clustermap.Map) campaignResult
+	runCampaign func(ctx context.Context, known *clustermap.Map, penaltyUntil time.Duration) campaignResult
 
 	// version is that of the newest map, which was first seen at versionSeenAt.
 	version       clustermap.Version
@@ -96,7 +96,7 @@ func (c *candidacy) runElections(ctx context.Context) {
 			continue
 		}
 		if err == nil || errors.Is(err, mapstore.ErrNoMap) {
-			c.recordCampaign(c.runCampaign(ctx, current))
+			c.recordCampaign(c.runCampaign(ctx, current, c.penaltyUntil))
 		}
 		c.notBefore = max(c.notBefore, c.runtime.Now()+c.drawDelay(c.options.getTickInterval()/2))
 	}

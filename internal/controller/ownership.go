@@ -35,6 +35,8 @@ type ownershipManager struct {
 	startedAt time.Duration
 	// followsResignation is set if the map before the term's first named no controller.
 	followsResignation bool
+	// penaltyUntil is candidacy.penaltyUntil at the election. It is in the future if this process recently resigned with errCutOff.
+	penaltyUntil time.Duration
 
 	// Only the commit goroutine uses these fields.
 	assignAt     time.Duration // No shard is assigned before this time.

@@ -12,10 +12,10 @@ import (
 // findReasonToResign returns nil unless another member would be a better controller.
 func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffFromStorage func(isCutInherited func(rpc.Peer) bool) bool) error {
 	sets := o.classifyMembers(&draft.Map)
-	unreachableCount, oneWayCount := 0, 0
+	unreachableCount, oneWayCount, isLastResort := 0, 0, o.isLastResort(&draft.Map)
 	for _, member := range sets.live {
-		observed := o.detector.getHealth(member)
-		unreachableCount += countIf(!observed.isReachable() && !o.isCutInherited(draft.FindMember(member).GetPeer()))
+		observed, peer := o.detector.getHealth(member), draft.FindMember(member).GetPeer()
+		unreachableCount += countIf(!observed.isReachable() && !o.isCutInherited(peer) && !(isLastResort && o.hasFailedSinceTermStart(peer)))
 		oneWayCount += countIf(observed.isReachable() && observed.cannotCallBack)
 	}
 	switch self := draft.FindMember(o.self); {
@@ -44,8 +44,19 @@ func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffF
 // isCutInherited reports whether peer has needed a relay since about the start of a term whose predecessor resigned.
 // The next controller may then be no better placed either, and each election would only cause another.
 func (o *ownershipManager) isCutInherited(peer rpc.Peer) bool {
-	health := o.endpoint.GetHealth(peer)
-	return o.followsResignation && health.GetState() == rpc.PeerRelayed && o.runtime.Now()-health.GetFailureDuration() < o.startedAt+o.options.LeaseDuration
+	return o.followsResignation && o.endpoint.GetHealth(peer).GetState() == rpc.PeerRelayed && o.hasFailedSinceTermStart(peer)
+}
+
+// hasFailedSinceTermStart reports whether direct calls to the failing peer have failed since the term's first lease duration, or earlier.
+func (o *ownershipManager) hasFailedSinceTermStart(peer rpc.Peer) bool {
+	return o.runtime.Now()-o.endpoint.GetHealth(peer).GetFailureDuration() < o.startedAt+o.options.LeaseDuration
+}
+
+// isLastResort reports whether this process was elected after a resignation despite its penalty, and gateways reach it.
+// The other candidates are then cut off too, and without this exception each would resign in its first round.
+// It ends with the penalty, in case a better candidate only lost the election.
+func (o *ownershipManager) isLastResort(current *clustermap.Map) bool {
+	return o.followsResignation && o.runtime.Now() < o.penaltyUntil && !o.isCutOffFromGateways(current)
 }
 
 // isRoleSuspect reports whether another member was slow shortly before the slow controller self, or since. The
