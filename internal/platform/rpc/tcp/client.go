@@ -76,6 +76,8 @@ type clientConnection struct {
 	timerTime    time.Duration
 	// redialTime is constant once the queue is closed.
 	redialTime time.Duration
+	// isDetectorRunning is set while detectBlackHole runs.
+	isDetectorRunning bool
 }
 
 func newClientConnection(target *peer) *clientConnection {
@@ -109,6 +111,10 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 	}
 	c.pending.add(pendingCall{id: callID, deadline: deadline, method: call.Method, done: call.Done})
 	c.peer.health.RecordStart(call.Method, call.Lane)
+	if isBulkLane(call.Lane) && !c.isDetectorRunning {
+		c.isDetectorRunning = true
+		go c.detectBlackHole()
+	}
 	return true, nil
 }
 
@@ -173,16 +179,11 @@ func (c *clientConnection) connect(loop *eventloop.Loop, dialTime time.Duration)
 // dialPeer tolerates a first packet that takes seconds, as it does when many machines first contact each other at once.
 func (c *clientConnection) dialPeer() (net.Conn, error) {
 	transport := c.transport
-	dialer := net.Dialer{Timeout: transport.options.DialTimeout, KeepAlive: -1}
-	if transport.options.SourceIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
-	}
-	for attempt := 1; ; attempt, dialer.Timeout = attempt+1, 2*dialer.Timeout {
+	for attempt, timeout := 1, transport.options.DialTimeout; ; attempt, timeout = attempt+1, 2*timeout {
 		if c.peer.lane != rpc.LaneLiveness {
 			_ = transport.dialLimiter.Wait(transport.ctx) // If ctx is canceled, the dial fails.
 		}
-		transport.counters.dials.Add(1)
-		dialed, err := transport.dialAddress(&dialer, c.peer.target.Address)
+		dialed, err := c.dialOnce(timeout)
 		c.mutex.Lock()
 		isNeeded := c.pending.getCount() > 0
 		c.mutex.Unlock()
@@ -190,6 +191,16 @@ func (c *clientConnection) dialPeer() (net.Conn, error) {
 			return dialed, err
 		}
 	}
+}
+
+func (c *clientConnection) dialOnce(timeout time.Duration) (net.Conn, error) {
+	transport := c.transport
+	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
+	if transport.options.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: transport.options.SourceIP}
+	}
+	transport.counters.dials.Add(1)
+	return transport.dialAddress(&dialer, c.peer.target.Address)
 }
 
 // prepareWrite implements writePolicy.

@@ -22,6 +22,8 @@ const keepAliveIdleTime = 2 * time.Minute
 // kernel also applies it to a closed receive window, which a slow reader opens only in large steps.
 const bulkTimeoutFactor = 5
 
+func isBulkLane(lane rpc.Lane) bool { return lane == rpc.LaneData || lane == rpc.LaneBackground }
+
 // maxRecordBatchBytes limits the TLS records that are collected for one system call.
 const maxRecordBatchBytes = 256 << 10
 
@@ -67,10 +69,10 @@ func (t *Transport) openStream(socket *eventloop.Connection, local side, expecte
 // configureLane runs in the connection's reader, after the handshakes.
 func (q *sendQueue) configureLane(lane rpc.Lane) error {
 	timeout := q.transport.options.AcknowledgementTimeout
-	switch lane {
-	case rpc.LaneLiveness:
+	switch {
+	case lane == rpc.LaneLiveness:
 		q.socket.SetUrgent()
-	case rpc.LaneData, rpc.LaneBackground:
+	case isBulkLane(lane):
 		timeout *= bulkTimeoutFactor
 	}
 	q.mutex.Lock()
