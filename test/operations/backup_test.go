@@ -51,14 +51,19 @@ func startBackupSite(t *testing.T, backend string) *backupSite {
 	return site
 }
 
-// runProcedure runs the numbered steps under heading in docs/backup.md. It calls afterStep with the number of each.
-func (s *backupSite) runProcedure(heading string, afterStep func(number int), skippedNumbers ...int) {
-	_, section, _ := strings.Cut(readRepositoryFile(s.t, "docs/backup.md"), "\n## "+heading+"\n")
+// readBackupSteps returns, for each numbered step under heading in docs/backup.md, its text, "one" or "every", and its script.
+func readBackupSteps(t *testing.T, heading string) [][]string {
+	_, section, _ := strings.Cut(readRepositoryFile(t, "docs/backup.md"), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	steps := regexp.MustCompile("(?s)\n\\d\\. On (one|every) host.*?```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
-	require.Len(s.t, steps, strings.Count(section, "```sh"))
-	require.NotEmpty(s.t, steps)
-	for index, step := range steps {
+	require.Len(t, steps, strings.Count(section, "```sh"))
+	require.NotEmpty(t, steps)
+	return steps
+}
+
+// runProcedure runs the numbered steps under heading in docs/backup.md. It calls afterStep with the number of each.
+func (s *backupSite) runProcedure(heading string, afterStep func(number int), skippedNumbers ...int) {
+	for index, step := range readBackupSteps(s.t, heading) {
 		if slices.Contains(skippedNumbers, index+1) {
 			continue
 		}
@@ -139,5 +144,24 @@ func TestBackUpAndRestore(t *testing.T) {
 			require.Equal(t, http.StatusOK, sendRequest(t, retrier, buildCreateRequest()).Status, "the request's outcome must be restored")
 			requireTwoCopies(t, site.Cluster, len(keys)+2)
 		})
+	}
+}
+
+// The steps run without `sh -e`, as in an operator's shell.
+func TestIncompleteBackupFailsAndDoesNotVerify(t *testing.T) {
+	copyScript, verifyScript := readBackupSteps(t, "Back up")[3][2], readBackupSteps(t, "Restore")[0][2]
+	for _, isDiskPresent := range []bool{true, false} {
+		directory := t.TempDir()
+		configPath, dataRoot, disk := filepath.Join(directory, "tenure.toml"), filepath.Join(directory, "data"), filepath.Join(directory, "disk")
+		require.NoError(t, errors.Join(os.WriteFile(configPath, nil, 0o600), os.Mkdir(dataRoot, 0o700), os.Symlink(disk, filepath.Join(dataRoot, "storage-1"))))
+		if isDiskPresent {
+			require.NoError(t, os.Mkdir(disk, 0o700))
+		}
+		for _, script := range []string{copyScript, verifyScript} {
+			command := exec.CommandContext(t.Context(), "bash", "-c", script)
+			command.Env = append(os.Environ(), "TENURE_CONFIG="+configPath, "DATA_ROOT="+dataRoot, "BACKUP="+filepath.Join(directory, "backup"))
+			output, err := command.CombinedOutput()
+			require.Equal(t, isDiskPresent, err == nil, "isDiskPresent=%t\n%s\n%s", isDiskPresent, script, output)
+		}
 	}
 }
