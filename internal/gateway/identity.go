@@ -74,17 +74,47 @@ func (write *pendingWrite) setFingerprint(format3 uint64, extension []byte) {
 func (write *pendingWrite) setPutFingerprint(input *object.PutInput) {
 	extension := appendStrings(binary.AppendUvarint(make([]byte, 0, 32), input.Body.GetFingerprint()), write.Object.Attributes.Checksum.Algorithm)
 	write.setFingerprint(computeBodyFingerprint(&input.Write, input.Headers, write.Object.ETag, object.PartName{}), extension)
+	if sent, isNormalized := restoreSentConditions(&input.Write); isNormalized {
+		write.format1.dated = computeBodyFingerprint(&sent, input.Headers, write.Object.ETag, object.PartName{})
+	}
+}
+
+// fingerprintPair holds a request's fingerprint, and for a copy with If-Modified-Since also the one without that date.
+type fingerprintPair struct{ dated, undated uint64 }
+
+// restoreSentConditions returns input as format 1 fingerprinted it, and whether that differs from input.
+func restoreSentConditions(input *object.Write) (sent object.Write, isNormalized bool) {
+	sent = *input
+	sent.Conditions = cmp.Or(input.SentConditions, input.Conditions)
+	return sent, sent.Conditions != input.Conditions
 }
 
 // setCopyFingerprint does not depend on whether the source's date is still in the future. part is zero for a copy to an object.
 func (write *pendingWrite) setCopyFingerprint(input object.CopyInput, part object.PartName) {
+	current := computeCopyFingerprints(input, part)
+	write.Details.UndatedFingerprint = current.undated
+	write.setFingerprint(current.dated, nil)
+
+	source := &input.Source
+	input.Write, _ = restoreSentConditions(&input.Write)
+	source.Key = cmp.Or(source.Format1Key, source.Key)
+	if sent := source.SentConditions; sent != (object.Conditions{}) {
+		source.Conditions.IfMatch, source.Conditions.IfNoneMatch = sent.IfMatch, sent.IfNoneMatch
+	}
+	if format1 := computeCopyFingerprints(input, part); format1 != current {
+		write.format1 = format1
+	}
+}
+
+func computeCopyFingerprints(input object.CopyInput, part object.PartName) (pair fingerprintPair) {
 	conditions := &input.Source.Conditions
 	if sentDate := cmp.Or(input.Source.SentIfModifiedSince, conditions.IfModifiedSince); sentDate != 0 {
 		conditions.IfModifiedSince = 0
-		write.Details.UndatedFingerprint = computeCopyFingerprint(&input, part)
+		pair.undated = computeCopyFingerprint(&input, part)
 		conditions.IfModifiedSince = sentDate
 	}
-	write.setFingerprint(computeCopyFingerprint(&input, part), nil)
+	pair.dated = computeCopyFingerprint(&input, part)
+	return pair
 }
 
 // computeFingerprint summarizes the parameters that formats 1 to 3 covered, and must not change.

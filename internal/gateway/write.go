@@ -152,6 +152,9 @@ func (g *Gateway) deleteKey(input *object.Write, entry *object.BatchEntry) error
 		write.ensureDetails().Format1RequestID = g.deriveRequestID(input, requestScope{operation: nameDelete})
 	}
 	write.setFingerprint(computeFingerprint(input, nil, nil), extension)
+	if sent, isNormalized := restoreSentConditions(input); isNormalized {
+		write.format1.dated = computeFingerprint(&sent, nil, nil)
+	}
 	_, err = g.commitWrite(write)
 	return err
 }

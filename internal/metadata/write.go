@@ -183,19 +183,25 @@ func (t *transaction) acceptsPieces(pieces []object.Piece) bool {
 	return true
 }
 
-func (w *clientWrite) findRecordedOutcome() (*storedOutcome, error) {
-	if w.current != nil && w.current.Creator.ID == w.Object.Creator.ID {
+// findOutcome returns the outcome of id, or nil. That of the current version's creator is stored only in the version.
+func (w *clientWrite) findOutcome(id object.RequestID) (*storedOutcome, error) {
+	if w.current != nil && w.current.Creator.ID == id {
 		recorded := getCreatorOutcome(w.current)
 		return &recorded, nil
 	}
-	w.keyScratch = appendOutcomeKey(w.keyScratch[:0], w.Object.Creator.ID)
-	recorded, err := w.loadOutcome(w.keyScratch)
+	w.keyScratch = appendOutcomeKey(w.keyScratch[:0], id)
+	return w.loadOutcome(w.keyScratch)
+}
+
+func (w *clientWrite) findRecordedOutcome() (*storedOutcome, error) {
+	recorded, err := w.findOutcome(w.Object.Creator.ID)
 	if recorded != nil || err != nil || w.Details == nil || w.Details.Format1RequestID == (object.RequestID{}) {
 		return recorded, err
 	}
 	// Other parts, uploads and deletions share a format-1 ID, so only the fingerprint shows whose outcome this is.
-	w.keyScratch = appendOutcomeKey(w.keyScratch[:0], w.Details.Format1RequestID)
-	if recorded, err = w.loadOutcome(w.keyScratch); recorded != nil && !w.matchesFormat3Fingerprint(recorded.Fingerprint) {
+	// A query that precedes the request's body has no fingerprint. The mismatch that it gets makes the gateway read the body and ask again.
+	isPreliminaryQuery := w.Operation == metadatarpc.OperationFindOutcome && w.Object.Creator.Fingerprint == 0
+	if recorded, err = w.findOutcome(w.Details.Format1RequestID); recorded != nil && !isPreliminaryQuery && !w.matchesFormat3Fingerprint(recorded.Fingerprint) {
 		recorded = nil
 	}
 	return recorded, err

@@ -65,6 +65,9 @@ type CopySource struct {
 	Authorization  clustermap.Authorization
 	// SentIfModifiedSince is the date that the client sent. Conditions omits one that is in the future.
 	SentIfModifiedSince int64
+	// SentConditions is as in Write. Format1Key is set if the source has a plus sign, which format 1 did not take for a space.
+	SentConditions Conditions
+	Format1Key     string
 	// ReportProgress, if set, is called by the copy's own task before each read of the source. An error ends the copy.
 	ReportProgress func() error
 }
@@ -98,7 +101,9 @@ type Write struct {
 	Caller
 	Name
 	Conditions Conditions
-	Client     Client
+	// SentConditions is set if Conditions is normalized from another spelling, which format 1 fingerprinted.
+	SentConditions Conditions
+	Client         Client
 	// IsAdmitted marks one of the writes of a request that the flow control has admitted. It waits for capacity, and is not refused.
 	IsAdmitted bool
 }

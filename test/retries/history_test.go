@@ -68,6 +68,8 @@ type client struct {
 	t *testing.T
 	// usesInvocationID makes recordWrite send its ID as an SDK does, except for a patch.
 	usesInvocationID bool
+	// signsRequests is set for the first release, which accepts no Basic credentials.
+	signsRequests bool
 }
 
 func startClient(t *testing.T) *client {
@@ -96,6 +98,9 @@ func (c *client) sendAs(id, secret string, sent request) (result answer, body st
 	for _, line := range sent.Headers {
 		name, value, _ := strings.Cut(line, ": ")
 		built.Header.Set(name, value)
+	}
+	if c.signsRequests {
+		c.signRequest(built, id, secret)
 	}
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(built)
 	require.NoError(c.t, err)

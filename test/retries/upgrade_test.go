@@ -3,6 +3,7 @@ package retries_test
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +23,11 @@ var fixtureName = flag.String("write-fixture", "", "store a cluster of the relea
 func writeFixture(t *testing.T, path string) {
 	require.NoFileExists(t, path, "a fixture never changes")
 	c := startClient(t)
-	c.writeHistory()
+	if *fixtureName == "format-1" {
+		c.writeFormat1History()
+	} else {
+		c.writeHistory()
+	}
 	c.KillAll()
 	encoded, err := json.MarshalIndent(c.history, "", " ")
 	require.NoError(t, err)
@@ -50,6 +55,10 @@ func TestRetriesAcrossAnUpgradeGetTheirFirstOutcomes(t *testing.T) {
 			encoded, err := os.ReadFile(filepath.Join(directory, historyFileName))
 			require.NoError(t, err)
 			require.NoError(t, json.Unmarshal(encoded, &c.history))
+			if filepath.Base(path) == "format-1.tar.gz" { // readState reads lifecycle rules, which the first release lacks.
+				rules := fmt.Sprintf(lifecycleXML, 2)
+				c.sendAsRoot("PUT", "/bucket?lifecycle", rules, formatContentMD5(rules))
+			}
 			c.requireReplays()
 			c.revokeGrants("--read", "other")
 			c.requireReplays()

@@ -49,6 +49,14 @@ func normalizeConditions(fields *[fieldCount][]byte, present fieldSet, isWrite b
 	return nil
 }
 
+// getSentConditions returns If-Match and If-None-Match as sent, or zero if they equal their normalized forms.
+func getSentConditions(sent [2][]byte, ifMatch, ifNoneMatch string) object.Conditions {
+	if string(sent[0]) == ifMatch && string(sent[1]) == ifNoneMatch {
+		return object.Conditions{}
+	}
+	return object.Conditions{IfMatch: string(sent[0]), IfNoneMatch: string(sent[1])}
+}
+
 // normalizeTagList returns wildcard if a member of list is the wildcard, which minio-go quotes.
 // With isWeakComparison it removes the prefixes of weak validators (RFC 9110, section 8.8.3.2).
 func normalizeTagList(list []byte, isWeakComparison bool) []byte {

@@ -190,6 +190,7 @@ func checkDeletion(r *request, entry *deleteEntry, write *object.Write) error {
 			return newArgumentError("The ETag element must have from 1 to %d bytes.", maxKeyBytes)
 		}
 		write.Conditions.IfMatch = string(normalizeTagList([]byte(*entry.ETag), false))
+		write.SentConditions = getSentConditions([2][]byte{[]byte(*entry.ETag)}, write.Conditions.IfMatch, "")
 	}
 	return nil
 }

@@ -26,9 +26,11 @@ type message struct {
 	method, target []byte
 	contentLength  int64
 
-	headers           []pair // Names are in lower case.
-	fields            [fieldCount][]byte
-	presentFields     fieldSet
+	headers       []pair // Names are in lower case.
+	fields        [fieldCount][]byte
+	presentFields fieldSet
+	// sentTagLists holds If-Match and If-None-Match, and then those of a copy's source, before normalizeConditions.
+	sentTagLists      [2][2][]byte
 	userMetadata      []pair
 	unsupportedHeader []byte
 	rawPath, path     []byte

@@ -171,5 +171,6 @@ func (r *request) getLookup() object.LookupInput {
 
 func (r *request) getWrite() object.Write {
 	conditions := object.Conditions{IfMatch: string(r.fields[fieldIfMatch]), IfNoneMatch: string(r.fields[fieldIfNoneMatch])}
-	return object.Write{Caller: r.getCaller(), Name: r.name, Conditions: conditions, Client: &r.client}
+	sent := getSentConditions(r.sentTagLists[0], conditions.IfMatch, conditions.IfNoneMatch)
+	return object.Write{Caller: r.getCaller(), Name: r.name, Conditions: conditions, SentConditions: sent, Client: &r.client}
 }

@@ -153,5 +153,6 @@ func (o *operation) checkHeaders(m *message) error {
 	if max(len(m.fields[fieldIdempotencyKey]), len(m.fields[fieldInvocationID])) > maxIdempotencyKeyBytes {
 		return newArgumentError("The request ID is longer than %d bytes.", maxIdempotencyKeyBytes)
 	}
+	m.sentTagLists = [2][2][]byte{{m.fields[fieldIfMatch], m.fields[fieldIfNoneMatch]}, {m.fields[fieldCopyIfMatch], m.fields[fieldCopyIfNoneMatch]}}
 	return normalizeConditions(&m.fields, m.presentFields, o.permission == permitWrite)
 }

@@ -125,6 +125,10 @@ func parseCopySource(r *request) (*object.CopySource, error) {
 	}
 	source.Conditions = parseReadConditions(&r.fields, fieldCopyIfMatch, r.startedAt)
 	source.SentIfModifiedSince = parseDate(r.fields[fieldCopyIfModifiedSince])
+	source.SentConditions = getSentConditions(r.sentTagLists[1], source.Conditions.IfMatch, source.Conditions.IfNoneMatch)
+	if literalPath, _ := url.PathUnescape(encoded); literalPath != path {
+		_, source.Format1Key, _ = strings.Cut(strings.TrimPrefix(literalPath, "/"), "/")
+	}
 	if r.hasField(fieldCopyRange) {
 		specification, hasUnit := cutPrefixFold(r.fields[fieldCopyRange], rangeUnit)
 		firstText, lastText, _ := bytes.Cut(specification, []byte("-"))
