@@ -304,14 +304,14 @@ func (g *patchGroup) encodeBody() error {
 		return err
 	}
 	g.last.HotBody = text
-	g.version.Size, g.version.Attributes.Headers = int64(len(text)), updateFileHeaders(g.base.Attributes.Headers, g.shard.owner.Endpoint.Runtime.GetWallTime())
+	contentTag := object.ETag{Digest: md5.Sum(text)}
+	g.version.Size, g.version.Attributes.Headers = int64(len(text)), updateFileHeaders(g.base.Attributes.Headers, g.shard.owner.Endpoint.Runtime.GetWallTime(), contentTag.Digest)
 	algorithm := g.base.Attributes.Checksum.Algorithm
 	if hash, isSupported := checksum.New(algorithm); isSupported {
 		hash.Write(text)
 		g.version.Attributes.Checksum = object.Checksum{Algorithm: algorithm, Value: hash.Sum(nil)}
 	}
 	// The last patch gets the MD5, unless that would make an If-Match true that was refused after it.
-	contentTag := object.ETag{Digest: md5.Sum(text)}
 	if !slices.ContainsFunc(g.members, func(member patchMember) bool {
 		return member.outcome.Status == metadatarpc.StatusPreconditionFailed && contentTag.Matches(member.Conditions.IfMatch)
 	}) {

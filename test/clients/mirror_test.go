@@ -192,3 +192,25 @@ func TestStockRcloneSeesAPatch(t *testing.T) {
 		}
 	}
 }
+
+// If the ETag is opaque, s3cmd takes an object's MD5 from its own header. It copies an object that has a new file's MD5, and skips an equal one.
+func TestS3cmdSynchronizesBesideAPatchedObject(t *testing.T) {
+	const template = `{"latest":1}`
+	f := startFixture(t)
+	client := f.NewClient("data")
+	f.writeFile("tree/first", []byte(template))
+	f.runScript(f.readSnippet("s3cmd"))
+	etag := ""
+	for range 2 {
+		etag = sendRequest(t, client, s3client.NewPatch("tree/first", []byte(`[{"op": "replace", "path": "/latest", "value": 2}]`))).ETag
+	}
+	require.Contains(t, etag, "-")
+	assert.NotContains(t, f.runScript("s3cmd get s3://data/tree/first downloaded"), "MD5 signatures do not match")
+
+	f.writeFile("tree/first", []byte(`{"latest":3}`))
+	f.writeFile("tree/second", []byte(template))
+	f.runScript(f.readSnippet("s3cmd"))
+	for key, expected := range map[string]string{"tree/first": `{"latest":3}`, "tree/second": template} {
+		assert.Equal(t, expected, string(sendRequest(t, client, &s3client.Request{Method: http.MethodGet, Key: key}).Body), key)
+	}
+}
