@@ -54,6 +54,20 @@ func TestS3cmd(t *testing.T) {
 		s3cmd rb --recursive --force s3://data`)
 }
 
+// s3cmd sends the headers of a HEAD response with these copies, x-amz-expiration included.
+func TestS3cmdCopiesAnObjectThatExpires(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("source", make([]byte, 6<<20))
+	f.runScript(f.readSetup("s3cmd", "s3cmd sync") + `
+		s3cmd expire --expiry-days 2 s3://cache
+		s3cmd put source s3://cache/source
+		aws s3api head-object --bucket cache --key source | grep expiry-date
+		s3cmd modify --add-header=cache-control:no-cache s3://cache/source
+		s3cmd cp --add-header=amz-sdk-invocation-id:1 s3://cache/source s3://cache/first
+		echo multipart_copy_chunk_size_mb = 5 >>~/.s3cfg
+		s3cmd cp s3://cache/source s3://cache/second`)
+}
+
 // The versions have equal sizes, so only the ETag shows that they differ.
 func TestSynchronizationCopiesAConditionalReplace(t *testing.T) {
 	f := startFixture(t)

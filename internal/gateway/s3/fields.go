@@ -197,6 +197,8 @@ func isIgnorable(name, value []byte) bool {
 		"x-amz-request-payer", "x-amz-optional-object-attributes", "x-amz-object-ownership", "x-amz-tagging-directive",
 		"x-amz-bypass-governance-retention", "x-amz-object-annotation-directive", "x-amz-request-id", "x-amz-id-2", "x-amz-source-account", "x-amz-source-arn":
 		return true
+	case "x-amz-expiration", "x-amz-abort-date", "x-amz-abort-rule-id", "x-amz-mp-parts-count", "x-amz-bucket-region", "x-amz-retry-after":
+		return true // Only responses define these, and s3cmd sends the headers of a response with its next request.
 	case "x-amz-acl":
 		return string(value) == "private" || string(value) == "bucket-owner-full-control" || string(value) == "bucket-owner-read"
 	case "x-amz-bucket-object-lock-enabled", "x-amz-server-side-encryption-bucket-key-enabled":

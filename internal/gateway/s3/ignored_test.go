@@ -165,3 +165,12 @@ func TestUnclosedCDATASectionIsScannedOnce(t *testing.T) {
 	document := "<Delete><Object><Key>" + strings.Repeat("<![CDATA[&#1;", maxDocumentBytes/16)
 	startFixture(t).sendSigned("POST", "/bucket?delete", document).requireStatus(t, 400, "MalformedXML")
 }
+
+// s3cmd sends the headers of a response with its next request.
+func TestHeadersOfResponsesAreIgnoredInARequest(t *testing.T) {
+	f := startFixture(t)
+	for _, name := range strings.Fields(`x-amz-request-id x-amz-expiration x-amz-abort-date x-amz-abort-rule-id x-amz-mp-parts-count
+		x-amz-bucket-region x-amz-retry-after x-tenure-writer accept-ranges content-security-policy etag last-modified location retry-after`) {
+		require.Equal(t, 200, f.sendSigned("PUT", "/bucket/key", "body", name+": 1").status, name)
+	}
+}
