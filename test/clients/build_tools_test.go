@@ -106,6 +106,26 @@ func TestPublishedWheelIsNotReplacedUnderAnotherSpelling(t *testing.T) {
 	require.Equal(t, 4, bytes.Count(page, []byte("<a ")), "%s", page)
 }
 
+// The wheel of version 3.0.rc1 is stored as the manual's earlier snippet stored it.
+func TestWheelWithoutACanonicalNameReplacesNone(t *testing.T) {
+	f := startFixture(t)
+	client := f.NewClient("registry")
+	sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "simple/demo/demo-3.0.rc1-py3-none-any.whl", Body: []byte("first")})
+	f.runScript(`publish_name() { printf "$2" >"demo-$1.whl"; publish_wheel.py "demo-$1.whl"; }
+		require_refusal() { if publish_name "$1" second 2>log; then echo "accepted $1"; exit 1; fi; grep "$2" log; }
+		for version in v1.0 '0!1.0' 1.0.rc1 1.0c1 1.0alpha1 1.0rc 1.0post1 1.0.rev1 1.0_1 1.0dev1 1.0.dev 1.0+a_b '1.0 ' 1.0-01; do
+			require_refusal "$version-py3-none-any" 'not canonical'
+		done
+		publish_name 1.0-py2.py3-none-any first
+		require_refusal 1.0-py3.py2-none-any 'already published'
+		require_refusal 1.0-py2.py3.py3-none.none-any 'already published'
+		publish_name 1.0-cp311-abi3-manylinux_2_17_x86_64.manylinux2014_x86_64 first
+		require_refusal 1.0-cp311-abi3-manylinux2014_x86_64.manylinux_2_17_x86_64 'already published'
+		require_refusal 3.0rc1-py3-none-any 'not canonical'
+		publish_name 3.0.1-py3-none-any first
+		publish_name '1!2.0rc1.post2.dev3+local.4-5a-py3-none-any' first`)
+}
+
 func TestPipIndexKeepsEveryWheel(t *testing.T) {
 	f := startFixture(t)
 	f.environment = append(f.environment, "PIP_NO_CACHE_DIR=1", "PIP_NO_INPUT=1", "PIP_CONFIG_FILE=/dev/null")
