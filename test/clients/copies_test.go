@@ -6,11 +6,14 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/node/config"
@@ -95,4 +98,74 @@ func TestPyarrowWaitsForALongCopy(t *testing.T) {
 		f.WaitForHealth()
 	}
 	require.Len(t, sendRequest(t, client, &s3client.Request{Method: http.MethodGet, Key: "copy"}).Body, 2<<20)
+}
+
+// startLargeSourceProxy reports a size for data/source above every tool's default threshold for multipart copies. observeCopy gets each request that copies.
+func (f *fixture) startLargeSourceProxy(observeCopy func(*http.Request)) (endpoint string) {
+	const reportedBytes = 6 << 30
+	return f.startProxy(func(response *http.Response) error {
+		if request := response.Request; request.Method == http.MethodHead && request.URL.Path == "/data/source" {
+			response.Header.Set("Content-Length", strconv.Itoa(reportedBytes))
+		} else if request.Header.Get("X-Amz-Copy-Source") != "" {
+			observeCopy(request)
+		}
+		return nil
+	})
+}
+
+// Each part reads the source's current version, so a part without a condition could mix two versions.
+func TestLargeCopiesReadOneVersionOfTheirSource(t *testing.T) {
+	f := startFixture(t)
+	sendRequest(t, f.NewClient("data"), &s3client.Request{Method: http.MethodPut, Key: "source", Body: []byte("source")})
+	var copyCount, unconditionalPartCount atomic.Int32
+	f.environment = append(f.environment, "AWS_ENDPOINT_URL="+f.startLargeSourceProxy(func(request *http.Request) {
+		copyCount.Add(1)
+		if request.URL.Query().Has("partNumber") && request.Header.Get("X-Amz-Copy-Source-If-Match") == "" {
+			unconditionalPartCount.Add(1)
+		}
+	}))
+	for name, script := range map[string]string{
+		"s3cmd":  f.readSetup("s3cmd", "s3cmd sync") + "s3cmd cp s3://data/source s3://data/s3cmd",
+		"rclone": f.readSetup("rclone", "rclone sync") + "rclone copyto tenure:data/source tenure:data/rclone",
+		"s5cmd":  f.readSetup("s5cmd", "s5cmd sync") + "s5cmd cp s3://data/source s3://data/s5cmd",
+		"mc":     f.readSetup("mc", "mc mirror") + regexp.MustCompile(`mc cp \S+`).FindString(f.readSnippet("mc")) + " tenure/data/source tenure/data/mc",
+		"aws":    "aws s3 cp s3://data/source s3://data/aws",
+	} {
+		copyCount.Store(0)
+		unconditionalPartCount.Store(0)
+		// A copy in parts fails, since its ranges exceed the source's true size.
+		output, _ := f.buildCommand(script).CombinedOutput()
+		assert.Positive(t, copyCount.Load(), "%s: %s", name, output)
+		assert.Zero(t, unconditionalPartCount.Load(), name)
+	}
+}
+
+// A gateway reports the progress of a copy that has this header. s3cmd adds no header to the parts of a multipart copy.
+func TestS3cmdSendsAnAddedHeaderWithALargeCopy(t *testing.T) {
+	f := startFixture(t)
+	sendRequest(t, f.NewClient("data"), &s3client.Request{Method: http.MethodPut, Key: "source", Body: []byte("source")})
+	var invocationID atomic.Value
+	f.environment = append(f.environment, "AWS_ENDPOINT_URL="+f.startLargeSourceProxy(func(request *http.Request) {
+		invocationID.Store(request.Header.Get("Amz-Sdk-Invocation-Id"))
+	}))
+	output, err := f.buildCommand(f.readSetup("s3cmd", "s3cmd sync") + "s3cmd cp --add-header=amz-sdk-invocation-id:1 s3://data/source s3://data/copy").CombinedOutput()
+	require.Equal(t, "1", invocationID.Load())
+	require.NoError(t, err, "%s", output)
+}
+
+func TestSnippetsKeepHeadersWithinTheStore(t *testing.T) {
+	f := startFixture(t)
+	client := f.NewClient("builds")
+	headers := map[string]string{"content-type": "application/json", "content-encoding": "br", "cache-control": "no-cache", "x-amz-meta-build": "7"}
+	sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "tree/key", Body: []byte("content"), Headers: headers})
+	f.writeFile("tree/file", []byte("content"))
+	f.runScript(strings.ReplaceAll(f.readSnippet("mc")+f.readSnippet("s5cmd"), "/data", "/builds") + `
+		s5cmd sync --metadata-directive COPY 's3://builds/tree/*' s3://builds/synchronized/
+		s5cmd mv --metadata-directive COPY 's3://builds/tree/*' s3://builds/moved/`)
+	for _, prefix := range []string{"copy", "archive", "synchronized", "moved"} {
+		_, actual := readStoredObject(t, f.Cluster, prefix+"/key")
+		for name, expected := range headers {
+			assert.Equal(t, expected, actual.Get(name), "%s: %s", prefix, name)
+		}
+	}
 }
