@@ -1,22 +1,19 @@
-# Bug 275: an emptied backend server never joined after it had started beside an abandoned one
+# Bug 275: an emptied backend server never joins after it has started beside an abandoned one (open)
 
-**Found by** an independent model, attacking the fix of bug 219. It showed in 2 of 5 runs on real processes.
+**Found by** an independent model, attacking the fix of bug 219. It showed in 4 of 8 runs on real processes.
 
-**How it showed.** A backup of three backend servers was restored after three more were added. Two of those started on empty directories and one on its old directory, all before the restored servers. One or both of the empty ones kept "joining the backend's layout", also after the third was emptied. Every object stayed readable.
+**How it shows.** A backup of three backend servers is restored after three more were added. Two of those start on empty directories and one on its old directory, all before the restored servers. One or both of the empty ones keep "joining the backend's layout", also after the third was emptied. Every object stays readable.
 
-**Cause.** An empty disk took an unconfirmed layout from any peer, and stored it for good. `AdoptLayout` then refused the present layout for its lower version or its other join IDs. Beside two abandoned peers, the disk was even refilled with their keys.
+**Cause.** An empty disk takes an unconfirmed layout from any peer (`chooseUnconfirmedLayout`), and stores it for good. `AdoptLayout` then refuses the present layout for its lower version or its other join IDs.
 
-**Fix.** R32.
+**The attempt that failed** (`de1e988`, reverted). An empty disk took an unconfirmed layout only once a member of the oldest replica set was involved, and each start dropped the layout of a disk without keys or boots.
+No server kept waiting in 13 runs on real processes, but one still did in 8 of 60 simulated restores.
 
-- An empty disk takes an unconfirmed layout only if it, or a server that offers one, is in the oldest replica set. That set confirms a layout without any other, so the wait cannot deadlock.
-- That alone left 26 of 60 random simulated restores with a waiting disk, all after the abandoned history had drained a restored server. Such a start equals one beside a dead peer, where `tenure exclude` needs the layout. So each start drops the layout of a disk that has no key and has never had a boot, and its server exits once two confirmed servers have never heard of it.
+An independent model then showed that it gave wrong answers. A stored layout is also what keeps other empty disks from becoming founders (R24), and both parts of the change left disks without one.
+After starts with unmounted data volumes on six backend servers, three or six empty disks counted toward quorums: all 64 acknowledged keys got 404, and second creates succeeded.
 
-A first version removed the whole record. Two such disks and an empty third then founded a new backend (R24), so the fingerprint now stays and prevents that.
-Replacing the layout in the running process was rejected: its goroutines and records are keyed by server indexes.
+**Left to try.** A disk that has been offered any layout could record that, and refuse every founder. Replacing the layout in a running process was rejected, since its goroutines and records are keyed by server indexes.
 
-**Tests.** `TestEmptiedServersJoinAfterAStartBesideAnAbandonedOne`, `TestEmptyDiskDropsAnAbandonedLayoutAtItsNextStart` and `TestDisksThatDroppedALayoutCreateNoBackend`, each with a mutant.
-On real processes, with and without drains, a server kept waiting in 4 of 8 runs before the fix, and in 0 of 13 after it. In 2 of those 13 a server exited and was restarted.
+**Workaround.** Empty the waiting server's directory again while the restored servers run. The test checks that.
 
-**Cost.** After a start of all backend servers, an empty disk waits for a member of the oldest replica set. After such a drain, its server may need one restart.
-
-**Limit.** After such a drain, two peers on their old directories can still refill the empty disk before the restored servers run, as in 8 of the 60 restores. It is then a replica of the abandoned history, which only an operator empties. The status says so.
+**Test.** `TestEmptiedServersJoinAfterAStartBesideAnAbandonedOne` in the simulator, which is expected to fail.

@@ -21,9 +21,6 @@ func init() {
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
 	register("TestRestoredDisksKeepTheirSlotsInAnyOrderOfStarts", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
-	register("TestEmptiedServersJoinAfterAStartBesideAnAbandonedOne", newMutant(32, "an empty disk takes a layout that only later servers offer", evidence, "if !hasOldestSetMember {", "if oldest == nil {"))
-	register("TestEmptyDiskDropsAnAbandonedLayoutAtItsNextStart", newMutant(32, "an empty disk keeps an abandoned layout", "backend/replication/unusedlayout.go", "if !isUnused {", "if true || !isUnused {"))
-	register("TestDisksThatDroppedALayoutCreateNoBackend", newMutant(24, "a disk that has dropped a layout becomes a founder", "backend/replication/founding.go", " || s.hasDroppedLayout {", " {"))
 	registerMutants(newMutant(32, "a shard stays closed after an accepted loss", "cluster/clustermap/history.go", "member.PrecedesLoss = true", "member.PrecedesLoss = false").
 		setTest("internal/controller", "TestShardsOpenAfterTheLossOfTheirLogIsAccepted"))
 	registerMutants(newMutant(32, "a shard keeps pointers into volumes that were given up", "metadata/salvage.go", "return current.FindVolume(piece.Volume) == nil", "return false && piece.Volume == 0").

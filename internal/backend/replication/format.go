@@ -25,9 +25,6 @@ const (
 	founderKey   = recordPrefix + "founder"
 	scrubKey     = recordPrefix + "scrub"
 	probeKey     = recordPrefix + "probe"
-	// The key of a replica set's membership starts with setPrefix, and that of its lineage adds lineageSuffix.
-	setPrefix     = recordPrefix + "set/"
-	lineageSuffix = "/lineage"
 	// stampBytes is the size of the version, the checksum and the tombstone flag.
 	stampBytes = 17
 )
@@ -58,10 +55,10 @@ func decodeStoredKey(stored []byte) (backendrpc.Entry, error) {
 }
 
 func getMembershipKey(set backendrpc.ReplicaSet) string {
-	return fmt.Sprintf("%s%d/%d/%d", setPrefix, set[0], set[1], set[2])
+	return fmt.Sprintf("%sset/%d/%d/%d", recordPrefix, set[0], set[1], set[2])
 }
 
-func getLineageKey(set backendrpc.ReplicaSet) string { return getMembershipKey(set) + lineageSuffix }
+func getLineageKey(set backendrpc.ReplicaSet) string { return getMembershipKey(set) + "/lineage" }
 
 func encodeRecord(key string, record msgp.Marshaler) localstore.Mutation {
 	encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.

@@ -23,7 +23,6 @@ func (s *Server) waitForFirstLayout() {
 		case s.view.Load().hasFailingPeer():
 			s.leaveStaleLayout(s.locator)
 		}
-		s.stopIfLayoutAbandoned()
 		s.endpoint.Runtime.Sleep(s.options.RetryInterval * time.Duration(len(s.locator.Servers)) / backendrpc.ReplicaCount)
 	}
 }
@@ -50,7 +49,7 @@ func (s *Server) findFirstLayout(configured *placement.Placement) {
 			awaitedNames = append(awaitedNames, configured.Servers[index].Name)
 		}
 	}
-	if s.awaitedServers.Store(&awaitedNames); len(awaitedNames) > 0 || s.hasDroppedLayout {
+	if s.awaitedServers.Store(&awaitedNames); len(awaitedNames) > 0 {
 		return
 	}
 	if !s.isFounder.Load() && s.storeRecord(founderKey, &backendrpc.Membership{HasCaughtUp: true}) != nil {

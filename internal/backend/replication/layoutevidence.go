@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -10,13 +11,9 @@ import (
 // The layout of an abandoned history usually extends the restored one, so its content proves nothing. Only the disks that
 // had the slots before can show that a move belongs to their history. Servers that joined later never vouch for it (R32).
 
-// findOldestSet returns the replica set whose servers joined first, among those that serve a slot of layout.
+// findOldestSet returns a replica set with the server that joined first, among those that serve a slot of layout.
 func findOldestSet(layout *backendrpc.Layout) backendrpc.ReplicaSet {
-	return slices.MinFunc(layout.Slots[:], func(left, right backendrpc.Slot) int { return slices.Compare(left.Replicas[:], right.Replicas[:]) }).Replicas
-}
-
-func isInOldestSet(layout *backendrpc.Layout, name string) bool {
-	return findOldestSet(layout).FindPosition(layout.FindServer(name)) >= 0
+	return slices.MinFunc(layout.Slots[:], func(left, right backendrpc.Slot) int { return cmp.Compare(left.Replicas[0], right.Replicas[0]) }).Replicas
 }
 
 // recordAcceptedDisk runs when the set begins to catch up. Any other set than that of the oldest
@@ -68,19 +65,13 @@ func (v *view) hasPeerWithLayout(version uint64, next *backendrpc.Layout) bool {
 // chooseUnconfirmedLayout returns the layout that the empty disk of selfName takes, or nil. offered and errs hold the replies of configured.Servers.
 // It is the oldest that gives the disk a slot, since its peers can then lead it to a newer one. In each of its sets one
 // peer must have it, or be empty too, since a catch-up would otherwise confirm a layout that neither peer vouches for.
-// Only a restart undoes the choice, so it waits until the oldest replica set of some offer includes the sender or this server. That set confirms a layout without any other.
 func chooseUnconfirmedLayout(selfName string, configured *backendrpc.Layout, offered []*backendrpc.Layout, errs []error) (oldest *backendrpc.Layout) {
-	hasOldestSetMember := false
-	for index, layout := range offered {
-		if layout == nil || layout.CountSlots(layout.FindServer(selfName)) == 0 {
-			continue
-		}
-		if oldest == nil || layout.Version < oldest.Version {
+	for _, layout := range offered {
+		if layout != nil && layout.CountSlots(layout.FindServer(selfName)) > 0 && (oldest == nil || layout.Version < oldest.Version) {
 			oldest = layout
 		}
-		hasOldestSetMember = hasOldestSetMember || isInOldestSet(layout, selfName) || isInOldestSet(layout, configured.Servers[index].Name)
 	}
-	if !hasOldestSetMember {
+	if oldest == nil {
 		return nil
 	}
 	isAgreeingPeer := func(serverIndex int) bool {

@@ -35,17 +35,11 @@ func (r *recordStore) loadCopy(key string) {
 	}
 }
 
-// storeRecord removes removedKeys in the same commit.
-func (r *recordStore) storeRecord(record localstore.Mutation, removedKeys ...string) error {
+func (r *recordStore) storeRecord(record localstore.Mutation) error {
 	r.lock.Acquire(1, sched.Forever)
 	defer r.lock.Release(1)
 	r.copies[string(record.Key)] = record.Value
-	mutations := []localstore.Mutation{record}
-	for _, key := range removedKeys {
-		delete(r.copies, key)
-		mutations = append(mutations, localstore.Mutation{Key: []byte(key), Remove: true})
-	}
-	return r.store.Commit(backend.ClassControl, mutations)
+	return r.store.Commit(backend.ClassControl, []localstore.Mutation{record})
 }
 
 // scrubRecords reads every record from the device, and rewrites the damaged ones.

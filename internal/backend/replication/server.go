@@ -35,7 +35,7 @@ type Dependencies struct {
 	Name   string
 	Store  localstore.Store
 	Logger *slog.Logger
-	// Exit is called once if the Server has stopped because it was superseded, its disk failed, or its history was abandoned. It must not block.
+	// Exit is called once if the Server has stopped because it was superseded or its disk failed. It must not block.
 	Exit func(error)
 	// ListWitnessed returns the observations of enough witnesses, and may block. If it is nil, slots move without that check (R32).
 	ListWitnessed func() ([]backendrpc.Observation, error)
@@ -68,8 +68,6 @@ type Server struct {
 	refusedLayoutVersion atomic.Uint64
 	// isFounder means that the disk is older than the first layout, and so lacks no write of that layout's replica sets.
 	isFounder atomic.Bool
-	// hasDroppedLayout means that the disk has belonged to a backend, and so never becomes a founder (R24).
-	hasDroppedLayout bool
 	// startCommitCounts is what the disk had when this process started.
 	startCommitCounts backendrpc.CommitCounts
 	// witnessed is nil until a call of listWitnessed has succeeded.
@@ -164,10 +162,6 @@ func (s *Server) loadStore() error {
 		var founder backendrpc.Membership
 		err = s.loadRecord(founderKey, &founder)
 		s.isFounder.Store(founder.HasCaughtUp)
-	}
-	if err == nil {
-		err = s.dropUnusedLayout(&stored)
-		s.hasDroppedLayout = stored.Version == 0 && stored.Fingerprint != 0
 	}
 	if err == nil {
 		for class := range backendrpc.ClassCount {
