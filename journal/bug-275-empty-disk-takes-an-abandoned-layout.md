@@ -3,6 +3,7 @@
 **Found by** an independent model, attacking the fix of bug 219. It showed in 4 of 8 runs on real processes.
 
 **How it shows.** A backup of three backend servers is restored after three more were added. Two of those start on empty directories and one on its old directory, all before the restored servers. One or both of the empty ones keep "joining the backend's layout", also after the third was emptied. Every object stays readable.
+If the empty directory is a restored server's, and the abandoned history had drained another restored server, every request gets 503 (2 of 2 runs).
 
 **Cause.** An empty disk takes an unconfirmed layout from any peer (`chooseUnconfirmedLayout`), and stores it for good. `AdoptLayout` then refuses the present layout for its lower version or its other join IDs.
 
@@ -14,6 +15,6 @@ After starts with unmounted data volumes on six backend servers, three or six em
 
 **Left to try.** A disk that has been offered any layout could record that, and refuse every founder. Replacing the layout in a running process was rejected, since its goroutines and records are keyed by server indexes.
 
-**Workaround.** Empty the waiting server's directory again while the restored servers run. The test checks that.
+**Workaround.** Empty the directories of all waiting servers together, while the restored servers run. The test checks that.
 
 **Test.** `TestEmptiedServersJoinAfterAStartBesideAnAbandonedOne` in the simulator, which is expected to fail.
