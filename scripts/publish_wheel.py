@@ -43,7 +43,9 @@ def normalize_wheel_name(name: str) -> str:
     """Returns one name for the spellings that pip does not distinguish, such as My.Demo-1.0.0 and my_demo-1."""
     project, version, *tags = name.lower().removesuffix(".whl").split("-")
     tags[-3:] = [".".join(sorted(set(tag.split(".")))) for tag in tags[-3:]]
-    version = re.sub(r"(?<![0-9])0+(?=[0-9])", "", version)
+    public, separator, local = version.partition("+")
+    # In a local version, only a segment of digits is a number: +g01 and +g1 differ.
+    version = re.sub(r"(?<![0-9])0+(?=[0-9])", "", public) + separator + re.sub(r"\b0+(?=[0-9]+\b)", "", local)
     version = re.sub(r"^((?:[0-9]+!)?[0-9]+(?:\.[0-9]+)*?)(?:\.0)+(?!\.?[0-9])", r"\1", version)
     return "-".join((re.sub(r"[_.]+", "_", project), version, *tags)) + ".whl"
 

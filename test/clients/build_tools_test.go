@@ -126,6 +126,15 @@ func TestWheelWithoutACanonicalNameReplacesNone(t *testing.T) {
 		publish_name '1!2.0rc1.post2.dev3+local.4-5a-py3-none-any' first`)
 }
 
+// PEP 440 ignores leading zeros only in those segments of a local version that are entirely numeric.
+func TestWheelsWithDistinctLocalVersionsArePublished(t *testing.T) {
+	startFixture(t).runScript(`publish_version() { printf "$1" >"demo-$1-py3-none-any.whl"; publish_wheel.py "demo-$1-py3-none-any.whl"; }
+		for version in 1.0+g0a01 1.0+g0a1 1.0+01a 1.0+1a 1.0+a.1.0; do publish_version $version; done
+		for version in 1.0+a.01.0 1.0+a.1.00 01.0+G0A01; do
+			if publish_version $version 2>log; then echo "accepted $version"; exit 1; fi; grep 'already published' log
+		done`)
+}
+
 func TestPipIndexKeepsEveryWheel(t *testing.T) {
 	f := startFixture(t)
 	f.environment = append(f.environment, "PIP_NO_CACHE_DIR=1", "PIP_NO_INPUT=1", "PIP_CONFIG_FILE=/dev/null")
