@@ -11,3 +11,5 @@
 **Test.** `TestS3cmdSendsAnAddedHeaderWithALargeCopy`, which fails without that setting.
 
 **Cost.** That of bug 306.
+
+[Bug 342](bug-342-copies-with-other-headers.md) later withdrew this command, and replaced its test.

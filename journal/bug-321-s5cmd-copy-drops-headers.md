@@ -11,3 +11,5 @@
 **Test.** `TestSnippetsKeepHeadersWithinTheStore`, which failed before. It also covers `s5cmd sync`, `s5cmd mv` and mc. rclone has its own test.
 
 **Cost.** None.
+
+[Bug 342](bug-342-copies-with-other-headers.md) later withdrew this command, and replaced its test.

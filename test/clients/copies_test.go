@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -52,7 +51,7 @@ func TestClientsGetTheOutcomeOfALongCopy(t *testing.T) {
 	f.environment = append(f.environment, "AWS_ENDPOINT_URL="+server.URL)
 	for name, script := range map[string]string{
 		"mc":    `mc alias set tenure "$AWS_ENDPOINT_URL" "$AWS_ACCESS_KEY_ID" "$AWS_SECRET_ACCESS_KEY" --api S3v4; mc cp tenure/data/source tenure/data/$key`,
-		"s5cmd": f.readSetup("s5cmd", "s5cmd sync") + "s5cmd --retry-count 0 cp s3://data/source s3://data/$key",
+		"s5cmd": f.readSetup("s5cmd", "s5cmd cp") + "s5cmd --retry-count 0 cp s3://data/source s3://data/$key",
 		"curl":  `curl --fail --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" -X PUT -H 'x-amz-copy-source: data/source' "$AWS_ENDPOINT_URL/data/$key"`,
 	} {
 		copyCount.Store(0)
@@ -125,10 +124,7 @@ func TestLargeCopiesReadOneVersionOfTheirSource(t *testing.T) {
 		}
 	}))
 	for name, script := range map[string]string{
-		"s3cmd":  f.readSetup("s3cmd", "s3cmd sync") + "s3cmd cp s3://data/source s3://data/s3cmd",
 		"rclone": f.readSetup("rclone", "rclone sync") + "rclone copyto tenure:data/source tenure:data/rclone",
-		"s5cmd":  f.readSetup("s5cmd", "s5cmd sync") + "s5cmd cp s3://data/source s3://data/s5cmd",
-		"mc":     f.readSetup("mc", "mc mirror") + regexp.MustCompile(`mc cp \S+`).FindString(f.readSnippet("mc")) + " tenure/data/source tenure/data/mc",
 		"aws":    "aws s3 cp s3://data/source s3://data/aws",
 	} {
 		copyCount.Store(0)
@@ -137,35 +133,5 @@ func TestLargeCopiesReadOneVersionOfTheirSource(t *testing.T) {
 		output, _ := f.buildCommand(script).CombinedOutput()
 		assert.Positive(t, copyCount.Load(), "%s: %s", name, output)
 		assert.Zero(t, unconditionalPartCount.Load(), name)
-	}
-}
-
-// A gateway reports the progress of a copy that has this header. s3cmd adds no header to the parts of a multipart copy.
-func TestS3cmdSendsAnAddedHeaderWithALargeCopy(t *testing.T) {
-	f := startFixture(t)
-	sendRequest(t, f.NewClient("data"), &s3client.Request{Method: http.MethodPut, Key: "source", Body: []byte("source")})
-	var invocationID atomic.Value
-	f.environment = append(f.environment, "AWS_ENDPOINT_URL="+f.startLargeSourceProxy(func(request *http.Request) {
-		invocationID.Store(request.Header.Get("Amz-Sdk-Invocation-Id"))
-	}))
-	output, err := f.buildCommand(f.readSetup("s3cmd", "s3cmd sync") + "s3cmd cp --add-header=amz-sdk-invocation-id:1 s3://data/source s3://data/copy").CombinedOutput()
-	require.Equal(t, "1", invocationID.Load())
-	require.NoError(t, err, "%s", output)
-}
-
-func TestSnippetsKeepHeadersWithinTheStore(t *testing.T) {
-	f := startFixture(t)
-	client := f.NewClient("builds")
-	headers := map[string]string{"content-type": "application/json", "content-encoding": "br", "cache-control": "no-cache", "x-amz-meta-build": "7"}
-	sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "tree/key", Body: []byte("content"), Headers: headers})
-	f.writeFile("tree/file", []byte("content"))
-	f.runScript(strings.ReplaceAll(f.readSnippet("mc")+f.readSnippet("s5cmd"), "/data", "/builds") + `
-		s5cmd sync --metadata-directive COPY 's3://builds/tree/*' s3://builds/synchronized/
-		s5cmd mv --metadata-directive COPY 's3://builds/tree/*' s3://builds/moved/`)
-	for _, prefix := range []string{"copy", "archive", "synchronized", "moved"} {
-		_, actual := readStoredObject(t, f.Cluster, prefix+"/key")
-		for name, expected := range headers {
-			assert.Equal(t, expected, actual.Get(name), "%s: %s", prefix, name)
-		}
 	}
 }

@@ -24,7 +24,7 @@ import (
 func (f *fixture) readMirrorCommands() (setup string, rows [][]string) {
 	rows = regexp.MustCompile("(?m)^\\| (\\w+).* \\| `(.*)` \\|$").FindAllStringSubmatch(readSection(f.t, "clients.md", "Mirrors"), -1)
 	require.Len(f.t, rows, 3)
-	return f.readSetup("rclone", "rclone() {") + f.readSetup("s5cmd", "s5cmd sync") + f.readSetup("s3cmd", "s3cmd sync"), rows
+	return f.readSetup("rclone", "rclone() {") + f.readSetup("s5cmd", "s5cmd cp") + f.readSetup("s3cmd", "s3cmd put"), rows
 }
 
 // The object exceeds the size above which s5cmd and the aws CLI read ranges. It is replaced before the first reply arrives.
@@ -198,8 +198,9 @@ func TestS3cmdSynchronizesBesideAPatchedObject(t *testing.T) {
 	const template = `{"latest":1}`
 	f := startFixture(t)
 	client := f.NewClient("data")
+	syncScript := f.readSetup("s3cmd", "s3cmd put") + "s3cmd sync tree/ s3://data/tree/"
 	f.writeFile("tree/first", []byte(template))
-	f.runScript(f.readSnippet("s3cmd"))
+	f.runScript(syncScript)
 	etag := ""
 	for range 2 {
 		etag = sendRequest(t, client, s3client.NewPatch("tree/first", []byte(`[{"op": "replace", "path": "/latest", "value": 2}]`))).ETag
@@ -209,7 +210,7 @@ func TestS3cmdSynchronizesBesideAPatchedObject(t *testing.T) {
 
 	f.writeFile("tree/first", []byte(`{"latest":3}`))
 	f.writeFile("tree/second", []byte(template))
-	f.runScript(f.readSnippet("s3cmd"))
+	f.runScript(syncScript)
 	for key, expected := range map[string]string{"tree/first": `{"latest":3}`, "tree/second": template} {
 		assert.Equal(t, expected, string(sendRequest(t, client, &s3client.Request{Method: http.MethodGet, Key: key}).Body), key)
 	}

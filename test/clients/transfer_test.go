@@ -36,6 +36,7 @@ func TestS5cmd(t *testing.T) {
 	f.writeFile("tree/a b", []byte("space"))
 	f.writeFile("tree/a+b", []byte("plus"))
 	f.runScript(f.readSnippet("s5cmd") + `
+		s5cmd cp --metadata-directive COPY 's3://data/tree/*' s3://data/copy/
 		s5cmd cp 's3://data/copy/*' restored/
 		diff -r tree restored
 		s5cmd rm 's3://data/*'
@@ -58,7 +59,7 @@ func TestS3cmd(t *testing.T) {
 func TestS3cmdCopiesAnObjectThatExpires(t *testing.T) {
 	f := startFixture(t)
 	f.writeFile("source", make([]byte, 6<<20))
-	f.runScript(f.readSetup("s3cmd", "s3cmd sync") + `
+	f.runScript(f.readSetup("s3cmd", "s3cmd put") + `
 		s3cmd expire --expiry-days 2 s3://cache
 		s3cmd put source s3://cache/source
 		aws s3api head-object --bucket cache --key source | grep expiry-date
