@@ -12,6 +12,7 @@ No server kept waiting in 13 runs on real processes, but one still did in 8 of 6
 
 An independent model then showed that it gave wrong answers. A stored layout is also what keeps other empty disks from becoming founders (R24), and both parts of the change left disks without one.
 After starts with unmounted data volumes on six backend servers, three or six empty disks counted toward quorums: all 64 acknowledged keys got 404, and second creates succeeded.
+`TestEmptyDisksBecomeNoFoundersBesideRestartedEmptyOnes` and `TestEmptyDisksBecomeNoFoundersBesideReplacedOnes` cover the two paths in the simulator. Both fail at `de1e988`, and any further attempt must pass them.
 
 **Left to try.** A disk that has been offered any layout could record that, and refuse every founder. Replacing the layout in a running process was rejected, since its goroutines and records are keyed by server indexes.
 

@@ -169,3 +169,52 @@ func TestEmptyDisksTakeNoBootInASetWithoutKeys(t *testing.T) {
 		require.Equal(t, expected, getRunIDs())
 	})
 }
+
+// requireNoCaughtUpGroups fails if one of the servers at indexes counts toward any quorum.
+func (c *testCluster) requireNoCaughtUpGroups(indexes ...int) {
+	c.t.Helper()
+	for _, index := range indexes {
+		require.Zero(c.t, c.getStatus(index).CaughtUpGroupCount, "server=%d", index)
+	}
+}
+
+// Servers 0 to 2 store the layout on empty disks in the first start. That keeps servers 3 to 5 from becoming founders in the second (R24).
+func TestEmptyDisksBecomeNoFoundersBesideRestartedEmptyOnes(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		firstDisks := c.restartWithEmptyDisks([]int{0, 1, 2})
+		c.Sleep(3 * time.Second)
+		secondDisks := c.restartWithEmptyDisks([]int{3, 4, 5})
+		c.Sleep(3 * time.Second)
+		c.crashAllServers()
+		c.exchangeDisks(firstDisks)
+		c.startServers(time.Millisecond, 3, 4, 5)
+		c.Sleep(3 * time.Second)
+		c.requireNoCaughtUpGroups(3, 4, 5)
+		c.exchangeDisks(secondDisks)
+		c.waitForCatchUp(5 * time.Second)
+		c.requireKeyInSlots(partitions)
+	})
+}
+
+// Servers 3 to 5 restart on empty disks in turn while the oldest replica set is down. They keep the layout, so its empty disks create no backend (R24).
+func TestEmptyDisksBecomeNoFoundersBesideReplacedOnes(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		c.crashAllServers()
+		c.startServers(time.Millisecond, 3, 4, 5)
+		for index := 3; index < 6; index++ {
+			c.Sleep(3 * time.Second)
+			c.restartServer(index, localstore.NewMemoryDisk())
+		}
+		c.Sleep(3 * time.Second)
+		firstDisks := c.exchangeDisks(map[int]*localstore.MemoryDisk{0: localstore.NewMemoryDisk(), 1: localstore.NewMemoryDisk(), 2: localstore.NewMemoryDisk()})
+		c.Sleep(3 * time.Second)
+		c.requireNoCaughtUpGroups(0, 1, 2)
+		c.exchangeDisks(firstDisks)
+		c.waitForCatchUp(5 * time.Second)
+		c.requireKeyInSlots(partitions)
+	})
+}
