@@ -12,6 +12,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
+	"tenure/internal/platform/knownissue"
 )
 
 // The tests of this file concern a client that keeps running while backend disks are exchanged (R32).
@@ -315,5 +316,89 @@ func TestExclusionOfAnUnknownBootClaimsNoneOfItsWrites(t *testing.T) {
 		c.servers[0].disk.SetFaults(localstore.DiskFaults{StallsWrites: true})
 		c.Sleep(3 * c.options.ExclusionDelay)
 		requireRefusal(t, c.client, logPartition, client.ErrRolledBack)
+	})
+}
+
+// restartAllWithDisks stops every server before it exchanges disks, as the manual requires. It returns the previous disks.
+func (c *testCluster) restartAllWithDisks(disks map[int]*localstore.MemoryDisk) map[int]*localstore.MemoryDisk {
+	c.crashAllServers()
+	previous := map[int]*localstore.MemoryDisk{}
+	for index, node := range c.servers {
+		if disks[index] != nil {
+			previous[index], node.disk = node.disk, disks[index]
+		}
+		c.startServer(index)
+	}
+	return previous
+}
+
+// Server 2 has restarted too, so it records the boots of the snapshots, which the current disks have then missed.
+func TestCurrentDisksCatchUpAfterAStartOnTwoSnapshots(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		putKeys(t, c.client, logPartition, "old")
+		c.Sleep(time.Second)
+		snapshots := c.cloneDisks(0, 1)
+		c.BlockLink("client", c.servers[2].GetName())
+		putKeys(t, c.client, logPartition, "key")
+		current := c.restartAllWithDisks(snapshots)
+		c.UnblockLink("client", c.servers[2].GetName())
+		c.waitForCatchUp(time.Second)
+		requireRefusal(t, c.client, logPartition, client.ErrRolledBack)
+		c.restartAllWithDisks(current)
+		c.Sleep(10 * time.Second)
+		if status := c.getStatus(0); !status.IsCaughtUp() {
+			violation = fmt.Errorf("server 0 has not caught up on its current disk: %s", status.DescribeCatchUp())
+			c.options.AcceptsLoss = true
+			c.restartAllWithDisks(nil)
+		}
+		c.waitForCatchUp(time.Second)
+		requireKeys(t, c.client, logPartition, []string{"key", "old"})
+	})
+	knownissue.Check(t, 332, violation)
+}
+
+// Server 2 has recorded the second boots, but neither the write nor that they served one. The reader has no observations (R24).
+func TestTwoDisksThatMissedABootAnswerNothingWithoutARecordOfItsWrites(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		putKeys(t, c.client, logPartition, "old")
+		c.Sleep(time.Second)
+		snapshots := c.cloneDisks(0, 1)
+		c.restartAllWithDisks(nil)
+		c.waitForCatchUp(time.Second)
+		heal := c.isolateServer(2)
+		putKeys(t, c.client, logPartition, "key")
+		current := c.restartAllWithDisks(snapshots)
+		heal()
+		c.Sleep(3 * time.Second)
+		c.client, _ = c.startClient("reader", client.GetDefaultOptions())
+		c.requireNoQuorum()
+		c.restartAllWithDisks(current)
+		c.waitForCatchUp(time.Second)
+		requireKeys(t, c.client, logPartition, []string{"key", "old"})
+	})
+}
+
+// The idle client's own observations precede the snapshots, so only the witnesses can expose them.
+func TestClientAsksTheWitnessesBeforeItUsesANewBoot(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		idle, _ := c.startClient("idle", client.GetDefaultOptions())
+		putKeys(t, idle, logPartition, "old")
+		c.Sleep(10 * time.Millisecond)
+		snapshots := c.cloneDisks(0, 1, 2)
+		putKeys(t, c.client, logPartition, "key")
+		idle.SetPublisher(func() bool {
+			idle.AdoptObservations(c.client.ListObservations())
+			return true
+		})
+		current := c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(time.Second)
+		requireRefusal(t, idle, logPartition, client.ErrRolledBack)
+		c.restartAllWithDisks(current)
+		c.waitForCatchUp(time.Second)
+		requireKeys(t, idle, logPartition, []string{"key", "old"})
 	})
 }

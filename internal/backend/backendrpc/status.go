@@ -27,7 +27,7 @@ func (s *Status) DescribeCatchUp() string {
 			"stop the server that has the abandoned one, and run 'tenure exclude' for it", strings.Join(s.ConflictingPeers, " and "))
 	case len(s.BlockingServers) > 0:
 		return fmt.Sprintf("%s share keys, and each has an empty data_dir or an old copy; mount their disks and restart them. "+
-			"If no newer disks exist, start those servers with --accept-loss", strings.Join(s.BlockingServers, " and "))
+			"If no newer disks exist, start those servers with --accept-loss. Current disks also count as old after a start on snapshots", strings.Join(s.BlockingServers, " and "))
 	case len(s.AwaitedPeers) > 0 && s.RefusedLayoutVersion != 0:
 		return fmt.Sprintf("cannot catch up without %s, and no peer confirms that its slots have moved in layout %d; start its peers, "+
 			"or if they have been drained or replaced, start this server on an empty data_dir", strings.Join(s.AwaitedPeers, " and "), s.RefusedLayoutVersion)

@@ -15,7 +15,7 @@ import (
 
 // Errors of a replica that lacks writes which the Client has seen (R32).
 var (
-	ErrRolledBack = errors.New("its disk lacks writes that the cluster has used, so the backend disks were rolled back; mount the current ones. " +
+	ErrRolledBack = errors.New("its disk lacks writes that the cluster has used, so the backend disks were rolled back; mount the current ones, and follow 'tenure status' if they then wait. " +
 		"After a restore of all directories, restart the nodes that kept running. To give up the writes that these disks lack instead, start a metadata server with --accept-loss")
 	ErrLossAccepted = errors.New("an operator has accepted the loss of backend writes that this process has used, so it must start again")
 )
@@ -141,6 +141,21 @@ func (c *Client) verifyBoot(h *setHistory, position int, bootIDs backendrpc.Boot
 	if isVerified || isFetching {
 		return
 	}
+	publish := c.publishObservations.Load()
+	if publish == nil {
+		c.fetchLineage(h, position, bootIDs, peer)
+		return
+	}
+	// The boot may lack a write that only another process has seen, and that the witnesses have recorded since the last exchange.
+	c.endpoint.Runtime.Go(func() {
+		(*publish)()
+		c.fetchLineage(h, position, bootIDs, peer)
+	})
+}
+
+// fetchLineage checks the boot at position of bootIDs against its lineage, and passes the result to its waiters. It never blocks.
+func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.BootIDs, peer rpc.Peer) {
+	bootID := bootIDs[position]
 	request := &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: h.set, BootID: bootID}}
 	backendrpc.GetLineage.Send(c.endpoint, peer, c.options.Timeout/lineageTimeoutDivisor, request, func(reply *backendrpc.LineageReply, err error) {
 		h.mutex.Lock()

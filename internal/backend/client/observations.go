@@ -82,8 +82,8 @@ func (c *Client) ForgetObservations() {
 	})
 }
 
-// SetPublisher sets a function that stores ListObservations on other machines, and blocks for a bounded time.
-// A call runs it before it returns the first quorum of new boots beside an excluded replica. While it returns false, the next call does so too.
+// SetPublisher sets a function that stores ListObservations on other machines, adopts theirs, and blocks for a bounded time. It runs before the lineage of a new boot is checked.
+// A call also runs it before it returns the first quorum of new boots beside an excluded replica. While it returns false, the next call does so too.
 func (c *Client) SetPublisher(publish func() bool) { c.publishObservations.Store(&publish) }
 
 // GetRefusal returns a Refusal that has recently failed a call, or nil. It never blocks.
