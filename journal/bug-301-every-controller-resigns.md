@@ -26,6 +26,7 @@ The exception ends with the 30 s, since a server on the smaller side of a partit
 **Tests.** `TestClusterStartsAtNewAddressesWhileTheOldOnesAreSilent` runs real processes, and failed in 5 of 5 runs before the fix. It starts the storage servers late: without that it failed in only 2 of 5.
 `TestSilentStorageServerIsNoReasonToResign` and two cases of `TestControllerLastsWhileEveryCandidateIsCutOff` failed too. On real processes the restore is healthy after 10 s, and the second `tenure up` is ready after 9 s.
 
-**Left.** A controller that reaches a minority of the members seals none for failed probes. So if two of three metadata servers reach only the backend, their shards can stay unavailable, as in 1 of 3 runs.
+**Left.** A controller that reaches a minority of the members seals none for failed probes. So if two of three metadata servers reach only the backend, their shards can stay unavailable, as in 1 of 3 runs. That is [bug 336](bug-336-majority-that-reaches-only-the-backend.md).
+[Bug 331](bug-331-cut-off-controller-after-a-partial-heal.md) has since shortened the exception to 6 s.
 
 **Cost.** None without a fault. A cut-off server that wins an election by chance can keep the role for the rest of its 30 s, where it resigned at once.

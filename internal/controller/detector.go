@@ -41,7 +41,7 @@ type health struct {
 	answered bool
 	// isRelayed is set if the member answered only through a relay when it was last probed.
 	isRelayed bool
-	// cannotCallBack is set if the member's latest answer said that it has no route to this process.
+	// cannotCallBack is set if the member's latest answer, direct or relayed, said that it has no route to this process.
 	cannotCallBack bool
 	// exited is set once the incarnation is known, or very likely, to have ended.
 	exited bool
@@ -75,7 +75,7 @@ type observation struct {
 	cutOffAt time.Duration
 	// lateAt is when the member last had no batch, or a leaseAge of suspicionTickCount ticks.
 	lateAt time.Duration
-	// recoveredAt is when the member last answered after a failed probe.
+	// recoveredAt is when the member last answered after a failed probe, or a relay to it was last found.
 	recoveredAt time.Duration
 	// listStartedAt is when the latest list started, and listDuration how long the last finished one took.
 	listStartedAt, listDuration time.Duration
@@ -84,7 +84,7 @@ type observation struct {
 // detector observes leases in the backend, and probes members over the network.
 type detector struct {
 	endpoint rpc.Endpoint
-	// relaying carries no probe, since a relay hides a refused connection. It only starts the search for a silent member's relay.
+	// relaying carries no probe that detects failures, since a relay hides a refused connection. It finds a silent member's relay, and carries sendRelayedProbe.
 	relaying rpc.Endpoint
 	runtime  sched.Runtime
 	backend  backend.Backend
@@ -224,12 +224,34 @@ func (d *detector) startObservations(current *clustermap.Map, members []clusterm
 		if member.Incarnation == d.getSelf() {
 			observed.activeAt, observed.utilization = d.runtime.Now(), d.utilization
 		} else if isRelaxed := len(current.Members) > controllerrpc.MaxFanOut && (!isStandby || member.Incarnation != current.Controller); d.isProbeDue(member.Incarnation, observed, isRelaxed) {
+			wasRelayed := observed.isRelayed
 			observed.probing, observed.isRelayed = true, d.relaying.GetHealth(member.GetPeer()).GetState() == rpc.PeerRelayed
+			if observed.isRelayed && !wasRelayed {
+				observed.recoveredAt, observed.cannotCallBack = d.runtime.Now(), false
+			}
+			if observed.isRelayed && current.Controller == d.getSelf() {
+				d.sendRelayedProbe(observed, member.GetPeer())
+			}
 			controllerrpc.Probe.Send(d.endpoint, member.GetPeer(), d.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
 				d.updateObservation(observed, func() { d.recordProbe(observed, member.Incarnation, reply, err) })
 			})
 		}
 	}
+}
+
+// sendRelayedProbe updates only cannotCallBack. A relay that carries this process's calls to peer may carry none in the other direction.
+func (d *detector) sendRelayedProbe(observed *observation, peer rpc.Peer) {
+	controllerrpc.Probe.Send(d.relaying, peer, d.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
+		if err == nil {
+			d.updateObservation(observed, func() { d.recordReturnRoute(observed, reply) })
+		}
+	})
+}
+
+func (d *detector) recordReturnRoute(observed *observation, reply *controllerrpc.ProbeReply) {
+	// After a cut has healed or a relay was found, the member's own probe may still have to time out, and its next one to start.
+	isCurrent := d.runtime.Now()-observed.recoveredAt > d.options.getCallTimeout()+2*d.options.getTickInterval()
+	observed.cannotCallBack = reply.UnreachableController == d.getSelf() && isCurrent
 }
 
 // isProbeDue is true on every tick, unless isRelaxed is set and the member answers and renews its lease.
@@ -323,9 +345,7 @@ func (d *detector) recordProbe(observed *observation, incarnation clustermap.Inc
 		observed.recoveredAt = d.runtime.Now()
 	}
 	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
-	// After a cut has healed, the member's own probe may still have to time out, and its next one to start.
-	isCurrent := d.runtime.Now()-observed.recoveredAt > d.options.getCallTimeout()+2*d.options.getTickInterval()
-	observed.cannotCallBack = reply.UnreachableController == d.getSelf() && isCurrent
+	d.recordReturnRoute(observed, reply)
 	if reply.ReachesBackend {
 		observed.activeAt = d.runtime.Now()
 	} else if observed.listed && d.isRecent(observed.listedAt) && observed.listDuration < d.options.getTickInterval()/4 {

@@ -187,6 +187,8 @@ type memberSets struct {
 	// usable is preferred plus the reachable members that only Member.Slow excludes from it.
 	usable         []clustermap.IncarnationID
 	reachableCount int
+	// answeredCount counts this process, and the members that answered their latest probe. reachableCount also includes those not yet known to fail.
+	answeredCount int
 }
 
 func (o *ownershipManager) classifyMembers(current *clustermap.Map) (sets memberSets) {
@@ -198,6 +200,7 @@ func (o *ownershipManager) classifyMembers(current *clustermap.Map) (sets member
 		sets.live = append(sets.live, member.Incarnation)
 		if observed.isReachable() {
 			sets.reachableCount++
+			sets.answeredCount += countIf(observed.answered && observed.failedProbeCount == 0 || member.Incarnation == o.self)
 			if member.CanOwnShards() {
 				sets.usable = append(sets.usable, member.Incarnation)
 			}
@@ -222,7 +225,7 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
 	})
 	sets := o.classifyMembers(&draft.Map)
 	// Failed probes are evidence against a member only if most others answer.
-	trustsProbes := 2*sets.reachableCount >= len(sets.live) && len(sets.preferred) > 0
+	trustsProbes := 2*sets.answeredCount >= len(sets.live) && len(sets.preferred) > 0
 	for _, member := range draft.Members {
 		switch observed := o.detector.getHealth(member.Incarnation); {
 		case observed.exited:

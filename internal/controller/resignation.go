@@ -12,11 +12,14 @@ import (
 // findReasonToResign returns nil unless another member would be a better controller.
 func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffFromStorage func(isCutInherited func(rpc.Peer) bool) bool) error {
 	sets := o.classifyMembers(&draft.Map)
-	unreachableCount, oneWayCount, isLastResort := 0, 0, o.isLastResort(&draft.Map)
+	unreachableCount, answeringCount, oneWayCount, isLastResort := 0, 0, 0, o.isLastResort(&draft.Map)
 	for _, member := range sets.live {
 		observed, peer := o.detector.getHealth(member), draft.FindMember(member).GetPeer()
 		unreachableCount += countIf(!observed.isReachable() && !o.isCutInherited(peer) && !(isLastResort && o.hasFailedSinceTermStart(peer)))
-		oneWayCount += countIf(observed.isReachable() && observed.cannotCallBack)
+		if member != o.self && (observed.isReachable() || observed.isRelayed) {
+			answeringCount++
+			oneWayCount += countIf(observed.cannotCallBack)
+		}
 	}
 	switch self := draft.FindMember(o.self); {
 	case (!self.CanOwnShards() || self.Slow && !isRoleSuspect(&draft.Map, self)) && len(o.sealing) == 0 && slices.ContainsFunc(sets.preferred, o.hasAnswered):
@@ -32,8 +35,8 @@ func (o *ownershipManager) findReasonToResign(draft *clustermap.Draft, isCutOffF
 		}) {
 			return errCutOff
 		}
-	case 2*oneWayCount > sets.reachableCount-1 && oneWayCount > 0:
-		// Most other members answer this process and cannot call it. The gateways' reports cannot arrive then either.
+	case 2*oneWayCount > answeringCount:
+		// Most other members answer this process, directly or through a relay, and cannot call it. The gateways' reports cannot arrive then either.
 		return errCutOff
 	case len(sets.preferred) > 1 && isCutOffFromStorage(o.isCutInherited):
 		return errCutOff
@@ -54,9 +57,10 @@ func (o *ownershipManager) hasFailedSinceTermStart(peer rpc.Peer) bool {
 
 // isLastResort reports whether this process was elected after a resignation despite its penalty, and gateways reach it.
 // The other candidates are then cut off too, and without this exception each would resign in its first round.
-// It ends with the penalty, in case a better candidate only lost the election.
+// It ends after three steps of cluster time, since this process cannot observe that the others' cuts have healed, and a takeover must then meet P5.
 func (o *ownershipManager) isLastResort(current *clustermap.Map) bool {
-	return o.followsResignation && o.runtime.Now() < o.penaltyUntil && !o.isCutOffFromGateways(current)
+	deadline := min(o.penaltyUntil, o.startedAt+3*o.options.ClusterTimeStep)
+	return o.followsResignation && o.runtime.Now() < deadline && !o.isCutOffFromGateways(current)
 }
 
 // isRoleSuspect reports whether another member was slow shortly before the slow controller self, or since. The

@@ -171,7 +171,7 @@ func (t *term) commitRound() error {
 		return mapstore.ErrDeposed
 	}
 	draft := clustermap.NewDraft(t.getMap())
-	timeAdvanced := t.advanceClusterTime(draft)
+	timeAdvanced := t.advanceClusterTime(draft, t.options.ClusterTimeStep)
 	submissions := t.takeQueue(false)
 	for _, submitted := range submissions {
 		submitted.transition(draft)
@@ -181,6 +181,9 @@ func (t *term) commitRound() error {
 	resignation := t.ownership.findReasonToResign(draft, t.storage.isCutOff)
 	if resignation != nil {
 		draft.Controller = 0
+	}
+	if errors.Is(resignation, errCutOff) && !timeAdvanced {
+		t.advanceClusterTime(draft, 0) // While every candidate is cut off, terms are short, and each would lose up to a step.
 	}
 	var err error
 	// A submission is committed even if it changes nothing, which proves that it read the newest map.
@@ -222,11 +225,11 @@ func (t *term) finishSubmissions(submissions []*submission, err error) {
 	}
 }
 
-// advanceClusterTime adds the elapsed local time once it amounts to a step. It
+// advanceClusterTime adds the elapsed local time once it amounts to minElapsed. It
 // adds at most two steps, so a pause or a jump of the clock expires nothing early (R16).
-func (t *term) advanceClusterTime(draft *clustermap.Draft) bool {
+func (t *term) advanceClusterTime(draft *clustermap.Draft, minElapsed time.Duration) bool {
 	now := t.runtime.Now()
-	if now-t.clusterTimeAt < t.options.ClusterTimeStep {
+	if now-t.clusterTimeAt < minElapsed {
 		return false
 	}
 	draft.ClusterTime, t.clusterTimeAt = draft.ClusterTime.Add(min(now-t.clusterTimeAt, t.options.getMaxTimeAdvance())), now
