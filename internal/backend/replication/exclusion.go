@@ -18,7 +18,8 @@ func (r *replicaSet) excludeSilentPeers() {
 	membership := r.membership.Load()
 	for _, remote := range r.peers {
 		other, boot := r.getOtherPeer(remote), membership.Boots[remote.position]
-		if boot.IsExcluded() || !r.isCaughtUp(membership) || !remote.isSilent(membership) || other.getState().isAbsent {
+		// other is read before remote, because discardSharedSilence updates remote before other.isAbsent is cleared.
+		if boot.IsExcluded() || !r.isCaughtUp(membership) || other.getState().isAbsent || !remote.isSilent(membership) {
 			continue
 		}
 		if confirmation := other.getConfirmation(membership); confirmation != nil && confirmation.IsCaughtUp && confirmation.IsSilent[remote.position] {
@@ -29,6 +30,16 @@ func (r *replicaSet) excludeSilentPeers() {
 				r.server.logger.Info("excluded a silent backend peer from quorums", "peer", remote.name)
 			}
 		}
+	}
+}
+
+// discardSharedSilence restarts the other peer's ExclusionDelay if sender is heard after an absence of at least PeerTimeout.
+// Calls that failed while neither peer was heard are no evidence against one of them. A shorter absence changes nothing,
+// so that a lossy or one-way link to sender cannot postpone an exclusion indefinitely.
+func (r *replicaSet) discardSharedSilence(sender *peer) {
+	now := r.server.endpoint.Runtime.Now()
+	if state := sender.getState(); state.isAbsent && now-state.absentSince >= r.server.options.PeerTimeout {
+		r.getOtherPeer(sender).updateState(func(other *peerState) { other.absentSince, other.refusedBootID = now, 0 })
 	}
 }
 

@@ -42,6 +42,7 @@ type peerState struct {
 	// isFailing means that the last call to the peer failed.
 	isFailing bool
 	// isAbsent means that the peer's recorded boot has not been heard since a call failed at absentSince.
+	// discardSharedSilence may advance absentSince.
 	isAbsent    bool
 	absentSince time.Duration
 	// refusedBootID is a boot at whose address no process listened.
@@ -126,13 +127,17 @@ func (r *replicaSet) receiveHeartbeat(heartbeat *backendrpc.Heartbeat, isReply b
 	r.recordProgress(heartbeat)
 	membership := r.membership.Load()
 	isRecorded := isFromRecordedBoot(heartbeat, membership)
+	isPresent := isRecorded && !heartbeat.IsDiskStalled
+	if isPresent {
+		r.discardSharedSilence(sender)
+	}
 	sender.contactTime.Store(int64(s.endpoint.Runtime.Now()))
 	sender.updateState(func(state *peerState) {
 		// A request may be from a process that has ended, and must not hide the disk of its successor from chooseBoot.
 		if isReply || r.bootID.Load() != 0 {
 			state.heartbeat = heartbeat
 		}
-		state.isAbsent = state.isAbsent && (!isRecorded || heartbeat.IsDiskStalled)
+		state.isAbsent = state.isAbsent && !isPresent
 	})
 	if r.hasPendingMerge(membership) {
 		r.wake.Notify()
