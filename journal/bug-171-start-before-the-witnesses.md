@@ -20,7 +20,7 @@ The controller runs only in a metadata server that has passed, and a storage ser
 **Tests.** `TestGatewayThatStartsBeforeTheWitnessesUsesNoOldMap` and `TestMetadataServerThatStartsBeforeMostWitnessesUsesNoOldBackend` on real processes, and `TestStartNeedsHalfOfTheWitnessesUnlessTheSilentOnesShareAHost`.
 
 **Regressions.** An independent model, attacking the first fix, found that dead servers stayed witnesses after their repair and blocked every start, that two silent ones of four did too, and that a file with old addresses hid running servers.
-A repaired server is now no witness, half suffice, and both addresses are asked (`TestMetadataServerStartsWithoutTheWitnessesThatWereRepaired`, `TestMetadataServerFindsTheWitnessesAtTheAddressesInTheMap`).
+A repaired server is now no witness (bug 344 narrows that), half suffice, and both addresses are asked (`TestMetadataServerStartsWithoutTheWitnessesThatWereRepaired`, `TestMetadataServerFindsTheWitnessesAtTheAddressesInTheMap`).
 
 **Cost.** If no metadata server runs, and most witnesses are down on two or more hosts, none starts without `--accept-loss`. Before, the cluster served the objects that had a copy left.
 A gateway that starts while no metadata server runs answers only 503.

@@ -24,10 +24,12 @@ func loadDowntime(server *clustermap.StorageServer, clusterTime clustermap.Clust
 }
 
 // planDowntimeUpdates publishes each start and end of a failure, so that a change of controller does not postpone repair.
-func planDowntimeUpdates(view storageView) (transitions []transition) {
+// It also publishes a downtime that reaches repairDelay, since the list of witnesses depends on that (R32).
+func planDowntimeUpdates(view storageView, repairDelay time.Duration) (transitions []transition) {
 	for _, server := range view.servers {
 		counter := server.downtime
-		if server.Failed && server.isHealthy() || !server.Failed && server.hasFailed() && counter.getDowntime(view.now) >= minPublishedDowntime {
+		hasReachedDelay := server.Failed && counter.isFailed && server.Downtime < repairDelay && counter.getDowntime(view.now) >= repairDelay
+		if hasReachedDelay || server.Failed && server.isHealthy() || !server.Failed && server.hasFailed() && counter.getDowntime(view.now) >= minPublishedDowntime {
 			transitions = append(transitions, func(draft *clustermap.Draft) {
 				draft.SetStorageFailed(server.Name, counter.isFailed, counter.getDowntime(view.now))
 			})

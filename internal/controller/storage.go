@@ -92,7 +92,7 @@ func (s *storageManager) runRounds(ctx context.Context) {
 		current := s.maps.getMap()
 		s.startPolls(current)
 		view := s.getView(current)
-		transitions := slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, current, view), planDowntimeUpdates(view))
+		transitions := slices.Concat(s.planVolumes(current, view), s.repairs.planRound(ctx, current, view), planDowntimeUpdates(view, s.options.RepairDelay))
 		pause := minRoundInterval
 		if len(transitions) > 0 {
 			s.maps.submitUntilEnd(func(draft *clustermap.Draft) {

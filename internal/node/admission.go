@@ -94,7 +94,7 @@ func (p *process) startMetadataAfterAdmission(ctx context.Context) service {
 
 func (p *process) newWitnessCheck() *witness.Check {
 	return &witness.Check{
-		Endpoint: p.Endpoint, Client: p.BackendClient, Name: p.self.Name,
+		Endpoint: p.Endpoint, Client: p.BackendClient, Name: p.self.Name, RepairDelay: p.settings.Cluster.RepairDelay.GetValue(),
 		MetadataServers: p.listOtherNodes(config.RoleMetadata), StorageServers: p.listOtherNodes(config.RoleStorage),
 	}
 }

@@ -36,7 +36,7 @@ func (m *memoryWitnessStore) SaveWitnessRecord(encoded []byte) error {
 func (c *cluster) connectWitnesses(n *node, environment *role.Environment) {
 	client, _ := backendmodel.Unwrap(environment.Backend).(*backendclient.Client)
 	environment.BackendClient, environment.WitnessStore = client, &n.witnessStore
-	check := &witness.Check{Endpoint: environment.Endpoint, Client: client, Name: environment.Node.Name}
+	check := &witness.Check{Endpoint: environment.Endpoint, Client: client, Name: environment.Node.Name, RepairDelay: c.scenario.Options.Controller.RepairDelay}
 	for n.role == roleMetadata {
 		check.StorageServers = nil // As in a configuration file, whose addresses may be newer than the map's.
 		for _, server := range c.listNodes(roleStorage) {

@@ -174,3 +174,27 @@ func TestBackendDrainIsRepeatedAfterAnAcceptedLoss(t *testing.T) {
 	require.Equal(t, acceptedAt, f.readMap().LossAcceptedAt)
 	f.requireObjects()
 }
+
+// The snapshots omit storage-2 from the witnesses, and storage-1 is down during the writes.
+func TestMetadataServerWaitsForAWitnessThatReturnedAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1, Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "1s" }})
+	servers := f.GetProcesses(config.RoleStorage)
+	servers[1].Kill()
+	f.WaitForMap(func(current *clustermap.Map) bool {
+		return current.FindStorageServer(servers[1].Name).Failed &&
+			!slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.RefersTo(servers[1].Name) })
+	})
+	servers[0].Kill()
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	f.startAllExcept(servers[0])
+	f.WaitForMap(func(current *clustermap.Map) bool { return !current.FindStorageServer(servers[1].Name).Failed })
+	f.createObjects()
+	f.KillAll()
+	mountSnapshots()
+	f.startAllExcept(servers[1:]...)
+	time.Sleep(startDelay)
+	f.requireNoWrongAnswer()
+	f.startAllExcept(servers[2])
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+}

@@ -30,5 +30,9 @@ func init() {
 		setTest("internal/controller", "TestRetiredLogIsKeptWhileAShardIsClosed"))
 	registerMutants(newMutant(32, "a commit records one replica set", "cluster/witness/commit.go", "range p.Client.ListObservations() {", "range p.Client.ListObservations()[:1] {").
 		setTest("internal/cluster/witness", "TestCommitRecordsEveryReplicaSetThatHasChanged"))
+	registerMutants(newMutant(32, "a brief failure removes a witness", "cluster/witness/publisher.go", "listed.Downtime >= minDowntime", "true").
+		setTest("internal/cluster/witness", "TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay"))
+	registerMutants(newMutant(32, "a start never counts a repaired witness", "cluster/witness/quorum.go", "len(listSilentNodes(lists.withoutFailed)) > 0", "false").
+		setTest("internal/cluster/witness", "TestStartCountsFailedServersThatMayHaveReturned"))
 	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
 }

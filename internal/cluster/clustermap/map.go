@@ -217,7 +217,7 @@ type StorageServer struct {
 	// Lost is set once an operator has declared the server's disk permanently lost.
 	Lost bool
 	// Failed is set from a failure of the server until it works again. Downtime is the sum of its recent failures
-	// at FailedChangedAt, when Failed last changed. With these, a new controller continues the repair delay.
+	// at FailedChangedAt, when Failed last changed or that sum reached the repair delay. With these, a new controller continues the repair delay.
 	Failed          bool          `msg:",omitempty"`
 	FailedChangedAt ClusterTime   `msg:",omitempty"`
 	Downtime        time.Duration `msg:",omitempty"`

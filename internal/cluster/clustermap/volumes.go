@@ -65,7 +65,7 @@ func (d *Draft) DeclareLost(name string) {
 
 // SetStorageFailed records that a storage server has failed or works again, after recent failures that add up to downtime.
 func (d *Draft) SetStorageFailed(name string, isFailed bool, downtime time.Duration) {
-	if server := d.FindStorageServer(name); server != nil && server.Failed != isFailed {
+	if server := d.FindStorageServer(name); server != nil && (server.Failed != isFailed || isFailed && server.Downtime < downtime) {
 		changed := *server
 		changed.Failed, changed.FailedChangedAt, changed.Downtime = isFailed, d.ClusterTime, downtime
 		d.putStorageServer(changed)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
@@ -24,6 +25,8 @@ type Check struct {
 	Name string
 	// The other nodes of the configuration, by role.
 	MetadataServers, StorageServers []rpc.Peer
+	// RepairDelay is that of PublisherDependencies.
+	RepairDelay time.Duration
 
 	// unrecordedLossKeys name the losses that replica sets have accepted, and that no map has given up yet.
 	unrecordedLossKeys []string
@@ -84,9 +87,10 @@ func (c *Check) adoptRecords(current *clustermap.Map) replySummary {
 	return replies
 }
 
-// collectRecords asks the witnesses of current, and some metadata servers.
+// collectRecords asks the witnesses of current, those of a later map in which its failed servers work again, and some metadata servers.
 func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
-	witnesses := listWitnesses(current)
+	lists := newWitnessLists(current, c.RepairDelay)
+	witnesses := lists.listAll()
 	peers := slices.Clone(witnesses)
 	for _, configured := range c.StorageServers { // After a restore on other machines, only the configuration has the addresses.
 		if slices.ContainsFunc(witnesses, func(listed rpc.Peer) bool { return listed.Name == configured.Name && listed != configured }) {
@@ -101,20 +105,18 @@ func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 			peers = append(peers, member)
 		}
 	}
-	replies.witnessCount = len(witnesses)
-	for _, listed := range witnesses {
-		replies.silentWitnesses = append(replies.silentWitnesses, current.FindStorageServer(listed.Name).Node)
-	}
+	hasAnswered := map[string]bool{}
 	for index, record := range c.getRecords(peers) {
 		if record == nil {
 			continue
 		}
-		replies.silentWitnesses = slices.DeleteFunc(replies.silentWitnesses, func(silent clustermap.Node) bool { return silent.Name == peers[index].Name })
+		hasAnswered[peers[index].Name] = true
 		if record.CreationID == current.CreationID && !current.Contradicts(record.Position) && !current.Contradicts(record.DiskPosition) {
 			replies.observations = append(replies.observations, record.Observations...)
 			replies.hasMetadataServer = replies.hasMetadataServer || index >= storagePeerCount && len(record.Observations) > 0
 		}
 	}
+	replies.selectWitnesses(current, lists, hasAnswered)
 	return replies
 }
 

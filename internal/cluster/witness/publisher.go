@@ -24,9 +24,9 @@ const (
 )
 
 // listWitnesses returns the first storage servers of current, on as many hosts as possible, and spread evenly over the zones.
-func listWitnesses(current *clustermap.Map) (witnesses []rpc.Peer) {
+func listWitnesses(current *clustermap.Map, minDowntime time.Duration) (witnesses []rpc.Peer) {
 	var chosen []*clustermap.StorageServer
-	candidates := listCandidates(current)
+	candidates := listCandidates(current, minDowntime)
 	for len(chosen) < maxWitnessCount {
 		var best *clustermap.StorageServer
 		lowestOverlap := math.MaxInt
@@ -45,11 +45,12 @@ func listWitnesses(current *clustermap.Map) (witnesses []rpc.Peer) {
 	return witnesses
 }
 
-// listCandidates omits the servers that are leaving, and the failed ones that repair has replaced. Nobody has to bring those back.
-func listCandidates(current *clustermap.Map) (candidates []*clustermap.StorageServer) {
+// listCandidates omits the servers that are leaving, and those without volumes that have failed for minDowntime. Nobody has to bring those back.
+func listCandidates(current *clustermap.Map, minDowntime time.Duration) (candidates []*clustermap.StorageServer) {
 	for index := range current.StorageServers {
 		listed := &current.StorageServers[index]
-		isReplaced := listed.Failed && !slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(listed.Name) })
+		isReplaced := listed.Failed && listed.Downtime >= minDowntime &&
+			!slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.HasServer(listed.Name) })
 		if !listed.Lost && !listed.Draining && !isReplaced {
 			candidates = append(candidates, listed)
 		}
@@ -75,6 +76,8 @@ type PublisherDependencies struct {
 	Watcher        clustermap.Watcher
 	Client         *backendclient.Client
 	GetIncarnation func() clustermap.IncarnationID
+	// RepairDelay is the downtime after which a server without volumes stops being a witness.
+	RepairDelay time.Duration
 }
 
 // Publisher passes the observations of a metadata server to the witnesses.
@@ -148,7 +151,7 @@ func (p *Publisher) selectEndpoint(witnesses []rpc.Peer) rpc.Endpoint {
 func (p *Publisher) getWitnessList(current *clustermap.Map) *witnessList {
 	listed := p.listed.Load()
 	if listed == nil || listed.source != current {
-		listed = &witnessList{source: current, peers: listWitnesses(current)}
+		listed = &witnessList{source: current, peers: listWitnesses(current, p.RepairDelay)}
 		p.listed.Store(listed)
 	}
 	return listed

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 // This file decides whether a starting node has heard from enough others to trust the backend (R32). Silence confirms nothing.
@@ -21,6 +24,43 @@ type replySummary struct {
 	hasMetadataServer bool
 	witnessCount      int
 	silentWitnesses   []clustermap.Node
+}
+
+// witnessLists holds the results of listWitnesses for one map. That map may be rolled back, so a later write may have used any of them.
+type witnessLists struct {
+	// active omits the servers without volumes that have failed for repairDelay, withoutFailed omits them after any downtime, and withFailed omits none.
+	active, withoutFailed, withFailed []rpc.Peer
+}
+
+func newWitnessLists(current *clustermap.Map, repairDelay time.Duration) witnessLists {
+	return witnessLists{active: listWitnesses(current, repairDelay), withoutFailed: listWitnesses(current, 0), withFailed: listWitnesses(current, sched.Forever)}
+}
+
+// listAll returns the union of the lists.
+func (l witnessLists) listAll() (witnesses []rpc.Peer) {
+	for _, peer := range slices.Concat(l.active, l.withoutFailed, l.withFailed) {
+		if !slices.Contains(witnesses, peer) {
+			witnesses = append(witnesses, peer)
+		}
+	}
+	return witnesses
+}
+
+// selectWitnesses sets the list on which checkWitnessQuorum decides. A start needs a quorum of lists.active. A failed server may have
+// returned and recorded a write, so it also needs one of lists.withFailed, unless all of lists.withoutFailed have answered.
+func (r *replySummary) selectWitnesses(current *clustermap.Map, lists witnessLists, hasAnswered map[string]bool) {
+	listSilentNodes := func(witnesses []rpc.Peer) (silent []clustermap.Node) {
+		for _, peer := range witnesses {
+			if !hasAnswered[peer.Name] {
+				silent = append(silent, current.FindStorageServer(peer.Name).Node)
+			}
+		}
+		return silent
+	}
+	r.witnessCount, r.silentWitnesses = len(lists.active), listSilentNodes(lists.active)
+	if r.checkWitnessQuorum() == nil && len(listSilentNodes(lists.withoutFailed)) > 0 {
+		r.witnessCount, r.silentWitnesses = len(lists.withFailed), listSilentNodes(lists.withFailed)
+	}
 }
 
 // checkWitnessQuorum fails if the silent witnesses may be the only ones that have recorded a write. An exchange awaits

@@ -2,11 +2,16 @@ package witness
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/simulation/simulator"
 )
 
 func TestStartNeedsHalfOfTheWitnessesUnlessTheSilentOnesShareAHost(t *testing.T) {
@@ -36,8 +41,52 @@ func TestNoZoneOfThreeHasMostWitnesses(t *testing.T) {
 		current.StorageServers = append(current.StorageServers, clustermap.StorageServer{Node: node})
 	}
 	var names []string
-	for _, peer := range listWitnesses(current) {
+	for _, peer := range listWitnesses(current, time.Minute) {
 		names = append(names, peer.Name)
 	}
 	require.Equal(t, []string{"storage-00", "storage-12", "storage-24", "storage-02", "storage-14"}, names)
+}
+
+// buildMapWithFailures returns a map without volumes, with one storage server and host for each character of names. Those in failedNames have failed for downtime.
+func buildMapWithFailures(names, failedNames string, downtime time.Duration) *clustermap.Map {
+	current := &clustermap.Map{}
+	for name := range strings.SplitSeq(names, "") {
+		server := clustermap.StorageServer{Node: clustermap.Node{Name: name, Address: name, Host: name}}
+		if strings.Contains(failedNames, name) {
+			server.Failed, server.Downtime = true, downtime
+		}
+		current.StorageServers = append(current.StorageServers, server)
+	}
+	return current
+}
+
+func TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay(t *testing.T) {
+	t.Parallel()
+	publisher := &Publisher{PublisherDependencies: PublisherDependencies{RepairDelay: time.Minute}}
+	require.Len(t, publisher.getWitnessList(buildMapWithFailures("abc", "b", time.Second)).peers, 3)
+	require.Len(t, publisher.getWitnessList(buildMapWithFailures("abc", "b", time.Minute)).peers, 2)
+}
+
+func TestStartCountsFailedServersThatMayHaveReturned(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		names, failedNames, runningNames string
+		downtime                         time.Duration
+		mayStart                         bool
+	}{
+		{"abc", "b", "a", time.Second, false}, {"abc", "b", "a", time.Hour, false}, {"abc", "b", "ab", time.Hour, true}, {"abc", "b", "ac", time.Hour, true},
+		{"abcde", "abc", "de", time.Second, false}, {"abcde", "abc", "de", time.Hour, true}, {"abcde", "abc", "d", time.Hour, false},
+		{"abcdef", "a", "abc", time.Hour, false}, {"abcdef", "a", "bcd", time.Hour, true},
+	} {
+		var quorumErr error
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			for name := range strings.SplitSeq(test.runningNames, "") {
+				getRecord.Handle(s.StartProcess(name).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{}, nil })
+			}
+			check := &Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), RepairDelay: time.Minute}
+			replies := check.collectRecords(buildMapWithFailures(test.names, test.failedNames, test.downtime))
+			quorumErr = replies.checkWitnessQuorum()
+		}))
+		assert.Equal(t, test.mayStart, quorumErr == nil, "%+v", test)
+	}
 }

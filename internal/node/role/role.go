@@ -145,7 +145,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	}, options.Metadata)
 	if environment.BackendClient != nil {
 		publisher = witness.StartPublisher(ctx, witness.PublisherDependencies{
-			Endpoint: environment.Endpoint, Watcher: started.Watcher, Client: environment.BackendClient,
+			Endpoint: environment.Endpoint, Watcher: started.Watcher, Client: environment.BackendClient, RepairDelay: options.Controller.RepairDelay,
 			GetIncarnation: func() clustermap.IncarnationID { return started.Server.GetReport().Incarnation },
 		})
 		recordChange = func() { publisher.RecordCommit(publisher.GetIncarnation()) }
