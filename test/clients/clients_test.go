@@ -21,6 +21,8 @@ func TestAWSCommandLine(t *testing.T) {
 	f.runThroughOwnerDeath("data", "tree/large", `aws s3 sync --no-progress tree s3://data/tree >log &
 		until [ -s log ] || ! kill -0 $!; do sleep 0.01; done; touch started; wait $!`)
 	require.Empty(t, f.runScript("aws s3 sync tree s3://data/tree"))
+	// The snippet overwrites every object, so the first upload is compared before it runs.
+	f.runScript("aws s3 sync s3://data/tree first-upload; diff -r tree first-upload")
 	f.writeFile("artifact.tar", make([]byte, 9<<20))
 	f.runScript(f.readSnippet("aws CLI") + `
 		aws s3 cp --no-overwrite tree/directory-1/1 s3://data/tree/empty

@@ -156,7 +156,7 @@ func TestMirrorsSeeEveryChange(t *testing.T) {
 	f := startFixture(t)
 	f.writeFile("tree/manifest", []byte(`{"latest":1}`))
 	setup, rows := f.readMirrorCommands()
-	f.runScript(f.readSnippet("mc") + "mc rm tenure/data/tree/manifest\n" + f.readSnippet("rclone"))
+	f.runScript(f.buildUploadScript("mc", "manifest") + "mc rm tenure/data/tree/manifest\n" + f.readSnippet("rclone"))
 	checkMirrors := func(expected string) {
 		for _, row := range rows {
 			script := setup + "mkdir -p " + row[1] + "/mirror; cd " + row[1] + "\n" + row[2] + " >log 2>&1; cat mirror/manifest"

@@ -3,8 +3,13 @@ package clients_test
 import (
 	"bytes"
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +19,58 @@ import (
 
 	"tenure/internal/tools/s3client"
 )
+
+// buildUploadScript returns the snippet under heading if it uploads the directory "tree". Otherwise it repeats the snippet for each of names in that directory.
+func (f *fixture) buildUploadScript(heading string, names ...string) string {
+	snippet := f.readSnippet(heading)
+	if strings.Contains(snippet, "data/tree") {
+		return snippet
+	}
+	var script strings.Builder
+	for _, name := range names {
+		script.WriteString(strings.ReplaceAll(snippet, "artifact.tar", "'tree/"+name+"'"))
+	}
+	return script.String()
+}
+
+// Each script creates the file tree/NAME in a form that the directory scan of some tool omits.
+func TestUploadSnippetsOmitNoFileSilently(t *testing.T) {
+	t.Parallel()
+	for _, heading := range []string{"aws CLI", "rclone", "mc", "s5cmd", "s3cmd"} {
+		t.Run(heading, func(t *testing.T) {
+			f := startFixture(t)
+			client := f.NewClient("data")
+			f.writeFile("artifact.tar", nil)
+			f.writeFile("target/file", []byte("content"))
+			t.Cleanup(func() { _ = os.Chmod(filepath.Join(f.directory, "tree/private"), 0o700) })
+			for _, testCase := range []struct {
+				name, script string
+				isReadable   bool
+			}{
+				{"directory-link/file", "ln -s ../target tree/directory-link", true},
+				{"file-link", "ln -s ../target/file tree/file-link", true},
+				{"x.part.minio", "cp target/file tree/x.part.minio", true},
+				{"private/file", "cp -r target tree/private; chmod 0 tree/private", false},
+			} {
+				f.runScript("rm -rf tree; mkdir tree; cp target/file tree/first; " + testCase.script)
+				f.writeFile("upload.sh", []byte(f.buildUploadScript(heading, testCase.name)))
+				command := "sh upload.sh"
+				if os.Geteuid() == 0 { // File permissions apply to root only without its capabilities.
+					command = "setpriv --bounding-set=-all --inh-caps=-all " + command
+				}
+				output, err := f.buildCommand(command).CombinedOutput()
+				if !testCase.isReadable {
+					assert.Error(t, err, "%s: %s", testCase.name, output)
+					continue
+				}
+				var response s3client.Response
+				require.NoError(t, client.Do(t.Context(), &s3client.Request{Method: http.MethodGet, Key: "tree/" + testCase.name}, &response))
+				assert.NoError(t, err, "%s: %s", testCase.name, output)
+				assert.Equal(t, "content", string(response.Body), "%s: %s", testCase.name, output)
+			}
+		})
+	}
+}
 
 // Each run follows a rotation: a new name gets the previous content of "latest", which changes first its size and then only its bytes.
 // The last run gets 403 for one file among others.
@@ -32,20 +89,50 @@ func TestUploadSnippetsStoreEveryFileOrFail(t *testing.T) {
 				for name, content := range files {
 					f.writeFile("tree/"+name, []byte(content))
 				}
-				f.runScript(f.readSnippet(heading))
+				f.runScript(f.buildUploadScript(heading, slices.Collect(maps.Keys(files))...))
 				for name, expected := range files {
 					assert.Equal(t, expected, string(sendRequest(t, client, &s3client.Request{Method: http.MethodGet, Key: "tree/" + name}).Body), name)
 				}
 			}
 			f.runScript("tenure rule set data/tree/denied/ conditional-only")
 			f.writeFile("tree/denied/file", []byte("denied"))
-			output, err := f.buildCommand(f.readSnippet(heading)).CombinedOutput()
+			output, err := f.buildCommand(f.buildUploadScript(heading, "denied/file")).CombinedOutput()
 			assert.Error(t, err, "%s", output)
 		})
 	}
 }
 
-// The source is replaced before the request with the number replaceAt that reads it, or never if that is 0. An object of 17 MiB is copied in three parts.
+const maxCopyObjectBytes = 5 << 30
+
+// A proxy reports the source's size as maxCopyObjectBytes. A multipart copy would take its headers from a HEAD, and decode them as Latin-1.
+func TestCopySnippetSendsOneCopyObject(t *testing.T) {
+	const disposition, configuration = `attachment; filename="résumé.pdf"`, "[default]\ns3 =\n  multipart_threshold = 8MB\n"
+	f := startFixture(t)
+	f.writeFile(".aws/config", []byte(configuration))
+	sendRequest(t, f.NewClient("builds"), &s3client.Request{
+		Method: http.MethodPut, Key: "tree/key", Body: []byte("source"), Headers: map[string]string{"content-disposition": disposition},
+	})
+	endpoint := f.startProxy(func(response *http.Response) error {
+		assert.False(t, response.Request.URL.Query().Has("uploads"), "unexpected CreateMultipartUpload")
+		if !response.Request.URL.Query().Has("list-type") {
+			return nil
+		}
+		body, err := io.ReadAll(response.Body)
+		assert.NoError(t, response.Body.Close())
+		assert.Contains(t, string(body), "<Size>6<")
+		body = bytes.ReplaceAll(body, []byte("<Size>6<"), fmt.Appendf(nil, "<Size>%d<", maxCopyObjectBytes))
+		response.Body = io.NopCloser(bytes.NewReader(body))
+		response.Header.Set("Content-Length", fmt.Sprint(len(body)))
+		return err
+	})
+	f.runScript("export AWS_ENDPOINT_URL=" + endpoint + "\n" + strings.ReplaceAll(f.readSnippet("Copies within the store"), "/data", "/builds") + `test -z "$AWS_CONFIG_FILE"`)
+	body, headers := readStoredObject(t, f.Cluster, "copy/key")
+	assert.Equal(t, "source", body)
+	assert.Equal(t, disposition, headers.Get("Content-Disposition"))
+	assert.Equal(t, configuration, f.runScript("cat .aws/config"))
+}
+
+// The source is replaced before the request with the number replaceAt that reads it, or never if that is 0. With a threshold of 8 MiB, an object of 17 MiB is copied in three parts.
 func TestCopySnippetStoresOneVersionWithItsHeaders(t *testing.T) {
 	f := startFixture(t)
 	client := f.NewClient("builds")
@@ -54,6 +141,7 @@ func TestCopySnippetStoresOneVersionWithItsHeaders(t *testing.T) {
 		"cache-control": "no-cache", "expires": "Wed, 21 Oct 2037 07:28:00 GMT", "x-amz-meta-build": "7",
 	}, {"content-type": "text/plain", "x-amz-meta-build": "8"}}
 	snippet := strings.ReplaceAll(f.readSnippet("Copies within the store"), "/data", "/builds")
+	snippet = strings.ReplaceAll(snippet, fmt.Sprint(maxCopyObjectBytes+1), "8MB")
 	proxy := newProxy(f.GetEndpoints()[0], nil)
 	for _, testCase := range []struct{ sizeBytes, replaceAt int }{{10, 0}, {10, 1}, {17 << 20, 0}, {17 << 20, 1}, {17 << 20, 2}, {17 << 20, 3}} {
 		label := fmt.Sprintf("%+v", testCase)

@@ -20,7 +20,9 @@ func TestCRTTransferClient(t *testing.T) {
 func TestMinioCommandLine(t *testing.T) {
 	f := startFixture(t)
 	f.writeTree()
+	f.writeFile("artifact.tar", nil)
 	require.Contains(t, f.runScript(f.readSnippet("mc")), "scratch/")
+	f.runScript("mc cp --recursive tree/ tenure/data/tree/")
 	// A mirror from the store lists with metadata=true, and exits with 0 even if that fails.
 	f.runScript(`mc mirror --preserve tenure/data/tree tenure/data/copy
 		mc mirror --preserve tenure/data/copy restored
@@ -46,7 +48,8 @@ func TestS5cmd(t *testing.T) {
 func TestS3cmd(t *testing.T) {
 	f := startFixture(t)
 	f.writeTree()
-	f.runScript(f.readSnippet("s3cmd") + `
+	f.runScript(f.readSetup("s3cmd", "s3cmd put") + `
+		s3cmd put --recursive tree/ s3://data/tree/
 		s3cmd cp --recursive s3://data/tree/ s3://data/copy/
 		mkdir restored
 		s3cmd sync s3://data/copy/ restored/
@@ -74,7 +77,8 @@ func TestSynchronizationCopiesAConditionalReplace(t *testing.T) {
 	f := startFixture(t)
 	f.writeFile("tree/manifest", []byte("v=1"))
 	f.writeFile("next", []byte("v=2"))
-	f.runScript(f.readSnippet("rclone") + f.readSnippet("s3cmd") + `
+	f.runScript(f.readSnippet("rclone") + f.readSetup("s3cmd", "s3cmd put") + `
+		s3cmd sync tree/ s3://data/tree/
 		mkdir rclone-backup s3cmd-backup
 		back_up() { rclone sync --checksum tenure:data/tree rclone-backup; s3cmd sync s3://data/tree/ s3cmd-backup/; }
 		back_up
