@@ -1,4 +1,4 @@
-# Bug 347: the manual's copy had wrong headers from 8 MiB on
+# Bug 347: the manual's copy had wrong headers from 8 MiB on (open above 5 GiB)
 
 **Found by** an independent model, testing the fix of [bug 342](bug-342-copies-with-other-headers.md).
 
@@ -13,4 +13,4 @@
 
 **Cost.** An object of up to 5 GiB is no longer copied in parallel parts, and the snippet ignores `~/.aws/config`.
 
-**What remains.** CopyObject refuses a larger object, so the CLI's defects still apply to its headers. The manual says so.
+**What remains.** CopyObject refuses a larger object, so the CLI's defects still apply to its headers. The store cannot tell that the headers of a new upload were meant to be a copy. `TestCopySnippetKeepsTheHeadersOfAMultipartCopy` shows it, and is expected to fail.

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/tools/s3client"
 )
 
@@ -130,6 +131,21 @@ func TestCopySnippetSendsOneCopyObject(t *testing.T) {
 	assert.Equal(t, "source", body)
 	assert.Equal(t, disposition, headers.Get("Content-Disposition"))
 	assert.Equal(t, configuration, f.runScript("cat .aws/config"))
+}
+
+// The threshold is lowered, so that an object of 9 MiB is copied in parts like one above maxCopyObjectBytes.
+func TestCopySnippetKeepsTheHeadersOfAMultipartCopy(t *testing.T) {
+	const disposition = `attachment; filename="résumé.pdf"`
+	f := startFixture(t)
+	sendRequest(t, f.NewClient("builds"), &s3client.Request{
+		Method: http.MethodPut, Key: "tree/key", Body: make([]byte, 9<<20), Headers: map[string]string{"content-disposition": disposition},
+	})
+	f.runScript(strings.NewReplacer("/data", "/builds", fmt.Sprint(maxCopyObjectBytes+1), "8MB").Replace(f.readSnippet("Copies within the store")))
+	var violation error
+	if _, headers := readStoredObject(t, f.Cluster, "copy/key"); headers.Get("Content-Disposition") != disposition {
+		violation = fmt.Errorf("the copy has Content-Disposition=%q, expected %q", headers.Get("Content-Disposition"), disposition)
+	}
+	knownissue.Check(t, 347, violation)
 }
 
 // The source is replaced before the request with the number replaceAt that reads it, or never if that is 0. With a threshold of 8 MiB, an object of 17 MiB is copied in three parts.
