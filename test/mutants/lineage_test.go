@@ -14,6 +14,7 @@ func init() {
 	register("TestAcceptedLossEndsClientsThatHaveUsedTheLostWrites", newMutant(32, "an accepted loss ends no process", "backend/replication/recovery.go", "describeLoss(lineage.LossCount+1,", "describeLoss(lineage.LossCount,"))
 	register("TestClientRefusesTwoServersUntilTheyHaveMergedTheThird", newMutant(32, "new boots beside an excluded replica need no witness", history, "return new(observation.BootIDs)", "return nil"))
 	register("TestClientAsksTheWitnessesBeforeItUsesANewBoot", newMutant(32, "a new boot is checked without the witnesses", history, "if publish == nil {", "if publish == nil || true {"))
+	register("TestRestartedWitnessExposesSnapshotsToARunningClient", newMutant(32, "a new boot is checked without the saved records", history, "read != nil {", "read != nil && false {"))
 	register("TestDiskOfAnAbandonedHistoryIsNeverMerged", newMutant(32, "replicas merge two histories", "backend/replication/divergence.go", "return !isOrdered ||", "return false && !isOrdered ||"))
 	register("TestRandomRestoresNeverMixTwoHistories", newMutant(32, "an empty disk passes on the boots of two histories", "backend/replication/divergence.go",
 		"if r.isCaughtUp(membership) || r.hasRecorded(", "if true || r.hasRecorded("))

@@ -77,6 +77,8 @@ type Client struct {
 	spaceReports [backend.SpaceExhausted]spaceReport
 	// publishObservations is set by SetPublisher.
 	publishObservations atomic.Pointer[func() bool]
+	// readSavedObservations is set by SetRecordReader.
+	readSavedObservations atomic.Pointer[func() []backendrpc.Observation]
 
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }

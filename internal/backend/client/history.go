@@ -104,6 +104,11 @@ func (h *setHistory) lacksWritesLocked(observation *backendrpc.Observation, posi
 	return !observation.IsEmpty() && observation.Epoch >= h.firstEpoch && lineage.LacksWrites(observation, position, bootID)
 }
 
+// lacksUnacceptedWritesLocked is lacksWritesLocked, unless lineage has accepted a loss since observation.
+func (h *setHistory) lacksUnacceptedWritesLocked(observation *backendrpc.Observation, position int, bootID uint64, lineage *backendrpc.Lineage) bool {
+	return h.lacksWritesLocked(observation, position, bootID, lineage) && lineage.LossCount <= observation.LossCount
+}
+
 // checkBootLocked compares a boot with every observation. Without the boot's lineage, only success is final.
 func (h *setHistory) checkBootLocked(position int, bootID uint64) (err error) {
 	lineage := &backendrpc.Lineage{}
@@ -115,7 +120,7 @@ func (h *setHistory) checkBootLocked(position int, bootID uint64) (err error) {
 		switch lacksOwn := h.lacksWritesLocked(own, position, bootID, lineage); {
 		case lacksOwn && lineage.LossCount > own.LossCount:
 			return ErrLossAccepted
-		case lacksOwn, h.lacksWritesLocked(adopted, position, bootID, lineage) && lineage.LossCount <= adopted.LossCount:
+		case lacksOwn, h.lacksUnacceptedWritesLocked(adopted, position, bootID, lineage):
 			err = ErrRolledBack
 		}
 	}
@@ -143,25 +148,36 @@ func (c *Client) verifyBoot(h *setHistory, position int, bootIDs backendrpc.Boot
 	}
 	publish := c.publishObservations.Load()
 	if publish == nil {
-		c.fetchLineage(h, position, bootIDs, peer)
+		c.fetchLineage(h, position, bootIDs, peer, nil)
 		return
 	}
 	// The boot may lack a write that only another process has seen, and that the witnesses have recorded since the last exchange.
 	c.endpoint.Runtime.Go(func() {
 		(*publish)()
-		c.fetchLineage(h, position, bootIDs, peer)
+		var saved []backendrpc.Observation
+		if read := c.readSavedObservations.Load(); read != nil {
+			saved = (*read)()
+		}
+		c.fetchLineage(h, position, bootIDs, peer, saved)
 	})
 }
 
 // fetchLineage checks the boot at position of bootIDs against its lineage, and passes the result to its waiters. It never blocks.
-func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.BootIDs, peer rpc.Peer) {
+func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.BootIDs, peer rpc.Peer, saved []backendrpc.Observation) {
 	bootID := bootIDs[position]
 	request := &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: h.set, BootID: bootID}}
 	backendrpc.GetLineage.Send(c.endpoint, peer, c.options.Timeout/lineageTimeoutDivisor, request, func(reply *backendrpc.LineageReply, err error) {
 		h.mutex.Lock()
 		if err == nil {
-			h.lineages[position] = *reply
-			if err = h.checkBootLocked(position, bootID); err != nil {
+			if slices.ContainsFunc(saved, func(observation backendrpc.Observation) bool {
+				return observation.Set == h.set && observation.IsValid() && h.lacksUnacceptedWritesLocked(&observation, position, bootID, &reply.Lineage)
+			}) {
+				err = ErrRolledBack // The lineage is not cached, since checkBootLocked would accept it without saved.
+			} else {
+				h.lineages[position] = *reply
+				err = h.checkBootLocked(position, bootID)
+			}
+			if err != nil {
 				err = &refusal{error: fmt.Errorf("backend server %s: %w", peer.Name, err), bootIDs: bootIDs}
 			}
 		}

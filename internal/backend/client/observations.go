@@ -86,6 +86,12 @@ func (c *Client) ForgetObservations() {
 // A call also runs it before it returns the first quorum of new boots beside an excluded replica. While it returns false, the next call does so too.
 func (c *Client) SetPublisher(publish func() bool) { c.publishObservations.Store(&publish) }
 
+// SetRecordReader sets a function that runs after the publisher when a new boot is checked, blocks for a bounded time, and returns the observations on the witnesses' disks.
+// A boot that lacks one is refused. They are not adopted, since they may be of an abandoned history, which must not stop the verified boots.
+func (c *Client) SetRecordReader(read func() []backendrpc.Observation) {
+	c.readSavedObservations.Store(&read)
+}
+
 // GetRefusal returns a Refusal that has recently failed a call, or nil. It never blocks.
 func (c *Client) GetRefusal() (found *Refusal) {
 	now := c.endpoint.Runtime.Now()

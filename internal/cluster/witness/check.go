@@ -111,13 +111,18 @@ func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 			continue
 		}
 		hasAnswered[peers[index].Name] = true
-		if record.CreationID == current.CreationID && !current.Contradicts(record.Position) && !current.Contradicts(record.DiskPosition) {
+		if record.isCompatibleWith(current) {
 			replies.observations = append(replies.observations, record.Observations...)
 			replies.hasMetadataServer = replies.hasMetadataServer || index >= storagePeerCount && len(record.Observations) > 0
 		}
 	}
 	replies.selectWitnesses(current, lists, hasAnswered)
 	return replies
+}
+
+// isCompatibleWith reports whether the record may be of the history of current.
+func (z *Record) isCompatibleWith(current *clustermap.Map) bool {
+	return z.CreationID == current.CreationID && !current.Contradicts(z.Position) && !current.Contradicts(z.DiskPosition)
 }
 
 // readMapAgain fails if the replica set of current lacks an adopted observation.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -92,6 +93,8 @@ type Publisher struct {
 	finished                    sched.Condition
 	failures                    failureSet
 	listed                      atomic.Pointer[witnessList]
+	// records holds the last *Record of each witness by name, so that a refusal outlasts the witness's process.
+	records sync.Map
 }
 
 // witnessList caches listWitnesses.
@@ -112,6 +115,7 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 		}
 		return &Record{}, nil
 	})
+	p.Client.SetRecordReader(p.readSavedObservations)
 	p.Client.SetPublisher(p.waitForRound)
 	p.Endpoint.Runtime.Go(func() {
 		for ctx.Err() == nil {
@@ -136,6 +140,38 @@ func (p *Publisher) waitForRound() bool {
 	round := p.startedCount.Load() + 1
 	p.wake.Notify()
 	return !p.finished.WaitUntil(p.Endpoint.Runtime, callTimeout, func() bool { return p.finishedCount.Load() >= round }) || !p.isDeclined.Load()
+}
+
+// readSavedObservations returns the observations on the witnesses' disks, once most have answered or all calls have ended.
+// An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
+func (p *Publisher) readSavedObservations() (observations []backendrpc.Observation) {
+	current := p.Watcher.GetMap()
+	if current == nil {
+		return nil
+	}
+	witnesses := p.getWitnessList(current).peers
+	var finishedCount, answeredCount atomic.Int64
+	endpoint, progress := p.selectEndpoint(witnesses), p.Endpoint.Runtime.NewSignal()
+	for _, peer := range witnesses {
+		getRecord.Send(endpoint, peer, callTimeout, &rpc.Empty{}, func(record *Record, err error) {
+			if err == nil {
+				p.records.Store(peer.Name, record)
+				answeredCount.Add(1)
+			}
+			finishedCount.Add(1)
+			progress.Notify()
+		})
+	}
+	for int(finishedCount.Load()) < len(witnesses) && 2*int(answeredCount.Load()) <= len(witnesses) {
+		progress.Wait(sched.Forever)
+	}
+	for _, peer := range witnesses {
+		value, _ := p.records.Load(peer.Name)
+		if record, isKnown := value.(*Record); isKnown && record.isCompatibleWith(current) {
+			observations = append(observations, record.Observations...)
+		}
+	}
+	return observations
 }
 
 // selectEndpoint uses relays unless most witnesses answer directly, which suffices. A merge of observations is safe to repeat.

@@ -38,7 +38,9 @@ type ServerDependencies struct {
 
 type server struct {
 	ServerDependencies
-	saved atomic.Pointer[Record]
+	// loaded is the value of saved until the first write.
+	loaded *Record
+	saved  atomic.Pointer[Record]
 	// lock is held during a write, and guards savedCount, the receivedCount that saved includes.
 	lock       *sched.Semaphore
 	savedCount uint64
@@ -57,6 +59,7 @@ func Serve(dependencies ServerDependencies) {
 		s.Logger.Warn("cannot read the observations of the backend", "error", err)
 		saved = &Record{}
 	}
+	s.loaded = saved
 	s.saved.Store(saved)
 	getRecord.Handle(s.Endpoint, func(*rpc.Empty) (*Record, error) {
 		record := *s.saved.Load()
@@ -88,7 +91,12 @@ func (s *server) handleExchange(request *ExchangeRequest) (*ExchangeReply, error
 	isRegistered := current != nil && slices.ContainsFunc(current.StorageServers, func(listed clustermap.StorageServer) bool { return listed.BootID == s.BootID })
 	reply := &ExchangeReply{BootID: s.BootID, IsRecorded: isRegistered && current.FindMember(request.Incarnation) != nil}
 	if reply.IsRecorded {
-		_, receivedCount := s.addObservations(request.Observations)
+		received := request.Observations
+		// The first request after a restart must not replace the saved record. A restore starts a new term, so one of the current term is not abandoned.
+		if saved := s.saved.Load(); saved == s.loaded && saved.Position.TermID != 0 && saved.Position.TermID == current.GetPosition().TermID {
+			received = slices.Concat(saved.Observations, received)
+		}
+		_, receivedCount := s.addObservations(received)
 		if err := s.saveObservations(current, receivedCount); err != nil {
 			return nil, err
 		}

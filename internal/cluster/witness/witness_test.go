@@ -211,3 +211,25 @@ func TestUpgradeDoesNotWaitForRepairedStorageServers(t *testing.T) {
 	}))
 	knownissue.Check(t, 274, violation)
 }
+
+func TestFirstRequestAfterARestartKeepsOnlyARecordOfTheCurrentTerm(t *testing.T) {
+	t.Parallel()
+	const currentTermID clustermap.TermID = 2
+	earlier := backendrpc.Observation{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}
+	received := backendrpc.Observation{Set: backendrpc.ReplicaSet{3, 4, 5}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}
+	for termID, expected := range map[clustermap.TermID][]backendrpc.Observation{currentTermID: {earlier, received}, 1: {received}} {
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			encoded, err := (&Record{Position: clustermap.Position{TermID: termID}, Observations: []backendrpc.Observation{earlier}}).MarshalMsg(nil)
+			require.NoError(t, err)
+			store, watcher := &memoryStore{encoded: envelope.Wrap(recordFormatVersion, encoded)}, newFixedWatcher(storageBootID)
+			watcher.current.SetTerm(currentTermID, 0)
+			Serve(ServerDependencies{
+				Endpoint: s.StartProcess(storageName).GetEndpoint(), Watcher: watcher, Store: store, BootID: storageBootID, Logger: slog.New(slog.DiscardHandler),
+			})
+			runPublisher(t, s, storageBootID, memberIncarnation, received)
+			saved, err := loadRecord(store)
+			require.NoError(t, err)
+			require.ElementsMatch(t, expected, saved.Observations, "termID=%d", termID)
+		}))
+	}
+}

@@ -1,0 +1,114 @@
+package backend_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"tenure/internal/backend/client"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/witness"
+	"tenure/internal/simulation/simulator"
+)
+
+// witnessFixture is the disk of one witness, and a Watcher whose map never changes.
+type witnessFixture struct {
+	clustermap.Watcher
+	current *clustermap.Map
+	encoded []byte
+	process *simulator.Process
+}
+
+const (
+	witnessName                                = "storage-0"
+	listedBootID      clustermap.BootID        = 7
+	memberIncarnation clustermap.IncarnationID = 9
+)
+
+func (f *witnessFixture) GetMap() *clustermap.Map            { return f.current }
+func (f *witnessFixture) LoadWitnessRecord() ([]byte, error) { return f.encoded, nil }
+
+func (f *witnessFixture) SaveWitnessRecord(encoded []byte) error {
+	f.encoded = encoded
+	return nil
+}
+
+func (f *witnessFixture) startWitness(c *testCluster, bootID clustermap.BootID, diskPosition clustermap.Position) {
+	f.process = c.StartProcess(witnessName)
+	witness.Serve(witness.ServerDependencies{
+		Endpoint: f.process.GetEndpoint(), Watcher: f, Store: f, BootID: bootID, Logger: slog.New(slog.DiscardHandler),
+		GetDiskPosition: func() clustermap.Position { return diskPosition },
+	})
+}
+
+func (f *witnessFixture) startPublisher(t *testing.T, c *testCluster, name string) (*client.Client, *witness.Publisher, *simulator.Process) {
+	backendClient, process := c.startClient(name, client.GetDefaultOptions())
+	return backendClient, witness.StartPublisher(t.Context(), witness.PublisherDependencies{
+		Endpoint: process.GetEndpoint(), Watcher: f, Client: backendClient, GetIncarnation: func() clustermap.IncarnationID { return memberIncarnation },
+	}), process
+}
+
+// recordWriteAfterSnapshots leaves a stopped witness whose record is the only evidence of "key". The idle client has seen only "old".
+func recordWriteAfterSnapshots(t *testing.T, c *testCluster) (f *witnessFixture, idle *client.Client, snapshots map[int]*localstore.MemoryDisk) {
+	f = &witnessFixture{current: &clustermap.Map{
+		Members:        []clustermap.Member{{Incarnation: memberIncarnation}},
+		StorageServers: []clustermap.StorageServer{{Node: clustermap.Node{Name: witnessName, Address: witnessName}, BootID: listedBootID}},
+	}}
+	f.startWitness(c, listedBootID, clustermap.Position{})
+	idle, _, _ = f.startPublisher(t, c, "idle")
+	putKeys(t, idle, logPartition, "old")
+	c.BlockLink("idle", witnessName)
+	c.Sleep(time.Second)
+	snapshots = c.cloneDisks(0, 1, 2)
+	writer, publisher, process := f.startPublisher(t, c, "writer")
+	putKeys(t, writer, logPartition, "key")
+	publisher.RecordCommit(memberIncarnation)
+	process.Crash()
+	f.process.Crash()
+	c.UnblockLink("idle", witnessName)
+	return f, idle, snapshots
+}
+
+func TestRestartedWitnessExposesSnapshotsToARunningClient(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		f, idle, snapshots := recordWriteAfterSnapshots(t, c)
+		f.startWitness(c, listedBootID+1, clustermap.Position{})
+		current := c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(time.Second)
+		c.Sleep(3 * time.Second)
+		requireRefusal(t, idle, logPartition, client.ErrRolledBack)
+		f.process.Crash()
+		requireRefusal(t, idle, logPartition, client.ErrRolledBack)
+		c.restartAllWithDisks(current)
+		c.waitForCatchUp(time.Second)
+		requireKeys(t, idle, logPartition, []string{"key", "old"})
+	})
+}
+
+// The witness is first of a refused term. It then has a position that the map does not contradict, but only one backend server restarts.
+func TestWitnessOfAnAbandonedHistoryDoesNotStopARunningClient(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		f, idle, snapshots := recordWriteAfterSnapshots(t, c)
+		refused := clustermap.Position{Version: 30, TermID: 3}
+		f.current.RefusedTerms = []clustermap.TermID{refused.TermID}
+		f.startWitness(c, listedBootID+1, refused)
+		c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(time.Second)
+		c.Sleep(3 * time.Second)
+		for range 10 {
+			requireKeys(t, idle, logPartition, []string{"old"})
+		}
+		c.Sleep(time.Second)
+		f.current.RefusedTerms = nil
+		c.servers[0].Crash()
+		c.startServer(0)
+		c.waitForCatchUp(time.Second)
+		for range 10 {
+			requireKeys(t, idle, logPartition, []string{"old"})
+			c.Sleep(time.Second)
+		}
+	})
+}
