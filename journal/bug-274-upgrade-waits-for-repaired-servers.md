@@ -25,3 +25,5 @@ Skipping the wait when no answering witness has a record would also skip it when
 **Workaround.** The upgrade steps drain dead storage servers first.
 
 **Test.** `TestUpgradeDoesNotWaitForRepairedStorageServers`, which is expected to fail. It runs the check of the witnesses on such a map.
+
+**A second trigger** is a `repair_delay` that is raised in a full stop: see [bug 344](bug-344-brief-failure-removes-a-witness.md).

@@ -1,6 +1,6 @@
 # Bug 336: shards leave a majority that reaches only the backend too late (open)
 
-**Found by** a model, in the simulator, while fixing [bug 301](bug-301-every-controller-resigns.md). It has not been run on real processes.
+**Found by** a model, in the simulator, while fixing [bug 301](bug-301-every-controller-resigns.md). On real processes, an independent model showed a related case: three metadata servers accepted calls only from gateways, and then one from nobody. Writes stopped for 13 to 20 s in 5 of 5 runs.
 
 **How it shows.** Two of three metadata servers lose every link except those to the backend. Their keys are unavailable for longer than the 10 s of P5, whose assumptions hold. Nothing is lost.
 

@@ -10,18 +10,19 @@ Commits omitted the server. And a start on that map neither asked nor counted it
 **Fix.** R32, with no change of a schema.
 
 - A server stays a witness until its `Downtime` reaches `repair_delay`. The controller publishes that moment, since the map's time advances only in steps.
-- A start also asks the omitted servers, and needs a quorum of the list that includes them, as before the exception. That is waived only if every witness that has not failed, or has volumes, answers.
+- A start needs a quorum of the witnesses both with and without the servers that have failed for less than that. It also asks the repaired ones.
 
-| Option | Verdict |
+**The first version** (`a3f13b2`) also needed a quorum of a list with the repaired servers, and none of the list without the failed ones. An independent model showed three regressions on real processes:
+
+| Regression | Result |
 |---|---|
-| Only the delay | Misses a server that returns after its repair, which the new test on real processes shows |
-| Only the rule for the start | Commits would still omit a running server, whose answer would then confirm the snapshots |
-| No exception | Three dead and repaired servers of five would block every start (bug 171) |
+| Two failed servers that had recorded nothing formed the quorum of four, and an acknowledged key got 404 | Fixed by the second quorum |
+| After one repair, the loss of one host kept a metadata server from starting, which breaks P5 within its assumptions | Fixed: repaired servers are asked, and never awaited |
+| After `repair_delay` was raised in a full stop, repaired servers were awaited again, since the map holds the earlier delay as their downtime | Open, as part of bug 274. A mark in the map could replace the comparison |
 
-**What remains.** A start is wrong if the omitted servers returned after the snapshot and are down again, and none of the other witnesses, which all answer, has recorded the write. Those disks equal the disks of a cluster whose repaired servers never returned. This is part of bug 15's remainder.
+**What remains.** A start is wrong if a repaired server returned after the snapshot, and it and the write's other witnesses, on one host, are down. Those disks equal the disks of a cluster that has repaired one server and then lost one host, which must start. This is part of bug 15's remainder.
 
-**Tests.** `TestMetadataServerWaitsForAWitnessThatReturnedAfterItsRepair` got 404 in 3 of 3 runs on real processes before the fix.
-`TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay` and `TestStartCountsFailedServersThatMayHaveReturned` each catch a mutant that removes one half of the fix.
+**Tests.** `TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay` and `TestStartCountsFailedServersThatMayHaveReturned` catch mutants that remove each part of the fix. `TestMetadataServerAsksAWitnessThatReturnedAfterItsRepair` runs real processes.
+`TestSnapshotsAreRefusedWhileARepairedWitnessOfAWriteIsDown` and `TestStartAfterALongerRepairDelayDoesNotWaitForRepairedServers` are expected to fail.
 
 **Cost.** Each failure that lasts for `repair_delay` commits one more map. A start may wait for the timeout of a call to a dead server, 500 ms.
-If no metadata server runs, and a witness is down, repaired servers count as missing until they are drained. With three storage servers, one repaired and another down, the start waits for either, or for `--accept-loss`.

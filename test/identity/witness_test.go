@@ -175,9 +175,9 @@ func TestBackendDrainIsRepeatedAfterAnAcceptedLoss(t *testing.T) {
 	f.requireObjects()
 }
 
-// The snapshots omit storage-2 from the witnesses, and storage-1 is down during the writes.
-func TestMetadataServerWaitsForAWitnessThatReturnedAfterItsRepair(t *testing.T) {
-	t.Parallel()
+// rollBackAfterARepairedServerReturns returns a stopped cluster on backend snapshots that omit storage-2 from the witnesses.
+// storage-2 and storage-3 have recorded the later writes, during which storage-1 was down.
+func rollBackAfterARepairedServerReturns(t *testing.T) *fixture {
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "1s" }})
 	servers := f.GetProcesses(config.RoleStorage)
 	servers[1].Kill()
@@ -192,9 +192,29 @@ func TestMetadataServerWaitsForAWitnessThatReturnedAfterItsRepair(t *testing.T) 
 	f.createObjects()
 	f.KillAll()
 	mountSnapshots()
-	f.startAllExcept(servers[1:]...)
+	return f
+}
+
+func TestMetadataServerAsksAWitnessThatReturnedAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	f := rollBackAfterARepairedServerReturns(t)
+	servers := f.GetProcesses(config.RoleStorage)
+	require.NoError(t, servers[1].Start())
 	time.Sleep(startDelay)
-	f.requireNoWrongAnswer()
 	f.startAllExcept(servers[2])
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
+	f.requireNoWrongAnswer()
+}
+
+// The disks that start are those of a cluster that has repaired one server, and then lost one host. That cluster must serve.
+func TestSnapshotsAreRefusedWhileARepairedWitnessOfAWriteIsDown(t *testing.T) {
+	t.Parallel()
+	f := rollBackAfterARepairedServerReturns(t)
+	f.startAllExcept(f.GetProcesses(config.RoleStorage)[1:]...)
+	f.waitUntilReady(f.GetProcesses(config.RoleMetadata)[0])
+	var violation error
+	if f.sendRequest(s3client.Request{Method: http.MethodHead, Key: f.keys[len(f.keys)-1]}).Status == http.StatusNotFound {
+		violation = errors.New("an acknowledged object is absent")
+	}
+	knownissue.Report(t, 15, violation)
 }

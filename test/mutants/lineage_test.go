@@ -33,7 +33,9 @@ func init() {
 		setTest("internal/cluster/witness", "TestCommitRecordsEveryReplicaSetThatHasChanged"))
 	registerMutants(newMutant(32, "a brief failure removes a witness", "cluster/witness/publisher.go", "listed.Downtime >= minDowntime", "true").
 		setTest("internal/cluster/witness", "TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay"))
-	registerMutants(newMutant(32, "a start never counts a repaired witness", "cluster/witness/quorum.go", "len(listSilentNodes(lists.withoutFailed)) > 0", "false").
+	registerMutants(newMutant(32, "failed witnesses alone confirm a start", "cluster/witness/quorum.go", "if r.checkWitnessQuorum() == nil {", "if false {").
+		setTest("internal/cluster/witness", "TestStartCountsFailedServersThatMayHaveReturned"))
+	registerMutants(newMutant(32, "a start never counts a failed witness", "cluster/witness/quorum.go", "if r.checkWitnessQuorum() == nil {", "if true {").
 		setTest("internal/cluster/witness", "TestStartCountsFailedServersThatMayHaveReturned"))
 	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
 }

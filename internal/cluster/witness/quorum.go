@@ -46,8 +46,8 @@ func (l witnessLists) listAll() (witnesses []rpc.Peer) {
 	return witnesses
 }
 
-// selectWitnesses sets the list on which checkWitnessQuorum decides. A start needs a quorum of lists.active. A failed server may have
-// returned and recorded a write, so it also needs one of lists.withFailed, unless all of lists.withoutFailed have answered.
+// selectWitnesses sets the list on which checkWitnessQuorum decides. A start needs a quorum of lists.active, and one of lists.withoutFailed,
+// since a failed server may have recorded nothing. It needs none of lists.withFailed: after a repair, the loss of one host would block it.
 func (r *replySummary) selectWitnesses(current *clustermap.Map, lists witnessLists, hasAnswered map[string]bool) {
 	listSilentNodes := func(witnesses []rpc.Peer) (silent []clustermap.Node) {
 		for _, peer := range witnesses {
@@ -58,8 +58,8 @@ func (r *replySummary) selectWitnesses(current *clustermap.Map, lists witnessLis
 		return silent
 	}
 	r.witnessCount, r.silentWitnesses = len(lists.active), listSilentNodes(lists.active)
-	if r.checkWitnessQuorum() == nil && len(listSilentNodes(lists.withoutFailed)) > 0 {
-		r.witnessCount, r.silentWitnesses = len(lists.withFailed), listSilentNodes(lists.withFailed)
+	if r.checkWitnessQuorum() == nil {
+		r.witnessCount, r.silentWitnesses = len(lists.withoutFailed), listSilentNodes(lists.withoutFailed)
 	}
 }
 

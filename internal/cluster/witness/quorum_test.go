@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/simulator"
 )
@@ -67,6 +68,7 @@ func TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay(t *testing.T) 
 	require.Len(t, publisher.getWitnessList(buildMapWithFailures("abc", "b", time.Minute)).peers, 2)
 }
 
+// A server that has failed for less than RepairDelay counts as missing, and replaces no other witness. A repaired one blocks no start.
 func TestStartCountsFailedServersThatMayHaveReturned(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -74,9 +76,10 @@ func TestStartCountsFailedServersThatMayHaveReturned(t *testing.T) {
 		downtime                         time.Duration
 		mayStart                         bool
 	}{
-		{"abc", "b", "a", time.Second, false}, {"abc", "b", "a", time.Hour, false}, {"abc", "b", "ab", time.Hour, true}, {"abc", "b", "ac", time.Hour, true},
-		{"abcde", "abc", "de", time.Second, false}, {"abcde", "abc", "de", time.Hour, true}, {"abcde", "abc", "d", time.Hour, false},
-		{"abcdef", "a", "abc", time.Hour, false}, {"abcdef", "a", "bcd", time.Hour, true},
+		{"abc", "b", "a", time.Second, false}, {"abc", "b", "a", time.Hour, true}, {"abc", "b", "ab", time.Hour, true}, {"abc", "b", "ac", time.Hour, true},
+		{"abcde", "abc", "de", time.Second, false}, {"abcde", "abc", "de", time.Hour, true}, {"abcde", "abc", "d", time.Hour, true},
+		{"abcdef", "a", "abc", time.Hour, false}, {"abcdef", "a", "bcd", time.Hour, true}, {"abcdef", "a", "def", time.Hour, true},
+		{"abcd", "ab", "ab", time.Second, false}, {"abcd", "ab", "abc", time.Second, true},
 	} {
 		var quorumErr error
 		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
@@ -89,4 +92,19 @@ func TestStartCountsFailedServersThatMayHaveReturned(t *testing.T) {
 		}))
 		assert.Equal(t, test.mayStart, quorumErr == nil, "%+v", test)
 	}
+}
+
+// The map holds the downtime at which a server reached the earlier repair delay.
+func TestStartAfterALongerRepairDelayDoesNotWaitForRepairedServers(t *testing.T) {
+	t.Parallel()
+	var violation error
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		for name := range strings.SplitSeq("defgh", "") {
+			getRecord.Handle(s.StartProcess(name).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{}, nil })
+		}
+		check := &Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), RepairDelay: time.Hour}
+		replies := check.collectRecords(buildMapWithFailures("abcdefgh", "abc", time.Minute))
+		violation = replies.checkWitnessQuorum()
+	}))
+	knownissue.Check(t, 274, violation)
 }
