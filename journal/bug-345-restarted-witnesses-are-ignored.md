@@ -8,7 +8,7 @@
 
 **Fix.** After the exchange, `verifyBoot` reads the saved records of most witnesses, and refuses a new boot that lacks their observations (R32). It skips the same records as a start: those of another creation, or with a position that the map contradicts. The last record of each witness is cached, so a refusal outlasts that witness's process. The same script then acknowledged nothing in 12 of 12 runs, six on each backend model.
 
-The records are not adopted. A host that was down during a restore may return with a record that no controller has refused yet, and adopting that would stop every metadata server until an operator accepts a loss. It now delays only new backend boots, until the controller refuses that disk or an exchange replaces the record.
+The records are not adopted. A host that was down during a restore may return with a record that no controller has refused yet, and adopting that would stop every metadata server until an operator accepts a loss. It now delays only new backend boots, until the controller refuses that disk or an exchange replaces the record. With two new boots that never happens, which is [bug 348](bug-348-abandoned-witness-blocks-backend-restarts.md).
 
 **The same mistake elsewhere.** Once a restarted witness had registered, its first request replaced the saved record, even if that was a delta, or came from a server that had not seen the last write. The witness now merges the saved record if that is of the map's current term. Every restore starts a new term.
 

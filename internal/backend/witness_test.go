@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"tenure/internal/backend"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/witness"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -111,4 +113,27 @@ func TestWitnessOfAnAbandonedHistoryDoesNotStopARunningClient(t *testing.T) {
 			c.Sleep(time.Second)
 		}
 	})
+}
+
+// The snapshots are a restored backup. The witness missed the restore, and returns while two backend servers restart, so no controller can refuse its disk.
+func TestWitnessThatMissedARestoreDoesNotBlockTwoBackendRestarts(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		f, idle, snapshots := recordWriteAfterSnapshots(t, c)
+		c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(time.Second)
+		c.Sleep(3 * time.Second)
+		requireKeys(t, idle, logPartition, []string{"old"})
+		f.startWitness(c, listedBootID+1, clustermap.Position{Version: 30, TermID: 3})
+		c.Sleep(3 * time.Second)
+		for index := range 2 {
+			c.servers[index].Crash()
+			c.startServer(index)
+		}
+		c.waitForCatchUp(time.Second)
+		c.Sleep(10 * time.Second)
+		violation = idle.Put(logPartition, "later", nil)
+	})
+	knownissue.Check(t, 348, violation)
 }
