@@ -16,4 +16,7 @@ The records are not adopted. A host that was down during a restore may return wi
 
 **Limits.** If most witnesses do not answer within 500 ms, the client continues with what it has, as in bug 15. A witness that registers in a later term still replaces its record, and other metadata servers' observations return with their next exchange. That registration needs a controller that has verified the map's replica set, so the interval matters only for another set.
 
+**What remains,** as part of bug 15. The read ends once most witnesses have answered. With two of three witnesses also on snapshots, and the third 100 ms late, an independent model got 404 for an acknowledged key in 6 of 35 runs on real processes.
+Waiting up to 500 ms for every witness would narrow that, and has not been tried.
+
 **Tests.** `TestRestartedWitnessExposesSnapshotsToARunningClient`, with a mutant, and `TestFirstRequestAfterARestartKeepsOnlyARecordOfTheCurrentTerm` fail without the fix. `TestWitnessOfAnAbandonedHistoryDoesNotStopARunningClient` checks for false alarms.
