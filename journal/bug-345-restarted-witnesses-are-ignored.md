@@ -6,7 +6,7 @@
 
 **Cause.** An exchange returns only what a witness has received since its start, and is adopted only from a boot that the map lists. Both rules keep an abandoned history from stopping a restored cluster. A restarted witness cannot register while the backend is down, so only its saved record has the write, and only a starting process read that.
 
-**Fix.** After the exchange, `verifyBoot` reads the saved records of most witnesses, and refuses a new boot that lacks their observations (R32). It skips the same records as a start: those of another creation, or with a position that the map contradicts. The last record of each witness is cached, so a refusal outlasts that witness's process. The same script then acknowledged nothing in 12 of 12 runs, six on each backend model.
+**Fix.** After the exchange, `verifyBoot` reads the saved records of the witnesses, and refuses a new boot that lacks their observations (R32). It skips the same records as a start: those of another creation, or with a position that the map contradicts. The last record of each witness is cached, so a refusal outlasts that witness's process. The same script then acknowledged nothing in 12 of 12 runs, six on each backend model.
 
 The records are not adopted. A host that was down during a restore may return with a record that no controller has refused yet, and adopting that would stop every metadata server until an operator accepts a loss. It now delays only new backend boots, until the controller refuses that disk or an exchange replaces the record. With two new boots that never happens, which is [bug 348](bug-348-abandoned-witness-blocks-backend-restarts.md).
 
@@ -14,9 +14,9 @@ The records are not adopted. A host that was down during a restore may return wi
 
 **Cost.** One more call to each witness for each metadata server and new backend boot. That boot's replies count later by its duration, at most 500 ms. Requests to verified boots are unchanged.
 
-**Limits.** If most witnesses do not answer within 500 ms, the client continues with what it has, as in bug 15. A witness that registers in a later term still replaces its record, and other metadata servers' observations return with their next exchange. That registration needs a controller that has verified the map's replica set, so the interval matters only for another set.
+**Limits.** If the witnesses of a write do not answer within 500 ms, the client continues with what it has, as in bug 15. A witness that registers in a later term still replaces its record, and other metadata servers' observations return with their next exchange. That registration needs a controller that has verified the map's replica set, so the interval matters only for another set.
 
-**What remains,** as part of bug 15. The read ends once most witnesses have answered. With two of three witnesses also on snapshots, and the third 100 ms late, an independent model got 404 for an acknowledged key in 6 of 35 runs on real processes.
-Waiting up to 500 ms for every witness would narrow that, and has not been tried.
+**The first version** (`11bcab7`) ended the read once most witnesses had answered. With two of three witnesses also on snapshots, and the third 100 ms late, an independent model got 404 for an acknowledged key in 6 of 35 runs on real processes.
+The read now waits for every call, which `TestSavedObservationsIncludeThoseOfTheSlowestWitness` checks. So one silent witness delays each new boot by 500 ms.
 
 **Tests.** `TestRestartedWitnessExposesSnapshotsToARunningClient`, with a mutant, and `TestFirstRequestAfterARestartKeepsOnlyARecordOfTheCurrentTerm` fail without the fix. `TestWitnessOfAnAbandonedHistoryDoesNotStopARunningClient` checks for false alarms.

@@ -142,7 +142,7 @@ func (p *Publisher) waitForRound() bool {
 	return !p.finished.WaitUntil(p.Endpoint.Runtime, callTimeout, func() bool { return p.finishedCount.Load() >= round }) || !p.isDeclined.Load()
 }
 
-// readSavedObservations returns the observations on the witnesses' disks, once most have answered or all calls have ended.
+// readSavedObservations returns the observations on the witnesses' disks, once all calls have ended: the first to answer may be rolled back too.
 // An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
 func (p *Publisher) readSavedObservations() (observations []backendrpc.Observation) {
 	current := p.Watcher.GetMap()
@@ -150,21 +150,13 @@ func (p *Publisher) readSavedObservations() (observations []backendrpc.Observati
 		return nil
 	}
 	witnesses := p.getWitnessList(current).peers
-	var finishedCount, answeredCount atomic.Int64
-	endpoint, progress := p.selectEndpoint(witnesses), p.Endpoint.Runtime.NewSignal()
-	for _, peer := range witnesses {
-		getRecord.Send(endpoint, peer, callTimeout, &rpc.Empty{}, func(record *Record, err error) {
-			if err == nil {
-				p.records.Store(peer.Name, record)
-				answeredCount.Add(1)
-			}
-			finishedCount.Add(1)
-			progress.Notify()
-		})
-	}
-	for int(finishedCount.Load()) < len(witnesses) && 2*int(answeredCount.Load()) <= len(witnesses) {
-		progress.Wait(sched.Forever)
-	}
+	endpoint := p.selectEndpoint(witnesses)
+	_ = sched.RunParallel(p.Endpoint.Runtime, len(witnesses), len(witnesses), func(index int) error {
+		if record, err := getRecord.Call(endpoint, witnesses[index], callTimeout, &rpc.Empty{}); err == nil {
+			p.records.Store(witnesses[index].Name, record)
+		}
+		return nil
+	})
 	for _, peer := range witnesses {
 		value, _ := p.records.Load(peer.Name)
 		if record, isKnown := value.(*Record); isKnown && record.isCompatibleWith(current) {

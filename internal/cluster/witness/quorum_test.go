@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
@@ -107,4 +108,26 @@ func TestStartAfterALongerRepairDelayDoesNotWaitForRepairedServers(t *testing.T)
 		violation = replies.checkWitnessQuorum()
 	}))
 	knownissue.Check(t, 274, violation)
+}
+
+// The witnesses that answer first have been rolled back with the backend.
+func TestSavedObservationsIncludeThoseOfTheSlowestWitness(t *testing.T) {
+	t.Parallel()
+	expected := []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}}
+	var actual []backendrpc.Observation
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		for _, name := range []string{"a", "b"} {
+			getRecord.Handle(s.StartProcess(name).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{}, nil })
+		}
+		slowEndpoint := s.StartProcess("c").GetEndpoint()
+		getRecord.Handle(slowEndpoint, func(*rpc.Empty) (*Record, error) {
+			slowEndpoint.Runtime.Sleep(callTimeout / 2)
+			return &Record{Observations: expected}, nil
+		})
+		watcher := newFixedWatcher(storageBootID)
+		watcher.current = buildMapWithFailures("abc", "", 0)
+		publisher := &Publisher{PublisherDependencies: PublisherDependencies{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), Watcher: watcher}}
+		actual = publisher.readSavedObservations()
+	}))
+	require.Equal(t, expected, actual)
 }
