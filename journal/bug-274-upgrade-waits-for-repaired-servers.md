@@ -26,4 +26,4 @@ Skipping the wait when no answering witness has a record would also skip it when
 
 **Test.** `TestUpgradeDoesNotWaitForRepairedStorageServers`, which is expected to fail. It runs the check of the witnesses on such a map.
 
-**A second trigger** is a `repair_delay` that is raised in a full stop: see [bug 344](bug-344-brief-failure-removes-a-witness.md).
+**Further triggers** are a raised `repair_delay`, and a server without volumes for which it has not passed: see [bug 344](bug-344-brief-failure-removes-a-witness.md).
