@@ -20,10 +20,10 @@ Commits omitted the server. And a start on that map neither asked nor counted it
 | After one repair, the loss of one host kept a metadata server from starting, which breaks P5 within its assumptions | Fixed: repaired servers are asked, and never awaited |
 | After `repair_delay` was raised in a full stop, repaired servers were awaited again, since the map holds the earlier delay as their downtime | Open, as part of bug 274. A mark in the map could replace the comparison |
 
-**What remains.** An independent model showed each of these on real processes. The first two are part of bug 15's remainder, since every witness of the write is down.
+**What remains.** An independent model showed each of these on real processes. The first is part of bug 15's remainder, since every witness of the write is down.
 
 - A repaired server returned after the snapshot, and the witnesses that answer have missed the write. Those disks equal the disks of a cluster whose repaired server never returned, which must start.
-- Three of seven servers have failed for less than `repair_delay`, and hold no volume. Only two running servers then record commits, and the other two satisfy the second quorum. This fix caused that case. Sending commits to both lists is left to try.
+- Three of seven servers have failed for less than `repair_delay`, and hold no volume. Only two running servers then record commits, and the other two satisfy the second quorum. This fix caused that case, which was later fixed as [bug 350](bug-350-commit-misses-a-list-of-witnesses.md).
 - One such server and a lost host keep a metadata server from starting, as part of bug 274. That state equals the one in which this bug showed. Only a controller publishes the downtime, so the wait does not end with the delay.
 
 **Tests.** `TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay` and `TestStartCountsFailedServersThatMayHaveReturned` catch mutants that remove the delay or either quorum. `TestMetadataServerAsksAWitnessThatReturnedAfterItsRepair` fails on real processes if repaired servers are not asked.

@@ -32,6 +32,18 @@ func (f *fixture) startAllExcept(omitted ...*localcluster.Process) {
 	}
 }
 
+// killAndWaitForRepair kills each of servers in turn, and waits until no volume refers to it.
+func (f *fixture) killAndWaitForRepair(servers ...*localcluster.Process) {
+	f.t.Helper()
+	for _, process := range servers {
+		process.Kill()
+		f.WaitForMap(func(current *clustermap.Map) bool {
+			return current.FindStorageServer(process.Name).Failed &&
+				!slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.RefersTo(process.Name) })
+		})
+	}
+}
+
 func TestGatewayThatStartsBeforeTheWitnessesUsesNoOldMap(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{MetadataServers: 1})
@@ -135,13 +147,7 @@ func TestRollbackIsNoticedAfterABackendDrain(t *testing.T) {
 func TestMetadataServerStartsWithoutTheWitnessesThatWereRepaired(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, StorageServers: 5, Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "2s" }})
-	for _, process := range f.GetProcesses(config.RoleStorage)[:3] {
-		process.Kill()
-		f.WaitForMap(func(current *clustermap.Map) bool {
-			return current.FindStorageServer(process.Name).Failed &&
-				!slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.RefersTo(process.Name) })
-		})
-	}
+	f.killAndWaitForRepair(f.GetProcesses(config.RoleStorage)[:3]...)
 	f.Restart(f.FindProcess("metadata-1"))
 	f.requireObjects()
 }
@@ -180,11 +186,7 @@ func TestBackendDrainIsRepeatedAfterAnAcceptedLoss(t *testing.T) {
 func rollBackAfterARepairedServerReturns(t *testing.T) *fixture {
 	f := startFixture(t, localcluster.Options{MetadataServers: 1, Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "1s" }})
 	servers := f.GetProcesses(config.RoleStorage)
-	servers[1].Kill()
-	f.WaitForMap(func(current *clustermap.Map) bool {
-		return current.FindStorageServer(servers[1].Name).Failed &&
-			!slices.ContainsFunc(current.Volumes, func(volume clustermap.Volume) bool { return volume.RefersTo(servers[1].Name) })
-	})
+	f.killAndWaitForRepair(servers[1])
 	servers[0].Kill()
 	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
 	f.startAllExcept(servers[0])
@@ -217,4 +219,25 @@ func TestSnapshotsAreRefusedWhileARepairedWitnessOfAWriteIsDown(t *testing.T) {
 		violation = errors.New("an acknowledged object is absent")
 	}
 	knownissue.Report(t, 15, violation)
+}
+
+// After repair_delay is raised, three dead servers without volumes are witnesses again. They return, and the other two witnesses are then down.
+func TestSnapshotsAreRefusedAfterMostWitnessesMissedTheWrites(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 2, StorageServers: 7, Configure: func(settings *config.Config) { settings.Cluster.RepairDelay = "2s" }})
+	servers := f.GetProcesses(config.RoleStorage)
+	f.killAndWaitForRepair(servers[:3]...)
+	f.Config.Cluster.RepairDelay = "1h"
+	require.NoError(t, f.Config.Save(f.ConfigPath))
+	for _, process := range f.GetProcesses(config.RoleMetadata) {
+		f.Restart(process)
+	}
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	f.createObjects()
+	f.KillAll()
+	mountSnapshots()
+	f.startAllExcept(servers[3:5]...)
+	time.Sleep(startDelay)
+	f.requireNoWrongAnswer()
+	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 }

@@ -37,5 +37,7 @@ func init() {
 		setTest("internal/cluster/witness", "TestStartCountsFailedServersThatMayHaveReturned"))
 	registerMutants(newMutant(32, "a start never counts a failed witness", "cluster/witness/quorum.go", "if r.checkWitnessQuorum() == nil {", "if true {").
 		setTest("internal/cluster/witness", "TestStartCountsFailedServersThatMayHaveReturned"))
+	registerMutants(newMutant(32, "a commit awaits one list of witnesses", "cluster/witness/quorum.go", " && hasMajority(l.withoutFailed, isCounted)", "").
+		setTest("internal/cluster/witness", "TestCommitAwaitsEachListThatCanConfirmAStart"))
 	register("TestRunningPeerExposesTwoSnapshotsOfTheCurrentBoots", newMutant(24, "a snapshot of the current boot is no old disk", "backend/replication/progress.go", "return heard != nil &&", "return false && heard != nil &&"))
 }

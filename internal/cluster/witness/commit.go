@@ -56,7 +56,7 @@ func (p *Publisher) RecordCommit(incarnation clustermap.IncarnationID) {
 			request.Observations = append(request.Observations, observation)
 		}
 	}
-	if recordedCount, _ := p.exchangeObservations(listed, request, commitTimeout); 2*recordedCount > len(listed.peers) {
+	if isRecorded, _ := p.exchangeObservations(listed, request, commitTimeout); isRecorded {
 		listed.recorded.Store(&observations)
 	}
 }

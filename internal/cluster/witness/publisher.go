@@ -97,11 +97,13 @@ type Publisher struct {
 	records sync.Map
 }
 
-// witnessList caches listWitnesses.
+// witnessList caches newWitnessLists.
 type witnessList struct {
+	witnessLists
 	source *clustermap.Map
-	peers  []rpc.Peer
-	// recorded is nil, or holds the observations that most of peers have stored for a commit. A restart of one makes a new map.
+	// peers is the union of the lists of which a start needs a quorum.
+	peers []rpc.Peer
+	// recorded is nil, or holds the observations that most of each such list have stored for a commit. A restart of a witness makes a new map.
 	recorded atomic.Pointer[map[backendrpc.Observation]bool]
 }
 
@@ -122,8 +124,7 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 			round, interval, isDeclined := p.startedCount.Add(1), exchangeInterval, true
 			if current := p.Watcher.GetMap(); current != nil {
 				request := &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}
-				recordedCount, answeredCount := p.exchangeObservations(p.getWitnessList(current), request, callTimeout)
-				isDeclined = recordedCount == 0 && answeredCount > 0
+				_, isDeclined = p.exchangeObservations(p.getWitnessList(current), request, callTimeout)
 				interval = max(interval, time.Duration(len(current.Members))*intervalPerMember)
 			}
 			p.isDeclined.Store(isDeclined)
@@ -150,9 +151,8 @@ func (p *Publisher) readSavedObservations() (observations []backendrpc.Observati
 		return nil
 	}
 	witnesses := p.getWitnessList(current).peers
-	endpoint := p.selectEndpoint(witnesses)
 	_ = sched.RunParallel(p.Endpoint.Runtime, len(witnesses), len(witnesses), func(index int) error {
-		if record, err := getRecord.Call(endpoint, witnesses[index], callTimeout, &rpc.Empty{}); err == nil {
+		if record, err := getRecord.Call(p.relaying, witnesses[index], callTimeout, &rpc.Empty{}); err == nil {
 			p.records.Store(witnesses[index].Name, record)
 		}
 		return nil
@@ -166,11 +166,10 @@ func (p *Publisher) readSavedObservations() (observations []backendrpc.Observati
 	return observations
 }
 
-// selectEndpoint uses relays unless most witnesses answer directly, which suffices. A merge of observations is safe to repeat.
+// selectEndpoint uses relays unless most witnesses answer directly, which suffices for an exchange. A merge of observations is safe to repeat.
 // Every metadata server would otherwise keep searching for a relay to a dead or overloaded witness.
-func (p *Publisher) selectEndpoint(witnesses []rpc.Peer) rpc.Endpoint {
-	responsive := slices.DeleteFunc(slices.Clone(witnesses), func(peer rpc.Peer) bool { return !p.Endpoint.GetHealth(peer).IsResponsive() })
-	if 2*len(responsive) > len(witnesses) {
+func (p *Publisher) selectEndpoint(listed *witnessList) rpc.Endpoint {
+	if listed.hasMajorities(func(peer rpc.Peer) bool { return p.Endpoint.GetHealth(peer).IsResponsive() }) {
 		return p.Endpoint
 	}
 	return p.relaying
@@ -179,19 +178,23 @@ func (p *Publisher) selectEndpoint(witnesses []rpc.Peer) rpc.Endpoint {
 func (p *Publisher) getWitnessList(current *clustermap.Map) *witnessList {
 	listed := p.listed.Load()
 	if listed == nil || listed.source != current {
-		listed = &witnessList{source: current, peers: listWitnesses(current, p.RepairDelay)}
+		lists := newWitnessLists(current, p.RepairDelay)
+		listed = &witnessList{witnessLists: lists, source: current, peers: mergePeers(lists.active, lists.withoutFailed)}
 		p.listed.Store(listed)
 	}
 	return listed
 }
 
-// exchangeObservations returns how many witnesses have recorded the observations and have answered, once most have recorded them, or all that are not silent have answered.
-func (p *Publisher) exchangeObservations(listed *witnessList, request *ExchangeRequest, timeout time.Duration) (int, int) {
+// exchangeObservations returns once most witnesses of both lists have recorded the observations (isRecorded), or all that are not silent have answered.
+// isDeclined means that some have answered, and none has recorded them.
+func (p *Publisher) exchangeObservations(listed *witnessList, request *ExchangeRequest, timeout time.Duration) (isRecorded, isDeclined bool) {
 	current, witnesses := listed.source, listed.peers
 	request.MapVersion = current.Version
-	var pendingCount, answeredCount, recordedCount atomic.Int64
-	endpoint, progress := p.selectEndpoint(witnesses), p.Endpoint.Runtime.NewSignal()
-	for _, peer := range witnesses {
+	var pendingCount, answeredCount atomic.Int64
+	var recordedMask atomic.Uint64 // It has one bit for each index of witnesses.
+	hasRecorded := func(peer rpc.Peer) bool { return recordedMask.Load()&(1<<slices.Index(witnesses, peer)) != 0 }
+	endpoint, progress := p.selectEndpoint(listed), p.Endpoint.Runtime.NewSignal()
+	for index, peer := range witnesses {
 		isAwaited := endpoint.GetHealth(peer).IsResponsive() || endpoint == p.relaying && endpoint.GetHealth(peer).IsReachable()
 		if request.IsForCommit {
 			maySend, hasFailed := p.failures.startCall(peer)
@@ -214,7 +217,7 @@ func (p *Publisher) exchangeObservations(listed *witnessList, request *ExchangeR
 				p.Client.AdoptObservations(reply.Observations)
 			}
 			if err == nil && reply.IsRecorded {
-				recordedCount.Add(1)
+				recordedMask.Or(1 << index)
 			}
 			if isAwaited {
 				pendingCount.Add(-1)
@@ -222,8 +225,8 @@ func (p *Publisher) exchangeObservations(listed *witnessList, request *ExchangeR
 			progress.Notify()
 		})
 	}
-	for pendingCount.Load() > 0 && 2*int(recordedCount.Load()) <= len(witnesses) {
+	for pendingCount.Load() > 0 && !listed.hasMajorities(hasRecorded) {
 		progress.Wait(sched.Forever)
 	}
-	return int(recordedCount.Load()), int(answeredCount.Load())
+	return listed.hasMajorities(hasRecorded), recordedMask.Load() == 0 && answeredCount.Load() > 0
 }

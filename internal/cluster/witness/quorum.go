@@ -37,8 +37,28 @@ func newWitnessLists(current *clustermap.Map, repairDelay time.Duration) witness
 }
 
 // listAll returns the union of the lists.
-func (l witnessLists) listAll() (witnesses []rpc.Peer) {
-	for _, peer := range slices.Concat(l.active, l.withoutFailed, l.withFailed) {
+func (l witnessLists) listAll() []rpc.Peer {
+	return mergePeers(l.active, l.withoutFailed, l.withFailed)
+}
+
+// hasMajorities reports whether isCounted holds for most witnesses of each list of which a start needs a quorum.
+func (l witnessLists) hasMajorities(isCounted func(rpc.Peer) bool) bool {
+	return hasMajority(l.active, isCounted) && hasMajority(l.withoutFailed, isCounted)
+}
+
+func hasMajority(witnesses []rpc.Peer, isCounted func(rpc.Peer) bool) bool {
+	count := 0
+	for _, peer := range witnesses {
+		if isCounted(peer) {
+			count++
+		}
+	}
+	return 2*count > len(witnesses)
+}
+
+// mergePeers returns the union of lists.
+func mergePeers(lists ...[]rpc.Peer) (witnesses []rpc.Peer) {
+	for _, peer := range slices.Concat(lists...) {
 		if !slices.Contains(witnesses, peer) {
 			witnesses = append(witnesses, peer)
 		}

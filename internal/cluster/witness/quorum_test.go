@@ -69,6 +69,34 @@ func TestFailedServerWithoutVolumesGetsCommitsUntilTheRepairDelay(t *testing.T) 
 	require.Len(t, publisher.getWitnessList(buildMapWithFailures("abc", "b", time.Minute)).peers, 2)
 }
 
+// The lists are abcde and defg. Whether or not a, b and c run again, a start without d and e needs the record of f or g, which answer last.
+func TestCommitAwaitsEachListThatCanConfirmAStart(t *testing.T) {
+	t.Parallel()
+	for _, runningNames := range []string{"defg", "abcdefg"} {
+		var recordedNames, namesAtReturn string
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			for name := range strings.SplitSeq(runningNames, "") {
+				endpoint := s.StartProcess(name).GetEndpoint()
+				exchange.Handle(endpoint, func(request *ExchangeRequest) (*ExchangeReply, error) {
+					if strings.Contains("fg", name) {
+						endpoint.Runtime.Sleep(commitTimeout / 2)
+					}
+					if request.IsForCommit {
+						recordedNames += name
+					}
+					return &ExchangeReply{IsRecorded: true}, nil
+				})
+			}
+			_, publisher := startPublisher(t, s, storageBootID, memberIncarnation)
+			*publisher.Watcher.GetMap(), publisher.RepairDelay = *buildMapWithFailures("abcdefg", "abc", time.Second), time.Minute
+			s.Sleep(3 * exchangeInterval)
+			publisher.RecordCommit(memberIncarnation)
+			namesAtReturn = recordedNames
+		}))
+		assert.True(t, strings.ContainsAny(namesAtReturn, "fg"), "runningNames=%s namesAtReturn=%s", runningNames, namesAtReturn)
+	}
+}
+
 // A server that has failed for less than RepairDelay counts as missing, and replaces no other witness. A repaired one blocks no start.
 func TestStartCountsFailedServersThatMayHaveReturned(t *testing.T) {
 	t.Parallel()
@@ -124,9 +152,8 @@ func TestSavedObservationsIncludeThoseOfTheSlowestWitness(t *testing.T) {
 			slowEndpoint.Runtime.Sleep(callTimeout / 2)
 			return &Record{Observations: expected}, nil
 		})
-		watcher := newFixedWatcher(storageBootID)
-		watcher.current = buildMapWithFailures("abc", "", 0)
-		publisher := &Publisher{PublisherDependencies: PublisherDependencies{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), Watcher: watcher}}
+		_, publisher := startPublisher(t, s, storageBootID, memberIncarnation)
+		*publisher.Watcher.GetMap() = *buildMapWithFailures("abc", "", 0)
 		actual = publisher.readSavedObservations()
 	}))
 	require.Equal(t, expected, actual)

@@ -34,3 +34,25 @@ func TestWitnessBehindACutLinkRecordsAndAnswers(t *testing.T) {
 		require.True(t, finished.Wait(5*time.Second), "the starting server has got no record")
 	}))
 }
+
+// Most witnesses answer directly, but only the one behind the cut link has recorded the write.
+func TestSavedObservationsAreReadBehindACutLinkWithoutATimeout(t *testing.T) {
+	t.Parallel()
+	expected := []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}}
+	var actual []backendrpc.Observation
+	var duration time.Duration
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		for index, record := range []*Record{{Observations: expected}, {}, {}} {
+			getRecord.Handle(s.StartProcess("abc"[index:index+1]).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return record, nil })
+		}
+		s.BlockLink("metadata-0", "a")
+		_, publisher := startPublisher(t, s, storageBootID, memberIncarnation)
+		*publisher.Watcher.GetMap() = *buildMapWithFailures("abc", "", 0)
+		s.Sleep(3 * exchangeInterval)
+		startTime := s.Now()
+		actual = publisher.readSavedObservations()
+		duration = s.Now() - startTime
+	}))
+	require.Equal(t, expected, actual)
+	require.Less(t, duration, callTimeout/2)
+}
