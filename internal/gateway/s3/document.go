@@ -21,6 +21,9 @@ const (
 
 var errDocumentTooLarge = newError(400, "MaxMessageLengthExceeded", "The XML body exceeds %d bytes.", maxDocumentBytes)
 
+// namedEntities is indexed by character. Some clients would decode "&#38;amp;" twice, and take it for another key.
+var namedEntities = [256]string{'&': "&amp;", '<': "&lt;", '>': "&gt;"}
+
 // document builds an XML response. Unlike encoding/xml it uses no reflection,
 // and it writes a key's control characters as references, as S3 does, instead of replacing them.
 type document struct {
@@ -42,7 +45,10 @@ func (d *document) addText(name, value string) {
 	d.openElement(name)
 	start := 0
 	for index := range len(value) {
-		if character := value[index]; character < ' ' || character == '&' || character == '<' || character == '>' {
+		if character := value[index]; namedEntities[character] != "" {
+			d.text = append(append(d.text, value[start:index]...), namedEntities[character]...)
+			start = index + 1
+		} else if character < ' ' {
 			d.text = append(append(d.text, value[start:index]...), '&', '#')
 			d.text = append(strconv.AppendUint(d.text, uint64(character), 10), ';')
 			start = index + 1

@@ -35,6 +35,13 @@ func TestEventLoopRunsWhileADocumentIsDecoded(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
+// fast-xml-parser, which many versions of the AWS SDK for JavaScript use, decodes "&#38;amp;" twice.
+func TestMarkupCharactersAreWrittenAsNamedEntities(t *testing.T) {
+	var actual document
+	actual.addText("Key", "R&amp;D/<&#38;>\r")
+	require.Equal(t, "<Key>R&amp;amp;D/&lt;&amp;#38;&gt;&#13;</Key>", string(actual.text))
+}
+
 func BenchmarkDecodeLargestCompletion(b *testing.B) {
 	var text strings.Builder
 	for index := range 10_000 {

@@ -32,5 +32,5 @@ func TestPatchRequestsAreValidated(t *testing.T) {
 	f.store.setIntercept(func(string, object.Name) error {
 		return &object.DetailedError{Cause: object.ErrPreconditionFailed, Message: `test "/<a>"`}
 	})
-	require.Contains(t, f.sendSigned("PATCH", "/bucket/key", "[]", contentType, requestID).requireStatus(t, 412, "PreconditionFailed").body, `test "/&#60;a&#62;"`)
+	require.Contains(t, f.sendSigned("PATCH", "/bucket/key", "[]", contentType, requestID).requireStatus(t, 412, "PreconditionFailed").body, `test "/&lt;a&gt;"`)
 }
