@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -23,8 +24,8 @@ import (
 // readMirrorCommands returns the tools' settings without rclone's shell function, and for each tool its row, name and command.
 func (f *fixture) readMirrorCommands() (setup string, rows [][]string) {
 	rows = regexp.MustCompile("(?m)^\\| (\\w+).* \\| `(.*)` \\|$").FindAllStringSubmatch(readSection(f.t, "clients.md", "Mirrors"), -1)
-	require.Len(f.t, rows, 3)
-	return f.readSetup("rclone", "rclone() {") + f.readSetup("s5cmd", "s5cmd cp") + f.readSetup("s3cmd", "s3cmd put"), rows
+	require.Len(f.t, rows, 2)
+	return f.readSetup("rclone", "rclone() {") + f.readSetup("s3cmd", "s3cmd put"), rows
 }
 
 // The object exceeds the size above which s5cmd and the aws CLI read ranges. It is replaced before the first reply arrives.
@@ -104,6 +105,45 @@ func TestMirrorsOfAnObjectThatChangesBeforeARead(t *testing.T) {
 			server.Close()
 			assert.Positive(t, readCount, row[2])
 		}
+	}
+}
+
+// The object is on the second page of the listing, and is replaced in a later second than that of the first page.
+func TestMirrorsIncludeAnObjectThatChangesDuringTheListing(t *testing.T) {
+	f := startFixture(t)
+	client := f.NewClient("data")
+	for index := range 1000 {
+		sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: fmt.Sprintf("tree/artifact-%d", index)})
+	}
+	versions := [2][]byte{[]byte("old"), []byte("new")}
+	proxy := newProxy(f.GetEndpoints()[0], nil)
+	var replaceCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if query := request.URL.Query(); query.Get("marker")+query.Get("continuation-token") != "" {
+			time.Sleep(time.Second)
+			f.storeWithOpaqueETag(client, versions[1])
+			replaceCount.Add(1)
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	setup, rows := f.readMirrorCommands()
+	for _, row := range rows {
+		f.storeWithOpaqueETag(client, versions[0])
+		f.checkMirror(server.URL, setup, row[2], versions)
+		assert.Positive(t, replaceCount.Swap(0), row[2])
+	}
+}
+
+func TestSnippetsKeepNamesThatDifferOnlyInUnicodeNormalization(t *testing.T) {
+	f := startFixture(t)
+	f.writeFile("tree/caf\u00e9", []byte("composed"))
+	f.writeFile("tree/cafe\u0301", []byte("decomposed"))
+	f.NewClient("data")
+	f.runScript(f.readSnippet("rclone"))
+	setup, rows := f.readMirrorCommands()
+	for _, row := range rows {
+		f.runScript(setup + "rm -rf mirror; mkdir mirror\n" + row[2] + " && diff -r tree mirror")
 	}
 }
 
