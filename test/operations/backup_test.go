@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -55,6 +56,7 @@ func startBackupSite(t *testing.T, backend string) *backupSite {
 func readBackupSteps(t *testing.T, heading string) [][]string {
 	_, section, _ := strings.Cut(readRepositoryFile(t, "docs/backup.md"), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
+	section = strings.ReplaceAll(section, "-o tenure", fmt.Sprint("-o ", os.Getuid()))
 	steps := regexp.MustCompile("(?s)\n\\d\\. On (one|every) host.*?```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
 	require.Len(t, steps, strings.Count(section, "```sh"))
 	require.NotEmpty(t, steps)
@@ -162,6 +164,22 @@ func TestIncompleteBackupFailsAndDoesNotVerify(t *testing.T) {
 			command.Env = append(os.Environ(), "TENURE_CONFIG="+configPath, "DATA_ROOT="+dataRoot, "BACKUP="+filepath.Join(directory, "backup"))
 			output, err := command.CombinedOutput()
 			require.Equal(t, isDiskPresent, err == nil, "isDiskPresent=%t\n%s\n%s", isDiskPresent, script, output)
+		}
+	}
+}
+
+// The current user stands for tenure. Only root can give the backup the user ID that tenure had on the lost machine.
+func TestRestoreOfTheFilesOnANewMachine(t *testing.T) {
+	copyScript, restoreScript := readBackupSteps(t, "Back up")[3][2], readBackupSteps(t, "Restore")[3][2]
+	for _, dataDirectory := range []string{"storage-1", "."} {
+		directory := t.TempDir()
+		configPath, dataRoot, backup := filepath.Join(directory, "tenure.toml"), filepath.Join(directory, "data"), filepath.Join(directory, "backup")
+		require.NoError(t, errors.Join(os.WriteFile(configPath, nil, 0o600), os.MkdirAll(filepath.Join(dataRoot, dataDirectory), 0o700)))
+		for _, script := range []string{copyScript, `[ "$UID" != 0 ] || chown 961 "$BACKUP/tenure.toml"`, restoreScript, `[ "$(stat -c %u:%a "$TENURE_CONFIG")" = "$UID:600" ]`} {
+			command := exec.CommandContext(t.Context(), "bash", "-c", script)
+			command.Env = append(os.Environ(), "TENURE_CONFIG="+configPath, "DATA_ROOT="+dataRoot, "BACKUP="+backup)
+			output, err := command.CombinedOutput()
+			assert.NoError(t, err, "dataDirectory=%s\n%s\n%s", dataDirectory, script, output)
 		}
 	}
 }
