@@ -19,8 +19,16 @@ func (f *fixture) setQuota(quotaBytes int64) {
 
 // reportBucketSize gives every server the controller's reply for a bucket of byteCount bytes.
 func (f *fixture) reportBucketSize(byteCount int64, isComplete bool) {
+	isReported := map[clustermap.ShardID]bool{}
+	for index := range f.servers[0].Watcher.GetMap().Shards {
+		isReported[clustermap.ShardID(index)] = true
+	}
+	f.reportShards(isReported, byteCount, isComplete)
+}
+
+func (f *fixture) reportShards(isReported map[clustermap.ShardID]bool, byteCount int64, isComplete bool) {
 	for _, server := range f.servers {
-		server.ExchangeBucketSizes(func() ([]usage.BucketSize, bool) {
+		server.ExchangeBucketSizes(isReported, func() ([]usage.BucketSize, bool) {
 			return []usage.BucketSize{{Bucket: 1, ByteCount: byteCount}}, isComplete
 		})
 	}
@@ -50,6 +58,21 @@ func (f *fixture) applyPatchGroup(beforeBody func(), patches ...string) []error 
 
 func formatAddPatch(member string, valueBytes int) string {
 	return fmt.Sprintf(`[{"op":"add","path":"/%s","value":"%s"}]`, member, strings.Repeat("x", valueBytes))
+}
+
+// Until a moved shard is counted, the total has its previous owner's size.
+func TestQuotaIncludesTheGrowthOfAnUncountedShard(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.setQuota(10)
+		f.reportBucketSize(0, true)
+		f.requirePut(newPut("key", "12345678", "", ifAbsent))
+		for range 2 {
+			f.reportShards(nil, 0, true)
+			require.ErrorIs(t, getError(f.PutObject(newPut("key", "12345678901", "", unconditional))), object.ErrQuotaExceeded)
+		}
+		f.reportBucketSize(8, true)
+		f.requirePut(newPut("key", "1234567890", "", unconditional))
+	})
 }
 
 func TestQuotaDecidesEachPatchOfAGroup(t *testing.T) {

@@ -29,6 +29,8 @@ type bucketEstimate struct {
 	totalBytes int64
 	// addedBytes is this server's growth that totalBytes lacks, and reportedBytes its part in the report that is in flight.
 	addedBytes, reportedBytes int64
+	// unsentBytes is the part of addedBytes that no report has included, by shard.
+	unsentBytes map[clustermap.ShardID]int64
 }
 
 func (q *quotaTracker) getEstimate(id clustermap.BucketID) *bucketEstimate {
@@ -36,7 +38,7 @@ func (q *quotaTracker) getEstimate(id clustermap.BucketID) *bucketEstimate {
 		if q.buckets == nil {
 			q.buckets = map[clustermap.BucketID]*bucketEstimate{}
 		}
-		q.buckets[id] = &bucketEstimate{}
+		q.buckets[id] = &bucketEstimate{unsentBytes: map[clustermap.ShardID]int64{}}
 	}
 	return q.buckets[id]
 }
@@ -60,7 +62,7 @@ func (q *quotaTracker) getFreeBytes(bucket *clustermap.Bucket) (freeBytes int64,
 }
 
 // admitGrowth accounts for a change of bucket's size, unless it is an increase beyond the quota or of an unknown size.
-func (q *quotaTracker) admitGrowth(bucket *clustermap.Bucket, byteCount int64, ownerCount int) (bool, error) {
+func (q *quotaTracker) admitGrowth(bucket *clustermap.Bucket, shardID clustermap.ShardID, byteCount int64, ownerCount int) (bool, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	estimate := q.getEstimate(bucket.ID)
@@ -72,6 +74,7 @@ func (q *quotaTracker) admitGrowth(bucket *clustermap.Bucket, byteCount int64, o
 		return false, nil
 	}
 	estimate.addedBytes += byteCount
+	estimate.unsentBytes[shardID] += byteCount
 	unreported := estimate.addedBytes - estimate.reportedBytes
 	if byteCount != 0 && max(unreported, -unreported) > freeBytes/int64(quotaReportDivisor*ownerCount) && q.requestReport != nil {
 		q.requestReport()
@@ -87,7 +90,7 @@ func (w *clientWrite) admitGrowth() (bool, error) {
 	growth, err := w.measureGrowth()
 	isAdmitted := false
 	if err == nil {
-		isAdmitted, err = w.shard.owner.retention.quotas.admitGrowth(w.bucket, growth, max(len(w.clusterMap.Members), 1))
+		isAdmitted, err = w.shard.owner.retention.quotas.admitGrowth(w.bucket, w.shard.id, growth, max(len(w.clusterMap.Members), 1))
 	}
 	if !isAdmitted {
 		w.record, w.removedParts = w.record[:0], nil
@@ -106,12 +109,25 @@ func (s *Server) SetQuotaListener(listener func()) {
 
 // ExchangeBucketSizes calls exchange, which reports the counts that were just read and returns the
 // sizes of all buckets. Unless those are complete, they are another server's result of GetBucketSizes,
-// which serves only a server that has no totals.
-func (s *Server) ExchangeBucketSizes(exchange func() (sizes []usage.BucketSize, isComplete bool)) {
-	quotas := &s.retention.quotas
+// which serves only a server that has no totals. isReported names the shards of those counts.
+// The sizes lack the growth of any other shard that is served here, so that stays in the estimate.
+func (s *Server) ExchangeBucketSizes(isReported map[clustermap.ShardID]bool, exchange func() (sizes []usage.BucketSize, isComplete bool)) {
+	quotas, isUncounted := &s.retention.quotas, map[clustermap.ShardID]bool{}
+	if active := s.owner.Load(); active != nil {
+		for _, serving := range active.listServingShards() {
+			isUncounted[serving.id] = !isReported[serving.id]
+		}
+	}
 	quotas.mutex.Lock()
 	for _, estimate := range quotas.buckets {
 		estimate.reportedBytes = estimate.addedBytes
+		for shardID, byteCount := range estimate.unsentBytes {
+			if isUncounted[shardID] {
+				estimate.reportedBytes -= byteCount
+			} else {
+				delete(estimate.unsentBytes, shardID)
+			}
+		}
 	}
 	quotas.mutex.Unlock()
 	sizes, isComplete := exchange()

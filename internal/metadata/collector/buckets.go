@@ -21,6 +21,7 @@ type bucketPlanner struct {
 	mutex sync.Mutex
 	// reports has the latest report of each server.
 	reports map[string]receivedReport
+	sizes   sizeTable
 }
 
 type receivedReport struct {
@@ -34,18 +35,22 @@ func ReadUsage(endpoint rpc.Endpoint, watcher clustermap.Watcher, timeout time.D
 }
 
 func (p *bucketPlanner) handleReport(report *bucketReport) (*bucketReply, error) {
+	current, received, reply := p.Watcher.GetMap(), receivedReport{report, p.Endpoint.Runtime.Now()}, &bucketReply{}
+	isLeading := p.isLeading(current)
 	p.mutex.Lock()
-	p.reports[report.Server] = receivedReport{report, p.Endpoint.Runtime.Now()}
-	p.mutex.Unlock()
-	total := p.getUsage()
-	if !total.IsComplete {
-		return &bucketReply{Sizes: p.Owner.GetBucketSizes()}, nil
+	p.reports[report.Server] = received
+	if p.sizes.recordReport(received); isLeading {
+		reply.Sizes, reply.IsComplete = p.sizes.listTotals(current, received.receivedAt-p.getReportLifetime())
 	}
-	reply := &bucketReply{IsComplete: true}
-	for _, bucket := range total.Buckets {
-		reply.Sizes = append(reply.Sizes, usage.BucketSize{Bucket: bucket.ID, ByteCount: bucket.ObjectBytes + bucket.UploadBytes})
+	p.mutex.Unlock()
+	if !reply.IsComplete {
+		reply.Sizes = p.Owner.GetBucketSizes()
 	}
 	return reply, nil
+}
+
+func (p *bucketPlanner) getReportLifetime() time.Duration {
+	return p.options.Interval + p.options.CallTimeout
 }
 
 // selectReports returns recent reports that count no shard twice, and whether they count every shard.
@@ -55,7 +60,7 @@ func (p *bucketPlanner) selectReports(current *clustermap.Map) (reports []*bucke
 	retained, shardCount := make(map[string]receivedReport, len(current.Members)), 0
 	for _, member := range current.Members {
 		received, isKnown := p.reports[member.Name]
-		if _, isRepeated := retained[member.Name]; !isKnown || isRepeated || p.Endpoint.Runtime.Now()-received.receivedAt > p.options.Interval+p.options.CallTimeout {
+		if _, isRepeated := retained[member.Name]; !isKnown || isRepeated || p.Endpoint.Runtime.Now()-received.receivedAt > p.getReportLifetime() {
 			continue
 		}
 		if retained[member.Name] = received; hasCurrentEpochs(current, received.Shards) {

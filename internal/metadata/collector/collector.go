@@ -90,7 +90,7 @@ type Owner interface {
 	CountShard(id clustermap.ShardID, pause metadata.PauseFunc) error
 	ReadVolumeUsage(read func(*metadata.ShardUsage)) error
 	ReadBucketUsage(read func(*metadata.ShardUsage))
-	ExchangeBucketSizes(exchange func() (sizes []usage.BucketSize, isComplete bool))
+	ExchangeBucketSizes(isReported map[clustermap.ShardID]bool, exchange func() (sizes []usage.BucketSize, isComplete bool))
 	GetBucketSizes() []usage.BucketSize
 	SetQuotaListener(listener func())
 	SetHitListener(listener metadata.HitListener)
@@ -188,7 +188,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
 	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options, copyMemory: sched.NewSemaphore(runtime, copyMemoryBytes)}
 	startVolumePlanner(shared)
-	buckets := &bucketPlanner{environment: shared, reports: map[string]receivedReport{}}
+	buckets := &bucketPlanner{environment: shared, reports: map[string]receivedReport{}, sizes: sizeTable{totals: map[clustermap.BucketID]int64{}}}
 	reportBuckets.Handle(endpoint, buckets.handleReport)
 	deleteLost.Handle(endpoint, shared.handleDeleteLost)
 	getUsage.Handle(endpoint, func(*rpc.Empty) (*Usage, error) { return buckets.getUsage(), nil })

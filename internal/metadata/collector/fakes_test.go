@@ -50,6 +50,7 @@ type fakeCluster struct {
 
 // fakeOwner is the Owner of one shard.
 type fakeOwner struct {
+	bucketSizes []usage.BucketSize
 	// Owner is nil. It stands for the methods that serve cutoffs, which tests with real owners cover.
 	Owner
 	getRequestCount func() uint64
@@ -250,7 +251,11 @@ func (*fakeOwner) SetHitListener(metadata.HitListener) {}
 
 func (*fakeOwner) FinishEvacuation(metadata.Evacuation) {}
 
-func (*fakeOwner) ExchangeBucketSizes(exchange func() ([]usage.BucketSize, bool)) { exchange() }
+func (o *fakeOwner) ExchangeBucketSizes(_ map[clustermap.ShardID]bool, exchange func() ([]usage.BucketSize, bool)) {
+	if sizes, isComplete := exchange(); isComplete {
+		o.bucketSizes = sizes
+	}
+}
 
 func (o *fakeOwner) ScanUploads(_ clustermap.ShardID, _ func(clustermap.BucketID) bool, _ metadata.PauseFunc, visit metadata.VisitFunc) error {
 	if o.scanUploads == nil {
@@ -268,7 +273,7 @@ func (*fakeOwner) Expire(*metadatarpc.Entry) error { return nil }
 func (o *fakeOwner) ReadBucketUsage(read func(*metadata.ShardUsage)) {
 	current, table := o.watcher.GetMap(), &usage.Table{}
 	for _, entry := range o.entries {
-		table.AddFootprint(current, []byte(entry.Key), &usage.Footprint{Bucket: entry.Bucket, WrittenAt: entry.Object.WrittenAt, Pieces: entry.Object.Pieces}, o.countWeight)
+		table.AddFootprint(current, []byte(entry.Key), &usage.Footprint{Bucket: entry.Bucket, Size: objectBytes, WrittenAt: entry.Object.WrittenAt, Pieces: entry.Object.Pieces}, o.countWeight)
 	}
 	read(&metadata.ShardUsage{ShardStatus: o.status, Map: current, Table: table, CountedVersion: current.Version})
 }

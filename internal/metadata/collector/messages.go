@@ -85,6 +85,8 @@ type bucketReport struct {
 	Buckets []*bucketShare // Sorted by ID.
 	// ClearedGroups cover no entry in any of Shards.
 	ClearedGroups []groupReference
+	// ShardSizes has, for each index of Shards, the size of each group in that shard.
+	ShardSizes [][]usage.BucketSize
 }
 
 // bucketShare is the part of a bucket in some shards.
@@ -120,7 +122,7 @@ type groupReference struct {
 // bucketReply answers a bucketReport.
 type bucketReply struct {
 	Sizes []usage.BucketSize
-	// IsComplete is set if Sizes counts every shard now. Otherwise Sizes continues the last such total, or is empty.
+	// IsComplete is set if Sizes has a recent count of every shard. Otherwise Sizes continues the last such total, or is empty.
 	IsComplete bool
 }
 

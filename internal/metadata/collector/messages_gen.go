@@ -327,9 +327,9 @@ func (z *bucketReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *bucketReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Server"
-	o = append(o, 0x84, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = append(o, 0x85, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Server)
 	// string "Shards"
 	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
@@ -364,6 +364,19 @@ func (z *bucketReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.ClearedGroups[za0003].Bucket))
 		o = msgp.AppendString(o, z.ClearedGroups[za0003].Prefix)
 		o = msgp.AppendInt64(o, int64(z.ClearedGroups[za0003].Cutoff))
+	}
+	// string "ShardSizes"
+	o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x53, 0x69, 0x7a, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ShardSizes)))
+	for za0004 := range z.ShardSizes {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.ShardSizes[za0004])))
+		for za0005 := range z.ShardSizes[za0004] {
+			o, err = z.ShardSizes[za0004][za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ShardSizes", za0004, za0005)
+				return
+			}
+		}
 	}
 	return
 }
@@ -560,6 +573,46 @@ func (z *bucketReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "ShardSizes":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShardSizes")
+				return
+			}
+			if zb0012 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ShardSizes) >= int(zb0012) {
+				z.ShardSizes = (z.ShardSizes)[:zb0012]
+			} else {
+				z.ShardSizes = make([][]usage.BucketSize, zb0012)
+			}
+			for za0004 := range z.ShardSizes {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ShardSizes", za0004)
+					return
+				}
+				if zb0013 > z2c18a699limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.ShardSizes[za0004]) >= int(zb0013) {
+					z.ShardSizes[za0004] = (z.ShardSizes[za0004])[:zb0013]
+				} else {
+					z.ShardSizes[za0004] = make([]usage.BucketSize, zb0013)
+				}
+				for za0005 := range z.ShardSizes[za0004] {
+					bts, err = z.ShardSizes[za0004][za0005].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ShardSizes", za0004, za0005)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -585,6 +638,13 @@ func (z *bucketReport) Msgsize() (s int) {
 	s += 14 + msgp.ArrayHeaderSize
 	for za0003 := range z.ClearedGroups {
 		s += 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.ClearedGroups[za0003].Prefix) + msgp.Int64Size
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0004 := range z.ShardSizes {
+		s += msgp.ArrayHeaderSize
+		for za0005 := range z.ShardSizes[za0004] {
+			s += z.ShardSizes[za0004][za0005].Msgsize()
+		}
 	}
 	return
 }

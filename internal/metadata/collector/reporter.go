@@ -77,7 +77,9 @@ func (r *reporter) reportBuckets() {
 		return
 	}
 	start, report, buckets := runtime.Now(), &bucketReport{Server: r.Name}, map[clustermap.BucketID]*bucketShare{}
+	isReported := map[clustermap.ShardID]bool{}
 	r.Owner.ReadBucketUsage(func(shard *metadata.ShardUsage) {
+		var sizes []usage.BucketSize
 		report.Shards = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.CountedVersion})
 		for index := range shard.Table.Groups {
 			group := &shard.Table.Groups[index]
@@ -88,8 +90,11 @@ func (r *reporter) reportBuckets() {
 				buckets[bucket.ID].RefreshedBefore = min(buckets[bucket.ID].RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
 				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix) != clustermap.ClassStable
 				buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
+				_, byteCount := group.Slots.GetTotals()
+				sizes = append(sizes, usage.BucketSize{Bucket: bucket.ID, ByteCount: byteCount})
 			}
 		}
+		isReported[shard.ID], report.ShardSizes = true, append(report.ShardSizes, sizes)
 	})
 	report.Buckets = slices.SortedFunc(maps.Values(buckets), func(left, right *bucketShare) int { return cmp.Compare(left.ID, right.ID) })
 	for _, group := range listDueGroups(current) {
@@ -98,7 +103,7 @@ func (r *reporter) reportBuckets() {
 		}
 	}
 	pause := max(minReportPause, min(reportPauseFactor*(runtime.Now()-start), r.options.Interval))
-	r.Owner.ExchangeBucketSizes(func() ([]usage.BucketSize, bool) {
+	r.Owner.ExchangeBucketSizes(isReported, func() ([]usage.BucketSize, bool) {
 		reply, err := callPlanner(reportBuckets, r.Endpoint, r.Watcher, report, r.options.CallTimeout)
 		if err != nil {
 			r.Logger.Debug("reporting the sizes of buckets failed", "error", err)

@@ -49,7 +49,7 @@ type VolumeRow struct {
 	Newest clustermap.ClusterTime
 }
 
-// BucketSize is the size of a bucket's objects and parts in all shards.
+// BucketSize is the size of a bucket's objects and parts, or of some of them.
 type BucketSize struct {
 	Bucket    clustermap.BucketID
 	ByteCount int64
