@@ -52,9 +52,11 @@ func Run(version string, arguments []string, stdout, stderr io.Writer) int {
 		newPublicCommand(),
 	)
 	root.SetArgs(arguments)
-	root.SetOut(stdout)
+	output := &checkedWriter{output: stdout}
+	root.SetOut(output)
 	root.SetErr(stderr)
-	if err := root.Execute(); err != nil {
+	err := root.Execute()
+	if err = errors.Join(err, output.err); err != nil {
 		fmt.Fprintln(stderr, "tenure:", err)
 		return node.GetExitStatus(err)
 	}
