@@ -149,3 +149,34 @@ func TestDownloadHoldsTheSegmentsThatItHasRequestedAhead(t *testing.T) {
 		require.True(t, bytes.Equal(body.Data, data))
 	})
 }
+
+// A drain ends once its server reports no volume.
+func TestServerReportsARemovedVolumeUntilItsDownloadEnds(t *testing.T) {
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		_, reader := openRemovedBody(t, c)
+		c.Sleep(2 * storagerpc.HoldDuration)
+		for _, server := range c.Servers {
+			require.Equal(t, 1, server.GetStatus(false).ListedVolumeCount)
+		}
+		require.NoError(t, reader.Close())
+		c.Sleep(2 * storagerpc.HoldDuration)
+		for _, server := range c.Servers {
+			require.Zero(t, server.GetStatus(false).ListedVolumeCount)
+		}
+	})
+}
+
+// Repair copies only the volumes that the map lists.
+func TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks(t *testing.T) {
+	var violation error
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		body, reader := openRemovedBody(t, c)
+		for _, server := range c.Servers {
+			server.Device.Wipe()
+			c.StartServer(server)
+			c.Sleep(2 * storagerpc.HoldDuration)
+		}
+		violation = readAfterPause(t, c, 0, body, reader)
+	})
+	knownissue.Check(t, 67, violation)
+}
