@@ -13,7 +13,7 @@
 **Cause.** A total needed reports that covered every shard at its current epoch, and one moved shard discarded its server's whole report. During a rebalance, that never held.
 
 **Fix.** A report has the sizes of each shard, and the controller's server sums the latest ones. Such a total can lack the growth of a shard that its new owner has not counted yet, so that owner keeps it in its estimate.
-The new field is part of protocol version 5.
+The new field raises the protocol version to 6. The first version (`b84572b`) kept 5, and an independent model showed that its controller panicked at the report of an earlier build.
 
 **The same mistake elsewhere.** The counts of volumes already outlast handoffs. `tenure bucket list` and the planner of evictions still use whole reports, and both know when those are incomplete.
 
