@@ -8,6 +8,9 @@
 
 **Fix.** The read always uses the relays. No owner lost its lease in 9 rounds, nor in 9 with a witness that no node reaches.
 
+**Limit.** The search for a relay begins after 500 ms of silence. An independent model showed that a cut which begins with the restart still costs a lease of 500 ms, in 7 of 7 rounds, and none of 2 s. The manual expects needless takeovers from short leases.
+A witness that starts behind a cut link just before the backend can also be missed, which is part of bug 15's remainder.
+
 **The same mistake elsewhere.** A starting node's read already always uses relays. An exchange needs only a majority, so its rule holds.
 
 **Test.** `TestSavedObservationsAreReadBehindACutLinkWithoutATimeout` fails without the fix.

@@ -8,8 +8,11 @@
 
 **Fix.** Every exchange goes to both lists, and waits for a majority of each (R32). The read of saved records covers both too. No schema changes.
 
+**The first version** (`e827347`) missed snapshots from before the failure. That map names only the first five servers, so a start did not ask the sixth and seventh, which had the record. An independent model got 404 in 4 of 4 runs.
+A start now asks every storage server that is neither drained nor lost, and still needs only the same quorums. `TestStartReadsTheRecordOfAServerThatBecameAWitnessLater` fails without that.
+
 **The same mistake elsewhere.** The choice of relays, and the cache of recorded observations, also counted one list. All three now use `hasMajorities`.
 
 **Tests.** `TestSnapshotsAreRefusedAfterMostWitnessesMissedTheWrites` runs real processes. It failed in 2 of 2 runs without the fix, and passed in 3 of 3 with it. `TestCommitAwaitsEachListThatCanConfirmAStart` also fails without it, and has a mutant.
 
-**Cost.** The lists are equal unless a witness without volumes has failed for less than `repair_delay`. Each such witness adds at most one call to a commit.
+**Cost.** The lists are equal unless a witness without volumes has failed for less than `repair_delay`. Each such witness adds at most one call to a commit. A start makes one call to each storage server, and waits up to 500 ms if any is silent.

@@ -87,10 +87,13 @@ func (c *Check) adoptRecords(current *clustermap.Map) replySummary {
 	return replies
 }
 
-// collectRecords asks the witnesses of current, those of a later map in which its failed servers work again, and some metadata servers.
+// collectRecords asks some metadata servers, and every storage server that may be a witness of current or of a later map, since current may be rolled back.
 func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 	lists := newWitnessLists(current, c.RepairDelay)
-	witnesses := lists.listAll()
+	var witnesses []rpc.Peer
+	for _, candidate := range listCandidates(current, sched.Forever) {
+		witnesses = append(witnesses, candidate.GetPeer())
+	}
 	peers := slices.Clone(witnesses)
 	for _, configured := range c.StorageServers { // After a restore on other machines, only the configuration has the addresses.
 		if slices.ContainsFunc(witnesses, func(listed rpc.Peer) bool { return listed.Name == configured.Name && listed != configured }) {

@@ -179,7 +179,7 @@ func (p *Publisher) getWitnessList(current *clustermap.Map) *witnessList {
 	listed := p.listed.Load()
 	if listed == nil || listed.source != current {
 		lists := newWitnessLists(current, p.RepairDelay)
-		listed = &witnessList{witnessLists: lists, source: current, peers: mergePeers(lists.active, lists.withoutFailed)}
+		listed = &witnessList{witnessLists: lists, source: current, peers: lists.listAll()}
 		p.listed.Store(listed)
 	}
 	return listed

@@ -10,7 +10,6 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
-	"tenure/internal/platform/sched"
 )
 
 // This file decides whether a starting node has heard from enough others to trust the backend (R32). Silence confirms nothing.
@@ -26,19 +25,14 @@ type replySummary struct {
 	silentWitnesses   []clustermap.Node
 }
 
-// witnessLists holds the results of listWitnesses for one map. That map may be rolled back, so a later write may have used any of them.
+// witnessLists holds the results of listWitnesses for one map.
 type witnessLists struct {
-	// active omits the servers without volumes that have failed for repairDelay, withoutFailed omits them after any downtime, and withFailed omits none.
-	active, withoutFailed, withFailed []rpc.Peer
+	// active omits the servers without volumes that have failed for repairDelay, and withoutFailed omits them after any downtime.
+	active, withoutFailed []rpc.Peer
 }
 
 func newWitnessLists(current *clustermap.Map, repairDelay time.Duration) witnessLists {
-	return witnessLists{active: listWitnesses(current, repairDelay), withoutFailed: listWitnesses(current, 0), withFailed: listWitnesses(current, sched.Forever)}
-}
-
-// listAll returns the union of the lists.
-func (l witnessLists) listAll() []rpc.Peer {
-	return mergePeers(l.active, l.withoutFailed, l.withFailed)
+	return witnessLists{active: listWitnesses(current, repairDelay), withoutFailed: listWitnesses(current, 0)}
 }
 
 // hasMajorities reports whether isCounted holds for most witnesses of each list of which a start needs a quorum.
@@ -56,9 +50,9 @@ func hasMajority(witnesses []rpc.Peer, isCounted func(rpc.Peer) bool) bool {
 	return 2*count > len(witnesses)
 }
 
-// mergePeers returns the union of lists.
-func mergePeers(lists ...[]rpc.Peer) (witnesses []rpc.Peer) {
-	for _, peer := range slices.Concat(lists...) {
+// listAll returns the union of the lists.
+func (l witnessLists) listAll() (witnesses []rpc.Peer) {
+	for _, peer := range slices.Concat(l.active, l.withoutFailed) {
 		if !slices.Contains(witnesses, peer) {
 			witnesses = append(witnesses, peer)
 		}
@@ -67,7 +61,7 @@ func mergePeers(lists ...[]rpc.Peer) (witnesses []rpc.Peer) {
 }
 
 // selectWitnesses sets the list on which checkWitnessQuorum decides. A start needs a quorum of lists.active, and one of lists.withoutFailed,
-// since a failed server may have recorded nothing. It needs none of lists.withFailed: after a repair, the loss of one host would block it.
+// since a failed server may have recorded nothing. It needs no repaired server: after a repair, the loss of one host would block it.
 func (r *replySummary) selectWitnesses(current *clustermap.Map, lists witnessLists, hasAnswered map[string]bool) {
 	listSilentNodes := func(witnesses []rpc.Peer) (silent []clustermap.Node) {
 		for _, peer := range witnesses {

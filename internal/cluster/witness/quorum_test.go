@@ -123,6 +123,21 @@ func TestStartCountsFailedServersThatMayHaveReturned(t *testing.T) {
 	}
 }
 
+// After the snapshot of the map, failures or drains have made l a witness.
+func TestStartReadsTheRecordOfAServerThatBecameAWitnessLater(t *testing.T) {
+	t.Parallel()
+	expected := []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}}
+	var replies replySummary
+	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+		for index, record := range []*Record{{}, {}, {}, {Observations: expected}} {
+			getRecord.Handle(s.StartProcess("abcl"[index:index+1]).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return record, nil })
+		}
+		replies = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(buildMapWithFailures("abcdefghijkl", "", 0))
+	}))
+	require.Equal(t, expected, replies.observations)
+	require.NoError(t, replies.checkWitnessQuorum(), "silent servers that are no witnesses block the start")
+}
+
 // The map holds the downtime at which a server reached the earlier repair delay.
 func TestStartAfterALongerRepairDelayDoesNotWaitForRepairedServers(t *testing.T) {
 	t.Parallel()
