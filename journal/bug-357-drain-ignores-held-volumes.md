@@ -9,7 +9,7 @@
 **Fix.** It counts those too, so the drain waits.
 
 **What remains.** Repair does not copy such a volume, so the replacement of both disks during one download still cuts it off. That is listed with [bug 67](bug-67-restart-drops-holds.md), and no fix was built: the map would have to keep held volumes.
-`TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks` is expected to fail.
+`TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks` is expected to fail. A server that is down during its drain counts as drained, as a dead one must, so its removal has the same effect.
 
 **Test.** `TestServerReportsARemovedVolumeUntilItsDownloadEnds` fails without the fix.
 

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// recordsPerSlotCost gives a MiB the cost that it has in a gateway's gates.
-	recordsPerSlotCost = 8
 	// maxSlotDuration ends a slot whose holder has died.
 	maxSlotDuration = 3 * time.Second
 	// maxSlotStall is the time without a completed transfer after which the waiters fail, and try another server.
@@ -118,7 +116,7 @@ func (t *slotTable) runSlot(requested *slot, request *storagerpc.SlotRequest) {
 	queue := t.getQueue(request.IsRead)
 	permit := &flow.Permit{
 		Destination: queue.gate, Tenant: flow.Tenant{AccessKey: request.AccessKey, Bucket: request.Bucket},
-		Cost: 1 + int(request.RecordCount/recordsPerSlotCost), IsPart: request.IsPart, ExtraJoinWait: extraJoinWait,
+		Cost: storagerpc.ComputeTransferCost(request.RecordCount), IsPart: request.IsPart, ExtraJoinWait: extraJoinWait,
 	}
 	defer permit.Suspend()
 	arrivedAt := t.runtime.Now()

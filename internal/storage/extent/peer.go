@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 )
 
@@ -41,6 +42,8 @@ const (
 type peer struct {
 	destination rpc.Peer
 	health      *rpc.Health
+	// verifications limits the reads of VerifyPiece, so that they do not time out behind each other.
+	verifications *flow.Gate
 	// slowUntil and failingUntil are values of Runtime.Now.
 	slowUntil, failingUntil atomic.Int64
 	overdueCount            atomic.Int32
@@ -116,7 +119,7 @@ func (t *peerTable) getPeer(server *clustermap.StorageServer) *peer {
 	defer t.mutex.Unlock()
 	peers := maps.Clone(*t.peers.Load())
 	if peers[destination] == nil {
-		peers[destination] = &peer{destination: destination, health: t.endpoint.GetHealth(destination)}
+		peers[destination] = &peer{destination: destination, health: t.endpoint.GetHealth(destination), verifications: flow.NewGate(t.endpoint.Runtime)}
 		t.peers.Store(&peers)
 	}
 	return peers[destination]

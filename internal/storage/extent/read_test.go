@@ -11,8 +11,11 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
+	"tenure/internal/storage/record"
+	"tenure/internal/storage/storagetest"
 )
 
 func TestRangedReadsSpanPieces(t *testing.T) {
@@ -176,5 +179,37 @@ func TestVerifyPieceReportsEachCopy(t *testing.T) {
 		require.ErrorIs(t, copies[0].Err, extent.ErrCorrupt)
 		require.Error(t, copies[1].Err)
 		require.NotErrorIs(t, copies[1].Err, extent.ErrCorrupt)
+	})
+}
+
+// All reads together take longer than the timeout of one call. A disk that hangs must not fail the reads of the other server.
+func TestConcurrentVerificationsReportOnlyAServerThatHangs(t *testing.T) {
+	const concurrency = 64
+	extenttest.Run(t, 7, 2, func(c *extenttest.Cluster) {
+		c.AddVolume(0, 1)
+		piece := c.Write(2 << 20 / record.Size * record.PayloadSize).Pieces[0] // Every read has the same size, since it has the same duration.
+		for index, readDuration := range []time.Duration{150 * time.Millisecond, time.Minute} {
+			server := c.Servers[index]
+			diskLock := sched.NewSemaphore(server.Process, 1)
+			server.Hook = func(operation storagetest.Operation) error {
+				if operation == storagetest.OperationRead {
+					diskLock.Acquire(1, sched.Forever)
+					server.Process.Sleep(readDuration)
+					diskLock.Release(1)
+				}
+				return nil
+			}
+		}
+		var failureCounts [2]int
+		require.NoError(t, sched.RunParallel(c.Gateway, concurrency, concurrency, func(int) error {
+			copies, err := c.Client.VerifyPiece(piece)
+			for index, status := range copies {
+				if status.Err != nil {
+					failureCounts[index]++
+				}
+			}
+			return err
+		}))
+		require.Equal(t, [2]int{0, concurrency}, failureCounts)
 	})
 }

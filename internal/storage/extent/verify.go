@@ -6,6 +6,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
+	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/storagerpc"
@@ -51,19 +52,28 @@ func (r *replicaReader) verifyCopy(piece object.Piece, replica *clustermap.Stora
 	status := CopyStatus{Server: replica.Name}
 	for offset := int64(0); offset < piece.Length && status.Err == nil; {
 		next := getSegment(piece, offset, piece.Length-offset, chunkRecordCount)
-		status.Err = r.verifySegment(next, replica.GetPeer())
+		status.Err = r.verifySegment(next, replica.GetPeer(), r.peers.getPeer(replica).verifications)
 		offset += next.length
 	}
 	return status
 }
 
-func (r *replicaReader) verifySegment(selected segment, server rpc.Peer) error {
+func (r *replicaReader) verifySegment(selected segment, server rpc.Peer, gate *flow.Gate) error {
 	// Otherwise each piece of a server that has lost power would take a timeout.
 	if health := r.endpoint.GetHealth(server); health.GetState() == rpc.PeerSilent && health.GetFailureDuration() > callTimeout/2 {
 		return fmt.Errorf("%w: %s answers no probe", rpc.ErrTimeout, server)
 	}
 	request := selected.getRequest()
+	permit := &flow.Permit{Destination: gate, Cost: storagerpc.ComputeTransferCost(request.RecordCount)}
+	if permit.Continue(callTimeout) != nil {
+		return fmt.Errorf("%w: %s has completed no read for %s", rpc.ErrTimeout, server, callTimeout)
+	}
 	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(r.endpoint, server, callTimeout, &request)
+	if errors.Is(err, rpc.ErrTimeout) || errors.Is(err, rpc.ErrOverloaded) {
+		permit.FinishStep(err)
+	} else {
+		permit.Release()
+	}
 	records, err := verifyReadReply(&request, reply, err)
 	if errors.Is(err, storagerpc.ErrLost) {
 		return fmt.Errorf("%w: %w", object.ErrDataLost, err)
