@@ -138,6 +138,27 @@ func TestStartReadsTheRecordOfAServerThatBecameAWitnessLater(t *testing.T) {
 	require.NoError(t, replies.checkWitnessQuorum(), "silent servers that are no witnesses block the start")
 }
 
+// The epoch of a replica set falls when its newest slots leave, so only the records' positions show which observation is current.
+func TestStartAdoptsTheLatestRecordInAnyOrderOfServers(t *testing.T) {
+	t.Parallel()
+	stale := &Record{Position: clustermap.Position{Version: 1}, Observations: []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 2, 2}, Epoch: 9}}}
+	latest := &Record{Position: clustermap.Position{Version: 2}, Observations: []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{4, 4, 4}, Epoch: 1}}}
+	for _, records := range [][]*Record{{stale, latest}, {latest, stale}} {
+		var actual []backendrpc.Observation
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			for index, record := range records {
+				getRecord.Handle(s.StartProcess("ab"[index:index+1]).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return record, nil })
+			}
+			_, publisher := startPublisher(t, s, storageBootID, memberIncarnation)
+			current := buildMapWithFailures("ab", "", 0)
+			current.Version = latest.Position.Version
+			(&Check{Endpoint: publisher.Endpoint, Client: publisher.Client}).adoptRecords(current)
+			actual = publisher.Client.ListObservations()
+		}))
+		require.Equal(t, latest.Observations, actual)
+	}
+}
+
 // The map holds the downtime at which a server reached the earlier repair delay.
 func TestStartAfterALongerRepairDelayDoesNotWaitForRepairedServers(t *testing.T) {
 	t.Parallel()
