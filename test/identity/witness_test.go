@@ -241,3 +241,20 @@ func TestSnapshotsAreRefusedAfterMostWitnessesMissedTheWrites(t *testing.T) {
 	f.requireNoWrongAnswer()
 	f.waitForProblem(admin.KindNodeNotReady, rollbackMessage)
 }
+
+// The map's slots have not moved, so no read shows that the layout of the configuration is stale.
+func TestLossIsAcceptedAfterABackendDrain(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1, BackendServers: 5})
+	f.requireCommand("drain", "backend-2", "--wait", clustertest.ReadyTimeout.String())
+	restore := f.backUpDisks()
+	f.StartAll()
+	f.createObjects()
+	f.KillAll()
+	restore(config.RoleBackend)
+	f.startAllExcept(f.GetProcesses(config.RoleMetadata)...)
+	time.Sleep(startDelay)
+	f.startAcceptingLoss()
+	f.keys = f.keys[:objectBatchSize]
+	f.requireObjects()
+}

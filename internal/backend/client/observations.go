@@ -130,6 +130,7 @@ func (c *Client) acceptSetLoss(current *routing, h *setHistory) (losses []backen
 			}
 		}
 		if err != nil {
+			c.directory.handleFailure(current.servers[serverIndex], nil, err) // The layout may be stale.
 			errs = append(errs, fmt.Errorf("%s: %w", peer.Name, err))
 		}
 	}
