@@ -50,7 +50,6 @@ type fakeCluster struct {
 
 // fakeOwner is the Owner of one shard.
 type fakeOwner struct {
-	bucketSizes []usage.BucketSize
 	// Owner is nil. It stands for the methods that serve cutoffs, which tests with real owners cover.
 	Owner
 	getRequestCount func() uint64
@@ -70,6 +69,11 @@ type fakeOwner struct {
 	afterSnapshot func() error
 	// scanUploads, if set, is the scan of the shard's uploads.
 	scanUploads func(visit metadata.VisitFunc) error
+	// bucketSizes is the last complete reply to a report, and requestReport asks for an early one.
+	bucketSizes   []usage.BucketSize
+	requestReport func()
+	// beforeCount, if set, is called by each ReadBucketUsage.
+	beforeCount func()
 }
 
 func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) {
@@ -245,7 +249,7 @@ func (o *fakeOwner) GetRequestCount() uint64 { return o.getRequestCount() }
 
 func (*fakeOwner) CountShard(clustermap.ShardID, metadata.PauseFunc) error { return nil }
 
-func (*fakeOwner) SetQuotaListener(func()) {}
+func (o *fakeOwner) SetQuotaListener(listener func()) { o.requestReport = listener }
 
 func (*fakeOwner) SetHitListener(metadata.HitListener) {}
 
@@ -271,6 +275,9 @@ func (*fakeOwner) DeleteLost(*metadatarpc.Entry, object.Piece) error { return ni
 func (*fakeOwner) Expire(*metadatarpc.Entry) error { return nil }
 
 func (o *fakeOwner) ReadBucketUsage(read func(*metadata.ShardUsage)) {
+	if o.beforeCount != nil {
+		o.beforeCount()
+	}
 	current, table := o.watcher.GetMap(), &usage.Table{}
 	for _, entry := range o.entries {
 		table.AddFootprint(current, []byte(entry.Key), &usage.Footprint{Bucket: entry.Bucket, Size: objectBytes, WrittenAt: entry.Object.WrittenAt, Pieces: entry.Object.Pieces}, o.countWeight)

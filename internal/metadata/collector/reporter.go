@@ -89,8 +89,7 @@ func (r *reporter) reportBuckets() {
 				}
 				buckets[bucket.ID].RefreshedBefore = min(buckets[bucket.ID].RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
 				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix) != clustermap.ClassStable
-				buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
-				_, byteCount := group.Slots.GetTotals()
+				byteCount := buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
 				sizes = append(sizes, usage.BucketSize{Bucket: bucket.ID, ByteCount: byteCount})
 			}
 		}
@@ -114,12 +113,12 @@ func (r *reporter) reportBuckets() {
 	runtime.Sleep(pause)
 }
 
-// addGroup adds the counts of group. isActive is set if a rule or limit removes its objects, and isEvictable if its slots are those of a cache.
-func (b *bucketShare) addGroup(group *usage.Group, isActive, isEvictable bool) {
+// addGroup adds the counts of group, and returns its bytes. isActive is set if a rule or limit removes its objects, and isEvictable if its slots are those of a cache.
+func (b *bucketShare) addGroup(group *usage.Group, isActive, isEvictable bool) int64 {
 	entryCount, byteCount := group.Slots.GetTotals()
 	if group.Key.IsUpload {
 		b.UploadBytes += byteCount
-		return
+		return byteCount
 	}
 	b.ObjectCount, b.ObjectBytes = b.ObjectCount+entryCount, b.ObjectBytes+byteCount
 	if isActive && len(group.Slots) > 0 {
@@ -128,4 +127,5 @@ func (b *bucketShare) addGroup(group *usage.Group, isActive, isEvictable bool) {
 	if isEvictable {
 		b.Slots.AddHistogram(group.Slots)
 	}
+	return byteCount
 }

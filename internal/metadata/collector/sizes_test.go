@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/usage"
+	"tenure/internal/platform/knownissue"
 )
 
 // The map is always one handoff ahead of the second owner's report.
@@ -40,4 +42,25 @@ func TestSizeTableCountsTheLatestOwnerOfEachShardOnce(t *testing.T) {
 	require.Equal(t, []usage.BucketSize{{Bucket: testBucket, ByteCount: 21}}, totals)
 	_, isComplete = table.listTotals(current, 2*time.Second)
 	require.False(t, isComplete, "the report of shard 0 has expired")
+}
+
+// A quota is overshot by the writes between two reports. The sleep stands for counting the groups of 1,000 buckets.
+func TestEarlyReportsAreNotDelayedByManyBuckets(t *testing.T) {
+	const countDuration = 50 * time.Millisecond
+	var violation error
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		owner := c.owners[0]
+		owner.beforeCount = func() { c.Sleep(countDuration) }
+		c.Sleep(3 * time.Second)
+		for objectCount := int64(1); objectCount <= 2; objectCount++ {
+			owner.putEntry(c.uploadBody(fmt.Sprint(objectCount)))
+			owner.requestReport()
+			startTime := c.Now()
+			require.True(t, c.WaitUntil(time.Minute, func() bool { return owner.bucketSizes[0].ByteCount == objectCount*objectBytes }))
+			if delay := c.Now() - startTime; delay > 4*countDuration {
+				violation = fmt.Errorf("an early report took %s", delay)
+			}
+		}
+	})
+	knownissue.Check(t, 362, violation)
 }
