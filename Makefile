@@ -8,6 +8,8 @@ WORKERS ?= $(shell nproc)
 # A test cluster preallocates about 500 MiB of disk. Go's defaults start up to one cluster per core in each package, which
 # fills the disk of a machine with many cores.
 TEST_PARALLELISM ?= -p $(shell echo $$(($(WORKERS) < 6 ? $(WORKERS) : 6))) -parallel $(shell echo $$(($(WORKERS) < 4 ? $(WORKERS) : 4)))
+# Gateways rightly refuse this test's burst if other packages' clusters take their CPU time, so it runs after those.
+EXCLUSIVE_TESTS := ^TestOverwritesOfOneKeyDuringHandoff$$
 RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join|wipe)
 
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
@@ -21,7 +23,8 @@ build: ## Build bin/tenure
 	CGO_ENABLED=0 go build -trimpath -o bin/tenure ./cmd/tenure
 
 test: ## Run every test, including those that start real clusters
-	go test $(TEST_PARALLELISM) -timeout 30m ./...
+	go test $(TEST_PARALLELISM) -timeout 30m -skip '$(EXCLUSIVE_TESTS)' ./...
+	go test -run '$(EXCLUSIVE_TESTS)' ./test/s3
 
 test-race: build-race ## Run the short unit tests, and clusters under faults, with the race detector
 	CGO_ENABLED=1 go test -race -short -timeout 30m ./internal/...
