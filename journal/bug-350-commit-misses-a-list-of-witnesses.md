@@ -9,7 +9,8 @@
 **Fix.** Every exchange goes to both lists, and waits for a majority of each (R32). The read of saved records covers both too. No schema changes.
 
 **The first version** (`e827347`) missed snapshots from before the failure. That map names only the first five servers, so a start did not ask the sixth and seventh, which had the record. An independent model got 404 in 4 of 4 runs.
-A start now asks every storage server that is neither drained nor lost, and still needs only the same quorums. `TestStartReadsTheRecordOfAServerThatBecameAWitnessLater` fails without that. It exposed [bug 360](bug-360-stale-record-hides-a-rollback.md).
+A start now asks every storage server that is not lost, and still needs only the same quorums. `TestStartReadsTheRecordOfAServerThatBecameAWitnessLater` fails without that. It exposed [bug 360](bug-360-stale-record-hides-a-rollback.md).
+`b580399` still omitted drained servers, and missed one whose drain was canceled after the snapshot in 6 of 8 runs.
 
 **The same mistake elsewhere.** The choice of relays, and the cache of recorded observations, also counted one list. All three now use `hasMajorities`.
 

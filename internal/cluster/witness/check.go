@@ -91,8 +91,10 @@ func (c *Check) adoptRecords(current *clustermap.Map) replySummary {
 func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 	lists := newWitnessLists(current, c.RepairDelay)
 	var witnesses []rpc.Peer
-	for _, candidate := range listCandidates(current, sched.Forever) {
-		witnesses = append(witnesses, candidate.GetPeer())
+	for index := range current.StorageServers {
+		if listed := &current.StorageServers[index]; !listed.Lost {
+			witnesses = append(witnesses, listed.GetPeer())
+		}
 	}
 	peers := slices.Clone(witnesses)
 	for _, configured := range c.StorageServers { // After a restore on other machines, only the configuration has the addresses.

@@ -123,7 +123,7 @@ func TestStartCountsFailedServersThatMayHaveReturned(t *testing.T) {
 	}
 }
 
-// After the snapshot of the map, failures or drains have made l a witness.
+// After the snapshot of the map, the drain of l was canceled, and failures or other drains have made it a witness.
 func TestStartReadsTheRecordOfAServerThatBecameAWitnessLater(t *testing.T) {
 	t.Parallel()
 	expected := []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}}
@@ -132,7 +132,9 @@ func TestStartReadsTheRecordOfAServerThatBecameAWitnessLater(t *testing.T) {
 		for index, record := range []*Record{{}, {}, {}, {Observations: expected}} {
 			getRecord.Handle(s.StartProcess("abcl"[index:index+1]).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return record, nil })
 		}
-		replies = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(buildMapWithFailures("abcdefghijkl", "", 0))
+		current := buildMapWithFailures("abcdefghijkl", "", 0)
+		current.FindStorageServer("l").Draining = true
+		replies = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(current)
 	}))
 	require.Equal(t, expected, replies.observations)
 	require.NoError(t, replies.checkWitnessQuorum(), "silent servers that are no witnesses block the start")
