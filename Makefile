@@ -8,7 +8,7 @@ WORKERS ?= $(shell nproc)
 # A test cluster preallocates about 500 MiB of disk. Go's defaults start up to one cluster per core in each package, which
 # fills the disk of a machine with many cores.
 TEST_PARALLELISM ?= -p $(shell echo $$(($(WORKERS) < 6 ? $(WORKERS) : 6))) -parallel $(shell echo $$(($(WORKERS) < 4 ? $(WORKERS) : 4)))
-# Gateways rightly refuse this test's burst if other packages' clusters take their CPU time, so it runs after those.
+# Gateways refuse part of this test's burst if other packages' clusters take their CPU time (bug 53), so it runs after those.
 EXCLUSIVE_TESTS := ^TestOverwritesOfOneKeyDuringHandoff$$
 RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join|wipe)
 

@@ -15,7 +15,10 @@
 
 **Fix.** The reads for each server pass a `flow.Gate`, as a gateway's transfers do. One that waits fails only if the server completes nothing for 3 s.
 
-**Limit.** The gate takes a read's cost from its size. On a simulated disk that needed 150 ms for a read of any size, beside one that hung, pieces with two large reads and a small one still timed out.
+**What remains.** Nothing limits the sum of the gates. An independent model got false reports in 4 of 4 runs with 12 servers at 100 Mbit/s, and none at 1 Gbit/s. A gate for all servers is left to try, in which one that hangs must not delay the others.
+`TestConcurrentVerificationsShareASlowLinkToManyServers` is expected to fail.
+
+The gate takes a read's cost from its size. On a simulated disk that needed 150 ms for a read of any size, beside one that hung, pieces with two large reads and a small one still timed out.
 
 **Test.** `TestConcurrentVerificationsReportOnlyAServerThatHangs` fails without the fix.
 

@@ -63,4 +63,5 @@ The first refusals of an overload can take 1.5 s. `scripts/bench-overload` on an
 No request failed, and the light key had at least 99.97% of its requests served. The owners' goodput and that p99 are worse. Which change costs them was not isolated.
 
 **A test that failed now and then.** `TestOverwritesOfOneKeyDuringHandoff` allows no refusal, and got 151 in one full run, beside five other packages. It passed 25 of 25 runs on idle cores. With four busy loops on each core it failed 2 of 6, and 3 of 6 on `7f9a478`.
-`make test` now runs it, unchanged, after the other packages. `TestBurstOfOverwritesIsServedThroughAHandoff` still sends the same burst beside them.
+`make test` now runs it, unchanged, after the other packages. `TestBurstOfOverwritesIsServedThroughAHandoff` still sends the same burst beside them, and permits refusals if it lasts over 1.5 s.
+The time and role of those refusals were not recorded, so they may be the early ones that remain of this bug.

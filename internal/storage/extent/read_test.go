@@ -2,6 +2,7 @@ package extent_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
@@ -212,4 +214,34 @@ func TestConcurrentVerificationsReportOnlyAServerThatHangs(t *testing.T) {
 		}))
 		require.Equal(t, [2]int{0, concurrency}, failureCounts)
 	})
+}
+
+// Each read occupies one shared link for as long as a MiB does at 100 Mbit/s.
+func TestConcurrentVerificationsShareASlowLinkToManyServers(t *testing.T) {
+	const serverCount, concurrency, readDuration = 12, 64, 85 * time.Millisecond
+	var violation error
+	extenttest.Run(t, 7, serverCount, func(c *extenttest.Cluster) {
+		var pieces []object.Piece
+		for index := 0; index < serverCount; index += 2 {
+			volume := c.AddVolume(index, index+1)
+			c.Sleep(time.Second)
+			pieces = append(pieces, c.Write(2 << 20 / record.Size * record.PayloadSize).Pieces[0])
+			c.SealVolume(volume)
+		}
+		var busyUntil time.Duration
+		for _, server := range c.Servers {
+			server.Hook = func(operation storagetest.Operation) error {
+				if operation == storagetest.OperationRead {
+					busyUntil = max(busyUntil, c.Now()) + readDuration
+					server.Process.Sleep(busyUntil - c.Now())
+				}
+				return nil
+			}
+		}
+		violation = sched.RunParallel(c.Gateway, 4*concurrency, concurrency, func(index int) error {
+			copies, err := c.Client.VerifyPiece(pieces[index%len(pieces)])
+			return errors.Join(err, copies[0].Err, copies[1].Err)
+		})
+	})
+	knownissue.Check(t, 359, violation)
 }
