@@ -7,8 +7,13 @@
 **Cause.** `Observation.Merge` prefers later boots, and also a later epoch, since a replica set that is created again restarts its boot IDs. But a set's epoch falls when its newest slots leave. Each observation then replaces the other, and the stale one came last.
 The fix of bug 350 made a start read such records. A witness that was down for long has one too.
 
-**Fix.** A start merges the saved records in the order of their map versions, and those of running metadata servers last.
+**The first version** (`c9aae6c`) merged the saved records in the order of their map versions. An independent model then got the same wrong answers without a former witness: a running metadata server that had not used the set since its restart overwrote the witnesses' records every second.
 
-**The same mistake elsewhere.** A running server checks a new boot against each saved record separately. A client merges its own observations last, and a restarted witness the received ones. `Merge` itself still depends on the order.
+**Fix.** An observation also has `FirstEpoch`, the lowest epoch of its set's slots. Epochs decide only if that exceeds the other observation's `Epoch`, as it does for a set that was created again. Otherwise boot IDs decide, in either order, so the sort is gone.
+Both scripts then reported the rollback, in one and two runs.
 
-**Test.** `TestStartAdoptsTheLatestRecordInAnyOrderOfServers` fails without the fix.
+The field raises the protocol version to 7, and is part of format 5. Between two records of format 4, which lack it, boot IDs decide.
+
+**The same mistake elsewhere.** A set that was created again with equal boot IDs kept the commit counts of its predecessor. The same rule ends that.
+
+**Tests.** `TestMergeKeepsTheLaterObservationInEitherOrder` and `TestStartAdoptsTheLatestRecordInAnyOrderOfServers` fail without the fix.

@@ -21,6 +21,7 @@ var codecDigests = map[versions]string{
 	{protocol: 4, format: 4}: "65ee478e7b60e718",
 	{protocol: 5, format: 5}: "a4e380b642ee2ea6",
 	{protocol: 6, format: 5}: "eb274803f24203ed",
+	{protocol: 7, format: 5}: "fcff856fb1cfd63d",
 }
 
 // A reader skips a field that it does not know, so no other test notices that two builds with the same versions disagree.

@@ -123,16 +123,23 @@ func (o *Observation) HasSameBoots(bootIDs BootIDs) bool {
 }
 
 // Merge takes another Observation of the same Set and OmittedPosition. One of later boots replaces the receiver, since those have merged the earlier ones.
+// Epochs take precedence if no slot of one was in the set at the time of the other, since a set that is created again restarts its boot IDs.
 func (o *Observation) Merge(other *Observation) {
-	if !o.HasSameBoots(other.BootIDs) {
-		left, right := (other.OmittedPosition+1)%ReplicaCount, (other.OmittedPosition+2)%ReplicaCount
-		isLater := other.BootIDs[left] >= o.BootIDs[left] && other.BootIDs[right] >= o.BootIDs[right]
-		if other.LossCount > o.LossCount || other.LossCount == o.LossCount && (isLater || other.Epoch > o.Epoch) {
+	if other.LossCount == o.LossCount && (other.FirstEpoch > o.Epoch || o.FirstEpoch > other.Epoch) {
+		if other.Epoch > o.Epoch {
 			*o = *other
 		}
 		return
 	}
-	o.LossCount, o.Epoch = max(o.LossCount, other.LossCount), max(o.Epoch, other.Epoch)
+	if !o.HasSameBoots(other.BootIDs) {
+		left, right := (other.OmittedPosition+1)%ReplicaCount, (other.OmittedPosition+2)%ReplicaCount
+		isLater := other.BootIDs[left] >= o.BootIDs[left] && other.BootIDs[right] >= o.BootIDs[right]
+		if other.LossCount > o.LossCount || other.LossCount == o.LossCount && isLater {
+			*o = *other
+		}
+		return
+	}
+	o.LossCount, o.Epoch, o.FirstEpoch = max(o.LossCount, other.LossCount), max(o.Epoch, other.Epoch), max(o.FirstEpoch, other.FirstEpoch)
 	for position := range ReplicaCount {
 		o.BootIDs[position] = max(o.BootIDs[position], other.BootIDs[position])
 		o.CommitCounts[position] = o.CommitCounts[position].Merge(other.CommitCounts[position])

@@ -68,6 +68,8 @@ type Observation struct {
 	LossCount       uint64
 	// Epoch is the highest of the slots that were used. Once Set has only slots of later epochs, it holds none of the writes.
 	Epoch uint64
+	// FirstEpoch is the lowest of the slots that Set had then, so an Observation with a lower Epoch is earlier. It is 0 in format 4.
+	FirstEpoch uint64
 }
 
 // LineageRequest asks the boot that Route names, or any boot if its BootID is 0.

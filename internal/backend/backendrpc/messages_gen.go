@@ -3247,9 +3247,9 @@ func (z *Membership) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Set"
-	o = append(o, 0x86, 0xa3, 0x53, 0x65, 0x74)
+	o = append(o, 0x87, 0xa3, 0x53, 0x65, 0x74)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.Set {
 		o = msgp.AppendInt(o, z.Set[za0001])
@@ -3278,6 +3278,9 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Epoch"
 	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 	o = msgp.AppendUint64(o, z.Epoch)
+	// string "FirstEpoch"
+	o = append(o, 0xaa, 0x46, 0x69, 0x72, 0x73, 0x74, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint64(o, z.FirstEpoch)
 	return
 }
 
@@ -3383,6 +3386,12 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Epoch")
 				return
 			}
+		case "FirstEpoch":
+			z.FirstEpoch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstEpoch")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3397,7 +3406,7 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Observation) Msgsize() (s int) {
-	s = 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 16 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (ReplicaCount * (ClassCount * (msgp.Uint64Size))) + 10 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	s = 1 + 4 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + 16 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (ReplicaCount * (ClassCount * (msgp.Uint64Size))) + 10 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size
 	return
 }
 

@@ -204,6 +204,7 @@ func (h *setHistory) recordQuorum(epoch uint64, left origin, leftPosition int, r
 	observation.CommitCounts[leftPosition], observation.CommitCounts[rightPosition] = left.progress.CommitCounts, right.progress.CommitCounts
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	observation.FirstEpoch = min(h.firstEpoch, epoch) // The layout may be later than the call.
 	h.own[omitted].Merge(&observation)
 	h.hasObservations.Store(true)
 	h.lastRefusal = nil

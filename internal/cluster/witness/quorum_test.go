@@ -123,24 +123,26 @@ func TestStartCountsFailedServersThatMayHaveReturned(t *testing.T) {
 	}
 }
 
-// After the snapshot of the map, the drain of l was canceled, and failures or other drains have made it a witness.
+// After the snapshot of the map, any drain of l was canceled, and failures or other drains have made it a witness.
 func TestStartReadsTheRecordOfAServerThatBecameAWitnessLater(t *testing.T) {
 	t.Parallel()
 	expected := []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}}
-	var replies replySummary
-	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
-		for index, record := range []*Record{{}, {}, {}, {Observations: expected}} {
-			getRecord.Handle(s.StartProcess("abcl"[index:index+1]).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return record, nil })
-		}
-		current := buildMapWithFailures("abcdefghijkl", "", 0)
-		current.FindStorageServer("l").Draining = true
-		replies = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(current)
-	}))
-	require.Equal(t, expected, replies.observations)
-	require.NoError(t, replies.checkWitnessQuorum(), "silent servers that are no witnesses block the start")
+	for _, isDraining := range []bool{false, true} {
+		var replies replySummary
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			for index, record := range []*Record{{}, {}, {}, {Observations: expected}} {
+				getRecord.Handle(s.StartProcess("abcl"[index:index+1]).GetEndpoint(), func(*rpc.Empty) (*Record, error) { return record, nil })
+			}
+			current := buildMapWithFailures("abcdefghijkl", "", 0)
+			current.FindStorageServer("l").Draining = isDraining
+			replies = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint()}).collectRecords(current)
+		}))
+		require.Equal(t, expected, replies.observations)
+		require.NoError(t, replies.checkWitnessQuorum(), "silent servers that are no witnesses block the start")
+	}
 }
 
-// The epoch of a replica set falls when its newest slots leave, so only the records' positions show which observation is current.
+// The epoch of a replica set falls when its newest slots leave.
 func TestStartAdoptsTheLatestRecordInAnyOrderOfServers(t *testing.T) {
 	t.Parallel()
 	stale := &Record{Position: clustermap.Position{Version: 1}, Observations: []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 2, 2}, Epoch: 9}}}
