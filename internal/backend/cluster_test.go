@@ -41,6 +41,8 @@ type testCluster struct {
 	// client runs in the process named "client".
 	client        *client.Client
 	clientProcess *simulator.Process
+	// listWitnessed, if set, is that of the servers that start later.
+	listWitnessed func() ([]backendrpc.Observation, error)
 }
 
 type testServer struct {
@@ -109,7 +111,7 @@ func (c *testCluster) startProcess(node *testServer, topology backend.Topology, 
 	process := node.Process
 	node.server, err = replication.Start(c.t.Context(), replication.Dependencies{
 		Endpoint: node.GetEndpoint(), Topology: topology, Name: description.Name, Store: node.disk.Open(process, syncDuration),
-		Logger: slog.New(slog.DiscardHandler), Exit: func(reason error) {
+		ListWitnessed: c.listWitnessed, Logger: slog.New(slog.DiscardHandler), Exit: func(reason error) {
 			node.exitErr = reason
 			c.Schedule(0, process.Crash)
 		},

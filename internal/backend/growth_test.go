@@ -261,3 +261,26 @@ func TestSwitchWaitsUntilTheCopyHasConverged(t *testing.T) {
 		require.Less(t, missingCount, int64(2*valuesPerSecond))
 	})
 }
+
+// The drain gives the remaining set slots of a later epoch. Its last boots have served only an original slot, and its disks lack them.
+func TestNoSlotOfAnyEpochLeavesRolledBackDisks(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 4, 1, func(c *testCluster) {
+		require.NoError(t, c.callDrain(0, 3, true))
+		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.LayoutVersion > 1 })
+		drained := c.waitForPlacement(time.Minute)
+		require.True(t, slices.ContainsFunc(drained.Slots[:], func(slot backendrpc.Slot) bool { return slot.Epoch > 1 }))
+		c.listWitnessed = func() ([]backendrpc.Observation, error) {
+			return []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{1 << 62, 1 << 62, 1 << 62}, Epoch: 1, FirstEpoch: 1}}, nil
+		}
+		for index, server := range c.servers {
+			c.restartServer(index, server.disk)
+		}
+		c.waitForCatchUp(time.Minute)
+		require.NoError(t, c.callDrain(0, 3, false))
+		c.Sleep(20 * time.Second)
+		for index, slot := range &c.getStatus(0).Layout.Slots {
+			require.Equal(t, drained.Slots[index].Replicas, slot.Replicas, "slot=%d", index)
+		}
+	})
+}

@@ -29,8 +29,15 @@ func (s *Server) checkWitnessed(set *replicaSet, slot *backendrpc.Slot) error {
 	if err != nil {
 		return err
 	}
+	// An observation also stands for the writes of earlier boots, which may have used later slots than its own.
+	firstEpoch := slot.Epoch
+	for _, listed := range &s.view.Load().Slots {
+		if listed.Replicas == set.members {
+			firstEpoch = min(firstEpoch, listed.Epoch)
+		}
+	}
 	if slices.ContainsFunc(*observations, func(observation backendrpc.Observation) bool {
-		return observation.Set == set.members && observation.Epoch >= slot.Epoch && own.Lineage.LossCount <= observation.LossCount &&
+		return observation.Set == set.members && observation.Epoch >= firstEpoch && own.Lineage.LossCount <= observation.LossCount &&
 			own.Lineage.LacksWrites(&observation, set.position, own.BootID)
 	}) {
 		s.requestWitnessed() // The operator may stop a witness of another history.
