@@ -9,10 +9,10 @@ The fix of bug 350 made a start read such records. A witness that was down for l
 
 **The first version** (`c9aae6c`) merged the saved records in the order of their map versions. An independent model then got the same wrong answers without a former witness: a running metadata server that had not used the set since its restart overwrote the witnesses' records every second.
 
-**Fix.** An observation also has `FirstEpoch`, the lowest epoch of its set's slots. Epochs decide only if that exceeds the other observation's `Epoch`, as it does for a set that was created again. Otherwise boot IDs decide, in either order, so the sort is gone.
-Both scripts then reported the rollback, in one and two runs.
+**Fix.** An observation also has `FirstEpoch`, the lowest epoch of its set's slots. Epochs decide only if that exceeds the other observation's `Epoch`, as it does for a set that was created again. Otherwise boot IDs decide, in either order.
+The first script then reported the rollback in one run. The second, which had shown the bug in 3 of 10, did so in 12 of 12.
 
-The field raises the protocol version to 7, and is part of format 5. Between two records of format 4, which lack it, boot IDs decide.
+The field raises the protocol version to 7, and is part of format 5. Records of format 4 lack it, and keep the first version's rule and sort. `0c16f7b` compared only their boot IDs, and an independent model showed that a stale one then hid a rollback at the upgrade.
 
 **The same mistake elsewhere.** A set that was created again with equal boot IDs kept the commit counts of its predecessor. The same rule ends that.
 

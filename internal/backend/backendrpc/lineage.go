@@ -134,6 +134,9 @@ func (o *Observation) Merge(other *Observation) {
 	if !o.HasSameBoots(other.BootIDs) {
 		left, right := (other.OmittedPosition+1)%ReplicaCount, (other.OmittedPosition+2)%ReplicaCount
 		isLater := other.BootIDs[left] >= o.BootIDs[left] && other.BootIDs[right] >= o.BootIDs[right]
+		if o.FirstEpoch == 0 && other.FirstEpoch == 0 { // In format 4, a set that was created again shows only in its Epoch.
+			isLater = isLater || other.Epoch > o.Epoch
+		}
 		if other.LossCount > o.LossCount || other.LossCount == o.LossCount && isLater {
 			*o = *other
 		}

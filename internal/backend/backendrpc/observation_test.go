@@ -1,9 +1,12 @@
 package backendrpc
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"tenure/internal/platform/knownissue"
 )
 
 func TestMergeKeepsTheLaterObservationInEitherOrder(t *testing.T) {
@@ -30,4 +33,15 @@ func TestMergeKeepsTheLaterObservationInEitherOrder(t *testing.T) {
 			assert.Equal(t, test.later, pair[0], name)
 		}
 	}
+}
+
+// A move of format 4 passed no loss count on, so a set that is created again can have a lower one than its predecessor.
+func TestMergeKeepsASetThatWasCreatedAgainAfterALossOfFormat4(t *testing.T) {
+	t.Parallel()
+	actual, expected := Observation{BootIDs: BootIDs{4, 4, 4}, LossCount: 1, Epoch: 1}, Observation{BootIDs: BootIDs{2, 2, 2}, Epoch: 9, FirstEpoch: 7}
+	var violation error
+	if actual.Merge(&expected); actual != expected {
+		violation = fmt.Errorf("the merge has kept the predecessor's observation %+v", actual)
+	}
+	knownissue.Check(t, 363, violation)
 }

@@ -111,15 +111,22 @@ func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 		}
 	}
 	hasAnswered := map[string]bool{}
+	var savedRecords, runningRecords []*Record
 	for index, record := range c.getRecords(peers) {
 		if record == nil {
 			continue
 		}
 		hasAnswered[peers[index].Name] = true
-		if record.isCompatibleWith(current) {
-			replies.observations = append(replies.observations, record.Observations...)
-			replies.hasMetadataServer = replies.hasMetadataServer || index >= storagePeerCount && len(record.Observations) > 0
+		if isCompatible := record.isCompatibleWith(current); isCompatible && index < storagePeerCount {
+			savedRecords = append(savedRecords, record)
+		} else if isCompatible && len(record.Observations) > 0 {
+			runningRecords, replies.hasMetadataServer = append(runningRecords, record), true
 		}
+	}
+	// If one observation of format 4 has later boots and another a later epoch, a merge keeps the last. So the newest record comes last.
+	slices.SortStableFunc(savedRecords, func(left, right *Record) int { return cmp.Compare(left.Position.Version, right.Position.Version) })
+	for _, record := range slices.Concat(savedRecords, runningRecords) {
+		replies.observations = append(replies.observations, record.Observations...)
 	}
 	replies.selectWitnesses(current, lists, hasAnswered)
 	return replies

@@ -142,11 +142,13 @@ func TestStartReadsTheRecordOfAServerThatBecameAWitnessLater(t *testing.T) {
 	}
 }
 
-// The epoch of a replica set falls when its newest slots leave.
+// The records are of format 4. The epoch of a replica set falls when its newest slots leave, and its boot IDs when it is created again.
 func TestStartAdoptsTheLatestRecordInAnyOrderOfServers(t *testing.T) {
 	t.Parallel()
 	stale := &Record{Position: clustermap.Position{Version: 1}, Observations: []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 2, 2}, Epoch: 9}}}
+	stale.Observations = append(stale.Observations, backendrpc.Observation{Set: backendrpc.ReplicaSet{3, 4, 5}, BootIDs: backendrpc.BootIDs{4, 4, 4}, Epoch: 1})
 	latest := &Record{Position: clustermap.Position{Version: 2}, Observations: []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{4, 4, 4}, Epoch: 1}}}
+	latest.Observations = append(latest.Observations, backendrpc.Observation{Set: backendrpc.ReplicaSet{3, 4, 5}, BootIDs: backendrpc.BootIDs{2, 2, 2}, Epoch: 9})
 	for _, records := range [][]*Record{{stale, latest}, {latest, stale}} {
 		var actual []backendrpc.Observation
 		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
