@@ -80,7 +80,8 @@ func (s *backupSite) runProcedure(heading string, afterStep func(number int), sk
 			}
 			command := exec.CommandContext(s.t.Context(), "bash", "-euo", "pipefail", "-c", `tenure() { "$EXECUTABLE" "$@"; }`+"\n"+script)
 			command.Env = append(os.Environ(), "EXECUTABLE="+s.Executable, "TENURE_CONFIG="+s.ConfigPath,
-				"DATA_ROOT="+filepath.Join(s.directory, "data", host), "BACKUP="+filepath.Join(s.directory, "backup", host))
+				"DATA_ROOT="+filepath.Join(s.directory, "data", host), "BACKUP="+filepath.Join(s.directory, "backup", host),
+				"DATA_DIRS="+strings.ReplaceAll("storage-N backend-N", "N", strings.TrimPrefix(host, "host-")))
 			output, err := command.CombinedOutput()
 			require.NoError(s.t, err, "%s\n%s", script, output)
 		}
@@ -161,7 +162,7 @@ func TestIncompleteBackupFailsAndDoesNotVerify(t *testing.T) {
 		}
 		for _, script := range []string{copyScript, verifyScript} {
 			command := exec.CommandContext(t.Context(), "bash", "-c", script)
-			command.Env = append(os.Environ(), "TENURE_CONFIG="+configPath, "DATA_ROOT="+dataRoot, "BACKUP="+filepath.Join(directory, "backup"))
+			command.Env = append(os.Environ(), "TENURE_CONFIG="+configPath, "DATA_ROOT="+dataRoot, "BACKUP="+filepath.Join(directory, "backup"), "DATA_DIRS=")
 			output, err := command.CombinedOutput()
 			require.Equal(t, isDiskPresent, err == nil, "isDiskPresent=%t\n%s\n%s", isDiskPresent, script, output)
 		}
@@ -174,12 +175,64 @@ func TestRestoreOfTheFilesOnANewMachine(t *testing.T) {
 	for _, dataDirectory := range []string{"storage-1", "."} {
 		directory := t.TempDir()
 		configPath, dataRoot, backup := filepath.Join(directory, "tenure.toml"), filepath.Join(directory, "data"), filepath.Join(directory, "backup")
-		require.NoError(t, errors.Join(os.WriteFile(configPath, nil, 0o600), os.MkdirAll(filepath.Join(dataRoot, dataDirectory), 0o700)))
+		require.NoError(t, os.WriteFile(configPath, nil, 0o600))
+		createDataDirectory(t, filepath.Join(dataRoot, dataDirectory))
 		for _, script := range []string{copyScript, `[ "$UID" != 0 ] || chown 961 "$BACKUP/tenure.toml"`, restoreScript, `[ "$(stat -c %u:%a "$TENURE_CONFIG")" = "$UID:600" ]`} {
 			command := exec.CommandContext(t.Context(), "bash", "-c", script)
-			command.Env = append(os.Environ(), "TENURE_CONFIG="+configPath, "DATA_ROOT="+dataRoot, "BACKUP="+backup)
+			command.Env = append(os.Environ(), "TENURE_CONFIG="+configPath, "DATA_ROOT="+dataRoot, "BACKUP="+backup, "DATA_DIRS="+dataDirectory)
 			output, err := command.CombinedOutput()
 			assert.NoError(t, err, "dataDirectory=%s\n%s\n%s", dataDirectory, script, output)
 		}
+	}
+}
+
+func createDataDirectory(t *testing.T, directory string) {
+	require.NoError(t, errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, "identity.json"), nil, 0o600)))
+}
+
+// runFileStep runs step 4 under heading on the files tenure.toml, fstab, data and backup in directory.
+func runFileStep(t *testing.T, heading, directory, dataDirectories string) error {
+	command := exec.CommandContext(t.Context(), "bash", "-c", readBackupSteps(t, heading)[3][2])
+	command.Env = append(os.Environ(), "TENURE_CONFIG="+directory+"/tenure.toml", "LIBMOUNT_FSTAB="+directory+"/fstab",
+		"DATA_ROOT="+directory+"/data", "BACKUP="+directory+"/backup", "DATA_DIRS="+dataDirectories)
+	output, err := command.CombinedOutput()
+	t.Logf("%s: %s", heading, output)
+	return err
+}
+
+func TestBackupRefusesAnUnmountedDataDirectory(t *testing.T) {
+	for _, mountPoint := range []string{"data/storage-1", "data/backend-1", "data"} {
+		directory := t.TempDir()
+		createDataDirectory(t, directory+"/data/storage-1")
+		createDataDirectory(t, directory+"/data/backend-1")
+		emptied := filepath.Join(directory, mountPoint)
+		require.NoError(t, errors.Join(os.WriteFile(directory+"/tenure.toml", nil, 0o600), os.RemoveAll(emptied), os.Mkdir(emptied, 0o700)))
+		require.Error(t, runFileStep(t, "Back up", directory, "storage-1 backend-1"), "mountPoint=%s", mountPoint)
+		require.NoFileExists(t, directory+"/backup/SHA256SUMS")
+		require.NoError(t, runFileStep(t, "Back up", directory, ""), "a host may have no data directory")
+	}
+}
+
+func TestRestoreRefusesAnUnmountedDataDirectory(t *testing.T) {
+	for _, isDangling := range []bool{true, false} {
+		t.Run(fmt.Sprint("is_dangling=", isDangling), func(t *testing.T) {
+			directory := t.TempDir()
+			disk, link := directory+"/disk", directory+"/data/storage-1"
+			createDataDirectory(t, disk)
+			createDataDirectory(t, directory+"/data/backend-1")
+			require.NoError(t, errors.Join(os.WriteFile(directory+"/tenure.toml", nil, 0o600), os.Symlink(disk, link)))
+			require.NoError(t, runFileStep(t, "Back up", directory, "storage-1 backend-1"))
+			require.NoError(t, os.RemoveAll(disk))
+			if !isDangling {
+				require.NoError(t, errors.Join(os.Mkdir(disk, 0o700), os.WriteFile(directory+"/fstab", []byte("tmpfs "+disk+" tmpfs defaults 0 0\n"), 0o600)))
+			}
+			require.Error(t, runFileStep(t, "Restore", directory, "storage-1 backend-1"))
+			require.NoFileExists(t, link+"/identity.json")
+			require.NoFileExists(t, directory+"/data/backend-1/identity.json.before-restore")
+
+			require.NoError(t, errors.Join(os.MkdirAll(disk, 0o700), os.WriteFile(directory+"/fstab", nil, 0o600)))
+			require.NoError(t, runFileStep(t, "Restore", directory, "storage-1 backend-1"))
+			require.FileExists(t, disk+"/identity.json")
+		})
 	}
 }
