@@ -1,9 +1,13 @@
 package backend
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -102,4 +106,32 @@ func TestDrainedServerWithAStaleLayoutPreventsNoExclusion(t *testing.T) {
 	})
 	f.waitUntil("a create succeeds", func() bool { return f.createObject(formatKey(0)) == http.StatusPreconditionFailed })
 	f.requireObjects(0)
+}
+
+// Only backend-2 refuses, since its disk is older than its last start.
+func TestRefusedExclusionAppliesOnNoPeer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, clustertest.Start(t, localcluster.Options{Gateways: 1, MetadataServers: 1}))
+	first, second := f.FindProcess("backend-1"), f.FindProcess("backend-2")
+	f.crashAllAtOnce()
+	snapshot := second.DataDirectory + ".snapshot"
+	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", "--sparse=always", second.DataDirectory, snapshot).Run())
+	f.StartAll()
+	f.crashAllAtOnce()
+	require.NoError(t, errors.Join(os.RemoveAll(second.DataDirectory), os.Rename(snapshot, second.DataDirectory), first.Start(), second.Start()))
+	f.waitUntil("backend-2 refuses the exclusion", func() bool {
+		output, err := f.RunCommand("exclude", "backend-3", "--wait", "0")
+		return strings.Contains(fmt.Sprint(output, err), "the disk of backend-2 is older")
+	})
+	log, err := os.ReadFile(first.LogPath)
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "an operator has excluded")
+}
+
+// crashAllAtOnce leaves the backend servers no time to exclude each other.
+func (f *fixture) crashAllAtOnce() {
+	for _, process := range f.GetProcesses(config.RoleBackend) {
+		process.Pause()
+	}
+	f.KillAll()
 }

@@ -86,44 +86,73 @@ func (r *replicaSet) coverExclusion(membership *backendrpc.Membership) error {
 
 // handleExclude lets each replica set that waits for the named server catch up without it.
 func (s *Server) handleExclude(request *backendrpc.ExcludeRequest) (*rpc.Empty, error) {
+	waived, err := s.listPeersToWaive(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	for _, remote := range waived {
+		if err := remote.set.waivePeer(remote); err != nil {
+			return nil, fmt.Errorf("%w: %w", backendrpc.ErrRefused, err)
+		}
+	}
+	return &rpc.Empty{}, nil
+}
+
+func (s *Server) handleCheckExclusion(request *backendrpc.ExcludeRequest) (*rpc.Empty, error) {
+	_, err := s.listPeersToWaive(request.Name)
+	return &rpc.Empty{}, err
+}
+
+// listPeersToWaive returns the peer with name of each replica set that holds keys, or an error if any of those sets refuses.
+func (s *Server) listPeersToWaive(name string) (waived []*peer, err error) {
 	current := s.view.Load()
 	if current.Version == 0 {
 		return nil, fmt.Errorf("%w: %s has an empty disk and no layout", backendrpc.ErrRefused, s.self.Name)
 	}
 	for _, set := range current.activeSets {
 		for _, remote := range set.peers {
-			if remote.name != request.Name || len(current.setGroups[set.members]) == 0 {
+			if remote.name != name || len(current.setGroups[set.members]) == 0 {
 				continue
 			}
-			if err := set.waivePeer(remote); err != nil {
+			if _, err := set.checkWaiver(set.membership.Load(), remote); err != nil {
 				return nil, fmt.Errorf("%w: %w", backendrpc.ErrRefused, err)
 			}
+			waived = append(waived, remote)
 		}
 	}
-	return &rpc.Empty{}, nil
+	return waived, nil
 }
 
-// waivePeer takes the operator's word that neither survivor's disk is old. It refuses where that is known to be false.
-func (r *replicaSet) waivePeer(remote *peer) error {
-	membership, survivor, selfName := r.membership.Load(), r.getOtherPeer(remote), r.server.self.Name
+// checkWaiver fails if the operator's statement that neither survivor's disk is old is known to be false.
+func (r *replicaSet) checkWaiver(membership *backendrpc.Membership, remote *peer) (isNeeded bool, err error) {
+	survivor, selfName := r.getOtherPeer(remote), r.server.self.Name
 	remoteState, survivorState := remote.getState(), survivor.getState()
 	const lostDiskFormat = "%s has not caught up since its disk was emptied, so writes that only it and %s held would be lost; bring %[2]s back with its disk"
 	isUnrecorded := survivorState.heartbeat == nil // With a lineage, this disk is empty or old: see awaitsOtherPeer.
 	switch {
 	case !survivorState.isFailing && r.canSkipPeer(membership, remote):
-		return nil
+		return false, nil
 	case (remoteState.heartbeat != nil || remoteState.lineage != nil) && !remoteState.isFailing:
-		return fmt.Errorf("%s answers %s, so it needs no exclusion", remote.name, selfName)
+		return false, fmt.Errorf("%s answers %s, so it needs no exclusion", remote.name, selfName)
 	case survivorState.isFailing || isUnrecorded && (survivorState.lineage == nil || !remoteState.isFailing):
-		return fmt.Errorf("%s does not reach %s either; two of the three must run, and 'tenure status' says why one waits", selfName, survivor.name)
+		return false, fmt.Errorf("%s does not reach %s either; two of the three must run, and 'tenure status' says why one waits", selfName, survivor.name)
 	case r.isCoveredBySurvivor(membership, remote):
 	case !membership.HasCaughtUp:
-		return fmt.Errorf(lostDiskFormat, selfName, remote.name)
+		return false, fmt.Errorf(lostDiskFormat, selfName, remote.name)
 	case !isUnrecorded && !survivorState.heartbeat.Membership.HasCaughtUp:
-		return fmt.Errorf(lostDiskFormat, survivor.name, remote.name)
+		return false, fmt.Errorf(lostDiskFormat, survivor.name, remote.name)
 	case isUnrecorded || r.isSoleNewerDisk(remote) || (isOldDisk(membership, membership, r.position) || r.isBehindOwnBoot()) && !r.server.options.AcceptsLoss:
-		return fmt.Errorf("the disk of %s is older than its last start, so writes that only it and %s held would be lost; "+
+		return false, fmt.Errorf("the disk of %s is older than its last start, so writes that only it and %s held would be lost; "+
 			"mount its current disk, bring %[2]s back, or start %[1]s with --accept-loss", selfName, remote.name)
+	}
+	return true, nil
+}
+
+// waivePeer lets the set catch up without remote, unless checkWaiver fails.
+func (r *replicaSet) waivePeer(remote *peer) error {
+	membership := r.membership.Load()
+	if isNeeded, err := r.checkWaiver(membership, remote); !isNeeded {
+		return err
 	}
 	boot := membership.Boots[remote.position]
 	remote.waivedBootID.Store(boot.ID | 1)

@@ -120,6 +120,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s.registerLayoutHandlers()
 	s.registerLineageHandlers()
 	backendrpc.Exclude.Handle(s.endpoint, s.handleExclude)
+	backendrpc.CheckExclusion.Handle(s.endpoint, s.handleCheckExclusion)
 	runtime.Go(s.waitForFirstLayout)
 	runtime.Go(s.runLayoutUpdates)
 	runtime.Go(s.runCopies)

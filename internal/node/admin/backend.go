@@ -128,11 +128,32 @@ func (c *Client) ExcludeBackendServer(name string) (peers []string, err error) {
 	case s.nodes[index].backend != nil:
 		return nil, fmt.Errorf("%s is running, so it needs no exclusion; see 'tenure status'", name)
 	}
+	// A peer that applies the exclusion takes a boot ID, which hides that its disk may be old. So none may apply it if another refuses.
+	if _, err := callExclusionPeers(s, name, func(peer rpc.Peer, request *backendrpc.ExcludeRequest) error {
+		if _, err := backendrpc.CheckExclusion.Call(c.Endpoint, peer, probeTimeout, request); !errors.Is(err, rpc.ErrUnknownMethod) {
+			return err
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	peers, err = callExclusionPeers(s, name, func(peer rpc.Peer, request *backendrpc.ExcludeRequest) error {
+		_, err := backendrpc.Exclude.Call(c.Endpoint, peer, probeTimeout, request)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w; some peers may have applied the exclusion", err)
+	}
+	return peers, nil
+}
+
+// callExclusionPeers runs call for each running server that holds keys, and returns their names. It fails unless call succeeds for every peer of name.
+func callExclusionPeers(s *snapshot, name string, call func(rpc.Peer, *backendrpc.ExcludeRequest) error) (peers []string, err error) {
 	for _, node := range s.nodes {
 		if node.backend == nil || node.backend.SlotCount == 0 {
 			continue
 		}
-		if _, err := backendrpc.Exclude.Call(c.Endpoint, node.GetPeer(), probeTimeout, &backendrpc.ExcludeRequest{Name: name}); err == nil {
+		if err := call(node.GetPeer(), &backendrpc.ExcludeRequest{Name: name}); err == nil {
 			peers = append(peers, node.Name)
 		} else if s.placement == nil || s.placement.CountSlots(s.placement.FindServer(node.Name)) > 0 { // Otherwise its layout is stale, and it serves no key.
 			return nil, fmt.Errorf("exclude %s: %w", name, err)

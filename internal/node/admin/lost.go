@@ -103,7 +103,7 @@ func (s *Status) addLossProblem() {
 			"overwrite or delete them, or give the records up with 'tenure drain %s --lost'", formatCount(damagedCount, "volume has", "volumes have"), cmp.Or(strings.Join(names, " "), "NODE"))
 	}
 	if lostCount := s.Volumes.LostCount; lostCount > 0 {
-		s.addProblem(KindVolumesLost, nil, "objects may be lost: %s no complete copy when a server was declared lost; "+
+		s.addProblem(KindVolumesLost, nil, "objects may be lost: %s no complete copy when a server was declared lost or a loss was accepted; "+
 			"list the keys with 'tenure fsck', and remove them with 'tenure fsck --delete-lost'", formatCount(lostCount, "volume had", "volumes had"))
 	}
 }
