@@ -15,6 +15,10 @@ func init() {
 	register("TestClientRefusesTwoServersUntilTheyHaveMergedTheThird", newMutant(32, "new boots beside an excluded replica need no witness", history, "return new(observation.BootIDs)", "return nil"))
 	register("TestClientAsksTheWitnessesBeforeItUsesANewBoot", newMutant(32, "a new boot is checked without the witnesses", history, "if publish == nil {", "if publish == nil || true {"))
 	register("TestRestartedWitnessExposesSnapshotsToARunningClient", newMutant(32, "a new boot is checked without the saved records", history, "read != nil {", "read != nil && false {"))
+	register("TestWriteToALaterSlotStaysObservedAfterTheEarlierSlotsHaveLeft", newMutant(32, "later boots replace an observation of a later epoch", "backend/backendrpc/lineage.go",
+		"o.Epoch < earlier.Epoch || ", ""))
+	register("TestRollbackOfASetThatWasCreatedAgainWithALowerLossCountIsRefused", newMutant(32, "an observation takes only its repliers' loss count", history,
+		"max(h.maxLossCount, left", "max(left"))
 	register("TestDiskOfAnAbandonedHistoryIsNeverMerged", newMutant(32, "replicas merge two histories", "backend/replication/divergence.go", "return !isOrdered ||", "return false && !isOrdered ||"))
 	register("TestRandomRestoresNeverMixTwoHistories", newMutant(32, "an empty disk passes on the boots of two histories", "backend/replication/divergence.go",
 		"if r.isCaughtUp(membership) || r.hasRecorded(", "if true || r.hasRecorded("))

@@ -122,29 +122,52 @@ func (o *Observation) HasSameBoots(bootIDs BootIDs) bool {
 	return CanFormQuorum(o.BootIDs, (o.OmittedPosition+1)%ReplicaCount, bootIDs, (o.OmittedPosition+2)%ReplicaCount)
 }
 
-// Merge takes another Observation of the same Set and OmittedPosition. One of later boots replaces the receiver, since those have merged the earlier ones.
-// Epochs take precedence if no slot of one was in the set at the time of the other, since a set that is created again restarts its boot IDs.
-func (o *Observation) Merge(other *Observation) {
-	if other.LossCount == o.LossCount && (other.FirstEpoch > o.Epoch || o.FirstEpoch > other.Epoch) {
-		if other.Epoch > o.Epoch {
-			*o = *other
-		}
-		return
+// sharesEpochWith reports whether both observations are known to be of one life of their Set. A set that is created again
+// has only later epochs, and may restart its boot IDs and its loss count.
+func (o *Observation) sharesEpochWith(other *Observation) bool {
+	return cmp.Or(o.FirstEpoch, o.Epoch) <= other.Epoch && cmp.Or(other.FirstEpoch, other.Epoch) <= o.Epoch
+}
+
+// supersedesObservation reports whether o exposes every rollback that earlier does. A check disregards an Observation
+// whose Epoch is below the layout's, or whose LossCount is below the disk's, so o must be lower in neither.
+func (o *Observation) supersedesObservation(earlier *Observation) bool {
+	if o.Epoch < earlier.Epoch || o.LossCount < earlier.LossCount {
+		return false
 	}
-	if !o.HasSameBoots(other.BootIDs) {
-		left, right := (other.OmittedPosition+1)%ReplicaCount, (other.OmittedPosition+2)%ReplicaCount
-		isLater := other.BootIDs[left] >= o.BootIDs[left] && other.BootIDs[right] >= o.BootIDs[right]
-		if o.FirstEpoch == 0 && other.FirstEpoch == 0 { // In format 4, a set that was created again shows only in its Epoch.
-			isLater = isLater || other.Epoch > o.Epoch
-		}
-		if other.LossCount > o.LossCount || other.LossCount == o.LossCount && isLater {
+	left, right := (o.OmittedPosition+1)%ReplicaCount, (o.OmittedPosition+2)%ReplicaCount
+	hasLaterBoots := !o.HasSameBoots(earlier.BootIDs) && o.BootIDs[left] >= earlier.BootIDs[left] && o.BootIDs[right] >= earlier.BootIDs[right]
+	return hasLaterBoots || o.FirstEpoch > earlier.Epoch
+}
+
+// Merge makes o stand for other too. If no single Observation can, it returns false and leaves o unchanged.
+func (o *Observation) Merge(other *Observation) bool {
+	if o.Set != other.Set || o.OmittedPosition != other.OmittedPosition {
+		return false
+	}
+	if !o.HasSameBoots(other.BootIDs) || !o.sharesEpochWith(other) {
+		if other.supersedesObservation(o) {
 			*o = *other
+			return true
 		}
-		return
+		return o.supersedesObservation(other)
 	}
 	o.LossCount, o.Epoch, o.FirstEpoch = max(o.LossCount, other.LossCount), max(o.Epoch, other.Epoch), max(o.FirstEpoch, other.FirstEpoch)
 	for position := range ReplicaCount {
 		o.BootIDs[position] = max(o.BootIDs[position], other.BootIDs[position])
 		o.CommitCounts[position] = o.CommitCounts[position].Merge(other.CommitCounts[position])
 	}
+	return true
+}
+
+// AddObservation merges added into known, whose memory it reuses. In any order of calls, the result refuses every disk that
+// one of the added observations refuses (R32). So it keeps both of two observations that only the layout or a disk can order.
+func AddObservation(known []Observation, added Observation) []Observation {
+	for index := 0; index < len(known); {
+		if added.Merge(&known[index]) {
+			known, index = slices.Delete(known, index, index+1), 0 // added may now supersede an earlier element.
+		} else {
+			index++
+		}
+	}
+	return append(known, added)
 }

@@ -45,8 +45,11 @@ type setHistory struct {
 	hasObservations atomic.Bool
 
 	mutex sync.Mutex
-	// own has the Client's quorums, and adopted those of other processes, by OmittedPosition.
-	own, adopted [backendrpc.ReplicaCount]backendrpc.Observation
+	// own has the Client's quorums, and adopted those of other processes.
+	own, adopted []backendrpc.Observation
+	// maxLossCount is the highest LossCount in own and adopted. Each new observation takes it, since a set that is created again may
+	// restart at 0, and the count on a snapshot of its predecessor would then pass for a later accepted loss.
+	maxLossCount uint64
 	// firstEpoch is the lowest epoch of the set's slots, in the last layout that gave it any.
 	firstEpoch uint64
 	// lineages holds the last reply of each position.
@@ -101,7 +104,7 @@ func (h *setHistory) listVerifiedBootIDs() (bootIDs backendrpc.BootIDs) {
 
 // lacksWritesLocked reports whether the boot at position contradicts observation.
 func (h *setHistory) lacksWritesLocked(observation *backendrpc.Observation, position int, bootID uint64, lineage *backendrpc.Lineage) bool {
-	return !observation.IsEmpty() && observation.Epoch >= h.firstEpoch && lineage.LacksWrites(observation, position, bootID)
+	return observation.Epoch >= h.firstEpoch && lineage.LacksWrites(observation, position, bootID)
 }
 
 // lacksUnacceptedWritesLocked is lacksWritesLocked, unless lineage has accepted a loss since observation.
@@ -115,12 +118,16 @@ func (h *setHistory) checkBootLocked(position int, bootID uint64) (err error) {
 	if h.lineages[position].BootID == bootID {
 		lineage = &h.lineages[position].Lineage
 	}
-	for index := range backendrpc.ReplicaCount {
-		own, adopted := &h.own[index], &h.adopted[index]
-		switch lacksOwn := h.lacksWritesLocked(own, position, bootID, lineage); {
-		case lacksOwn && lineage.LossCount > own.LossCount:
-			return ErrLossAccepted
-		case lacksOwn, h.lacksUnacceptedWritesLocked(adopted, position, bootID, lineage):
+	for index := range h.own {
+		if own := &h.own[index]; h.lacksWritesLocked(own, position, bootID, lineage) {
+			if lineage.LossCount > own.LossCount {
+				return ErrLossAccepted
+			}
+			err = ErrRolledBack
+		}
+	}
+	for index := range h.adopted {
+		if h.lacksUnacceptedWritesLocked(&h.adopted[index], position, bootID, lineage) {
 			err = ErrRolledBack
 		}
 	}
@@ -197,15 +204,15 @@ func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.Bo
 func (h *setHistory) recordQuorum(epoch uint64, left origin, leftPosition int, right origin, rightPosition int) (unwitnessed *backendrpc.BootIDs) {
 	const positionSum = backendrpc.ReplicaCount * (backendrpc.ReplicaCount - 1) / 2
 	omitted := positionSum - leftPosition - rightPosition
-	observation := backendrpc.Observation{
-		Set: h.set, OmittedPosition: omitted, BootIDs: left.bootIDs, LossCount: max(left.progress.LossCount, right.progress.LossCount), Epoch: epoch,
-	}
+	observation := backendrpc.Observation{Set: h.set, OmittedPosition: omitted, BootIDs: left.bootIDs, Epoch: epoch}
 	observation.BootIDs[omitted] = max(left.bootIDs[omitted], right.bootIDs[omitted])
 	observation.CommitCounts[leftPosition], observation.CommitCounts[rightPosition] = left.progress.CommitCounts, right.progress.CommitCounts
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	observation.FirstEpoch = min(h.firstEpoch, epoch) // The layout may be later than the call.
-	h.own[omitted].Merge(&observation)
+	h.maxLossCount = max(h.maxLossCount, left.progress.LossCount, right.progress.LossCount)
+	observation.LossCount = h.maxLossCount
+	h.own = backendrpc.AddObservation(h.own, observation)
 	h.hasObservations.Store(true)
 	h.lastRefusal = nil
 	third := backendrpc.Boot{ID: observation.BootIDs[omitted]}

@@ -39,7 +39,7 @@ func (c *Client) visitHistories(visit func(h *setHistory)) {
 func (h *setHistory) adoptObservation(observation *backendrpc.Observation) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.adopted[observation.OmittedPosition].Merge(observation)
+	h.adopted, h.maxLossCount = backendrpc.AddObservation(h.adopted, *observation), max(h.maxLossCount, observation.LossCount)
 	h.hasObservations.Store(true)
 	for position := range h.verifiedBootIDs {
 		if h.checkBootLocked(position, h.verifiedBootIDs[position].Load()) != nil {
@@ -51,11 +51,11 @@ func (h *setHistory) adoptObservation(observation *backendrpc.Observation) {
 // ListObservations returns what the Client has seen or adopted.
 func (c *Client) ListObservations() (observations []backendrpc.Observation) {
 	c.visitHistories(func(h *setHistory) {
-		for omitted, merged := range h.adopted {
-			if merged.Merge(&h.own[omitted]); !merged.IsEmpty() {
-				observations = append(observations, merged)
-			}
+		merged := slices.Clone(h.adopted)
+		for _, own := range h.own {
+			merged = backendrpc.AddObservation(merged, own)
 		}
+		observations = append(observations, merged...)
 	})
 	return observations
 }
@@ -76,9 +76,7 @@ func (c *Client) AdoptObservations(observations []backendrpc.Observation) {
 // ForgetObservations lets the Client follow any history. The process must not have acted on what it has read, or must check that by other means.
 func (c *Client) ForgetObservations() {
 	c.visitHistories(func(h *setHistory) {
-		clear(h.own[:])
-		clear(h.adopted[:])
-		h.lastRefusal = nil
+		h.own, h.adopted, h.maxLossCount, h.lastRefusal = nil, nil, 0, nil
 	})
 }
 

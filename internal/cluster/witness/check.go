@@ -111,22 +111,15 @@ func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 		}
 	}
 	hasAnswered := map[string]bool{}
-	var savedRecords, runningRecords []*Record
 	for index, record := range c.getRecords(peers) {
 		if record == nil {
 			continue
 		}
 		hasAnswered[peers[index].Name] = true
-		if isCompatible := record.isCompatibleWith(current); isCompatible && index < storagePeerCount {
-			savedRecords = append(savedRecords, record)
-		} else if isCompatible && len(record.Observations) > 0 {
-			runningRecords, replies.hasMetadataServer = append(runningRecords, record), true
+		if record.isCompatibleWith(current) && len(record.Observations) > 0 {
+			replies.observations = append(replies.observations, record.Observations...)
+			replies.hasMetadataServer = replies.hasMetadataServer || index >= storagePeerCount
 		}
-	}
-	// If one observation of format 4 has later boots and another a later epoch, a merge keeps the last. So the newest record comes last.
-	slices.SortStableFunc(savedRecords, func(left, right *Record) int { return cmp.Compare(left.Position.Version, right.Position.Version) })
-	for _, record := range slices.Concat(savedRecords, runningRecords) {
-		replies.observations = append(replies.observations, record.Observations...)
 	}
 	replies.selectWitnesses(current, lists, hasAnswered)
 	return replies

@@ -141,13 +141,8 @@ func (s *server) saveObservations(current *clustermap.Map, requiredCount uint64)
 func mergeObservations(known, received []backendrpc.Observation) []backendrpc.Observation {
 	merged := slices.Clone(known)
 	for _, observation := range received {
-		index := slices.IndexFunc(merged, func(other backendrpc.Observation) bool {
-			return other.Set == observation.Set && other.OmittedPosition == observation.OmittedPosition
-		})
-		if index >= 0 {
-			merged[index].Merge(&observation)
-		} else if observation.IsValid() {
-			merged = append(merged, observation)
+		if observation.IsValid() {
+			merged = backendrpc.AddObservation(merged, observation)
 		}
 	}
 	return merged

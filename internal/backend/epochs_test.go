@@ -1,0 +1,124 @@
+package backend_test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/client"
+)
+
+// The tests of this file concern observations of a replica set whose slots change (R32).
+
+// setDrained starts or cancels the drains of indexes, and returns the layout after the last move.
+func (c *testCluster) setDrained(isDrained bool, indexes ...int) *backendrpc.Layout {
+	for _, index := range indexes {
+		require.NoError(c.t, c.callDrain(0, index, isDrained))
+	}
+	c.Sleep(time.Second)
+	return c.waitForPlacement(2 * time.Minute)
+}
+
+// findPartition returns an index partition in the first slot of layout that satisfies predicate.
+func findPartition(t *testing.T, layout *backendrpc.Layout, predicate func(slot backendrpc.Slot) bool) backend.Partition {
+	index := slices.IndexFunc(layout.Slots[:], predicate)
+	require.GreaterOrEqual(t, index, 0)
+	return backend.Partition{Class: backend.ClassIndex, Name: strconv.Itoa(index)}
+}
+
+// The predecessor's loss count rises after its slots have left, so that no move passes it on, as in format 4.
+func TestRollbackOfASetThatWasCreatedAgainWithALowerLossCountIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, mountsPredecessor := range []bool{false, true} {
+		runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+			set := backendrpc.ReplicaSet{3, 4, 5}
+			isInSet := func(slot backendrpc.Slot) bool { return slot.Replicas == set }
+			putKeys(t, c.client, findPartition(t, c.getStatus(0).Layout, isInSet), formatKeys("first/", 30)...)
+			observations := c.client.ListObservations()
+			for index := range observations {
+				observations[index].LossCount, observations[index].FirstEpoch = 1, 0
+			}
+			c.setDrained(true, set[:]...)
+			for _, index := range set {
+				_, err := backendrpc.AcceptLoss.Call(c.clientProcess.GetEndpoint(), c.servers[index].GetPeer(), time.Second, &backendrpc.AcceptLossRequest{Set: set, LossCount: 1})
+				require.NoError(t, err)
+			}
+			snapshots := c.cloneDisks(set[:]...)
+			c.restartWithEmptyDisks(set[:])
+			c.waitForCatchUp(time.Minute)
+			partition := findPartition(t, c.setDrained(false, set[:]...), isInSet)
+			if !mountsPredecessor {
+				snapshots = c.cloneDisks(set[:]...)
+			}
+			writer, _ := c.startClient("writer", client.GetDefaultOptions())
+			writer.AdoptObservations(observations)
+			putKeys(t, writer, partition, "key")
+
+			current := c.restartAllWithDisks(snapshots)
+			c.waitForPlacement(time.Minute)
+			successor, _ := c.startClient("successor", client.GetDefaultOptions())
+			successor.AdoptObservations(writer.ListObservations())
+			requireRefusal(t, successor, partition, client.ErrRolledBack)
+			c.restartAllWithDisks(current)
+			c.waitForCatchUp(time.Minute)
+			requireValue(t, successor, partition, "key", "key")
+		})
+	}
+}
+
+// The set's last boots serve only a slot of the first epoch. A client whose layout has moved those away must still refuse a disk without "key".
+func TestWriteToALaterSlotStaysObservedAfterTheEarlierSlotsHaveLeft(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		set := backendrpc.ReplicaSet{0, 1, 2}
+		c.setDrained(true, set[:]...)
+		earlierVersion := c.setDrained(false, set[:]...).Version
+		layout := c.setDrained(true, 3, 4, 5)
+		earlier := findPartition(t, layout, func(slot backendrpc.Slot) bool { return slot.Epoch <= earlierVersion })
+		later := findPartition(t, layout, func(slot backendrpc.Slot) bool { return slot.Epoch > earlierVersion })
+		snapshots := c.cloneDisks(set[:]...)
+		putKeys(t, c.client, later, "key")
+		c.restartAllWithDisks(nil)
+		c.waitForCatchUp(time.Minute)
+		putKeys(t, c.client, earlier, formatKeys("other/", 30)...)
+		c.setDrained(false, 3, 4, 5)
+		successor, _ := c.startClient("successor", client.GetDefaultOptions())
+		requireKeys(t, successor, earlier, formatKeys("other/", 30))
+		successor.AdoptObservations(c.client.ListObservations())
+		c.restartAllWithDisks(snapshots)
+		c.Sleep(5 * time.Second)
+		requireRefusal(t, successor, later, client.ErrRolledBack)
+	})
+}
+
+// A former witness keeps its record for ever. Here the servers get every observation that a client has ever had.
+func TestStaleObservationsBlockNoMove(t *testing.T) {
+	t.Parallel()
+	for seed := range *growthSeedCount {
+		runCluster(t, backend.ModelOrdered, 6, seed, func(c *testCluster) {
+			var recorded []backendrpc.Observation
+			c.listWitnessed = func() ([]backendrpc.Observation, error) { return slices.Clone(recorded), nil }
+			var drained []int
+			for range 4 {
+				for range 20 {
+					putKeys(t, c.client, choosePartition(c), "key")
+				}
+				recorded = append(recorded, c.client.ListObservations()...)
+				c.restartWithEmptyDisks(drained)
+				c.waitForCatchUp(time.Minute)
+				if drained == nil {
+					drained = []int{3, 4, 5}[c.GetRandom().IntN(3):]
+					c.setDrained(true, drained...)
+				} else {
+					c.setDrained(false, drained...)
+					drained = nil
+				}
+			}
+		})
+	}
+}
