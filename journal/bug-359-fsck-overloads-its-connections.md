@@ -13,13 +13,19 @@
 
 **Cause.** It kept 64 reads of 1 MiB in flight at any bandwidth. They filled a server's send queue, or timed out behind each other.
 
-**Fix.** The reads for each server pass a `flow.Gate`, as a gateway's transfers do. One that waits fails only if the server completes nothing for 3 s.
+**First fix.** The reads for each server pass a `flow.Gate`, as a gateway's transfers do. The table shows its result.
+Nothing limited the sum of the gates, and an independent model got false reports in 4 of 4 runs with 12 servers at 100 Mbit/s.
 
-**What remains.** Nothing limits the sum of the gates. An independent model got false reports in 4 of 4 runs with 12 servers at 100 Mbit/s, and none at 1 Gbit/s. A gate for all servers is left to try, in which one that hangs must not delay the others.
-`TestConcurrentVerificationsShareASlowLinkToManyServers` is expected to fail.
+**Second fix.** A read also passes one gate for all servers. A timeout beside other reads is no longer a result: the read is repeated in a queue that has one call in flight over all servers, and only a timeout there is reported.
+A server that has failed there uses only that queue until it replies, so it does not occupy the common gate.
 
-The gate takes a read's cost from its size. On a simulated disk that needed 150 ms for a read of any size, beside one that hung, pieces with two large reads and a small one still timed out.
+| Twelve servers, as real processes | Before | After |
+|---|---|---|
+| 100 Mbit/s | 46 to 54 false problems in each of 3 runs | None in 3 runs, two of them with 3,600 small objects added |
+| 1 Gbit/s, which drops to 100 Mbit/s | 26 false problems in one run | None in one run |
+| Loopback, one server paused | Only that server, in 6.0 s | Only that server, in 3.1 s |
 
-**Test.** `TestConcurrentVerificationsReportOnlyAServerThatHangs` fails without the fix.
+**Tests.** `TestConcurrentVerificationsReportOnlyAServerThatHangs` fails without the first fix. `TestConcurrentVerificationsShareASlowLinkToManyServers` and `TestConcurrentVerificationsOutlastADropOfTheBandwidth` fail without the second.
 
-**Cost.** None was visible: 800 MiB on loopback took 1.1 to 2.9 s, and 2.1 to 3.3 s before, in four runs each.
+**Cost.** None was visible on a healthy cluster: 160 MiB on loopback took 0.3 s, and 0.3 to 0.4 s before the second fix, in three runs each.
+If the disks of several servers hang while those answer probes, their timeouts now follow each other. A link that needs over 3 s for one MiB still counts as unreachable.

@@ -9,6 +9,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/flow"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 )
 
 const (
@@ -44,6 +45,8 @@ type peer struct {
 	health      *rpc.Health
 	// verifications limits the reads of VerifyPiece, so that they do not time out behind each other.
 	verifications *flow.Gate
+	// verificationFailedAt is when the last read of readSerially timed out, as a value of Runtime.Now, or 0 if it got a reply.
+	verificationFailedAt atomic.Int64
 	// slowUntil and failingUntil are values of Runtime.Now.
 	slowUntil, failingUntil atomic.Int64
 	overdueCount            atomic.Int32
@@ -99,13 +102,17 @@ func (p *peer) compareWithPartner(latency, partnerLatency, now time.Duration) {
 // peerTable holds the peers of one Client, for appends and reads alike.
 type peerTable struct {
 	endpoint rpc.Endpoint
+	// verifications limits the sum of the reads of VerifyPiece, since all servers may share one link.
+	verifications *flow.Gate
+	// serialVerification admits one read of readSerially.
+	serialVerification *sched.Semaphore
 	// peers is replaced under mutex for each new peer, so that a lookup takes no lock.
 	peers atomic.Pointer[map[rpc.Peer]*peer]
 	mutex sync.Mutex
 }
 
 func newPeerTable(endpoint rpc.Endpoint) *peerTable {
-	table := &peerTable{endpoint: endpoint}
+	table := &peerTable{endpoint: endpoint, verifications: flow.NewGate(endpoint.Runtime), serialVerification: sched.NewSemaphore(endpoint.Runtime, 1)}
 	table.peers.Store(&map[rpc.Peer]*peer{})
 	return table
 }

@@ -2,7 +2,7 @@ package extent_test
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -12,7 +12,6 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/sched"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
@@ -216,10 +215,20 @@ func TestConcurrentVerificationsReportOnlyAServerThatHangs(t *testing.T) {
 	})
 }
 
-// Each read occupies one shared link for as long as a MiB does at 100 Mbit/s.
 func TestConcurrentVerificationsShareASlowLinkToManyServers(t *testing.T) {
+	duration := verifyOverSharedLink(t, 0, 0)
+	require.Less(t, verifyOverSharedLink(t, 1, 0), duration*5/4, "a server that hangs has delayed the others")
+}
+
+// The gates have grown while the link was fast.
+func TestConcurrentVerificationsOutlastADropOfTheBandwidth(t *testing.T) {
+	verifyOverSharedLink(t, 0, 400)
+}
+
+// verifyOverSharedLink requires that only the first hungCount servers are reported, and returns the duration.
+// Each read after the first fastReadCount occupies one shared link for as long as a MiB does at 100 Mbit/s.
+func verifyOverSharedLink(t *testing.T, hungCount, fastReadCount int) (duration time.Duration) {
 	const serverCount, concurrency, readDuration = 12, 64, 85 * time.Millisecond
-	var violation error
 	extenttest.Run(t, 7, serverCount, func(c *extenttest.Cluster) {
 		var pieces []object.Piece
 		for index := 0; index < serverCount; index += 2 {
@@ -229,19 +238,33 @@ func TestConcurrentVerificationsShareASlowLinkToManyServers(t *testing.T) {
 			c.SealVolume(volume)
 		}
 		var busyUntil time.Duration
-		for _, server := range c.Servers {
+		isHung, startTime := map[string]bool{}, c.Now()
+		for index, server := range c.Servers {
+			isHung[server.Name] = index < hungCount
 			server.Hook = func(operation storagetest.Operation) error {
-				if operation == storagetest.OperationRead {
+				switch {
+				case operation != storagetest.OperationRead:
+				case isHung[server.Name]:
+					server.Process.Sleep(time.Hour)
+				case fastReadCount > 0:
+					fastReadCount--
+				default:
 					busyUntil = max(busyUntil, c.Now()) + readDuration
 					server.Process.Sleep(busyUntil - c.Now())
 				}
 				return nil
 			}
 		}
-		violation = sched.RunParallel(c.Gateway, 4*concurrency, concurrency, func(index int) error {
+		require.NoError(t, sched.RunParallel(c.Gateway, 4*concurrency, concurrency, func(index int) error {
 			copies, err := c.Client.VerifyPiece(pieces[index%len(pieces)])
-			return errors.Join(err, copies[0].Err, copies[1].Err)
-		})
+			for _, status := range copies {
+				if (status.Err != nil) != isHung[status.Server] {
+					return fmt.Errorf("unexpected status %+v", status)
+				}
+			}
+			return err
+		}))
+		duration = c.Now() - startTime
 	})
-	knownissue.Check(t, 359, violation)
+	return duration
 }

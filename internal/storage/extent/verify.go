@@ -52,27 +52,17 @@ func (r *replicaReader) verifyCopy(piece object.Piece, replica *clustermap.Stora
 	status := CopyStatus{Server: replica.Name}
 	for offset := int64(0); offset < piece.Length && status.Err == nil; {
 		next := getSegment(piece, offset, piece.Length-offset, chunkRecordCount)
-		status.Err = r.verifySegment(next, replica.GetPeer(), r.peers.getPeer(replica).verifications)
+		status.Err = r.verifySegment(next, r.peers.getPeer(replica))
 		offset += next.length
 	}
 	return status
 }
 
-func (r *replicaReader) verifySegment(selected segment, server rpc.Peer, gate *flow.Gate) error {
-	// Otherwise each piece of a server that has lost power would take a timeout.
-	if health := r.endpoint.GetHealth(server); health.GetState() == rpc.PeerSilent && health.GetFailureDuration() > callTimeout/2 {
-		return fmt.Errorf("%w: %s answers no probe", rpc.ErrTimeout, server)
-	}
+func (r *replicaReader) verifySegment(selected segment, server *peer) error {
 	request := selected.getRequest()
-	permit := &flow.Permit{Destination: gate, Cost: storagerpc.ComputeTransferCost(request.RecordCount)}
-	if permit.Continue(callTimeout) != nil {
-		return fmt.Errorf("%w: %s has completed no read for %s", rpc.ErrTimeout, server, callTimeout)
-	}
-	reply, err := storagerpc.Read.WithLane(rpc.LaneBackground).Call(r.endpoint, server, callTimeout, &request)
-	if errors.Is(err, rpc.ErrTimeout) || errors.Is(err, rpc.ErrOverloaded) {
-		permit.FinishStep(err)
-	} else {
-		permit.Release()
+	reply, err := r.readThroughGates(&request, server)
+	if isCongestion(err) {
+		reply, err = r.readSerially(&request, server)
 	}
 	records, err := verifyReadReply(&request, reply, err)
 	if errors.Is(err, storagerpc.ErrLost) {
@@ -86,4 +76,61 @@ func (r *replicaReader) verifySegment(selected segment, server rpc.Peer, gate *f
 	}
 	defer records.Release()
 	return selected.extractPayload(records.Bytes[:selected.length], records.Bytes)
+}
+
+func isCongestion(err error) bool {
+	return errors.Is(err, rpc.ErrTimeout) || errors.Is(err, rpc.ErrOverloaded)
+}
+
+// checkProbes fails if server is silent. Otherwise each piece of a server that has lost power would take a timeout.
+func checkProbes(server *peer) error {
+	if server.health.GetState() == rpc.PeerSilent && server.health.GetFailureDuration() > callTimeout/2 {
+		return fmt.Errorf("%w: %s answers no probe", rpc.ErrTimeout, server.destination)
+	}
+	return nil
+}
+
+// readThroughGates reads beside other verifications, which may be the cause of a timeout.
+// A server that hangs gets rpc.ErrTimeout without a call, so that it does not occupy the gate of all servers.
+func (r *replicaReader) readThroughGates(request *storagerpc.ReadRequest, server *peer) (reply *storagerpc.ReadReply, err error) {
+	cost := storagerpc.ComputeTransferCost(request.RecordCount)
+	serverPermit, totalPermit := &flow.Permit{Destination: server.verifications, Cost: cost}, &flow.Permit{Destination: r.peers.verifications, Cost: cost}
+	defer serverPermit.Suspend()
+	defer totalPermit.Suspend()
+	for _, permit := range []*flow.Permit{serverPermit, totalPermit} {
+		if permit.Continue(callTimeout) != nil || server.verificationFailedAt.Load() != 0 || checkProbes(server) != nil {
+			return nil, rpc.ErrTimeout
+		}
+	}
+	var stepErr error
+	if reply, err = r.callBackgroundRead(request, server); isCongestion(err) {
+		stepErr = err
+	}
+	totalPermit.FinishStep(stepErr)
+	serverPermit.FinishStep(stepErr)
+	return reply, err
+}
+
+// readSerially has one call in flight over all servers, so its timeout is a failure of server. That also fails the reads of server that waited meanwhile.
+func (r *replicaReader) readSerially(request *storagerpc.ReadRequest, server *peer) (*storagerpc.ReadReply, error) {
+	queuedAt := r.runtime.Now()
+	r.peers.serialVerification.Acquire(1, sched.Forever)
+	defer r.peers.serialVerification.Release(1)
+	if err := checkProbes(server); err != nil {
+		return nil, err
+	}
+	if server.verificationFailedAt.Load() > int64(queuedAt) {
+		return nil, fmt.Errorf("%w: %s has completed no read for %s", rpc.ErrTimeout, server.destination, callTimeout)
+	}
+	reply, err := r.callBackgroundRead(request, server)
+	if errors.Is(err, rpc.ErrTimeout) {
+		server.verificationFailedAt.Store(int64(r.runtime.Now()))
+	} else {
+		server.verificationFailedAt.Store(0)
+	}
+	return reply, err
+}
+
+func (r *replicaReader) callBackgroundRead(request *storagerpc.ReadRequest, server *peer) (*storagerpc.ReadReply, error) {
+	return storagerpc.Read.WithLane(rpc.LaneBackground).Call(r.endpoint, server.destination, callTimeout, request)
 }
