@@ -1,18 +1,31 @@
-# Bug 335: an only member that accepts no calls is never replaced (open)
+# Bug 335: an only member that accepted no calls was never replaced
 
-**Found by** an independent model, testing partial heals. `b7efb46` and `3e0818f` both have it.
+**Found by** an independent model, testing partial heals. `b7efb46`, `3e0818f` and `43cfe07` have it.
 
-**How it shows.** One metadata server's host drops inbound connections. The other metadata servers crash, and restart 1 to 4 s later. The first is elected, seals them and takes every shard. No write succeeds until its host accepts connections again. Nothing is lost.
+**How it showed.** One metadata server's host dropped inbound connections. The other metadata servers crashed, and restarted 1 to 4 s later. The first was elected, sealed them and took every shard. No write succeeded until its host accepted connections again. Nothing was lost.
 
-**Cause.** Joining needs a call to the controller. The controller resigns only if members report that they cannot call it, and there are none. A server that is no member does not campaign while the controller renews its lease and commits maps.
+**Cause.** Joining needs a call to the controller. The controller resigned only if members reported that they could not call it, and there were none. No server campaigned while the controller renewed its lease and committed maps, since failed probes do not show which end is cut off.
 
-**Why it is open.** Two fixes were considered, and neither was implemented.
+**Fix.** Storage servers arbitrate: one for each host, on up to seven hosts. A server that has no route to a member with a running lease asks each arbiter to ping that member, and then itself.
+If most fail the first ping and complete the second, the member is *partitioned*. A partitioned controller counts as failed, and its further maps do not postpone the campaign.
+Two majorities intersect, so under a lasting fault the loser cannot win an arbitration in turn. The verdict decides only when an election or a seal starts, so no safety rule depends on it. [Bug 336](bug-336-majority-that-reaches-only-the-backend.md) uses it too.
 
-| Option | Obstacle |
+| Option | Why it lost |
 |---|---|
 | A server that cannot join campaigns | Across a partition with a gateway on each side, two servers would depose and seal each other in turn |
-| An only member resigns if storage servers answer its polls and no heartbeat arrives | It looks safe, but does not cover a gateway or storage server on the same host, whose heartbeats arrive |
+| The same, if it can call most storage servers | Two servers that accept no calls both can. In the simulator the second then deposed the first |
+| An only member resigns unless most storage servers' heartbeats arrive | Not built. Heartbeats are 2 s apart, and longer in a large cluster, and a successor has no evidence that it is better placed |
+| The first version of the fix | A winner that needed a relay to another member resigned for that, and then deposed its successor: 15 elections in 30 s. A deposition now counts as a resignation, so the winner inherits such cuts |
 
-[Bug 331](bug-331-cut-off-controller-after-a-partial-heal.md) removed one way into this state without a crash, in which a controller that reached nobody sealed the others.
+**Tests.** `TestRestartedServerReplacesAnOnlyMemberThatAcceptsNoCalls` and `TestSideWithMostStorageHostsKeepsTheShards` failed before the fix, and `TestServerThatDeposesAPartitionedControllerKeepsTheRole` with its first version.
+`TestServerThatMostStorageServersCannotCallDeposesNoController` fails without the second ping, or if half of the votes suffice. Each requires 40 s without an election or a seal.
 
-**Test.** `TestRestartedServerReplacesAnOnlyMemberThatAcceptsNoCalls` is expected to fail.
+On real processes, three hosts with all roles, the outage after the restart was:
+
+| nftables rule | `43cfe07` | With the fix |
+|---|---|---|
+| Drop calls to the metadata server | Over 25 s, the whole run | 4.9 s |
+| Drop calls to its host | Over 25 s | 6.6 s |
+| Reset calls to its host | Over 25 s | 2.6 s |
+
+**Cost.** A new call, `controller.probe_node`. None is sent without a fault, or about a dead server. Each observer of an unreachable member sends up to two to each arbiter with each probe.

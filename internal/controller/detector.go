@@ -43,6 +43,8 @@ type health struct {
 	isRelayed bool
 	// cannotCallBack is set if the member's latest answer, direct or relayed, said that it has no route to this process.
 	cannotCallBack bool
+	// isOutvoted is set if most arbiters have recently reached this process and not the member.
+	isOutvoted bool
 	// exited is set once the incarnation is known, or very likely, to have ended.
 	exited bool
 	// suspected is set while the member has neither renewed its lease nor answered a probe for suspicionTickCount ticks.
@@ -62,6 +64,9 @@ func (h health) isReachable() bool {
 	return !h.isFailed() && h.failedProbeCount < unreachableProbeCount
 }
 
+// isPartitioned reports whether the member, and not this process, is known to be cut off from the cluster.
+func (h health) isPartitioned() bool { return h.isOutvoted && !h.isReachable() }
+
 type observation struct {
 	health
 	sequence                 uint64
@@ -77,6 +82,8 @@ type observation struct {
 	lateAt time.Duration
 	// recoveredAt is when the member last answered after a failed probe, or a relay to it was last found.
 	recoveredAt time.Duration
+	// outvotedAt is when isOutvoted was last confirmed.
+	outvotedAt time.Duration
 	// listStartedAt is when the latest list started, and listDuration how long the last finished one took.
 	listStartedAt, listDuration time.Duration
 }
@@ -90,7 +97,7 @@ type detector struct {
 	backend  backend.Backend
 	watcher  clustermap.Watcher
 	options  *Options
-	name     string
+	node     clustermap.Node
 	// getBusyTime may be nil.
 	getBusyTime func() time.Duration
 	// findTermMap returns nil unless this process leads.
@@ -119,7 +126,7 @@ func newDetector(dependencies Dependencies, options *Options, findTermMap func()
 	d := &detector{
 		endpoint: dependencies.Endpoint, runtime: runtime, backend: dependencies.Backend, watcher: dependencies.Watcher, options: options,
 		relaying: dependencies.Endpoint.WithRelays(clustermap.ListRelays(dependencies.Watcher)),
-		name:     dependencies.Node.Name, getBusyTime: dependencies.GetBusyTime, findTermMap: findTermMap, notifyChange: notifyChange, wake: runtime.NewSignal(),
+		node:     dependencies.Node, getBusyTime: dependencies.GetBusyTime, findTermMap: findTermMap, notifyChange: notifyChange, wake: runtime.NewSignal(),
 		observations: map[clustermap.IncarnationID]*observation{}, answeredMembers: map[clustermap.IncarnationID]bool{},
 	}
 	d.self.Store(uint64(dependencies.Owner.GetReport().Incarnation))
@@ -178,7 +185,7 @@ func (d *detector) runObservations(ctx context.Context) {
 			continue
 		}
 		watched := current.Members
-		isStandby := rankCandidate(current, d.name) < standbyCount
+		isStandby := rankCandidate(current, d.node.Name) < standbyCount
 		if termMap == nil && !isStandby {
 			watched = slices.DeleteFunc(slices.Clone(watched), func(member clustermap.Member) bool {
 				return member.Incarnation != current.Controller && member.Incarnation != d.getSelf()
@@ -232,6 +239,7 @@ func (d *detector) startObservations(current *clustermap.Map, members []clusterm
 			if observed.isRelayed && current.Controller == d.getSelf() {
 				d.sendRelayedProbe(observed, member.GetPeer())
 			}
+			d.updateArbitration(current, member.Node, observed)
 			controllerrpc.Probe.Send(d.endpoint, member.GetPeer(), d.options.getCallTimeout(), &rpc.Empty{}, func(reply *controllerrpc.ProbeReply, err error) {
 				d.updateObservation(observed, func() { d.recordProbe(observed, member.Incarnation, reply, err) })
 			})

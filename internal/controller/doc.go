@@ -5,7 +5,8 @@
 // # Jobs
 //
 // A Controller lives as long as its process. Its detector observes leases and probes members, and its candidacy
-// decides when to campaign (R12). Winning an election creates a term, which commits maps and has one part for each job:
+// decides when to campaign (R12). Storage servers arbitrate between the detector and a member that it cannot reach.
+// Winning an election creates a term, which commits maps and has one part for each job:
 //
 //   - ownershipManager admits and seals members, and assigns and moves shards (R8 to R11). It applies slowMemberPolicy
 //     to the pings that gatewayTable collects from heartbeats, and the utilizations that probes return.

@@ -128,7 +128,11 @@ func (c *candidacy) getTimeUntilCampaign() time.Duration {
 		return c.notBefore - now
 	}
 	if current.Version != c.version {
-		c.version, c.versionSeenAt, c.campaignAt = current.Version, now, 0
+		// A partitioned controller still commits maps, and they must not postpone the campaign.
+		if current.Controller != c.lastController || !c.detector.getHealth(current.Controller).isPartitioned() {
+			c.campaignAt = 0
+		}
+		c.version, c.versionSeenAt = current.Version, now
 		c.lastController = cmp.Or(current.Controller, c.lastController)
 	}
 	if !c.isControllerFailed(current) {
@@ -153,7 +157,7 @@ func (c *candidacy) isControllerFailed(current *clustermap.Map) bool {
 	}
 	// A controller can renew its lease and yet be unable to commit maps.
 	idleTime := c.runtime.Now() - max(c.versionSeenAt, observed.leadingAt)
-	return observed.isFailed() || idleTime > 2*c.options.ClusterTimeStep+c.options.LeaseDuration
+	return observed.isFailed() || observed.isPartitioned() || idleTime > 2*c.options.ClusterTimeStep+c.options.LeaseDuration
 }
 
 // getCampaignDelay staggers candidates, so that they rarely depose each other.

@@ -2,59 +2,181 @@ package controller_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller"
 	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
 )
 
-// The remaining server reaches a minority of the members, so it seals none. Each of the others releases its shards only during a term of its own.
-func TestShardsLeaveAMajorityThatReachesOnlyTheBackend(t *testing.T) {
-	t.Parallel()
-	const keyCount, outageLimit = 2 * shardCount, 10 * time.Second
-	var longestOutage time.Duration
-	runCluster(t, getDefaultShape(), func(c *cluster) {
-		for _, name := range []string{"metadata-1", "metadata-2"} {
-			c.cutLinks(name, c.listAddresses("metadata", "storage", "gateway")...)
-		}
-		startTime, writtenCount := c.Now(), 0
-		for index := range keyCount {
-			c.Go(func() {
-				for c.putObject(index%len(c.gateways), bucketName, fmt.Sprint(index)) != nil {
-					c.Sleep(100 * time.Millisecond)
-				}
-				writtenCount++
-			})
-		}
-		require.True(t, c.WaitUntil(time.Minute, func() bool { return writtenCount == keyCount }), "some keys are unavailable after 1 minute")
-		longestOutage = max(longestOutage, c.Now()-startTime)
-		t.Logf("outage: %s", c.Now()-startTime)
-	})
-	var violation error
-	if longestOutage > outageLimit {
-		violation = fmt.Errorf("a key was unavailable for %s, and the limit is %s", longestOutage, outageLimit)
+// measureRecovery returns the time until keyCount keys have been written through the first two gateways.
+func measureRecovery(c *cluster) time.Duration {
+	const keyCount = 2 * shardCount
+	startTime, writtenCount := c.Now(), 0
+	for index := range keyCount {
+		c.Go(func() {
+			for c.putObject(index%2, bucketName, fmt.Sprint(index)) != nil {
+				c.Sleep(100 * time.Millisecond)
+			}
+			writtenCount++
+		})
 	}
-	knownissue.Check(t, 336, violation)
+	require.True(c.t, c.WaitUntil(time.Minute, func() bool { return writtenCount == keyCount }), "some keys are unavailable after 1 minute")
+	c.t.Logf("outage: %s", c.Now()-startTime)
+	return c.Now() - startTime
 }
 
-// Joining needs a call to the controller, and only members can report that they cannot call it.
+// requireStableController fails after any election or seal within 40 s, which exceeds the penalty of a resignation.
+func requireStableController(c *cluster) {
+	countChanges := func() int {
+		return c.sumStatistics(func(statistics controller.Statistics) uint64 { return statistics.ElectionCount + statistics.SealCount })
+	}
+	expectedCount := countChanges()
+	c.Sleep(40 * time.Second)
+	require.Equal(c.t, expectedCount, countChanges(), "elections or seals continue during a lasting fault")
+}
+
+// cutGroup leaves the processes in group with links to only the backend and each other.
+func cutGroup(c *cluster, group ...string) {
+	others := slices.DeleteFunc(c.listAddresses("metadata", "storage", "gateway"), func(address string) bool { return slices.Contains(group, address) })
+	for _, name := range group {
+		c.cutLinks(name, others...)
+	}
+}
+
+func TestShardsLeaveAMajorityThatReachesOnlyTheBackend(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(*cluster){
+		"each is alone": func(c *cluster) {
+			cutGroup(c, "metadata-1")
+			cutGroup(c, "metadata-2")
+		},
+		// The controller reaches most members, and no heartbeat shows that the storage servers run, so it has no reason to resign.
+		"the controller reaches the other": func(c *cluster) { cutGroup(c, c.findMember(true), c.findMember(false)) },
+		"they own every shard": func(c *cluster) {
+			c.metadata["metadata-0"].Crash()
+			c.waitUntilBalanced(crashLimit, 2)
+			cutGroup(c, "metadata-1", "metadata-2")
+			c.Sleep(partitionLimit)
+			c.startMetadata("metadata-0")
+		},
+		"the third is drained": func(c *cluster) {
+			require.NoError(c.t, c.getClient().DrainServer("metadata-0"))
+			c.waitUntilBalanced(time.Second, 2)
+			cutGroup(c, "metadata-1", "metadata-2")
+		},
+		"gateways need relays for the third": func(c *cluster) {
+			cutGroup(c, "metadata-1", "metadata-2")
+			c.cutLinks("metadata-0", c.listAddresses("gateway")...)
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, getDefaultShape(), func(c *cluster) {
+				injectFault(c)
+				require.Less(t, measureRecovery(c), partitionLimit)
+				requireStableController(c)
+			})
+		})
+	}
+}
+
+// leaveOnlyMemberThatAcceptsNoCalls makes metadata-0 the only member, and crashes metadata-1.
+func leaveOnlyMemberThatAcceptsNoCalls(c *cluster) {
+	c.BlockLink(simulator.AnyCaller, "metadata-0")
+	c.Sleep(10 * time.Second)
+	c.metadata["metadata-1"].Crash()
+	c.waitForMap(10*time.Second, "metadata-1 was not sealed", func(current *clustermap.Map) bool { return len(current.Members) == 1 })
+}
+
+// Joining needs a call to the controller, so the restarted server must campaign.
 func TestRestartedServerReplacesAnOnlyMemberThatAcceptsNoCalls(t *testing.T) {
 	t.Parallel()
+	for _, commitInterval := range []time.Duration{time.Hour, 100 * time.Millisecond} {
+		runCluster(t, shape{metadataCount: 2, storageCount: 3, gatewayCount: 2}, func(c *cluster) {
+			leaveOnlyMemberThatAcceptsNoCalls(c)
+			c.Go(func() {
+				for err := error(nil); err == nil; c.Sleep(commitInterval) {
+					_, err = c.metadata["metadata-0"].Submit(func(*clustermap.Draft) {})
+				}
+			})
+			c.startMetadata("metadata-1")
+			c.Sleep(10 * time.Second)
+			require.Equal(t, shardCount, c.countShards("metadata-1"), "commitInterval=%s", commitInterval)
+			requireStableController(c)
+		})
+	}
+}
+
+// Each fault lets the restarted server call some storage servers that cannot call the controller. If that sufficed, the two would seal each other in turn.
+func TestServerThatMostStorageServersCannotCallDeposesNoController(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(*cluster){
+		"it accepts no calls":          func(c *cluster) { c.BlockLink(simulator.AnyCaller, "metadata-1") },
+		"it has links to half of them": func(c *cluster) { c.cutLinks("metadata-1", "storage-0", "storage-1") },
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, shape{metadataCount: 2, storageCount: 4, gatewayCount: 2}, func(c *cluster) {
+				leaveOnlyMemberThatAcceptsNoCalls(c)
+				injectFault(c)
+				c.startMetadata("metadata-1")
+				requireStableController(c)
+			})
+		})
+	}
+}
+
+// Each side has a gateway that reports the other side's metadata server as unreachable.
+func TestSideWithMostStorageHostsKeepsTheShards(t *testing.T) {
+	t.Parallel()
+	for _, isController := range []bool{false, true} {
+		runCluster(t, shape{metadataCount: 2, storageCount: 5, gatewayCount: 3}, func(c *cluster) {
+			cutGroup(c, c.findMember(isController), "storage-0", "storage-1", "gateway-2")
+			for index := range 2 * shardCount {
+				c.Go(func() {
+					for {
+						_ = c.putObject(2, bucketName, fmt.Sprint(index)) // Failed requests make the gateway report their owners.
+						c.Sleep(time.Second)
+					}
+				})
+			}
+			require.Less(t, measureRecovery(c), partitionLimit)
+			requireStableController(c)
+		})
+	}
+}
+
+// The winner of the arbitration needs relays itself. If it resigned for that, it would depose its successor again.
+func TestServerThatDeposesAPartitionedControllerKeepsTheRole(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		partitioned, winner := c.findMember(true), c.findMember(false)
+		c.cutLinks(partitioned, c.listAddresses("storage")...)
+		c.cutLinks(winner, c.listAddresses("metadata", "gateway")...)
+		require.Less(t, measureRecovery(c), partitionLimit)
+		c.Sleep(partitionLimit)
+		requireStableController(c)
+	})
+}
+
+// No storage server can call a metadata server, so no arbitration has a winner.
+func TestShardsLeaveAServerWhileOnlyGatewaysReachTheOthers(t *testing.T) {
+	t.Parallel()
 	var violation error
-	runCluster(t, shape{metadataCount: 2, storageCount: 3, gatewayCount: 2}, func(c *cluster) {
-		c.BlockLink(simulator.AnyCaller, "metadata-0")
-		c.Sleep(10 * time.Second)
-		c.metadata["metadata-1"].Crash()
-		c.waitForMap(10*time.Second, "metadata-1 was not sealed", func(current *clustermap.Map) bool { return len(current.Members) == 1 })
-		c.startMetadata("metadata-1")
-		c.Sleep(10 * time.Second)
-		if count := c.countShards("metadata-1"); count != shardCount {
-			violation = fmt.Errorf("metadata-1 owns %d of %d shards 10 s after its restart", count, shardCount)
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		for _, name := range c.listAddresses("metadata") {
+			c.cutLinks(name, c.listAddresses("metadata", "storage")...)
+		}
+		cutGroup(c, "metadata-2")
+		if outage := measureRecovery(c); outage > partitionLimit {
+			violation = fmt.Errorf("a key was unavailable for %s, and the limit is %s", outage, partitionLimit)
 		}
 	})
-	knownissue.Check(t, 335, violation)
+	knownissue.Check(t, 380, violation)
 }

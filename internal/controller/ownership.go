@@ -33,7 +33,7 @@ type ownershipManager struct {
 	sealCount *atomic.Uint64
 	self      clustermap.IncarnationID
 	startedAt time.Duration
-	// followsResignation is set if the map before the term's first named no controller.
+	// followsResignation is set if the map before the term's first named no controller, or a partitioned one.
 	followsResignation bool
 	// penaltyUntil is candidacy.penaltyUntil at the election. It is in the future if this process recently resigned with errCutOff.
 	penaltyUntil time.Duration
@@ -181,7 +181,7 @@ func checkSealedLog(current *clustermap.Map, incarnation clustermap.IncarnationI
 	return nil
 }
 
-// memberSets classifies the members that have not failed. Each of live, eligible and preferred includes the next.
+// memberSets classifies the members that have neither failed nor are partitioned. Each of live, eligible and preferred includes the next.
 type memberSets struct {
 	live, eligible, preferred []clustermap.IncarnationID
 	// usable is preferred plus the reachable members that only Member.Slow excludes from it.
@@ -194,7 +194,7 @@ type memberSets struct {
 func (o *ownershipManager) classifyMembers(current *clustermap.Map) (sets memberSets) {
 	for _, member := range current.Members {
 		observed := o.detector.getHealth(member.Incarnation)
-		if o.sealing[member.Incarnation] || observed.isFailed() {
+		if o.sealing[member.Incarnation] || observed.isFailed() || observed.isPartitioned() {
 			continue
 		}
 		sets.live = append(sets.live, member.Incarnation)
@@ -233,7 +233,7 @@ func (o *ownershipManager) reconcileOwnership(draft *clustermap.Draft) {
 		case observed.expired:
 			o.expiredNames[member.Name] = true
 			o.startSeal(member, "its lease has expired")
-		case trustsProbes && !observed.isReachable() && hasPendingRelease(&draft.Map, member):
+		case (trustsProbes && !observed.isReachable() || observed.isPartitioned()) && hasPendingRelease(&draft.Map, member):
 			o.startSeal(member, "it must release shards, and is unreachable")
 		}
 		if o.sealing[member.Incarnation] || o.detector.getHealth(member.Incarnation).suspected {
@@ -361,11 +361,11 @@ func (o *ownershipManager) updateIsolation(draft *clustermap.Draft) {
 		}
 	}
 	for _, member := range draft.Members {
-		count := unreachableReportCounts[member.Incarnation]
-		if !member.Isolated {
+		count, observed := unreachableReportCounts[member.Incarnation], o.detector.getHealth(member.Incarnation)
+		if !member.Isolated && !observed.isPartitioned() {
 			count -= sharedCount
 		}
 		// Only a gateway with requests for the member reports it, so one report suffices if this process's probes fail too.
-		draft.SetIsolated(member.Incarnation, 2*count > len(gateways) || count > 0 && !o.detector.getHealth(member.Incarnation).isReachable())
+		draft.SetIsolated(member.Incarnation, 2*count > len(gateways) || count > 0 && !observed.isReachable())
 	}
 }

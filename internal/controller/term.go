@@ -117,7 +117,7 @@ func (t *term) commitFirstMap(known *clustermap.Map) error {
 	if known != nil && known.FindMember(t.self) == nil {
 		t.ownership.predecessors = known.Members
 	}
-	t.ownership.followsResignation = draft.Controller == 0 && t.writer.GetBase().Version > 0
+	t.ownership.followsResignation = draft.Controller == 0 && t.writer.GetBase().Version > 0 || t.detector.getHealth(draft.Controller).isPartitioned()
 	draft.Controller = t.self
 	return t.commitDraft(draft)
 }

@@ -39,9 +39,10 @@ type StorageRegistration struct {
 	mayTakeNewID bool
 }
 
-// StartStorageRegistration claims the name of process, and sends heartbeats until ctx is canceled.
+// StartStorageRegistration claims the name of process, answers controllerrpc.ProbeNode, and sends heartbeats until ctx is canceled.
 func (c *Client) StartStorageRegistration(ctx context.Context, process StorageProcess) *StorageRegistration {
 	r := &StorageRegistration{process: process, random: c.runtime.Random, initialDisk: process.Disk.GetDisk()}
+	c.serveArbitration()
 	c.watcher.Subscribe(func() { r.observeMap(c.watcher.GetMap()) })
 	c.startHeartbeats(ctx, heartbeatSource{
 		getInterval: controllerrpc.GetStorageHeartbeatInterval, buildRequest: r.buildRequest,

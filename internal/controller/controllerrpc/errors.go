@@ -13,6 +13,9 @@ var (
 	ErrInvalidRequest = rpc.NewError("controller.invalid_request", "the request is invalid")
 )
 
+// ErrNodeUnreachable answers a ProbeNode call whose node is silent or refuses connections.
+var ErrNodeUnreachable = rpc.NewError("controller.node_unreachable", "the storage server cannot reach the node")
+
 // Refusals of a Change, besides those of package object. Outcomes store their codes.
 var (
 	ErrNoSuchServer        = newRefusal("no_such_server", "the cluster has no metadata or storage server with that name")

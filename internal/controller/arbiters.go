@@ -1,0 +1,68 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/controller/controllerrpc"
+	"tenure/internal/platform/rpc"
+)
+
+// Failed probes do not show which end of a link is cut off, so storage servers arbitrate. A member is outvoted if most
+// arbiters reach this process and not that member. Two majorities intersect, so no lasting fault lets two servers outvote each other.
+
+// maxArbiterCount limits the calls of one arbitration.
+const maxArbiterCount = 7
+
+// selectArbiters returns one storage server of each of the first maxArbiterCount hosts, if possible one for which isResponsive is true.
+// The hosts do not depend on any process's observations, so all processes count the same votes.
+func selectArbiters(current *clustermap.Map, isResponsive func(rpc.Peer) bool) (arbiters []clustermap.Node) {
+	for _, server := range current.StorageServers {
+		if server.Draining {
+			continue
+		}
+		index := slices.IndexFunc(arbiters, func(arbiter clustermap.Node) bool { return arbiter.Host == server.Host })
+		if index < 0 && len(arbiters) < maxArbiterCount {
+			arbiters = append(arbiters, server.Node)
+		} else if index >= 0 && !isResponsive(arbiters[index].GetPeer()) {
+			arbiters[index] = server.Node
+		}
+	}
+	return arbiters
+}
+
+// updateArbitration precedes each probe of member. It asks the arbiters only while member renews its lease, and no route reaches it. It needs d.mutex.
+func (d *detector) updateArbitration(current *clustermap.Map, member clustermap.Node, observed *observation) {
+	hasRoute := observed.failedProbeCount == 0 || d.relaying.GetHealth(member.GetPeer()).IsReachable()
+	if hasRoute || d.runtime.Now()-observed.outvotedAt > max(d.options.LeaseDuration, controllerrpc.ProbeNodeTimeout) {
+		observed.isOutvoted = false
+	}
+	if hasRoute || observed.isFailed() || observed.suspected {
+		return
+	}
+	arbiters, voteCount := selectArbiters(current, func(peer rpc.Peer) bool { return d.endpoint.GetHealth(peer).IsResponsive() }), 0
+	for _, arbiter := range arbiters {
+		d.requestVote(arbiter.GetPeer(), member, func() {
+			d.updateObservation(observed, func() {
+				if voteCount++; 2*voteCount > len(arbiters) {
+					observed.isOutvoted, observed.outvotedAt = true, d.runtime.Now()
+				}
+			})
+		})
+	}
+}
+
+// requestVote calls recordVote if arbiter fails to reach member, and then reaches this process. It does not block.
+func (d *detector) requestVote(arbiter rpc.Peer, member clustermap.Node, recordVote func()) {
+	controllerrpc.ProbeNode.Send(d.endpoint, arbiter, controllerrpc.ProbeNodeTimeout, &member, func(_ *rpc.Empty, err error) {
+		if !errors.Is(err, controllerrpc.ErrNodeUnreachable) {
+			return
+		}
+		controllerrpc.ProbeNode.Send(d.endpoint, arbiter, controllerrpc.ProbeNodeTimeout, &d.node, func(_ *rpc.Empty, err error) {
+			if err == nil {
+				recordVote()
+			}
+		})
+	})
+}
