@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"io"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/sched"
 )
 
@@ -84,4 +86,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// Both seeds have one shard, which another access key floods. Any change of timing can alter their runs.
+func TestFloodOfTheOnlyShardStarvesNoOtherClient(t *testing.T) {
+	t.Parallel()
+	knownissue.Report(t, 365, errors.Join(Run(NewScenario(33701326), getLogOutput()).Err, Run(NewScenario(33702094), getLogOutput()).Err))
 }
