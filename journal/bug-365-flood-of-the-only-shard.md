@@ -1,11 +1,23 @@
-# Bug 365: a flood of the only shard delays another client's keys beyond 10 s (open)
+# Bug 365: a client with a timeout of 300 ms gets no answer from a saturated owner (open)
 
 **Found by** the simulation, in 2 of 3,000 new seeds. `d912af2` has the same results for both.
 
-**How it shows.** Seeds 33701326 and 33702094 have one shard, and another access key overloads the metadata servers for 12 s. Some keys get no definite response for 11.6 and 10.6 s, which breaks P5. No answer is wrong.
+**How it shows.** Seeds 33701326 and 33702094 have one shard. For 12 s its owner handles only 500 messages each second, and another access key floods it for the first 3 s. Some keys get no definite response for 11.6 and 10.6 s, which breaks P5. No answer is wrong.
 
-**Cause.** Unknown. In both runs, the controller takes the overloaded owner for slow, and moves the shard.
+**Cause.** The clients of both seeds abandon each attempt after 300 ms. The flow control lets requests queue for 250 ms at a saturated owner, and a write needs several messages, so most answers come too late. The retries keep the owner saturated after the flood has ended.
+The probes of the same runs, which wait 3 s for an attempt, were answered within 4.4 s.
 
-**Left to try.** No fix was attempted. Trace the attempts of one such request, and repeat the case on real processes.
+**Attempts.** Each row has 40 runs: both seeds, with 20 timeouts from 270 to 327 ms.
+
+| Change | Runs above 10.05 s | Longest |
+|---|---|---|
+| None | 12 | 11.7 s |
+| The simulated gateway learns that a client has left, after 2 s as a real one does | 9 | 12.0 s |
+| It learns that at once | 4 | 12.0 s |
+| Resends to a shard that refuses requests are a round trip apart, and not 4 ms | 3 | 11.7 s |
+| Requests queue for 50 ms, and not 250 ms | 6 | 12.1 s |
+| None, with timeouts that are 700 ms longer | 0 | 4.4 s |
+
+**Why it is open.** No change removed it, so none was kept. A server cannot know its client's timeout, and refusing sooner would refuse the bursts of [bug 53](bug-53-bursts.md).
 
 **Test.** `TestFloodOfTheOnlyShardStarvesNoOtherClient` reports both seeds without failing.
