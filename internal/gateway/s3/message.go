@@ -52,12 +52,16 @@ func (m *message) hasField(id field) bool { return m.presentFields.contains(id) 
 // hasFraming reports whether a header delimits the body. Without one, a body would be taken for the next request.
 func (m *message) hasFraming() bool { return m.contentLength != 0 || m.hasField(fieldContentLength) }
 
-// getIdempotencyKey returns the client's request ID, which may be empty.
+// getIdempotencyKey returns the client's request ID, which may be empty. The invocation ID of the AWS SDK for C++ is none:
+// forked processes send the same sequence of them, so a new write would be acknowledged as the retry of another.
 func (m *message) getIdempotencyKey() []byte {
 	if id := m.fields[fieldIdempotencyKey]; len(id) > 0 {
 		return id
 	}
-	return m.fields[fieldInvocationID]
+	if id := m.fields[fieldInvocationID]; len(id) > 0 && !m.hasUserAgent(cppSDKProduct) {
+		return id
+	}
+	return nil
 }
 
 // parseHeaderBlock splits header lines that the transport has validated.

@@ -19,6 +19,8 @@ const (
 	// interimIntervalFactor times ProgressInterval separates interim responses. Some proxies mistake one for the final
 	// response, and older versions of Go accept only five, so they come just before the usual idle timeout of 60 s.
 	interimIntervalFactor = 3
+	// cppSDKProduct is part of the User-Agent of the AWS SDK for C++.
+	cppSDKProduct = "aws-sdk-cpp/"
 	// The AWS SDK for C++ gives up after 3 s below one byte of the body per second.
 	minimumRateInterval = time.Second
 	minimumRatePadding  = "        "
@@ -63,7 +65,7 @@ func (r *request) startProgress() func() error {
 		return nil
 	}
 	switch {
-	case r.hasUserAgent("aws-sdk-cpp/"):
+	case r.hasUserAgent(cppSDKProduct):
 		p.style = styleMinimumRate
 	case bytes.HasPrefix(r.getUserAgent(), []byte("curl/")): // It reports only the status, even if it sends the SDKs' request ID.
 		p.style = styleInterim
@@ -83,13 +85,13 @@ func (r *request) startProgress() func() error {
 	return r.reportProgress
 }
 
-func (r *request) hasUserAgent(product string) bool {
-	return bytes.Contains(r.getUserAgent(), []byte(product))
+func (m *message) hasUserAgent(product string) bool {
+	return bytes.Contains(m.getUserAgent(), []byte(product))
 }
 
-func (r *request) getUserAgent() []byte {
-	if index := slices.IndexFunc(r.headers, func(header pair) bool { return string(header.Name) == "user-agent" }); index >= 0 {
-		return r.headers[index].Value
+func (m *message) getUserAgent() []byte {
+	if index := slices.IndexFunc(m.headers, func(header pair) bool { return string(header.Name) == "user-agent" }); index >= 0 {
+		return m.headers[index].Value
 	}
 	return nil
 }

@@ -212,3 +212,12 @@ func TestStatistics(t *testing.T) {
 	require.Equal(t, map[int]uint64{200: 1, 404: 1}, statistics.Operations[1].StatusCounts)
 	require.Len(t, statistics.Operations[1].LatencyCounts, len(statistics.LatencyBounds)+1)
 }
+
+func TestInvocationIDOfTheCppSDKIsNoRequestID(t *testing.T) {
+	const userAgent = "User-Agent: aws-sdk-cpp/1.11.833 ua/2.1 api/S3"
+	f := startFixture(t)
+	f.sendSigned("PUT", "/bucket/key", "", userAgent, "amz-sdk-invocation-id: sdk", "Idempotency-Key: explicit").requireStatus(t, 200, "")
+	require.Equal(t, "explicit", f.store.getLastWrite().IdempotencyKey)
+	f.sendSigned("PUT", "/bucket/key", "", userAgent, "amz-sdk-invocation-id: sdk").requireStatus(t, 200, "")
+	require.Empty(t, f.store.getLastWrite().IdempotencyKey)
+}
