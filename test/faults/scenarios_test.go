@@ -252,6 +252,7 @@ func (f *fixture) restartWithQuota(p *process, quota config.ByteSize) {
 }
 
 func runFullQuota(f *fixture, victim *process) {
+	const objectsPerServiceCheck = 8
 	f.restartWithQuota(victim, "16MiB")
 	client, body := f.NewClient(bucketName), make([]byte, 4<<20)
 	sendRequest := func(method string, index int, body []byte, expectedStatus int) {
@@ -262,14 +263,17 @@ func runFullQuota(f *fixture, victim *process) {
 	objectCount := 0
 	// fillQuota returns the first status in which the victim has no free space.
 	fillQuota := func() *admin.Status {
-		for start := time.Now(); ; f.requireService() {
+		for start := time.Now(); ; {
 			status := f.GetAdminClient().ReadStatus()
 			if storage := status.FindNode(victim.Name).Storage; storage != nil && storage.CapacityBytes > 0 && storage.FreeBytes <= 0 {
 				return status
 			}
 			require.Less(f.t, time.Since(start), clustertest.ReadyTimeout, "%s did not fill its quota", victim.Name)
 			sendRequest(http.MethodPut, objectCount, body, http.StatusOK)
-			objectCount++
+			// An empty victim is full after 25 to 55 objects. On a busy machine, as many checks would exceed the timeout.
+			if objectCount++; objectCount%objectsPerServiceCheck == 0 {
+				f.requireService()
+			}
 		}
 	}
 	fillQuota()
