@@ -71,3 +71,12 @@ func TestClientsBehindHAProxy(t *testing.T) {
 		aws s3 sync s3://data/tree restored
 		diff -r tree restored`)
 }
+
+func TestHAProxyPassesAsManyHeadersAsAGateway(t *testing.T) {
+	f := startFixture(t, func(settings *config.Config) { settings.S3.ProxyTerminatesTLS = true })
+	f.NewClient("data")
+	require.Equal(t, "240\n", f.runScript(`set -- --fail --silent --show-error --cacert authority.pem --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" `+f.startHAProxy()+`/data/key
+		seq --format 'x-amz-meta-%g: v' 240 >headers
+		curl "$@" --header @headers --upload-file headers
+		curl "$@" --head | grep --count --ignore-case x-amz-meta-`))
+}

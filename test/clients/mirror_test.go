@@ -24,8 +24,8 @@ import (
 // readMirrorCommands returns the tools' settings without rclone's shell function, and for each tool its row, name and command.
 func (f *fixture) readMirrorCommands() (setup string, rows [][]string) {
 	rows = regexp.MustCompile("(?m)^\\| (\\w+).* \\| `(.*)` \\|$").FindAllStringSubmatch(readSection(f.t, "clients.md", "Mirrors"), -1)
-	require.Len(f.t, rows, 2)
-	return f.readSetup("rclone", "rclone() {") + f.readSetup("s3cmd", "s3cmd put"), rows
+	require.Len(f.t, rows, 1)
+	return f.readSetup("rclone", "rclone() {"), rows
 }
 
 // The object exceeds the size above which s5cmd and the aws CLI read ranges. It is replaced before the first reply arrives.
@@ -182,7 +182,7 @@ func checkMirrorsDuringReplace(t *testing.T, versions [2][]byte, editResponse fu
 // rclone is set to read ranges of objects above 1 MiB, where its default is 256 MiB. Read timeouts are 3 s.
 func (f *fixture) checkMirror(endpoint, setup, command string, versions [2][]byte) {
 	script := "export RCLONE_MULTI_THREAD_CUTOFF=1M RCLONE_MULTI_THREAD_CHUNK_SIZE=8M AWS_ENDPOINT_URL=" + endpoint + "\n" + setup
-	script += `export RCLONE_TIMEOUT=3s; echo socket_timeout = 3 >>~/.s3cfg; aws() { command aws --cli-read-timeout 3 "$@"; }`
+	script += `export RCLONE_TIMEOUT=3s; aws() { command aws --cli-read-timeout 3 "$@"; }`
 	f.runScript(script + "\nrm -rf mirror; mkdir mirror")
 	if f.buildCommand(script+"\n"+command).Run() == nil {
 		content, err := os.ReadFile(filepath.Join(f.directory, "mirror", "large"))
@@ -253,5 +253,18 @@ func TestS3cmdSynchronizesBesideAPatchedObject(t *testing.T) {
 	f.runScript(syncScript)
 	for key, expected := range map[string]string{"tree/first": `{"latest":3}`, "tree/second": template} {
 		assert.Equal(t, expected, string(sendRequest(t, client, &s3client.Request{Method: http.MethodGet, Key: key}).Body), key)
+	}
+}
+
+func TestMirrorsIncludeEveryObjectBesideUnusualKeys(t *testing.T) {
+	f := startFixture(t)
+	client := f.NewClient("data")
+	sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: "tree", Body: []byte("has the name of the prefix")})
+	for key, content := range map[string]string{"tree/a": "1\n", "tree/a\nb": "2\n", "tree/d/b": "3\n"} {
+		sendRequest(t, client, &s3client.Request{Method: http.MethodPut, Key: key, Body: []byte(content)})
+	}
+	setup, rows := f.readMirrorCommands()
+	for _, row := range rows {
+		assert.Equal(t, "1\n2\n3\n", f.runScript(setup+"rm -rf mirror; mkdir mirror\n"+row[2]+" >log 2>&1; find mirror -type f -exec cat {} + | sort"), row[2])
 	}
 }
