@@ -37,8 +37,12 @@ type storageFixture struct {
 }
 
 func runStorageFixture(t *testing.T, gatewayCount int, test func(*storageFixture)) {
+	runSeededStorageFixture(t, 1, gatewayCount, test)
+}
+
+func runSeededStorageFixture(t *testing.T, seed uint64, gatewayCount int, test func(*storageFixture)) {
 	t.Parallel()
-	extenttest.Run(t, 1, 3, func(c *extenttest.Cluster) {
+	extenttest.Run(t, seed, 3, func(c *extenttest.Cluster) {
 		f := &storageFixture{fixture: newFixture(t, c.Simulator, c.Gateway), storage: c}
 		for index := range c.Servers {
 			c.AddVolume(index, (index+1)%len(c.Servers))

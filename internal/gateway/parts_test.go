@@ -42,9 +42,13 @@ func TestRefusedPartCostsItsOwnerNothing(t *testing.T) {
 func TestPartsWaitLongerForTheBandwidthThanOtherUploads(t *testing.T) {
 	const partCount, partBytes = 128, 3 * mebibyte
 	content := strings.Repeat("a", partBytes)
-	for name, operation := range map[string]storagetest.Operation{"uploaded": storagetest.OperationWrite, "copied": storagetest.OperationRead} {
+	for name, test := range map[string]struct {
+		operation storagetest.Operation
+		seed      uint64
+	}{"uploaded": {storagetest.OperationWrite, 1}, "copied": {storagetest.OperationRead, 1}, "short last reads coincide": {storagetest.OperationRead, 2}} {
+		operation := test.operation
 		t.Run(name, func(t *testing.T) {
-			runStorageFixture(t, 1, func(f *storageFixture) {
+			runSeededStorageFixture(t, test.seed, 1, func(f *storageFixture) {
 				store := f.gateways[0]
 				require.NoError(t, getError(store.PutObject(newPut("source", content, "", unconditional))))
 				uploadID, err := store.CreateUpload(newWrite("key", "", unconditional), object.Attributes{})
