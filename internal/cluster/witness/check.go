@@ -90,15 +90,12 @@ func (c *Check) adoptRecords(current *clustermap.Map) replySummary {
 // collectRecords asks some metadata servers, and every storage server that may be a witness of current or of a later map, since current may be rolled back.
 func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 	lists := newWitnessLists(current, c.RepairDelay)
-	var witnesses []rpc.Peer
+	var peers []rpc.Peer
 	for index := range current.StorageServers {
-		if listed := &current.StorageServers[index]; !listed.Lost {
-			witnesses = append(witnesses, listed.GetPeer())
-		}
+		peers = append(peers, current.StorageServers[index].GetPeer())
 	}
-	peers := slices.Clone(witnesses)
-	for _, configured := range c.StorageServers { // After a restore on other machines, only the configuration has the addresses.
-		if slices.ContainsFunc(witnesses, func(listed rpc.Peer) bool { return listed.Name == configured.Name && listed != configured }) {
+	for _, configured := range c.StorageServers { // Only the configuration has the servers that joined later, and the addresses after a restore on other machines.
+		if !slices.Contains(peers, configured) {
 			peers = append(peers, configured)
 		}
 	}

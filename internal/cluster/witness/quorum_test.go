@@ -143,6 +143,23 @@ func TestStartReadsTheRecordOfAServerThatBecameAWitnessLater(t *testing.T) {
 	}
 }
 
+// After the snapshot of the map, d has joined or returned, and has become a witness.
+func TestStartReadsTheRecordOfAServerThatIsLostOrAbsentInTheMap(t *testing.T) {
+	t.Parallel()
+	expected := []backendrpc.Observation{{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}}
+	withLostServer := buildMapWithFailures("abcd", "", 0)
+	withLostServer.FindStorageServer("d").Lost = true
+	for _, current := range []*clustermap.Map{withLostServer, buildMapWithFailures("abc", "", 0)} {
+		var replies replySummary
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			process := s.StartProcess("d")
+			getRecord.Handle(process.GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{Observations: expected}, nil })
+			replies = (&Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), StorageServers: []rpc.Peer{process.GetPeer()}}).collectRecords(current)
+		}))
+		assert.Equal(t, expected, replies.observations, "serverCount=%d", len(current.StorageServers))
+	}
+}
+
 // The records are of format 4. The epoch of a replica set falls when its newest slots leave, and its boot IDs when it is created again.
 func TestStartAdoptsTheLatestRecordInAnyOrderOfServers(t *testing.T) {
 	t.Parallel()
