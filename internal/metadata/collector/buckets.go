@@ -19,8 +19,8 @@ type bucketPlanner struct {
 	histories map[clustermap.BucketID]*cacheHistory
 
 	mutex sync.Mutex
-	// reports has the latest report of each server.
-	reports map[string]receivedReport
+	// reports has the latest reports of each server, newest first.
+	reports map[string][]receivedReport
 	sizes   sizeTable
 }
 
@@ -38,7 +38,8 @@ func (p *bucketPlanner) handleReport(report *bucketReport) (*bucketReply, error)
 	current, received, reply := p.Watcher.GetMap(), receivedReport{report, p.Endpoint.Runtime.Now()}, &bucketReply{}
 	isLeading := p.isLeading(current)
 	p.mutex.Lock()
-	p.reports[report.Server] = received
+	earlier := p.reports[report.Server]
+	p.reports[report.Server] = append([]receivedReport{received}, earlier[:min(len(earlier), earlierReportCount)]...)
 	if p.sizes.recordReport(received); isLeading {
 		reply.Sizes, reply.IsComplete = p.sizes.listTotals(current, received.receivedAt-p.getReportLifetime())
 	}
@@ -57,14 +58,14 @@ func (p *bucketPlanner) getReportLifetime() time.Duration {
 func (p *bucketPlanner) selectReports(current *clustermap.Map) (reports []*bucketReport, isComplete bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	retained, shardCount := make(map[string]receivedReport, len(current.Members)), 0
+	retained, shardCount := make(map[string][]receivedReport, len(current.Members)), 0
 	for _, member := range current.Members {
 		received, isKnown := p.reports[member.Name]
-		if _, isRepeated := retained[member.Name]; !isKnown || isRepeated || p.Endpoint.Runtime.Now()-received.receivedAt > p.getReportLifetime() {
+		if _, isRepeated := retained[member.Name]; !isKnown || isRepeated || p.Endpoint.Runtime.Now()-received[0].receivedAt > p.getReportLifetime() {
 			continue
 		}
-		if retained[member.Name] = received; hasCurrentEpochs(current, received.Shards) {
-			reports, shardCount = append(reports, received.bucketReport), shardCount+len(received.Shards)
+		if retained[member.Name] = received; hasCurrentEpochs(current, received[0].Shards) {
+			reports, shardCount = append(reports, received[0].bucketReport), shardCount+len(received[0].Shards)
 		}
 	}
 	p.reports = retained
@@ -109,7 +110,13 @@ func (p *bucketPlanner) runRound() {
 		return
 	}
 	reports, isComplete := p.selectReports(current)
-	change := &retentionChange{options: &p.options, evictions: p.planEvictions(current, reports, isComplete)}
+	selected := cacheReports{counted: reports}
+	if isComplete {
+		selected.covering = reports
+	} else if moving := selectAcrossHandoffs(current, p.listRecentReports(current)); moving.covering != nil {
+		selected = moving
+	}
+	change := &retentionChange{options: &p.options, evictions: p.planEvictions(current, selected, isComplete)}
 	if isComplete {
 		reportCounts := map[groupReference]int{}
 		for _, report := range reports {
@@ -128,7 +135,7 @@ func (p *bucketPlanner) runRound() {
 	}
 }
 
-func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports []*bucketReport, isComplete bool) map[clustermap.BucketID]eviction {
+func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports cacheReports, isComplete bool) map[clustermap.BucketID]eviction {
 	evictions, histories := map[clustermap.BucketID]eviction{}, map[clustermap.BucketID]*cacheHistory{}
 	for index := range current.Buckets {
 		bucket := &current.Buckets[index]
@@ -136,14 +143,19 @@ func (p *bucketPlanner) planEvictions(current *clustermap.Map, reports []*bucket
 			continue
 		}
 		counted := cacheUsage{isComplete: isComplete, isSpaceShort: current.StorageFull || p.isUrgent.Load()}
-		if isComplete {
-			counted.refreshedBefore = clustermap.EndOfTime
-		}
-		for _, report := range reports {
+		counted.isCovered, counted.refreshProgress = reports.covering != nil, clustermap.EndOfTime
+		for _, report := range reports.counted {
 			if share := report.findBucket(bucket.ID); share != nil {
 				counted.slots.AddHistogram(share.Slots)
-				counted.refreshedBefore = min(counted.refreshedBefore, share.RefreshedBefore)
 			}
+		}
+		for _, report := range reports.covering {
+			if share := report.findBucket(bucket.ID); share != nil {
+				counted.refreshProgress = min(counted.refreshProgress, share.RefreshedBefore)
+			}
+		}
+		if isComplete {
+			counted.refreshedBefore = counted.refreshProgress
 		}
 		histories[bucket.ID] = cmp.Or(p.histories[bucket.ID], &cacheHistory{})
 		evictions[bucket.ID] = p.options.planEviction(current, bucket, counted, histories[bucket.ID])

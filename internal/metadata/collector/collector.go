@@ -188,7 +188,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	endpoint, runtime := dependencies.Endpoint, dependencies.Endpoint.Runtime
 	shared := &environment{Dependencies: dependencies, ctx: ctx, options: options, copyMemory: sched.NewSemaphore(runtime, copyMemoryBytes)}
 	startVolumePlanner(shared)
-	buckets := &bucketPlanner{environment: shared, reports: map[string]receivedReport{}, sizes: sizeTable{totals: map[clustermap.BucketID]int64{}}}
+	buckets := &bucketPlanner{environment: shared, reports: map[string][]receivedReport{}, sizes: sizeTable{totals: map[clustermap.BucketID]int64{}}}
 	reportBuckets.Handle(endpoint, buckets.handleReport)
 	deleteLost.Handle(endpoint, shared.handleDeleteLost)
 	getUsage.Handle(endpoint, func(*rpc.Empty) (*Usage, error) { return buckets.getUsage(), nil })

@@ -58,8 +58,12 @@ type cacheUsage struct {
 	slots usage.Histogram
 	// refreshedBefore is the write time below which eviction loses no marked object.
 	refreshedBefore clustermap.ClusterTime
-	// isComplete is set if every shard is counted. Otherwise refreshedBefore is 0, and only the cutoff may move.
+	// isComplete is set if every shard is counted. Otherwise refreshedBefore is 0, and only the cutoff may move, unless isCovered is set.
 	isComplete bool
+	// isCovered is set if every shard is in a recent report, although slots may lack those that are moving.
+	// refreshProgress is then the lowest of those reports. It equals refreshedBefore if isComplete is set, and otherwise steers only the refreshes.
+	isCovered       bool
+	refreshProgress clustermap.ClusterTime
 	// isSpaceShort is set if the disks have no space for eviction to wait in.
 	isSpaceShort bool
 }
@@ -114,7 +118,11 @@ func (o *Options) planEviction(current *clustermap.Map, bucket *clustermap.Bucke
 	}
 	planned.cutoff = o.limitEviction(required, current, &bucket.Limits)
 	if !counted.isComplete {
-		return planned
+		if !counted.isCovered {
+			return planned
+		}
+		history.recordSize(totalBytes, limitBytes)
+		counted.refreshedBefore = counted.refreshProgress
 	}
 	planned.refreshBefore = history.advanceRefreshes(counted, limitBytes, planned.refreshBefore, planned.cutoff, highest)
 	history.retainedBytes = slots.GetBytesSince(planned.cutoff)
