@@ -8,8 +8,7 @@
 
 **Fix.** It counts those too, so the drain waits.
 
-**What remains.** Repair does not copy such a volume, so the replacement of both disks during one download still cuts it off. That is listed with [bug 67](bug-67-restart-drops-holds.md), and no fix was built: the map would have to keep held volumes.
-`TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks` is expected to fail. A server that is down during its drain counts as drained, as a dead one must, so its removal has the same effect.
+**What remained.** Repair did not copy such a volume, so the replacement of both disks still cut a download off, as did the removal of servers that were down during their drain. The map now keeps held volumes: see [bug 67](bug-67-restart-drops-holds.md).
 
 **Test.** `TestServerReportsARemovedVolumeUntilItsDownloadEnds` fails without the fix.
 

@@ -16,5 +16,9 @@
 One that is neither renewed nor released lasts for 5 minutes, unless the server has less than an eighth of its space free. `TestDownloadOfARemovedVolumeOutlastsAPauseOfItsGateway` and `TestHoldsOfADeadGatewayEnd` show both.
 The cost is that a gateway's crash, or a lost release, delays the freeing of the volumes of its downloads by that time. Probing the gateway was rejected: storage servers do not otherwise connect to gateways, and a host without power is as silent as a paused one.
 
-**What remains.** A longer pause, or one of 10 s beside two nearly full servers. A storage server cannot tell a paused gateway from a dead one, whose holds must end, so any limit can be exceeded.
-The client gets a short body and a closed connection, never wrong bytes. `TestDownloadOfARemovedVolumeOutlastsAnyPauseOfItsGateway` shows it, and is expected to fail.
+**New disks.** Repair copies only the volumes that the map lists, so replacing both disks in turn cut a download off: 13.6 of 62.9 MB arrived on real processes.
+Before it removes a volume, the planner now asks its servers, and keeps it while a gateway has renewed a hold within 10 s. The same run then returned the whole body, and `TestDownloadOfADeletedVersionOutlastsTheReplacementOfEveryDisk` fails without the fix.
+This only delays a removal that R19 allows. It costs one call to each of those servers, up to 1 s if one is silent, and repairs and drains now copy such a volume. The status of a storage server has one more named field, which earlier builds skip.
+
+**What remains.** A longer pause, or one of 10 s beside two nearly full servers, or one of 10 s after which both disks are replaced. A storage server cannot tell a paused gateway from a dead one, whose holds must end, so any limit can be exceeded, and nothing is left to try.
+The client gets a short body and a closed connection, never wrong bytes. `TestDownloadOfARemovedVolumeOutlastsAnyPauseOfItsGateway` and `TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks` show it, and are expected to fail.

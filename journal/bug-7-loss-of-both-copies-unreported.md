@@ -15,3 +15,11 @@ If the corrupt record lay in a volume that was open at a crash, the scan cannot 
 `TestObjectOutlastsUnreadCorruptionAndTheLossOfItsOtherDisk` shows the loss, and is expected to fail.
 
 **Cost.** Neither server of such a volume is safe to stop until the loss is resolved.
+
+**Nothing is left to try with two copies.** These options were considered, and none was built.
+
+| Option | Why it is no fix |
+|---|---|
+| Scrub a partner before its server counts as safe to stop | A disk that fails gives no notice. Before a planned replacement, `tenure fsck` already does this |
+| Scrub faster | Corruption can follow any scrub, so the window only narrows |
+| A third copy, or parity on each disk | It is a new stored format with more writes, and one more fault still defeats it |

@@ -42,3 +42,13 @@ func (t *replicaTable) isHeld(v *volume) bool {
 	maps.DeleteFunc(v.holders, func(_ string, heldAt time.Duration) bool { return now-heldAt >= storagerpc.MaxHoldDuration })
 	return now < v.heldUntil || len(v.holders) > 0 && t.space.freeBytes >= t.space.capacityBytes/holdSpaceDivisor
 }
+
+// hasRenewedHold reports whether a gateway that is neither dead nor paused holds v. It requires replicaTable.mutex.
+func (v *volume) hasRenewedHold(now time.Duration) bool {
+	for _, heldAt := range v.holders {
+		if now-heldAt < storagerpc.HoldDuration {
+			return true
+		}
+	}
+	return false
+}

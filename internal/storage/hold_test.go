@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/knownissue"
 	"tenure/internal/storage/extent"
 	"tenure/internal/storage/extent/extenttest"
@@ -166,7 +167,27 @@ func TestServerReportsARemovedVolumeUntilItsDownloadEnds(t *testing.T) {
 	})
 }
 
-// Repair copies only the volumes that the map lists.
+func TestDownloadOfARemovedVolumeFollowsItsServersToNewAddresses(t *testing.T) {
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		volume := c.AddVolume(0, 1)
+		body, servers := c.Write(12<<20), c.Maps.GetMap().StorageServers
+		reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
+		require.NoError(t, err)
+		c.PublishMap(func(next *clustermap.Map) {
+			next.StorageServers = slices.Clone(servers)
+			for index := range next.StorageServers {
+				next.StorageServers[index].Address += "-former"
+			}
+		})
+		c.Sleep(2 * time.Second)
+		c.RemoveVolume(volume)
+		c.PublishMap(func(next *clustermap.Map) { next.StorageServers = servers })
+		c.Sleep(2 * storagerpc.HoldDuration)
+		require.NoError(t, readAfterPause(t, c, 0, body, reader))
+	})
+}
+
+// Repair copies only the volumes that the map lists. Collection removes a held volume if its gateway is paused for storagerpc.HoldDuration.
 func TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks(t *testing.T) {
 	var violation error
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {

@@ -1,6 +1,9 @@
 package storage
 
-import "tenure/internal/storage/storagerpc"
+import (
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/storage/storagerpc"
+)
 
 func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
 	status := s.GetStatus(request.AllVolumes)
@@ -34,6 +37,9 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 		}
 		if v.entry == nil || v.removed || s.table.isFormerServer(v.entry) || s.table.isMoved(v) {
 			continue
+		}
+		if v.entry.State == clustermap.VolumeCondemned && v.hasRenewedHold(now) {
+			status.HeldVolumes = append(status.HeldVolumes, v.id)
 		}
 		isDamaged := v.isDamaged()
 		mayBeCollected := v.id < s.table.clusterMap.LossAcceptedBelow && v.listed && v.caughtUp && len(v.getIntactRecords()) == 0 && !v.entry.Lost

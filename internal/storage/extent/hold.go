@@ -18,9 +18,17 @@ const holdRenewalInterval = storagerpc.HoldDuration / 10
 
 // heldVolume is a volume that downloads in progress have yet to read.
 type heldVolume struct {
-	// replicas is from the last map that listed the volume.
+	// replicas names the servers of the last map that listed the volume, with their latest addresses.
 	replicas    [2]*clustermap.StorageServer
 	readerCount int
+}
+
+func (v *heldVolume) updateAddresses(current *clustermap.Map) {
+	for index, server := range v.replicas {
+		if server != nil {
+			v.replicas[index] = cmp.Or(current.FindStorageServer(server.Name), server)
+		}
+	}
 }
 
 // holdTable keeps storage servers from deleting the volumes of downloads in progress, even after a map has dropped them.
@@ -109,6 +117,8 @@ func (h *holdTable) buildRequests(ids []clustermap.VolumeID) map[rpc.Peer]*stora
 		held := h.volumes[id]
 		if volume := current.FindVolume(id); volume != nil {
 			held.replicas = findServers(current, volume)
+		} else {
+			held.updateAddresses(current)
 		}
 		for _, server := range held.replicas {
 			if server == nil || held.readerCount == 0 && h.holder == "" {
