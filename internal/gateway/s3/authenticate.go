@@ -136,16 +136,16 @@ func (a *authenticator) authenticateSignature(r *request, parseClaim func(*messa
 	if err := collectSignedHeaders(&r.message, claim.signedHeaders); err != nil {
 		return err
 	}
-	err = a.verifyKey(r, id, errUnknownKey, errSignatureMismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error) {
+	err = a.verifyKey(r, id, errUnknownKey, errSignatureMismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) bool {
 		// The salt is in the cache identity, so that each secret of an ID has its own entry.
 		start := len(r.arena)
 		r.arena = append(append(append(r.arena, id...), '/'), secret.Salt...)
 		signingKey, err := a.signingKeys.GetKey(r.arena[start:], date, region, func() (string, error) { return a.resolveSecret(key, secret) })
 		if err != nil || !verifySignature(&r.message, &claim, signingKey) {
-			return false, err
+			return false
 		}
 		r.identity.signer = chunkSigner{key: signingKey, timestamp: claim.timestamp, previous: sigv4.Signature(claim.signature)}
-		return true, nil
+		return true
 	})
 	if errors.Is(err, errSignatureMismatch) {
 		return explainMismatch(&r.message, &claim)
@@ -184,11 +184,11 @@ func (a *authenticator) authenticateSecret(r *request, credentials []byte, misma
 	if !hasColon {
 		return mismatch
 	}
-	return a.verifyKey(r, id, mismatch, mismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error) {
+	return a.verifyKey(r, id, mismatch, mismatch, func(key *clustermap.AccessKey, secret clustermap.Secret) bool {
 		text, err := a.resolveSecret(key, secret)
 		// Digests have equal lengths, so the comparison's duration reveals nothing.
 		actual, expected := sha256.Sum256(password), sha256.Sum256([]byte(text))
-		return err == nil && subtle.ConstantTimeCompare(actual[:], expected[:]) == 1, err
+		return err == nil && subtle.ConstantTimeCompare(actual[:], expected[:]) == 1
 	})
 }
 
@@ -213,7 +213,8 @@ func hasPlainHop(m *message) bool {
 }
 
 // secretVerifier reports whether a request proves that its sender knows one secret of key.
-type secretVerifier func(key *clustermap.AccessKey, secret clustermap.Secret) (bool, error)
+// A secret that was imported under another cluster secret cannot be resolved, and matches no request.
+type secretVerifier func(key *clustermap.AccessKey, secret clustermap.Secret) bool
 
 // verifyKey authenticates r as the access key id. It returns absence if no such key exists, and mismatch if verify accepts none of its secrets.
 func (a *authenticator) verifyKey(r *request, id []byte, absence, mismatch error, verify secretVerifier) (err error) {
@@ -226,17 +227,15 @@ func (a *authenticator) verifyKey(r *request, id []byte, absence, mismatch error
 			return absence
 		}
 		r.identity.claimedKeyID = key.ID
-		var isVerified bool
 		secret := key.GetSecret()
-		if isVerified, err = verify(key, secret); err == nil && !isVerified {
+		isVerified := verify(key, secret)
+		if !isVerified {
 			if previous := key.FindPreviousSecret(r.startedAt.UnixMilli()); previous != nil {
 				secret = *previous
-				isVerified, err = verify(key, secret)
+				isVerified = verify(key, secret)
 			}
 		}
 		switch {
-		case err != nil:
-			return err
 		case isVerified:
 			if version != 0 {
 				r.identity.authorization = clustermap.Authorization{MapVersion: version, SecretID: secret.GetID(key.ID)}
