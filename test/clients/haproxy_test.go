@@ -5,11 +5,13 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,4 +81,34 @@ func TestHAProxyPassesAsManyHeadersAsAGateway(t *testing.T) {
 		seq --format 'x-amz-meta-%g: v' 240 >headers
 		curl "$@" --header @headers --upload-file headers
 		curl "$@" --head | grep --count --ignore-case x-amz-meta-`))
+}
+
+// HAProxy cannot parse the reply to the first write of each key. A silent gateway would need its timeout of 60 s.
+func TestRcloneRetriesAWriteWhoseReplyHAProxyLost(t *testing.T) {
+	f := startFixture(t)
+	f.NewClient("data")
+	f.writeFile("tree/file", []byte("content"))
+	var writtenPaths sync.Map
+	proxy := newProxy(f.GetEndpoints()[0], nil)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			if _, isRetry := writtenPaths.Swap(request.URL.Path, true); !isRetry {
+				proxy.ServeHTTP(httptest.NewRecorder(), request)
+				if connection, _, err := http.NewResponseController(writer).Hijack(); err == nil {
+					_, _ = connection.Write([]byte("invalid\r\n\r\n"))
+					connection.Close()
+				}
+				return
+			}
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	for _, gateway := range f.GetProcesses(config.RoleGateway) {
+		gateway.S3Address = server.Listener.Addr().String()
+	}
+	f.environment = append(f.environment, "AWS_ENDPOINT_URL="+f.startHAProxy(), "RCLONE_CA_CERT=authority.pem")
+	f.runScript(f.readSnippet("rclone"))
+	_, isWritten := writtenPaths.Load("/data/tree/file")
+	require.True(t, isWritten)
 }
