@@ -1,8 +1,10 @@
 package backend_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
+	"tenure/internal/backend/replication"
 	"tenure/internal/platform/knownissue"
 )
 
@@ -321,31 +324,116 @@ func TestAbandonedServersAreEmptiedAndAddedAgainInTurn(t *testing.T) {
 	}
 }
 
-// Whether an empty disk takes the abandoned layout of server 4 depends on the seed. A second empty disk must then join.
+// restartAfterLayoutReplacements starts each server that exits with ErrLayoutReplaced within duration again, as its systemd unit does.
+func (c *testCluster) restartAfterLayoutReplacements(duration time.Duration) {
+	for deadline := c.Now() + duration; c.Now() < deadline; {
+		c.Sleep(time.Second)
+		for index, node := range c.servers {
+			if errors.Is(node.exitErr, replication.ErrLayoutReplaced) {
+				c.restartServer(index, node.disk)
+			}
+		}
+	}
+}
+
+// startAddedServersFirst adds servers 3 to 5, restores an earlier backup, and starts those three first. Only abandonedIndexes keep their disks at first.
+func (c *testCluster) startAddedServersFirst(abandonedIndexes ...int) {
+	restored := c.cloneDisks(0, 1, 2)
+	c.addServers(3)
+	c.waitForPlacement(time.Minute)
+	c.crashAllServers()
+	for index := 3; index < 6; index++ {
+		if !slices.Contains(abandonedIndexes, index) {
+			c.servers[index].disk = localstore.NewMemoryDisk()
+		}
+	}
+	c.startServers(time.Second, 4, 3, 5)
+	c.Sleep(2 * time.Second)
+	c.exchangeDisks(restored)
+	c.restartAfterLayoutReplacements(c.DrawDuration(2*time.Second, 8*time.Second))
+	for _, index := range abandonedIndexes {
+		c.restartServer(index, localstore.NewMemoryDisk())
+	}
+	c.restartAfterLayoutReplacements(15 * time.Second)
+}
+
+// Whether an empty disk takes the abandoned layout of server 4 depends on the seed.
 func TestEmptiedServersJoinAfterAStartBesideAnAbandonedOne(t *testing.T) {
 	t.Parallel()
+	runAdoptionSeeds(t, func(_ *testing.T, c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		c.startAddedServersFirst(4)
+		c.waitForCatchUp(time.Minute)
+		c.waitForPlacement(time.Minute)
+		c.requireKeyInSlots(partitions)
+	})
+}
+
+// Server 3 catches up from its two abandoned peers, so its disk must be emptied again.
+func TestEmptiedServerJoinsAfterAStartBesideTwoAbandonedOnes(t *testing.T) {
+	t.Parallel()
 	var violation error
-	for seed := uint64(0); seed < 4 && violation == nil; seed++ {
-		runCluster(t, models[seed%2], 3, seed, func(c *testCluster) {
-			restored := c.cloneDisks(0, 1, 2)
-			c.addServers(3)
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.startAddedServersFirst(4, 5)
+		if status := c.getStatus(3); status.IsLayoutUnconfirmed {
+			violation = fmt.Errorf("server 3 has not joined: %s", status.DescribeCatchUp())
+			c.restartServer(3, localstore.NewMemoryDisk())
+		}
+		c.waitForPlacement(time.Minute)
+	})
+	knownissue.Check(t, 275, violation)
+}
+
+// Servers 1 and 2 cannot catch up without server 0, which has no replica set with both of them in the abandoned layout.
+func TestEmptiedRestoredServerLeavesAnAbandonedLayout(t *testing.T) {
+	t.Parallel()
+	runAdoptionSeeds(t, func(t *testing.T, c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		restored := c.cloneDisks(1, 2)
+		c.addServers(1 + c.GetRandom().IntN(3))
+		c.waitForPlacement(time.Minute)
+		require.NoError(t, c.callDrain(3, 1, true))
+		c.Sleep(time.Second)
+		c.waitForPlacement(time.Minute)
+		c.crashAllServers()
+		c.servers[0].disk = localstore.NewMemoryDisk()
+		for _, node := range c.servers[4:] {
+			node.disk = localstore.NewMemoryDisk()
+		}
+		c.startServers(time.Second, []int{0, 3, 4, 5}[:len(c.servers)-2]...)
+		c.Sleep(3 * time.Second)
+		c.exchangeDisks(restored)
+		c.restartAfterLayoutReplacements(15 * time.Second)
+		c.requireKeyInSlots(partitions)
+		c.restartServer(3, localstore.NewMemoryDisk())
+		c.restartAfterLayoutReplacements(10 * time.Second)
+		c.waitForPlacement(time.Minute)
+		c.waitForCatchUp(time.Second)
+	})
+}
+
+// Servers 0 to 2 confirm an older layout on their snapshots. The disks of the others hold the only copies of "later".
+// Every disk is as in bug 214, so a remedy for that must neither replace their layout nor lead the client to the snapshots.
+func TestSnapshotsOfDrainedServersDisplaceNoLayout(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		snapshots := c.cloneDisks(0, 1, 2)
+		c.addServers(3)
+		for index := range 3 {
 			c.waitForPlacement(time.Minute)
-			c.crashAllServers()
-			c.servers[3].disk, c.servers[5].disk = localstore.NewMemoryDisk(), localstore.NewMemoryDisk()
-			c.startServers(time.Second, 4, 3, 5)
-			c.Sleep(2 * time.Second)
-			c.exchangeDisks(restored)
-			c.Sleep(5 * time.Second)
-			c.restartServer(4, localstore.NewMemoryDisk())
-			c.Sleep(time.Minute)
-			for _, index := range []int{3, 5} {
-				if status := c.getStatus(index); !status.IsCaughtUp() {
-					violation = fmt.Errorf("seed=%d: server %d has not joined: %s", seed, index, status.DescribeCatchUp())
-					c.restartServer(index, localstore.NewMemoryDisk())
-				}
-			}
-			c.waitForPlacement(time.Minute)
-		})
-	}
-	knownissue.Report(t, 275, violation)
+			require.NoError(t, c.callDrain(3, index, true))
+			c.Sleep(time.Second)
+		}
+		expected := c.waitForPlacement(time.Minute).Version
+		putKeys(t, c.client, logPartition, "later")
+		c.crashAllServers()
+		c.startServers(time.Millisecond, 3, 4)
+		c.exchangeDisks(snapshots)
+		c.Sleep(3 * c.options.ExclusionDelay)
+		c.requireNoQuorum()
+		c.startServer(5)
+		c.Sleep(3 * time.Second)
+		require.Equal(t, expected, c.getStatus(3).LayoutVersion)
+		requireKeys(t, c.client, logPartition, []string{"later"})
+	})
 }

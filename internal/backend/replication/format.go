@@ -25,6 +25,9 @@ const (
 	founderKey   = recordPrefix + "founder"
 	scrubKey     = recordPrefix + "scrub"
 	probeKey     = recordPrefix + "probe"
+	// setPrefix starts the key of each replica set's membership, and lineageSuffix extends that to the key of its lineage.
+	setPrefix     = recordPrefix + "set/"
+	lineageSuffix = "/lineage"
 	// stampBytes is the size of the version, the checksum and the tombstone flag.
 	stampBytes = 17
 )
@@ -55,10 +58,10 @@ func decodeStoredKey(stored []byte) (backendrpc.Entry, error) {
 }
 
 func getMembershipKey(set backendrpc.ReplicaSet) string {
-	return fmt.Sprintf("%sset/%d/%d/%d", recordPrefix, set[0], set[1], set[2])
+	return fmt.Sprintf("%s%d/%d/%d", setPrefix, set[0], set[1], set[2])
 }
 
-func getLineageKey(set backendrpc.ReplicaSet) string { return getMembershipKey(set) + "/lineage" }
+func getLineageKey(set backendrpc.ReplicaSet) string { return getMembershipKey(set) + lineageSuffix }
 
 func encodeRecord(key string, record msgp.Marshaler) localstore.Mutation {
 	encoded, _ := record.MarshalMsg(nil) // Generated encoders fail only on interface fields.
