@@ -90,14 +90,32 @@ func newKeyRotateCommand() *cobra.Command {
 	overlap := command.Flags().Duration("overlap", defaultRotationOverlap, "how long the current secret stays valid; 0 revokes every earlier secret at once")
 	return bindAdminAction(command, func(c adminContext) error {
 		secret, err := getSecret(c, c.arguments[0])
-		if err == nil {
-			err = changeAccessKey(c, c.arguments[0], func(id string) error { return c.ControllerClient.RotateAccessKey(id, secret, *overlap) })
-		}
 		if err != nil {
+			return err
+		}
+		// A rotation with an overlap cannot be repeated, so it must not apply if its secret cannot be printed.
+		isPrintedFirst := *overlap > 0 && canStartOverlap(c, c.arguments[0])
+		if isPrintedFirst {
+			if err := printCredentials(c, c.arguments[0], secret, *useJSON); err != nil {
+				return fmt.Errorf("access key %q is unchanged: %w", c.arguments[0], err)
+			}
+		}
+		err = changeAccessKey(c, c.arguments[0], func(id string) error { return c.ControllerClient.RotateAccessKey(id, secret, *overlap) })
+		if err != nil || isPrintedFirst {
 			return err
 		}
 		return printCredentials(c, c.arguments[0], secret, *useJSON)
 	})
+}
+
+// canStartOverlap predicts the controller's decision, so that a rotation which it will refuse prints no secret.
+func canStartOverlap(c adminContext, id string) bool {
+	current, err := c.ReadMap()
+	if err != nil {
+		return false
+	}
+	key := current.FindAccessKey(id)
+	return key != nil && key.FindPreviousSecret(time.Now().UnixMilli()) == nil
 }
 
 // changeAccessKey calls change with id, and adds the next step to the controller's refusals.
@@ -209,11 +227,11 @@ func printCredentials(c adminContext, id string, secret clustermap.Secret, useJS
 	if useJSON {
 		return c.printJSON(credentials)
 	}
-	c.printf("AWS_ACCESS_KEY_ID=%s\n", id)
-	if credentials.Secret != "" {
-		c.printf("AWS_SECRET_ACCESS_KEY=%s\n", credentials.Secret)
+	_, err = fmt.Fprintf(c.output, "AWS_ACCESS_KEY_ID=%s\n", id)
+	if err == nil && credentials.Secret != "" {
+		_, err = fmt.Fprintf(c.output, "AWS_SECRET_ACCESS_KEY=%s\n", credentials.Secret)
 	}
-	return nil
+	return err
 }
 
 // warnAboutMissingBuckets uses the map that reflects the preceding change.

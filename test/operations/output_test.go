@@ -25,4 +25,8 @@ func TestCommandFailsIfItCannotWriteItsOutput(t *testing.T) {
 		require.Error(t, command.Run(), arguments)
 		require.Contains(t, stderr.String(), "no space left on device", arguments)
 	}
+	require.Contains(t, runCommand(t, cluster, "key", "rotate", "runner"), "AWS_SECRET_ACCESS_KEY=", "the failed rotation must start no overlap")
+	output, err := cluster.RunCommand("key", "rotate", "runner")
+	require.Error(t, err)
+	require.NotContains(t, output, "AWS_SECRET_ACCESS_KEY=")
 }
