@@ -418,13 +418,7 @@ func TestSnapshotsOfDrainedServersDisplaceNoLayout(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
 		snapshots := c.cloneDisks(0, 1, 2)
-		c.addServers(3)
-		for index := range 3 {
-			c.waitForPlacement(time.Minute)
-			require.NoError(t, c.callDrain(3, index, true))
-			c.Sleep(time.Second)
-		}
-		expected := c.waitForPlacement(time.Minute).Version
+		expected := c.migrateToNewServers()
 		putKeys(t, c.client, logPartition, "later")
 		c.crashAllServers()
 		c.startServers(time.Millisecond, 3, 4)

@@ -26,6 +26,10 @@ type Directory struct {
 	isConfirmed atomic.Bool
 	// isDiskAccepted means that the peers of this process's server have accepted its disk.
 	isDiskAccepted atomic.Bool
+	// listHintSources is set by SetHintSources.
+	listHintSources atomic.Pointer[func() []rpc.Peer]
+	// unansweredSince is the Runtime.Now from which requestHint waits, or 0 after a reply with a confirmed layout.
+	unansweredSince atomic.Int64
 
 	mutex   sync.Mutex
 	servers map[string]*serverState
@@ -204,6 +208,9 @@ func (d *Directory) requestLayout(name string, isSameHistory bool) {
 				return
 			}
 			d.setDestination(state, peer)
+			if reply.IsConfirmed {
+				d.unansweredSince.Store(0)
+			}
 			if reply.IsConfirmed && reply.HasCaller && d.isDiskAccepted.Load() {
 				d.ConfirmLayout()
 			}
@@ -242,6 +249,7 @@ func (d *Directory) handleFailure(server, helper *serverState, err error) {
 	if now-time.Duration(previous) >= interval && server.refreshTime.CompareAndSwap(previous, int64(now)) {
 		if d.RequestLayout(server.destination.Load().peer.Name); helper == nil {
 			d.RequestLayoutFromNextServer()
+			d.requestHint()
 		} else {
 			d.RequestLayout(helper.destination.Load().peer.Name)
 		}
