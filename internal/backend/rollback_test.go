@@ -332,7 +332,7 @@ func (c *testCluster) restartAllWithDisks(disks map[int]*localstore.MemoryDisk) 
 	return previous
 }
 
-// Server 2 has restarted too, so it records the boots of the snapshots, which the current disks have then missed.
+// Server 2 has restarted too, and has stored no commit that the snapshots lack. So it records the boots of the snapshots, which the current disks have then missed.
 func TestCurrentDisksCatchUpAfterAStartOnTwoSnapshots(t *testing.T) {
 	t.Parallel()
 	var violation error

@@ -30,6 +30,8 @@ type peer struct {
 	waivedBootID atomic.Uint64
 	// silentBootID is the run that this process has heard, and then excluded as silent.
 	silentBootID atomic.Uint64
+	// mergedProgress is the peer's at the start of the last anti-entropy merge. Only runMerges uses it.
+	mergedProgress backendrpc.BootProgress
 
 	mutex sync.Mutex
 	state peerState

@@ -25,6 +25,7 @@ func (r *replicaSet) loadLineage() error {
 	if err := r.server.loadRecord(getLineageKey(r.members), lineage); err != nil {
 		return err
 	}
+	r.loadProgress(lineage)
 	return r.endBoot(r.server.startCommitCounts)
 }
 
@@ -93,11 +94,10 @@ func (p *peer) mergeWithLineage(membership *backendrpc.Membership, groups []*gro
 	if err != nil {
 		return err
 	}
-	// The counts of the peer's running boot always rise, and are not worth a write.
-	unchanged := *p.set.lineage.Load()
-	unchanged.AddBoot(p.position, merged.GetBoot(p.position, membership.Boots[p.position].ID))
+	unchanged, progress := *p.set.lineage.Load(), merged.GetBoot(p.position, membership.Boots[p.position].ID)
+	unchanged.AddBoot(p.position, progress)
 	if slices.EqualFunc(unchanged.Boots[:], merged.Boots[:], slices.Equal) && unchanged.CoveredBootIDs == merged.CoveredBootIDs {
-		return nil
+		return p.storeMergedProgress(membership, progress)
 	}
 	return p.set.extendLineage(merged)
 }

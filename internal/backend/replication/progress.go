@@ -24,6 +24,23 @@ func (r *replicaSet) getEndedBoot() backendrpc.BootProgress {
 	return lineage.GetBoot(r.position, lineage.EndedBootID)
 }
 
+// loadProgress takes the counts that this disk has merged of each peer's last boot, so a restarted member exposes snapshots too.
+func (r *replicaSet) loadProgress(lineage *backendrpc.Lineage) {
+	for _, remote := range r.peers {
+		r.heardProgress[remote.position].Store(new(lineage.GetBoot(remote.position, r.membership.Load().Boots[remote.position].GetRunID())))
+	}
+}
+
+// storeMergedProgress follows a merge that began when the peer had progress. It adds that of the previous merge to
+// the lineage, since the latest counts may include a commit whose keys the peer had not published, or a slot that has just moved to the set.
+func (p *peer) storeMergedProgress(membership *backendrpc.Membership, progress backendrpc.BootProgress) error {
+	previous := p.mergedProgress
+	if p.mergedProgress = progress; previous.BootID != progress.BootID || p.getConfirmation(membership) == nil {
+		return nil
+	}
+	return p.set.updateLineage(func(next *backendrpc.Lineage) { next.AddBoot(p.position, previous) })
+}
+
 // recordProgress may lose one of two concurrent updates, which the next heartbeat repeats.
 func (r *replicaSet) recordProgress(heartbeat *backendrpc.Heartbeat) {
 	for position, reported := range heartbeat.Progress {
