@@ -11,4 +11,7 @@ Nodes follow likewise if the restore has missed the oldest backend server, and t
 
 **Why it stays.** Until a restored server answers, the start equals an ordinary one after a migration to new servers. Waiting for drained servers that the file still lists would stop every such cluster whose old machines are gone.
 
+**Why no node returns afterwards.** The same disks run if three drained servers start on snapshots by mistake, and then the added servers hold the only copies of acknowledged writes. `TestSnapshotsOfDrainedServersDisplaceNoLayout` is that case, and requires the opposite of this bug's test.
+A node that took the lower layout, or exited to forget its own, would drop the observations that expose those snapshots (R32). That trades this outage for a possible wrong answer, so it was rejected without a trial. Only the operator knows which history continues.
+
 **Test.** `TestClientIgnoresAbandonedServersThatHadReplacedAllRestoredOnes` is marked as expected to fail.

@@ -1,4 +1,4 @@
-# Bug 332: current backend disks wait after a start on two snapshots (open)
+# Bug 332: current backend disks wait after a start on two snapshots (partly open)
 
 **Found by** an independent model, testing the manual's remedies on real processes.
 
@@ -19,7 +19,14 @@
 - Storing the mark before the acknowledgement. Only A and B would have it, and theirs are the disks that are replaced. To wait for C would let one failed server stop writes.
 - Accepting a disk that has more commits of its last boot than the missed boot had merged. That proves that the missed boot ran on a snapshot, but not that it served no write. Two snapshots that have caught up with a complete third disk do serve writes: 24 of 24 in each of 3 runs on real processes.
 
-**Left to try.** The third server could store its peers' commit counts, or a starting server could ask the witnesses, so that the snapshots take no boot ID. The first changes the disk format, and the second makes the backend's start depend on storage servers.
+**Fix for all but the latest snapshots.** Each anti-entropy merge now adds the peer's commit counts to the lineage, and a start takes them as progress that it has heard. So the restarted third server exposes the snapshots as a running one does, and they take no boot ID.
+It stores the counts of the previous merge, since a lineage claims to hold those commits, and the latest counts may include one whose keys the peer had not published. No format changes.
+On real processes, with snapshots from 12 s before the stop, 32 of 32 keys were unreadable in 2 of 2 runs before, and none in 2 of 2 after. `TestRestartedPeerExposesTwoSnapshotsThatPrecedeItsMerges` fails without it.
+
+**Cost.** One small synced write for each peer and replica set every 5 s. Two such snapshots now wait for `--accept-loss` even beside a complete third disk, as they do beside a running one.
+
+**What stays open.** Snapshots from the last 10 s before the third server stopped or was cut off, or from later. A shorter interval cannot close that: a third server that is down stores nothing.
+Only the witnesses know of those writes. A starting backend server cannot wait for them, because the cluster map lists them, and the backend holds that map.
 
 **Workaround.** Start the waiting servers once with `--accept-loss`. The manual and the status now say so, and the test checks that it keeps every key.
 
