@@ -20,5 +20,8 @@ The cost is that a gateway's crash, or a lost release, delays the freeing of the
 Before it removes a volume, the planner now asks its servers, and keeps it while a gateway has renewed a hold within 10 s. The same run then returned the whole body, and `TestDownloadOfADeletedVersionOutlastsTheReplacementOfEveryDisk` fails without the fix.
 This only delays a removal that R19 allows. It costs one call to each of those servers, up to 1 s if one is silent, and repairs and drains now copy such a volume. The status of a storage server has one more named field, which earlier builds skip.
 
+The same cause let a server that had been cut off delete its copy before the next renewal, so that one later restart of its partner ended the download. An independent model found that, testing the core.
+That case exposed a mistake in the first version of the fix: a server listed only the holds of volumes that its own map had condemned, and the planner could ask before that map arrived. `TestServerReportsTheRenewedHoldsOfAnyListedVolume` shows it.
+
 **What remains.** A longer pause, or one of 10 s beside two nearly full servers, or one of 10 s after which both disks are replaced. A storage server cannot tell a paused gateway from a dead one, whose holds must end, so any limit can be exceeded, and nothing is left to try.
 The client gets a short body and a closed connection, never wrong bytes. `TestDownloadOfARemovedVolumeOutlastsAnyPauseOfItsGateway` and `TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks` show it, and are expected to fail.

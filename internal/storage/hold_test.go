@@ -151,6 +151,21 @@ func TestDownloadHoldsTheSegmentsThatItHasRequestedAhead(t *testing.T) {
 	})
 }
 
+// The planner may ask before the server has the map that condemns the volume.
+func TestServerReportsTheRenewedHoldsOfAnyListedVolume(t *testing.T) {
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		c.ConfigureClient(func(options *extent.Options) { options.HolderName = "gateway" })
+		volume := c.AddVolume(0, 1)
+		_, err := c.Client.Open(c.Write(12<<20).Pieces, 0, 12<<20)
+		require.NoError(t, err)
+		c.Sleep(2 * storagerpc.HoldDuration)
+		require.Equal(t, []clustermap.VolumeID{volume}, c.Servers[0].GetStatus(false).HeldVolumes)
+		c.Gateway.Crash()
+		c.Sleep(storagerpc.HoldDuration + time.Second)
+		require.Empty(t, c.Servers[0].GetStatus(false).HeldVolumes)
+	})
+}
+
 // A drain ends once its server reports no volume.
 func TestServerReportsARemovedVolumeUntilItsDownloadEnds(t *testing.T) {
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {

@@ -1,9 +1,6 @@
 package storage
 
-import (
-	"tenure/internal/cluster/clustermap"
-	"tenure/internal/storage/storagerpc"
-)
+import "tenure/internal/storage/storagerpc"
 
 func (s *Server) handleGetStatus(request *storagerpc.StatusRequest, respond func(*storagerpc.Status, error)) {
 	status := s.GetStatus(request.AllVolumes)
@@ -38,7 +35,7 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 		if v.entry == nil || v.removed || s.table.isFormerServer(v.entry) || s.table.isMoved(v) {
 			continue
 		}
-		if v.entry.State == clustermap.VolumeCondemned && v.hasRenewedHold(now) {
+		if v.hasRenewedHold(now) {
 			status.HeldVolumes = append(status.HeldVolumes, v.id)
 		}
 		isDamaged := v.isDamaged()

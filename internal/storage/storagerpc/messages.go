@@ -166,7 +166,7 @@ type Status struct {
 	Volumes []VolumeStatus
 	// Handovers is sorted by Volume.
 	Handovers []Handover
-	// HeldVolumes has the condemned volumes whose hold a Holder has renewed within HoldDuration, and has not released.
+	// HeldVolumes has the volumes whose hold a Holder has renewed within HoldDuration, and has not released.
 	HeldVolumes []clustermap.VolumeID
 }
 
