@@ -121,12 +121,14 @@ func (f *fixture) startRawListing() *net.TCPConn {
 
 func (f *fixture) waitForRequestsInFlight(expected int) {
 	f.t.Helper()
-	f.waitForCode(fmt.Sprint(expected), func() string {
-		_, _, metrics := sendHTTP(f.t, http.MethodGet, "http://"+f.GetProcesses(config.RoleGateway)[0].MonitoringAddress+"/metrics", "")
-		_, rest, _ := strings.Cut(metrics, "\ntenure_s3_requests_in_flight ")
-		value, _, _ := strings.Cut(rest, "\n")
-		return value
-	})
+	f.waitForCode(fmt.Sprint(expected), f.getRequestsInFlight)
+}
+
+func (f *fixture) getRequestsInFlight() string {
+	_, _, metrics := sendHTTP(f.t, http.MethodGet, "http://"+f.GetProcesses(config.RoleGateway)[0].MonitoringAddress+"/metrics", "")
+	_, rest, _ := strings.Cut(metrics, "\ntenure_s3_requests_in_flight ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
 }
 
 func TestGatewayAbandonsOnlyHeldRequestsWhoseClientHungUp(t *testing.T) {
