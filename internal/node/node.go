@@ -160,7 +160,7 @@ func (p *process) checkReadiness(running service) error {
 }
 
 func (p *process) handleProbes(running service) {
-	admin.HandleProbes(p.Endpoint, p.Transport.ListFailedPeers, func() *admin.NodeReport {
+	admin.HandleProbes(p.Endpoint, p.self.Role, p.Transport.ListFailedPeers, func() *admin.NodeReport {
 		report := &admin.NodeReport{Name: p.self.Name, Version: p.arguments.Version, UptimeSeconds: p.Endpoint.Runtime.Now().Seconds()}
 		report.Settings = p.settings.ListSettings(p.self)
 		if err := p.checkReadiness(running); err != nil {

@@ -123,6 +123,12 @@ func (s *Status) addOwnership(controller *controllerrpc.Status) {
 			node.State, node.Detail = StateNotReady, "gateways cannot reach it, so it gets no shards"
 		}
 	}
+	for index := range s.Nodes {
+		// A sealed server that cannot read the map considers itself ready.
+		if node := &s.Nodes[index]; node.Role == config.RoleMetadata && node.State == StateReady && node.Metadata == nil {
+			node.State, node.Detail = StateNotReady, "the controller does not list it as a member"
+		}
+	}
 	for id, shard := range controller.Shards {
 		state := ShardServing
 		switch {

@@ -24,7 +24,7 @@ const (
 
 // HandleProbes answers the probes that endpoint receives with buildReport's result.
 // listFailedPeers returns the peers to which a call has failed within maxAge.
-func HandleProbes(endpoint rpc.Endpoint, listFailedPeers func(maxAge time.Duration) []rpc.Peer, buildReport func() *NodeReport) {
+func HandleProbes(endpoint rpc.Endpoint, role config.Role, listFailedPeers func(maxAge time.Duration) []rpc.Peer, buildReport func() *NodeReport) {
 	pingNode.HandleInline(endpoint, func(_ *rpc.Empty, respond func(*rpc.Empty, error)) { respond(&rpc.Empty{}, nil) })
 	probeNode.Handle(endpoint, func(request *ProbeRequest) (*NodeReport, error) {
 		peers := request.Peers
@@ -34,7 +34,7 @@ func HandleProbes(endpoint rpc.Endpoint, listFailedPeers func(maxAge time.Durati
 			}
 		}
 		_ = sched.RunParallel(endpoint.Runtime, len(peers), maxPingCount, func(index int) error {
-			if _, err := pingNode.Call(endpoint, rpc.Peer(peers[index]), pingTimeout, &rpc.Empty{}); err == nil {
+			if pingPeer(endpoint, role, rpc.Peer(peers[index])) == nil {
 				peers[index] = Peer{}
 			}
 			return nil
@@ -43,6 +43,15 @@ func HandleProbes(endpoint rpc.Endpoint, listFailedPeers func(maxAge time.Durati
 		report.UnreachablePeers = slices.DeleteFunc(peers, func(peer Peer) bool { return peer == Peer{} })
 		return report, nil
 	})
+}
+
+// pingPeer sends large packets if role is that of a gateway. An idle one has no other traffic that would show a link with a wrong MTU.
+func pingPeer(endpoint rpc.Endpoint, role config.Role, peer rpc.Peer) error {
+	if role == config.RoleGateway {
+		return rpc.CallPaddedProbe(endpoint, peer, pingTimeout)
+	}
+	_, err := pingNode.Call(endpoint, peer, pingTimeout, &rpc.Empty{})
+	return err
 }
 
 // isCalledBy reports whether nodes with the role caller send calls to nodes with the role callee.

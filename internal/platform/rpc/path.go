@@ -102,3 +102,9 @@ func SendPathProbe(endpoint Endpoint, peer Peer, lane Lane, isPadded bool, timeo
 		probeMethod.WithLane(lane).Send(endpoint, peer, timeout, &Empty{}, func(_ *Empty, err error) { done(err) })
 	}
 }
+
+// CallPaddedProbe waits for the answer of peer to a probe that is large in both directions.
+func CallPaddedProbe(endpoint Endpoint, peer Peer, timeout time.Duration) error {
+	_, err := paddedProbeMethod.Call(endpoint, peer, timeout, &padding{})
+	return err
+}
