@@ -13,8 +13,8 @@ If the two still reached each other and one was the controller, the outage had n
 
 | Fault | `43cfe07` | With the fix |
 |---|---|---|
-| The controller and another server each reach only the backend | 5.6 to 7.4 s, with 5 to 7 elections in 25 s (4 runs). Backend servers relay here, unlike in the test | 3.5 to 6.8 s, with 1 or 2 elections (4 runs) |
-| They also reach each other | Over 25 s, the whole run | 4.3 s |
+| The controller and another server each reach only the backend | 5.6 to 7.4 s, with 5 to 7 elections in 25 s (4 runs). Backend servers relay here, unlike in the test | 3.5 to 6.8 s, with 1 or 2 elections (5 runs) |
+| They also reach each other | Over 25 s, the whole run | 4.3 and 5.3 s |
 
 The simulator also ran 240 random lasting partitions for 50 s each, with two to five metadata servers. Each server got one of eight kinds of cut, or none. In 187 runs at least one had none:
 

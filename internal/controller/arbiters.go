@@ -15,6 +15,9 @@ import (
 // maxArbiterCount limits the calls of one arbitration.
 const maxArbiterCount = 7
 
+// minSilentRenewalCount exceeds the one renewal that a list may show after a member's death. On starved cores, arbitrations of dead members would delay their takeover.
+const minSilentRenewalCount = 2
+
 // selectArbiters returns one storage server of each of the first maxArbiterCount hosts, if possible one for which isResponsive is true.
 // The hosts do not depend on any process's observations, so all processes count the same votes.
 func selectArbiters(current *clustermap.Map, isResponsive func(rpc.Peer) bool) (arbiters []clustermap.Node) {
@@ -38,9 +41,10 @@ func (d *detector) updateArbitration(current *clustermap.Map, member clustermap.
 	if hasRoute || d.runtime.Now()-observed.outvotedAt > max(d.options.LeaseDuration, controllerrpc.ProbeNodeTimeout) {
 		observed.isOutvoted = false
 	}
-	if hasRoute || observed.isFailed() || observed.suspected {
+	if hasRoute || observed.isFailed() || observed.silentRenewalCount < minSilentRenewalCount {
 		return
 	}
+	observed.silentRenewalCount = 0
 	arbiters, voteCount := selectArbiters(current, func(peer rpc.Peer) bool { return d.endpoint.GetHealth(peer).IsResponsive() }), 0
 	for _, arbiter := range arbiters {
 		d.requestVote(arbiter.GetPeer(), member, func() {

@@ -84,6 +84,8 @@ type observation struct {
 	recoveredAt time.Duration
 	// outvotedAt is when isOutvoted was last confirmed.
 	outvotedAt time.Duration
+	// silentRenewalCount counts the lists that have shown a renewal since the member last answered, or its last arbitration started.
+	silentRenewalCount int
 	// listStartedAt is when the latest list started, and listDuration how long the last finished one took.
 	listStartedAt, listDuration time.Duration
 }
@@ -312,6 +314,7 @@ func (d *detector) recordSequence(observed *observation, sequence uint64, err er
 	if err == nil && sequence > observed.sequence {
 		if observed.sequence != 0 {
 			d.renewedAt = now
+			observed.silentRenewalCount++
 		}
 		credit := observed.leaseAge
 		switch {
@@ -353,6 +356,7 @@ func (d *detector) recordProbe(observed *observation, incarnation clustermap.Inc
 		observed.recoveredAt = d.runtime.Now()
 	}
 	observed.failedProbeCount, observed.answered, observed.exited = 0, true, reply.Incarnation != incarnation
+	observed.silentRenewalCount = 0
 	d.recordReturnRoute(observed, reply)
 	if reply.ReachesBackend {
 		observed.activeAt = d.runtime.Now()

@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller"
 	"tenure/internal/platform/knownissue"
+	"tenure/internal/platform/rpc"
+	"tenure/internal/simulation/backendmodel"
 	"tenure/internal/simulation/simulator"
 )
 
@@ -179,4 +182,22 @@ func TestShardsLeaveAServerWhileOnlyGatewaysReachTheOthers(t *testing.T) {
 		}
 	})
 	knownissue.Check(t, 380, violation)
+}
+
+// A slow backend stops the age of every lease, so a dead member is not suspected. Arbitrations would add to the load that delays its takeover.
+func TestDeadMemberIsArbitratedAtMostOnce(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		const observerCount, callsPerArbitration = 2, 6
+		victim, callCount := c.findMember(false), 0
+		c.backend.SetCallObserver(func(call backendmodel.Call) { call.Process.Sleep(500 * time.Millisecond) })
+		c.SetRequestObserver(func(message simulator.Message) {
+			if message.Method == rpc.MethodID(crc32.ChecksumIEEE([]byte("controller.probe_node"))) {
+				callCount++
+			}
+		})
+		c.metadata[victim].LosePower()
+		c.Sleep(partitionLimit)
+		require.LessOrEqual(t, callCount, observerCount*callsPerArbitration)
+	})
 }
