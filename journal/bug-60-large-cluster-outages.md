@@ -39,6 +39,27 @@ The machine's other cores were busy, and equal runs differ by a factor of two or
 | A stagger of the candidates that grows with the backend's latency | Not built. In the traces the winner's calls follow each other without a retry, so the ten losers cost only their own few calls |
 | Data directories in memory | 8.8 s in one run, with puts as slow as on the disk |
 
+**A second trace, on a machine with a load average of 60 to 260.** The idle cluster took 62 to 92% of the core, and after the kill the gateways got 48 to 63% and the backend servers 4 to 8%, about half of what they use when idle.
+With `43cfe07` the election ended after 4.0 to 5.5 s, and the first shard opened after 10.8 s or later. The other dead owners were sealed about 1 s after the controller, since a refused connection alone does not convict a member that the new controller has never reached.
+In the gateways' profile, context switches took 26%, Go's monitor thread 20% (the two overlap), and opening connections 13%. So most of the cost is in waking threads.
+These settings were applied from outside to unchanged processes. A run ended after 16 s.
+
+| Setting | Longest outage of a key | Why it was not adopted |
+|---|---|---|
+| None, with `43cfe07` | 15.2 to over 16 s (7 runs) | |
+| No flood | 13.8 to over 16 s (3) | |
+| Two cores | 3.4 and 6.5 s | |
+| The kernel's default policy and time slice | Over 16 s (3) | No gain |
+| Gateways at nice 5 | 13.3 and 15.5 s | Too little |
+| Gateways at nice 10 | 6.3 to 9.2 s (3) | Beside any other program, a gateway would get a tenth of its share. A process cannot undo it without privileges |
+| A timer slack of 5 ms for the monitor thread | 10.1 to 13.8 s (3) | Too little |
+| A timer slack of 1 ms for all threads | 10.8 to over 16 s (3) | Too little |
+| A timer slack of 5 ms for all threads | 6.3 to 7.8 s (3) | It delays every timer, and even 1 ms was [removed for its latency](disk-io.md) |
+
+In 8 of about 50 starts, with three such clusters on four cores, the first rebalance had not ended after 60 s. The three whose logs were kept had no seal. This was not traced, and 7 starts of `43cfe07` did not show it.
+
+**Left to try.** A process could raise its timer slack only while it waits long in the run queue. That was not built, since it changes every role's latency under overload, and needs the benchmarks.
+
 **Tests.** `TestExitedPeersGetFewProbesAndAreSeenToReturn`, `TestHeartbeatsReportARefusingMemberWithoutProbingItAgain`, `TestPingRateFallsOnlyWhileEveryAnswerIsSlow` and `TestMemberThatRefusesConnectionsIsNotPingedAgain` failed before their fixes.
 `TestLossOfTheControllerAndItsStandbysOnOneCore` reports the bug.
 
