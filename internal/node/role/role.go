@@ -111,6 +111,9 @@ func startRelayingFollower(ctx context.Context, environment Environment, options
 }
 
 func newFollower(environment Environment, watcher *mapstore.Watcher, options Options) Follower {
+	if environment.BackendClient != nil {
+		environment.BackendClient.GetDirectory().SetHintSources(clustermap.ListRelays(watcher))
+	}
 	return Follower{Watcher: watcher, ControllerClient: controllerclient.New(environment.Endpoint, watcher, options.ControllerClient, environment.Logger)}
 }
 
@@ -130,6 +133,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	store.Start(ctx, started.Watcher, environment.Node.Name)
 	if environment.BackendClient != nil {
 		store.StartPacketChecks(ctx, started.Watcher, environment.Node.Name, environment.BackendClient.GetDirectory().ListFirstReplicas)
+		environment.BackendClient.GetDirectory().ServeHints()
 	}
 	identity.ServeWatcher(environment.Endpoint, started.Watcher)
 	mapstore.HandleRelayedReads(environment.Endpoint, environment.Backend)
@@ -196,6 +200,9 @@ func StartStorage(ctx context.Context, environment Environment, disk storage.Dis
 	started := &Storage{Follower: startRelayingFollower(ctx, environment, options)}
 	bootID := clustermap.BootID(max(1, environment.Endpoint.Runtime.Random()))
 	identity.ServeDisk(environment.Endpoint, diskIdentity)
+	if environment.BackendClient != nil {
+		environment.BackendClient.GetDirectory().ServeHints()
+	}
 	if environment.WitnessStore != nil {
 		witness.Serve(witness.ServerDependencies{
 			Endpoint: environment.Endpoint, Watcher: started.Watcher, Store: environment.WitnessStore, BootID: bootID, Logger: environment.Logger,
