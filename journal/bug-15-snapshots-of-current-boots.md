@@ -18,7 +18,20 @@ A witness overwrites two files in turn, so a save is one synced write, which con
 | Await the third backend replica | Stops writes whenever a machine is down, and fails when all three disks are rolled back |
 | Await the witnesses without a limit | One stalled disk of two would stop deletes and takeovers, against P5 |
 
-**What remains.** A rollback of two or three backend disks is missed only if every metadata server restarts too, and no storage disk that answers at that start has recorded a later commit. That takes one of these as well:
+**Running metadata servers.** A review of the argument below found that it covers only starts. A running server accepted a new boot however many witnesses were silent, and asked no other metadata server.
+On real processes, one of two metadata servers was paused while the snapshots were taken and 12 deletes were acknowledged. In each of these cases all 12 objects existed again, and the current disks then answered nothing either. Each ran once before and once after its fix:
+
+| Case | Fix |
+|---|---|
+| Backend and storage return to snapshots, and both metadata servers keep running | The check of a new boot also asks up to five other members |
+| The other metadata server and all storage servers stay down | That check needs as many witnesses as a start. A server for which most witnesses have never recorded is exempt, or `--accept-loss` could not start it |
+| The other metadata server restarts before any storage server | A running server replaces the witnesses at a start only if it has used the boots from which the map was read |
+
+All three now wait, and answer correctly on the current disks. `TestRunningMemberExposesSnapshotsToAnIdleOne`, `TestRunningClientUsesNoNewBootWhileMostWitnessesAreDown` and `TestRunningMetadataServerConfirmsOnlyTheBootsThatItHasUsed` each have a mutant.
+The cost is availability: while most witnesses are down on two or more hosts, a restart of two backend servers stops their slots until the witnesses return. If those are lost, or return at new addresses, the metadata servers must be restarted.
+Asking every member was rejected, since the calls would grow with the square of their number.
+
+**What remains.** A rollback of two or three backend disks is missed only if no metadata server that is asked has seen a later commit, and no storage disk that answers has recorded a later commit. That takes one of these as well:
 
 - The witnesses that recorded the commit are down at the start. They are at most half, or share a host, only if the others were down or took over 250 ms at the commit, or storage has two hosts.
 - Their disks were emptied or rolled back too. With all disks that is a restore.

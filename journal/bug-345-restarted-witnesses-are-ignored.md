@@ -14,7 +14,7 @@ The records are not adopted. A host that was down during a restore may return wi
 
 **Cost.** One more call to each witness for each metadata server and new backend boot. That boot's replies count later by its duration, at most 500 ms. Requests to verified boots are unchanged.
 
-**Limits.** If the witnesses of a write do not answer within 500 ms, the client continues with what it has, as in bug 15. A witness that registers in a later term still replaces its record, and other metadata servers' observations return with their next exchange. That registration needs a controller that has verified the map's replica set, so the interval matters only for another set.
+**Limits.** If the witnesses of a write do not answer within 500 ms, the client continues with what it has, unless most witnesses are silent: see bug 15. A witness that registers in a later term still replaces its record, and other metadata servers' observations return with their next exchange. That registration needs a controller that has verified the map's replica set, so the interval matters only for another set.
 
 **The first version** (`11bcab7`) ended the read once most witnesses had answered. With two of three witnesses also on snapshots, and the third 100 ms late, an independent model got 404 for an acknowledged key in 6 of 35 runs on real processes.
 The read now waits for every call, which `TestSavedObservationsIncludeThoseOfTheSlowestWitness` checks. So one silent witness delays each new boot by 500 ms. A cut link did so too, until the fix of [bug 349](bug-349-cut-witness-delays-a-new-boot.md).

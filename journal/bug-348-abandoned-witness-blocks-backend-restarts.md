@@ -4,13 +4,19 @@
 
 **How it shows.** A backup is restored while one storage host is down. Later two backend servers restart, and that storage server starts while they are down. Every request then fails, and the status reports a rollback of the backend. Nothing is lost.
 
-**Cause.** The disk's record is ahead of the map, so running metadata servers refuse the new backend boots. Only a controller can refuse that disk, with a commit that needs those boots. The cached record outlasts the storage server's process.
+**Cause.** The disk's record is ahead of the map, so running metadata servers refuse the new backend boots. Only a controller can refuse that disk, with a commit that needs those boots.
 
-**Why it is open.** No fix was built. Ignoring records of a term that the running server does not know would end it. But a server that was paused during an election has the same view, and would then accept a real rollback.
-Without the cache, a refusal would end when the witnesses stop. The fix of bug 345 stays, since that bug gave wrong answers.
+**Narrowed.** The refusal now names the storage server, and ends when that stops: a record that is ahead of the map in an unknown term is no longer cached. A start works the same way, and a new boot now needs the same quorum of witnesses ([bug 15](bug-15-snapshots-of-current-boots.md)).
+On real processes, all 16 keys were read 10 s after that stop, against none before. The metadata servers need no restart.
 
-**Left to try.** The status could name the storage server, and the cache could drop a record of an unknown term once its server has stopped. A start already works that way.
+**Why it is open.** An operator must still stop that server. A metadata server that was paused during an election sees the same record after a real rollback.
 
-**Workaround.** Stop that storage server, and restart the metadata servers.
+| Option | Verdict |
+|---|---|
+| Ignore records of an unknown term | That server would accept the rollback, as in bug 345 |
+| Let most witnesses overrule the record | They may have been down during the writes, or be rolled back too |
+| Let the third backend server decide | It may have been cut off during the writes |
 
-**Test.** `TestWitnessThatMissedARestoreDoesNotBlockTwoBackendRestarts` in the simulator, which is expected to fail.
+**Workaround.** Stop the storage server that the status names.
+
+**Test.** `TestWitnessThatMissedARestoreDoesNotBlockTwoBackendRestarts` in the simulator is expected to fail. It requires the name, and the recovery after the stop.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tenure/internal/backend"
 	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
@@ -133,7 +135,63 @@ func TestWitnessThatMissedARestoreDoesNotBlockTwoBackendRestarts(t *testing.T) {
 		}
 		c.waitForCatchUp(time.Second)
 		c.Sleep(10 * time.Second)
-		violation = idle.Put(logPartition, "later", nil)
+		if violation = idle.Put(logPartition, "later", nil); violation != nil {
+			require.ErrorContains(t, violation, witnessName)
+		}
+		f.process.Crash()
+		putKeys(t, idle, logPartition, "later")
 	})
 	knownissue.Check(t, 348, violation)
+}
+
+// The only witness has stopped with the backend servers.
+func TestRunningMemberExposesSnapshotsToAnIdleOne(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		f, idle, snapshots := recordWriteAfterSnapshots(t, c)
+		reader, _, _ := f.startPublisher(t, c, "reader")
+		requireValue(t, reader, logPartition, "key", "key")
+		f.current.Members = append(f.current.Members, clustermap.Member{Incarnation: memberIncarnation + 1, Node: clustermap.Node{Name: "reader", Address: "reader"}})
+		c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(time.Second)
+		requireRefusal(t, idle, logPartition, client.ErrRolledBack)
+	})
+}
+
+// addSilentWitness publishes a map with a second witness, on another host.
+func (f *witnessFixture) addSilentWitness() {
+	next := *f.current
+	next.StorageServers = append(next.StorageServers, clustermap.StorageServer{Node: clustermap.Node{Name: "storage-1", Address: "storage-1", Host: "other"}})
+	f.current = &next
+}
+
+func TestRunningClientUsesNoNewBootWhileMostWitnessesAreDown(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		f, idle, snapshots := recordWriteAfterSnapshots(t, c)
+		f.addSilentWitness()
+		current := c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(time.Second)
+		require.ErrorContains(t, idle.Put(logPartition, "refused", nil), "no answer: storage-0, storage-1")
+		f.startWitness(c, listedBootID+1, clustermap.Position{})
+		c.Sleep(3 * time.Second)
+		requireRefusal(t, idle, logPartition, client.ErrRolledBack)
+		c.restartAllWithDisks(current)
+		c.waitForCatchUp(time.Second)
+		requireKeys(t, idle, logPartition, []string{"key", "old"})
+	})
+}
+
+// Such a start takes --accept-loss, which must also cover the boots that the client checks later.
+func TestClientThatStartedWithoutMostWitnessesUsesNewBoots(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 1, func(t *testing.T, c *testCluster) {
+		f, _, _ := recordWriteAfterSnapshots(t, c)
+		f.addSilentWitness()
+		started, _, _ := f.startPublisher(t, c, "started")
+		requireValue(t, started, logPartition, "key", "key")
+		c.restartAllWithDisks(nil)
+		c.waitForCatchUp(time.Second)
+		requireValue(t, started, logPartition, "key", "key")
+	})
 }

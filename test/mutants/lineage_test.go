@@ -19,6 +19,11 @@ func init() {
 		"o.Epoch < earlier.Epoch || ", ""))
 	register("TestRollbackOfASetThatWasCreatedAgainWithALowerLossCountIsRefused", newMutant(32, "an observation takes only its repliers' loss count", history,
 		"max(h.maxLossCount, left", "max(left"))
+	const records = "cluster/witness/records.go"
+	register("TestRunningMemberExposesSnapshotsToAnIdleOne", newMutant(32, "a new boot is checked without the other members", records, "p.drawOtherMembers(current))", "nil)"))
+	register("TestRunningClientUsesNoNewBootWhileMostWitnessesAreDown", newMutant(32, "silent witnesses confirm a new boot", records, "p.hasReachedMajorities.Load()", "false"))
+	registerMutants(newMutant(32, "a metadata server confirms boots that it has not used", "cluster/witness/quorum.go", " && !r.hasUnconfirmedBoots", "").
+		setTest("internal/cluster/witness", "TestRunningMetadataServerConfirmsOnlyTheBootsThatItHasUsed"))
 	register("TestDiskOfAnAbandonedHistoryIsNeverMerged", newMutant(32, "replicas merge two histories", "backend/replication/divergence.go", "return !isOrdered ||", "return false && !isOrdered ||"))
 	register("TestRandomRestoresNeverMixTwoHistories", newMutant(32, "an empty disk passes on the boots of two histories", "backend/replication/divergence.go",
 		"if r.isCaughtUp(membership) || r.hasRecorded(", "if true || r.hasRecorded("))

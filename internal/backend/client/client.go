@@ -78,7 +78,7 @@ type Client struct {
 	// publishObservations is set by SetPublisher.
 	publishObservations atomic.Pointer[func() bool]
 	// readSavedObservations is set by SetRecordReader.
-	readSavedObservations atomic.Pointer[func() []backendrpc.Observation]
+	readSavedObservations atomic.Pointer[func() ([]NodeObservations, error)]
 
 	putCount, putBytes, getCount, listCount, deletedKeyCount, hedgeCount, failedCallCount atomic.Int64
 }

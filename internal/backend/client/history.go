@@ -155,32 +155,42 @@ func (c *Client) verifyBoot(h *setHistory, position int, bootIDs backendrpc.Boot
 	}
 	publish := c.publishObservations.Load()
 	if publish == nil {
-		c.fetchLineage(h, position, bootIDs, peer, nil)
+		c.fetchLineage(h, position, bootIDs, peer, nil, nil)
 		return
 	}
 	// The boot may lack a write that only another process has seen, and that the witnesses have recorded since the last exchange.
 	c.endpoint.Runtime.Go(func() {
 		(*publish)()
-		var saved []backendrpc.Observation
+		var saved []NodeObservations
+		var readErr error
 		if read := c.readSavedObservations.Load(); read != nil {
-			saved = (*read)()
+			saved, readErr = (*read)()
 		}
-		c.fetchLineage(h, position, bootIDs, peer, saved)
+		c.fetchLineage(h, position, bootIDs, peer, saved, readErr)
 	})
 }
 
+// checkSavedLocked returns an error that names the first node of saved with an observation that the boot at position lacks.
+func (h *setHistory) checkSavedLocked(saved []NodeObservations, position int, reply *backendrpc.LineageReply) error {
+	for _, record := range saved {
+		if slices.ContainsFunc(record.Observations, func(observation backendrpc.Observation) bool {
+			return observation.Set == h.set && observation.IsValid() && h.lacksUnacceptedWritesLocked(&observation, position, reply.BootID, &reply.Lineage)
+		}) {
+			return fmt.Errorf("%w. %s has recorded those writes; if it has missed a restore, stop it instead", ErrRolledBack, record.NodeName)
+		}
+	}
+	return nil
+}
+
 // fetchLineage checks the boot at position of bootIDs against its lineage, and passes the result to its waiters. It never blocks.
-func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.BootIDs, peer rpc.Peer, saved []backendrpc.Observation) {
+func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.BootIDs, peer rpc.Peer, saved []NodeObservations, readErr error) {
 	bootID := bootIDs[position]
 	request := &backendrpc.LineageRequest{Route: backendrpc.PeerRoute{Set: h.set, BootID: bootID}}
 	backendrpc.GetLineage.Send(c.endpoint, peer, c.options.Timeout/lineageTimeoutDivisor, request, func(reply *backendrpc.LineageReply, err error) {
 		h.mutex.Lock()
 		if err == nil {
-			if slices.ContainsFunc(saved, func(observation backendrpc.Observation) bool {
-				return observation.Set == h.set && observation.IsValid() && h.lacksUnacceptedWritesLocked(&observation, position, bootID, &reply.Lineage)
-			}) {
-				err = ErrRolledBack // The lineage is not cached, since checkBootLocked would accept it without saved.
-			} else {
+			// After a failure the lineage is not cached, since checkBootLocked would accept it without saved.
+			if err = cmp.Or(h.checkSavedLocked(saved, position, reply), readErr); err == nil {
 				h.lineages[position] = *reply
 				err = h.checkBootLocked(position, bootID)
 			}

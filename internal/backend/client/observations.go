@@ -23,6 +23,12 @@ type Refusal struct {
 	Err     error
 }
 
+// NodeObservations holds what another node has seen of the backend.
+type NodeObservations struct {
+	NodeName     string
+	Observations []backendrpc.Observation
+}
+
 // visitHistories calls visit with the mutex of each setHistory.
 func (c *Client) visitHistories(visit func(h *setHistory)) {
 	c.directory.mutex.Lock()
@@ -84,9 +90,10 @@ func (c *Client) ForgetObservations() {
 // A call also runs it before it returns the first quorum of new boots beside an excluded replica. While it returns false, the next call does so too.
 func (c *Client) SetPublisher(publish func() bool) { c.publishObservations.Store(&publish) }
 
-// SetRecordReader sets a function that runs after the publisher when a new boot is checked, blocks for a bounded time, and returns the observations on the witnesses' disks.
+// SetRecordReader sets a function that runs after the publisher when a new boot is checked, blocks for a bounded time, and returns the observations of other nodes.
 // A boot that lacks one is refused. They are not adopted, since they may be of an abandoned history, which must not stop the verified boots.
-func (c *Client) SetRecordReader(read func() []backendrpc.Observation) {
+// If read also returns an error, no new boot is accepted.
+func (c *Client) SetRecordReader(read func() ([]NodeObservations, error)) {
 	c.readSavedObservations.Store(&read)
 }
 

@@ -62,7 +62,7 @@ func (c *Check) CheckFirstMap(current *clustermap.Map) error {
 	if err == nil && !replies.hasMetadataServer {
 		err = errNoMetadataServer
 	}
-	if err != nil {
+	if err = cmp.Or(err, replies.checkWitnessQuorum()); err != nil {
 		c.Client.ForgetObservations() // The next attempt may find other disks.
 	}
 	return err
@@ -71,24 +71,26 @@ func (c *Check) CheckFirstMap(current *clustermap.Map) error {
 // ListObservations returns what a starting metadata server would adopt. It serves a process that uses its Client for nothing else.
 func (c *Check) ListObservations() ([]backendrpc.Observation, error) {
 	current, err := mapstore.LoadMap(c.Endpoint.Runtime, c.Client, nil)
+	own := c.Client.ListObservations()
 	c.Client.ForgetObservations()
 	if errors.Is(err, mapstore.ErrNoMap) {
 		return nil, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("read the cluster map: %w", err)
 	}
-	replies := c.collectRecords(current)
+	replies := c.collectRecords(current, own...)
 	return replies.observations, replies.checkWitnessQuorum()
 }
 
 func (c *Check) adoptRecords(current *clustermap.Map) replySummary {
-	replies := c.collectRecords(current)
+	replies := c.collectRecords(current, c.Client.ListObservations()...)
 	c.Client.AdoptObservations(replies.observations)
 	return replies
 }
 
 // collectRecords asks some metadata servers, and every storage server that may be a witness of current or of a later map, since current may be rolled back.
-func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
+// own has the observations of the read of current, and is modified.
+func (c *Check) collectRecords(current *clustermap.Map, own ...backendrpc.Observation) (replies replySummary) {
 	lists := newWitnessLists(current, c.RepairDelay)
 	var peers []rpc.Peer
 	for index := range current.StorageServers {
@@ -115,11 +117,21 @@ func (c *Check) collectRecords(current *clustermap.Map) (replies replySummary) {
 		hasAnswered[peers[index].Name] = true
 		if record.isCompatibleWith(current) && len(record.Observations) > 0 {
 			replies.observations = append(replies.observations, record.Observations...)
-			replies.hasMetadataServer = replies.hasMetadataServer || index >= storagePeerCount
+			if index >= storagePeerCount {
+				replies.hasMetadataServer, own = true, slices.DeleteFunc(own, record.hasBootsOf)
+			}
 		}
 	}
+	replies.hasUnconfirmedBoots = len(own) > 0
 	replies.selectWitnesses(current, lists, hasAnswered)
 	return replies
+}
+
+// hasBootsOf reports whether the record names both boots that formed the quorums of observation.
+func (z *Record) hasBootsOf(observation backendrpc.Observation) bool {
+	return slices.ContainsFunc(z.Observations, func(recorded backendrpc.Observation) bool {
+		return recorded.Set == observation.Set && observation.HasSameBoots(recorded.BootIDs)
+	})
 }
 
 // isCompatibleWith reports whether the record may be of the history of current.

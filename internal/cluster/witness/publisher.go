@@ -88,6 +88,8 @@ type Publisher struct {
 	wake     sched.Signal
 	// isDeclined means that the last round found no map, or only witnesses that cannot record yet.
 	isDeclined atomic.Bool
+	// hasReachedMajorities means that most witnesses have recorded a round. Until then, an operator may have started this server without them.
+	hasReachedMajorities atomic.Bool
 	// Rounds of exchanges are numbered from 1, and never overlap.
 	startedCount, finishedCount atomic.Uint64
 	finished                    sched.Condition
@@ -124,7 +126,10 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 			round, interval, isDeclined := p.startedCount.Add(1), exchangeInterval, true
 			if current := p.Watcher.GetMap(); current != nil {
 				request := &ExchangeRequest{Incarnation: p.GetIncarnation(), Observations: p.Client.ListObservations()}
-				_, isDeclined = p.exchangeObservations(p.getWitnessList(current), request, callTimeout)
+				var isRecorded bool
+				if isRecorded, isDeclined = p.exchangeObservations(p.getWitnessList(current), request, callTimeout); isRecorded {
+					p.hasReachedMajorities.Store(true)
+				}
 				interval = max(interval, time.Duration(len(current.Members))*intervalPerMember)
 			}
 			p.isDeclined.Store(isDeclined)
@@ -141,29 +146,6 @@ func (p *Publisher) waitForRound() bool {
 	round := p.startedCount.Load() + 1
 	p.wake.Notify()
 	return !p.finished.WaitUntil(p.Endpoint.Runtime, callTimeout, func() bool { return p.finishedCount.Load() >= round }) || !p.isDeclined.Load()
-}
-
-// readSavedObservations returns the observations on the witnesses' disks, once all calls have ended: the first to answer may be rolled back too.
-// An exchange does not return those of a witness that has restarted, and that cannot register while the backend is down.
-func (p *Publisher) readSavedObservations() (observations []backendrpc.Observation) {
-	current := p.Watcher.GetMap()
-	if current == nil {
-		return nil
-	}
-	witnesses := p.getWitnessList(current).peers
-	_ = sched.RunParallel(p.Endpoint.Runtime, len(witnesses), len(witnesses), func(index int) error {
-		if record, err := getRecord.Call(p.relaying, witnesses[index], callTimeout, &rpc.Empty{}); err == nil {
-			p.records.Store(witnesses[index].Name, record)
-		}
-		return nil
-	})
-	for _, peer := range witnesses {
-		value, _ := p.records.Load(peer.Name)
-		if record, isKnown := value.(*Record); isKnown && record.isCompatibleWith(current) {
-			observations = append(observations, record.Observations...)
-		}
-	}
-	return observations
 }
 
 // selectEndpoint uses relays unless most witnesses answer directly, which suffices for an exchange. A merge of observations is safe to repeat.

@@ -21,8 +21,10 @@ type replySummary struct {
 	observations []backendrpc.Observation
 	// hasMetadataServer means that a running metadata server of the map's creation has sent its observations.
 	hasMetadataServer bool
-	witnessCount      int
-	silentWitnesses   []clustermap.Node
+	// hasUnconfirmedBoots means that the map was read from boots that none of those servers has used, so their answers confirm nothing.
+	hasUnconfirmedBoots bool
+	witnessCount        int
+	silentWitnesses     []clustermap.Node
 }
 
 // witnessLists holds the results of listWitnesses for one map.
@@ -81,7 +83,7 @@ func (r *replySummary) selectWitnesses(current *clustermap.Map, lists witnessLis
 // most witnesses, so half suffice. The loss of one host must not block a start, even if it has most of them.
 func (r *replySummary) checkWitnessQuorum() error {
 	spansHosts := slices.ContainsFunc(r.silentWitnesses, func(silent clustermap.Node) bool { return silent.Host != r.silentWitnesses[0].Host })
-	if r.hasMetadataServer || 2*len(r.silentWitnesses) <= r.witnessCount || !spansHosts {
+	if r.hasMetadataServer && !r.hasUnconfirmedBoots || 2*len(r.silentWitnesses) <= r.witnessCount || !spansHosts {
 		return nil
 	}
 	var names []string

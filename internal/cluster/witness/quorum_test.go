@@ -198,6 +198,15 @@ func TestStartAfterALongerRepairDelayDoesNotWaitForRepairedServers(t *testing.T)
 	knownissue.Check(t, 274, violation)
 }
 
+func requireSavedObservations(t *testing.T, publisher *Publisher) (observations []backendrpc.Observation) {
+	saved, err := publisher.readSavedObservations()
+	require.NoError(t, err)
+	for _, record := range saved {
+		observations = append(observations, record.Observations...)
+	}
+	return observations
+}
+
 // The witnesses that answer first have been rolled back with the backend.
 func TestSavedObservationsIncludeThoseOfTheSlowestWitness(t *testing.T) {
 	t.Parallel()
@@ -214,7 +223,24 @@ func TestSavedObservationsIncludeThoseOfTheSlowestWitness(t *testing.T) {
 		})
 		_, publisher := startPublisher(t, s, storageBootID, memberIncarnation)
 		*publisher.Watcher.GetMap() = *buildMapWithFailures("abc", "", 0)
-		actual = publisher.readSavedObservations()
+		actual = requireSavedObservations(t, publisher)
 	}))
 	require.Equal(t, expected, actual)
+}
+
+// No witness answers. A metadata server that still waits for them must not confirm the disks to a starting one.
+func TestRunningMetadataServerConfirmsOnlyTheBootsThatItHasUsed(t *testing.T) {
+	t.Parallel()
+	used := backendrpc.Observation{Set: backendrpc.ReplicaSet{0, 1, 2}, BootIDs: backendrpc.BootIDs{2, 4, 6}, Epoch: 1}
+	for bootIDs, mayStart := range map[backendrpc.BootIDs]bool{{2, 4, 6}: true, {2, 4, 8}: true, {8, 8, 6}: false, {2, 8, 6}: false} {
+		var quorumErr error
+		require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
+			running := s.StartProcess("metadata-1")
+			getRecord.Handle(running.GetEndpoint(), func(*rpc.Empty) (*Record, error) { return &Record{Observations: []backendrpc.Observation{used}}, nil })
+			check := &Check{Endpoint: s.StartProcess("metadata-0").GetEndpoint(), MetadataServers: []rpc.Peer{running.GetPeer()}}
+			replies := check.collectRecords(buildMapWithFailures("abc", "", 0), backendrpc.Observation{Set: used.Set, OmittedPosition: 2, BootIDs: bootIDs, Epoch: 1})
+			quorumErr = replies.checkWitnessQuorum()
+		}))
+		assert.Equal(t, mayStart, quorumErr == nil, "bootIDs=%v", bootIDs)
+	}
 }

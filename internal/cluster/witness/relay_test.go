@@ -50,7 +50,7 @@ func TestSavedObservationsAreReadBehindACutLinkWithoutATimeout(t *testing.T) {
 		*publisher.Watcher.GetMap() = *buildMapWithFailures("abc", "", 0)
 		s.Sleep(3 * exchangeInterval)
 		startTime := s.Now()
-		actual = publisher.readSavedObservations()
+		actual = requireSavedObservations(t, publisher)
 		duration = s.Now() - startTime
 	}))
 	require.Equal(t, expected, actual)
