@@ -25,4 +25,4 @@ A repaired server is now no witness (bug 344 narrows that), half suffice, and bo
 **Cost.** If no metadata server runs, and most witnesses are down on two or more hosts, none starts without `--accept-loss`. Before, the cluster served the objects that had a copy left.
 A gateway that starts while no metadata server runs answers only 503.
 
-**Limit.** `tenure` commands that only read the map, such as `key list`, ask no witness.
+**Limit.** `tenure` commands that only read the map, such as `key list`, asked no witness: see [bug 372](bug-372-lists-from-a-rolled-back-map.md).

@@ -50,7 +50,7 @@ func changeScope(c adminContext, entryName, commandName string, change func(buck
 // listBuckets returns an action that prints header, and calls printRows for each bucket.
 func listBuckets(header string, printRows func(c adminContext, bucket clustermap.Bucket)) func(adminContext) error {
 	return func(c adminContext) error {
-		current, err := c.ReadMap()
+		current, err := c.ReadConfirmedMap()
 		if err != nil {
 			return err
 		}

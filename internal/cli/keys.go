@@ -246,7 +246,7 @@ func warnAboutMissingBuckets(c adminContext, permissions *controllerrpc.Permissi
 }
 
 func listAccessKeys(c adminContext) error {
-	current, err := c.ReadMap()
+	current, err := c.ReadConfirmedMap()
 	if err != nil {
 		return err
 	}

@@ -154,6 +154,10 @@ func ConnectAdmin(ctx context.Context, settings *config.Config) (client *admin.C
 	connection.Options.ControllerClient.Operator = describeOperator()
 	ctx, cancel := context.WithCancel(ctx)
 	client = connection.newAdminClient(role.StartFollower(ctx, connection.Environment, connection.Options))
+	client.CheckBackend = func() error {
+		_, err := (&process{Connection: connection}).newWitnessCheck().AdoptObservations(false)
+		return err
+	}
 	client.Data = extent.NewClient(ctx, client.Endpoint, client.Watcher, connection.Options.Extent, client.Logger)
 	return client, func() {
 		cancel()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -257,4 +258,22 @@ func TestLossIsAcceptedAfterABackendDrain(t *testing.T) {
 	f.startAcceptingLoss()
 	f.keys = f.keys[:objectBatchSize]
 	f.requireObjects()
+}
+
+func TestListCommandsUseNoRolledBackMap(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{MetadataServers: 1})
+	mountSnapshots := f.takeSnapshots(f.GetProcesses(config.RoleBackend)...)
+	f.requireCommand("key", "create", "--id", "later-key", "--admin")
+	f.waitForWitnesses()
+	f.KillAll()
+	mountSnapshots()
+	f.startAllExcept()
+	for _, noun := range []string{"key", "rule"} {
+		f.waitUntil(noun+" list reports the rollback", func() (bool, any) {
+			output, err := f.RunCommand(noun, "list")
+			require.Error(t, err, output)
+			return strings.Contains(output+err.Error(), rollbackMessage), err
+		})
+	}
 }

@@ -25,6 +25,8 @@ type Client struct {
 	Settings  *config.Config
 	Placement *placement.Placement
 	Data      *extent.Client
+	// CheckBackend fails unless the witnesses or a metadata server confirm that the backend disks are current (R32).
+	CheckBackend func() error
 	// committedLayout is from the latest SetBackendDrain. Backend servers report it only once they have stored it.
 	committedLayout *backendrpc.Layout
 }
@@ -36,6 +38,17 @@ func (c *Client) ReadMap() (*clustermap.Map, error) {
 		return nil, fmt.Errorf("read the cluster map (is the cluster running? see 'tenure status'): %w", err)
 	}
 	return current, nil
+}
+
+// ReadConfirmedMap is ReadMap for a command that answers from the map alone, and so would not notice a rollback of the backend.
+func (c *Client) ReadConfirmedMap() (*clustermap.Map, error) {
+	if _, err := c.ReadMap(); err != nil {
+		return nil, err
+	}
+	if err := c.CheckBackend(); err != nil {
+		return nil, fmt.Errorf("confirm the cluster map (see 'tenure status'): %w", err)
+	}
+	return c.ReadMap()
 }
 
 // FindBucket returns the bucket with the given name, and the latest map.
