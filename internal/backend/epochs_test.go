@@ -1,6 +1,7 @@
 package backend_test
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
+	"tenure/internal/platform/knownissue"
 )
 
 // The tests of this file concern observations of a replica set whose slots change (R32).
@@ -121,4 +123,60 @@ func TestStaleObservationsBlockNoMove(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The snapshots have a copy of the slot that precedes "key". No client uses the target set after the move.
+func TestSnapshotsOfAMoveTargetFromBeforeItsImportAnswerNothing(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+		target := backendrpc.ReplicaSet{3, 4, 5}
+		c.crashServer(target[2])
+		for _, index := range []int{6, 7, 8} {
+			require.NoError(t, c.callDrain(0, index, true))
+		}
+		c.Sleep(10 * time.Second)
+		partition := findPartition(t, c.getStatus(0).Layout, func(slot backendrpc.Slot) bool { return slot.Phase == backendrpc.PhaseCopying && slot.Others == target })
+		snapshots := c.cloneDisks(target[:]...)
+		putKeys(t, c.client, partition, "key")
+		c.startServer(target[2])
+		c.waitForPlacement(2 * time.Minute)
+
+		current := c.restartAllWithDisks(snapshots)
+		c.Sleep(10 * time.Second)
+		keys, err := backend.ListAll(c.client, partition, "", "")
+		require.Error(t, err, "keys=%v", keys)
+		require.Contains(t, c.getStatus(target[0]).DescribeCatchUp(), "backend-03 and backend-04 and backend-05 share keys")
+		c.restartAllWithDisks(current)
+		c.waitForPlacement(time.Minute)
+		requireValue(t, c.client, partition, "key", "key")
+
+		c.options.AcceptsLoss = true
+		c.restartAllWithDisks(snapshots)
+		c.waitForPlacement(time.Minute)
+		requireRefusal(t, c.client, partition, client.ErrLossAccepted)
+	})
+}
+
+// The snapshots are in no replica set, so they have no peer with which to compare their layouts.
+func TestSnapshotsOfDrainedServersAnswerNothingAfterTheirSlotsHaveReturned(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		target := backendrpc.ReplicaSet{3, 4, 5}
+		partitions := []backend.Partition{{Class: backend.ClassIndex, Name: "0"}, {Class: backend.ClassIndex, Name: "1"}}
+		c.setDrained(true, target[:]...)
+		snapshots := c.cloneDisks(target[:]...)
+		for _, partition := range partitions {
+			putKeys(t, c.client, partition, "key")
+		}
+		c.setDrained(false, target[:]...)
+		c.restartAllWithDisks(snapshots)
+		c.Sleep(10 * time.Second)
+		for _, partition := range partitions {
+			if keys, err := backend.ListAll(c.client, partition, "", ""); err == nil && len(keys) == 0 {
+				violation = fmt.Errorf("partition %s lacks an acknowledged key", partition.Name)
+			}
+		}
+	})
+	knownissue.Check(t, 373, violation)
 }

@@ -29,6 +29,8 @@ func init() {
 		"if r.isCaughtUp(membership) || r.hasRecorded(", "if true || r.hasRecorded("))
 	register("TestLayoutOfAnAbandonedHistoryIsNeverAdopted", newMutant(32, "a server adopts the layout of an abandoned history", "backend/client/directory.go",
 		"reply.Layout != nil && isSameHistory {", "reply.Layout != nil {"))
+	register("TestSnapshotsOfAMoveTargetFromBeforeItsImportAnswerNothing", newMutant(32, "a set serves a slot that it has not imported", "backend/replication/missedimport.go",
+		"if hasImporter {", "if hasImporter || true {"))
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
 	register("TestRestoredDisksKeepTheirSlotsInAnyOrderOfStarts", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))

@@ -33,6 +33,8 @@ type replicaSet struct {
 	pendingLineage atomic.Pointer[backendrpc.LineageReply]
 	// hasUnrecordedWrite is set by a client's write, until recordWrites has run.
 	hasUnrecordedWrite atomic.Bool
+	// missedEpoch is that of the last slot for which checkImports has found no peer with its import.
+	missedEpoch atomic.Uint64
 	// heardProgress holds, by position, the highest progress in any heartbeat.
 	heardProgress [backendrpc.ReplicaCount]atomic.Pointer[backendrpc.BootProgress]
 }

@@ -89,6 +89,9 @@ func (s *Server) GetStatus() backendrpc.Status {
 	}
 	for _, set := range current.activeSets {
 		set.addStatus(&status, current)
+		if names := set.listDisksWithoutImport(current); len(names) > 0 {
+			status.BlockingServers, status.IsRefilling = append(status.BlockingServers, names...), true
+		}
 	}
 	// Without a group, no peer has confirmed the layout, which may be from an old disk.
 	if latest, _ := s.directory.GetPlacement(); status.GroupCount == 0 && (!s.directory.IsLayoutConfirmed() || latest.Version > current.Version) || s.directory.IsUnknownToOthers() {
