@@ -62,7 +62,28 @@ Real processes, 40 gateways and three storage servers, on four heavily shared co
 The tests are `TestUploadsInALongQueueForSlotsFinishAndNewOnesAreRefused` and `TestPartsOutlastALongQueueForSlots`.
 An upload that uses slots sends its second MiB only once the first is stored. A refusal may waste one MiB on the other server, and took 9 s or more.
 
-**What remains.** Each gateway sends its first chunks without slots. If those need about 10 s in all, they and their repeats time out: at 25 Mbit/s, all 131 uploads failed. `TestUploadsAreRefusedOrFinishAtAnyBandwidth` is expected to fail.
+**First chunks.** Each gateway sends its first chunks without slots. If those needed about 10 s in all, they and their repeats timed out, and the collapse lasted.
+Having idle gateways ask for a slot first fixed that at 25 Mbit/s, but was taken out again, because it held back ordinary bursts ([bug 190](bug-190-slots-hold-back-bursts.md)).
 
-Having idle gateways ask for a slot first did fix that: none of 40 uploads failed at 25 Mbit/s. It was taken out again, because it held back ordinary bursts ([bug 190](bug-190-slots-hold-back-bursts.md)).
-Even then 76 of 83 uploads and 122 of 123 downloads failed at 10 Mbit/s. There the link's queue and its losses make the servers look silent, so chunks are repeated, and transfers outlast their slots.
+| Cause | Fix |
+|---|---|
+| A chunk timed out, or was repeated, while its bytes were crossing the link | [Timeouts follow a connection's progress](bug-187-window-after-a-bandwidth-drop.md) |
+| A server counted only released slots as progress. While it worked on first chunks, its waiters failed after 4 s, and were repeated without slots | Every large append or read that it completes counts, and so do the gateways' reports of transfers that advance |
+| The refusal of a repeat's slot ended an upload whose first attempt was advancing: 33 refusals and 2.6 MB/s at 25 Mbit/s | Such a repeat is not refused |
+
+Real processes, 40 gateways with one client each, and three storage servers, on two cores, once each:
+
+| Load | `43cfe07` | After |
+|---|---|---|
+| Uploads, 25 Mbit/s | All 126 fail | 44 succeed, 3 are refused and 3 fail, at 3.4 of 4.7 MB/s |
+| Uploads, 100 Mbit/s | Not run | None of 128 fails, 16.9 MB/s |
+| Uploads, 10 Mbit/s | Not run | 3 succeed, 11 are refused and 46 fail |
+| Downloads, 10 Mbit/s | 79 of 88 fail, until the end | 18 of 55 fail |
+
+The last three rows were measured before the third fix. The test is `TestUploadsAreRefusedOrFinishAtAnyBandwidth`.
+
+**What remains.** First chunks that wait over 10 s for a *disk* still time out: in the simulator 1 to 4 of 40 uploads at 450 ms for each MiB, and 8 at 700 ms. The others finish or are refused.
+`TestFirstChunksOutlastAnyQueueOfTheDisks` is expected to fail. Left to try: a server that reports the progress of its disk's queue to the appends in it, which changes the protocol.
+
+At 10 Mbit/s, the link's queue in these runs holds about one packet for each connection. They presumably back off for longer than any timeout, which was not traced.
+A timeout of 10 s for large reads lowered the failed downloads from 22 of 53 to 14 of 54. It was not kept, since two rounds would exceed the 12 s of a stall. Left to try: smaller first chunks.

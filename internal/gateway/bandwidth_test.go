@@ -88,6 +88,7 @@ func (f *fixture) sendConcurrently(requestCount int, send func(index int) error)
 			counts.refusedCount++
 		default:
 			counts.failedCount++
+			f.t.Logf("request %d failed after %v: %v", index, f.Now()-startedAt, err)
 		}
 		return nil
 	}))

@@ -64,14 +64,23 @@ func TestDownloadsThroughManyGatewaysFinishOnSlowStorage(t *testing.T) {
 
 // One chunk of each gateway takes 8 s on average, which is too close to OperationTimeout. The first ones are sent without slots.
 func TestUploadsAreRefusedOrFinishAtAnyBandwidth(t *testing.T) {
-	var violation error
+	require.NoError(t, uploadToSlowDisks(t, 300*time.Millisecond))
+}
+
+// The first chunks, which are sent without slots, wait up to 19 s for the disks.
+func TestFirstChunksOutlastAnyQueueOfTheDisks(t *testing.T) {
+	knownissue.Check(t, 45, uploadToSlowDisks(t, 700*time.Millisecond))
+}
+
+// uploadToSlowDisks sends one upload through each gateway to disks whose writes take writeTime. It returns an error if one times out.
+func uploadToSlowDisks(t *testing.T, writeTime time.Duration) (violation error) {
 	runStorageFixture(t, manyGatewayCount, func(f *storageFixture) {
-		f.limitDisks(storagetest.OperationWrite, 300*time.Millisecond)
+		f.limitDisks(storagetest.OperationWrite, writeTime)
 		if counts := f.uploadConcurrently(manyGatewayCount, 4*mebibyte); counts.failedCount > 0 {
 			violation = fmt.Errorf("%d of %d uploads timed out", counts.failedCount, manyGatewayCount)
 		}
 	})
-	knownissue.Check(t, 45, violation)
+	return violation
 }
 
 // slowDisksGradually limits the disks so that every busy gateway starts to use slots. From slowdownDelay later, a write takes duration.
@@ -122,13 +131,16 @@ func TestPartsOutlastALongQueueForSlots(t *testing.T) {
 	})
 }
 
-// dropBandwidth lets the gate of uploads grow on a fast link, and then limits that link to 20 Mbit/s. It returns the counts of the next two rounds of uploads.
-func (f *storageFixture) dropBandwidth() (first, second requestCounts) {
+// dropBandwidth lets the gate of uploads grow on a fast link, and then divides 20 Mbit/s between its links to destinations, of which
+// an empty one matches every process. It returns the counts of the next two rounds of uploads.
+func (f *storageFixture) dropBandwidth(destinations ...string) (first, second requestCounts) {
 	const uploadCount = 12
 	for range 20 {
 		require.Equal(f.t, uploadCount, f.uploadConcurrently(uploadCount, 2*mebibyte).succeededCount)
 	}
-	f.DegradeLinks(simulator.Degradation{Source: f.storage.Gateway.GetName(), ByteCost: 400 * time.Nanosecond})
+	for _, destination := range destinations {
+		f.DegradeLinks(simulator.Degradation{Source: f.storage.Gateway.GetName(), Destination: destination, ByteCost: time.Duration(len(destinations)) * 400 * time.Nanosecond})
+	}
 	first = f.uploadConcurrently(uploadCount, 2*mebibyte)
 	f.Sleep(30 * time.Second)
 	return first, f.uploadConcurrently(uploadCount, 2*mebibyte)
@@ -136,19 +148,18 @@ func (f *storageFixture) dropBandwidth() (first, second requestCounts) {
 
 func TestGateShrinksAtOnceAfterTheBandwidthDrops(t *testing.T) {
 	runStorageFixture(t, 1, func(f *storageFixture) {
-		_, counts := f.dropBandwidth()
+		_, counts := f.dropBandwidth("")
 		require.True(t, counts.failedCount == 0 && counts.succeededCount >= 6, "%+v", counts)
 	})
 }
 
+// A simulated link is one unbounded queue for all connections. So the owners' is not limited, or their calls would wait behind 20 s of chunks.
 func TestUploadsInFlightOutlastADropOfTheBandwidth(t *testing.T) {
-	var violation error
 	runStorageFixture(t, 1, func(f *storageFixture) {
-		if counts, _ := f.dropBandwidth(); counts.failedCount > 0 {
-			violation = fmt.Errorf("%d uploads timed out", counts.failedCount)
-		}
+		servers := f.storage.Servers
+		counts, _ := f.dropBandwidth(servers[0].Name, servers[1].Name, servers[2].Name)
+		require.True(t, counts.failedCount == 0 && counts.refusedCount == 0, "%+v", counts)
 	})
-	knownissue.Check(t, 187, violation)
 }
 
 func TestBurstThroughIdleGatewaysIsServedByDistantStorage(t *testing.T) {
@@ -194,5 +205,21 @@ func TestUploadsToDistantStorageOutlastThePauseOfOneServer(t *testing.T) {
 }
 
 func TestUploadsToDistantStorageOutlastThePauseOfAllServers(t *testing.T) {
-	knownissue.Check(t, 231, uploadAcrossPause(t, 3))
+	require.NoError(t, uploadAcrossPause(t, 3))
+}
+
+// The kernel of a paused server still accepts the bytes of a repeat, which must not earn it a new OperationTimeout.
+func TestUploadOverASlowLinkToPausedServersFailsWithinTheHoldTime(t *testing.T) {
+	runStorageFixture(t, 1, func(f *storageFixture) {
+		for _, server := range f.storage.Servers {
+			f.DegradeLinks(simulator.Degradation{Destination: server.Name, ByteCost: 150 * time.Nanosecond})
+		}
+		f.limitDisks(storagetest.OperationWrite, 1500*time.Millisecond) // That latency delays the first repeat by seconds.
+		require.Equal(t, 1, f.uploadConcurrently(1, 1000<<10).succeededCount)
+		for _, server := range f.storage.Servers {
+			server.Process.Pause()
+		}
+		counts := f.uploadConcurrently(1, 999<<10)
+		require.True(t, counts.failedCount == 1 && counts.longest < maxHoldTime, "%+v", counts)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
@@ -17,6 +18,9 @@ import (
 // capacity. The excess absorbs writes until a map replaces a full volume.
 const capacityFactor = 4
 
+// maxAppendWait is the longest that a client waits for an append that has arrived. A chunk's own deadline also allows for a slow link.
+const maxAppendWait = 10 * time.Second
+
 // recordWriter writes records durably, with one task of the event loop for each extent that has queued writes.
 type recordWriter struct {
 	runtime sched.Runtime
@@ -25,7 +29,7 @@ type recordWriter struct {
 	health  *diskHealth
 	files   *fileCache
 	table   *replicaTable
-	slots   *slotQueue
+	slots   *slotTable
 	// table.mutex guards the remaining fields.
 	queuedAppendBytes int64
 	// reply is shared by all appends with the same answer, and is never modified.
@@ -40,6 +44,7 @@ func (w *recordWriter) handleAppend(request *storagerpc.AppendRequest, respond f
 		respond(nil, fmt.Errorf("%w: append of %d bytes at %v has a bad address, length or checksum", storagerpc.ErrBadRequest, size, request.Address))
 		return
 	}
+	request.LimitDeadline(w.runtime.Now() + maxAppendWait)
 	appended := write{address: request.Address, records: records, attachment: request.Data, deadline: request.Deadline, mayUseHeadroom: request.MayUseHeadroom, respond: respond}
 
 	w.table.mutex.Lock()
@@ -194,12 +199,15 @@ func (w *recordWriter) finishWrites(v *volume, writes []write, err error) {
 	if v.sealed && v.pendingAppendCount == 0 {
 		w.table.volumeChanged.Broadcast()
 	}
-	if current := (storagerpc.AppendReply{MapVersion: w.table.getMapVersion(), HasSlotWaiters: w.slots.hasWaiters()}); w.reply == nil || *w.reply != current {
+	if current := (storagerpc.AppendReply{MapVersion: w.table.getMapVersion(), HasSlotWaiters: w.slots.appends.hasWaiters()}); w.reply == nil || *w.reply != current {
 		w.reply = new(current)
 	}
 	reply := w.reply
 	w.table.mutex.Unlock()
 	for _, finished := range writes {
+		if err == nil && finished.isAppend() {
+			w.slots.recordDiskTransfer(&w.slots.appends, len(finished.records))
+		}
 		finished.finish(reply, err)
 	}
 }

@@ -20,7 +20,7 @@ type recordReader struct {
 	files     *fileCache
 	table     *replicaTable
 	readSlots *sched.Semaphore
-	slots     *slotQueue
+	slots     *slotTable
 	// table.mutex guards queuedReadBytes.
 	queuedReadBytes int64
 }
@@ -33,7 +33,10 @@ func (r *recordReader) handleRead(request *storagerpc.ReadRequest, respond func(
 	}
 	r.runtime.GoOnLoop(func() {
 		records, err := r.serveRead(v, request)
-		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil, HasSlotWaiters: r.slots.hasWaiters()}
+		reply := &storagerpc.ReadReply{Attachment: rpc.Attachment{Data: records}, Unreadable: err != nil, HasSlotWaiters: r.slots.reads.hasWaiters()}
+		if err == nil {
+			r.slots.recordDiskTransfer(&r.slots.reads, len(records.GetBytes()))
+		}
 		if request.Unverified && records != nil {
 			err = nil
 		}

@@ -43,9 +43,9 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Ser
 		runtime: runtime, logger: logger, watcher: dependencies.Watcher, name: dependencies.Name, bootID: dependencies.BootID, maintenanceWake: runtime.NewSignal(),
 	}
 	slots := newSlotTable(runtime)
-	writer := &recordWriter{slots: &slots.appends, runtime: runtime, logger: logger, options: &options, health: health, files: files, table: table}
+	writer := &recordWriter{slots: slots, runtime: runtime, logger: logger, options: &options, health: health, files: files, table: table}
 	reader := &recordReader{
-		slots: &slots.reads, runtime: runtime, options: &options, files: files, table: table, readSlots: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
+		slots: slots, runtime: runtime, options: &options, files: files, table: table, readSlots: sched.NewSemaphore(runtime, int64(options.MaxConcurrentReads)),
 	}
 	loader := &replicaLoader{ctx: ctx, runtime: runtime, logger: logger, disk: disk, files: files, table: table, reader: reader}
 	tasks := &taskRunner{ctx: ctx, runtime: runtime, logger: logger, table: table}

@@ -27,6 +27,8 @@ const (
 	extraJoinWait = 3 * time.Second
 	// progressInterval is the least time between two rounds of ErrSlotQueued.
 	progressInterval = time.Second
+	// maxSmallTransferBytes is the size up to which a transfer never uses a slot.
+	maxSmallTransferBytes = 256 << 10
 )
 
 // slotQueue is the gate of one direction.
@@ -190,6 +192,13 @@ func (t *slotTable) reportProgress(queue *slotQueue) {
 	}
 }
 
+// recordDiskTransfer follows each append or read of byteCount. Large ones without slots delay those that have one, which is no stall.
+func (t *slotTable) recordDiskTransfer(queue *slotQueue, byteCount int) {
+	if byteCount > maxSmallTransferBytes && queue.waiterCount.Load() > 0 {
+		t.reportProgress(queue)
+	}
+}
+
 func (t *slotTable) handleRelease(request *storagerpc.SlotRelease, respond func(*rpc.Empty, error)) {
 	t.mutex.Lock()
 	released := t.slots[request.ID]
@@ -197,7 +206,7 @@ func (t *slotTable) handleRelease(request *storagerpc.SlotRelease, respond func(
 	if released != nil {
 		released.isCompleted.Store(request.IsCompleted)
 		released.released.Notify()
-	} else if request.IsCompleted { // The slot has expired.
+	} else if request.IsCompleted { // The slot has expired, or a transfer is advancing on a slow link.
 		t.reportProgress(t.getQueue(request.IsRead))
 	}
 	respond(&rpc.Empty{}, nil)

@@ -21,3 +21,20 @@ func (c *Connection) GetRetransmissionState() (timeoutCount int, acknowledgedByt
 	}
 	return int(info.Retransmits), info.Bytes_acked, nil
 }
+
+// TransferState holds the kernel's byte counts of a connection. UnacknowledgedBytes includes those that it has yet to send.
+type TransferState struct{ AcknowledgedBytes, UnacknowledgedBytes, ReceivedBytes uint64 }
+
+// GetTransferState may be called whenever GetRetransmissionState may.
+func (c *Connection) GetTransferState() (TransferState, error) {
+	// In this order, an acknowledgement between the two calls can only raise the sum of the sent bytes.
+	unacknowledgedBytes, err := unix.IoctlGetInt(c.descriptor, unix.SIOCOUTQ)
+	if err != nil {
+		return TransferState{}, os.NewSyscallError("ioctl", err)
+	}
+	info, err := unix.GetsockoptTCPInfo(c.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return TransferState{}, os.NewSyscallError("getsockopt", err)
+	}
+	return TransferState{info.Bytes_acked, uint64(unacknowledgedBytes), info.Bytes_received}, nil
+}

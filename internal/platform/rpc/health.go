@@ -57,6 +57,8 @@ type Health struct {
 	// directState is state without regard to relays. It left PeerResponsive at failingSince.
 	directState  PeerState
 	failingSince time.Duration
+	// recoveredAt is when the peer last became reachable, or 0.
+	recoveredAt time.Duration
 	// lastFailureTime is that of the latest failed call, if hasFailed is set.
 	lastFailureTime time.Duration
 	hasFailed       bool
@@ -89,6 +91,13 @@ func (h *Health) GetFailureDuration() time.Duration {
 		return 0
 	}
 	return h.table.runtime.Now() - h.failingSince
+}
+
+// HasBeenReachable reports whether the peer has been reachable for all of the last duration.
+func (h *Health) HasBeenReachable(duration time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.IsReachable() && (h.recoveredAt == 0 || h.table.runtime.Now()-h.recoveredAt >= duration)
 }
 
 // TryHedge reports whether a slow call to this peer may be duplicated, and takes that from the
@@ -207,6 +216,9 @@ func (h *Health) updateState(change func()) {
 	}
 	if h.relay.Load() != nil {
 		state = PeerRelayed
+	}
+	if state <= PeerRelayed && PeerState(h.state.Load()) > PeerRelayed {
+		h.recoveredAt = h.table.runtime.Now()
 	}
 	if PeerState(h.state.Swap(uint32(state))) != state || h.relay.Load() != previousRelay {
 		for subscription := h.subscriptions; subscription != nil; subscription = subscription.next {

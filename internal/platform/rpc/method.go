@@ -26,6 +26,11 @@ type Deadline struct{ expiryTime time.Duration }
 // Runtime.Now. It is false for a request that no Transport has delivered.
 func (d *Deadline) HasExpired(now time.Duration) bool { return d.expiryTime > 0 && now > d.expiryTime }
 
+// LimitDeadline lets the request expire at expiryTime, unless it does so earlier.
+func (d *Deadline) LimitDeadline(expiryTime time.Duration) {
+	d.expiryTime = min(d.expiryTime, expiryTime)
+}
+
 func (d *Deadline) setDeadline(expiryTime time.Duration) { d.expiryTime = expiryTime }
 
 type deadlineCarrier interface{ setDeadline(time.Duration) }
@@ -46,9 +51,10 @@ type codec interface {
 
 // Method is a typed remote procedure. *Request and *Reply must have msgp methods.
 type Method[Request, Reply any] struct {
-	name string
-	id   MethodID
-	lane Lane
+	name       string
+	id         MethodID
+	lane       Lane
+	onProgress func()
 }
 
 // NewMethod declares a method. name is part of the wire format.
@@ -65,6 +71,12 @@ func (m Method[Request, Reply]) WithLane(lane Lane) Method[Request, Reply] {
 	return m
 }
 
+// WithProgress returns the same method, whose calls have onProgress as their Call.OnProgress.
+func (m Method[Request, Reply]) WithProgress(onProgress func()) Method[Request, Reply] {
+	m.onProgress = onProgress
+	return m
+}
+
 // Send starts a call without blocking. done follows the rules of Call.Done.
 func (m Method[Request, Reply]) Send(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request, done func(*Reply, error)) {
 	m.startCall(endpoint, peer, timeout, request, func(message []byte, attachment *buffer.Buffer, err error) {
@@ -75,7 +87,7 @@ func (m Method[Request, Reply]) Send(endpoint Endpoint, peer Peer, timeout time.
 func (m Method[Request, Reply]) startCall(endpoint Endpoint, peer Peer, timeout time.Duration, request *Request, done func([]byte, *buffer.Buffer, error)) {
 	endpoint.Transport.Send(Call{
 		Peer: peer, Method: m.id, Lane: m.lane, Timeout: timeout,
-		Message: any(request).(codec), Attachment: getAttachedData(request), Done: done,
+		Message: any(request).(codec), Attachment: getAttachedData(request), Done: done, OnProgress: m.onProgress,
 	})
 }
 

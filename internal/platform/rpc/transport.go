@@ -17,6 +17,13 @@ import (
 // MaxPayloadBytes limits the message, and separately the attachment, of one request or reply.
 const MaxPayloadBytes = 64 << 20
 
+const (
+	// ProgressInterval is the time between two checks of a call's progress. See Call.OnProgress.
+	ProgressInterval = 100 * time.Millisecond
+	// MaxTransitTime limits the time that progress adds to a call's timeout.
+	MaxTransitTime = time.Minute
+)
+
 // Lane selects one of a peer's connections, so that large transfers do not delay small calls.
 type Lane uint8
 
@@ -56,6 +63,10 @@ type Call struct {
 	// Done runs exactly once, usually on an event loop, and never inside Send. It
 	// must not block. It owns attachment; message is valid only until it returns.
 	Done func(message []byte, attachment *buffer.Buffer, err error)
+	// OnProgress may be nil. It runs for each ProgressInterval that the call spends on a slow link which delivers its bytes, or those
+	// before them. Timeout then starts again. It must not block, and may run on any goroutine, even just after Done.
+	// The receiver's deadline for such a request with an Attachment includes MaxTransitTime.
+	OnProgress func()
 }
 
 // Handler receives one request on an event loop, and must not block. It

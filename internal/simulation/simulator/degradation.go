@@ -45,9 +45,23 @@ func (s *Simulator) isTooLarge(route link, messageBytes int) bool {
 	})
 }
 
+func (d *Degradation) matchesLink(route link) bool {
+	return route.source != route.destination && (d.Source == "" || d.Source == route.source) && (d.Destination == "" || d.Destination == route.destination)
+}
+
+// getTransmissionEnd returns the time at which the limits on the bandwidth of route will have passed all queued bytes.
+func (s *Simulator) getTransmissionEnd(route link) (endTime time.Duration) {
+	for _, d := range s.network.degradations {
+		if d.ByteCost > 0 && d.matchesLink(route) {
+			endTime = max(endTime, d.queueEmptyAt)
+		}
+	}
+	return endTime
+}
+
 func (s *Simulator) drawMessageDelay(source, destination string, byteCount int) (delay time.Duration) {
 	for _, d := range s.network.degradations {
-		if source == destination || d.Source != "" && d.Source != source || d.Destination != "" && d.Destination != destination {
+		if !d.matchesLink(link{source, destination}) {
 			continue
 		}
 		cost := d.MessageCost + time.Duration(byteCount)*d.ByteCost

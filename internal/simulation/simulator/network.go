@@ -112,6 +112,29 @@ func (s *Simulator) transmit(c *callInFlight, route link, messageBytes int, deli
 		byteCount = messageBytes
 	}
 	s.Schedule(s.drawLatency()+s.drawMessageDelay(route.source, route.destination, byteCount), deliver)
+	if byteCount > 0 && c.call.OnProgress != nil {
+		c.scheduleProgress(min(s.getTransmissionEnd(route), s.Now()+rpc.MaxTransitTime))
+	}
+}
+
+// scheduleProgress implements rpc.Call.OnProgress for a request that occupies a slow link until endTime.
+func (c *callInFlight) scheduleProgress(endTime time.Duration) {
+	s := c.caller.simulator
+	if s.Now()+rpc.ProgressInterval >= endTime {
+		return
+	}
+	s.startTimer(&timer{step: step{process: c.caller, callback: func() {
+		if c.isFinished {
+			return
+		}
+		if c.call.Timeout != sched.Forever {
+			s.timers.remove(&c.timeout)
+			s.startTimer(&c.timeout, c.caller.convertToVirtual(c.call.Timeout))
+		}
+		c.health.RecordFrame()
+		c.call.OnProgress()
+		c.scheduleProgress(endTime)
+	}}}, rpc.ProgressInterval)
 }
 
 // callInFlight is one call and its reply. It implements rpc.Responder.

@@ -111,7 +111,9 @@ func (r *replicaReader) startLimitedFetch(request storagerpc.ReadRequest, refres
 			f.receivers[index] = func(reply *storagerpc.ReadReply, err error) { f.receiveReply(index, reply, err) }
 		}
 	}
+	f.mutex.Lock() // A report of progress may follow the last reply of f's previous use.
 	f.request, f.serverCount, f.sentCount, f.records, f.permit = request, 0, 0, nil, permit
+	f.mutex.Unlock()
 	firstIndex, now := int(r.runtime.Random()&1), r.runtime.Now()
 	for index := range replicas {
 		if replica := replicas[index^firstIndex]; replica != nil {
@@ -167,8 +169,17 @@ func (f *fetch) sendRead(now time.Duration) {
 	if f.reader.slots.isRequired(f.servers[index], f.request.RecordCount, now) {
 		f.sendReadInSlot(index, timeout)
 	} else {
-		storagerpc.Read.WithLane(f.getLane()).Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, f.receivers[index])
+		f.callServer(index, timeout, f.receivers[index])
 	}
+}
+
+// callServer sends the request to the server with index. A large read does not time out while its reply arrives.
+func (f *fetch) callServer(index int, timeout time.Duration, done func(*storagerpc.ReadReply, error)) {
+	method := storagerpc.Read.WithLane(f.getLane())
+	if isLargeTransfer(f.request.RecordCount) && f.permit != nil {
+		method = method.WithProgress(f.reader.slots.newProgressReporter(f.servers[index], f.permit))
+	}
+	method.Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, done)
 }
 
 // sendReadInSlot calls the server with index once that has granted a slot, unless the other has answered by then.
@@ -189,7 +200,7 @@ func (f *fetch) sendReadInSlot(index int, timeout time.Duration) {
 		}
 		f.mutex.Unlock()
 		if err == nil && isNeeded {
-			storagerpc.Read.WithLane(f.getLane()).Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, func(reply *storagerpc.ReadReply, err error) {
+			f.callServer(index, timeout, func(reply *storagerpc.ReadReply, err error) {
 				release(err)
 				f.receiveReply(index, reply, err)
 			})
@@ -213,7 +224,7 @@ func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) 
 	f.permit.FinishStep(err)
 	if err == nil {
 		f.reader.slots.recordSuccess(f.servers[index], f.request.RecordCount, now-f.sentAt[index], f.slotWaits[index], hasSlotWaiters, now)
-	} else if errors.Is(err, rpc.ErrTimeout) && isLargeTransfer(f.request.RecordCount) {
+	} else if errors.Is(err, rpc.ErrTimeout) && isLargeTransfer(f.request.RecordCount) && isSaturated(f.servers[index], now-f.sentAt[index]) {
 		f.reader.slots.recordCongestion(f.servers[index], now)
 	}
 	switch f.pendingCount--; {
@@ -287,7 +298,7 @@ func (f *fetch) waitForFirstReplica() {
 
 // finishFetch returns verified records. While both replicas fail it retries with the latest map, which may have moved the volume.
 func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
-	request, startedAt := f.request, r.runtime.Now()
+	request, permit, startedAt := f.request, f.permit, r.runtime.Now()
 	for retryCount := 0; ; retryCount++ {
 		records, errs := r.waitForReplicas(f)
 		if records != nil {
@@ -310,7 +321,7 @@ func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
 			r.runtime.Sleep(time.Duration(min(retryCount, 4)) * retryInterval)
 		}
 		var err error
-		if f, err = r.startFetch(request, true); err != nil {
+		if f, err = r.startLimitedFetch(request, true, permit); err != nil { // permit is no longer held, and only identifies the transfer.
 			return nil, err
 		}
 	}

@@ -58,9 +58,37 @@ func (c *slotClient) recordSuccess(server *peer, recordCount int64, latency, slo
 	case !isLargeTransfer(recordCount):
 	case duration < unimpededLatency:
 		c.getExemption(server).Store(int64(now + slotUseDuration))
-	case duration >= saturatedLatency, slotWait > 0 && (hasWaiters || latency >= congestedLatency):
+	case isSaturated(server, duration), slotWait > 0 && (hasWaiters || latency >= congestedLatency):
 		c.recordCongestion(server, now)
 	}
+}
+
+// isSaturated reports whether a large transfer that has taken duration shows a lack of bandwidth. The time in which server was paused or cut off does not.
+func isSaturated(server *peer, duration time.Duration) bool {
+	return duration >= saturatedLatency && server.health.HasBeenReachable(saturatedLatency)
+}
+
+// newProgressReporter returns the rpc.Call.OnProgress of a large transfer with server that starts now. permit may be nil.
+// Once the transfer is very slow, it tells the gates of this client and of server that their waiters are in no stall.
+func (c *slotClient) newProgressReporter(server *peer, permit *flow.Permit) func() {
+	var nextReportAt atomic.Int64
+	nextReportAt.Store(int64(c.endpoint.Runtime.Now() + saturatedLatency))
+	return func() {
+		now := c.endpoint.Runtime.Now()
+		if int64(now) < nextReportAt.Load() {
+			return
+		}
+		nextReportAt.Store(int64(now + congestedLatency))
+		if c.recordCongestion(server, now); permit != nil {
+			permit.Destination.FindGate().ReportProgress()
+		}
+		c.releaseSlot(server, 0, nil) // The server counts the release of an unknown slot as progress.
+	}
+}
+
+// releaseSlot tells server that the transfer in the slot with slotID has ended with err.
+func (c *slotClient) releaseSlot(server *peer, slotID uint64, err error) {
+	storagerpc.ReleaseSlot.Send(c.endpoint, server.destination, callTimeout, &storagerpc.SlotRelease{ID: slotID, IsCompleted: err == nil, IsRead: c.isRead}, func(*rpc.Empty, error) {})
 }
 
 func (c *slotClient) recordCongestion(server *peer, now time.Duration) {
@@ -92,9 +120,9 @@ func (c *slotClient) acquireSlot(server *peer, waiter slotWaiter) {
 	if permit := waiter.permit; permit != nil {
 		request.IsFirst, request.IsPart, request.AccessKey, request.Bucket = waiter.isFirst, permit.IsPart, permit.Tenant.AccessKey, permit.Tenant.Bucket
 	}
-	release := func(err error) {
-		storagerpc.ReleaseSlot.Send(c.endpoint, server.destination, callTimeout, &storagerpc.SlotRelease{ID: slotID, IsCompleted: err == nil, IsRead: c.isRead}, func(*rpc.Empty, error) {})
-	}
+	release := func(err error) { c.releaseSlot(server, slotID, err) }
+	// The request may queue behind chunks on a slow link.
+	method := storagerpc.AcquireSlot.WithProgress(func() { waiter.keepWaiting() })
 	var handleReply func(*rpc.Empty, error)
 	handleReply = func(_ *rpc.Empty, err error) {
 		if errors.Is(err, storagerpc.ErrSlotQueued) || errors.Is(err, storagerpc.ErrSlotRefused) {
@@ -107,11 +135,11 @@ func (c *slotClient) acquireSlot(server *peer, waiter slotWaiter) {
 			if waiter.permit != nil {
 				waiter.permit.Destination.FindGate().ReportProgress()
 			}
-			storagerpc.AcquireSlot.Send(c.endpoint, server.destination, waiter.timeout, request, handleReply)
+			method.Send(c.endpoint, server.destination, waiter.timeout, request, handleReply)
 		default:
 			release(errSuperseded)
 			waiter.done(nil, errSuperseded)
 		}
 	}
-	storagerpc.AcquireSlot.Send(c.endpoint, server.destination, waiter.timeout, request, handleReply)
+	method.Send(c.endpoint, server.destination, waiter.timeout, request, handleReply)
 }

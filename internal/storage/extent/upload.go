@@ -46,11 +46,13 @@ type upload struct {
 	isFirst bool
 	// hasRequestedSlot needs no mutex.
 	hasRequestedSlot atomic.Bool
+	// hasAdvanced is set once an attempt has spent time on a slow link. A refusal of its repeat would waste that.
+	hasAdvanced atomic.Bool
 	// done is called once, without appender.mutex. It must not block.
 	done func(record.Address, error)
 
 	startedAt time.Duration
-	// queuedAt is when a server last reported progress in the queue in which the upload waits for a slot, or 0.
+	// queuedAt is when a server last reported progress in the queue in which the upload waits for a slot, or 0. Time on a slow link is added.
 	queuedAt     time.Duration
 	attemptedAt  time.Duration
 	attemptCount int
@@ -78,6 +80,10 @@ type attempt struct {
 	// queuedAt is when each server last answered the request for its slot, or 0.
 	queuedAt  [2]time.Duration
 	latencies [2]time.Duration
+	// advancedAt is when the append to each server last advanced on a slow link, or 0.
+	advancedAt [2]time.Duration
+	// number is 1 for an upload's first attempt.
+	number int
 	// resendDelay is the time after which a chunk counts as lost, unless its server is as slow with others. It is 0 unless isLargeChunk.
 	resendDelay time.Duration
 	overdue     bool
@@ -87,6 +93,13 @@ type attempt struct {
 // isSlowOnBothServers reports whether both servers are reachable and have not answered, which suggests a queue and no fault.
 func (a *attempt) isSlowOnBothServers() bool {
 	return a.pending == [2]bool{true, true} && a.servers[0].health.IsReachable() && a.servers[1].health.IsReachable()
+}
+
+// isAdvancing reports whether the append to the server with index is crossing a slow link. TCP's retransmission timeout grows
+// with the congestion, so a gap may be as long as the progress before it, up to maxGap.
+func (a *attempt) isAdvancing(index int, now, maxGap time.Duration) bool {
+	transitTime := a.advancedAt[index] - max(a.sentAt, a.grantedAt[index])
+	return a.advancedAt[index] > 0 && now-a.advancedAt[index] < min(max(transitTime, minStallDuration), maxGap)
 }
 
 // appender runs uploads: it sends their attempts, and repeats those that fail or are slow.
@@ -153,7 +166,7 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 	if selected == nil {
 		return a.watcher.RequestRefresh
 	}
-	started := &attempt{target: selected, servers: selected.servers, address: address, sentAt: now, pending: [2]bool{true, true}}
+	started := &attempt{target: selected, servers: selected.servers, address: address, sentAt: now, pending: [2]bool{true, true}, number: u.attemptCount + 1}
 	isRetry, mapVersion := u.attemptCount > 0, a.placer.routedMap.Version
 	u.latest, u.lastTarget, u.attemptedAt = started, selected, now
 	u.attemptCount++
@@ -199,7 +212,16 @@ func (a *appender) prepareAttempt(u *upload, worst rank, now time.Duration) (sen
 
 // sendAppend calls the server of started with index. releaseSlot may be nil.
 func (a *appender) sendAppend(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration, releaseSlot func(error)) {
-	storagerpc.Append.WithLane(selectLane(u.recordCount)).Send(a.endpoint, started.servers[index].destination, timeout, request, func(reply *storagerpc.AppendReply, err error) {
+	method := storagerpc.Append.WithLane(selectLane(u.recordCount))
+	if u.permit != nil {
+		reportProgress := a.slots.newProgressReporter(started.servers[index], u.permit)
+		method = method.WithProgress(func() {
+			if a.recordAdvance(u, started, index) {
+				reportProgress()
+			}
+		})
+	}
+	method.Send(a.endpoint, started.servers[index].destination, timeout, request, func(reply *storagerpc.AppendReply, err error) {
 		if releaseSlot != nil {
 			releaseSlot(err)
 		}
@@ -210,10 +232,24 @@ func (a *appender) sendAppend(u *upload, started *attempt, index int, request *s
 	})
 }
 
+// recordAdvance notes the progress of the append to the server with index, and reports whether advanced can still succeed.
+func (a *appender) recordAdvance(u *upload, advanced *attempt, index int) bool {
+	u.hasAdvanced.Store(true)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	now := a.runtime.Now()
+	elapsed := now - max(advanced.sentAt, advanced.grantedAt[index], advanced.advancedAt[index])
+	if advanced.advancedAt[index] = now; !advanced.failed && advanced.number <= maxQueuedAttemptCount {
+		// Only the time in transit is added, since the kernel of a paused server also accepts some bytes.
+		u.queuedAt = min(max(u.startedAt, u.queuedAt)+elapsed, now)
+	}
+	return !advanced.failed
+}
+
 // sendAppendInSlot is sendAppend once the server has granted a slot. It sends nothing if u has finished by then.
 func (a *appender) sendAppendInSlot(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration) {
 	request.Data.Retain()
-	waiter := slotWaiter{recordCount: u.recordCount, permit: u.permit, isFirst: u.isFirst, timeout: timeout}
+	waiter := slotWaiter{recordCount: u.recordCount, permit: u.permit, isFirst: u.isFirst && !u.hasAdvanced.Load(), timeout: timeout}
 	waiter.keepWaiting = func() bool {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -422,16 +458,21 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 			server.overdueCount.Add(1)
 		}
 		busyAt := max(slow.sentAt, slow.grantedAt[index])
-		if u.isLargeChunk() && now-busyAt >= saturatedLatency {
+		if u.isLargeChunk() && isSaturated(server, now-busyAt) {
 			a.slots.recordCongestion(server, now)
+		}
+		// A repeat would share the slow link, unless the partner shows that other links are fast.
+		hasFastPartner := !slow.pending[1-index] && slow.latencies[1-index] < congestedLatency
+		if slow.isAdvancing(index, now, a.options.OperationTimeout/2) && !hasFastPartner {
+			continue
 		}
 		// A server that acknowledges other appends is only busy. So is one that has yet to grant a slot, since it
 		// fails that call in a stall, unless its partner shows that other servers have no such queue.
-		if busyAt == sched.Forever && !slow.pending[1-index] && !a.slots.isRequired(slow.servers[1-index], u.recordCount, now) && slow.latencies[1-index] < congestedLatency {
+		if busyAt == sched.Forever && hasFastPartner && !a.slots.isRequired(slow.servers[1-index], u.recordCount, now) {
 			busyAt = slow.sentAt
 		}
 		isStalled = isStalled || !server.health.IsReachable() || now-max(busyAt, server.acknowledgedAt) >= a.getStallDuration(u)
-		isLost = isLost || slow.resendDelay > 0 && now-max(slow.sentAt, slow.queuedAt[index]) >= max(slow.resendDelay, 2*server.lastLatency)
+		isLost = isLost || slow.resendDelay > 0 && now-max(slow.sentAt, slow.queuedAt[index], slow.advancedAt[index]) >= max(slow.resendDelay, 2*server.lastLatency)
 	}
 	slow.overdue = slow.overdue || isOverdue
 	switch {
@@ -441,6 +482,9 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		// Three slow volumes suggest that all are slow. Each further one may need new connections, so the waits double.
 	case isStalled:
 		return a.prepareAttempt(u, rankSharedZone, now)
+	case u.attemptCount == 1 && waited >= a.options.OperationTimeout && slow.advancedAt != [2]time.Duration{} && a.placer.selectTarget(u.class, rankHealthy, now) != nil:
+		// Only the links of this volume's two servers may be slow.
+		return a.prepareAttempt(u, rankHealthy, now)
 	case isOverdue && u.reservation == nil && a.placer.selectTarget(u.class, rankHealthy, now) != nil && slowServer.health.TryHedge():
 		return a.prepareAttempt(u, rankHealthy, now)
 	}

@@ -78,6 +78,9 @@ type clientConnection struct {
 	redialTime time.Duration
 	// isDetectorRunning is set while detectBlackHole runs.
 	isDetectorRunning bool
+	// isTrackerRunning is set while trackProgress runs.
+	isTrackerRunning bool
+	replyCount       uint64
 }
 
 func newClientConnection(target *peer) *clientConnection {
@@ -105,11 +108,21 @@ func (c *clientConnection) startCall(call *rpc.Call) (open bool, err error) {
 	if c.isFullLocked(c.peer.lane == rpc.LaneLiveness) {
 		return true, rpc.ErrOverloaded
 	}
-	callID := c.pending.getNextID()
-	if err := c.enqueueLocked(frameHeader{callID: callID, tag: uint32(call.Method), time: deadline}, call.Message, call.Attachment); err != nil {
+	started := pendingCall{id: c.pending.getNextID(), deadline: deadline, sentDeadline: deadline, method: call.Method, done: call.Done}
+	if call.OnProgress != nil {
+		started.progress = &callProgress{report: call.OnProgress, timeout: deadline - now, maxDeadline: deadline + rpc.MaxTransitTime}
+		if call.Attachment != nil {
+			started.sentDeadline = started.progress.maxDeadline
+		}
+	}
+	if err := c.enqueueLocked(frameHeader{callID: started.id, tag: uint32(call.Method), time: started.sentDeadline}, call.Message, call.Attachment); err != nil {
 		return true, err
 	}
-	c.pending.add(pendingCall{id: callID, deadline: deadline, method: call.Method, done: call.Done})
+	c.pending.add(started)
+	if started.progress != nil && !c.isTrackerRunning {
+		c.isTrackerRunning = true
+		go c.trackProgress()
+	}
 	c.peer.health.RecordStart(call.Method, call.Lane)
 	if isBulkLane(call.Lane) && !c.isDetectorRunning {
 		c.isDetectorRunning = true
@@ -222,12 +235,15 @@ func (c *clientConnection) completeCall(reply frame) error {
 	if c.pacer.recordReply(reply.callID, c.transport.getTime) && c.batch.frameCount > 0 {
 		c.writerSignal.Notify()
 	}
+	c.replyCount++
 	var call pendingCall
 	if found := c.pending.find(reply.callID); found != nil && reply.tag != tagExpired {
 		call = c.pending.remove(found)
-	} else if found != nil && found.deadline > c.transport.getTime() {
+	} else if found != nil && found.sentDeadline > c.transport.getTime() {
 		c.mutex.Unlock()
 		return errClockJump
+	} else if found != nil {
+		found.progress = nil
 	}
 	c.mutex.Unlock()
 	if call.id == 0 {

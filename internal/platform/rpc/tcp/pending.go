@@ -16,6 +16,9 @@ type pendingCall struct {
 	deadline time.Duration
 	method   rpc.MethodID
 	done     func(message []byte, attachment *buffer.Buffer, err error)
+	// sentDeadline is the deadline that the peer knows. It differs from deadline only if progress is set.
+	sentDeadline time.Duration
+	progress     *callProgress
 }
 
 // pendingCalls holds the unanswered calls of a connection. A later call has a higher ID.
