@@ -252,3 +252,18 @@ func TestLargeCopyReportsProgressAndItsRetryReadsNothing(t *testing.T) {
 		require.Zero(t, reportCount)
 	})
 }
+
+func TestDownloadFromPausedServersFailsWithinTheHoldTime(t *testing.T) {
+	runStorageFixture(t, 1, func(f *storageFixture) {
+		store, input := f.gateways[0], object.LookupInput{Name: getName("0")}
+		require.Equal(t, 1, f.uploadConcurrently(1, 2*mebibyte).succeededCount)
+		version, err := store.LookUpObject(input)
+		require.NoError(t, err)
+		for _, server := range f.storage.Servers {
+			server.Process.Pause()
+		}
+		startedAt := f.Now()
+		require.ErrorIs(t, getError(store.DownloadObject(input, version, 0, version.Size)), object.ErrUnavailable)
+		require.Less(t, f.Now()-startedAt, 12*time.Second)
+	})
+}

@@ -28,6 +28,8 @@ type fetch struct {
 	servers                [2]*peer
 	serverCount, sentCount int
 	sentAt                 [2]time.Duration
+	// deadline shortens the timeouts of the calls. It is sched.Forever unless the fetch is a repeat.
+	deadline time.Duration
 
 	// mutex guards the remaining fields.
 	mutex        sync.Mutex
@@ -92,11 +94,11 @@ func findServers(current *clustermap.Map, volume *clustermap.Volume) [2]*cluster
 
 // startFetch sends request to the preferred replica.
 func (r *replicaReader) startFetch(request storagerpc.ReadRequest, refresh bool) (*fetch, error) {
-	return r.startLimitedFetch(request, refresh, nil)
+	return r.startLimitedFetch(request, refresh, nil, sched.Forever)
 }
 
 // startLimitedFetch is startFetch for a step of a transfer. It takes over permit, which may be nil.
-func (r *replicaReader) startLimitedFetch(request storagerpc.ReadRequest, refresh bool, permit *flow.Permit) (*fetch, error) {
+func (r *replicaReader) startLimitedFetch(request storagerpc.ReadRequest, refresh bool, permit *flow.Permit, deadline time.Duration) (*fetch, error) {
 	replicas, err := r.findReplicas(request.Address.Volume, refresh)
 	if err != nil || replicas == [2]*clustermap.StorageServer{} {
 		permit.Suspend()
@@ -112,7 +114,7 @@ func (r *replicaReader) startLimitedFetch(request storagerpc.ReadRequest, refres
 		}
 	}
 	f.mutex.Lock() // A report of progress may follow the last reply of f's previous use.
-	f.request, f.serverCount, f.sentCount, f.records, f.permit = request, 0, 0, nil, permit
+	f.request, f.serverCount, f.sentCount, f.records, f.permit, f.deadline = request, 0, 0, nil, permit, deadline
 	f.mutex.Unlock()
 	firstIndex, now := int(r.runtime.Random()&1), r.runtime.Now()
 	for index := range replicas {
@@ -165,7 +167,7 @@ func (f *fetch) sendRead(now time.Duration) {
 	if f.reader.readCount.Add(1); index > 0 {
 		f.reader.retryCount.Add(1)
 	}
-	timeout := f.reader.latencies[f.getLane()].getCallTimeout(f.reader.options)
+	timeout := min(f.reader.latencies[f.getLane()].getCallTimeout(f.reader.options), max(f.deadline-now, minStallDuration))
 	if f.reader.slots.isRequired(f.servers[index], f.request.RecordCount, now) {
 		f.sendReadInSlot(index, timeout)
 	} else {
@@ -321,7 +323,7 @@ func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
 			r.runtime.Sleep(time.Duration(min(retryCount, 4)) * retryInterval)
 		}
 		var err error
-		if f, err = r.startLimitedFetch(request, true, permit); err != nil { // permit is no longer held, and only identifies the transfer.
+		if f, err = r.startLimitedFetch(request, true, permit, startedAt+r.options.OperationTimeout); err != nil { // permit is no longer held, and only identifies the transfer.
 			return nil, err
 		}
 	}

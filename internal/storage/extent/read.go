@@ -12,6 +12,7 @@ import (
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/flow"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagerpc"
 )
@@ -194,7 +195,7 @@ func (r *streamReader) startSegment(next segment) (_ *fetch, err error) {
 	if r.limiter != nil && permit == nil {
 		return nil, err
 	}
-	return r.client.reader.startLimitedFetch(next.getRequest(), false, permit)
+	return r.client.reader.startLimitedFetch(next.getRequest(), false, permit, sched.Forever)
 }
 
 // loadSegment makes the next segment's bytes unread, or returns io.EOF.
