@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata"
 	"tenure/internal/metadata/usage"
 	"tenure/internal/object"
 )
@@ -148,5 +149,52 @@ func TestNewIncarnationForgetsTheSizesOfBuckets(t *testing.T) {
 		paused.process.Resume()
 		require.True(t, f.WaitUntil(5*time.Second, func() bool { return paused.GetStatistics().FenceCount == 1 }))
 		require.Empty(t, paused.GetBucketSizes())
+	})
+}
+
+func TestPartialReadsOfBucketSizesCoverEachChangedShardOnce(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		requireSizes := func(isPartial bool, expectedShardCount int, expectedBytes int64) {
+			t.Helper()
+			readCount, byteCount := 0, int64(0)
+			for _, server := range f.servers {
+				server.ReadBucketSizes(isPartial, func(_ metadata.ShardStatus, sizes []usage.BucketSize) {
+					readCount, byteCount = readCount+1, byteCount+usage.FindSize(sizes, 1)
+				})
+			}
+			require.Equal(t, expectedShardCount, readCount)
+			require.Equal(t, expectedBytes, byteCount)
+		}
+		f.setGroups("")
+		f.setQuota(100)
+		f.reportBucketSize(0, true)
+		f.requirePut(newPut("key", "123", "", ifAbsent))
+		requireSizes(true, 0, 0) // The shard is not counted yet.
+		f.countShards()
+		requireSizes(true, 1, 3)
+		requireSizes(true, 0, 0)
+		require.NoError(t, f.DeleteObject(newWrite("key", "", unconditional)))
+		requireSizes(true, 1, 0)
+		f.requirePut(newPut("key", "12345", "", ifAbsent))
+		requireSizes(false, shardCount, 5)
+		requireSizes(true, 0, 0)
+		f.setCutoff(f.stepTime())
+		requireSizes(false, shardCount, 0)
+	})
+}
+
+// Two scans of one shard would share usageTracker.sinceSnapshot, and one would miss pointers (R22).
+func TestRecountDoesNotOverlapTheFirstCountOfAShard(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.putKeys(16)
+		f.setGroups("")
+		f.visitShards(func(server *testServer, id clustermap.ShardID) {
+			require.NoError(t, server.RecountShard(id, neverPause))
+		})
+		require.Zero(t, f.readUsage().shardCount)
+		require.Equal(t, 16, f.countShards())
+		f.setGroups("", "1")
+		f.visitShards(func(server *testServer, id clustermap.ShardID) { require.NoError(t, server.CountShard(id, neverPause)) })
+		require.Equal(t, 16, f.countShards(), "CountShard has left the stale bucket to RecountShard")
 	})
 }

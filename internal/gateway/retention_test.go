@@ -64,10 +64,12 @@ func (f *fixture) listRunningServers() []*testServer {
 // countShards returns the number of entries that it had to scan.
 func (f *fixture) countShards() (scannedCount int) {
 	f.visitShards(func(server *testServer, id clustermap.ShardID) {
-		require.NoError(f.t, server.CountShard(id, func(entryCount int) error {
+		countEntries := func(entryCount int) error {
 			scannedCount += entryCount
 			return nil
-		}))
+		}
+		require.NoError(f.t, server.CountShard(id, countEntries))
+		require.NoError(f.t, server.RecountShard(id, countEntries))
 	})
 	return scannedCount
 }

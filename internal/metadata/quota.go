@@ -3,6 +3,7 @@ package metadata
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 
 	"tenure/internal/cluster/clustermap"
@@ -21,6 +22,8 @@ type quotaTracker struct {
 	// hasTotals is set once the controller has sent totals to this incarnation. A bucket that they lack was created later.
 	hasTotals bool
 	buckets   map[clustermap.BucketID]*bucketEstimate
+	// changedBuckets has, for each shard, the sorted IDs of the buckets that admitGrowth has changed since ReadBucketSizes read the shard.
+	changedBuckets map[clustermap.ShardID][]clustermap.BucketID
 	// requestReport, if set, asks for an early report. It does not block.
 	requestReport func()
 }
@@ -36,7 +39,7 @@ type bucketEstimate struct {
 func (q *quotaTracker) getEstimate(id clustermap.BucketID) *bucketEstimate {
 	if q.buckets[id] == nil {
 		if q.buckets == nil {
-			q.buckets = map[clustermap.BucketID]*bucketEstimate{}
+			q.buckets, q.changedBuckets = map[clustermap.BucketID]*bucketEstimate{}, map[clustermap.ShardID][]clustermap.BucketID{}
 		}
 		q.buckets[id] = &bucketEstimate{unsentBytes: map[clustermap.ShardID]int64{}}
 	}
@@ -75,11 +78,28 @@ func (q *quotaTracker) admitGrowth(bucket *clustermap.Bucket, shardID clustermap
 	}
 	estimate.addedBytes += byteCount
 	estimate.unsentBytes[shardID] += byteCount
+	if index, found := slices.BinarySearch(q.changedBuckets[shardID], bucket.ID); !found {
+		q.changedBuckets[shardID] = slices.Insert(q.changedBuckets[shardID], index, bucket.ID)
+	}
 	unreported := estimate.addedBytes - estimate.reportedBytes
 	if byteCount != 0 && max(unreported, -unreported) > freeBytes/int64(quotaReportDivisor*ownerCount) && q.requestReport != nil {
 		q.requestReport()
 	}
 	return true, nil
+}
+
+func (q *quotaTracker) hasChangedBuckets(shardID clustermap.ShardID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.changedBuckets[shardID]) > 0
+}
+
+func (q *quotaTracker) takeChangedBuckets(shardID clustermap.ShardID) []clustermap.BucketID {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	changed := q.changedBuckets[shardID]
+	delete(q.changedBuckets, shardID)
+	return changed
 }
 
 // admitGrowth reports whether the staged changes are within the bucket's quota, and otherwise discards them.
@@ -105,6 +125,33 @@ func (s *Server) SetQuotaListener(listener func()) {
 	quotas.mutex.Lock()
 	defer quotas.mutex.Unlock()
 	quotas.requestReport = listener
+}
+
+// ReadBucketSizes passes read the bucket sizes, sorted by ID, of each shard whose counts are known.
+// isPartial selects only the shards and buckets that a write under a quota has changed since they were last read.
+func (s *Server) ReadBucketSizes(isPartial bool, read func(ShardStatus, []usage.BucketSize)) {
+	quotas, active := &s.retention.quotas, s.owner.Load()
+	if active == nil {
+		return
+	}
+	for _, target := range active.listServingShards() {
+		if isPartial && !quotas.hasChangedBuckets(target.id) || !target.usage.isCounted() {
+			continue
+		}
+		// This precedes the view, so a write that the view lacks stays in changedBuckets.
+		changed := quotas.takeChangedBuckets(target.id)
+		target.readUsage(func(shard *ShardUsage) {
+			if !isPartial {
+				read(shard.ShardStatus, shard.Table.ListBucketSizes(shard.Map))
+				return
+			}
+			sizes := make([]usage.BucketSize, len(changed))
+			for index, id := range changed {
+				sizes[index] = shard.Table.GetBucketSize(shard.Map, id)
+			}
+			read(shard.ShardStatus, sizes)
+		})
+	}
 }
 
 // ExchangeBucketSizes calls exchange, which reports the counts that were just read and returns the

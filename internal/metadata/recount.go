@@ -41,24 +41,38 @@ func (s *Server) ReadVolumeUsage(read func(*ShardUsage)) error {
 // readUsage returns the batch of the last decision that read has seen.
 func (o *owner) readUsage(prune func(*usage.Table, *clustermap.Map), read func(*ShardUsage)) (sequence uint64) {
 	for _, target := range o.listServingShards() {
-		l := target.usage
-		l.mutex.Lock()
-		if view, err := target.takeCountedView(); err == nil {
-			view.snapshot.Close()
-			if l.countedVersion != 0 {
-				prune(&l.total, view.clusterMap)
-				read(&ShardUsage{view.status, view.clusterMap, &l.total, l.countedVersion})
-				sequence = max(sequence, view.sequence)
-			}
-		}
-		l.mutex.Unlock()
+		sequence = max(sequence, target.readUsage(func(shard *ShardUsage) {
+			prune(shard.Table, shard.Map)
+			read(shard)
+		}))
 	}
 	return sequence
 }
 
-// CountShard makes the shard's counts known and current. It loads them after a handoff. It scans the whole shard
-// if no base is stored, as in format 1, a bucket whose groups have changed, and a group whose rows count much expired data.
-// Calls for one shard must not overlap.
+// readUsage calls read if the shard is served and its counts are known. It returns the batch of the last decision that read has seen, or 0.
+func (s *shard) readUsage(read func(*ShardUsage)) (sequence uint64) {
+	l := s.usage
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if view, err := s.takeCountedView(); err == nil {
+		view.snapshot.Close()
+		if l.countedVersion != 0 {
+			read(&ShardUsage{view.status, view.clusterMap, &l.total, l.countedVersion})
+			return view.sequence
+		}
+	}
+	return 0
+}
+
+// isCounted reports whether the shard's counts are known. They then stay so.
+func (l *usageTracker) isCounted() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.countedVersion != 0
+}
+
+// CountShard makes the shard's counts known. It loads them after a handoff, and scans the whole shard
+// if no base is stored, as in format 1. Calls for one shard must not overlap.
 func (s *Server) CountShard(id clustermap.ShardID, pause PauseFunc) error {
 	target, err := s.findServingShard(id)
 	if err != nil {
@@ -72,6 +86,19 @@ func (s *Server) CountShard(id clustermap.ShardID, pause PauseFunc) error {
 		if err := target.loadUsage(); err != nil {
 			return err
 		}
+	}
+	if l.isCounted() {
+		return nil
+	}
+	return target.recountStaleBuckets(pause)
+}
+
+// RecountShard makes the shard's counts current. It scans a bucket whose groups have changed, and a group whose rows count much expired data.
+// It does nothing until the counts are known, so its scans never overlap that of CountShard. Calls for one shard must not overlap.
+func (s *Server) RecountShard(id clustermap.ShardID, pause PauseFunc) error {
+	target, err := s.findServingShard(id)
+	if err != nil || !target.usage.isCounted() {
+		return err
 	}
 	if err := target.recountStaleBuckets(pause); err != nil {
 		return err

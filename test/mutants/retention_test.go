@@ -70,7 +70,7 @@ func listMaximumMutants() []mutant {
 			setTest(ownerTests, "TestNarrowerRuleDoesNotDropTheRowOfAWiderOne"),
 		newMutant(22, "a cutoff covers the parts of an upload", "metadata/usage/table.go", "	if k.IsUpload {", "	if false {").
 			setTest(ownerTests, "TestNoCutoffCoversTheParts"),
-		newMutant(22, "a shard without stored maxima proves that it has no pointers", "metadata/recount.go", "			if l.countedVersion != 0 {", "			if true {").
+		newMutant(22, "a shard without stored maxima proves that it has no pointers", "metadata/recount.go", "		if l.countedVersion != 0 {", "		if true {").
 			setTest(ownerTests, "TestShardProvesNothingUntilItIsCounted"),
 		newMutant(22, "a flush does not store its maxima", "metadata/usagetracker.go", "	l.storeChanges(shardIndex, s.owner.Watcher.GetMap())\n", "").
 			setTest(ownerTests, "TestMaximaOfAFlushSurviveATakeover"),

@@ -34,14 +34,20 @@ func ReadUsage(endpoint rpc.Endpoint, watcher clustermap.Watcher, timeout time.D
 	return callPlanner(getUsage, endpoint, watcher, &rpc.Empty{}, timeout)
 }
 
-func (p *bucketPlanner) handleReport(report *bucketReport) (*bucketReply, error) {
-	current, received, reply := p.Watcher.GetMap(), receivedReport{report, p.Endpoint.Runtime.Now()}, &bucketReply{}
+func (p *bucketPlanner) handleReport(report *bucketReport) (*rpc.Empty, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	earlier := p.reports[report.Server]
+	p.reports[report.Server] = append([]receivedReport{{report, p.Endpoint.Runtime.Now()}}, earlier[:min(len(earlier), earlierReportCount)]...)
+	return &rpc.Empty{}, nil
+}
+
+func (p *bucketPlanner) handleSizes(report *sizeReport) (*bucketReply, error) {
+	current, now, reply := p.Watcher.GetMap(), p.Endpoint.Runtime.Now(), &bucketReply{}
 	isLeading := p.isLeading(current)
 	p.mutex.Lock()
-	earlier := p.reports[report.Server]
-	p.reports[report.Server] = append([]receivedReport{received}, earlier[:min(len(earlier), earlierReportCount)]...)
-	if p.sizes.recordReport(received); isLeading {
-		reply.Sizes, reply.IsComplete = p.sizes.listTotals(current, received.receivedAt-p.getReportLifetime())
+	if p.sizes.recordReport(report, now); isLeading {
+		reply.Sizes, reply.IsComplete = p.sizes.listTotals(current, now-p.getReportLifetime())
 	}
 	p.mutex.Unlock()
 	if !reply.IsComplete {

@@ -88,8 +88,10 @@ type Owner interface {
 	GetRequestCount() uint64
 
 	CountShard(id clustermap.ShardID, pause metadata.PauseFunc) error
+	RecountShard(id clustermap.ShardID, pause metadata.PauseFunc) error
 	ReadVolumeUsage(read func(*metadata.ShardUsage)) error
 	ReadBucketUsage(read func(*metadata.ShardUsage))
+	ReadBucketSizes(isPartial bool, read func(metadata.ShardStatus, []usage.BucketSize))
 	ExchangeBucketSizes(isReported map[clustermap.ShardID]bool, exchange func() (sizes []usage.BucketSize, isComplete bool))
 	GetBucketSizes() []usage.BucketSize
 	SetQuotaListener(listener func())
@@ -190,6 +192,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	startVolumePlanner(shared)
 	buckets := &bucketPlanner{environment: shared, reports: map[string][]receivedReport{}, sizes: sizeTable{totals: map[clustermap.BucketID]int64{}}}
 	reportBuckets.Handle(endpoint, buckets.handleReport)
+	reportSizes.Handle(endpoint, buckets.handleSizes)
 	deleteLost.Handle(endpoint, shared.handleDeleteLost)
 	getUsage.Handle(endpoint, func(*rpc.Empty) (*Usage, error) { return buckets.getUsage(), nil })
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), buckets.runRound)
@@ -199,8 +202,9 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	remover, refreshes := newEntryRemover(shared, scans), newRefresher(shared)
 	reports := &reporter{environment: shared, isCleared: remover.isCleared, getRefreshedBefore: refreshes.getRefreshedBefore}
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.countShards)
+	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.recountShards)
 	wakeBucketReporter := sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), reports.reportBuckets)
-	dependencies.Owner.SetQuotaListener(wakeBucketReporter.Notify)
+	startSizeReporter(shared)
 	wakeReporter := sched.RunPeriodically(ctx, runtime, options.Interval, reports.reportVolumes)
 	wakeRelocator := sched.RunPeriodically(ctx, runtime, options.Interval, newRelocator(shared, scans, wakeReporter).evacuateVolumes)
 	notifyOnChange(dependencies.Watcher, getControllerID, wakeReporter)

@@ -72,8 +72,12 @@ type fakeOwner struct {
 	// bucketSizes is the last complete reply to a report, and requestReport asks for an early one.
 	bucketSizes   []usage.BucketSize
 	requestReport func()
-	// beforeCount, if set, is called by each ReadBucketUsage.
+	// beforeCount, if set, is called by each count of all buckets.
 	beforeCount func()
+	// isUncounted hides the shard from ReadBucketSizes until the next CountShard, as a handoff does.
+	isUncounted bool
+	// recount, if set, is the scan of RecountShard.
+	recount func()
 }
 
 func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) {
@@ -247,7 +251,17 @@ func (o *fakeOwner) ListShards() []metadata.ShardStatus { return []metadata.Shar
 
 func (o *fakeOwner) GetRequestCount() uint64 { return o.getRequestCount() }
 
-func (*fakeOwner) CountShard(clustermap.ShardID, metadata.PauseFunc) error { return nil }
+func (o *fakeOwner) CountShard(clustermap.ShardID, metadata.PauseFunc) error {
+	o.isUncounted = false
+	return nil
+}
+
+func (o *fakeOwner) RecountShard(clustermap.ShardID, metadata.PauseFunc) error {
+	if o.recount != nil {
+		o.recount()
+	}
+	return nil
+}
 
 func (o *fakeOwner) SetQuotaListener(listener func()) { o.requestReport = listener }
 
@@ -278,11 +292,24 @@ func (o *fakeOwner) ReadBucketUsage(read func(*metadata.ShardUsage)) {
 	if o.beforeCount != nil {
 		o.beforeCount()
 	}
+	read(o.getUsage())
+}
+
+func (o *fakeOwner) ReadBucketSizes(isPartial bool, read func(metadata.ShardStatus, []usage.BucketSize)) {
+	if o.beforeCount != nil && !isPartial {
+		o.beforeCount()
+	}
+	if shard := o.getUsage(); !o.isUncounted {
+		read(o.status, []usage.BucketSize{shard.Table.GetBucketSize(shard.Map, testBucket)})
+	}
+}
+
+func (o *fakeOwner) getUsage() *metadata.ShardUsage {
 	current, table := o.watcher.GetMap(), &usage.Table{}
 	for _, entry := range o.entries {
 		table.AddFootprint(current, []byte(entry.Key), &usage.Footprint{Bucket: entry.Bucket, Size: objectBytes, WrittenAt: entry.Object.WrittenAt, Pieces: entry.Object.Pieces}, o.countWeight)
 	}
-	read(&metadata.ShardUsage{ShardStatus: o.status, Map: current, Table: table, CountedVersion: current.Version})
+	return &metadata.ShardUsage{ShardStatus: o.status, Map: current, Table: table, CountedVersion: current.Version}
 }
 
 func (o *fakeOwner) ReadVolumeUsage(read func(*metadata.ShardUsage)) error {

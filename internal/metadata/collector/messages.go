@@ -23,7 +23,8 @@ import (
 var (
 	reportUsage   = rpc.NewMethod[usageReport, usageReply]("collector.report_usage", rpc.LaneBackground)
 	reportUploads = rpc.NewMethod[uploadReport, rpc.Empty]("collector.report_uploads", rpc.LaneInteractive)
-	reportBuckets = rpc.NewMethod[bucketReport, bucketReply]("collector.report_buckets", rpc.LaneInteractive)
+	reportBuckets = rpc.NewMethod[bucketReport, rpc.Empty]("collector.report_buckets", rpc.LaneInteractive)
+	reportSizes   = rpc.NewMethod[sizeReport, bucketReply]("collector.report_sizes", rpc.LaneInteractive)
 	getUsage      = rpc.NewMethod[rpc.Empty, Usage]("collector.get_usage", rpc.LaneInteractive)
 )
 
@@ -85,8 +86,15 @@ type bucketReport struct {
 	Buckets []*bucketShare // Sorted by ID.
 	// ClearedGroups cover no entry in any of Shards.
 	ClearedGroups []groupReference
-	// ShardSizes has, for each index of Shards, the size of each group in that shard.
+}
+
+// sizeReport has the bucket sizes of some of one metadata server's shards.
+type sizeReport struct {
+	Shards []reportedShard
+	// ShardSizes has, for each index of Shards, the sizes in that shard, sorted by bucket.
 	ShardSizes [][]usage.BucketSize
+	// IsPartial is set if a bucket that ShardSizes lacks keeps its last reported size. Otherwise that size is 0.
+	IsPartial bool
 }
 
 // bucketShare is the part of a bucket in some shards.
@@ -119,7 +127,7 @@ type groupReference struct {
 	Cutoff clustermap.ClusterTime
 }
 
-// bucketReply answers a bucketReport.
+// bucketReply answers a sizeReport.
 type bucketReply struct {
 	Sizes []usage.BucketSize
 	// IsComplete is set if Sizes has a recent count of every shard. Otherwise Sizes continues the last such total, or is empty.

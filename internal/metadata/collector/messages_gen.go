@@ -327,9 +327,9 @@ func (z *bucketReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *bucketReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 4
 	// string "Server"
-	o = append(o, 0x85, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = append(o, 0x84, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Server)
 	// string "Shards"
 	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
@@ -364,19 +364,6 @@ func (z *bucketReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.ClearedGroups[za0003].Bucket))
 		o = msgp.AppendString(o, z.ClearedGroups[za0003].Prefix)
 		o = msgp.AppendInt64(o, int64(z.ClearedGroups[za0003].Cutoff))
-	}
-	// string "ShardSizes"
-	o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x53, 0x69, 0x7a, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ShardSizes)))
-	for za0004 := range z.ShardSizes {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.ShardSizes[za0004])))
-		for za0005 := range z.ShardSizes[za0004] {
-			o, err = z.ShardSizes[za0004][za0005].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "ShardSizes", za0004, za0005)
-				return
-			}
-		}
 	}
 	return
 }
@@ -573,46 +560,6 @@ func (z *bucketReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "ShardSizes":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ShardSizes")
-				return
-			}
-			if zb0012 > z2c18a699limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.ShardSizes) >= int(zb0012) {
-				z.ShardSizes = (z.ShardSizes)[:zb0012]
-			} else {
-				z.ShardSizes = make([][]usage.BucketSize, zb0012)
-			}
-			for za0004 := range z.ShardSizes {
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ShardSizes", za0004)
-					return
-				}
-				if zb0013 > z2c18a699limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.ShardSizes[za0004]) >= int(zb0013) {
-					z.ShardSizes[za0004] = (z.ShardSizes[za0004])[:zb0013]
-				} else {
-					z.ShardSizes[za0004] = make([]usage.BucketSize, zb0013)
-				}
-				for za0005 := range z.ShardSizes[za0004] {
-					bts, err = z.ShardSizes[za0004][za0005].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ShardSizes", za0004, za0005)
-						return
-					}
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -638,13 +585,6 @@ func (z *bucketReport) Msgsize() (s int) {
 	s += 14 + msgp.ArrayHeaderSize
 	for za0003 := range z.ClearedGroups {
 		s += 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.ClearedGroups[za0003].Prefix) + msgp.Int64Size
-	}
-	s += 11 + msgp.ArrayHeaderSize
-	for za0004 := range z.ShardSizes {
-		s += msgp.ArrayHeaderSize
-		for za0005 := range z.ShardSizes[za0004] {
-			s += z.ShardSizes[za0004][za0005].Msgsize()
-		}
 	}
 	return
 }
@@ -1082,6 +1022,197 @@ func (z *reportedShard) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z reportedShard) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sizeReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Shards"
+	o = append(o, 0x83, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0001 := range z.Shards {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint16(o, uint16(z.Shards[za0001].ID))
+		o = msgp.AppendUint64(o, uint64(z.Shards[za0001].Epoch))
+		o = msgp.AppendUint64(o, uint64(z.Shards[za0001].MapVersion))
+	}
+	// string "ShardSizes"
+	o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x64, 0x53, 0x69, 0x7a, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ShardSizes)))
+	for za0002 := range z.ShardSizes {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.ShardSizes[za0002])))
+		for za0003 := range z.ShardSizes[za0002] {
+			o, err = z.ShardSizes[za0002][za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ShardSizes", za0002, za0003)
+				return
+			}
+		}
+	}
+	// string "IsPartial"
+	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
+	o = msgp.AppendBool(o, z.IsPartial)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sizeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shards":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards")
+				return
+			}
+			if zb0002 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Shards) >= int(zb0002) {
+				z.Shards = (z.Shards)[:zb0002]
+			} else {
+				z.Shards = make([]reportedShard, zb0002)
+			}
+			for za0001 := range z.Shards {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					{
+						var zb0004 uint16
+						zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001, "ID")
+							return
+						}
+						z.Shards[za0001].ID = clustermap.ShardID(zb0004)
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					{
+						var zb0005 uint64
+						zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001, "Epoch")
+							return
+						}
+						z.Shards[za0001].Epoch = clustermap.Version(zb0005)
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					{
+						var zb0006 uint64
+						zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shards", za0001, "MapVersion")
+							return
+						}
+						z.Shards[za0001].MapVersion = clustermap.Version(zb0006)
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "ShardSizes":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShardSizes")
+				return
+			}
+			if zb0007 > z2c18a699limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ShardSizes) >= int(zb0007) {
+				z.ShardSizes = (z.ShardSizes)[:zb0007]
+			} else {
+				z.ShardSizes = make([][]usage.BucketSize, zb0007)
+			}
+			for za0002 := range z.ShardSizes {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ShardSizes", za0002)
+					return
+				}
+				if zb0008 > z2c18a699limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.ShardSizes[za0002]) >= int(zb0008) {
+					z.ShardSizes[za0002] = (z.ShardSizes[za0002])[:zb0008]
+				} else {
+					z.ShardSizes[za0002] = make([]usage.BucketSize, zb0008)
+				}
+				for za0003 := range z.ShardSizes[za0002] {
+					bts, err = z.ShardSizes[za0002][za0003].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ShardSizes", za0002, za0003)
+						return
+					}
+				}
+			}
+		case "IsPartial":
+			z.IsPartial, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPartial")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sizeReport) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (21 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.ShardSizes {
+		s += msgp.ArrayHeaderSize
+		for za0003 := range z.ShardSizes[za0002] {
+			s += z.ShardSizes[za0002][za0003].Msgsize()
+		}
+	}
+	s += 10 + msgp.BoolSize
 	return
 }
 

@@ -70,16 +70,14 @@ func (u volumeUsage) addUsage(other volumeUsage) volumeUsage {
 	return volumeUsage{other.ID, u.LiveBytes + other.LiveBytes, u.ScanEntryCount + other.ScanEntryCount, max(u.Lifetime, other.Lifetime)}
 }
 
-// reportBuckets sends the server's share of each bucket, and gives the owner the totals for its quotas.
+// reportBuckets sends the server's share of each bucket.
 func (r *reporter) reportBuckets() {
 	current, runtime := r.Watcher.GetMap(), r.Endpoint.Runtime
 	if current == nil {
 		return
 	}
 	start, report, buckets := runtime.Now(), &bucketReport{Server: r.Name}, map[clustermap.BucketID]*bucketShare{}
-	isReported := map[clustermap.ShardID]bool{}
 	r.Owner.ReadBucketUsage(func(shard *metadata.ShardUsage) {
-		var sizes []usage.BucketSize
 		report.Shards = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch, MapVersion: shard.CountedVersion})
 		for index := range shard.Table.Groups {
 			group := &shard.Table.Groups[index]
@@ -89,11 +87,9 @@ func (r *reporter) reportBuckets() {
 				}
 				buckets[bucket.ID].RefreshedBefore = min(buckets[bucket.ID].RefreshedBefore, r.getRefreshedBefore(markScope{shard.ID, bucket.ID}))
 				isActive := shard.Map.GetVolumeClass(bucket.ID, group.Key.Prefix) != clustermap.ClassStable
-				byteCount := buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
-				sizes = append(sizes, usage.BucketSize{Bucket: bucket.ID, ByteCount: byteCount})
+				buckets[bucket.ID].addGroup(group, isActive, bucket.Limits.CacheBytes > 0 && bucket.Retention.GroupsChangedAt <= shard.CountedVersion)
 			}
 		}
-		isReported[shard.ID], report.ShardSizes = true, append(report.ShardSizes, sizes)
 	})
 	report.Buckets = slices.SortedFunc(maps.Values(buckets), func(left, right *bucketShare) int { return cmp.Compare(left.ID, right.ID) })
 	for _, group := range listDueGroups(current) {
@@ -101,24 +97,23 @@ func (r *reporter) reportBuckets() {
 			report.ClearedGroups = append(report.ClearedGroups, group)
 		}
 	}
-	pause := max(minReportPause, min(reportPauseFactor*(runtime.Now()-start), r.options.Interval))
-	r.Owner.ExchangeBucketSizes(isReported, func() ([]usage.BucketSize, bool) {
-		reply, err := callPlanner(reportBuckets, r.Endpoint, r.Watcher, report, r.options.CallTimeout)
-		if err != nil {
-			r.Logger.Debug("reporting the sizes of buckets failed", "error", err)
-			return nil, false
-		}
-		return reply.Sizes, reply.IsComplete
-	})
+	pause := r.options.getReportPause(runtime.Now() - start)
+	if _, err := callPlanner(reportBuckets, r.Endpoint, r.Watcher, report, r.options.CallTimeout); err != nil {
+		r.Logger.Debug("reporting the usage of buckets failed", "error", err)
+	}
 	runtime.Sleep(pause)
 }
 
-// addGroup adds the counts of group, and returns its bytes. isActive is set if a rule or limit removes its objects, and isEvictable if its slots are those of a cache.
-func (b *bucketShare) addGroup(group *usage.Group, isActive, isEvictable bool) int64 {
+func (o *Options) getReportPause(countDuration time.Duration) time.Duration {
+	return max(minReportPause, min(reportPauseFactor*countDuration, o.Interval))
+}
+
+// addGroup adds the counts of group. isActive is set if a rule or limit removes its objects, and isEvictable if its slots are those of a cache.
+func (b *bucketShare) addGroup(group *usage.Group, isActive, isEvictable bool) {
 	entryCount, byteCount := group.Slots.GetTotals()
 	if group.Key.IsUpload {
 		b.UploadBytes += byteCount
-		return byteCount
+		return
 	}
 	b.ObjectCount, b.ObjectBytes = b.ObjectCount+entryCount, b.ObjectBytes+byteCount
 	if isActive && len(group.Slots) > 0 {
@@ -127,5 +122,4 @@ func (b *bucketShare) addGroup(group *usage.Group, isActive, isEvictable bool) i
 	if isEvictable {
 		b.Slots.AddHistogram(group.Slots)
 	}
-	return byteCount
 }

@@ -44,3 +44,7 @@ func (s *scanner) pauseScan(entryCount int) error {
 func (s *scanner) countShards() {
 	s.runOnShards("counting a shard", func(id clustermap.ShardID) error { return s.Owner.CountShard(id, s.pauseScan) })
 }
+
+func (s *scanner) recountShards() {
+	s.runOnShards("recounting a shard", func(id clustermap.ShardID) error { return s.Owner.RecountShard(id, s.pauseScan) })
+}

@@ -15,6 +15,7 @@ type sizeTable struct {
 }
 
 type shardSizes struct {
+	// isReported and receivedAt describe the last full report.
 	isReported bool
 	epoch      clustermap.Version
 	receivedAt time.Duration
@@ -22,13 +23,35 @@ type shardSizes struct {
 }
 
 // recordReport ignores the shards that a later owner has reported.
-func (t *sizeTable) recordReport(report receivedReport) {
+func (t *sizeTable) recordReport(report *sizeReport, receivedAt time.Duration) {
 	for index, shard := range report.Shards {
 		t.shards = append(t.shards, make([]shardSizes, max(0, int(shard.ID)+1-len(t.shards)))...)
-		if previous := t.shards[shard.ID]; previous.epoch <= shard.Epoch {
-			t.addSizes(report.ShardSizes[index], 1)
-			t.addSizes(previous.sizes, -1)
-			t.shards[shard.ID] = shardSizes{isReported: true, epoch: shard.Epoch, receivedAt: report.receivedAt, sizes: report.ShardSizes[index]}
+		switch recorded, sizes := &t.shards[shard.ID], report.ShardSizes[index]; {
+		case recorded.epoch > shard.Epoch:
+		case report.IsPartial:
+			for _, size := range sizes {
+				t.totals[size.Bucket] += size.ByteCount - usage.FindSize(recorded.sizes, size.Bucket)
+			}
+			recorded.epoch, recorded.sizes = shard.Epoch, usage.ReplaceSizes(recorded.sizes, sizes)
+		default:
+			t.replaceSizes(recorded.sizes, sizes)
+			*recorded = shardSizes{isReported: true, epoch: shard.Epoch, receivedAt: receivedAt, sizes: sizes}
+		}
+	}
+}
+
+// replaceSizes changes the totals by the difference between two sorted lists. Most of their sizes are equal.
+func (t *sizeTable) replaceSizes(previous, next []usage.BucketSize) {
+	for len(previous) > 0 || len(next) > 0 {
+		switch {
+		case len(previous) > 0 && len(next) > 0 && previous[0] == next[0]:
+			previous, next = previous[1:], next[1:]
+		case len(next) == 0 || len(previous) > 0 && previous[0].Bucket <= next[0].Bucket:
+			t.addSizes(previous[:1], -1)
+			previous = previous[1:]
+		default:
+			t.addSizes(next[:1], 1)
+			next = next[1:]
 		}
 	}
 }

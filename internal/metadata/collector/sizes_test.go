@@ -9,7 +9,6 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/usage"
-	"tenure/internal/platform/knownissue"
 )
 
 // The map is always one handoff ahead of the second owner's report.
@@ -29,7 +28,7 @@ func TestSizeTableCountsTheLatestOwnerOfEachShardOnce(t *testing.T) {
 	table := sizeTable{totals: map[clustermap.BucketID]int64{}}
 	current := &clustermap.Map{Shards: make([]clustermap.Shard, 2), Buckets: []clustermap.Bucket{{ID: testBucket}}}
 	recordSize := func(shard reportedShard, byteCount int64, receivedAt time.Duration) {
-		table.recordReport(receivedReport{&bucketReport{Shards: []reportedShard{shard}, ShardSizes: [][]usage.BucketSize{{{Bucket: testBucket, ByteCount: byteCount}}}}, receivedAt})
+		table.recordReport(&sizeReport{Shards: []reportedShard{shard}, ShardSizes: [][]usage.BucketSize{{{Bucket: testBucket, ByteCount: byteCount}}}}, receivedAt)
 	}
 	recordSize(reportedShard{ID: 1, Epoch: 1}, 10, time.Second)
 	_, isComplete := table.listTotals(current, 0)
@@ -47,7 +46,6 @@ func TestSizeTableCountsTheLatestOwnerOfEachShardOnce(t *testing.T) {
 // A quota is overshot by the writes between two reports. The sleep stands for counting the groups of 1,000 buckets.
 func TestEarlyReportsAreNotDelayedByManyBuckets(t *testing.T) {
 	const countDuration = 50 * time.Millisecond
-	var violation error
 	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
 		owner := c.owners[0]
 		owner.beforeCount = func() { c.Sleep(countDuration) }
@@ -57,10 +55,49 @@ func TestEarlyReportsAreNotDelayedByManyBuckets(t *testing.T) {
 			owner.requestReport()
 			startTime := c.Now()
 			require.True(t, c.WaitUntil(time.Minute, func() bool { return owner.bucketSizes[0].ByteCount == objectCount*objectBytes }))
-			if delay := c.Now() - startTime; delay > 4*countDuration {
-				violation = fmt.Errorf("an early report took %s", delay)
-			}
+			require.LessOrEqual(t, c.Now()-startTime, 4*countDuration)
 		}
 	})
-	knownissue.Check(t, 362, violation)
+}
+
+func TestPartialReportChangesOnlyItsBuckets(t *testing.T) {
+	table := sizeTable{totals: map[clustermap.BucketID]int64{}}
+	current := &clustermap.Map{Shards: make([]clustermap.Shard, 1), Buckets: []clustermap.Bucket{{ID: 1}, {ID: 2}, {ID: 3}}}
+	const absent = -1
+	for index, step := range []struct {
+		epoch                clustermap.Version
+		isPartial            bool
+		byteCounts, expected []int64
+	}{
+		{1, true, []int64{absent, 5, absent}, nil},
+		{1, false, []int64{10, absent, 30}, []int64{10, 0, 30}},
+		{2, true, []int64{0, 20, absent}, []int64{0, 20, 30}},
+		{2, true, []int64{0, 20, absent}, []int64{0, 20, 30}},
+		{1, false, []int64{10, absent, 30}, []int64{0, 20, 30}},
+		{2, false, []int64{absent, 21, absent}, []int64{0, 21, 0}},
+	} {
+		listSizes := func(byteCounts []int64) (sizes []usage.BucketSize) {
+			for index, byteCount := range byteCounts {
+				if byteCount != absent {
+					sizes = append(sizes, usage.BucketSize{Bucket: current.Buckets[index].ID, ByteCount: byteCount})
+				}
+			}
+			return sizes
+		}
+		table.recordReport(&sizeReport{[]reportedShard{{Epoch: step.epoch}}, [][]usage.BucketSize{listSizes(step.byteCounts)}, step.isPartial}, 0)
+		totals, _ := table.listTotals(current, 0)
+		require.Equal(t, listSizes(step.expected), totals, "step %d", index)
+	}
+}
+
+func TestLongRecountDoesNotDelayTheSizesOfAMovedShard(t *testing.T) {
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		owner := c.owners[1]
+		owner.recount = func() { c.Sleep(time.Minute) }
+		c.Sleep(3 * time.Second)
+		owner.isUncounted = true
+		owner.putEntry(c.uploadBody("key"))
+		c.Sleep(4 * time.Second)
+		require.Equal(t, []usage.BucketSize{{Bucket: testBucket, ByteCount: objectBytes}}, c.owners[0].bucketSizes)
+	})
 }

@@ -1,0 +1,65 @@
+package collector
+
+import (
+	"time"
+
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/metadata"
+	"tenure/internal/metadata/usage"
+)
+
+// sizeReporter sends the bucket sizes of one metadata server's shards to the bucket planner, and gives the owner the totals for its quotas.
+// Between two full reports it sends partial ones, whose cost depends on the writes since the last report and not on the number of buckets.
+type sizeReporter struct {
+	*environment
+	// synchronizedWith is the controller that has answered a full report and all later ones with complete totals, or 0.
+	synchronizedWith clustermap.IncarnationID
+	// nextFullReportAt is a value of Runtime.Now.
+	nextFullReportAt time.Duration
+}
+
+func startSizeReporter(shared *environment) {
+	r, runtime := &sizeReporter{environment: shared}, shared.Endpoint.Runtime
+	wake := runtime.NewSignal()
+	r.Owner.SetQuotaListener(wake.Notify)
+	runtime.Go(func() {
+		for r.ctx.Err() == nil {
+			timeout := r.options.getBucketInterval()
+			if current := r.Watcher.GetMap(); current != nil {
+				r.reportSizes(current.Controller)
+				timeout = min(timeout, max(0, r.nextFullReportAt-runtime.Now()))
+			}
+			wake.Wait(timeout)
+		}
+	})
+}
+
+func (r *sizeReporter) reportSizes(controller clustermap.IncarnationID) {
+	runtime, isReported := r.Endpoint.Runtime, map[clustermap.ShardID]bool{}
+	start := runtime.Now()
+	report := &sizeReport{IsPartial: controller != 0 && controller == r.synchronizedWith && start < r.nextFullReportAt}
+	r.Owner.ReadBucketSizes(report.IsPartial, func(shard metadata.ShardStatus, sizes []usage.BucketSize) {
+		isReported[shard.ID] = true
+		report.Shards, report.ShardSizes = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch}), append(report.ShardSizes, sizes)
+	})
+	pause := r.options.getReportPause(runtime.Now() - start)
+	if !report.IsPartial {
+		r.nextFullReportAt = start + max(pause, r.options.getBucketInterval())
+	}
+	r.synchronizedWith = 0
+	r.Owner.ExchangeBucketSizes(isReported, func() ([]usage.BucketSize, bool) {
+		reply, err := callPlanner(reportSizes, r.Endpoint, r.Watcher, report, r.options.CallTimeout)
+		if err != nil {
+			r.Logger.Debug("reporting the sizes of buckets failed", "error", err)
+			return nil, false
+		}
+		if reply.IsComplete {
+			r.synchronizedWith = controller
+		}
+		return reply.Sizes, reply.IsComplete
+	})
+	if !report.IsPartial && r.synchronizedWith != 0 {
+		pause = minReportPause // nextFullReportAt limits the rate of full reports.
+	}
+	runtime.Sleep(pause)
+}
