@@ -53,6 +53,14 @@ func (q *quotaTracker) discardTotals() {
 	q.hasTotals = false
 }
 
+// checkTotals returns hasTotals, and requests a report if that is clear. It requires q.mutex.
+func (q *quotaTracker) checkTotals() bool {
+	if !q.hasTotals && q.requestReport != nil {
+		q.requestReport()
+	}
+	return q.hasTotals
+}
+
 // getFreeBytes returns the growth that admitGrowth would accept now. It is negative for a bucket above its quota.
 func (q *quotaTracker) getFreeBytes(bucket *clustermap.Bucket) (freeBytes int64, isKnown bool) {
 	if bucket.Limits.QuotaBytes == 0 {
@@ -61,7 +69,7 @@ func (q *quotaTracker) getFreeBytes(bucket *clustermap.Bucket) (freeBytes int64,
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	estimate := q.getEstimate(bucket.ID)
-	return bucket.Limits.QuotaBytes - estimate.totalBytes - estimate.addedBytes, q.hasTotals
+	return bucket.Limits.QuotaBytes - estimate.totalBytes - estimate.addedBytes, q.checkTotals()
 }
 
 // admitGrowth accounts for a change of bucket's size, unless it is an increase beyond the quota or of an unknown size.
@@ -71,7 +79,7 @@ func (q *quotaTracker) admitGrowth(bucket *clustermap.Bucket, shardID clustermap
 	estimate := q.getEstimate(bucket.ID)
 	freeBytes := bucket.Limits.QuotaBytes - estimate.totalBytes
 	switch {
-	case byteCount > 0 && !q.hasTotals:
+	case byteCount > 0 && !q.checkTotals():
 		return false, errBucketSizeUnknown
 	case byteCount > 0 && estimate.addedBytes+byteCount > freeBytes:
 		return false, nil

@@ -201,10 +201,9 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) *Col
 	scans := newScanner(shared)
 	remover, refreshes := newEntryRemover(shared, scans), newRefresher(shared)
 	reports := &reporter{environment: shared, isCleared: remover.isCleared, getRefreshedBefore: refreshes.getRefreshedBefore}
-	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.countShards)
+	scans.startCounts(startSizeReporter(shared))
 	sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), scans.recountShards)
 	wakeBucketReporter := sched.RunPeriodically(ctx, runtime, options.getBucketInterval(), reports.reportBuckets)
-	startSizeReporter(shared)
 	wakeReporter := sched.RunPeriodically(ctx, runtime, options.Interval, reports.reportVolumes)
 	wakeRelocator := sched.RunPeriodically(ctx, runtime, options.Interval, newRelocator(shared, scans, wakeReporter).evacuateVolumes)
 	notifyOnChange(dependencies.Watcher, getControllerID, wakeReporter)

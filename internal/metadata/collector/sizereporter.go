@@ -6,7 +6,11 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata"
 	"tenure/internal/metadata/usage"
+	"tenure/internal/platform/sched"
 )
+
+// minRetryPause follows a report that got no complete totals, since each write that waits for them requests another.
+const minRetryPause = 100 * time.Millisecond
 
 // sizeReporter sends the bucket sizes of one metadata server's shards to the bucket planner, and gives the owner the totals for its quotas.
 // Between two full reports it sends partial ones, whose cost depends on the writes since the last report and not on the number of buckets.
@@ -18,10 +22,12 @@ type sizeReporter struct {
 	nextFullReportAt time.Duration
 }
 
-func startSizeReporter(shared *environment) {
+// startSizeReporter returns the signal that requests an early report.
+func startSizeReporter(shared *environment) sched.Signal {
 	r, runtime := &sizeReporter{environment: shared}, shared.Endpoint.Runtime
 	wake := runtime.NewSignal()
 	r.Owner.SetQuotaListener(wake.Notify)
+	notifyOnChange(r.Watcher, getControllerID, wake)
 	runtime.Go(func() {
 		for r.ctx.Err() == nil {
 			timeout := r.options.getBucketInterval()
@@ -32,6 +38,7 @@ func startSizeReporter(shared *environment) {
 			wake.Wait(timeout)
 		}
 	})
+	return wake
 }
 
 func (r *sizeReporter) reportSizes(controller clustermap.IncarnationID) {
@@ -58,7 +65,9 @@ func (r *sizeReporter) reportSizes(controller clustermap.IncarnationID) {
 		}
 		return reply.Sizes, reply.IsComplete
 	})
-	if !report.IsPartial && r.synchronizedWith != 0 {
+	if r.synchronizedWith == 0 {
+		pause = max(pause, minRetryPause)
+	} else if !report.IsPartial {
 		pause = minReportPause // nextFullReportAt limits the rate of full reports.
 	}
 	runtime.Sleep(pause)

@@ -101,3 +101,22 @@ func TestLongRecountDoesNotDelayTheSizesOfAMovedShard(t *testing.T) {
 		require.Equal(t, []usage.BucketSize{{Bucket: testBucket, ByteCount: objectBytes}}, c.owners[0].bucketSizes)
 	})
 }
+
+// Restarts may replace the controller every second, and each new process holds its writes until it has totals.
+func TestNewControllerGetsTheSizesOfOpenedShardsAtOnce(t *testing.T) {
+	for phase := range 4 {
+		runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+			c.fillVolume(10)
+			c.Sleep(3*time.Second + time.Duration(phase)*time.Second/4)
+			moved, waiting := c.owners[0], c.owners[1]
+			moved.isUncounted = true
+			c.changeMap(func(draft *clustermap.Map) { draft.Controller, draft.Shards[0].Epoch = 2, 2 })
+			c.Sleep(100 * time.Millisecond)
+			moved.status.Epoch, waiting.bucketSizes = 2, nil
+			c.Sleep(250 * time.Millisecond)
+			waiting.requestReport()
+			c.Sleep(150 * time.Millisecond)
+			require.Equal(t, []usage.BucketSize{{Bucket: testBucket, ByteCount: 10 * objectBytes}}, waiting.bucketSizes, "phase %d", phase)
+		})
+	}
+}
