@@ -124,6 +124,7 @@ func TestRepairOfADeadServerGetsSpaceBeforeNewWrites(t *testing.T) {
 		f.fillStore(55)
 		f.cutPower(f.servers[0])
 		f.Sleep(shortRepairDelay)
+		f.Sleep(f.getServerStatus(f.servers[0]).RepairStartsIn) // The delay counts from the detection of the failure.
 		defer f.startWriter()()
 		f.Sleep(20 * time.Second)
 		f.requireTwoCopies()
