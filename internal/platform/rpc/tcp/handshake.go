@@ -14,7 +14,7 @@ import (
 )
 
 // ProtocolVersion covers the frames and every message. Nodes with different versions refuse each other.
-const ProtocolVersion = 7
+const ProtocolVersion = 8
 
 const (
 	magic = "TENURE"
