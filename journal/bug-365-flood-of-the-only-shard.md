@@ -3,6 +3,7 @@
 **Found by** the simulation, in 2 of 3,000 new seeds. `d912af2` has the same results for both.
 
 **How it shows.** Seeds 33701326 and 33702094 have one shard. For 12 s its owner handles only 500 messages each second, and another access key floods it for the first 3 s. Some keys get no definite response for 11.6 and 10.6 s, which breaks P5. No answer is wrong.
+Seed 41000184 at `321bdaf`, whose clients have the same timeout, took 10.2 s with overloaded storage servers.
 
 **Cause.** The clients of both seeds abandon each attempt after 300 ms. The flow control lets requests queue for 250 ms at a saturated owner, and a write needs several messages, so most answers come too late. The retries keep the owner saturated after the flood has ended.
 The probes of the same runs, which wait 3 s for an attempt, were answered within 4.4 s.
