@@ -60,7 +60,18 @@ The first refusals of an overload can take 1.5 s. `scripts/bench-overload` on an
 | Backend | 0.97–1.06 | 1.02–1.11 |
 | p99 after the overload of storage, ms | 44–103 | 381–586 |
 
-No request failed, and the light key had at least 99.97% of its requests served. The owners' goodput and that p99 are worse. Which change costs them was not isolated.
+No request failed, and the light key had at least 99.97% of its requests served. That p99 is worse, and its cause was not isolated.
+
+**The owners' lower figure is mostly a higher C.** Each build is probed for its own C, and `077d22a` passes the probe at a higher rate, presumably since it serves bursts. In one simultaneous run with `LIMIT=4%`, C was 2,590 against 2,178.
+The goodput was 0.90 against 1.17 C, but 2,330 against 2,550 operations/s. With `CAPACITY` fixed, on a shared machine, and 20 s of overload, the ratios of the goodputs were:
+
+| | `077d22a` to `7f9a478` | `43cfe07` to the same without a commit's call to the witnesses |
+|---|---|---|
+| Alternating, default limit | 1.54, 1.23, 1.01 | 1.13, 0.70, 0.81 |
+| Simultaneous, `LIMIT=3%`, on tmpfs | 1.09, 1.16, 0.88, 1.16 | 0.62, 0.51, 0.69, 0.77 |
+| The same on a shared disk, with the servers' cores nearly saturated | 1.09, 0.75, 0.61 | Not run |
+
+So no loss between the first two commits shows above the noise. That call, the fix of [bug 15](bug-15-snapshots-of-current-boots.md), came after `077d22a`, and costs about a quarter of the owners' goodput in an overload.
 
 **A test that failed now and then.** `TestOverwritesOfOneKeyDuringHandoff` allows no refusal, and got 151 in one full run, beside five other packages. It passed 25 of 25 runs on idle cores. With four busy loops on each core it failed 2 of 6, and 3 of 6 on `7f9a478`.
 `make test` now runs it, unchanged, after the other packages. `TestBurstOfOverwritesIsServedThroughAHandoff` still sends the same burst beside them, and permits refusals if it lasts over 1.5 s.
