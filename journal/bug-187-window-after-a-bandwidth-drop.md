@@ -39,3 +39,14 @@ The last one now divides its 20 Mbit/s between the links to the storage servers,
 
 **Cost.** Two system calls in each 100 ms for a connection with such a call. A step on a very slow link can take 70 s before it fails, and holds its memory that long. A storage server may write a chunk that arrives up to a minute after its gateway gave up, as garbage.
 Relayed calls, bodies of up to 256 KiB, and the transfers of metadata servers keep their fixed timeouts.
+
+`scripts/bench-overload ROLE overload-3` ran for both builds at once on shared cores, with lower limits, a fixed `CAPACITY` and 20 s of overload. No request failed. The first two pairs compare with `43cfe07`, and the others with the parent commit.
+
+| Limit | Goodput after, divided by that before |
+|---|---|
+| Gateways | 0.96, 0.94, 0.88, 1.11, 0.89, 0.88 |
+| Owners | 1.21, 0.75, 1.21, 1.19 |
+| Storage | 0.96, 0.97, 1.53, 0.71 |
+| Backend | 0.85, 0.91, 1.44, 0.94 |
+
+That load has no large bodies, and the noise exceeds every mean difference. But five of the gateways' six pairs are lower, so a cost of about 6% there is not ruled out.

@@ -6,7 +6,7 @@
 
 **Cause.** A read was repeated until its 10 s had passed, and the last repeat got a whole timeout of 3 s or more.
 
-**Fix.** A repeat's calls end with those 10 s, but get at least 0.4 s each. Appends have a monitor that ends them on time. A read that waits for a slot, or whose reply is arriving, may still take longer.
+**Fix.** A repeat's calls end with those 10 s, but get at least 0.4 s each. On real processes the downloads then failed after 10.0 to 10.4 s. Appends have a monitor that ends them on time. A read that waits for a slot, or whose reply is arriving, may still take longer.
 
 **Test.** `TestDownloadFromPausedServersFailsWithinTheHoldTime`.
 
