@@ -236,3 +236,15 @@ func TestRestoreRefusesAnUnmountedDataDirectory(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreChecksTheMountPointsAboveAndBelowTheDataRoot(t *testing.T) {
+	for mountPoint, isRefused := range map[string]bool{"": true, "/data/": true, "/data/storage-1": true, "/dat": false, "/data-other": false} {
+		directory := t.TempDir()
+		createDataDirectory(t, directory+"/data/storage-1")
+		require.NoError(t, os.WriteFile(directory+"/tenure.toml", nil, 0o600))
+		require.NoError(t, runFileStep(t, "Back up", directory, "storage-1"))
+		table := "tmpfs / tmpfs defaults 0 0\ntmpfs " + directory + mountPoint + " tmpfs defaults 0 0\n/swapfile none swap sw 0 0\n"
+		require.NoError(t, errors.Join(os.RemoveAll(directory+"/data"), os.WriteFile(directory+"/fstab", []byte(table), 0o600)))
+		assert.Equal(t, isRefused, runFileStep(t, "Restore", directory, "storage-1") != nil, "mountPoint=%q", mountPoint)
+	}
+}
