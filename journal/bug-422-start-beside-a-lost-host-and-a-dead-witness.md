@@ -1,0 +1,13 @@
+# Bug 422: a lost host and one dead witness keep a metadata server from starting (open)
+
+**Found by** an independent model, testing the fix of bugs 335 and 336. `43cfe07` shows it too.
+
+**How it shows.** Three hosts have two storage servers each. One storage server is dead, another host is lost, and no metadata server runs. One that starts then waits, although the assumptions of P5 hold. Nothing is lost.
+
+**Cause.** The five witnesses are spread two, two and one, so those faults silence three of them.
+
+**Why it is open.** Those three may be the only ones that have recorded a write, so starting without them would widen [bug 15](bug-15-snapshots-of-current-boots.md), which gives wrong answers. No fix was built.
+
+**Left to try.** Six witnesses, of which a commit awaits four and a start three, would cover this layout. Each commit would wait for one more server, and the records of an earlier release would lack that quorum.
+
+**Test.** `TestStartBesideALostHostAndOneDeadStorageServer`, which is expected to fail.
