@@ -27,7 +27,7 @@ func (c *testCluster) setDrained(isDrained bool, indexes ...int) *backendrpc.Lay
 }
 
 // findPartition returns an index partition in the first slot of layout that satisfies predicate.
-func findPartition(t *testing.T, layout *backendrpc.Layout, predicate func(slot backendrpc.Slot) bool) backend.Partition {
+func findPartition(t testing.TB, layout *backendrpc.Layout, predicate func(slot backendrpc.Slot) bool) backend.Partition {
 	index := slices.IndexFunc(layout.Slots[:], predicate)
 	require.GreaterOrEqual(t, index, 0)
 	return backend.Partition{Class: backend.ClassIndex, Name: strconv.Itoa(index)}
@@ -130,12 +130,7 @@ func TestSnapshotsOfAMoveTargetFromBeforeItsImportAnswerNothing(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
 		target := backendrpc.ReplicaSet{3, 4, 5}
-		c.crashServer(target[2])
-		for _, index := range []int{6, 7, 8} {
-			require.NoError(t, c.callDrain(0, index, true))
-		}
-		c.Sleep(10 * time.Second)
-		partition := findPartition(t, c.getStatus(0).Layout, func(slot backendrpc.Slot) bool { return slot.Phase == backendrpc.PhaseCopying && slot.Others == target })
+		partition := c.startBlockedMove(target[2])
 		snapshots := c.cloneDisks(target[:]...)
 		putKeys(t, c.client, partition, "key")
 		c.startServer(target[2])
@@ -179,4 +174,47 @@ func TestSnapshotsOfDrainedServersAnswerNothingAfterTheirSlotsHaveReturned(t *te
 		}
 	})
 	knownissue.Check(t, 373, violation)
+}
+
+// The server loses its links between its copy and the switch, so its last heartbeats of both peers precede the move.
+func TestTargetThatMissesASwitchReportsNoRollback(t *testing.T) {
+	t.Parallel()
+	for _, acceptsLoss := range []bool{true, false} {
+		runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+			c.options.AcceptsLoss = acceptsLoss
+			c.restartServer(5, c.servers[5].disk)
+			c.waitForCatchUp(5 * time.Second)
+			c.startBlockedMove(4)
+			putCount := c.servers[0].server.GetStatistics().PutCount
+			c.startServer(4)
+			for deadline := c.Now() + time.Minute; c.servers[0].server.GetStatistics().PutCount == putCount; c.Sleep(syncDuration) {
+				require.Less(t, c.Now(), deadline, "no coordinator has proposed the switch")
+			}
+			healLinks := c.isolateServer(5)
+			c.Sleep(10 * time.Second)
+			latest := c.getStatus(0).Layout
+			require.Greater(t, latest.Version, c.getStatus(5).LayoutVersion+1, "expected a switch and its completion")
+			c.UnblockLink("client", "backend-05")
+			_, err := backendrpc.OfferLayout.Call(c.clientProcess.GetEndpoint(), c.topology.Servers[5].GetPeer(), time.Second, latest)
+			require.NoError(t, err)
+			c.Sleep(time.Second)
+			require.Empty(t, c.getStatus(5).BlockingServers)
+			healLinks()
+			c.waitForPlacement(2 * time.Minute)
+			losses, err := c.client.AcceptLoss()
+			require.Empty(t, losses, "error=%v", err)
+		})
+	}
+}
+
+// startBlockedMove drains the last three of nine servers, and returns a partition whose copy to servers 3 to 5 waits for crashedIndex.
+func (c *testCluster) startBlockedMove(crashedIndex int) backend.Partition {
+	c.crashServer(crashedIndex)
+	for _, index := range []int{6, 7, 8} {
+		require.NoError(c.t, c.callDrain(0, index, true))
+	}
+	c.Sleep(10 * time.Second)
+	return findPartition(c.t, c.getStatus(0).Layout, func(slot backendrpc.Slot) bool {
+		return slot.Phase == backendrpc.PhaseCopying && slot.Others == backendrpc.ReplicaSet{3, 4, 5}
+	})
 }

@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/placement"
 )
 
 // This file keeps a replica set from serving a slot that none of its disks has imported (R32). Observations
@@ -11,7 +13,7 @@ import (
 // in that set. Such a move needs the imports of two targets (R26), so in this disk's history both peers have stored the switch.
 func (s *Server) checkImports(current, next *backendrpc.Layout) bool {
 	installed := s.view.Load()
-	for _, moved := range &next.Slots {
+	for index, moved := range &next.Slots {
 		set := installed.sets[moved.Replicas]
 		if set == nil || !set.membership.Load().HasCaughtUp || moved.Epoch <= current.Version || moved.Phase == backendrpc.PhaseSwitching {
 			continue
@@ -20,12 +22,21 @@ func (s *Server) checkImports(current, next *backendrpc.Layout) bool {
 		if hasImporter {
 			continue
 		}
+		if s.hasCopiedSlot(current, index) { // This process ran before the switch, so its last heartbeats may precede that too.
+			return false
+		}
 		set.missedEpoch.Store(moved.Epoch)
 		if !s.options.AcceptsLoss || len(earlierNames) == 0 {
 			return false
 		}
 	}
 	return true
+}
+
+// hasCopiedSlot reports whether this process has completed the copy or import that current has for the slot at slotIndex.
+func (s *Server) hasCopiedSlot(current *backendrpc.Layout, slotIndex int) bool {
+	slot := &current.Slots[slotIndex]
+	return slot.Phase != backendrpc.PhaseStable && s.groups[placement.GetGroupID(backend.ClassControl, slotIndex)].copiedPhaseVersion.Load() == slot.PhaseVersion
 }
 
 // comparePeerLayouts returns the peers whose disks are empty or precede epoch, and whether any other has answered.
