@@ -162,6 +162,26 @@ func TestUploadsInFlightOutlastADropOfTheBandwidth(t *testing.T) {
 	})
 }
 
+// All connections of the gateway share 20 Mbit/s. With an unbounded queue, calls to the owners wait behind all chunks, and two uploads fail.
+func TestUploadsInFlightOutlastADropOfASharedLink(t *testing.T) {
+	const uploadCount = 12
+	for name, test := range map[string]struct {
+		maxPacketWait     time.Duration
+		minSucceededCount int
+	}{"finite buffer": {200 * time.Millisecond, uploadCount}, "unbounded queue": {0, uploadCount - 2}} {
+		t.Run(name, func(t *testing.T) {
+			runStorageFixture(t, 1, func(f *storageFixture) {
+				for range 20 {
+					require.Equal(t, uploadCount, f.uploadConcurrently(uploadCount, 2*mebibyte).succeededCount)
+				}
+				f.DegradeLinks(simulator.Degradation{Source: f.storage.Gateway.GetName(), ByteCost: 400 * time.Nanosecond, MaxPacketWait: test.maxPacketWait})
+				counts := f.uploadConcurrently(uploadCount, 2*mebibyte)
+				require.GreaterOrEqual(t, counts.succeededCount, test.minSucceededCount, "%+v", counts)
+			})
+		})
+	}
+}
+
 func TestBurstThroughIdleGatewaysIsServedByDistantStorage(t *testing.T) {
 	runStorageFixture(t, manyGatewayCount, func(f *storageFixture) {
 		for _, server := range f.storage.Servers {

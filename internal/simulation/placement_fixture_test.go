@@ -32,8 +32,12 @@ func newPlacementScenario(metadataCount, gatewayCount, shardCount int) Scenario 
 
 // runPlacementTest runs test for a few seeds, and checks the history of its requests.
 func runPlacementTest(t *testing.T, scenario Scenario, test func(*placementFixture)) {
+	runPlacementSeeds(t, scenario, max(1, *seedCount/200), test)
+}
+
+func runPlacementSeeds(t *testing.T, scenario Scenario, runCount int, test func(*placementFixture)) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+uint64(max(1, *seedCount/200)); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+uint64(runCount); seed++ {
 		f := &placementFixture{t: t}
 		require.NoError(t, simulator.Run(seed, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 			f.workload = &workload{cluster: startCluster(s, scenario, slog.New(slog.DiscardHandler)), etags: map[string]string{}}

@@ -112,17 +112,19 @@ func (f *placementFixture) useNetworkLatency() {
 
 // Each of a release's commits also waits for the witnesses (R32). Here they are near, so the limit covers the release's own steps.
 func TestReleasePausesAShardBriefly(t *testing.T) {
-	runRelease(t, -time.Millisecond, 105*time.Millisecond)
+	runRelease(t, -time.Millisecond, 105*time.Millisecond, 95*time.Millisecond)
 }
 
 // A held write waits for at least five commits in sequence, and the witnesses' round trip is 2 ms longer for each.
 func TestReleaseWithDistantWitnessesPausesAShardBriefly(t *testing.T) {
-	runRelease(t, 0, 115*time.Millisecond)
+	runRelease(t, 0, 115*time.Millisecond, 105*time.Millisecond)
 }
 
 // runRelease adds witnessDelay, which may be negative, to each message between a metadata server and a storage server.
-func runRelease(t *testing.T, witnessDelay, maxLatency time.Duration) {
-	runPlacementTest(t, newNetworkedScenario(3, 48), func(f *placementFixture) {
+// The longest request varies by 40 ms between seeds. So maxLatency applies to the seeds of runPlacementTest, and maxMeanLatency to at least 20.
+func runRelease(t *testing.T, witnessDelay, maxLatency, maxMeanLatency time.Duration) {
+	limitedRunCount, runCount, totalLatency := max(1, *seedCount/200), 0, time.Duration(0)
+	runPlacementSeeds(t, newNetworkedScenario(3, 48), max(20, limitedRunCount), func(f *placementFixture) {
 		f.useNetworkLatency()
 		for _, owner := range f.listNodes(roleMetadata) {
 			for _, witness := range f.listNodes(roleStorage) {
@@ -139,8 +141,11 @@ func runRelease(t *testing.T, witnessDelay, maxLatency time.Duration) {
 			f.Sleep(200 * time.Millisecond)
 		})
 		t.Logf("longest request: %v", longest)
-		require.Less(t, longest, maxLatency)
+		if runCount, totalLatency = runCount+1, totalLatency+longest; runCount <= limitedRunCount {
+			require.Less(t, longest, maxLatency)
+		}
 	})
+	require.Less(t, totalLatency/time.Duration(runCount), maxMeanLatency)
 }
 
 func TestTakeoverAfterAPauseDoesNotWaitForTheLog(t *testing.T) {

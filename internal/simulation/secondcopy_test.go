@@ -124,7 +124,9 @@ func TestRepairOfADeadServerGetsSpaceBeforeNewWrites(t *testing.T) {
 		f.fillStore(55)
 		f.cutPower(f.servers[0])
 		f.Sleep(shortRepairDelay)
-		f.Sleep(f.getServerStatus(f.servers[0]).RepairStartsIn) // The delay counts from the detection of the failure.
+		detectionTime := f.getServerStatus(f.servers[0]).RepairStartsIn // The delay counts from the detection of the failure.
+		require.Less(t, detectionTime, 2*time.Second, "RepairStartsIn after RepairDelay=%s", shortRepairDelay)
+		f.Sleep(detectionTime)
 		defer f.startWriter()()
 		f.Sleep(20 * time.Second)
 		f.requireTwoCopies()

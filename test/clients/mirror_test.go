@@ -28,6 +28,15 @@ func (f *fixture) readMirrorCommands() (setup string, rows [][]string) {
 	return f.readSetup("rclone", "rclone() {"), rows
 }
 
+// readDownloadCommands is readMirrorCommands with one more row, in which s3cmd downloads tree/large with the manual's flags.
+func (f *fixture) readDownloadCommands() (setup string, rows [][]string) {
+	setup, rows = f.readMirrorCommands()
+	match := regexp.MustCompile("Use only `(get[^`]*)`").FindStringSubmatch(readSection(f.t, "clients.md", "s3cmd"))
+	require.NotNil(f.t, match, "the section s3cmd of clients.md names no get command")
+	setup += f.readSetup("s3cmd", "s3cmd put") + "echo socket_timeout = 3 >>~/.s3cfg\n"
+	return setup, append(rows, []string{match[0], "s3cmd", "s3cmd " + match[1] + " s3://data/tree/large mirror/large"})
+}
+
 // The object exceeds the size above which s5cmd and the aws CLI read ranges. It is replaced before the first reply arrives.
 func TestMirrorsNeverMixTwoVersions(t *testing.T) {
 	checkMirrorsDuringReplace(t, [2][]byte{bytes.Repeat([]byte("a"), 52<<20), bytes.Repeat([]byte("b"), 52<<20)}, func(*http.Response, bool) {})
@@ -78,7 +87,7 @@ func TestMirrorsNeverResumeAfterATimeout(t *testing.T) {
 func TestMirrorsOfAnObjectThatChangesBeforeARead(t *testing.T) {
 	f := startFixture(t)
 	client := f.NewClient("data")
-	setup, rows := f.readMirrorCommands()
+	setup, rows := f.readDownloadCommands()
 	setup += "aws configure set s3.preferred_transfer_client crt\n"
 	proxy := newProxy(f.GetEndpoints()[0], nil)
 	for _, row := range rows {
@@ -160,7 +169,7 @@ func (f *fixture) storeWithOpaqueETag(client *s3client.Client, content []byte) {
 func checkMirrorsDuringReplace(t *testing.T, versions [2][]byte, editResponse func(response *http.Response, isFirst bool)) {
 	f := startFixture(t)
 	client := f.NewClient("data")
-	setup, rows := f.readMirrorCommands()
+	setup, rows := f.readDownloadCommands()
 	for _, row := range rows {
 		f.storeWithOpaqueETag(client, versions[0])
 		var replyCount atomic.Int64

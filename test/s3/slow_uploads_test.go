@@ -20,7 +20,12 @@ func TestSlowUploadsDoNotStarveFastOnes(t *testing.T) {
 	f := newFixture(t, startCluster(t, nil), func(options *s3.Options) { options.RetryMaxAttempts = 1 })
 	// The declared sizes exceed the budgets of small bodies and of large ones.
 	const sentBytes, smallBytes = 48 << 10, 256 << 10
-	type answer struct{ index, status int }
+	// A burst that would exceed maxBurstWait is refused from 0.6 s (docs/overload.md).
+	const minRefusalTime = 600 * time.Millisecond
+	type answer struct {
+		index, status int
+		receivedAt    time.Time
+	}
 	connections := make([]net.Conn, 1700)
 	answers, startedAt := make(chan answer, len(connections)), time.Now()
 	startUpload := func(index int) {
@@ -34,6 +39,7 @@ func TestSlowUploadsDoNotStarveFastOnes(t *testing.T) {
 		go func() {
 			received := answer{index: index}
 			_, _ = fmt.Fscanf(connection, "HTTP/1.1 %d", &received.status) // The status stays 0 if the connection is closed.
+			received.receivedAt = time.Now()
 			answers <- received
 		}()
 	}
@@ -48,6 +54,7 @@ func TestSlowUploadsDoNotStarveFastOnes(t *testing.T) {
 		for time.Sleep(20 * time.Millisecond); len(answers) > 0; {
 			refused := <-answers
 			require.Equal(t, 503, refused.status, "index=%d", refused.index)
+			require.Greater(t, refused.receivedAt.Sub(startedAt), minRefusalTime, "index=%d was refused before any burst can be", refused.index)
 			require.Greater(t, time.Since(startedAt), maxBurstWait, "a burst below the documented wait was refused")
 			startUpload(refused.index)
 		}

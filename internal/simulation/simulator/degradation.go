@@ -8,6 +8,9 @@ import (
 // retransmissionTimeout is the minimum of Linux's TCP.
 const retransmissionTimeout = 200 * time.Millisecond
 
+// maxPacketBytes is the MTU of Ethernet.
+const maxPacketBytes = 1500
+
 // Degradation delays the messages from Source to Destination. An empty address matches every process.
 type Degradation struct {
 	Source, Destination string
@@ -18,6 +21,8 @@ type Degradation struct {
 	// MessageCost is the time for which each message occupies a queue that all matching messages share, such as
 	// the CPU of Destination. A request also occupies it for ByteCost for each of its bytes.
 	MessageCost, ByteCost time.Duration
+	// MaxPacketWait, if set, limits the wait in that queue for a message of up to maxPacketBytes, as the finite buffer of a link does.
+	MaxPacketWait time.Duration
 	// MaxMessageBytes, if set, drops each larger message, as a link with a wrong MTU does. It needs Source and Destination.
 	MaxMessageBytes int
 	// BusyTime, if set, accumulates those costs.
@@ -68,7 +73,11 @@ func (s *Simulator) drawMessageDelay(source, destination string, byteCount int) 
 		if d.queueEmptyAt = max(d.queueEmptyAt, s.Now()) + cost; d.BusyTime != nil {
 			*d.BusyTime += cost
 		}
-		delay += d.queueEmptyAt - s.Now() + d.Delay + s.DrawDuration(0, d.Jitter)
+		queueWait := d.queueEmptyAt - s.Now()
+		if d.MaxPacketWait > 0 && byteCount <= maxPacketBytes {
+			queueWait = min(queueWait, d.MaxPacketWait)
+		}
+		delay += queueWait + d.Delay + s.DrawDuration(0, d.Jitter)
 		if s.DrawChance(d.PacketLossProbability) {
 			delay += retransmissionTimeout
 		}
