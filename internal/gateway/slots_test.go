@@ -62,7 +62,7 @@ func TestDownloadsThroughManyGatewaysFinishOnSlowStorage(t *testing.T) {
 	})
 }
 
-// One chunk of each gateway takes 8 s on average, which is too close to OperationTimeout. The first ones are sent without slots.
+// One chunk of each gateway takes 8 s on average, which is close to OperationTimeout. The first ones are sent without slots.
 func TestUploadsAreRefusedOrFinishAtAnyBandwidth(t *testing.T) {
 	require.NoError(t, uploadToSlowDisks(t, 300*time.Millisecond))
 }

@@ -54,7 +54,7 @@ type Call struct {
 	Peer   Peer
 	Method MethodID
 	Lane   Lane
-	// Timeout travels with the request, and the receiver drops a request whose call has timed out.
+	// Timeout travels with the request, and the receiver drops a request that has waited there for that long.
 	Timeout time.Duration
 	// Message is encoded before Send returns.
 	Message msgp.Marshaler

@@ -13,6 +13,7 @@ type Options struct {
 	// MaxPieceBytes is how much of a large body goes to one volume.
 	MaxPieceBytes int64
 	// OperationTimeout limits one append or read with its retries and the wait for an open volume, and a wait for memory.
+	// A chunk that keeps advancing on a slow link extends it.
 	OperationTimeout time.Duration
 	// MayUseHeadroom lets writes use the space that full servers keep for relocation. Only the
 	// collector sets it, since a cluster whose clients use it up cannot free space. See journal/space-collection.md.
