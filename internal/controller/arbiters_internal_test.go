@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,8 +17,26 @@ func TestEachStorageHostHasOneArbiter(t *testing.T) {
 		{Node: clustermap.Node{Name: "a-2", Host: "a"}},
 		{Node: clustermap.Node{Name: "a-3", Host: "a"}},
 		{Node: clustermap.Node{Name: "b-1", Address: "silent", Host: "b"}},
-		{Node: clustermap.Node{Name: "c-1", Host: "c"}, Draining: true},
+		{Node: clustermap.Node{Name: "c-1", Host: "c"}, Draining: true, Failed: true},
 	}
 	arbiters := selectArbiters(&clustermap.Map{StorageServers: servers}, func(peer rpc.Peer) bool { return peer.Address != "silent" })
 	require.Equal(t, []clustermap.Node{servers[1].Node, servers[3].Node}, arbiters)
+}
+
+func TestArbitersAreSpreadOverZones(t *testing.T) {
+	t.Parallel()
+	// Each character is the zone of one host. The hosts in zone d are draining.
+	for zones, expectedZones := range map[string]string{
+		"aaaabbbbcccc": "abcabca", "aaaabbbbb": "bababab", "aaaaaaaab": "abaaaaa", "ddaaaaaa": "aaaaaad", "daaaabbb": "abababa",
+	} {
+		current, actualZones := &clustermap.Map{}, ""
+		for index, zone := range zones {
+			node := clustermap.Node{Host: strconv.Itoa(index), Zone: string(zone)}
+			current.StorageServers = append(current.StorageServers, clustermap.StorageServer{Node: node, Draining: zone == 'd'})
+		}
+		for _, arbiter := range selectArbiters(current, func(rpc.Peer) bool { return true }) {
+			actualZones += arbiter.Zone
+		}
+		require.Equal(t, expectedZones, actualZones, "zones=%s", zones)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller"
+	"tenure/internal/object"
 	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/simulation/backendmodel"
@@ -155,6 +156,51 @@ func TestSideWithMostStorageHostsKeepsTheShards(t *testing.T) {
 	}
 }
 
+// blockCallsToGroup blocks the calls of all other servers to the processes in group, which can still call every server.
+func blockCallsToGroup(c *cluster, group ...string) {
+	for _, caller := range c.listAddresses("metadata", "storage", "gateway") {
+		for _, name := range group {
+			if !slices.Contains(group, caller) {
+				c.BlockLink(caller, name)
+			}
+		}
+	}
+}
+
+// The first zone has four of the map's first seven storage hosts, the controller, and a second of three members.
+func TestShardsLeaveAZoneThatAcceptsNoCalls(t *testing.T) {
+	t.Parallel()
+	runEmptyCluster(t, 1, func(c *cluster) {
+		const zones = "aaaabbbccc"
+		for index, zone := range zones {
+			c.zones[fmt.Sprint("storage-", index)] = string(zone)
+		}
+		c.startProcesses(shape{metadataCount: 3, storageCount: len(zones), gatewayCount: 2})
+		c.waitUntilBalanced(2*time.Second, 3)
+		require.NoError(t, c.getClient().CreateBucket(object.Caller{}, bucketName))
+		blockCallsToGroup(c, c.findMember(true), c.findMember(false), "storage-0", "storage-1", "storage-2", "storage-3")
+		require.Less(t, measureRecovery(c), partitionLimit)
+		requireStableController(c)
+	})
+}
+
+func TestDrainedStorageServerVotesOnlyWhileItRuns(t *testing.T) {
+	t.Parallel()
+	// With 5 servers, the majority needs the vote of storage-3. With 4, it needs the stopped storage-3 to be no arbiter.
+	for _, storageCount := range []int{5, 4} {
+		runCluster(t, shape{metadataCount: 3, storageCount: storageCount, gatewayCount: 2}, func(c *cluster) {
+			require.NoError(t, c.getClient().DrainServer("storage-3"))
+			if storageCount == 4 {
+				c.storage["storage-3"].Crash()
+			}
+			c.Sleep(partitionLimit)
+			blockCallsToGroup(c, append([]string{c.findMember(true), c.findMember(false)}, c.listAddresses("storage")[:storageCount-3]...)...)
+			require.Less(t, measureRecovery(c), partitionLimit, "storageCount=%d", storageCount)
+			requireStableController(c)
+		})
+	}
+}
+
 // The winner of the arbitration needs relays itself. If it resigned for that, it would depose its successor again.
 func TestServerThatDeposesAPartitionedControllerKeepsTheRole(t *testing.T) {
 	t.Parallel()
@@ -179,6 +225,24 @@ func TestShardsLeaveAServerWhileOnlyGatewaysReachTheOthers(t *testing.T) {
 		cutGroup(c, "metadata-2")
 		if outage := measureRecovery(c); outage > partitionLimit {
 			violation = fmt.Errorf("a key was unavailable for %s, and the limit is %s", outage, partitionLimit)
+		}
+	})
+	knownissue.Check(t, 380, violation)
+}
+
+// storage-0 reaches the controller, and the vote of storage-2 would need a relay, so metadata-1 gets one vote of three.
+func TestServerWithACutLinkToAnArbiterReplacesAnOnlyMemberThatAcceptsNoCalls(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, shape{metadataCount: 2, storageCount: 3, gatewayCount: 2}, func(c *cluster) {
+		c.metadata["metadata-1"].Crash()
+		c.waitUntilBalanced(crashLimit, 1)
+		c.cutLinks("metadata-1", "storage-2")
+		blockCallsToGroup(c, "metadata-0", "storage-0")
+		c.startMetadata("metadata-1")
+		c.Sleep(partitionLimit)
+		if ownedCount := c.countShards("metadata-0"); ownedCount > 0 {
+			violation = fmt.Errorf("metadata-0 accepts no calls, and still owns %d shards after %s", ownedCount, partitionLimit)
 		}
 	})
 	knownissue.Check(t, 380, violation)
