@@ -193,18 +193,25 @@ func TestBurstThroughIdleGatewaysIsServedByDistantStorage(t *testing.T) {
 	})
 }
 
-// uploadAcrossPause sends 60 uploads/s to distant storage servers, of which pausedCount pause for 3 s. It returns an error unless all succeed.
-func uploadAcrossPause(t *testing.T, pausedCount int) (violation error) {
+// uploadAcrossPause is uploadAcrossFault for a pause of pausedCount servers for 3 s.
+func uploadAcrossPause(t *testing.T, pausedCount int) error {
+	return uploadAcrossFault(t, pausedCount, func(f *storageFixture, server *simulator.Process) {
+		server.Pause()
+		f.Sleep(3 * time.Second)
+		server.Resume()
+	})
+}
+
+// uploadAcrossFault sends 60 uploads/s to distant storage servers, and calls injectFault for faultyCount of them after 5 s. It returns an error unless all succeed.
+func uploadAcrossFault(t *testing.T, faultyCount int, injectFault func(*storageFixture, *simulator.Process)) (violation error) {
 	const gatewayCount, uploadCount = 24, 1200
 	runStorageFixture(t, gatewayCount, func(f *storageFixture) {
 		for index, server := range f.storage.Servers {
 			f.DegradeLinks(simulator.Degradation{Destination: server.Name, Delay: 220 * time.Millisecond})
-			if index < pausedCount {
+			if index < faultyCount {
 				f.process.Go(func() {
 					f.Sleep(5 * time.Second)
-					server.Process.Pause()
-					f.Sleep(3 * time.Second)
-					server.Process.Resume()
+					injectFault(f, server.Process)
 				})
 			}
 		}
@@ -226,6 +233,13 @@ func TestUploadsToDistantStorageOutlastThePauseOfOneServer(t *testing.T) {
 
 func TestUploadsToDistantStorageOutlastThePauseOfAllServers(t *testing.T) {
 	require.NoError(t, uploadAcrossPause(t, 3))
+}
+
+// The chunks that other servers have stored keep advancing to the slow one, which must not make those need slots.
+func TestUploadsToDistantStorageOutlastTheSlowLinkOfOneServer(t *testing.T) {
+	require.NoError(t, uploadAcrossFault(t, 1, func(f *storageFixture, server *simulator.Process) {
+		f.DegradeLinks(simulator.Degradation{Destination: server.GetName(), ByteCost: 1600 * time.Nanosecond})
+	}))
 }
 
 // The kernel of a paused server still accepts the bytes of a repeat, which must not earn it a new OperationTimeout.

@@ -179,9 +179,20 @@ func (f *fetch) sendRead(now time.Duration) {
 func (f *fetch) callServer(index int, timeout time.Duration, done func(*storagerpc.ReadReply, error)) {
 	method := storagerpc.Read.WithLane(f.getLane())
 	if isLargeTransfer(f.request.RecordCount) && f.permit != nil {
-		method = method.WithProgress(f.reader.slots.newProgressReporter(f.servers[index], f.permit))
+		reportProgress := f.reader.slots.newProgressReporter(f.servers[index], f.permit)
+		method = method.WithProgress(func() {
+			if f.needsRecords() { // Otherwise the other replica has answered sooner, and so is not saturated.
+				reportProgress()
+			}
+		})
 	}
 	method.Send(f.reader.endpoint, f.servers[index].destination, timeout, &f.request, done)
+}
+
+func (f *fetch) needsRecords() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.records == nil
 }
 
 // sendReadInSlot calls the server with index once that has granted a slot, unless the other has answered by then.
@@ -189,11 +200,7 @@ func (f *fetch) sendReadInSlot(index int, timeout time.Duration) {
 	f.mutex.Lock()
 	waiter := slotWaiter{recordCount: f.request.RecordCount, permit: f.permit, timeout: max(timeout, f.reader.options.OperationTimeout/2)}
 	f.mutex.Unlock()
-	waiter.keepWaiting = func() bool {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		return f.records == nil
-	}
+	waiter.keepWaiting = f.needsRecords
 	waiter.done = func(release func(error), err error) {
 		f.mutex.Lock()
 		isNeeded := f.records == nil

@@ -232,7 +232,8 @@ func (a *appender) sendAppend(u *upload, started *attempt, index int, request *s
 	})
 }
 
-// recordAdvance notes the progress of the append to the server with index, and reports whether advanced can still succeed.
+// recordAdvance notes the progress of the append to the server with index, and reports whether u still needs advanced. Otherwise
+// other servers may have stored the records, and so are not saturated.
 func (a *appender) recordAdvance(u *upload, advanced *attempt, index int) bool {
 	u.hasAdvanced.Store(true)
 	a.mutex.Lock()
@@ -243,7 +244,7 @@ func (a *appender) recordAdvance(u *upload, advanced *attempt, index int) bool {
 		// Only the time in transit is added, since the kernel of a paused server also accepts some bytes.
 		u.queuedAt = min(max(u.startedAt, u.queuedAt)+elapsed, now)
 	}
-	return !advanced.failed
+	return !advanced.failed && !u.finished
 }
 
 // sendAppendInSlot is sendAppend once the server has granted a slot. It sends nothing if u has finished by then.
