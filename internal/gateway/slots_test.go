@@ -48,15 +48,7 @@ func TestDownloadsThroughManyGatewaysFinishOnSlowStorage(t *testing.T) {
 		require.Equal(t, objectCount, f.uploadConcurrently(objectCount, objectBytes).succeededCount)
 		f.limitDisks(storagetest.OperationRead, 150*time.Millisecond)
 		counts := f.sendConcurrently(manyGatewayCount, func(index int) error {
-			store, input := f.gateways[index], object.LookupInput{Name: getName(fmt.Sprint(index % objectCount))}
-			version, err := store.LookUpObject(input)
-			require.NoError(t, err)
-			reader, err := store.DownloadObject(input, version, 0, version.Size)
-			if err != nil {
-				return err
-			}
-			defer reader.Close()
-			return getError(io.Copy(io.Discard, reader))
+			return f.downloadObject(index, index%objectCount)
 		})
 		require.Equal(t, manyGatewayCount, counts.succeededCount, "%+v", counts)
 	})
@@ -256,4 +248,40 @@ func TestUploadOverASlowLinkToPausedServersFailsWithinTheHoldTime(t *testing.T) 
 		counts := f.uploadConcurrently(1, 999<<10)
 		require.True(t, counts.failedCount == 1 && counts.longest < maxHoldTime, "%+v", counts)
 	})
+}
+
+// The late replies and timeouts of reads that the other replica has answered must not make that one need slots.
+func TestDownloadsFromDistantStorageOutlastTheSlowDiskOfOneServer(t *testing.T) {
+	const gatewayCount, objectCount, downloadCount = 24, 47, 4000
+	runStorageFixture(t, gatewayCount, func(f *storageFixture) {
+		require.Equal(t, objectCount, f.uploadConcurrently(objectCount, 300<<10).succeededCount)
+		for _, server := range f.storage.Servers {
+			f.DegradeLinks(simulator.Degradation{Destination: server.Name, Delay: 220 * time.Millisecond})
+		}
+		slowServer, slowdownTime := f.storage.Servers[0], f.Now()+5*time.Second
+		slowServer.Hook = func(operation storagetest.Operation) error {
+			if operation == storagetest.OperationRead && f.Now() >= slowdownTime {
+				slowServer.Process.Sleep(2500 * time.Millisecond)
+			}
+			return nil
+		}
+		counts := f.sendConcurrently(downloadCount, func(index int) error {
+			f.process.Sleep(time.Duration(index) * time.Second / 250)
+			return f.downloadObject(index%gatewayCount, index%objectCount)
+		})
+		require.Equal(t, downloadCount, counts.succeededCount, "%+v", counts)
+	})
+}
+
+// downloadObject reads an object of uploadConcurrently to its end.
+func (f *storageFixture) downloadObject(gatewayIndex, objectIndex int) error {
+	store, input := f.gateways[gatewayIndex], object.LookupInput{Name: getName(fmt.Sprint(objectIndex))}
+	version, err := store.LookUpObject(input)
+	require.NoError(f.t, err)
+	reader, err := store.DownloadObject(input, version, 0, version.Size)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return getError(io.Copy(io.Discard, reader))
 }

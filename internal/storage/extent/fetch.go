@@ -231,9 +231,11 @@ func (f *fetch) receiveReply(index int, reply *storagerpc.ReadReply, err error) 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.permit.FinishStep(err)
-	if err == nil {
+	switch {
+	case f.records != nil: // The other replica has answered sooner, and so is not saturated.
+	case err == nil:
 		f.reader.slots.recordSuccess(f.servers[index], f.request.RecordCount, now-f.sentAt[index], f.slotWaits[index], hasSlotWaiters, now)
-	} else if errors.Is(err, rpc.ErrTimeout) && isLargeTransfer(f.request.RecordCount) && isSaturated(f.servers[index], now-f.sentAt[index]) {
+	case errors.Is(err, rpc.ErrTimeout) && isLargeTransfer(f.request.RecordCount) && isSaturated(f.servers[index], now-f.sentAt[index]):
 		f.reader.slots.recordCongestion(f.servers[index], now)
 	}
 	switch f.pendingCount--; {
