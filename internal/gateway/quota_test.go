@@ -198,3 +198,28 @@ func TestRecountDoesNotOverlapTheFirstCountOfAShard(t *testing.T) {
 		require.Equal(t, 16, f.countShards(), "CountShard has left the stale bucket to RecountShard")
 	})
 }
+
+func TestWritesAboveTheQuotaWaitForRecentTotals(t *testing.T) {
+	for byteCount, expected := range map[int64]error{7: nil, 99: object.ErrQuotaExceeded} {
+		runFixture(t, func(f *fixture) {
+			f.requirePut(newPut("key", `{"a":1}`, "", ifAbsent))
+			f.setQuota(100)
+			f.reportBucketSize(99, true)
+			reportCount := 0
+			for _, server := range f.servers {
+				server.DeferQuotaRefusals(0, server.process.Now()+2*time.Second)
+				server.SetQuotaListener(func() { reportCount++ })
+			}
+			startTime := f.Now()
+			waitForPut := f.startRequest(func() error { return getError(f.PutObject(newPut("new", "123", "", ifAbsent))) })
+			waitForPatch := f.startRequest(func() error { return f.applyPatch("key", formatAddPatch("b", 1)) })
+			f.requirePut(newPut("small", "1", "", ifAbsent))
+			require.Less(t, f.Now()-startTime, time.Second, "a write within the quota was deferred")
+			f.Sleep(time.Second)
+			require.InDelta(t, 15, reportCount, 10)
+			f.reportBucketSize(byteCount, true)
+			require.ErrorIs(t, waitForPut(), expected)
+			require.ErrorIs(t, waitForPatch(), expected)
+		})
+	}
+}

@@ -284,7 +284,7 @@ func (g *patchGroup) applyPatches() error {
 			}
 			member.outcome.Status, _ = metadatarpc.FindRefusal(refusal)
 			member.outcome.Message = refusal.Message
-			if member.outcome.Status == metadatarpc.StatusQuotaExceeded && !isSizeKnown {
+			if member.outcome.Status == metadatarpc.StatusQuotaExceeded && (!isSizeKnown || owner.retention.quotas.deferRefusal(owner.Endpoint.Runtime.Now())) {
 				member.leaveUndecided(metadatarpc.StatusRetry)
 			}
 			continue

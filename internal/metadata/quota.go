@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/usage"
@@ -12,6 +13,9 @@ import (
 
 // quotaReportDivisor is the ratio of a bucket's free quota to the growth that all owners together leave unreported.
 const quotaReportDivisor = 32
+
+// deferredReportInterval separates the reports that deferred refusals request.
+const deferredReportInterval = 100 * time.Millisecond
 
 // errBucketSizeUnknown makes the gateway resend a write. A refusal would be recorded (R15), and might be wrong.
 var errBucketSizeUnknown = errors.New("the size of the bucket is not known yet")
@@ -26,6 +30,8 @@ type quotaTracker struct {
 	changedBuckets map[clustermap.ShardID][]clustermap.BucketID
 	// requestReport, if set, asks for an early report. It does not block.
 	requestReport func()
+	// deferralStart and deferralEnd are the arguments of DeferQuotaRefusals. Like nextRequestAt, they are values of Runtime.Now.
+	deferralStart, deferralEnd, nextRequestAt time.Duration
 }
 
 type bucketEstimate struct {
@@ -59,6 +65,18 @@ func (q *quotaTracker) checkTotals() bool {
 		q.requestReport()
 	}
 	return q.hasTotals
+}
+
+// deferRefusal reports whether the totals are too old at now to refuse a write, and then requests a report.
+func (q *quotaTracker) deferRefusal(now time.Duration) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isDeferred := q.deferralStart <= now && now < q.deferralEnd
+	if isDeferred && now >= q.nextRequestAt && q.requestReport != nil {
+		q.nextRequestAt = now + deferredReportInterval
+		q.requestReport()
+	}
+	return isDeferred
 }
 
 // getFreeBytes returns the growth that admitGrowth would accept now. It is negative for a bucket above its quota.
@@ -116,9 +134,12 @@ func (w *clientWrite) admitGrowth() (bool, error) {
 		return true, nil
 	}
 	growth, err := w.measureGrowth()
-	isAdmitted := false
+	quotas, isAdmitted := &w.shard.owner.retention.quotas, false
 	if err == nil {
-		isAdmitted, err = w.shard.owner.retention.quotas.admitGrowth(w.bucket, w.shard.id, growth, max(len(w.clusterMap.Members), 1))
+		isAdmitted, err = quotas.admitGrowth(w.bucket, w.shard.id, growth, max(len(w.clusterMap.Members), 1))
+	}
+	if !isAdmitted && err == nil && quotas.deferRefusal(w.shard.owner.Endpoint.Runtime.Now()) {
+		err = errBucketSizeUnknown
 	}
 	if !isAdmitted {
 		w.record, w.removedParts = w.record[:0], nil
@@ -133,6 +154,14 @@ func (s *Server) SetQuotaListener(listener func()) {
 	quotas.mutex.Lock()
 	defer quotas.mutex.Unlock()
 	quotas.requestReport = listener
+}
+
+// DeferQuotaRefusals makes gateways resend the writes that exceed a quota while Runtime.Now is in [start, end). It replaces the previous interval.
+func (s *Server) DeferQuotaRefusals(start, end time.Duration) {
+	quotas := &s.retention.quotas
+	quotas.mutex.Lock()
+	defer quotas.mutex.Unlock()
+	quotas.deferralStart, quotas.deferralEnd = start, end
 }
 
 // ReadBucketSizes passes read the bucket sizes, sorted by ID, of each shard whose counts are known.

@@ -48,6 +48,7 @@ func (p *bucketPlanner) handleSizes(report *sizeReport) (*bucketReply, error) {
 	p.mutex.Lock()
 	if p.sizes.recordReport(report, now); isLeading {
 		reply.Sizes, reply.IsComplete = p.sizes.listTotals(current, now-p.getReportLifetime())
+		reply.RepliedAt, reply.Age = now, p.sizes.getAge(now)
 	}
 	p.mutex.Unlock()
 	if !reply.IsComplete {

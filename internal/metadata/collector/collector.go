@@ -94,6 +94,7 @@ type Owner interface {
 	ReadBucketSizes(isPartial bool, read func(metadata.ShardStatus, []usage.BucketSize))
 	ExchangeBucketSizes(isReported map[clustermap.ShardID]bool, exchange func() (sizes []usage.BucketSize, isComplete bool))
 	GetBucketSizes() []usage.BucketSize
+	DeferQuotaRefusals(start, end time.Duration)
 	SetQuotaListener(listener func())
 	SetHitListener(listener metadata.HitListener)
 

@@ -78,6 +78,9 @@ type fakeOwner struct {
 	isUncounted bool
 	// recount, if set, is the scan of RecountShard.
 	recount func()
+	process *simulator.Process
+	// deferralStart and deferralEnd are the last arguments of DeferQuotaRefusals.
+	deferralStart, deferralEnd time.Duration
 }
 
 func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) {
@@ -106,6 +109,7 @@ func runFakeCluster(t *testing.T, options Options, scenario func(*fakeCluster)) 
 				entries:         map[string]metadatarpc.Entry{},
 				getRequestCount: func() uint64 { return 0 },
 				countWeight:     1,
+				process:         process,
 			}
 			c.owners[index], owner.collector = owner, Start(context.Background(), Dependencies{
 				Endpoint: process.GetEndpoint(), Watcher: owner.watcher, Owner: owner, Backend: backendtest.NewMemory(), Data: c, Controller: c,
@@ -283,6 +287,14 @@ func (o *fakeOwner) ScanUploads(_ clustermap.ShardID, _ func(clustermap.BucketID
 }
 
 func (*fakeOwner) GetBucketSizes() []usage.BucketSize { return nil }
+
+func (o *fakeOwner) DeferQuotaRefusals(start, end time.Duration) {
+	o.deferralStart, o.deferralEnd = start, end
+}
+
+func (o *fakeOwner) isRefusalDeferred() bool {
+	return o.deferralStart <= o.process.Now() && o.process.Now() < o.deferralEnd
+}
 
 func (*fakeOwner) DeleteLost(*metadatarpc.Entry, object.Piece) error { return nil }
 

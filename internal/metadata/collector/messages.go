@@ -95,6 +95,10 @@ type sizeReport struct {
 	ShardSizes [][]usage.BucketSize
 	// IsPartial is set if a bucket that ShardSizes lacks keeps its last reported size. Otherwise that size is 0.
 	IsPartial bool
+	// Server is the sender's node name.
+	Server string
+	// ReadAt is a lower bound on the receiver's Runtime.Now when the sender began to read the sizes, or 0 if the sender knows none.
+	ReadAt time.Duration
 }
 
 // bucketShare is the part of a bucket in some shards.
@@ -132,6 +136,8 @@ type bucketReply struct {
 	Sizes []usage.BucketSize
 	// IsComplete is set if Sizes has a recent count of every shard. Otherwise Sizes continues the last such total, or is empty.
 	IsComplete bool
+	// RepliedAt is the sender's Runtime.Now. If IsComplete is set, Age is the time since the least recent report of a server in Sizes was read.
+	RepliedAt, Age time.Duration
 }
 
 // Usage describes every bucket, as of about a second ago.

@@ -238,9 +238,9 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *bucketReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 4
 	// string "Sizes"
-	o = append(o, 0x82, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
+	o = append(o, 0x84, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
 	for za0001 := range z.Sizes {
 		o, err = z.Sizes[za0001].MarshalMsg(o)
@@ -252,6 +252,12 @@ func (z *bucketReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsComplete"
 	o = append(o, 0xaa, 0x49, 0x73, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 	o = msgp.AppendBool(o, z.IsComplete)
+	// string "RepliedAt"
+	o = append(o, 0xa9, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendDuration(o, z.RepliedAt)
+	// string "Age"
+	o = append(o, 0xa3, 0x41, 0x67, 0x65)
+	o = msgp.AppendDuration(o, z.Age)
 	return
 }
 
@@ -302,6 +308,18 @@ func (z *bucketReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsComplete")
 				return
 			}
+		case "RepliedAt":
+			z.RepliedAt, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepliedAt")
+				return
+			}
+		case "Age":
+			z.Age, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Age")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -320,7 +338,7 @@ func (z *bucketReply) Msgsize() (s int) {
 	for za0001 := range z.Sizes {
 		s += z.Sizes[za0001].Msgsize()
 	}
-	s += 11 + msgp.BoolSize
+	s += 11 + msgp.BoolSize + 10 + msgp.DurationSize + 4 + msgp.DurationSize
 	return
 }
 
@@ -1028,9 +1046,9 @@ func (z reportedShard) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sizeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "Shards"
-	o = append(o, 0x83, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = append(o, 0x85, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
 		// array header, size 3
@@ -1055,6 +1073,12 @@ func (z *sizeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsPartial"
 	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
 	o = msgp.AppendBool(o, z.IsPartial)
+	// string "Server"
+	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Server)
+	// string "ReadAt"
+	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x64, 0x41, 0x74)
+	o = msgp.AppendDuration(o, z.ReadAt)
 	return
 }
 
@@ -1191,6 +1215,18 @@ func (z *sizeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsPartial")
 				return
 			}
+		case "Server":
+			z.Server, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Server")
+				return
+			}
+		case "ReadAt":
+			z.ReadAt, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReadAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1212,7 +1248,7 @@ func (z *sizeReport) Msgsize() (s int) {
 			s += z.ShardSizes[za0002][za0003].Msgsize()
 		}
 	}
-	s += 10 + msgp.BoolSize
+	s += 10 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Server) + 7 + msgp.DurationSize
 	return
 }
 

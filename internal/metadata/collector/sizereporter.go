@@ -12,14 +12,25 @@ import (
 // minRetryPause follows a report that got no complete totals, since each write that waits for them requests another.
 const minRetryPause = 100 * time.Millisecond
 
+const (
+	// maxTotalsAge is the time within which freed space is available. Older totals do not justify a refusal.
+	maxTotalsAge = 2 * time.Second
+	// deferralTimeout keeps deferred refusals within P5. After that long without recent totals, an owner refuses by its estimate.
+	deferralTimeout = 8 * time.Second
+	// minResendWindow is how long totals must remain below maxTotalsAge to restart deferralTimeout, so that deferred writes are decided first.
+	minResendWindow = 250 * time.Millisecond
+)
+
 // sizeReporter sends the bucket sizes of one metadata server's shards to the bucket planner, and gives the owner the totals for its quotas.
 // Between two full reports it sends partial ones, whose cost depends on the writes since the last report and not on the number of buckets.
 type sizeReporter struct {
 	*environment
 	// synchronizedWith is the controller that has answered a full report and all later ones with complete totals, or 0.
 	synchronizedWith clustermap.IncarnationID
-	// nextFullReportAt is a value of Runtime.Now.
-	nextFullReportAt time.Duration
+	// clockOffset is a lower bound on the Runtime.Now of synchronizedWith minus the local one.
+	clockOffset time.Duration
+	// nextFullReportAt and deferralEnd are values of Runtime.Now.
+	nextFullReportAt, deferralEnd time.Duration
 }
 
 // startSizeReporter returns the signal that requests an early report.
@@ -44,16 +55,21 @@ func startSizeReporter(shared *environment) sched.Signal {
 func (r *sizeReporter) reportSizes(controller clustermap.IncarnationID) {
 	runtime, isReported := r.Endpoint.Runtime, map[clustermap.ShardID]bool{}
 	start := runtime.Now()
-	report := &sizeReport{IsPartial: controller != 0 && controller == r.synchronizedWith && start < r.nextFullReportAt}
+	report := &sizeReport{Server: r.Name}
+	if controller != 0 && controller == r.synchronizedWith {
+		report.IsPartial, report.ReadAt = start < r.nextFullReportAt, start+r.clockOffset
+	}
 	r.Owner.ReadBucketSizes(report.IsPartial, func(shard metadata.ShardStatus, sizes []usage.BucketSize) {
 		isReported[shard.ID] = true
 		report.Shards, report.ShardSizes = append(report.Shards, reportedShard{ID: shard.ID, Epoch: shard.Epoch}), append(report.ShardSizes, sizes)
 	})
-	pause := r.options.getReportPause(runtime.Now() - start)
+	sentAt := runtime.Now()
+	pause := r.options.getReportPause(sentAt - start)
 	if !report.IsPartial {
 		r.nextFullReportAt = start + max(pause, r.options.getBucketInterval())
 	}
 	r.synchronizedWith = 0
+	var totalsAge time.Duration
 	r.Owner.ExchangeBucketSizes(isReported, func() ([]usage.BucketSize, bool) {
 		reply, err := callPlanner(reportSizes, r.Endpoint, r.Watcher, report, r.options.CallTimeout)
 		if err != nil {
@@ -61,14 +77,25 @@ func (r *sizeReporter) reportSizes(controller clustermap.IncarnationID) {
 			return nil, false
 		}
 		if reply.IsComplete {
-			r.synchronizedWith = controller
+			r.synchronizedWith, r.clockOffset, totalsAge = controller, reply.RepliedAt-runtime.Now(), reply.Age
 		}
 		return reply.Sizes, reply.IsComplete
 	})
 	if r.synchronizedWith == 0 {
-		pause = max(pause, minRetryPause)
-	} else if !report.IsPartial {
+		runtime.Sleep(max(pause, minRetryPause))
+		return
+	}
+	r.setTotalsExpiry(sentAt - totalsAge + maxTotalsAge)
+	if !report.IsPartial {
 		pause = minReportPause // nextFullReportAt limits the rate of full reports.
 	}
 	runtime.Sleep(pause)
+}
+
+// setTotalsExpiry defers the owner's refusals from expiresAt on.
+func (r *sizeReporter) setTotalsExpiry(expiresAt time.Duration) {
+	if now := r.Endpoint.Runtime.Now(); expiresAt-now >= minResendWindow {
+		r.deferralEnd = now + deferralTimeout
+	}
+	r.Owner.DeferQuotaRefusals(expiresAt, r.deferralEnd)
 }

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 type sizeTable struct {
 	shards []shardSizes
 	totals map[clustermap.BucketID]int64
+	// readTimes has, by server name, the time at which the last report was read. A partial report also confirms the sizes that it omits.
+	readTimes map[string]*time.Duration
 }
 
 type shardSizes struct {
@@ -20,10 +23,13 @@ type shardSizes struct {
 	epoch      clustermap.Version
 	receivedAt time.Duration
 	sizes      []usage.BucketSize
+	// readAt is the element of readTimes for the server that last reported the shard.
+	readAt *time.Duration
 }
 
 // recordReport ignores the shards that a later owner has reported.
 func (t *sizeTable) recordReport(report *sizeReport, receivedAt time.Duration) {
+	readAt := t.recordReadTime(report, receivedAt)
 	for index, shard := range report.Shards {
 		t.shards = append(t.shards, make([]shardSizes, max(0, int(shard.ID)+1-len(t.shards)))...)
 		switch recorded, sizes := &t.shards[shard.ID], report.ShardSizes[index]; {
@@ -32,12 +38,31 @@ func (t *sizeTable) recordReport(report *sizeReport, receivedAt time.Duration) {
 			for _, size := range sizes {
 				t.totals[size.Bucket] += size.ByteCount - usage.FindSize(recorded.sizes, size.Bucket)
 			}
-			recorded.epoch, recorded.sizes = shard.Epoch, usage.ReplaceSizes(recorded.sizes, sizes)
+			recorded.epoch, recorded.sizes, recorded.readAt = shard.Epoch, usage.ReplaceSizes(recorded.sizes, sizes), readAt
 		default:
 			t.replaceSizes(recorded.sizes, sizes)
-			*recorded = shardSizes{isReported: true, epoch: shard.Epoch, receivedAt: receivedAt, sizes: sizes}
+			*recorded = shardSizes{isReported: true, epoch: shard.Epoch, receivedAt: receivedAt, sizes: sizes, readAt: readAt}
 		}
 	}
+}
+
+func (t *sizeTable) recordReadTime(report *sizeReport, receivedAt time.Duration) *time.Duration {
+	if t.readTimes == nil {
+		t.readTimes = map[string]*time.Duration{}
+	}
+	readAt := cmp.Or(t.readTimes[report.Server], new(time.Duration))
+	t.readTimes[report.Server], *readAt = readAt, min(cmp.Or(report.ReadAt, receivedAt), receivedAt)
+	return readAt
+}
+
+// getAge returns the time since the least recent report of a server with shards in the table was read.
+func (t *sizeTable) getAge(now time.Duration) (age time.Duration) {
+	for index := range t.shards {
+		if readAt := t.shards[index].readAt; readAt != nil {
+			age = max(age, now-*readAt)
+		}
+	}
+	return age
 }
 
 // replaceSizes changes the totals by the difference between two sorted lists. Most of their sizes are equal.

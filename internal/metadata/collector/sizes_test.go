@@ -84,7 +84,7 @@ func TestPartialReportChangesOnlyItsBuckets(t *testing.T) {
 			}
 			return sizes
 		}
-		table.recordReport(&sizeReport{[]reportedShard{{Epoch: step.epoch}}, [][]usage.BucketSize{listSizes(step.byteCounts)}, step.isPartial}, 0)
+		table.recordReport(&sizeReport{Shards: []reportedShard{{Epoch: step.epoch}}, ShardSizes: [][]usage.BucketSize{listSizes(step.byteCounts)}, IsPartial: step.isPartial}, 0)
 		totals, _ := table.listTotals(current, 0)
 		require.Equal(t, listSizes(step.expected), totals, "step %d", index)
 	}
@@ -119,4 +119,55 @@ func TestNewControllerGetsTheSizesOfOpenedShardsAtOnce(t *testing.T) {
 			require.Equal(t, []usage.BucketSize{{Bucket: testBucket, ByteCount: 10 * objectBytes}}, waiting.bucketSizes, "phase %d", phase)
 		})
 	}
+}
+
+// Owner 0 runs the controller. After the pause, it handles a report that was read before the deletion.
+func TestRefusalsReflectSpaceThatWasFreedDuringAPause(t *testing.T) {
+	for pausedIndex := range 2 {
+		runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+			c.fillVolume(10)
+			c.Sleep(10 * time.Second)
+			c.owners[pausedIndex].process.Pause()
+			c.owners[1].requestReport()
+			c.Sleep(20 * time.Millisecond)
+			clear(c.owners[1].entries)
+			c.owners[1].beforeCount = func() { c.Sleep(100 * time.Millisecond) }
+			c.Sleep(2 * time.Second)
+			require.True(t, c.owners[1-pausedIndex].isRefusalDeferred(), "pausedIndex=%d", pausedIndex)
+			c.owners[pausedIndex].process.Resume()
+			require.True(t, c.WaitUntil(time.Second, func() bool {
+				c.owners[0].requestReport()
+				return !c.owners[0].isRefusalDeferred()
+			}))
+			require.EqualValues(t, 5*objectBytes, c.owners[0].bucketSizes[0].ByteCount, "pausedIndex=%d", pausedIndex)
+		})
+	}
+}
+
+func TestDeferralOfRefusalsEndsWithinP5(t *testing.T) {
+	for pausedIndex := range 2 {
+		runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+			c.Sleep(10 * time.Second)
+			c.owners[pausedIndex].process.Pause()
+			c.Sleep(10 * time.Second)
+			require.False(t, c.WaitUntil(15*time.Second, c.owners[1-pausedIndex].isRefusalDeferred), "pausedIndex=%d", pausedIndex)
+		})
+	}
+}
+
+// Full reports are 4 s apart, and the map is always one handoff ahead of the second owner's report.
+func TestSlowCountsAndHandoffsDeferRefusalsOnlyUntilTheNextReport(t *testing.T) {
+	const countDuration = 400 * time.Millisecond
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		c.changeMap(func(draft *clustermap.Map) { draft.Shards[1].Epoch++ })
+		c.owners[1].beforeCount = func() { c.Sleep(countDuration) }
+		c.Sleep(3 * time.Second)
+		for range 200 {
+			if c.Sleep(100 * time.Millisecond); c.owners[0].isRefusalDeferred() {
+				c.owners[0].requestReport()
+				c.Sleep(20 * time.Millisecond)
+				require.False(t, c.owners[0].isRefusalDeferred(), "time=%v", c.Now())
+			}
+		}
+	})
 }
