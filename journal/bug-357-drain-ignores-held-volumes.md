@@ -8,7 +8,8 @@
 
 **Fix.** It counts those too, so the drain waits.
 
-**What remained.** Repair did not copy such a volume, so the replacement of both disks still cut a download off, as did the removal of servers that were down during their drain. The map now keeps held volumes: see [bug 67](bug-67-restart-drops-holds.md).
+**What remains.** Repair does not copy such a volume, so the replacement of both disks during one download still cuts it off. That is listed with [bug 67](bug-67-restart-drops-holds.md), which records a failed attempt to keep held volumes in the map.
+`TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks` is expected to fail. A server that is down during its drain counts as drained, as a dead one must, so its removal has the same effect.
 
 **Test.** `TestServerReportsARemovedVolumeUntilItsDownloadEnds` fails without the fix.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A gateway updated the servers of a held volume only while the map listed that volume.
 
-**Fix.** It now finds those servers by name at each renewal. The map also keeps a volume that is being read: see [bug 67](bug-67-restart-drops-holds.md). One run on real processes then returned the whole body.
+**Fix.** It now finds those servers by name at each renewal. One run on real processes then returned the whole body.
 
 **Test.** `TestDownloadOfARemovedVolumeFollowsItsServersToNewAddresses` fails without the fix.
 

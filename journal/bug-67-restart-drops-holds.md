@@ -16,12 +16,10 @@
 One that is neither renewed nor released lasts for 5 minutes, unless the server has less than an eighth of its space free. `TestDownloadOfARemovedVolumeOutlastsAPauseOfItsGateway` and `TestHoldsOfADeadGatewayEnd` show both.
 The cost is that a gateway's crash, or a lost release, delays the freeing of the volumes of its downloads by that time. Probing the gateway was rejected: storage servers do not otherwise connect to gateways, and a host without power is as silent as a paused one.
 
-**New disks.** Repair copies only the volumes that the map lists, so replacing both disks in turn cut a download off: 13.6 of 62.9 MB arrived on real processes.
-Before it removes a volume, the planner now asks its servers, and keeps it while a gateway has renewed a hold within 10 s. The same run then returned the whole body, and `TestDownloadOfADeletedVersionOutlastsTheReplacementOfEveryDisk` fails without the fix.
-This only delays a removal that R19 allows. It costs one call to each of those servers, up to 1 s if one is silent, and repairs and drains now copy such a volume. The status of a storage server has one more named field, which earlier builds skip.
+**What remains.** A longer pause, or one of 10 s beside two nearly full servers. A storage server cannot tell a paused gateway from a dead one, whose holds must end, so any limit can be exceeded.
+The client gets a short body and a closed connection, never wrong bytes. `TestDownloadOfARemovedVolumeOutlastsAnyPauseOfItsGateway` shows it, and is expected to fail.
 
-The same cause let a server that had been cut off delete its copy before the next renewal, so that one later restart of its partner ended the download. An independent model found that, testing the core.
-That case exposed a mistake in the first version of the fix: a server listed only the holds of volumes that its own map had condemned, and the planner could ask before that map arrived. `TestServerReportsTheRenewedHoldsOfAnyListedVolume` shows it.
-
-**What remains.** A longer pause, or one of 10 s beside two nearly full servers, or one of 10 s after which both disks are replaced. A storage server cannot tell a paused gateway from a dead one, whose holds must end, so any limit can be exceeded, and nothing is left to try.
-The client gets a short body and a closed connection, never wrong bytes. `TestDownloadOfARemovedVolumeOutlastsAnyPauseOfItsGateway` and `TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks` show it, and are expected to fail.
+**A failed attempt for new disks.** Repair copies only the volumes that the map lists, so replacing both disks in turn also cuts a download off ([bug 357](bug-357-drain-ignores-held-volumes.md)).
+Commits `a59e4a3` and `10ac3ee` kept a volume in the map while its servers reported a renewed hold. That case then passed, but a plain drain cut downloads off ([bug 404](bug-404-drain-drops-holds.md)),
+and one download kept a full store from accepting writes ([bug 405](bug-405-held-volumes-take-headroom.md)). A rolling restart within one renewal interval still removed the volume. The new bugs needed no fault, so the change was reverted.
+A complete fix needs three more parts: holders that move with a replica, volumes that stay in the map for a paused gateway too, and a state in the map for a volume with nothing left to relocate.

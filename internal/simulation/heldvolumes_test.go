@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
@@ -14,9 +15,9 @@ import (
 	"tenure/internal/object"
 )
 
-func TestDownloadOfADeletedVersionOutlastsTheReplacementOfEveryDisk(t *testing.T) {
+func TestDownloadOfADeletedVersionOutlastsADrainOfItsServers(t *testing.T) {
 	t.Parallel()
-	runCopyTest(t, 1, 2, func(f *copyFixture) {
+	runCopyTest(t, 1, 4, func(f *copyFixture) {
 		body := &payload{data: bytes.Repeat([]byte("0123456"), 1<<20)}
 		body.digest = md5.Sum(body.data)
 		f.requireCall(func(gateway *role.Gateway) error {
@@ -32,13 +33,22 @@ func TestDownloadOfADeletedVersionOutlastsTheReplacementOfEveryDisk(t *testing.T
 			return gateway.Store.DeleteObject(&object.Write{Name: getName("key")})
 		})
 		findVolume := func() *clustermap.Volume { return f.maps.latest.FindVolume(pieces[len(pieces)-1].Volume) }
-		f.restartServers(f.servers[0]) // This seals the volumes.
+		drained := f.listHolders(listAddresses(pieces[len(pieces)-1])[0])
+		require.Len(t, drained, 2)
+		f.restartServers(drained[0]) // This seals the volume.
 		f.waitForCondition("the volume is collected", func() bool { return findVolume() == nil || findVolume().State == clustermap.VolumeCondemned })
 		f.Sleep(5 * time.Second)
-		for _, server := range f.servers {
-			f.replaceDisk(server)
-			f.Sleep(5 * time.Second)
-			f.requireTwoCopies()
+		assert.Nil(t, findVolume(), "a volume that stays condemned adds to the headroom of its servers")
+		for _, server := range drained {
+			f.drainNode(server)
+		}
+		f.Sleep(100 * time.Millisecond)
+		for _, gateway := range f.listNodes(roleGateway) {
+			gateway.process.Pause()
+		}
+		f.Sleep(40 * time.Second)
+		for _, gateway := range f.listNodes(roleGateway) {
+			gateway.process.Resume()
 		}
 		var data []byte
 		f.requireCall(func(*role.Gateway) (err error) {
@@ -48,6 +58,5 @@ func TestDownloadOfADeletedVersionOutlastsTheReplacementOfEveryDisk(t *testing.T
 			return reader.Close()
 		})
 		require.True(t, bytes.Equal(body.data, data))
-		f.waitForCondition("the volume is removed", func() bool { return findVolume() == nil })
 	})
 }

@@ -4,12 +4,16 @@ import (
 	"maps"
 	"time"
 
+	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/storage/storagerpc"
 )
 
 // holdSpaceDivisor is the ratio of the capacity to the free space below which no hold outlasts storagerpc.HoldDuration.
 const holdSpaceDivisor = 8
+
+// disconnectionDuration is the time between two applied maps from which a server that has skipped a version may also have missed holds.
+const disconnectionDuration = storagerpc.HoldDuration / 2
 
 // handleHold delays the deletion of the replicas that a download still needs.
 func (t *replicaTable) handleHold(request *storagerpc.HoldRequest, respond func(*rpc.Empty, error)) {
@@ -43,12 +47,15 @@ func (t *replicaTable) isHeld(v *volume) bool {
 	return now < v.heldUntil || len(v.holders) > 0 && t.space.freeBytes >= t.space.capacityBytes/holdSpaceDivisor
 }
 
-// hasRenewedHold reports whether a gateway that is neither dead nor paused holds v. It requires replicaTable.mutex.
-func (v *volume) hasRenewedHold(now time.Duration) bool {
-	for _, heldAt := range v.holders {
-		if now-heldAt < storagerpc.HoldDuration {
-			return true
+// awaitMissedHolds holds the volumes of the previous map for storagerpc.HoldDuration, if next ends a partition or a pause.
+// That map can arrive before the next renewal. It requires t.mutex.
+func (t *replicaTable) awaitMissedHolds(next *clustermap.Map, now time.Duration) {
+	if next.Version == t.getMapVersion()+1 || now-t.mapAppliedAt < disconnectionDuration {
+		return
+	}
+	for _, v := range t.volumes {
+		if v.entry != nil {
+			v.heldUntil = now + storagerpc.HoldDuration
 		}
 	}
-	return false
 }

@@ -151,21 +151,6 @@ func TestDownloadHoldsTheSegmentsThatItHasRequestedAhead(t *testing.T) {
 	})
 }
 
-// The planner may ask before the server has the map that condemns the volume.
-func TestServerReportsTheRenewedHoldsOfAnyListedVolume(t *testing.T) {
-	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
-		c.ConfigureClient(func(options *extent.Options) { options.HolderName = "gateway" })
-		volume := c.AddVolume(0, 1)
-		_, err := c.Client.Open(c.Write(12<<20).Pieces, 0, 12<<20)
-		require.NoError(t, err)
-		c.Sleep(2 * storagerpc.HoldDuration)
-		require.Equal(t, []clustermap.VolumeID{volume}, c.Servers[0].GetStatus(false).HeldVolumes)
-		c.Gateway.Crash()
-		c.Sleep(storagerpc.HoldDuration + time.Second)
-		require.Empty(t, c.Servers[0].GetStatus(false).HeldVolumes)
-	})
-}
-
 // A drain ends once its server reports no volume.
 func TestServerReportsARemovedVolumeUntilItsDownloadEnds(t *testing.T) {
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
@@ -202,7 +187,7 @@ func TestDownloadOfARemovedVolumeFollowsItsServersToNewAddresses(t *testing.T) {
 	})
 }
 
-// Repair copies only the volumes that the map lists. Collection removes a held volume if its gateway is paused for storagerpc.HoldDuration.
+// Repair copies only the volumes that the map lists.
 func TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks(t *testing.T) {
 	var violation error
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
@@ -215,4 +200,22 @@ func TestDownloadOfARemovedVolumeOutlastsTheReplacementOfBothDisks(t *testing.T)
 		violation = readAfterPause(t, c, 0, body, reader)
 	})
 	knownissue.Check(t, 67, violation)
+}
+
+// The servers miss two maps and every hold, as during a partition. No gateway renews a hold afterwards.
+func TestServerThatMissedMapsWaitsForHoldsBeforeItDeletesAVolume(t *testing.T) {
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		volume := c.AddVolume(0, 1)
+		c.Write(1 << 20)
+		c.Sleep(storagerpc.HoldDuration)
+		c.PublishMap(func(next *clustermap.Map) {
+			next.Version++
+			next.Volumes = slices.DeleteFunc(slices.Clone(next.Volumes), func(entry clustermap.Volume) bool { return entry.ID == volume })
+		})
+		c.Sleep(storagerpc.HoldDuration - time.Second)
+		require.EqualValues(t, 2, countReplicas(c))
+		c.PublishMap(func(next *clustermap.Map) { next.Version++ })
+		c.Sleep(2 * time.Second)
+		require.Zero(t, countReplicas(c), "a second partition has extended the hold")
+	})
 }

@@ -35,9 +35,6 @@ func (s *Server) GetStatus(allVolumes bool) storagerpc.Status {
 		if v.entry == nil || v.removed || s.table.isFormerServer(v.entry) || s.table.isMoved(v) {
 			continue
 		}
-		if v.hasRenewedHold(now) {
-			status.HeldVolumes = append(status.HeldVolumes, v.id)
-		}
 		isDamaged := v.isDamaged()
 		mayBeCollected := v.id < s.table.clusterMap.LossAcceptedBelow && v.listed && v.caughtUp && len(v.getIntactRecords()) == 0 && !v.entry.Lost
 		if allVolumes || v.isOpenInMap() || !v.caughtUp || isDamaged || !v.listed || mayBeCollected {

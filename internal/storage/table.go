@@ -38,6 +38,8 @@ type replicaTable struct {
 	volumes    []*volume // Sorted by ID.
 	space      diskSpace
 	statistics Statistics
+	// mapAppliedAt is the Runtime.Now at which clusterMap was applied.
+	mapAppliedAt time.Duration
 }
 
 // applyMap ignores next unless it is newer than the current map and belongs to this process (R23).
@@ -104,6 +106,7 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 	if t.clusterMap != nil {
 		firstNewVolumeID = max(firstNewVolumeID, t.clusterMap.NextVolumeID)
 	}
+	t.awaitMissedHolds(next, now)
 	for _, v := range t.volumes {
 		if v.isOpenInMap() {
 			v.openAt = now
@@ -122,7 +125,7 @@ func (t *replicaTable) updateVolumes(next *clustermap.Map) {
 			v.caughtUp, v.sealed, v.openAt = true, entry.State != clustermap.VolumeOpen, now
 		}
 	}
-	t.clusterMap = next
+	t.clusterMap, t.mapAppliedAt = next, now
 	t.maintenanceWake.Notify()
 }
 

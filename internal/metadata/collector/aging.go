@@ -82,11 +82,11 @@ func deferScan(candidates []candidate, counts *volumeCounts, options *Options) [
 
 // measureLag returns the longest time for which a volume has been condemned, or the counts
 // for a new plan have been overdue. Both outlast a controller. startedAt stands in for a time that is not known.
-func (o *Options) measureLag(current *clustermap.Map, plannedAt, startedAt clustermap.ClusterTime, isHeld map[clustermap.VolumeID]bool) time.Duration {
+func (o *Options) measureLag(current *clustermap.Map, plannedAt, startedAt clustermap.ClusterTime) time.Duration {
 	oldest := cmp.Or(plannedAt, startedAt).Add(2*o.Interval + o.CallTimeout)
 	for index := range current.Volumes {
-		// A lost volume waits for an operator, and has an alert of its own. A held one waits for a client.
-		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned && !volume.Lost && !isHeld[volume.ID] {
+		// A lost volume waits for an operator, and has an alert of its own.
+		if volume := &current.Volumes[index]; volume.State == clustermap.VolumeCondemned && !volume.Lost {
 			oldest = min(oldest, cmp.Or(volume.StateSince, startedAt))
 		}
 	}

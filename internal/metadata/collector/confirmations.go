@@ -71,9 +71,6 @@ func (p *volumePlanner) removeVolumes() {
 	if len(removable) == 0 || !p.isLeading(current) {
 		return
 	}
-	if removable = p.excludeHeldVolumes(current, removable); len(removable) == 0 {
-		return
-	}
 	var removedCount int
 	_, err := p.Controller.Submit(func(draft *clustermap.Draft) {
 		previousCount := len(draft.Volumes)

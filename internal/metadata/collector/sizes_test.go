@@ -9,6 +9,7 @@ import (
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/metadata/usage"
+	"tenure/internal/platform/knownissue"
 )
 
 // The map is always one handoff ahead of the second owner's report.
@@ -153,6 +154,21 @@ func TestDeferralOfRefusalsEndsWithinP5(t *testing.T) {
 			require.False(t, c.WaitUntil(15*time.Second, c.owners[1-pausedIndex].isRefusalDeferred), "pausedIndex=%d", pausedIndex)
 		})
 	}
+}
+
+func TestRefusalsReflectSpaceThatWasFreedDuringALongOutage(t *testing.T) {
+	var violation error
+	runFakeCluster(t, GetDefaultOptions(), func(c *fakeCluster) {
+		c.fillVolume(10)
+		c.Sleep(3 * time.Second)
+		c.owners[0].process.Pause()
+		clear(c.owners[0].entries)
+		c.Sleep(deferralTimeout + time.Second)
+		if owner := c.owners[1]; !owner.isRefusalDeferred() && owner.bucketSizes[0].ByteCount > 5*objectBytes {
+			violation = fmt.Errorf("refusals use byte_count=%d, expected %d", owner.bucketSizes[0].ByteCount, 5*objectBytes)
+		}
+	})
+	knownissue.Check(t, 403, violation)
 }
 
 // Full reports are 4 s apart, and the map is always one handoff ahead of the second owner's report.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/platform/rpc"
@@ -31,8 +30,6 @@ type volumePlanner struct {
 	reports latestReports
 	// uploadVolumes has the volumes in the upload reports since the previous round.
 	uploadVolumes map[clustermap.VolumeID]bool
-	// isHeld has the volumes whose removal waits only for a download.
-	isHeld map[clustermap.VolumeID]bool
 	// plannedAt is the time of the counts of the latest plan, under this controller or an earlier one.
 	plannedAt clustermap.ClusterTime
 }
@@ -112,7 +109,7 @@ func (p *volumePlanner) runRound() {
 	} else if p.plannedAt == 0 && !isFirstRound {
 		p.plannedAt = p.startedAt
 	}
-	p.counters.removalLag.Store(int64(p.options.measureLag(current, p.plannedAt, p.startedAt, p.isHeld)))
+	p.counters.removalLag.Store(int64(p.options.measureLag(current, p.plannedAt, p.startedAt)))
 }
 
 // publishPlan seals and condemns volumes, and returns false if that failed.
@@ -140,24 +137,20 @@ func (p *volumePlanner) publishPlan(current *clustermap.Map, counts *volumeCount
 	return true
 }
 
-// fetchStatuses returns the status of each of servers, or nil for one that has not answered.
-func (p *volumePlanner) fetchStatuses(servers []clustermap.StorageServer, request *storagerpc.StatusRequest, timeout time.Duration) []*storagerpc.Status {
-	statuses := make([]*storagerpc.Status, len(servers))
-	endpoint := p.Endpoint.WithRelays(clustermap.ListRelays(p.Watcher))
-	err := sched.RunParallel(p.Endpoint.Runtime, len(statuses), statusConcurrency, func(index int) (err error) {
-		statuses[index], err = storagerpc.GetStatus.WithLane(rpc.LaneBackground).Call(endpoint, servers[index].GetPeer(), timeout, request)
-		return err
-	})
-	if err != nil {
-		p.Logger.Debug("reading the status of a storage server failed", "error", err)
-	}
-	return statuses
-}
-
 // fetchVolumeSizes returns the size of the larger replica of each volume that a reachable storage server lists,
 // and the space on those servers.
 func (p *volumePlanner) fetchVolumeSizes(current *clustermap.Map) (sizes map[clustermap.VolumeID]int64, space storageSpace) {
-	statuses := p.fetchStatuses(current.StorageServers, &storagerpc.StatusRequest{MapVersion: current.Version, AllVolumes: true}, p.options.CallTimeout)
+	statuses := make([]*storagerpc.Status, len(current.StorageServers))
+	request := &storagerpc.StatusRequest{MapVersion: current.Version, AllVolumes: true}
+	endpoint := p.Endpoint.WithRelays(clustermap.ListRelays(p.Watcher))
+	err := sched.RunParallel(p.Endpoint.Runtime, len(statuses), statusConcurrency, func(index int) (err error) {
+		statuses[index], err = storagerpc.GetStatus.WithLane(rpc.LaneBackground).
+			Call(endpoint, current.StorageServers[index].GetPeer(), p.options.CallTimeout, request)
+		return err
+	})
+	if err != nil {
+		p.Logger.Debug("reading volume sizes failed", "error", err)
+	}
 	sizes = make(map[clustermap.VolumeID]int64, len(current.Volumes))
 	hostBytes, exclusiveBytes := map[string]int64{}, map[string]int64{}
 	space.hostBytes, space.serverHosts, space.isUnusable = hostBytes, map[string]string{}, map[string]bool{}

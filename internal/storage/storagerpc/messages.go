@@ -166,8 +166,6 @@ type Status struct {
 	Volumes []VolumeStatus
 	// Handovers is sorted by Volume.
 	Handovers []Handover
-	// HeldVolumes has the volumes whose hold a Holder has renewed within HoldDuration, and has not released.
-	HeldVolumes []clustermap.VolumeID
 }
 
 // Handover is a replica that has moved, or belongs to a lost volume, and that may hold records which a listed replica lacks.

@@ -1059,9 +1059,9 @@ func (z *SlotRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 15
 	// string "BootID"
-	o = append(o, 0xde, 0x0, 0x10, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
+	o = append(o, 0x8f, 0xa6, 0x42, 0x6f, 0x6f, 0x74, 0x49, 0x44)
 	o = msgp.AppendUint64(o, uint64(z.BootID))
 	// string "Ready"
 	o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
@@ -1120,12 +1120,6 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Unreadable"
 		o = append(o, 0xaa, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65)
 		o = msgp.AppendBool(o, z.Handovers[za0002].Unreadable)
-	}
-	// string "HeldVolumes"
-	o = append(o, 0xab, 0x48, 0x65, 0x6c, 0x64, 0x56, 0x6f, 0x6c, 0x75, 0x6d, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.HeldVolumes)))
-	for za0003 := range z.HeldVolumes {
-		o = msgp.AppendUint32(o, uint32(z.HeldVolumes[za0003]))
 	}
 	return
 }
@@ -1313,33 +1307,6 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "HeldVolumes":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HeldVolumes")
-				return
-			}
-			if zb0008 > z2c18a699limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.HeldVolumes) >= int(zb0008) {
-				z.HeldVolumes = (z.HeldVolumes)[:zb0008]
-			} else {
-				z.HeldVolumes = make([]clustermap.VolumeID, zb0008)
-			}
-			for za0003 := range z.HeldVolumes {
-				{
-					var zb0009 uint32
-					zb0009, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "HeldVolumes", za0003)
-						return
-					}
-					z.HeldVolumes[za0003] = clustermap.VolumeID(zb0009)
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1354,11 +1321,11 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 3 + 7 + msgp.Uint64Size + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 20 + msgp.Int64Size + 12 + msgp.Int64Size + 10 + msgp.Int64Size + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
+	s = 1 + 7 + msgp.Uint64Size + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 14 + msgp.Int64Size + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 20 + msgp.Int64Size + 12 + msgp.Int64Size + 10 + msgp.Int64Size + 18 + msgp.IntSize + 10 + msgp.StringPrefixSize + len(z.DiskError) + 9 + msgp.DurationSize + 12 + msgp.DurationSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Volumes {
 		s += z.Volumes[za0001].Msgsize()
 	}
-	s += 10 + msgp.ArrayHeaderSize + (len(z.Handovers) * (19 + msgp.Uint32Size + msgp.BoolSize)) + 12 + msgp.ArrayHeaderSize + (len(z.HeldVolumes) * (msgp.Uint32Size))
+	s += 10 + msgp.ArrayHeaderSize + (len(z.Handovers) * (19 + msgp.Uint32Size + msgp.BoolSize))
 	return
 }
 

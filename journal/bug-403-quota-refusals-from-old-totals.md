@@ -1,0 +1,28 @@
+# Bug 403: an emptied bucket refused writes while the controller was replaced
+
+**Found by** an independent model, testing the core.
+
+**How it showed.** The controller was paused, and the only object of a full bucket was deleted. In 2 of 8 rounds, `403 QuotaExceeded` came until 3.1 and 3.3 s later. The manual promises 2 s, and a refusal is recorded.
+
+**Cause.** An owner refused writes by its last total, whatever its age.
+
+**Fix.** The controller's server returns the age of the least recent report in a total. Once that exceeds 2 s, an owner makes the gateway resend a write that it would refuse, and requests a report. It accepts no write that it refused before on the same total.
+The age is kept for each server, and partial reports renew it, since the age of a shard's full report exceeds 2 s in a rebalance and with many buckets. It counts from the reading of a report, which may have waited in a paused controller's socket.
+On real processes, the last 403 then came after at most 1.0 s, in 8 rounds.
+
+**Tests.** `TestRefusalsReflectSpaceThatWasFreedDuringAPause` and `TestWritesAboveTheQuotaWaitForRecentTotals`, which also covers patches, fail without the fix.
+`TestDeferralOfRefusalsEndsWithinP5` and `TestSlowCountsAndHandoffsDeferRefusalsOnlyUntilTheNextReport` bound the wait.
+
+**Cost.** Four fields in the messages of protocol version 8. While a metadata server is silent, a correct refusal also waits for the takeover, on every owner.
+These are the slowest 403s of a full bucket, on real processes and shared cores, with 4,096 shards and 500 other buckets, in one run each.
+
+| Case | Before | After |
+|---|---|---|
+| No fault | 0.17 s | 0.25 s |
+| One restart and its rebalance | 0.53 s | 0.83 s |
+| A metadata server is killed every 0.9 s | 1.8 s | 5.1 s |
+
+**A failed attempt.** A new process also deferred refusals for its first 8 s, since it starts with another server's estimate. Each restart then renewed the wait, and two requests of the last case got 503 after 12 s.
+
+**What remains.** The last estimate decides after 8 s without a recent total, since P5 limits the wait, and on a server that has started since the last one.
+`TestRefusalsReflectSpaceThatWasFreedDuringALongOutage` is expected to fail. For the second case, a new server could inherit the remaining wait with the estimate. That was not built.
