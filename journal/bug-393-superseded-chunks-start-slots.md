@@ -8,7 +8,7 @@
 So the gateway asked for slots at every server, and the healthy ones were too distant for the exemption of 125 ms. [Bug 231](bug-231-pause-starts-slots.md) was the same mistake for such a chunk's late reply.
 
 **Fix.** The progress of a chunk is reported only until it is stored. A read that the other replica has answered had the same mistake, and has the same fix, but no test: the simulator reports no progress for replies.
-The late reply or timeout of such a read still counts as congestion, as in `43cfe07`.
+The late reply or timeout of such a read is [bug 394](bug-394-superseded-reads-start-slots.md).
 
 On real processes, once each, 185 of 1,800 PUTs got 503 before, and the slowest took 56 s. None did after, and the slowest took 2.5 s.
 

@@ -83,7 +83,43 @@ Real processes, 40 gateways with one client each, and three storage servers, on 
 The last three rows were measured before the third fix. The test is `TestUploadsAreRefusedOrFinishAtAnyBandwidth`.
 
 **What remains.** First chunks that wait over 10 s for a *disk* still time out: in the simulator 1 to 4 of 40 uploads at 450 ms for each MiB, and 8 at 700 ms. The others finish or are refused.
-`TestFirstChunksOutlastAnyQueueOfTheDisks` is expected to fail. Left to try: a server that reports the progress of its disk's queue to the appends in it, which changes the protocol.
+`TestFirstChunksOutlastAnyQueueOfTheDisks` is expected to fail. On real throttled disks it is far worse: nearly all uploads fail, as the next section shows.
 
 At 10 Mbit/s, the link's queue in these runs holds about one packet for each connection. They presumably back off for longer than any timeout, which was not traced.
-A timeout of 10 s for large reads lowered the failed downloads from 22 of 53 to 14 of 54. It was not kept, since two rounds would exceed the 12 s of a stall. Left to try: smaller first chunks.
+A timeout of 10 s for large reads lowered the failed downloads from 22 of 53 to 14 of 54. It was not kept, since two rounds would exceed the 12 s of a stall.
+
+## Disk progress and smaller first chunks
+
+Both were built, and neither was kept.
+
+- **Queries.** A gateway asks twice a second about a chunk that has taken a second. The server confirms it if that append is queued, and the disk has completed a large one within a second. That restarts the chunk's timeouts.
+- **Small first chunks.** An upload's first chunk, or a download's first read, is about 260 KiB, and nothing follows until it has completed.
+
+Real processes, 40 gateways and three storage servers, once each, with up to seven clusters on six cores. A slow disk is a loop device with a cgroup limit on its writes.
+Bodies are 4 MiB, or 2 MiB with 160 clients. Each cell has the requests that succeeded, were refused, and failed.
+
+| Limit and load | Unchanged | Queries | Queries, and 4 concurrent writes at most | Small first chunks |
+|---|---|---|---|---|
+| Disks at 2.5 MB/s, 40 uploaders | 5, 0, 55 | 12, 0, 44 | 36, 4, 4 | 40, 0, 0 |
+| Disks at 1.5 MB/s, 40 uploaders | 0, 0, 80 | 0, 0, 80 | 40, 0, 0 | 40, 0, 0 |
+| Disks at 2.5 MB/s, 160 uploaders | 5, 0, 228 | | | 154, 12, 0 |
+| Disks at 1.5 MB/s, 160 uploaders | | | | 96, 45, 21 |
+| Links at 25 Mbit/s, 40 uploaders | 39, 5, 3 | 42, 0, 1 | | 53, 1, 4 |
+| Links at 10 Mbit/s, 40 uploaders | 3, 1, 67 | | | 32, 10, 41 |
+| The same, with one upload each | 5, 0, 35 | | | 10, 0, 30 |
+| Links at 10 Mbit/s, 40 downloaders | 23, 0, 55 | | | 38, 0, 20 |
+
+A prototype of the queries passed `TestFirstChunksOutlastAnyQueueOfTheDisks`, whose disk serves one write at a time. A real server starts all writes at once, and at 1.5 MB/s one completed none for over 20 s, so it has no progress to report.
+A limit on concurrent writes, with 70 s for a queued append, fixes that. But a fixed limit would throttle fast disks, and the queries alone failed at least three of the gateway's tests.
+
+Small first chunks clearly help, but add a write and a round trip to every large upload, and failed two tests of the storage client. So they were narrowed to uploads of over one chunk, through a gateway that has stored none for 10 s.
+Two forms of that were run, with 40 uploaders of 2 MiB and disks at 2.5 MB/s:
+
+| The gate charges the small chunk for | Real processes | Existing test that fails |
+|---|---|---|
+| Its own size | 55, 0, 0 | `TestUploadsBeyondTheBandwidthAreRefusedAndTheOthersFinish`: the admitted uploads take 15.7 s, against a limit of 15 s |
+| A whole chunk | 44, 4, 0 | `TestUploadsInALongQueueForSlotsFinishAndNewOnesAreRefused`: 37 or 38 uploads are stored, against a minimum of 40, in five of six seeds. All six pass without the change |
+
+Sending no small chunk while slots are in use left the second test at 36. Those tests' disks take the same time for a write of any size, as a disk that is limited by seeks does, so the extra write presumably costs capacity there.
+
+**Left to try.** Small first chunks with a split of the rest that adds no large write, and a limit on a server's concurrent writes that follows its disk's latency.

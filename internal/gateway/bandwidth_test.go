@@ -43,18 +43,22 @@ func runStorageFixture(t *testing.T, gatewayCount int, test func(*storageFixture
 func runSeededStorageFixture(t *testing.T, seed uint64, gatewayCount int, test func(*storageFixture)) {
 	t.Parallel()
 	extenttest.Run(t, seed, 3, func(c *extenttest.Cluster) {
-		f := &storageFixture{fixture: newFixture(t, c.Simulator, c.Gateway), storage: c}
-		for index := range c.Servers {
-			c.AddVolume(index, (index+1)%len(c.Servers))
-		}
-		f.publishMap(func(next *clustermap.Map) { next.Volumes = c.Maps.GetMap().Volumes })
-		for range gatewayCount {
-			data := extent.NewClient(t.Context(), c.Gateway.GetEndpoint(), c.Maps, extent.GetDefaultOptions(), slog.New(slog.DiscardHandler))
-			dependencies := gateway.Dependencies{Endpoint: c.Gateway.GetEndpoint(), Watcher: f.watcher, Data: data}
-			f.gateways, f.clients = append(f.gateways, gateway.New(dependencies, gateway.GetDefaultOptions())), append(f.clients, data)
-		}
-		test(f)
+		test(newStorageFixture(t, c, gatewayCount))
 	})
+}
+
+func newStorageFixture(t *testing.T, c *extenttest.Cluster, gatewayCount int) *storageFixture {
+	f := &storageFixture{fixture: newFixture(t, c.Simulator, c.Gateway), storage: c}
+	for index := range c.Servers {
+		c.AddVolume(index, (index+1)%len(c.Servers))
+	}
+	f.publishMap(func(next *clustermap.Map) { next.Volumes = c.Maps.GetMap().Volumes })
+	for range gatewayCount {
+		data := extent.NewClient(t.Context(), c.Gateway.GetEndpoint(), c.Maps, extent.GetDefaultOptions(), slog.New(slog.DiscardHandler))
+		dependencies := gateway.Dependencies{Endpoint: c.Gateway.GetEndpoint(), Watcher: f.watcher, Data: data}
+		f.gateways, f.clients = append(f.gateways, gateway.New(dependencies, gateway.GetDefaultOptions())), append(f.clients, data)
+	}
+	return f
 }
 
 // limitDisks makes each operation of a storage server take duration, one at a time.

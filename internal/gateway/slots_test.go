@@ -14,6 +14,7 @@ import (
 	"tenure/internal/object"
 	"tenure/internal/platform/knownissue"
 	"tenure/internal/simulation/simulator"
+	"tenure/internal/storage/extent/extenttest"
 	"tenure/internal/storage/record"
 	"tenure/internal/storage/storagetest"
 )
@@ -284,4 +285,21 @@ func (f *storageFixture) downloadObject(gatewayIndex, objectIndex int) error {
 	}
 	defer reader.Close()
 	return getError(io.Copy(io.Discard, reader))
+}
+
+// Two of six servers are healthy and share a volume. The others' links carry 4 Mbit/s.
+func TestUploadsLeaveTheSlowLinksOfMostServers(t *testing.T) {
+	const serverCount, slowCount, uploadCount = 6, 4, 8
+	t.Parallel()
+	var violation error
+	extenttest.Run(t, 1, serverCount, func(c *extenttest.Cluster) {
+		f := newStorageFixture(t, c, uploadCount)
+		for _, server := range c.Servers[:slowCount] {
+			f.DegradeLinks(simulator.Degradation{Destination: server.Name, ByteCost: 2 * time.Microsecond})
+		}
+		if counts := f.uploadConcurrently(uploadCount, 2000<<10); counts.succeededCount < uploadCount || counts.longest > maxHoldTime {
+			violation = fmt.Errorf("expected %d uploads to succeed within %v: %+v", uploadCount, maxHoldTime, counts)
+		}
+	})
+	knownissue.Check(t, 395, violation)
 }
