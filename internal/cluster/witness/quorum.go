@@ -86,10 +86,22 @@ func (r *replySummary) checkWitnessQuorum() error {
 	if r.hasMetadataServer && !r.hasUnconfirmedBoots || 2*len(r.silentWitnesses) <= r.witnessCount || !spansHosts {
 		return nil
 	}
-	var names []string
+	return fmt.Errorf("waiting for at least half of %d storage servers to confirm that the backend disks are current (no answer: %s); start those. "+
+		"To continue without their confirmation, start a metadata server with --accept-loss", r.witnessCount, strings.Join(r.listSilentNames(), ", "))
+}
+
+func (r *replySummary) listSilentNames() (names []string) {
 	for _, silent := range r.silentWitnesses {
 		names = append(names, silent.Name)
 	}
-	return fmt.Errorf("waiting for at least half of %d storage servers to confirm that the backend disks are current (no answer: %s); start those. "+
-		"To continue without their confirmation, start a metadata server with --accept-loss", r.witnessCount, strings.Join(names, ", "))
+	return names
+}
+
+// ListAwaitedWitnesses returns the witnesses of current that isRunning lacks, or nil if the others are a quorum for the check of a new backend boot.
+func ListAwaitedWitnesses(current *clustermap.Map, repairDelay time.Duration, isRunning map[string]bool) []string {
+	var replies replySummary
+	if replies.selectWitnesses(current, newWitnessLists(current, repairDelay), isRunning); replies.checkWitnessQuorum() == nil {
+		return nil
+	}
+	return replies.listSilentNames()
 }

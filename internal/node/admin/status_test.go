@@ -47,7 +47,7 @@ func TestStatusNamesEachFaultAndRefusesTheStopsThatItMakesUnsafe(t *testing.T) {
 		"two storage servers": {
 			func(f *fixture) { f.stopNodes("storage-1", "storage-2") },
 			[]ProblemKind{KindVolumesUnavailable, KindWritesUnavailable, KindNodeUnreachable}, "writes fail",
-			[]string{"storage-1", "storage-2", "storage-3", "host-1", "host-2", "host-3"},
+			[]string{"storage-1", "storage-2", "storage-3", "backend-1", "backend-2", "backend-3", "host-1", "host-2", "host-3"},
 		},
 		"storage server with an empty disk": {
 			func(f *fixture) { f.getNode("storage-1").report.NotReadyReason = "4 volumes are catching up" },

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
+	"tenure/internal/cluster/witness"
 	"tenure/internal/controller/controllerrpc"
 	"tenure/internal/node/config"
 )
@@ -13,6 +15,7 @@ import (
 // probe as ready, because the controller's view lags a failure. When in doubt it reports a risk.
 type stopAdvisor struct {
 	status      *Status
+	source      *snapshot
 	replicaSets [][]*NodeStatus
 	failedLinks []link
 	// partners lists for each storage server the others with which it shares a volume.
@@ -36,7 +39,7 @@ func (s stopSet) hasRole(role config.Role) bool {
 
 // addStopAdvice must follow addProblems.
 func (s *Status) addStopAdvice(source *snapshot) {
-	advisor := stopAdvisor{status: s, failedLinks: s.listFailedLinks(), partners: map[string][]*NodeStatus{}, storage: map[string]*controllerrpc.StorageStatus{}}
+	advisor := stopAdvisor{status: s, source: source, failedLinks: s.listFailedLinks(), partners: map[string][]*NodeStatus{}, storage: map[string]*controllerrpc.StorageStatus{}}
 	advisor.replicaSets, _ = s.listReplicaSets(source.placement)
 	advisor.replicaSets = append(advisor.replicaSets, s.listSwitchingSources(source.placement)...)
 	advisor.diskErrors, advisor.hasHeartbeat = map[string]error{}, map[string]bool{}
@@ -75,7 +78,8 @@ func (a *stopAdvisor) adviseStop(stopped stopSet) StopAdvice {
 	if a.status.FindProblem(KindVersionMismatch) != nil {
 		return StopAdvice{StopRisk: "some nodes have another protocol version, so the effect is unknown"}
 	}
-	risk := cmp.Or(a.findBackendRisk(stopped), a.findStorageRisk(stopped), a.findMetadataRisk(stopped), a.findGatewayRisk(stopped), a.findLinkRisk(stopped))
+	risk := cmp.Or(a.findBackendRisk(stopped), a.findStorageRisk(stopped), a.findMetadataRisk(stopped), a.findGatewayRisk(stopped),
+		a.findLinkRisk(stopped), a.findWitnessRisk(stopped))
 	return StopAdvice{SafeToStop: risk == "", StopRisk: risk}
 }
 
@@ -104,6 +108,24 @@ func (a *stopAdvisor) findBackendRisk(stopped stopSet) string {
 				return fmt.Sprintf("the disk of its peer %s has failed a probe: %v", peer.Name, a.diskErrors[peer.Name])
 			}
 		}
+	}
+	return ""
+}
+
+// findWitnessRisk requires the quorum with which metadata servers check a restarted backend server (R32). That server is ready without it.
+func (a *stopAdvisor) findWitnessRisk(stopped stopSet) string {
+	isInUse := func(set []*NodeStatus) bool {
+		return slices.ContainsFunc(set, func(node *NodeStatus) bool { return stopped.hasNode(node) && node.IsRunning() })
+	}
+	if a.source.current == nil || !stopped.hasRole(config.RoleBackend) || !slices.ContainsFunc(a.replicaSets, isInUse) {
+		return ""
+	}
+	isRunning := map[string]bool{}
+	for _, name := range a.status.listNodeNames(func(node *NodeStatus) bool { return node.IsRunning() && !stopped.hasNode(node) }) {
+		isRunning[name] = true
+	}
+	if names := witness.ListAwaitedWitnesses(a.source.current, a.source.settings.Cluster.RepairDelay.GetValue(), isRunning); names != nil {
+		return fmt.Sprintf("without %s, too few witnesses run for the metadata servers to use a backend server that has restarted", strings.Join(names, ", "))
 	}
 	return ""
 }
