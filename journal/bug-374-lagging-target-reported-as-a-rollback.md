@@ -9,6 +9,7 @@ It was not shown on real processes, where the links must return in that order.
 **Cause.** The check took the peers' last heartbeats, which preceded the move, for the state of their disks.
 
 **Fix.** A process that has copied the slot itself ran before the switch. It only waits for a peer, and neither reports nor accepts a loss. The process on a snapshot starts after the move, so its heartbeats are later too.
+The final fix of bug 373 replaced that check. It counts only a heartbeat whose layout has completed the move.
 
 **Test.** `TestTargetThatMissesASwitchReportsNoRollback` fails without the fix, with and without the flag.
 

@@ -1,9 +1,9 @@
 package backend_test
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +12,8 @@ import (
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/backend/client"
-	"tenure/internal/platform/knownissue"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/platform/envelope"
 )
 
 // The tests of this file concern observations of a replica set whose slots change (R32).
@@ -62,6 +63,10 @@ func TestRollbackOfASetThatWasCreatedAgainWithALowerLossCountIsRefused(t *testin
 			putKeys(t, writer, partition, "key")
 
 			current := c.restartAllWithDisks(snapshots)
+			if mountsPredecessor { // These disks lack the import. They pass that check only if format 5 has given them the latest layout.
+				c.Sleep(10 * time.Second)
+				c.restartAllFromFormat5()
+			}
 			c.waitForPlacement(time.Minute)
 			successor, _ := c.startClient("successor", client.GetDefaultOptions())
 			successor.AdoptObservations(writer.ListObservations())
@@ -135,45 +140,100 @@ func TestSnapshotsOfAMoveTargetFromBeforeItsImportAnswerNothing(t *testing.T) {
 		putKeys(t, c.client, partition, "key")
 		c.startServer(target[2])
 		c.waitForPlacement(2 * time.Minute)
-
-		current := c.restartAllWithDisks(snapshots)
-		c.Sleep(10 * time.Second)
-		keys, err := backend.ListAll(c.client, partition, "", "")
-		require.Error(t, err, "keys=%v", keys)
-		require.Contains(t, c.getStatus(target[0]).DescribeCatchUp(), "backend-03 and backend-04 and backend-05 share keys")
-		c.restartAllWithDisks(current)
-		c.waitForPlacement(time.Minute)
-		requireValue(t, c.client, partition, "key", "key")
-
-		c.options.AcceptsLoss = true
-		c.restartAllWithDisks(snapshots)
-		c.waitForPlacement(time.Minute)
-		requireRefusal(t, c.client, partition, client.ErrLossAccepted)
+		c.requireMissedImport(partition, snapshots)
 	})
 }
 
-// The snapshots are in no replica set, so they have no peer with which to compare their layouts.
+// requireMissedImport mounts snapshots of servers 3 to 5 that lack "key" of partition, then the current disks, and then accepts the loss.
+func (c *testCluster) requireMissedImport(partition backend.Partition, snapshots map[int]*localstore.MemoryDisk) {
+	current := c.restartAllWithDisks(snapshots)
+	for range 2 { // At the second start the snapshots have the latest layout.
+		c.Sleep(10 * time.Second)
+		keys, err := backend.ListAll(c.client, partition, "", "")
+		require.Error(c.t, err, "keys=%v", keys)
+		require.Contains(c.t, c.getStatus(3).DescribeCatchUp(), "backend-03 and backend-04 and backend-05 share keys")
+		c.restartAllWithDisks(nil)
+	}
+	c.restartAllWithDisks(current)
+	c.waitForPlacement(time.Minute)
+	requireValue(c.t, c.client, partition, "key", "key")
+
+	c.options.AcceptsLoss = true
+	c.restartAllWithDisks(snapshots)
+	c.waitForPlacement(time.Minute)
+	requireRefusal(c.t, c.client, partition, client.ErrLossAccepted)
+}
+
+// The snapshots are in no replica set.
 func TestSnapshotsOfDrainedServersAnswerNothingAfterTheirSlotsHaveReturned(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
 		target := backendrpc.ReplicaSet{3, 4, 5}
-		partitions := []backend.Partition{{Class: backend.ClassIndex, Name: "0"}, {Class: backend.ClassIndex, Name: "1"}}
 		c.setDrained(true, target[:]...)
 		snapshots := c.cloneDisks(target[:]...)
-		for _, partition := range partitions {
-			putKeys(t, c.client, partition, "key")
+		for _, name := range []string{"0", "1"} {
+			putKeys(t, c.client, backend.Partition{Class: backend.ClassIndex, Name: name}, "key")
 		}
-		c.setDrained(false, target[:]...)
-		c.restartAllWithDisks(snapshots)
-		c.Sleep(10 * time.Second)
-		for _, partition := range partitions {
-			if keys, err := backend.ListAll(c.client, partition, "", ""); err == nil && len(keys) == 0 {
-				violation = fmt.Errorf("partition %s lacks an acknowledged key", partition.Name)
-			}
-		}
+		layout := c.setDrained(false, target[:]...)
+		c.requireMissedImport(findPartition(t, layout, func(slot backendrpc.Slot) bool { return slot.Replicas == target }), snapshots)
 	})
-	knownissue.Check(t, 373, violation)
+}
+
+// The sources acknowledge "key" after the last pass of the copy, and each snapshot has stored the switch.
+func TestSnapshotsFromBetweenASwitchAndItsImportAnswerNothing(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+		partition := c.startBlockedMove(5)
+		c.resumeMoveUntilProposal(5)
+		copyVersion := c.getStatus(3).LayoutVersion
+		putKeys(t, c.client, partition, "key")
+		snapshots := map[int]*localstore.MemoryDisk{}
+		c.pollUntil(func() bool {
+			for _, index := range []int{3, 4, 5} {
+				if snapshots[index] == nil && c.getStatus(index).LayoutVersion > copyVersion {
+					snapshots[index] = c.servers[index].disk.Clone()
+				}
+			}
+			return len(snapshots) == backendrpc.ReplicaCount
+		})
+		c.waitForPlacement(2 * time.Minute)
+		c.requireMissedImport(partition, snapshots)
+	})
+}
+
+// The empty disk takes the latest layout, and catches up from two disks that precede the move.
+func TestEmptyDiskBesideTwoSnapshotsOfAMoveTargetAnswersNothing(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+		partition := c.startBlockedMove(5)
+		snapshots := c.cloneDisks(3, 4)
+		snapshots[5] = localstore.NewMemoryDisk()
+		putKeys(t, c.client, partition, "key")
+		c.startServer(5)
+		c.waitForPlacement(2 * time.Minute)
+		c.requireMissedImport(partition, snapshots)
+	})
+}
+
+// Server 5 is down during the import, and each of the two importers is then emptied.
+func TestImportSurvivesTheReplacementOfBothImporters(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+		partition := c.startBlockedMove(4)
+		c.resumeMoveUntilProposal(4)
+		c.crashServer(5)
+		putKeys(t, c.client, partition, "key")
+		c.Sleep(10 * time.Second)
+		c.startServer(5)
+		for _, index := range []int{3, 4} {
+			c.waitForCatchUp(time.Minute)
+			c.restartServer(index, localstore.NewMemoryDisk())
+		}
+		c.waitForPlacement(2 * time.Minute)
+		c.restartAllWithDisks(nil)
+		c.waitForCatchUp(10 * time.Second)
+		requireValue(t, c.client, partition, "key", "key")
+	})
 }
 
 // The server loses its links between its copy and the switch, so its last heartbeats of both peers precede the move.
@@ -185,11 +245,7 @@ func TestTargetThatMissesASwitchReportsNoRollback(t *testing.T) {
 			c.restartServer(5, c.servers[5].disk)
 			c.waitForCatchUp(5 * time.Second)
 			c.startBlockedMove(4)
-			putCount := c.servers[0].server.GetStatistics().PutCount
-			c.startServer(4)
-			for deadline := c.Now() + time.Minute; c.servers[0].server.GetStatistics().PutCount == putCount; c.Sleep(syncDuration) {
-				require.Less(t, c.Now(), deadline, "no coordinator has proposed the switch")
-			}
+			c.resumeMoveUntilProposal(4)
 			healLinks := c.isolateServer(5)
 			c.Sleep(10 * time.Second)
 			latest := c.getStatus(0).Layout
@@ -217,4 +273,64 @@ func (c *testCluster) startBlockedMove(crashedIndex int) backend.Partition {
 	return findPartition(c.t, c.getStatus(0).Layout, func(slot backendrpc.Slot) bool {
 		return slot.Phase == backendrpc.PhaseCopying && slot.Others == backendrpc.ReplicaSet{3, 4, 5}
 	})
+}
+
+// resumeMoveUntilProposal starts the server at crashedIndex, and returns once a coordinator has begun to commit the switch.
+func (c *testCluster) resumeMoveUntilProposal(crashedIndex int) {
+	putCount := c.servers[0].server.GetStatistics().PutCount
+	c.startServer(crashedIndex)
+	c.pollUntil(func() bool { return c.servers[0].server.GetStatistics().PutCount > putCount })
+}
+
+// pollUntil evaluates condition several times during each disk sync.
+func (c *testCluster) pollUntil(condition func() bool) {
+	for deadline := c.Now() + time.Minute; !condition(); c.Sleep(syncDuration / 4) {
+		require.Less(c.t, c.Now(), deadline, "condition is still false")
+	}
+}
+
+func TestDisksOfFormat5ServeTheSlotsThatHaveMovedToThem(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+		partition := c.startBlockedMove(5)
+		putKeys(t, c.client, partition, "key")
+		copyVersion := c.getStatus(3).LayoutVersion
+		c.startServer(5)
+		c.pollUntil(func() bool { return c.getStatus(3).LayoutVersion > copyVersion })
+		for range 2 { // The first upgrade interrupts a switch, and the second follows the last move.
+			c.restartAllFromFormat5()
+			c.waitForPlacement(2 * time.Minute)
+			requireValue(t, c.client, partition, "key", "key")
+		}
+	})
+}
+
+// restartAllFromFormat5 restarts all servers after it has removed ImportedEpoch from each stored membership.
+func (c *testCluster) restartAllFromFormat5() {
+	const envelopeVersion = 2
+	c.crashAllServers()
+	for index, node := range c.servers {
+		store := node.disk.Open(c.clientProcess, 0)
+		var mutations []localstore.Mutation
+		require.NoError(c.t, store.ScanKeys(backend.ClassControl, func(key []byte) error {
+			if strings.HasPrefix(string(key), ownRecordPrefix+"set/") && !strings.HasSuffix(string(key), "/lineage") {
+				mutations = append(mutations, localstore.Mutation{Key: slices.Clone(key)})
+			}
+			return nil
+		}))
+		for mutationIndex, mutation := range mutations {
+			stored, err := store.Read(backend.ClassControl, mutation.Key)
+			require.NoError(c.t, err)
+			encoded, err := envelope.Unwrap(envelopeVersion, stored.Bytes)
+			require.NoError(c.t, err)
+			var membership backendrpc.Membership
+			_, err = membership.UnmarshalMsg(encoded)
+			require.NoError(c.t, err)
+			membership.ImportedEpoch = 0
+			encoded, _ = membership.MarshalMsg(nil)
+			mutations[mutationIndex].Value = envelope.Wrap(envelopeVersion, encoded)
+		}
+		require.NoError(c.t, store.Commit(backend.ClassControl, mutations))
+		c.startServer(index)
+	}
 }

@@ -29,8 +29,12 @@ func init() {
 		"if r.isCaughtUp(membership) || r.hasRecorded(", "if true || r.hasRecorded("))
 	register("TestLayoutOfAnAbandonedHistoryIsNeverAdopted", newMutant(32, "a server adopts the layout of an abandoned history", "backend/client/directory.go",
 		"reply.Layout != nil && isSameHistory {", "reply.Layout != nil {"))
-	register("TestSnapshotsOfAMoveTargetFromBeforeItsImportAnswerNothing", newMutant(32, "a set serves a slot that it has not imported", "backend/replication/missedimport.go",
-		"if hasImporter {", "if hasImporter || true {"))
+	const missedImport = "backend/replication/missedimport.go"
+	register("TestSnapshotsOfAMoveTargetFromBeforeItsImportAnswerNothing", newMutant(32, "a set serves a slot that it has not imported", missedImport,
+		"&& !r.hasImport(replica, slot.Epoch)", "&& false"))
+	register("TestImportSurvivesTheReplacementOfBothImporters", newMutant(32, "a merge passes on no import", missedImport, "&& slot.Epoch <= importedEpoch", "&& false"))
+	register("TestEmptyDiskBesideTwoSnapshotsOfAMoveTargetAnswersNothing", newMutant(32, "any merge counts as an import", missedImport, "&& slot.Epoch <= importedEpoch", ""))
+	register("TestDisksOfFormat5ServeTheSlotsThatHaveMovedToThem", newMutant(32, "an upgrade infers no import", missedImport, "max(initialEpoch, lastEpochs[key])", "initialEpoch"))
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
 	register("TestRestoredDisksKeepTheirSlotsInAnyOrderOfStarts", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))

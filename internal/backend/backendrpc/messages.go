@@ -259,6 +259,8 @@ type Membership struct {
 	HasCaughtUp bool
 	// IsOld means that the name has run on another disk, or on a later state of this one, and that no catch-up has ended since.
 	IsOld bool
+	// ImportedEpoch means that this disk holds the import of each slot that has switched to the set up to that epoch (R32). It is 0 up to format 5.
+	ImportedEpoch uint64
 }
 
 // ScrubPosition is what a server stores about its scrub: the first key that the current pass has not verified.

@@ -3090,9 +3090,9 @@ func (z *ListRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Boots"
-	o = append(o, 0x85, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+	o = append(o, 0x86, 0xa5, 0x42, 0x6f, 0x6f, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.Boots {
 		// map header, size 2
@@ -3118,6 +3118,9 @@ func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsOld"
 	o = append(o, 0xa5, 0x49, 0x73, 0x4f, 0x6c, 0x64)
 	o = msgp.AppendBool(o, z.IsOld)
+	// string "ImportedEpoch"
+	o = append(o, 0xad, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint64(o, z.ImportedEpoch)
 	return
 }
 
@@ -3222,6 +3225,12 @@ func (z *Membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsOld")
 				return
 			}
+		case "ImportedEpoch":
+			z.ImportedEpoch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportedEpoch")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3240,7 +3249,7 @@ func (z *Membership) Msgsize() (s int) {
 	for za0001 := range z.Boots {
 		s += 1 + 3 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Boots[za0001].Address)
 	}
-	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.BoolSize
+	s += 10 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.BoolSize)) + 10 + msgp.Uint64Size + 12 + msgp.BoolSize + 6 + msgp.BoolSize + 14 + msgp.Uint64Size
 	return
 }
 

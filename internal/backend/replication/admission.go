@@ -30,6 +30,9 @@ func (s *Server) admitRequest(route backendrpc.Route, replica *group) (admission
 			backendrpc.ErrTopologyMismatch, route.Epoch, route.Fingerprint, s.self.Name, slot.Epoch, current.Fingerprint)
 	}
 	admitted := admission{group: replica, set: set, epoch: slot.Epoch}
+	if set.lacksCompletedImport(current, replica) {
+		return admitted, nil
+	}
 	if slot.Phase != backendrpc.PhaseSwitching || replica.copiedPhaseVersion.Load() == slot.PhaseVersion {
 		admitted.bootID = set.getServingBootID(replica.id)
 	}

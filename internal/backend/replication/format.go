@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -59,6 +61,12 @@ func decodeStoredKey(stored []byte) (backendrpc.Entry, error) {
 
 func getMembershipKey(set backendrpc.ReplicaSet) string {
 	return fmt.Sprintf("%s%d/%d/%d", setPrefix, set[0], set[1], set[2])
+}
+
+func (s *Server) listMembershipKeys() []string {
+	return slices.DeleteFunc(s.records.listKeys(), func(key string) bool {
+		return !strings.HasPrefix(key, setPrefix) || strings.HasSuffix(key, lineageSuffix)
+	})
 }
 
 func getLineageKey(set backendrpc.ReplicaSet) string { return getMembershipKey(set) + lineageSuffix }

@@ -38,6 +38,8 @@ type group struct {
 	id placement.GroupID
 	// copiedPhaseVersion is the Slot.PhaseVersion of the last copy or import that this process completed (R26).
 	copiedPhaseVersion atomic.Uint64
+	// mergedEpoch is the last Slot.Epoch whose import this process has merged from a peer (R32).
+	mergedEpoch atomic.Uint64
 
 	mutex  sync.Mutex
 	states *btreemap.BTreeMap[string, keyState]

@@ -100,6 +100,7 @@ func (r *replicaSet) buildHeartbeat(received *backendrpc.Heartbeat) *backendrpc.
 		IsCaughtUp: r.isCaughtUp(membership), SpaceLevel: uint8(s.store.GetUsage().Level), IsDiskStalled: s.store.isStalled(),
 		Progress: r.listProgress(bootID), LossCount: lineage.LossCount, WrittenBootIDs: lineage.WrittenBootIDs, JoinIDs: current.ListJoinIDs(r.members),
 	}
+	heartbeat.Membership.ImportedEpoch = r.membership.Load().ImportedEpoch // hasMissedImport needs it to be read after LayoutVersion.
 	if received == nil || r.needsLineages(received, membership) {
 		heartbeat.Lineage = r.getOwnHistory().lineage
 	}

@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/backend/backendrpc"
@@ -28,7 +30,7 @@ func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.Prob
 		return nil, fmt.Errorf("%w: %s has layout %d, and the probe is for the phase of layout %d", backendrpc.ErrTopologyMismatch, s.self.Name, current.Version, request.PhaseVersion)
 	}
 	bootID, isCopied := set.getServingBootID(replica.id), replica.copiedPhaseVersion.Load() == slot.PhaseVersion
-	if bootID == 0 {
+	if bootID == 0 || set.lacksCompletedImport(current, replica) {
 		return nil, backendrpc.ErrCatchingUp
 	}
 	if slot.Phase == backendrpc.PhaseCopying && request.Set == slot.Replicas {
@@ -38,6 +40,8 @@ func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.Prob
 	}
 	if slot.Phase == backendrpc.PhaseCopying {
 		isCopied = isCopied && set.isCaughtUp(set.membership.Load()) && !current.isRefilling()
+	} else {
+		isCopied = isCopied && set.membership.Load().ImportedEpoch >= slot.Epoch
 	}
 	return &backendrpc.ProbeReply{BootIDs: set.getBootIDs(bootID), IsCopied: isCopied, SpaceLevel: uint8(s.store.GetUsage().Level), Losses: set.listLosses()}, nil
 }
@@ -95,6 +99,9 @@ func (s *Server) runImports() {
 			}
 			return err
 		})
+		for _, set := range current.activeSets {
+			err = errors.Join(err, set.storeImportedEpoch())
+		}
 		if err != nil {
 			s.logger.Debug("import failed; retrying", "layout", current.Version, "error", err)
 			s.importWake.Wait(s.options.RetryInterval / 5)
@@ -106,9 +113,14 @@ func (s *Server) runImports() {
 
 // markCopied records the phase that current has for the group's slot, unless a later one is complete.
 func (g *group) markCopied(current *view) {
+	g.raiseVersion(&g.copiedPhaseVersion, current.Slots[g.id.GetSlot()].PhaseVersion)
+}
+
+// raiseVersion stores version in field, which belongs to g, unless that has a higher one.
+func (g *group) raiseVersion(field *atomic.Uint64, version uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.copiedPhaseVersion.Store(max(g.copiedPhaseVersion.Load(), current.Slots[g.id.GetSlot()].PhaseVersion))
+	field.Store(max(field.Load(), version))
 }
 
 // importGroup merges a quorum of the slot's source set. In PhaseSwitching both members have stopped

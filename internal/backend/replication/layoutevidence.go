@@ -37,14 +37,14 @@ func (s *Server) canAdoptLayout(current, next *backendrpc.Layout) bool {
 			continue
 		}
 		if installed.hasPeerWithLayout(moved.Epoch, next) {
-			return s.checkImports(current, next)
+			return true
 		}
 		needsEvidence = true
 	}
 	if needsEvidence {
 		s.refusedLayoutVersion.Store(next.Version)
 	}
-	return !needsEvidence && s.checkImports(current, next)
+	return !needsEvidence
 }
 
 // hasPeerWithLayout reports whether a disk that has shared keys with this one, and is of its history, has at least layout version.

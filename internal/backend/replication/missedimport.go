@@ -1,75 +1,147 @@
 package replication
 
 import (
-	"tenure/internal/backend"
+	"slices"
+
 	"tenure/internal/backend/backendrpc"
-	"tenure/internal/backend/placement"
 )
 
-// This file keeps a replica set from serving a slot that none of its disks has imported (R32). Observations
+// This file keeps a replica from serving a slot whose import its disk lacks (R32). Observations
 // cannot expose snapshots from before a move if no client has used the target set since.
 
-// checkImports reports whether each move that next has completed to a set of this disk, and whose switch current lacks, has reached a peer
-// in that set. Such a move needs the imports of two targets (R26), so in this disk's history both peers have stored the switch.
-func (s *Server) checkImports(current, next *backendrpc.Layout) bool {
-	installed := s.view.Load()
-	for index, moved := range &next.Slots {
-		set := installed.sets[moved.Replicas]
-		if set == nil || !set.membership.Load().HasCaughtUp || moved.Epoch <= current.Version || moved.Phase == backendrpc.PhaseSwitching {
-			continue
-		}
-		earlierNames, hasImporter := set.comparePeerLayouts(moved.Epoch)
-		if hasImporter {
-			continue
-		}
-		if s.hasCopiedSlot(current, index) { // This process ran before the switch, so its last heartbeats may precede that too.
-			return false
-		}
-		set.missedEpoch.Store(moved.Epoch)
-		if !s.options.AcceptsLoss || len(earlierNames) == 0 {
-			return false
+// initialEpoch is that of the first layout, whose slots need no import.
+const initialEpoch = 1
+
+// hasImport reports whether this disk holds the writes that replica had when its slot switched to the set at epoch.
+func (r *replicaSet) hasImport(replica *group, epoch uint64) bool {
+	return epoch <= max(initialEpoch, r.membership.Load().ImportedEpoch, replica.copiedPhaseVersion.Load(), replica.mergedEpoch.Load())
+}
+
+// lacksCompletedImport reports whether current has completed the move of replica's slot to the set without this disk.
+func (r *replicaSet) lacksCompletedImport(current *view, replica *group) bool {
+	slot := &current.Slots[replica.id.GetSlot()]
+	return slot.Replicas == r.members && slot.Phase != backendrpc.PhaseSwitching && !r.hasImport(replica, slot.Epoch)
+}
+
+// listMissedImports returns the groups for which lacksCompletedImport is true, and the lowest epoch of their slots.
+func (r *replicaSet) listMissedImports(current *view) (missed []*group, firstEpoch uint64) {
+	firstEpoch = current.Version
+	for _, replica := range current.setGroups[r.members] {
+		if r.lacksCompletedImport(current, replica) {
+			missed, firstEpoch = append(missed, replica), min(firstEpoch, current.Slots[replica.id.GetSlot()].Epoch)
 		}
 	}
-	return true
+	return missed, firstEpoch
 }
 
-// hasCopiedSlot reports whether this process has completed the copy or import that current has for the slot at slotIndex.
-func (s *Server) hasCopiedSlot(current *backendrpc.Layout, slotIndex int) bool {
-	slot := &current.Slots[slotIndex]
-	return slot.Phase != backendrpc.PhaseStable && s.groups[placement.GetGroupID(backend.ClassControl, slotIndex)].copiedPhaseVersion.Load() == slot.PhaseVersion
+// markMergedImport follows a merge of replica from a peer whose Membership.ImportedEpoch was importedEpoch before that merge.
+func (r *replicaSet) markMergedImport(current *view, replica *group, importedEpoch uint64) {
+	if slot := &current.Slots[replica.id.GetSlot()]; slot.Replicas == r.members && slot.Epoch <= importedEpoch {
+		replica.raiseVersion(&replica.mergedEpoch, slot.Epoch)
+	}
 }
 
-// comparePeerLayouts returns the peers whose disks are empty or precede epoch, and whether any other has answered.
-func (r *replicaSet) comparePeerLayouts(epoch uint64) (earlierNames []string, hasImporter bool) {
-	for _, remote := range r.peers {
-		switch heartbeat := remote.getState().heartbeat; {
-		case heartbeat == nil:
-		case heartbeat.Membership.HasCaughtUp && heartbeat.LayoutVersion >= epoch:
-			hasImporter = true
+// storeImportedEpoch raises Membership.ImportedEpoch to the highest epoch up to which hasImport is true for all groups of the set.
+func (r *replicaSet) storeImportedEpoch() error {
+	current := r.server.view.Load()
+	lastEpoch, limit := uint64(0), current.Version
+	for _, replica := range current.setGroups[r.members] {
+		switch slot := &current.Slots[replica.id.GetSlot()]; {
+		case slot.Replicas != r.members:
+		case r.hasImport(replica, slot.Epoch):
+			lastEpoch = max(lastEpoch, slot.Epoch)
 		default:
-			earlierNames = append(earlierNames, remote.name)
+			limit = min(limit, slot.Epoch-1)
 		}
 	}
-	return earlierNames, hasImporter
+	return r.updateMembership(func(next *backendrpc.Membership) { next.ImportedEpoch = max(next.ImportedEpoch, min(lastEpoch, limit)) })
 }
 
-// listDisksWithoutImport returns the members that have missed an import, if they are at least two and no peer has it.
-func (r *replicaSet) listDisksWithoutImport(current *view) []string {
-	epoch := r.missedEpoch.Load()
-	if names, hasImporter := r.comparePeerLayouts(epoch); epoch > current.Version && !hasImporter && len(names) > 0 {
-		return append(names, r.server.self.Name)
+// mergeMissedImports takes from the peers what they have imported without this disk. A move completes once two of its targets have imported (R26).
+func (r *replicaSet) mergeMissedImports(membership *backendrpc.Membership) error {
+	current := r.server.view.Load()
+	missed, firstEpoch := r.listMissedImports(current)
+	if len(missed) == 0 {
+		return nil
 	}
-	return nil
+	isImporter := func(remote *peer) bool { return remote.getImportedEpoch(membership) >= firstEpoch }
+	for _, remote := range r.peers {
+		if isImporter(remote) && !remote.getState().isAbsent {
+			return remote.mergeGroups(membership, missed, func(*group) {})
+		}
+	}
+	required := r.listRequiredPeers(membership)
+	mayHaveImport := func(remote *peer) bool { return !remote.hasMissedImport(firstEpoch, current.Version) }
+	if !r.server.options.AcceptsLoss || len(required) == 0 || slices.ContainsFunc(required, mayHaveImport) {
+		return nil
+	}
+	return r.acceptMissedImports(membership, current, missed, required)
 }
 
-// acceptMissedImports precedes the write of next, which checkImports may have passed only because of Options.AcceptsLoss.
-func (s *Server) acceptMissedImports(next *backendrpc.Layout) error {
-	current := s.view.Load()
-	for _, set := range current.activeSets {
-		if s.options.AcceptsLoss && next.Version > set.missedEpoch.Load() && len(set.listDisksWithoutImport(current)) > 0 {
-			if err := set.raiseLossCount(set.getLossCount() + 1); err != nil {
-				return err
-			}
+// acceptMissedImports continues with what this disk and the required peers have of the missed groups.
+func (r *replicaSet) acceptMissedImports(membership *backendrpc.Membership, current *view, missed []*group, required []*peer) error {
+	lossCount := r.getLossCount() + 1
+	for _, remote := range required {
+		if err := remote.mergeGroups(membership, missed, func(*group) {}); err != nil {
+			return err
+		}
+	}
+	if err := r.raiseLossCount(lossCount); err != nil {
+		return err
+	}
+	r.server.logger.Warn("an operator has accepted the loss of imported slots", "set", r.members, "loss_count", lossCount)
+	for _, replica := range missed {
+		r.markMergedImport(current, replica, current.Version)
+	}
+	return r.storeImportedEpoch()
+}
+
+// getImportedEpoch returns the last Membership.ImportedEpoch of the peer's boot that membership names, or 0.
+func (p *peer) getImportedEpoch(membership *backendrpc.Membership) uint64 {
+	if heartbeat := p.getState().heartbeat; heartbeat != nil && isFromRecordedBoot(heartbeat, membership) {
+		return heartbeat.Membership.ImportedEpoch
+	}
+	return 0
+}
+
+// hasMissedImport reports whether the peer lacked the import of epoch when it had layoutVersion. An earlier heartbeat may precede the move.
+func (p *peer) hasMissedImport(epoch, layoutVersion uint64) bool {
+	heartbeat := p.getState().heartbeat
+	return heartbeat != nil && heartbeat.LayoutVersion >= layoutVersion && heartbeat.Membership.ImportedEpoch < epoch
+}
+
+// listDisksWithoutImport returns the members that have missed an import, if they are at least two and no other one answers.
+func (r *replicaSet) listDisksWithoutImport(current *view) (names []string) {
+	missed, firstEpoch := r.listMissedImports(current)
+	for _, remote := range r.peers {
+		if remote.hasMissedImport(firstEpoch, current.Version) {
+			names = append(names, remote.name)
+		} else if !remote.getState().isFailing {
+			return nil
+		}
+	}
+	if len(missed) == 0 || len(names) == 0 {
+		return nil
+	}
+	return append(names, r.server.self.Name)
+}
+
+// upgradeMemberships gives each membership of format 5 or earlier an ImportedEpoch. Those formats served every slot of stored, which is the disk's layout.
+func (s *Server) upgradeMemberships(stored *backendrpc.Layout) error {
+	lastEpochs := map[string]uint64{}
+	for _, slot := range &stored.Slots {
+		key := getMembershipKey(slot.Replicas)
+		lastEpochs[key] = max(lastEpochs[key], slot.Epoch)
+	}
+	for _, key := range s.listMembershipKeys() {
+		var membership backendrpc.Membership
+		err := s.loadRecord(key, &membership)
+		if err == nil && membership.HasCaughtUp && membership.ImportedEpoch == 0 {
+			membership.ImportedEpoch = max(initialEpoch, lastEpochs[key])
+			err = s.storeRecord(key, &membership)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -35,7 +35,7 @@ func (r *replicaSet) runMerges() {
 		case !r.isCaughtUp(membership):
 			err, antiEntropyTime = r.catchUp(membership), runtime.Now()
 		default:
-			if err = r.coverExclusion(membership); runtime.Now()-antiEntropyTime >= s.options.AntiEntropyInterval {
+			if err = errors.Join(r.coverExclusion(membership), r.mergeMissedImports(membership)); runtime.Now()-antiEntropyTime >= s.options.AntiEntropyInterval {
 				r.runAntiEntropy(membership)
 				antiEntropyTime = runtime.Now()
 			}
@@ -274,10 +274,13 @@ func (p *peer) mergeGroups(membership *backendrpc.Membership, groups []*group, o
 		isOutdated: func() bool { return r.membership.Load().Boots != membership.Boots },
 	}
 	startTime := r.server.endpoint.Runtime.Now()
-	return source.mergeGroups(groups, func(merged *group) {
+	current, importedEpoch := r.server.view.Load(), p.getImportedEpoch(membership)
+	err := source.mergeGroups(groups, func(merged *group) {
 		p.mergeTimes[merged.id].Store(int64(startTime))
+		r.markMergedImport(current, merged, importedEpoch)
 		onMerged(merged)
 	})
+	return errors.Join(err, r.storeImportedEpoch())
 }
 
 func (r *replicaSet) runAntiEntropy(membership *backendrpc.Membership) {

@@ -162,6 +162,9 @@ func (s *Server) loadStore() error {
 		err = s.loadRecord(layoutKey, &stored)
 	}
 	if err == nil {
+		err = s.upgradeMemberships(&stored)
+	}
+	if err == nil {
 		var founder backendrpc.Membership
 		err = s.loadRecord(founderKey, &founder)
 		s.isFounder.Store(founder.HasCaughtUp)

@@ -33,8 +33,6 @@ type replicaSet struct {
 	pendingLineage atomic.Pointer[backendrpc.LineageReply]
 	// hasUnrecordedWrite is set by a client's write, until recordWrites has run.
 	hasUnrecordedWrite atomic.Bool
-	// missedEpoch is that of the last slot for which checkImports has found no peer with its import.
-	missedEpoch atomic.Uint64
 	// heardProgress holds, by position, the highest progress in any heartbeat.
 	heardProgress [backendrpc.ReplicaCount]atomic.Pointer[backendrpc.BootProgress]
 }
@@ -50,7 +48,7 @@ func loadReplicaSet(server *Server, layout *backendrpc.Layout, members backendrp
 		r.peers[index] = &peer{set: r, position: position, name: layout.Servers[members[position]].Name, wake: runtime.NewSignal()}
 		r.peers[index].contactTime.Store(int64(runtime.Now()))
 	}
-	membership := &backendrpc.Membership{HasCaughtUp: server.isFounder.Load() && isFirstSet(layout, members)}
+	membership := &backendrpc.Membership{HasCaughtUp: server.isFounder.Load() && isFirstSet(layout, members), ImportedEpoch: initialEpoch}
 	r.membership.Store(membership)
 	if err := server.loadRecord(getMembershipKey(members), membership); err != nil {
 		return nil, err

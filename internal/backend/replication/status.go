@@ -108,7 +108,7 @@ func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
 	membership, groups := r.membership.Load(), current.setGroups[r.members]
 	status.GroupCount += len(groups)
 	for _, replica := range groups {
-		if r.getServingBootID(replica.id) != 0 {
+		if r.getServingBootID(replica.id) != 0 && !r.lacksCompletedImport(current, replica) {
 			status.CaughtUpGroupCount++
 		}
 	}

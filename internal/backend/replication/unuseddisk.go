@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"tenure/internal/backend/backendrpc"
 	"tenure/internal/platform/rpc"
@@ -33,10 +32,7 @@ func (s *Server) markDiskUsed() error {
 
 // hasStoredUse reports whether the disk is a founder's, or has a key, or a boot in any replica set.
 func (s *Server) hasStoredUse() bool {
-	return s.isFounder.Load() || s.countKeys() != (keyCounts{}) || slices.ContainsFunc(s.records.listKeys(), func(key string) bool {
-		if !strings.HasPrefix(key, setPrefix) || strings.HasSuffix(key, lineageSuffix) {
-			return false
-		}
+	return s.isFounder.Load() || s.countKeys() != (keyCounts{}) || slices.ContainsFunc(s.listMembershipKeys(), func(key string) bool {
 		var membership backendrpc.Membership
 		return s.loadRecord(key, &membership) != nil || membership.OwnBootID != 0 || membership.HasCaughtUp
 	})

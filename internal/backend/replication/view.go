@@ -151,9 +151,6 @@ func (s *Server) runLayoutUpdates() {
 func (s *Server) adoptLayout(next *placement.Placement) error {
 	s.layoutLock.Acquire(1, sched.Forever)
 	defer s.layoutLock.Release(1)
-	if err := s.acceptMissedImports(next.Layout); err != nil {
-		return err
-	}
 	if err := s.storeRecord(layoutKey, next.Layout); err != nil {
 		return err
 	}

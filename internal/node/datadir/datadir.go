@@ -18,7 +18,7 @@ import (
 )
 
 // FormatVersion is the newest layout of a data directory that this program can open.
-const FormatVersion = 5
+const FormatVersion = 6
 
 const (
 	identityFileName = "identity.json"

@@ -36,7 +36,7 @@ func TestOpenAcceptsOnlyTheRecordedIdentity(t *testing.T) {
 func TestOpenRefusesUnknownContent(t *testing.T) {
 	for _, test := range []struct{ fileName, content, expected string }{
 		{"photo.jpg", "", `holds "photo.jpg"`},
-		{identityFileName, `{"format_version": 6, "node": 7}`, "newer format: found version 6"},
+		{identityFileName, `{"format_version": 7, "node": 7}`, "newer format: found version 7"},
 		{identityFileName, `{"format_ver`, "is corrupt"},
 	} {
 		path := t.TempDir()
@@ -66,7 +66,7 @@ func TestOpenMigratesFormat1(t *testing.T) {
 	require.NoError(t, directory.Close())
 	encoded, err := os.ReadFile(filepath.Join(path, identityFileName))
 	require.NoError(t, err)
-	require.Contains(t, string(encoded), `"format_version": 5`)
+	require.Contains(t, string(encoded), `"format_version": 6`)
 }
 
 func TestDirectoryWhoseFilesWereSetAsideIsEmpty(t *testing.T) {
