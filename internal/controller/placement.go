@@ -84,10 +84,15 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 // use such a volume only while they reach no other. Its minimum age limits the number that are sealed meanwhile.
 func (p repairPolicy) holdsDataInOneZone(current *clustermap.Map, volume *clustermap.Volume, zones []string) bool {
 	first, second := p.view.getReplicas(volume)
-	if !canSpanZones(first, second, zones) || !first.isReady() || current.ClusterTime < volume.StateSince.Add(p.repairDelay) {
+	return canSpanZones(first, second, zones) && current.ClusterTime >= volume.StateSince.Add(p.repairDelay) && first.reportsRecords(volume.ID)
+}
+
+// reportsRecords reports whether the server is ready, and its replica of an open volume is not empty.
+func (s *serverState) reportsRecords(volume clustermap.VolumeID) bool {
+	if !s.isReady() {
 		return false
 	}
-	replica := first.findReplica(volume.ID)
+	replica := s.findReplica(volume)
 	return replica != nil && replica.UsedBytes > 0
 }
 

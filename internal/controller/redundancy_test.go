@@ -146,3 +146,21 @@ func TestSlowRefillMovesReplicasOnlyIfTheyKeepTheirZones(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusCountsOpenVolumesWithDataInOneZone(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		c.assignZones("east", "east", "west")
+		require.Zero(t, c.getStatus().Volumes.SharedZoneCount)
+		c.storage["storage-2"].Crash()
+		c.writeObjects(1)
+		c.startStorage("storage-2")
+		c.Sleep(2 * time.Second)
+		require.Equal(t, clustermap.VolumeOpen, c.getMap().FindVolume(c.getAddress(c.written[0]).Volume).State)
+		volumes := c.getStatus().Volumes
+		require.Equal(t, [2]int{1, 1}, [2]int{volumes.SharedZoneCount, volumes.PendingCopyCount})
+		c.Sleep(3 * c.options.RepairDelay)
+		volumes = c.getStatus().Volumes
+		require.Zero(t, volumes.SharedZoneCount+volumes.PendingCopyCount)
+	})
+}

@@ -20,7 +20,7 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 	// These count the volumes that have no complete, reachable copy outside a server, and outside a host.
 	serverRiskCounts, hostRiskCounts := map[string]int{}, map[string]int{}
 	spansZones := slices.ContainsFunc(view.servers, func(server *serverState) bool { return server.Zone != view.servers[0].Zone })
-	handovers := view.listHandovers(current)
+	handovers, zones := view.listHandovers(current), view.listZonesWithSpace()
 	for index := range current.Volumes {
 		volume := &current.Volumes[index]
 		*stateCounts[volume.State]++
@@ -44,7 +44,9 @@ func describeStorage(current *clustermap.Map, policy repairPolicy) ([]controller
 		summary.UnavailableCount += countIf(copyCount == 0)
 		summary.DelayedCopyCount += countIf(byName[first.Name].RepairStartsIn > 0 || byName[second.Name].RepairStartsIn > 0)
 		summary.LostCount += countIf(volume.Lost)
-		summary.SharedZoneCount += countIf(spansZones && first.Zone == second.Zone && volume.State == clustermap.VolumeSealed)
+		isOpenWithRecords := volume.State == clustermap.VolumeOpen && first.reportsRecords(volume.ID)
+		summary.SharedZoneCount += countIf(spansZones && first.Zone == second.Zone && (volume.State == clustermap.VolumeSealed || isOpenWithRecords))
+		summary.PendingCopyCount += countIf(isOpenWithRecords && canSpanZones(first, second, zones))
 		summary.DamagedCount += countIf(first.hasLostRecords(volume.ID) && second.hasLostRecords(volume.ID))
 		if !first.isReplicaComplete(volume.ID) && !second.isReplicaComplete(volume.ID) {
 			for _, holder := range view.listUnreadHolders(volume) {

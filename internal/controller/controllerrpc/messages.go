@@ -287,7 +287,7 @@ type VolumeSummary struct {
 	UnavailableCount int
 	// SharedHostCount counts the volumes whose two servers are on one host. DegradedCount includes them.
 	SharedHostCount int
-	// SharedZoneCount counts the sealed volumes whose two servers are in one zone, if there are several zones.
+	// SharedZoneCount counts the sealed volumes, and the open ones with records, whose two servers are in one zone, if there are several zones.
 	SharedZoneCount int
 	// DamagedCount counts the volumes with records that are invalid in both replicas, and that are not marked as lost.
 	DamagedCount int

@@ -74,6 +74,9 @@ func (s *Status) markBackendStates(layout *placement.Placement) {
 		case server.IsDrained && slotCount == 0:
 			node.State, node.Detail = StateDrained, ""
 		case server.IsDrained:
+			if node.State == StateNotReady {
+				s.addProblem(KindNodeNotReady, []string{node.Name}, "%s is %s: %s", node.Name, node.State, node.Detail)
+			}
 			node.State, node.Detail = StateDraining, formatCount(slotCount, "slot remains", "slots remain")
 		case node.Backend != nil && node.Backend.DiskError != "":
 			node.State, node.Detail = StateDiskFailed, node.Backend.DiskError

@@ -39,3 +39,12 @@ func TestStatusShowsADrainBeforeTheServersReportIt(t *testing.T) {
 		require.True(t, s.placement.Servers[3].IsDrained)
 	}))
 }
+
+func TestStatusSaysWhyADrainingBackendServerIsNotReady(t *testing.T) {
+	const reason = "it waits for backend-1; run 'tenure exclude backend-1'"
+	f := newFixture(t, shape{3, 3, 3, 4, 4})
+	f.placement.Servers[3].IsDrained, f.getNode("backend-4").report.NotReadyReason = true, reason
+	status := f.buildStatus()
+	require.Equal(t, StateDraining, status.FindNode("backend-4").State)
+	require.Contains(t, status.FormatProblems(), "backend-4 is not ready: "+reason)
+}
