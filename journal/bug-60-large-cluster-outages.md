@@ -56,9 +56,29 @@ These settings were applied from outside to unchanged processes. A run ended aft
 | A timer slack of 1 ms for all threads | 10.8 to over 16 s (3) | Too little |
 | A timer slack of 5 ms for all threads | 6.3 to 7.8 s (3) | It delays every timer, and even 1 ms was [removed for its latency](disk-io.md) |
 
-In 8 of about 50 starts, with three such clusters on four cores, the first rebalance had not ended after 60 s. The three whose logs were kept had no seal. This was not traced, and 7 starts of `43cfe07` did not show it.
+**Adaptive timer slack was built and not adopted.** Once a second, each process read its threads' `schedstat`. If the mean run-queue delay of a time slice exceeded a threshold, it set a slack of 5 ms on all threads for 5 s.
+The three settings ran at the same time, each on its own core, with data in memory.
 
-**Left to try.** A process could raise its timer slack only while it waits long in the run queue. That was not built, since it changes every role's latency under overload, and needs the benchmarks.
+| Threshold | Longest outage of a key | Processes with the slack raised before pinning, with three clusters on four cores |
+|---|---|---|
+| Off | Over 16 s in 3 runs | |
+| 10 ms | 13.0, 13.8 and over 16 s | 0 |
+| 1 ms | 6.1, 7.4 and 8.2 s | 29, 58 and 63 of 63 |
+
+With 1 ms, the slack was already raised before the kill, so it delays timers on a busy machine without a fault. That cost was not measured.
+Twelve processes on one core with eight writers did not have it raised at the end of three runs, and served 805 to 1,018 writes/s, against 754 to 969 without it.
+
+**Left to try.** Thresholds between 1 and 10 ms, and the latency benchmarks with each. Raising the slack only while a shard has no owner.
+
+**Slow starts are not caused by the arbitration of bug 336.** In 8 of about 50 starts, with three such clusters on four cores and a busy disk, the first rebalance had not ended after 60 s. Alternating starts with data in memory gave:
+
+| Code | Starts | Time until healthy | Median |
+|---|---|---|---|
+| `43cfe07` | 30 | 10.1 to 38.7 s | 17.2 s |
+| With the arbitration and bug 381's fix | 30 | 8.7 to 58.2 s | 24.1 s |
+
+A build that logs each arbitration logged none in 21 of those starts, and no decision changes without one. In one more round of each, beside a compiler, 2 of 3 starts of `43cfe07` exceeded 40 s, and 3 of 3 with the arbitration.
+The time grows with the number of maps, 9 to 174. The slow starts that were inspected were still moving 8 shards at a time. The difference between the medians was not traced, and the newer build includes other fixes.
 
 **Tests.** `TestExitedPeersGetFewProbesAndAreSeenToReturn`, `TestHeartbeatsReportARefusingMemberWithoutProbingItAgain`, `TestPingRateFallsOnlyWhileEveryAnswerIsSlow` and `TestMemberThatRefusesConnectionsIsNotPingedAgain` failed before their fixes.
 `TestLossOfTheControllerAndItsStandbysOnOneCore` reports the bug.
