@@ -8,7 +8,7 @@
 
 **Fix.** It first runs the check of a starting metadata server (R32).
 
-**The same mistake elsewhere.** The commands that list a setting of every bucket now do so too. `tenure status` must work on a rolled-back backend, and reports the rollback.
+**The same mistake elsewhere.** The commands that list a setting of every bucket now do so too. An independent model found that `tenure locate` still called a later bucket absent, so that answer now needs the check. `tenure status` must work on a rolled-back backend, and reports the rollback.
 
 **Test.** `TestListCommandsUseNoRolledBackMap` runs real processes, and fails without the fix.
 

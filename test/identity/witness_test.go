@@ -269,9 +269,9 @@ func TestListCommandsUseNoRolledBackMap(t *testing.T) {
 	f.KillAll()
 	mountSnapshots()
 	f.startAllExcept()
-	for _, noun := range []string{"key", "rule"} {
-		f.waitUntil(noun+" list reports the rollback", func() (bool, any) {
-			output, err := f.RunCommand(noun, "list")
+	for _, command := range []string{"key list", "rule list", "locate later-bucket/key"} {
+		f.waitUntil(command+" reports the rollback", func() (bool, any) {
+			output, err := f.RunCommand(strings.Fields(command)...)
 			require.Error(t, err, output)
 			return strings.Contains(output+err.Error(), rollbackMessage), err
 		})

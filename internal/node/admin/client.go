@@ -54,6 +54,9 @@ func (c *Client) ReadConfirmedMap() (*clustermap.Map, error) {
 // FindBucket returns the bucket with the given name, and the latest map.
 func (c *Client) FindBucket(name string) (*clustermap.Bucket, *clustermap.Map, error) {
 	current, err := c.ReadMap()
+	if err == nil && current.FindBucketByName(name) == nil {
+		current, err = c.ReadConfirmedMap()
+	}
 	if err != nil {
 		return nil, nil, err
 	}
