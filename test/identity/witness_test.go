@@ -269,7 +269,7 @@ func TestListCommandsUseNoRolledBackMap(t *testing.T) {
 	f.KillAll()
 	mountSnapshots()
 	f.startAllExcept()
-	for _, command := range []string{"key list", "rule list", "locate later-bucket/key"} {
+	for _, command := range []string{"key list", "rule list", "locate later-bucket key"} {
 		f.waitUntil(command+" reports the rollback", func() (bool, any) {
 			output, err := f.RunCommand(strings.Fields(command)...)
 			require.Error(t, err, output)
