@@ -42,7 +42,7 @@ func (g *Gateway) newWriteTransfer(gate *flow.Gate, write *pendingWrite) *transf
 
 // newPermit charges for at least pacedBytes. A short step needs a seek too, and a limit of a few MiB would admit a hundred of them at once.
 func (t *transfer) newPermit(byteCount int) *flow.Permit {
-	return &flow.Permit{Destination: t.gate, Tenant: t.tenant, Cost: 1 + max(byteCount, pacedBytes)/bodyBytesPerCost, IsPart: t.isPart}
+	return &flow.Permit{Destination: t.gate, Tenant: t.tenant, Cost: 1 + max(byteCount, pacedBytes)/bodyBytesPerCost, IsTransferStep: true, IsPart: t.isPart}
 }
 
 func (t *transfer) StartStep(byteCount int) (*flow.Permit, error) {

@@ -30,6 +30,8 @@ type Gate struct {
 	// inFlightCost includes resumedCost, the part that was admitted from resumed.
 	inFlightCost, resumedCost int
 	waitingCost               int
+	// transferCost is the part of inFlightCost whose permits have IsTransferStep set.
+	transferCost int
 	// resumed has the waiters whose permit was suspended, and tenants all others.
 	tenants, resumed share
 	// refusable holds the waiters that start a request, in order of arrival.
@@ -163,6 +165,9 @@ func (g *Gate) grant(permit *Permit, now time.Duration) {
 		g.busySince = now
 	}
 	g.inFlightCost += permit.Cost
+	if permit.IsTransferStep {
+		g.transferCost += permit.Cost
+	}
 	if permit.isResumed {
 		g.resumedCost += permit.Cost
 	}
@@ -212,6 +217,12 @@ func (g *Gate) grantWaiters(now time.Duration) {
 		g.grant(selected.permit, now)
 		g.finishWaiter(selected, nil)
 	}
+	// One step of a transfer can fill the window for longer than a new request may wait, so those keep spareWindow beside the steps.
+	for g.refusable.Len() > 0 && g.transferCost > 0 && g.inFlightCost-g.transferCost < spareWindow {
+		oldest := g.refusable.Front().Value.(*waiter)
+		g.grant(oldest.permit, now)
+		g.finishWaiter(oldest, nil)
+	}
 }
 
 // exitKind says why a Permit leaves a Gate.
@@ -228,6 +239,9 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.inFlightCost -= permit.Cost
+	if permit.IsTransferStep {
+		g.transferCost -= permit.Cost
+	}
 	if permit.isResumed {
 		g.resumedCost -= permit.Cost
 	}

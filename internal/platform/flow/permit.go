@@ -15,6 +15,8 @@ type Permit struct {
 	Tenant      Tenant
 	// Cost is at least 1, the cost of a small read or write. It must not change while the permit is held.
 	Cost int
+	// IsTransferStep marks a step of a large body, beside which a Gate admits a few new requests even if it is full. It must not change while the permit is held.
+	IsTransferStep bool
 	// IsPart makes Join wait longer, for a transfer that is one of several of an upload or a download.
 	IsPart bool
 	// ExtraJoinWait is added to the time after which Join is refused.
