@@ -37,7 +37,7 @@ func init() {
 	register("TestDisksOfFormat5ServeTheSlotsThatHaveMovedToThem", newMutant(32, "an upgrade infers no import", missedImport, "max(initialEpoch, lastEpochs[key])", "initialEpoch"))
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
-	register("TestRestoredDisksKeepTheirSlotsInAnyOrderOfStarts", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
+	register("TestStaleServerWithoutAnyFormerPeerKeepsItsSlots", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
 	registerMutants(newMutant(32, "a shard stays closed after an accepted loss", "cluster/clustermap/history.go", "member.PrecedesLoss = true", "member.PrecedesLoss = false").
 		setTest("internal/controller", "TestShardsOpenAfterTheLossOfTheirLogIsAccepted"))
 	registerMutants(newMutant(32, "a shard keeps pointers into volumes that were given up", "metadata/salvage.go", "return current.FindVolume(piece.Volume) == nil", "return false && piece.Volume == 0").
