@@ -17,5 +17,5 @@ The list of witnesses, which also selects a few storage servers, already conside
 **Tests.** `TestShardsLeaveAZoneThatAcceptsNoCalls`, `TestDrainedStorageServerVotesOnlyWhileItRuns` and `TestArbitersAreSpreadOverZones` failed before the fix.
 In 100 random simulated partitions with one or two of four or five storage servers drained, outages over 10 s went from 18 to 17, and runs with continuing elections from 15 to 12. No run newly exceeded 10 s. These runs include faults outside the assumptions of P5, and the 17 were not traced.
 
-**Cost.** Two small zones can have more votes than one large zone. A drained host that is cut off with the controller counts against the majority until it is marked as failed.
+**Cost.** Two small zones can have more votes than one large zone. A drained host that is cut off with the controller counts against the majority for as long as that controller reaches it. An independent model showed that outage, which `43cfe07` has too, and which the fix of bug 335 alone did not. It is part of bug 380.
 [Bug 380](bug-380-partitions-that-arbitration-does-not-resolve.md) lists what remains.

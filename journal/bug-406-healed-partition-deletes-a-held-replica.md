@@ -1,4 +1,4 @@
-# Bug 406: a storage server deleted a held replica when its partition healed
+# Bug 406: a storage server deleted a held replica when its partition healed (partly open)
 
 **Found by** an independent model, testing the core.
 
@@ -11,3 +11,6 @@
 **Test.** `TestServerThatMissedMapsWaitsForHoldsBeforeItDeletesAVolume` fails without the fix.
 
 **Cost.** Such a server frees space up to 10 s later. Further partitions do not extend that for a volume that has left the map.
+
+**What remains.** An independent model showed that a server which accepts no calls misses the holds but no map, and still deletes its replica. A read then gives up at once if the other server is restarting.
+It could wait for that server, which is left to try. `TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer` is expected to fail.

@@ -219,3 +219,28 @@ func TestServerThatMissedMapsWaitsForHoldsBeforeItDeletesAVolume(t *testing.T) {
 		require.Zero(t, countReplicas(c), "a second partition has extended the hold")
 	})
 }
+
+// The first server reads the map, and receives no hold.
+func TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer(t *testing.T) {
+	var violation error
+	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
+		volume := c.AddVolume(0, 1)
+		body := c.Write(12 << 20)
+		c.Sleep(storagerpc.HoldDuration)
+		c.BlockLink(c.Gateway.GetName(), c.Servers[0].Process.GetName())
+		reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
+		require.NoError(t, err)
+		c.Sleep(time.Second)
+		c.RemoveVolume(volume)
+		c.Sleep(time.Second)
+		c.UnblockLink(c.Gateway.GetName(), c.Servers[0].Process.GetName())
+		c.Sleep(storagerpc.HoldDuration)
+		c.Servers[1].Process.Crash()
+		c.Go(func() {
+			c.Sleep(2 * time.Second)
+			c.StartServer(c.Servers[1])
+		})
+		violation = readAfterPause(t, c, 0, body, reader)
+	})
+	knownissue.Check(t, 406, violation)
+}

@@ -248,7 +248,11 @@ func (g *Gate) release(permit *Permit, kind exitKind) {
 	permit.gate = nil
 	switch kind {
 	case exitCompleted:
-		elapsed := g.recordProgress(now)
+		var elapsed time.Duration
+		// While steps alone fill the window, a request beside them makes no room for a waiting step.
+		if permit.IsTransferStep || float64(g.transferCost) < g.window.size {
+			elapsed = g.recordProgress(now)
+		}
 		g.window.addSample(float64(permit.Cost), permit.others, now-permit.grantedAt, permit.QueueTime, elapsed)
 		g.trend.addSample(g.progressTime, permit.Cost, g.waitingCost, g.inFlightCost, g.window.size)
 	case exitOverloaded:

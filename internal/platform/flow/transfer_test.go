@@ -43,3 +43,21 @@ func TestOverloadOfSmallRequestsDoesNotStarveATransfer(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallRequestsBesideASlowStepDoNotShortenTheWaitOfATransfer(t *testing.T) {
+	runModel(t, 1, func(m *model) {
+		first := flow.Permit{Destination: m.gates[0], Cost: 128, IsTransferStep: true}
+		second := first
+		require.NoError(t, first.Join(holdTimeout))
+		m.Go(func() {
+			for range 30 {
+				request := flow.Permit{Destination: m.gates[0], Cost: 1}
+				require.NoError(t, request.Acquire(0))
+				m.Sleep(200 * time.Millisecond)
+				request.Release()
+			}
+			first.Release()
+		})
+		require.NoError(t, second.Join(holdTimeout))
+	})
+}
