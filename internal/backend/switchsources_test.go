@@ -10,8 +10,9 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/client"
 	"tenure/internal/backend/localstore"
-	"tenure/internal/platform/knownissue"
+	"tenure/internal/cluster/witness"
 )
 
 // The tests of this file restart the sources of a move between its switch and its import (R26, R32).
@@ -29,24 +30,158 @@ func (c *testCluster) crashAfterSwitch() (partition backend.Partition, snapshots
 	c.pollUntil(func() bool { return c.getStatus(3).LayoutVersion > copyVersion })
 	c.crashAllServers()
 	observations := c.client.ListObservations()
-	c.listWitnessed = func() ([]backendrpc.Observation, error) { return slices.Clone(observations), nil }
+	c.listWitnessed = func(backend.Backend) ([]backendrpc.Observation, error) { return slices.Clone(observations), nil }
 	return partition, snapshots
 }
 
 func TestTargetsImportNothingFromRolledBackSources(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
 		partition, snapshots := c.crashAfterSwitch()
 		current := c.restartAllWithDisks(snapshots)
-		c.Sleep(10 * time.Second)
+		c.requireNoImport(partition)
 		c.restartAllWithDisks(current)
-		c.Sleep(10 * time.Second)
-		_, isFound, err := c.client.Get(partition, "key", backend.GetOptions{})
-		require.NoError(t, err)
-		if !isFound {
-			violation = errors.New("an acknowledged key is absent after the current source disks have returned")
-		}
+		c.waitForPlacement(2 * time.Minute)
+		requireKeys(t, c.client, partition, []string{"key", "old"})
 	})
-	knownissue.Check(t, 376, violation)
+}
+
+func (c *testCluster) requireNoImport(partition backend.Partition) {
+	c.Sleep(time.Second)
+	keys, err := c.client.List(partition, "", "", 2)
+	require.Error(c.t, err, "keys=%v", keys)
+}
+
+// requireInheritedLoss checks the keys of partition after its import, and that a metadata server's --accept-loss would find a loss.
+func (c *testCluster) requireInheritedLoss(partition backend.Partition, expected ...string) {
+	c.Sleep(time.Second)
+	reader, _ := c.startClient("reader", client.GetDefaultOptions())
+	requireKeys(c.t, reader, partition, expected)
+	losses, err := reader.AcceptLoss()
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, losses)
+}
+
+func TestSourcesThatAcceptALossEndTheWaitOfAnImport(t *testing.T) {
+	t.Parallel()
+	for _, hasWitnesses := range []bool{true, false} {
+		runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+			partition, snapshots := c.crashAfterSwitch()
+			expected := []string{"old"}
+			if !hasWitnesses {
+				snapshots, expected = nil, []string{"key", "old"}
+				c.listWitnessed = func(backend.Backend) ([]backendrpc.Observation, error) { return nil, errors.New("no witness answers") }
+			}
+			c.restartAllWithDisks(snapshots)
+			c.requireNoImport(partition)
+			c.options.AcceptsLoss = true
+			c.restartAllWithDisks(nil)
+			c.requireInheritedLoss(partition, expected...)
+		})
+	}
+}
+
+// switchAllSlots gives all servers a layout that switches every slot of source to target, so that source serves none. No copy precedes it.
+func (c *testCluster) switchAllSlots(layout *backendrpc.Layout, source, target backendrpc.ReplicaSet) {
+	next := layout.NewSuccessor()
+	for index, slot := range &layout.Slots {
+		if slot.Replicas == source {
+			next.Slots[index] = backendrpc.Slot{
+				Replicas: target, Epoch: next.Version, Phase: backendrpc.PhaseSwitching, Others: source, PhaseVersion: next.Version, SourceEpoch: slot.Epoch,
+			}
+		}
+	}
+	for _, node := range c.servers {
+		_, err := backendrpc.OfferLayout.Call(c.clientProcess.GetEndpoint(), node.GetPeer(), time.Second, next)
+		require.NoError(c.t, err)
+	}
+}
+
+func TestClientAcceptsTheLossOfASourceThatServesNoSlot(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		source, layout := backendrpc.ReplicaSet{3, 4, 5}, c.getStatus(0).Layout
+		partition := findPartition(t, layout, func(slot backendrpc.Slot) bool { return slot.Replicas == source })
+		putKeys(t, c.client, partition, "old")
+		snapshots := c.cloneDisks(source[:]...)
+		putKeys(t, c.client, partition, "key")
+		observations := c.client.ListObservations()
+		c.listWitnessed = func(backend.Backend) ([]backendrpc.Observation, error) { return slices.Clone(observations), nil }
+		c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(5 * time.Second)
+		c.switchAllSlots(layout, source, backendrpc.ReplicaSet{0, 1, 2})
+		c.client, _ = c.startClient("successor", client.GetDefaultOptions())
+		c.client.AdoptObservations(observations)
+		c.Sleep(200 * time.Millisecond)
+		require.Zero(t, c.getStatus(0).FetchedKeyCount)
+		c.client.GetDirectory().AdoptConfirmedLayout(c.getStatus(0).Layout)
+		losses, err := c.client.AcceptLoss()
+		require.NoError(t, err)
+		require.Equal(t, []backendrpc.AcceptLossRequest{{Set: source, LossCount: 1}}, losses)
+		c.requireInheritedLoss(partition, "old")
+	})
+}
+
+// The snapshots precede the move of the slots to the source set, which no client has used.
+func TestTargetsImportNothingFromSourcesThatLackTheirOwnImport(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
+		source := backendrpc.ReplicaSet{3, 4, 5}
+		partition := c.startBlockedMove(source[2])
+		snapshots := c.cloneDisks(source[:]...)
+		putKeys(t, c.client, partition, "key")
+		c.startServer(source[2])
+		layout := c.waitForPlacement(2 * time.Minute)
+		current := c.restartAllWithDisks(snapshots)
+		c.Sleep(3 * time.Second)
+		c.switchAllSlots(layout, source, backendrpc.ReplicaSet{0, 1, 2})
+		c.requireNoImport(partition)
+		c.restartAllWithDisks(current)
+		c.Sleep(time.Second)
+		requireValue(t, c.client, partition, "key", "key")
+	})
+}
+
+// Each server runs the real witness.Check, whose read of the map must not wait for the import of the map's slot.
+func TestSwitchOfTheMapsSlotCompletesAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"none", "emptied", "excluded"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) { checkPowerLossDuringMapSwitch(c, fault) })
+		})
+	}
+}
+
+func checkPowerLossDuringMapSwitch(c *testCluster, fault string) {
+	t, keys := c.t, formatKeys("key/", 4)
+	putKeys(t, c.client, controlPartition, append(keys, "other")...)
+	require.NoError(t, c.client.Delete(controlPartition, keys[1]))
+	layout, _ := c.client.GetDirectory().GetPlacement()
+	slotIndex := layout.LocateGroup(encodeKey(t, controlPartition, "")).GetSlot()
+	c.addServers(3)
+	c.pollUntil(func() bool { return c.getStatus(0).Layout.Slots[slotIndex].Phase == backendrpc.PhaseSwitching })
+	c.crashAllServers()
+	var localKeys []string
+	var localValue []byte
+	c.listWitnessed = func(switching backend.Backend) ([]backendrpc.Observation, error) {
+		if listed, err := switching.List(controlPartition, "key/", keys[0], len(keys)); err == nil {
+			localKeys = listed
+			localValue, _, _ = switching.Get(controlPartition, keys[0], backend.GetOptions{})
+		}
+		return (&witness.Check{Endpoint: c.clientProcess.GetEndpoint(), Client: c.client}).ListObservations(switching)
+	}
+	if fault == "emptied" {
+		c.servers[1].disk = localstore.NewMemoryDisk()
+	}
+	if c.restartAllWithDisks(nil); fault == "excluded" {
+		c.crashServer(1)
+		c.Sleep(3 * time.Second)
+		require.NoError(t, c.callExclude(0, 1))
+		require.NoError(t, c.callExclude(2, 1))
+	}
+	c.Sleep(5 * time.Second)
+	requireKeys(t, c.client, controlPartition, []string{keys[0], keys[2], keys[3], "other"})
+	require.Equal(t, keys[2:], localKeys)
+	require.Equal(t, keys[0], string(localValue))
 }

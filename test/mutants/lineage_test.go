@@ -31,10 +31,16 @@ func init() {
 		"reply.Layout != nil && isSameHistory {", "reply.Layout != nil {"))
 	const missedImport = "backend/replication/missedimport.go"
 	register("TestSnapshotsOfAMoveTargetFromBeforeItsImportAnswerNothing", newMutant(32, "a set serves a slot that it has not imported", missedImport,
-		"&& !r.hasImport(replica, slot.Epoch)", "&& false"))
-	register("TestImportSurvivesTheReplacementOfBothImporters", newMutant(32, "a merge passes on no import", missedImport, "&& slot.Epoch <= importedEpoch", "&& false"))
-	register("TestEmptyDiskBesideTwoSnapshotsOfAMoveTargetAnswersNothing", newMutant(32, "any merge counts as an import", missedImport, "&& slot.Epoch <= importedEpoch", ""))
+		"&& !r.hasImport(replica, slot.GetEpoch(r.members))", "&& false"))
+	register("TestImportSurvivesTheReplacementOfBothImporters", newMutant(32, "a merge passes on no import", missedImport, "&& epoch <= importedEpoch", "&& false"))
+	register("TestEmptyDiskBesideTwoSnapshotsOfAMoveTargetAnswersNothing", newMutant(32, "any merge counts as an import", missedImport, "&& epoch <= importedEpoch", ""))
 	register("TestDisksOfFormat5ServeTheSlotsThatHaveMovedToThem", newMutant(32, "an upgrade infers no import", missedImport, "max(initialEpoch, lastEpochs[key])", "initialEpoch"))
+	register("TestTargetsImportNothingFromRolledBackSources", newMutant(32, "an import reads sources that no witness has confirmed", "backend/replication/witnessed.go",
+		"slot.SourceEpoch != 0", "false"))
+	register("TestTargetsImportNothingFromSourcesThatLackTheirOwnImport", newMutant(32, "an import reads sources that lack their own import", missedImport,
+		"isImporting := slot.Replicas == r.members &&", "isImporting :="))
+	register("TestSwitchOfTheMapsSlotCompletesAfterAPowerLoss", newMutant(32, "a source reads the map from targets that wait for it", "cluster/witness/check.go", "if !isLocalRead {", "if true {"))
+	register("TestClientAcceptsTheLossOfASourceThatServesNoSlot", newMutant(32, "an accepted loss omits the source of a switch", history, "slot.GetEpoch(set) != 0", "set == slot.Replicas"))
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
 	register("TestStaleServerWithoutAnyFormerPeerKeepsItsSlots", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))

@@ -34,6 +34,28 @@ func (s *Slot) GetMove() (source, target ReplicaSet) {
 	return s.Others, s.Replicas
 }
 
+// GetEpoch returns the epoch at which set serves the slot, or served it until a switch that has not completed. It is otherwise 0.
+func (s *Slot) GetEpoch(set ReplicaSet) uint64 {
+	switch set {
+	case s.Replicas:
+		return s.Epoch
+	case s.Others:
+		return s.SourceEpoch
+	default:
+		return 0
+	}
+}
+
+// GetFirstEpoch returns the lowest result of Slot.GetEpoch above 0, or else 0. The set needs no write of an earlier epoch (R32).
+func (l *Layout) GetFirstEpoch(set ReplicaSet) (firstEpoch uint64) {
+	for index := range l.Slots {
+		if epoch := l.Slots[index].GetEpoch(set); epoch != 0 && (firstEpoch == 0 || epoch < firstEpoch) {
+			firstEpoch = epoch
+		}
+	}
+	return firstEpoch
+}
+
 // FindServer returns the index of the server with name, or -1.
 func (l *Layout) FindServer(name string) int {
 	return slices.IndexFunc(l.Servers, func(server LayoutServer) bool { return server.Name == name })

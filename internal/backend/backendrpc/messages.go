@@ -319,6 +319,8 @@ type Slot struct {
 	Others ReplicaSet
 	// PhaseVersion is the version of the Layout that started Phase.
 	PhaseVersion uint64
+	// SourceEpoch is the Epoch at which Others served the slot. It is 0 outside PhaseSwitching, and up to format 5.
+	SourceEpoch uint64
 }
 
 // LayoutServer describes one server of a Layout.

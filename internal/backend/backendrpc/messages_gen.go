@@ -4317,8 +4317,8 @@ func (z ScrubPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Slot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(ReplicaCount))
 	for za0001 := range z.Replicas {
 		o = msgp.AppendInt(o, z.Replicas[za0001])
@@ -4330,6 +4330,7 @@ func (z *Slot) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.Others[za0002])
 	}
 	o = msgp.AppendUint64(o, z.PhaseVersion)
+	o = msgp.AppendUint64(o, z.SourceEpoch)
 	return
 }
 
@@ -4410,6 +4411,14 @@ func (z *Slot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SourceEpoch, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4424,7 +4433,7 @@ func (z *Slot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Slot) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (ReplicaCount * (msgp.IntSize)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

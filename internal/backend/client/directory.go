@@ -46,6 +46,8 @@ type routing struct {
 	servers []*serverState
 	// histories parallels Placement.Slots.
 	histories [backendrpc.SlotCount]*setHistory
+	// activeHistories has each set that serves a slot, or is the source of a switching one.
+	activeHistories []*setHistory
 }
 
 // serverState outlives the layouts that name its server.

@@ -75,15 +75,18 @@ func (d *Directory) getHistoryLocked(set backendrpc.ReplicaSet) *setHistory {
 
 // installHistories needs Directory.mutex.
 func (d *Directory) installHistories(installed *routing) {
-	firstEpochs := map[backendrpc.ReplicaSet]uint64{}
-	for _, slot := range &installed.Slots {
-		firstEpochs[slot.Replicas] = min(cmp.Or(firstEpochs[slot.Replicas], slot.Epoch), slot.Epoch)
-	}
+	isListed := map[backendrpc.ReplicaSet]bool{}
 	for index, slot := range &installed.Slots {
-		history := d.getHistoryLocked(slot.Replicas)
-		history.mutex.Lock()
-		installed.histories[index], history.firstEpoch = history, firstEpochs[slot.Replicas]
-		history.mutex.Unlock()
+		installed.histories[index] = d.getHistoryLocked(slot.Replicas)
+		for _, set := range slot.ListSets() {
+			if !isListed[set] && slot.GetEpoch(set) != 0 {
+				isListed[set] = true
+				history, firstEpoch := d.getHistoryLocked(set), installed.GetFirstEpoch(set)
+				history.mutex.Lock()
+				installed.activeHistories, history.firstEpoch = append(installed.activeHistories, history), firstEpoch
+				history.mutex.Unlock()
+			}
+		}
 	}
 }
 

@@ -111,10 +111,7 @@ func (c *Client) GetRefusal() (found *Refusal) {
 // AcceptLoss gives up the adopted observations that the backend lacks, for all processes. It returns the count of each replica set that has ever accepted a loss, even if its slots have moved since.
 func (c *Client) AcceptLoss() (losses []backendrpc.AcceptLossRequest, err error) {
 	current := c.directory.routing.Load()
-	for slot, h := range &current.histories {
-		if slices.Index(current.histories[:], h) != slot {
-			continue
-		}
+	for _, h := range current.activeHistories {
 		setLosses, setErr := c.acceptSetLoss(current, h)
 		losses, err = backendrpc.MergeLosses(losses, setLosses), errors.Join(err, setErr)
 	}

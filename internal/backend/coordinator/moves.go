@@ -85,7 +85,7 @@ func subtractSet(left, right backendrpc.ReplicaSet) []int {
 
 func advancePhase(slot *backendrpc.Slot, version uint64) {
 	if slot.Phase == backendrpc.PhaseCopying {
-		*slot = backendrpc.Slot{Replicas: slot.Others, Epoch: version, Phase: backendrpc.PhaseSwitching, Others: slot.Replicas, PhaseVersion: version}
+		*slot = backendrpc.Slot{Replicas: slot.Others, Epoch: version, Phase: backendrpc.PhaseSwitching, Others: slot.Replicas, PhaseVersion: version, SourceEpoch: slot.Epoch}
 	} else {
 		*slot = backendrpc.Slot{Replicas: slot.Replicas, Epoch: slot.Epoch, PhaseVersion: version}
 	}

@@ -33,8 +33,8 @@ func (s *Server) handleProbe(request *backendrpc.ProbeRequest) (*backendrpc.Prob
 	if bootID == 0 || set.lacksCompletedImport(current, replica) {
 		return nil, backendrpc.ErrCatchingUp
 	}
-	if slot.Phase == backendrpc.PhaseCopying && request.Set == slot.Replicas {
-		if err := s.checkWitnessed(set, slot); err != nil {
+	if set.needsWitnessCheck(slot) {
+		if err := s.checkWitnessed(set, current); err != nil {
 			return nil, err
 		}
 	}

@@ -20,7 +20,8 @@ func (r *replicaSet) hasImport(replica *group, epoch uint64) bool {
 // lacksCompletedImport reports whether current has completed the move of replica's slot to the set without this disk.
 func (r *replicaSet) lacksCompletedImport(current *view, replica *group) bool {
 	slot := &current.Slots[replica.id.GetSlot()]
-	return slot.Replicas == r.members && slot.Phase != backendrpc.PhaseSwitching && !r.hasImport(replica, slot.Epoch)
+	isImporting := slot.Replicas == r.members && slot.Phase == backendrpc.PhaseSwitching
+	return !isImporting && !r.hasImport(replica, slot.GetEpoch(r.members))
 }
 
 // listMissedImports returns the groups for which lacksCompletedImport is true, and the lowest epoch of their slots.
@@ -28,7 +29,7 @@ func (r *replicaSet) listMissedImports(current *view) (missed []*group, firstEpo
 	firstEpoch = current.Version
 	for _, replica := range current.setGroups[r.members] {
 		if r.lacksCompletedImport(current, replica) {
-			missed, firstEpoch = append(missed, replica), min(firstEpoch, current.Slots[replica.id.GetSlot()].Epoch)
+			missed, firstEpoch = append(missed, replica), min(firstEpoch, current.Slots[replica.id.GetSlot()].GetEpoch(r.members))
 		}
 	}
 	return missed, firstEpoch
@@ -36,8 +37,8 @@ func (r *replicaSet) listMissedImports(current *view) (missed []*group, firstEpo
 
 // markMergedImport follows a merge of replica from a peer whose Membership.ImportedEpoch was importedEpoch before that merge.
 func (r *replicaSet) markMergedImport(current *view, replica *group, importedEpoch uint64) {
-	if slot := &current.Slots[replica.id.GetSlot()]; slot.Replicas == r.members && slot.Epoch <= importedEpoch {
-		replica.raiseVersion(&replica.mergedEpoch, slot.Epoch)
+	if epoch := current.Slots[replica.id.GetSlot()].GetEpoch(r.members); epoch != 0 && epoch <= importedEpoch {
+		replica.raiseVersion(&replica.mergedEpoch, epoch)
 	}
 }
 
@@ -46,12 +47,11 @@ func (r *replicaSet) storeImportedEpoch() error {
 	current := r.server.view.Load()
 	lastEpoch, limit := uint64(0), current.Version
 	for _, replica := range current.setGroups[r.members] {
-		switch slot := &current.Slots[replica.id.GetSlot()]; {
-		case slot.Replicas != r.members:
-		case r.hasImport(replica, slot.Epoch):
-			lastEpoch = max(lastEpoch, slot.Epoch)
+		switch epoch := current.Slots[replica.id.GetSlot()].GetEpoch(r.members); {
+		case r.hasImport(replica, epoch):
+			lastEpoch = max(lastEpoch, epoch)
 		default:
-			limit = min(limit, slot.Epoch-1)
+			limit = min(limit, epoch-1)
 		}
 	}
 	return r.updateMembership(func(next *backendrpc.Membership) { next.ImportedEpoch = max(next.ImportedEpoch, min(lastEpoch, limit)) })

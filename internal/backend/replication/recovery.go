@@ -35,7 +35,8 @@ func (r *replicaSet) runMerges() {
 		case !r.isCaughtUp(membership):
 			err, antiEntropyTime = r.catchUp(membership), runtime.Now()
 		default:
-			if err = errors.Join(r.coverExclusion(membership), r.mergeMissedImports(membership)); runtime.Now()-antiEntropyTime >= s.options.AntiEntropyInterval {
+			err = errors.Join(r.coverExclusion(membership), r.mergeMissedImports(membership), r.acceptUnconfirmedSwitch())
+			if runtime.Now()-antiEntropyTime >= s.options.AntiEntropyInterval {
 				r.runAntiEntropy(membership)
 				antiEntropyTime = runtime.Now()
 			}

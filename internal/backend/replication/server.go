@@ -38,7 +38,9 @@ type Dependencies struct {
 	// Exit is called once if the Server has stopped because it was superseded or its disk failed. It must not block.
 	Exit func(error)
 	// ListWitnessed returns the observations of enough witnesses, and may block. If it is nil, slots move without that check (R32).
-	ListWitnessed func() ([]backendrpc.Observation, error)
+	// switching reads this server's replicas of the slots that are switching away from it, which no client can read before their import.
+	// It returns backendrpc.ErrTopologyMismatch for any other slot.
+	ListWitnessed func(switching backend.Backend) ([]backendrpc.Observation, error)
 }
 
 // Server holds one server's replicas.
@@ -73,9 +75,11 @@ type Server struct {
 	// startCommitCounts is what the disk had when this process started.
 	startCommitCounts backendrpc.CommitCounts
 	// witnessed is nil until a call of listWitnessed has succeeded.
-	listWitnessed      func() ([]backendrpc.Observation, error)
+	listWitnessed      func(switching backend.Backend) ([]backendrpc.Observation, error)
 	witnessed          atomic.Pointer[[]backendrpc.Observation]
 	isReadingWitnesses atomic.Bool
+	// hasWitnessError means that a call of listWitnessed has failed.
+	hasWitnessError atomic.Bool
 	// These end the waits of their goroutines.
 	layoutWake, copyWake, importWake sched.Signal
 

@@ -33,6 +33,8 @@ type replicaSet struct {
 	pendingLineage atomic.Pointer[backendrpc.LineageReply]
 	// hasUnrecordedWrite is set by a client's write, until recordWrites has run.
 	hasUnrecordedWrite atomic.Bool
+	// acceptedSwitchVersion is the last layout whose switches from this set Options.AcceptsLoss has exempted from checkWitnessed.
+	acceptedSwitchVersion atomic.Uint64
 	// heardProgress holds, by position, the highest progress in any heartbeat.
 	heardProgress [backendrpc.ReplicaCount]atomic.Pointer[backendrpc.BootProgress]
 }

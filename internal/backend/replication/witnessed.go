@@ -15,8 +15,16 @@ const witnessRetryInterval = time.Second
 
 var errAwaitingWitnesses = errors.New("the observations of the witnesses have not been read yet")
 
-// checkWitnessed fails unless the replica in set holds the writes to slot that the witnesses knew of after this process started. It does not block.
-func (s *Server) checkWitnessed(set *replicaSet, slot *backendrpc.Slot) error {
+// needsWitnessCheck reports whether the set is the source of a move of slot, whose copy or import must pass checkWitnessed.
+func (r *replicaSet) needsWitnessCheck(slot *backendrpc.Slot) bool {
+	if slot.Phase == backendrpc.PhaseSwitching {
+		return slot.Others == r.members && slot.SourceEpoch != 0 && slot.PhaseVersion > r.acceptedSwitchVersion.Load()
+	}
+	return slot.Phase == backendrpc.PhaseCopying && slot.Replicas == r.members
+}
+
+// checkWitnessed fails unless the replica in set holds the writes to its slots in current that the witnesses knew of after this process started. It does not block.
+func (s *Server) checkWitnessed(set *replicaSet, current *view) error {
 	if s.listWitnessed == nil {
 		return nil
 	}
@@ -30,12 +38,7 @@ func (s *Server) checkWitnessed(set *replicaSet, slot *backendrpc.Slot) error {
 		return err
 	}
 	// An observation also stands for the writes of earlier boots, which may have used later slots than its own.
-	firstEpoch := slot.Epoch
-	for _, listed := range &s.view.Load().Slots {
-		if listed.Replicas == set.members {
-			firstEpoch = min(firstEpoch, listed.Epoch)
-		}
-	}
+	firstEpoch := current.GetFirstEpoch(set.members)
 	if slices.ContainsFunc(*observations, func(observation backendrpc.Observation) bool {
 		return observation.Set == set.members && observation.Epoch >= firstEpoch && own.Lineage.LossCount <= observation.LossCount &&
 			own.Lineage.LacksWrites(&observation, set.position, own.BootID)
@@ -46,13 +49,37 @@ func (s *Server) checkWitnessed(set *replicaSet, slot *backendrpc.Slot) error {
 	return nil
 }
 
+// acceptUnconfirmedSwitch lets Options.AcceptsLoss end the wait of an import for checkWitnessed. A metadata server's
+// --accept-loss cannot if the map's slot is switching. The targets inherit the raised loss count.
+func (r *replicaSet) acceptUnconfirmedSwitch() error {
+	s, current := r.server, r.server.view.Load()
+	isWaiting := func(slot backendrpc.Slot) bool {
+		return slot.Phase == backendrpc.PhaseSwitching && r.needsWitnessCheck(&slot)
+	}
+	if !s.options.AcceptsLoss || !slices.ContainsFunc(current.Slots[:], isWaiting) {
+		return nil
+	}
+	lossCount := r.getLossCount() + 1
+	reason := s.checkWitnessed(r, current)
+	if isRefused := errors.Is(reason, client.ErrRolledBack) || errors.Is(reason, errAwaitingWitnesses) && s.hasWitnessError.Load(); !isRefused {
+		return nil
+	}
+	if err := r.raiseLossCount(lossCount); err != nil {
+		return err
+	}
+	s.logger.Warn("an operator has accepted an import from an unconfirmed disk", "set", r.members, "loss_count", lossCount, "reason", reason)
+	r.acceptedSwitchVersion.Store(current.Version)
+	return nil
+}
+
 // requestWitnessed starts one read of the witnesses, unless the last began within witnessRetryInterval or has not ended.
 func (s *Server) requestWitnessed() {
 	if s.isReadingWitnesses.Swap(true) {
 		return
 	}
 	s.endpoint.Runtime.Go(func() {
-		if observations, err := s.listWitnessed(); err != nil {
+		if observations, err := s.listWitnessed(switchingReader{s}); err != nil {
+			s.hasWitnessError.Store(true)
 			s.logger.Warn("no slot can leave this server yet", "reason", err)
 		} else if s.witnessed.Swap(&observations) != nil {
 			s.logger.Warn("no slot can leave this server", "reason", client.ErrRolledBack)

@@ -69,8 +69,13 @@ func (c *Check) CheckFirstMap(current *clustermap.Map) error {
 }
 
 // ListObservations returns what a starting metadata server would adopt. It serves a process that uses its Client for nothing else.
-func (c *Check) ListObservations() ([]backendrpc.Observation, error) {
-	current, err := mapstore.LoadMap(c.Endpoint.Runtime, c.Client, nil)
+// If switching has the map's slot, the map is read from there, since that slot's import waits for the result.
+func (c *Check) ListObservations(switching backend.Backend) ([]backendrpc.Observation, error) {
+	current, err := mapstore.LoadMap(c.Endpoint.Runtime, switching, nil)
+	isLocalRead := !errors.Is(err, backendrpc.ErrTopologyMismatch)
+	if !isLocalRead {
+		current, err = mapstore.LoadMap(c.Endpoint.Runtime, c.Client, nil)
+	}
 	own := c.Client.ListObservations()
 	c.Client.ForgetObservations()
 	if errors.Is(err, mapstore.ErrNoMap) {
@@ -79,6 +84,7 @@ func (c *Check) ListObservations() ([]backendrpc.Observation, error) {
 		return nil, fmt.Errorf("read the cluster map: %w", err)
 	}
 	replies := c.collectRecords(current, own...)
+	replies.hasUnconfirmedBoots = replies.hasUnconfirmedBoots || isLocalRead
 	return replies.observations, replies.checkWitnessQuorum()
 }
 
