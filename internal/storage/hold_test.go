@@ -228,6 +228,7 @@ func TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer(t *testing.T) {
 		body := c.Write(12 << 20)
 		c.Sleep(storagerpc.HoldDuration)
 		c.BlockLink(c.Gateway.GetName(), c.Servers[0].Process.GetName())
+		c.BlockLink(c.Servers[1].Process.GetName(), c.Servers[0].Process.GetName())
 		reader, err := c.Client.Open(body.Pieces, 0, int64(len(body.Data)))
 		require.NoError(t, err)
 		c.Sleep(time.Second)
@@ -235,6 +236,7 @@ func TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer(t *testing.T) {
 		c.Sleep(time.Second)
 		c.UnblockLink(c.Gateway.GetName(), c.Servers[0].Process.GetName())
 		c.Sleep(storagerpc.HoldDuration)
+		require.EqualValues(t, 1, countReplicas(c))
 		c.Servers[1].Process.Crash()
 		c.Go(func() {
 			c.Sleep(2 * time.Second)
