@@ -10,4 +10,5 @@
 
 **Test.** `TestStatusCountsOpenVolumesWithDataInOneZone` fails without the fix. On real processes, all 300 objects are now readable from one zone once `tenure status --wait` has returned.
 
-**Cost.** After a zone's outage, the status can stay unhealthy for `repair_delay`.
+**Cost.** After even a brief outage of a zone, the status can stay unhealthy for a minute. An independent model showed that the first version blamed a lack of space meanwhile, and noted that a long `repair_delay` would fail the wait of a rolling restart.
+So such a volume is sealed after a minute at most, which `TestLongRepairDelayKeepsNoOpenVolumeInOneZone` checks.

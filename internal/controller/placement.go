@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/controller/controllerrpc"
@@ -21,6 +22,9 @@ const (
 	minVolumesPerDisk = 64
 	minVolumeBytes    = 256 << 10
 )
+
+// maxSharedZoneAge limits the minimum age in holdsDataInOneZone, since the status is unhealthy meanwhile.
+const maxSharedZoneAge = time.Minute
 
 type transition = func(*clustermap.Draft)
 
@@ -84,7 +88,7 @@ func (s *storageManager) planVolumes(current *clustermap.Map, view storageView) 
 // use such a volume only while they reach no other. Its minimum age limits the number that are sealed meanwhile.
 func (p repairPolicy) holdsDataInOneZone(current *clustermap.Map, volume *clustermap.Volume, zones []string) bool {
 	first, second := p.view.getReplicas(volume)
-	return canSpanZones(first, second, zones) && current.ClusterTime >= volume.StateSince.Add(p.repairDelay) && first.reportsRecords(volume.ID)
+	return canSpanZones(first, second, zones) && current.ClusterTime >= volume.StateSince.Add(min(p.repairDelay, maxSharedZoneAge)) && first.reportsRecords(volume.ID)
 }
 
 // reportsRecords reports whether the server is ready, and its replica of an open volume is not empty.

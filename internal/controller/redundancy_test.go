@@ -164,3 +164,22 @@ func TestStatusCountsOpenVolumesWithDataInOneZone(t *testing.T) {
 		require.Zero(t, volumes.SharedZoneCount+volumes.PendingCopyCount)
 	})
 }
+
+func TestLongRepairDelayKeepsNoOpenVolumeInOneZone(t *testing.T) {
+	t.Parallel()
+	runCluster(t, getDefaultShape(), func(c *cluster) {
+		c.options.RepairDelay = time.Hour
+		for index := range len(c.metadata) {
+			name := fmt.Sprint("metadata-", index)
+			c.metadata[name].Crash()
+			c.startMetadata(name)
+		}
+		c.assignZones("east", "east", "west")
+		c.Sleep(5 * time.Second)
+		c.storage["storage-2"].Crash()
+		c.writeObjects(1)
+		c.startStorage("storage-2")
+		c.Sleep(70 * time.Second)
+		require.True(t, c.getMap().FindVolume(c.getAddress(c.written[0]).Volume).HasServer("storage-2"))
+	})
+}

@@ -347,7 +347,7 @@ func (s *Status) addRepairProblems() {
 	if count := s.Volumes.PendingCopyCount; count > 0 {
 		progress := formatCount(len(s.Copies), "copy is", "copies are") + " in progress"
 		if len(s.Copies) == 0 {
-			progress = "none is in progress; a copy needs a readable source, and free space on another host"
+			progress = "none is in progress; a copy needs a readable source, and free space on another host, and that of an open volume waits for up to a minute"
 		}
 		s.addProblem(KindCopiesPending, nil, "%s due to be copied, and %s", formatCount(count, "volume is", "volumes are"), progress)
 	}
