@@ -227,7 +227,7 @@ func TestShardsLeaveAServerWhileOnlyGatewaysReachTheOthers(t *testing.T) {
 			violation = fmt.Errorf("a key was unavailable for %s, and the limit is %s", outage, partitionLimit)
 		}
 	})
-	knownissue.Check(t, 380, violation)
+	knownissue.Report(t, 380, violation)
 }
 
 // storage-0 reaches the controller, and the vote of storage-2 would need a relay, so metadata-1 gets one vote of three.
