@@ -21,3 +21,5 @@
 **Not covered.** A switch that format 5 committed has no `SourceEpoch`, and is imported as before. The status does not name this wait: it reports the rollback or the missing storage servers, and the sources' logs give the reason.
 
 **Rejected.** The switch could record the sources' boots and commit counts. They would omit the writes between its proposal and the sources' stop.
+
+An independent model found no regression after ordinary faults. It showed that the logs advise only a metadata server's `--accept-loss` where the sources need it too, and that the flag does not end the wait if the snapshots precede an earlier batch of the same drain.

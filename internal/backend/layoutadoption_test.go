@@ -431,3 +431,27 @@ func TestSnapshotsOfDrainedServersDisplaceNoLayout(t *testing.T) {
 		requireKeys(t, c.client, logPartition, []string{"later"})
 	})
 }
+
+// The reader has no observations, like a metadata server that has given them up with --accept-loss.
+func TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		snapshots := c.cloneDisks(3, 4, 5)
+		for index := 3; index < 6; index++ {
+			require.NoError(t, c.callDrain(0, index, true))
+		}
+		c.Sleep(time.Second)
+		c.waitForPlacement(time.Minute)
+		partitions := c.putKeyInManySlots()
+		c.exchangeDisks(snapshots)
+		c.Sleep(10 * time.Second)
+		reader, _ := c.startClient("reader", client.GetDefaultOptions())
+		for _, partition := range partitions {
+			if _, isFound, err := reader.Get(partition, "key", backend.GetOptions{}); err == nil && !isFound {
+				violation = fmt.Errorf("the acknowledged key of partition %s is absent", partition.Name)
+			}
+		}
+	})
+	knownissue.Check(t, 377, violation)
+}
