@@ -253,3 +253,26 @@ func TestMetadataServerAcceptsEachLossOfTheBackendOnce(t *testing.T) {
 	require.Equal(t, acceptedAt, f.readMap().LossAcceptedAt)
 	f.requireTwoCopies()
 }
+
+// Storage servers exit after an accepted loss too, and may do so first.
+func TestBackendAcceptLossEndsTheOwnersWithoutWitnesses(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Options{})
+	servers := f.GetProcesses(config.RoleBackend)
+	f.Restart(servers[0])
+	servers[0].Kill()
+	f.createObjects()
+	for _, witness := range f.GetProcesses(config.RoleStorage) {
+		witness.Kill()
+	}
+	f.unmountDisks(servers[1:]...)
+	for index, server := range servers {
+		if index > 0 {
+			server.Command = append(server.Command, "--accept-loss")
+		}
+		require.NoError(t, server.Start())
+	}
+	for _, process := range f.GetProcesses(config.RoleMetadata) {
+		f.waitForExit(process, "an operator has accepted the loss")
+	}
+}

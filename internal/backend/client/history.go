@@ -192,6 +192,11 @@ func (c *Client) fetchLineage(h *setHistory, position int, bootIDs backendrpc.Bo
 	backendrpc.GetLineage.Send(c.endpoint, peer, c.options.Timeout/lineageTimeoutDivisor, request, func(reply *backendrpc.LineageReply, err error) {
 		h.mutex.Lock()
 		if err == nil {
+			if slices.ContainsFunc(h.own, func(own backendrpc.Observation) bool {
+				return reply.Lineage.LossCount > own.LossCount && h.lacksWritesLocked(&own, position, bootID, &reply.Lineage)
+			}) {
+				readErr = nil // checkBootLocked returns ErrLossAccepted, which needs no witness, and for which they exit too.
+			}
 			// After a failure the lineage is not cached, since checkBootLocked would accept it without saved.
 			if err = cmp.Or(h.checkSavedLocked(saved, position, reply), readErr); err == nil {
 				h.lineages[position] = *reply
