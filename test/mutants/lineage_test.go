@@ -43,7 +43,7 @@ func init() {
 	register("TestClientAcceptsTheLossOfASourceThatServesNoSlot", newMutant(32, "an accepted loss omits the source of a switch", history, "slot.GetEpoch(set) != 0", "set == slot.Replicas"))
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
-	register("TestStaleServerWithoutAnyFormerPeerKeepsItsSlots", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
+	register("TestRestoredDiskAwaitsItsLatePeerBesideOneThatTheRestoreMissed", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
 	registerMutants(newMutant(32, "a shard stays closed after an accepted loss", "cluster/clustermap/history.go", "member.PrecedesLoss = true", "member.PrecedesLoss = false").
 		setTest("internal/controller", "TestShardsOpenAfterTheLossOfTheirLogIsAccepted"))
 	registerMutants(newMutant(32, "a shard keeps pointers into volumes that were given up", "metadata/salvage.go", "return current.FindVolume(piece.Volume) == nil", "return false && piece.Volume == 0").
