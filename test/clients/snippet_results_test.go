@@ -12,12 +12,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"tenure/internal/platform/knownissue"
+	"tenure/internal/object"
 	"tenure/internal/tools/s3client"
 )
 
@@ -103,49 +104,61 @@ func TestUploadSnippetsStoreEveryFileOrFail(t *testing.T) {
 	}
 }
 
-const maxCopyObjectBytes = 5 << 30
-
-// A proxy reports the source's size as maxCopyObjectBytes. A multipart copy would take its headers from a HEAD, and decode them as Latin-1.
+// A proxy reports the source's size as listedBytes. A multipart copy would take its headers from a HEAD, and decode them as Latin-1.
 func TestCopySnippetSendsOneCopyObject(t *testing.T) {
 	const disposition, configuration = `attachment; filename="résumé.pdf"`, "[default]\ns3 =\n  multipart_threshold = 8MB\n"
 	f := startFixture(t)
+	client := f.NewClient("builds")
 	f.writeFile(".aws/config", []byte(configuration))
-	sendRequest(t, f.NewClient("builds"), &s3client.Request{
+	sendRequest(t, client, &s3client.Request{
 		Method: http.MethodPut, Key: "tree/key", Body: []byte("source"), Headers: map[string]string{"content-disposition": disposition},
 	})
-	endpoint := f.startProxy(func(response *http.Response) error {
-		assert.False(t, response.Request.URL.Query().Has("uploads"), "unexpected CreateMultipartUpload")
-		if !response.Request.URL.Query().Has("list-type") {
-			return nil
-		}
-		body, err := io.ReadAll(response.Body)
-		assert.NoError(t, response.Body.Close())
-		assert.Contains(t, string(body), "<Size>6<")
-		body = bytes.ReplaceAll(body, []byte("<Size>6<"), fmt.Appendf(nil, "<Size>%d<", maxCopyObjectBytes))
-		response.Body = io.NopCloser(bytes.NewReader(body))
-		response.Header.Set("Content-Length", fmt.Sprint(len(body)))
-		return err
-	})
-	f.runScript("export AWS_ENDPOINT_URL=" + endpoint + "\n" + strings.ReplaceAll(f.readSnippet("Copies within the store"), "/data", "/builds") + `test -z "$AWS_CONFIG_FILE"`)
-	body, headers := readStoredObject(t, f.Cluster, "copy/key")
-	assert.Equal(t, "source", body)
-	assert.Equal(t, disposition, headers.Get("Content-Disposition"))
-	assert.Equal(t, configuration, f.runScript("cat .aws/config"))
+	for _, listedBytes := range []int64{object.MaxPutBytes, object.MaxPutBytes + 1, object.MaxObjectBytes} {
+		sendRequest(t, client, &s3client.Request{Method: http.MethodDelete, Key: "copy/key"})
+		endpoint := f.startProxy(func(response *http.Response) error {
+			assert.False(t, response.Request.URL.Query().Has("uploads"), "unexpected CreateMultipartUpload for listedBytes=%d", listedBytes)
+			if !response.Request.URL.Query().Has("list-type") {
+				return nil
+			}
+			body, err := io.ReadAll(response.Body)
+			assert.NoError(t, response.Body.Close())
+			assert.Contains(t, string(body), "<Size>6<")
+			body = bytes.ReplaceAll(body, []byte("<Size>6<"), fmt.Appendf(nil, "<Size>%d<", listedBytes))
+			response.Body = io.NopCloser(bytes.NewReader(body))
+			response.Header.Set("Content-Length", fmt.Sprint(len(body)))
+			return err
+		})
+		f.runScript("export AWS_ENDPOINT_URL=" + endpoint + "\n" + strings.ReplaceAll(f.readSnippet("Copies within the store"), "/data", "/builds") + `test -z "$AWS_CONFIG_FILE"`)
+		body, headers := readStoredObject(t, f.Cluster, "copy/key")
+		assert.Equal(t, "source", body)
+		assert.Equal(t, disposition, headers.Get("Content-Disposition"))
+		assert.Equal(t, configuration, f.runScript("cat .aws/config"))
+	}
 }
 
-// The threshold is lowered, so that an object of 9 MiB is copied in parts like one above maxCopyObjectBytes.
-func TestCopySnippetKeepsTheHeadersOfAMultipartCopy(t *testing.T) {
-	const disposition = `attachment; filename="résumé.pdf"`
+// With the default threshold, an object of 9 MiB is copied in parts like one above object.MaxPutBytes.
+func TestLargeCopySnippetStoresOnlyTheStatedHeaders(t *testing.T) {
 	f := startFixture(t)
+	content := bytes.Repeat([]byte("abc"), 3<<20)
 	sendRequest(t, f.NewClient("builds"), &s3client.Request{
-		Method: http.MethodPut, Key: "tree/key", Body: make([]byte, 9<<20), Headers: map[string]string{"content-disposition": disposition},
+		Method: http.MethodPut, Key: "tree/image.iso", Body: content, Headers: map[string]string{"content-disposition": "inline", "cache-control": "é", "x-amz-meta-build": "6"},
 	})
-	f.runScript(strings.NewReplacer("/data", "/builds", fmt.Sprint(maxCopyObjectBytes+1), "8MB").Replace(f.readSnippet("Copies within the store")))
-	var violation error
-	if _, headers := readStoredObject(t, f.Cluster, "copy/key"); headers.Get("Content-Disposition") != disposition {
-		violation = fmt.Errorf("the copy has Content-Disposition=%q, expected %q", headers.Get("Content-Disposition"), disposition)
-	}
-	knownissue.Check(t, 347, violation)
+	var partCount atomic.Int64
+	endpoint := f.startProxy(func(response *http.Response) error {
+		if response.Request.URL.Query().Has("partNumber") {
+			partCount.Add(1)
+			assert.NotEmpty(t, response.Request.Header.Get("X-Amz-Copy-Source-If-Match"), "parts without a condition can mix two versions")
+		}
+		return nil
+	})
+	f.runScript("export AWS_ENDPOINT_URL=" + endpoint + "\n" + strings.ReplaceAll(f.readSnippet("Copies above 5 GiB"), "/data", "/builds"))
+	body, headers := readStoredObject(t, f.Cluster, "copy/image.iso")
+	assert.EqualValues(t, 2, partCount.Load())
+	assert.True(t, body == string(content))
+	assert.Equal(t, `attachment; filename="café.iso"`, headers.Get("Content-Disposition"))
+	assert.Equal(t, "application/octet-stream", headers.Get("Content-Type"))
+	assert.Equal(t, "7", headers.Get("X-Amz-Meta-Build"))
+	assert.Empty(t, headers.Get("Cache-Control"))
 }
 
 // The source is replaced before the request with the number replaceAt that reads it, or never if that is 0. With a threshold of 8 MiB, an object of 17 MiB is copied in three parts.
@@ -157,7 +170,8 @@ func TestCopySnippetStoresOneVersionWithItsHeaders(t *testing.T) {
 		"cache-control": "no-cache", "expires": "Wed, 21 Oct 2037 07:28:00 GMT", "x-amz-meta-build": "7",
 	}, {"content-type": "text/plain", "x-amz-meta-build": "8"}}
 	snippet := strings.ReplaceAll(f.readSnippet("Copies within the store"), "/data", "/builds")
-	snippet = strings.ReplaceAll(snippet, fmt.Sprint(maxCopyObjectBytes+1), "8MB")
+	require.Contains(t, snippet, "6TB")
+	snippet = strings.ReplaceAll(snippet, "6TB", "8MB")
 	proxy := newProxy(f.GetEndpoints()[0], nil)
 	for _, testCase := range []struct{ sizeBytes, replaceAt int }{{10, 0}, {10, 1}, {17 << 20, 0}, {17 << 20, 1}, {17 << 20, 2}, {17 << 20, 3}} {
 		label := fmt.Sprintf("%+v", testCase)
