@@ -453,5 +453,5 @@ func TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers(t *testing.T) {
 			}
 		}
 	})
-	knownissue.Check(t, 377, violation)
+	require.NoError(t, violation)
 }

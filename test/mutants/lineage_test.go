@@ -44,6 +44,14 @@ func init() {
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
 	register("TestRestoredDiskAwaitsItsLatePeerBesideOneThatTheRestoreMissed", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
+	register("TestStaleServerWithoutAnyFormerPeerKeepsItsSlots", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
+	const staleLayout, layoutCheck = "backend/replication/stalelayout.go", "backend/client/layoutcheck.go"
+	register("TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers", newMutant(32, "a replica set serves slots that a confirmed layout has moved", staleLayout,
+		"refused.Slots[slotIndex].Epoch > current.Slots[slotIndex].Epoch", "false"))
+	register("TestEarlierAcceptLossDoesNotCoverTheLayoutOfExchangedDisks", newMutant(32, "an earlier --accept-loss adopts an abandoned layout", staleLayout,
+		"return !hasAgreed &&", "return (true || hasAgreed) &&"))
+	register("TestNoLossIsAcceptedBesideServersThatHaveReplacedAllOthers", newMutant(32, "a loss is accepted under a stale layout", layoutCheck, "!current.hasSetRetainedIn(layout)", "false"))
+	register("TestNoLossIsAcceptedWhileAReplicaSetIsDown", newMutant(32, "a loss is accepted without the layout of each replica set", layoutCheck, "len(names) >= quorumSize", "false"))
 	registerMutants(newMutant(32, "a shard stays closed after an accepted loss", "cluster/clustermap/history.go", "member.PrecedesLoss = true", "member.PrecedesLoss = false").
 		setTest("internal/controller", "TestShardsOpenAfterTheLossOfTheirLogIsAccepted"))
 	registerMutants(newMutant(32, "a shard keeps pointers into volumes that were given up", "metadata/salvage.go", "return current.FindVolume(piece.Volume) == nil", "return false && piece.Volume == 0").

@@ -78,6 +78,11 @@ func (l *Layout) HasServersOf(earlier *Layout) bool {
 	})
 }
 
+// IsNewerThan reports whether l may be a later version of earlier.
+func (l *Layout) IsNewerThan(earlier *Layout) bool {
+	return l.Fingerprint == earlier.Fingerprint && l.Version > earlier.Version && l.HasServersOf(earlier)
+}
+
 // CountSlots returns the number of slots whose keys the server at serverIndex holds.
 func (l *Layout) CountSlots(serverIndex int) (slotCount int) {
 	for _, slot := range l.Slots {

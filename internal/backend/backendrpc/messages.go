@@ -395,6 +395,8 @@ type Status struct {
 	IsLayoutUnconfirmed bool `json:"-"`
 	// RefusedLayoutVersion is that of a newer layout which would delete slots of this disk, and which none of its peers has (R32), or 0.
 	RefusedLayoutVersion uint64 `json:"-"`
+	// HasSlotsInRefusedLayout means that the server is still needed in that layout. Only its own process reads it.
+	HasSlotsInRefusedLayout bool `json:"-" msg:"-"`
 	// HasUnrecordedLabels means that Layout has another host or zone for the server than the running process.
 	HasUnrecordedLabels bool `json:"-"`
 	// IsRefilling means that the disk was empty or old, and has yet to catch up in some replica set that holds keys.

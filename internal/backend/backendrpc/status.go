@@ -7,7 +7,21 @@ import (
 
 // IsCaughtUp reports whether the server has joined the layout, and every replica on it counts toward quorums.
 func (s *Status) IsCaughtUp() bool {
-	return s.LayoutVersion != 0 && !s.IsLayoutUnconfirmed && !s.IsRefilling && s.CaughtUpGroupCount == s.GroupCount
+	return s.LayoutVersion != 0 && !s.IsLayoutUnconfirmed && !s.IsRefilling && s.CaughtUpGroupCount == s.GroupCount && !s.HasStaleLayout()
+}
+
+// HasStaleLayout reports whether the server has caught up with peers that all lack a newer layout, in which its slots have moved.
+func (s *Status) HasStaleLayout() bool {
+	return s.RefusedLayoutVersion != 0 && s.CaughtUpGroupCount > 0
+}
+
+func (s *Status) describeStaleLayout() string {
+	remedy := "Otherwise stop this server, or start it on an empty data_dir: its drain is complete"
+	if s.HasSlotsInRefusedLayout {
+		remedy = "If their current disks are lost, start them and one metadata server with --accept-loss"
+	}
+	return fmt.Sprintf("its disk and those of its peers have layout %d, but their slots have moved in layout %d; mount their current disks, or complete the restore of all backend servers. %s",
+		s.LayoutVersion, s.RefusedLayoutVersion, remedy)
 }
 
 // DescribeCatchUp says why IsCaughtUp is false.
@@ -18,7 +32,8 @@ func (s *Status) DescribeCatchUp() string {
 	case s.LayoutVersion == 0:
 		return "joining the backend's layout, which needs a backend quorum"
 	case s.IsLayoutUnconfirmed:
-		return "joining the backend's layout, which needs a backend quorum; if this disk is newer than a restored backup, start the server on an empty data_dir"
+		return "joining the backend's layout, which needs a backend quorum; if this disk is newer than a restored backup, start the server on an empty data_dir. " +
+			"If drained servers run on old disks instead, stop those"
 	case len(s.DivergedPeers) > 0:
 		return fmt.Sprintf("its disk and that of %s have continued in different histories, as after a restore or an accepted loss; "+
 			"mount the disks that belong together, or start the server that has the abandoned one on an empty data_dir", strings.Join(s.DivergedPeers, " and "))
@@ -34,6 +49,8 @@ func (s *Status) DescribeCatchUp() string {
 	case len(s.AwaitedPeers) > 0:
 		return fmt.Sprintf("cannot catch up without %s; start it, or if it stays down, run 'tenure exclude %s'",
 			strings.Join(s.AwaitedPeers, " and "), s.AwaitedPeers[0])
+	case s.HasStaleLayout() && s.CaughtUpGroupCount == s.GroupCount:
+		return s.describeStaleLayout()
 	default:
 		return fmt.Sprintf("catching up with its peers: %d of %d groups, %d MiB copied", s.CaughtUpGroupCount, s.GroupCount, s.FetchedBytes>>20)
 	}

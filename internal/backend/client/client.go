@@ -44,6 +44,8 @@ type Options struct {
 	SelfName string
 	// CanAdoptLayout, if set, must agree before next replaces a committed layout. It must not block, or call the Directory.
 	CanAdoptLayout func(current, next *backendrpc.Layout) bool
+	// OnLayoutReply, if set, receives each reply to Directory.RequestLayout before its layout is adopted. It must not block.
+	OnLayoutReply func(serverName string, reply *backendrpc.LayoutReply)
 	// OnLayoutChange, if set, runs after the Directory has adopted a layout. It must not block.
 	OnLayoutChange func()
 	// OnLossAccepted, if set, must end the process: an operator has given up writes that the Client has seen (R32). It must not block.

@@ -154,7 +154,7 @@ func (d *Directory) AdoptLayout(layout *backendrpc.Layout) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	current := d.routing.Load()
-	isNewer := current.isConfigured || layout.Fingerprint == current.Fingerprint && layout.Version > current.Version && layout.HasServersOf(current.Layout)
+	isNewer := current.isConfigured || layout.IsNewerThan(current.Layout)
 	if !isNewer || layout.Model != string(d.topology.Model) {
 		return
 	}
@@ -210,6 +210,9 @@ func (d *Directory) requestLayout(name string, isSameHistory bool) {
 				return
 			}
 			d.setDestination(state, peer)
+			if d.options.OnLayoutReply != nil {
+				d.options.OnLayoutReply(name, reply)
+			}
 			if reply.IsConfirmed {
 				d.unansweredSince.Store(0)
 			}

@@ -29,6 +29,9 @@ func (s *Server) admitRequest(route backendrpc.Route, replica *group) (admission
 		return admission{}, fmt.Errorf("%w: the request is for epoch %d of backend %016x, and %s has epoch %d of backend %016x",
 			backendrpc.ErrTopologyMismatch, route.Epoch, route.Fingerprint, s.self.Name, slot.Epoch, current.Fingerprint)
 	}
+	if err := s.checkSlotNotMoved(current, slotIndex); err != nil {
+		return admission{}, err
+	}
 	admitted := admission{group: replica, set: set, epoch: slot.Epoch}
 	if set.lacksCompletedImport(current, replica) {
 		return admitted, nil

@@ -36,7 +36,7 @@ func (s *Server) canAdoptLayout(current, next *backendrpc.Layout) bool {
 		if set == nil || !set.membership.Load().HasCaughtUp || slices.Contains(moved.ListSets(), slot.Replicas) {
 			continue
 		}
-		if installed.hasPeerWithLayout(moved.Epoch, next) {
+		if installed.hasPeerWithLayout(moved.Epoch, next) || s.isLayoutAcceptedByOperator(next) {
 			return true
 		}
 		needsEvidence = true

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"tenure/internal/backend"
@@ -68,6 +69,9 @@ type Server struct {
 	awaitedServers atomic.Pointer[[]string]
 	// refusedLayoutVersion is that of the last layout that canAdoptLayout has refused.
 	refusedLayoutVersion atomic.Uint64
+	// newerLayout is the last report of recordLayoutReply, or nil. agreeingServers has the names of the servers that have replied without a newer layout.
+	newerLayout     atomic.Pointer[layoutReport]
+	agreeingServers sync.Map
 	// isFounder means that the disk is older than the first layout, and so lacks no write of that layout's replica sets.
 	isFounder atomic.Bool
 	// diskState orders the first use of the disk and the replacement of its layout.
@@ -107,7 +111,7 @@ func Start(ctx context.Context, dependencies Dependencies, options Options) (*Se
 	s.store = &monitoredStore{Store: dependencies.Store, runtime: runtime, stallTimeout: options.StallTimeout, onWriteError: s.stop}
 	s.records = newRecordStore(s.store, runtime, s.logger)
 	clientOptions := client.GetDefaultOptions()
-	clientOptions.SelfName, clientOptions.OnLayoutChange = s.self.Name, s.layoutWake.Notify
+	clientOptions.SelfName, clientOptions.OnLayoutChange, clientOptions.OnLayoutReply = s.self.Name, s.layoutWake.Notify, s.recordLayoutReply
 	clientOptions.OnLossAccepted, clientOptions.CanAdoptLayout = s.stop, func(current, next *backendrpc.Layout) bool {
 		return s.canAdoptLayout(current, next) && s.checkRegistration(current, next)
 	}

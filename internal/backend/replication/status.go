@@ -84,9 +84,6 @@ func (s *Server) GetStatus() backendrpc.Status {
 	status.Layout, status.LayoutVersion = current.Layout, current.Version
 	status.HasUnrecordedLabels = current.Servers[current.selfIndex].Host != s.self.Host || current.Servers[current.selfIndex].Zone != s.self.Zone
 	status.SlotCount, status.IsRefilling = current.CountSlots(current.selfIndex), current.isRefilling()
-	if version := s.refusedLayoutVersion.Load(); version > current.Version {
-		status.RefusedLayoutVersion = version
-	}
 	for _, set := range current.activeSets {
 		set.addStatus(&status, current)
 		if names := set.listDisksWithoutImport(current); len(names) > 0 {
@@ -97,6 +94,7 @@ func (s *Server) GetStatus() backendrpc.Status {
 	if latest, _ := s.directory.GetPlacement(); status.GroupCount == 0 && (!s.directory.IsLayoutConfirmed() || latest.Version > current.Version) || s.directory.IsUnknownToOthers() {
 		status.IsLayoutUnconfirmed = true
 	}
+	s.addRefusedLayout(&status, current)
 	for _, names := range []*[]string{&status.FailingPeers, &status.AwaitedPeers, &status.ExcludedPeers, &status.BlockingServers, &status.DivergedPeers, &status.ConflictingPeers} {
 		slices.Sort(*names)
 		*names = slices.Compact(*names)

@@ -17,6 +17,8 @@ import (
 	"tenure/internal/platform/sched"
 )
 
+var errLayoutChanged = errors.New("the backend layout has changed since the cluster map was read, so the check is repeated")
+
 // Check compares the backend with the observations of other nodes.
 type Check struct {
 	Endpoint rpc.Endpoint
@@ -32,6 +34,8 @@ type Check struct {
 	unrecordedLossKeys []string
 	// abandonedSets is from before the accepted loss, which lets pending moves create those sets again.
 	abandonedSets []backendrpc.AcceptLossRequest
+	// checkedLayoutVersion is the Client's after the last checkLayoutForLoss, or 0.
+	checkedLayoutVersion uint64
 }
 
 // AdoptObservations prepares the Client of a metadata server that has yet to start. It fails if the backend lacks what a witness or a
@@ -48,6 +52,9 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 	if !acceptsLoss {
 		return false, cmp.Or(c.readMapAgain(current), replies.checkWitnessQuorum())
 	}
+	if err := c.checkLayoutForLoss(); err != nil {
+		return false, err
+	}
 	if err := c.acceptLoss(); err != nil {
 		return false, fmt.Errorf("waiting for the backend servers: %w", err)
 	}
@@ -57,8 +64,12 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 // CheckFirstMap keeps a starting gateway from using the buckets and access keys of a backend that was rolled back.
 // It needs a running metadata server, since only that has compared the backend with the witnesses and with the versions on the storage disks.
 func (c *Check) CheckFirstMap(current *clustermap.Map) error {
+	layoutVersion := c.getLayoutVersion()
 	replies := c.adoptRecords(current)
 	err := c.readMapAgain(current)
+	if err == nil && c.getLayoutVersion() != layoutVersion { // current may be from another replica set than the one that was checked.
+		err = errLayoutChanged
+	}
 	if err == nil && !replies.hasMetadataServer {
 		err = errNoMetadataServer
 	}
@@ -91,6 +102,7 @@ func (c *Check) ListObservations(switching backend.Backend) ([]backendrpc.Observ
 func (c *Check) adoptRecords(current *clustermap.Map) replySummary {
 	replies := c.collectRecords(current, c.Client.ListObservations()...)
 	c.Client.AdoptObservations(replies.observations)
+	c.Client.RefreshStaleLayout()
 	return replies
 }
 
@@ -156,6 +168,21 @@ func (c *Check) readMapAgain(current *clustermap.Map) error {
 
 func getLossPartition() backend.Partition {
 	return backend.Partition{Class: backend.ClassControl, Name: "losses"}
+}
+
+func (c *Check) getLayoutVersion() uint64 {
+	layout, _ := c.Client.GetDirectory().GetPlacement()
+	return layout.Version
+}
+
+// checkLayoutForLoss also fails if the layout has changed during this attempt, since the caller takes a map from a stale one for a rollback.
+func (c *Check) checkLayoutForLoss() error {
+	err := c.Client.GetDirectory().CheckLayoutForLoss(slices.Concat(c.MetadataServers, c.StorageServers))
+	previousVersion := max(c.checkedLayoutVersion, 1) // The configured layout has version 1.
+	if c.checkedLayoutVersion = c.getLayoutVersion(); err == nil && c.checkedLayoutVersion != previousVersion {
+		return errLayoutChanged
+	}
+	return err
 }
 
 func (c *Check) acceptLoss() error {

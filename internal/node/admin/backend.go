@@ -65,12 +65,15 @@ func (s *Status) listSwitchingSources(layout *placement.Placement) (sets [][]*No
 // IsBackendServer reports whether the backend's layout has a server with name.
 func (s *Status) IsBackendServer(name string) bool { return slices.Contains(s.backendNames, name) }
 
+func (n *NodeStatus) hasStaleLayout() bool { return n.Backend != nil && n.Backend.HasStaleLayout() }
+
 // markBackendStates must follow markDrains.
 func (s *Status) markBackendStates(layout *placement.Placement) {
 	for index, server := range layout.Servers {
 		s.backendNames = append(s.backendNames, server.Name)
 		switch node, slotCount := s.FindNode(server.Name), layout.CountSlots(index); {
 		case node == nil:
+		case slotCount == 0 && node.hasStaleLayout(): // It stays not ready.
 		case server.IsDrained && slotCount == 0:
 			node.State, node.Detail = StateDrained, ""
 		case server.IsDrained:

@@ -48,3 +48,21 @@ func TestStatusSaysWhyADrainingBackendServerIsNotReady(t *testing.T) {
 	require.Equal(t, StateDraining, status.FindNode("backend-4").State)
 	require.Contains(t, status.FormatProblems(), "backend-4 is not ready: "+reason)
 }
+
+func TestStatusReportsADrainedServerThatHasCaughtUpUnderAStaleLayout(t *testing.T) {
+	f := newFixture(t, getThreeHostShape())
+	f.addNode(config.Node{Name: "backend-4", Role: config.RoleBackend, Host: "host-4"})
+	f.placement.Servers = append(f.placement.Servers, backendrpc.LayoutServer{Name: "backend-4", Host: "host-4", IsDrained: true})
+	stale := f.getNode("backend-4")
+	stale.backend.RefusedLayoutVersion = 28
+	stale.report.NotReadyReason = stale.backend.DescribeCatchUp()
+	status := f.buildStatus()
+	require.Contains(t, status.FormatProblems(), "their slots have moved in layout 28")
+	require.NotContains(t, status.FormatProblems(), "--accept-loss")
+	require.False(t, status.FindNode("backend-4").SafeToStop)
+
+	stale.backend.CaughtUpGroupCount = 0 // A server that was drained while it was down, and whose peers are gone.
+	status = f.buildStatus()
+	require.Empty(t, status.Problems)
+	require.True(t, status.FindNode("backend-4").SafeToStop)
+}

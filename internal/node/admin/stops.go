@@ -88,6 +88,9 @@ func (a *stopAdvisor) findBackendRisk(stopped stopSet) string {
 	if !stopped.hasRole(config.RoleBackend) {
 		return ""
 	}
+	if names := a.status.listNodeNames((*NodeStatus).hasStaleLayout); len(names) > 0 {
+		return fmt.Sprintf("the current backend layout is refused by %s, so the effect is unknown", formatNames(names))
+	}
 	for _, set := range a.replicaSets {
 		index := slices.IndexFunc(set, stopped.hasNode)
 		if index < 0 {

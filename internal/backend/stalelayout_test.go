@@ -1,0 +1,190 @@
+package backend_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tenure/internal/backend"
+	"tenure/internal/backend/backendrpc"
+	"tenure/internal/backend/client"
+	"tenure/internal/backend/localstore"
+	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/mapstore"
+	"tenure/internal/cluster/witness"
+	"tenure/internal/platform/rpc"
+)
+
+// The tests of this file start a whole replica set on disks from before its drain (R32).
+
+// startDrainAfterSnapshots returns the disks that three of six servers, from firstIndex on, had before their drain.
+func (c *testCluster) startDrainAfterSnapshots(firstIndex int) map[int]*localstore.MemoryDisk {
+	snapshots := c.cloneDisks(firstIndex, firstIndex+1, firstIndex+2)
+	for index := firstIndex; index < firstIndex+3; index++ {
+		require.NoError(c.t, c.callDrain(0, index, true))
+	}
+	return snapshots
+}
+
+// drainAfterSnapshots is startDrainAfterSnapshots that waits for the end of the drain.
+func (c *testCluster) drainAfterSnapshots(firstIndex int) map[int]*localstore.MemoryDisk {
+	snapshots := c.startDrainAfterSnapshots(firstIndex)
+	c.Sleep(time.Second)
+	c.waitForPlacement(time.Minute)
+	return snapshots
+}
+
+func (c *testCluster) commitMap() clustermap.Version {
+	writer, err := mapstore.Elect(c.clientProcess, c.client, memberIncarnation, nil)
+	require.NoError(c.t, err)
+	draft := clustermap.NewDraft(writer.GetBase())
+	draft.Initialize(1)
+	require.NoError(c.t, writer.Commit(&draft.Map))
+	return draft.Version
+}
+
+// startCheck returns the Check of a starting node, whose configuration lists the process "client" as a metadata server.
+func (c *testCluster) startCheck(name string) *witness.Check {
+	backendClient, process := c.startClient(name, client.GetDefaultOptions())
+	return &witness.Check{Endpoint: process.GetEndpoint(), Client: backendClient, MetadataServers: []rpc.Peer{{Name: "client", Address: "client"}}}
+}
+
+func (c *testCluster) crashServers(indexes ...int) {
+	for _, index := range indexes {
+		c.crashServer(index)
+	}
+}
+
+func TestSnapshotsOfDrainedServersServeNothingUntilTheOthersAreRestoredToo(t *testing.T) {
+	t.Parallel()
+	for _, firstIndex := range []int{0, 3} {
+		runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+			partitions, otherIndexes := c.putKeyInManySlots(), []int{3 - firstIndex, 4 - firstIndex, 5 - firstIndex}
+			moved := findPartition(t, c.getStatus(0).Layout, func(slot backendrpc.Slot) bool { return slot.Replicas[0] == firstIndex })
+			restored := c.cloneDisks(otherIndexes...)
+			c.restartAllWithDisks(c.drainAfterSnapshots(firstIndex))
+			c.Sleep(5 * time.Second)
+			require.False(t, c.getStatus(firstIndex).IsCaughtUp())
+			require.Contains(t, c.getStatus(firstIndex).DescribeCatchUp(), "its drain is complete")
+			c.crashServers(otherIndexes...)
+			reader, _ := c.startClient("reader", client.GetDefaultOptions())
+			requireRefusal(t, reader, moved, backendrpc.ErrTopologyMismatch)
+			c.exchangeDisks(restored)
+			c.waitForCatchUp(5 * time.Second)
+			c.requireKeyInSlots(partitions)
+		})
+	}
+}
+
+func TestAcceptLossResumesADrainOnSnapshotsFromBeforeItsFirstBatch(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		partitions := c.putKeyInManySlots()
+		snapshots := c.startDrainAfterSnapshots(3)
+		c.pollUntil(func() bool { return c.getStatus(0).Layout.CountSlots(3) < backendrpc.SlotCount/2 })
+		c.exchangeDisks(snapshots)
+		c.Sleep(5 * time.Second)
+		require.Contains(t, c.getStatus(3).DescribeCatchUp(), "start them and one metadata server with --accept-loss")
+		c.options.AcceptsLoss = true
+		c.exchangeDisks(snapshots)
+		require.Zero(t, c.waitForPlacement(time.Minute).CountSlots(3))
+		c.requireKeyInSlots(partitions)
+	})
+}
+
+// All six servers are restored, and servers 0 to 2 then get their abandoned disks by mistake.
+func TestEarlierAcceptLossDoesNotCoverTheLayoutOfExchangedDisks(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		restored := c.cloneDisks(0, 1, 2, 3, 4, 5)
+		c.startDrainAfterSnapshots(3)
+		c.pollUntil(func() bool { return c.getStatus(0).Layout.CountSlots(3) < backendrpc.SlotCount/2 })
+		abandoned := c.cloneDisks(0, 1, 2)
+		c.options.AcceptsLoss = true
+		c.restartAllWithDisks(restored)
+		c.Sleep(5 * time.Second)
+		c.exchangeDisks(abandoned)
+		c.Sleep(5 * time.Second)
+		require.True(t, c.getStatus(3).HasStaleLayout())
+		require.EqualValues(t, 1, c.getStatus(3).LayoutVersion)
+	})
+}
+
+// startIsolatedSnapshots returns the version of the newest map. Servers 3 to 5 serve an older one, and reach no server with the newer layout.
+func (c *testCluster) startIsolatedSnapshots() clustermap.Version {
+	c.commitMap()
+	snapshots := c.drainAfterSnapshots(3)
+	newestVersion := c.commitMap()
+	for index := range 3 {
+		c.cutLinks(c.topology.Servers[index].Address, "backend-03", "backend-04", "backend-05")
+	}
+	c.exchangeDisks(snapshots)
+	c.waitForCatchUp(5 * time.Second)
+	return newestVersion
+}
+
+func loadMap(t *testing.T, check *witness.Check) *clustermap.Map {
+	loaded, err := mapstore.LoadMap(check.Endpoint.Runtime, check.Client, nil)
+	require.NoError(t, err)
+	return loaded
+}
+
+func TestAcceptLossRequestsTheLayoutFromEveryServer(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		newestVersion, check := c.startIsolatedSnapshots(), c.startCheck("metadata")
+		require.Less(t, loadMap(t, check).Version, newestVersion)
+		_, err := check.AdoptObservations(true)
+		require.ErrorContains(t, err, "the backend layout has changed")
+		isLossAccepted, err := check.AdoptObservations(true)
+		require.NoError(t, err)
+		require.False(t, isLossAccepted)
+		require.Equal(t, newestVersion, loadMap(t, check).Version)
+	})
+}
+
+// The snapshots hold every write that their replica set has served, so only the epoch of another set's observation exposes them.
+func TestObservationOfALaterEpochMakesAGatewayRequestTheLayout(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		newestVersion, check := c.startIsolatedSnapshots(), c.startCheck("gateway")
+		stale := loadMap(t, check)
+		check.Client.AdoptObservations(c.client.ListObservations())
+		require.ErrorContains(t, check.CheckFirstMap(stale), "the backend layout has changed")
+		require.Equal(t, newestVersion, loadMap(t, check).Version)
+	})
+}
+
+func TestNoLossIsAcceptedWhileAReplicaSetIsDown(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		c.startIsolatedSnapshots()
+		c.crashServers(0, 1, 2)
+		_, err := c.startCheck("metadata").AdoptObservations(true)
+		require.ErrorContains(t, err, "with layout 1: backend-00, backend-01, backend-02 are unreachable")
+	})
+}
+
+// The snapshots do not know servers 3 to 5, so the layout of those is unconfirmed. They still serve the running client.
+func TestNoLossIsAcceptedBesideServersThatHaveReplacedAllOthers(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		c.commitMap()
+		snapshots := c.cloneDisks(0, 1, 2)
+		c.migrateToNewServers()
+		c.putKeyInManySlots()
+		c.client.GetDirectory().ServeHints()
+		c.exchangeDisks(snapshots)
+		c.Sleep(5 * time.Second)
+		check := c.startCheck("metadata")
+		_, err := check.AdoptObservations(true)
+		require.ErrorContains(t, err, "according to backend-03, backend-04, backend-05, client.")
+		c.crashServers(3, 4, 5)
+		_, err = check.AdoptObservations(true)
+		require.ErrorContains(t, err, "according to client.")
+		c.clientProcess.Crash()
+		_, err = check.AdoptObservations(true)
+		require.NoError(t, err)
+	})
+}
