@@ -35,11 +35,14 @@ func (c *testCluster) drainAfterSnapshots(firstIndex int) map[int]*localstore.Me
 	return snapshots
 }
 
-func (c *testCluster) commitMap() clustermap.Version {
+func (c *testCluster) commitMap(storageNames ...string) clustermap.Version {
 	writer, err := mapstore.Elect(c.clientProcess, c.client, memberIncarnation, nil)
 	require.NoError(c.t, err)
 	draft := clustermap.NewDraft(writer.GetBase())
 	draft.Initialize(1)
+	for _, name := range storageNames {
+		draft.StorageServers = append(draft.StorageServers, clustermap.StorageServer{Node: clustermap.Node{Name: name, Address: name, Host: name}})
+	}
 	require.NoError(c.t, writer.Commit(&draft.Map))
 	return draft.Version
 }

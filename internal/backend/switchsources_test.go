@@ -67,13 +67,16 @@ func TestSourcesThatAcceptALossEndTheWaitOfAnImport(t *testing.T) {
 	for _, hasWitnesses := range []bool{true, false} {
 		runCluster(t, backend.ModelOrdered, 9, 1, func(c *testCluster) {
 			partition, snapshots := c.crashAfterSwitch()
-			expected := []string{"old"}
+			expected, sources, reason := []string{"old"}, snapshots, "start this backend server, its peers and one metadata server with --accept-loss"
 			if !hasWitnesses {
-				snapshots, expected = nil, []string{"key", "old"}
+				snapshots, expected, reason = nil, []string{"key", "old"}, "no witness answers"
 				c.listWitnessed = func(backend.Backend) ([]backendrpc.Observation, error) { return nil, errors.New("no witness answers") }
 			}
 			c.restartAllWithDisks(snapshots)
 			c.requireNoImport(partition)
+			for index := range sources {
+				require.Contains(t, c.getStatus(index).SwitchRefusal, reason)
+			}
 			c.options.AcceptsLoss = true
 			c.restartAllWithDisks(nil)
 			c.requireInheritedLoss(partition, expected...)
@@ -151,6 +154,21 @@ func TestSwitchOfTheMapsSlotCompletesAfterAPowerLoss(t *testing.T) {
 			runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) { checkPowerLossDuringMapSwitch(c, fault) })
 		})
 	}
+}
+
+func TestSourceOfTheMapsSlotAdvisesItsOwnAcceptLossWithoutWitnesses(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		c.commitMap("storage-0", "storage-1")
+		layout := c.getStatus(0).Layout
+		c.listWitnessed = c.startCheck("source").ListObservations
+		c.restartAllWithDisks(nil)
+		c.waitForCatchUp(5 * time.Second)
+		c.switchAllSlots(layout, backendrpc.ReplicaSet{3, 4, 5}, backendrpc.ReplicaSet{0, 1, 2})
+		c.Sleep(3 * time.Second)
+		require.Contains(t, c.getStatus(3).SwitchRefusal, "(no answer: storage-0, storage-1); start those. To continue without their confirmation, start this backend server")
+		require.Empty(t, c.getStatus(0).SwitchRefusal)
+	})
 }
 
 func checkPowerLossDuringMapSwitch(c *testCluster, fault string) {

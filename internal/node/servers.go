@@ -107,6 +107,8 @@ func (b *backendService) checkReadiness() error {
 		return fmt.Errorf("the disk has failed: %s", status.DiskError)
 	} else if !status.IsCaughtUp() {
 		return errors.New(status.DescribeCatchUp())
+	} else if status.SwitchRefusal != "" {
+		return fmt.Errorf("the slots that are leaving it wait until its disk is confirmed: %s", status.SwitchRefusal)
 	}
 	return nil
 }

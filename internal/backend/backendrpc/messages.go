@@ -397,6 +397,8 @@ type Status struct {
 	RefusedLayoutVersion uint64 `json:"-"`
 	// HasSlotsInRefusedLayout means that the server is still needed in that layout. Only its own process reads it.
 	HasSlotsInRefusedLayout bool `json:"-" msg:"-"`
+	// SwitchRefusal says why no slot that has switched away from the server can be imported from it (R32), or is empty. Only its own process reads it.
+	SwitchRefusal string `json:"-" msg:"-"`
 	// HasUnrecordedLabels means that Layout has another host or zone for the server than the running process.
 	HasUnrecordedLabels bool `json:"-"`
 	// IsRefilling means that the disk was empty or old, and has yet to catch up in some replica set that holds keys.

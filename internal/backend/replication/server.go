@@ -82,8 +82,8 @@ type Server struct {
 	listWitnessed      func(switching backend.Backend) ([]backendrpc.Observation, error)
 	witnessed          atomic.Pointer[[]backendrpc.Observation]
 	isReadingWitnesses atomic.Bool
-	// hasWitnessError means that a call of listWitnessed has failed.
-	hasWitnessError atomic.Bool
+	// witnessErr is nil until a call of listWitnessed has failed.
+	witnessErr atomic.Pointer[error]
 	// These end the waits of their goroutines.
 	layoutWake, copyWake, importWake sched.Signal
 

@@ -116,6 +116,9 @@ func (r *replicaSet) addStatus(status *backendrpc.Status, current *view) {
 			status.ConflictingPeers = append(status.ConflictingPeers, r.peers[0].name, r.peers[1].name)
 		}
 	}
+	if err := r.getSwitchRefusal(current); err != nil {
+		status.SwitchRefusal = err.Error()
+	}
 	status.RefusesGrowth = status.RefusesGrowth || r.getSpaceLevel() >= backend.SpaceLow
 	status.RefusesDeletes = status.RefusesDeletes || r.getSpaceLevel() >= backend.SpaceExhausted
 	for _, remote := range r.peers {

@@ -13,7 +13,11 @@ import (
 
 const witnessRetryInterval = time.Second
 
-var errAwaitingWitnesses = errors.New("the observations of the witnesses have not been read yet")
+var (
+	errAwaitingWitnesses = errors.New("the observations of the witnesses have not been read yet")
+	errSourceRolledBack  = errors.New("its disk lacks writes that the cluster has used, so the backend disks were rolled back; mount the current ones. " +
+		"To give up the writes that these disks lack instead, start this backend server, its peers and one metadata server with --accept-loss")
+)
 
 // needsWitnessCheck reports whether the set is the source of a move of slot, whose copy or import must pass checkWitnessed.
 func (r *replicaSet) needsWitnessCheck(slot *backendrpc.Slot) bool {
@@ -49,19 +53,34 @@ func (s *Server) checkWitnessed(set *replicaSet, current *view) error {
 	return nil
 }
 
+// getSwitchRefusal returns why the witnesses keep a switching slot from being imported from this replica, or nil.
+func (r *replicaSet) getSwitchRefusal(current *view) error {
+	isWaiting := func(slot backendrpc.Slot) bool {
+		return slot.Phase == backendrpc.PhaseSwitching && r.needsWitnessCheck(&slot)
+	}
+	if !slices.ContainsFunc(current.Slots[:], isWaiting) {
+		return nil
+	}
+	switch reason, readErr := r.server.checkWitnessed(r, current), r.server.witnessErr.Load(); {
+	case errors.Is(reason, client.ErrRolledBack):
+		return errSourceRolledBack
+	case errors.Is(reason, errAwaitingWitnesses) && readErr != nil:
+		return *readErr
+	default:
+		return nil
+	}
+}
+
 // acceptUnconfirmedSwitch lets Options.AcceptsLoss end the wait of an import for checkWitnessed. A metadata server's
 // --accept-loss cannot if the map's slot is switching. The targets inherit the raised loss count.
 func (r *replicaSet) acceptUnconfirmedSwitch() error {
 	s, current := r.server, r.server.view.Load()
-	isWaiting := func(slot backendrpc.Slot) bool {
-		return slot.Phase == backendrpc.PhaseSwitching && r.needsWitnessCheck(&slot)
-	}
-	if !s.options.AcceptsLoss || !slices.ContainsFunc(current.Slots[:], isWaiting) {
+	if !s.options.AcceptsLoss {
 		return nil
 	}
 	lossCount := r.getLossCount() + 1
-	reason := s.checkWitnessed(r, current)
-	if isRefused := errors.Is(reason, client.ErrRolledBack) || errors.Is(reason, errAwaitingWitnesses) && s.hasWitnessError.Load(); !isRefused {
+	reason := r.getSwitchRefusal(current)
+	if reason == nil {
 		return nil
 	}
 	if err := r.raiseLossCount(lossCount); err != nil {
@@ -79,10 +98,10 @@ func (s *Server) requestWitnessed() {
 	}
 	s.endpoint.Runtime.Go(func() {
 		if observations, err := s.listWitnessed(switchingReader{s}); err != nil {
-			s.hasWitnessError.Store(true)
+			s.witnessErr.Store(&err)
 			s.logger.Warn("no slot can leave this server yet", "reason", err)
 		} else if s.witnessed.Swap(&observations) != nil {
-			s.logger.Warn("no slot can leave this server", "reason", client.ErrRolledBack)
+			s.logger.Warn("no slot can leave this server", "reason", errSourceRolledBack)
 		}
 		s.endpoint.Runtime.Sleep(witnessRetryInterval)
 		s.isReadingWitnesses.Store(false)

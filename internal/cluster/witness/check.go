@@ -95,7 +95,7 @@ func (c *Check) ListObservations(switching backend.Backend) ([]backendrpc.Observ
 		return nil, fmt.Errorf("read the cluster map: %w", err)
 	}
 	replies := c.collectRecords(current, own...)
-	replies.hasUnconfirmedBoots = replies.hasUnconfirmedBoots || isLocalRead
+	replies.hasUnconfirmedBoots, replies.isMapSwitching = replies.hasUnconfirmedBoots || isLocalRead, isLocalRead
 	return replies.observations, replies.checkWitnessQuorum()
 }
 

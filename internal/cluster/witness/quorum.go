@@ -23,8 +23,10 @@ type replySummary struct {
 	hasMetadataServer bool
 	// hasUnconfirmedBoots means that the map was read from boots that none of those servers has used, so their answers confirm nothing.
 	hasUnconfirmedBoots bool
-	witnessCount        int
-	silentWitnesses     []clustermap.Node
+	// isMapSwitching means that a backend server has read the map from its own replica. No metadata server can read it then.
+	isMapSwitching  bool
+	witnessCount    int
+	silentWitnesses []clustermap.Node
 }
 
 // witnessLists holds the results of listWitnesses for one map.
@@ -86,8 +88,12 @@ func (r *replySummary) checkWitnessQuorum() error {
 	if r.hasMetadataServer && !r.hasUnconfirmedBoots || 2*len(r.silentWitnesses) <= r.witnessCount || !spansHosts {
 		return nil
 	}
+	servers := "a metadata server"
+	if r.isMapSwitching {
+		servers = "this backend server, its peers and one metadata server"
+	}
 	return fmt.Errorf("waiting for at least half of %d storage servers to confirm that the backend disks are current (no answer: %s); start those. "+
-		"To continue without their confirmation, start a metadata server with --accept-loss", r.witnessCount, strings.Join(r.listSilentNames(), ", "))
+		"To continue without their confirmation, start %s with --accept-loss", r.witnessCount, strings.Join(r.listSilentNames(), ", "), servers)
 }
 
 func (r *replySummary) listSilentNames() (names []string) {
