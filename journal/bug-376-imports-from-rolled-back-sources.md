@@ -18,8 +18,8 @@
 
 **Cost.** A source that restarts between a switch and its import counts only once it has read the witnesses, which it tries every second. If two do, requests for the switching slots fail until then. A source that runs with `--accept-loss` stops waiting after its first failed read, so the storage servers should start first.
 
-**Not covered.** A switch that format 5 committed has no `SourceEpoch`, and is imported as before. The status does not name this wait: it reports the rollback or the missing storage servers, and the sources' logs give the reason.
+**Not covered.** A switch that format 5 committed has no `SourceEpoch`, and is imported as before.
 
 **Rejected.** The switch could record the sources' boots and commit counts. They would omit the writes between its proposal and the sources' stop.
 
-An independent model found no regression after ordinary faults. It showed that the logs advise only a metadata server's `--accept-loss` where the sources need it too, and that the flag does not end the wait if the snapshots precede an earlier batch of the same drain.
+An independent model found no regression after ordinary faults. It showed that the logs advise only a metadata server's `--accept-loss` where the sources need it too, and that the flag does not end the wait if the snapshots precede an earlier batch of the same drain. Bugs 379 and 377 have the fixes.

@@ -173,14 +173,7 @@ func TestNoLossIsAcceptedWhileAReplicaSetIsDown(t *testing.T) {
 func TestNoLossIsAcceptedBesideServersThatHaveReplacedAllOthers(t *testing.T) {
 	t.Parallel()
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
-		c.commitMap()
-		snapshots := c.cloneDisks(0, 1, 2)
-		c.migrateToNewServers()
-		c.putKeyInManySlots()
-		c.client.GetDirectory().ServeHints()
-		c.exchangeDisks(snapshots)
-		c.Sleep(5 * time.Second)
-		check := c.startCheck("metadata")
+		check := c.rollBackFirstServers(func() { c.migrateToNewServers() })
 		_, err := check.AdoptObservations(true)
 		require.ErrorContains(t, err, "according to backend-03, backend-04, backend-05, client.")
 		c.crashServers(3, 4, 5)
@@ -190,4 +183,32 @@ func TestNoLossIsAcceptedBesideServersThatHaveReplacedAllOthers(t *testing.T) {
 		_, err = check.AdoptObservations(true)
 		require.NoError(t, err)
 	})
+}
+
+// The running client reads the map from servers 3 to 5, so it would not see the map that accepts the loss.
+func TestNoLossIsAcceptedWhileANodeUsesServersThatJoinedLater(t *testing.T) {
+	t.Parallel()
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		check := c.rollBackFirstServers(func() {
+			c.addServers(3)
+			c.waitForPlacement(time.Minute)
+		})
+		_, err := check.AdoptObservations(true)
+		require.ErrorIs(t, err, client.ErrStaleLayout)
+		c.crashServers(3, 4)
+		_, err = check.AdoptObservations(true)
+		require.NoError(t, err)
+	})
+}
+
+// rollBackFirstServers starts servers 0 to 2 on disks from before changeLayout, whose result the running client knows. It returns the Check of a starting metadata server.
+func (c *testCluster) rollBackFirstServers(changeLayout func()) *witness.Check {
+	c.commitMap()
+	snapshots := c.cloneDisks(0, 1, 2)
+	changeLayout()
+	c.putKeyInManySlots()
+	c.client.GetDirectory().ServeHints()
+	c.exchangeDisks(snapshots)
+	c.Sleep(5 * time.Second)
+	return c.startCheck("metadata")
 }

@@ -44,7 +44,6 @@ func init() {
 	const evidence = "backend/replication/layoutevidence.go"
 	register("TestAbandonedServersPassOnNoLayoutDuringAStart", newMutant(32, "servers that joined later confirm their own layout", evidence, "if r.members[0] <=", "if true || r.members[0] <="))
 	register("TestRestoredDiskAwaitsItsLatePeerBesideOneThatTheRestoreMissed", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
-	register("TestStaleServerWithoutAnyFormerPeerKeepsItsSlots", newMutant(32, "a disk gives up slots without a peer's evidence", evidence, "return !needsEvidence", "return true"))
 	const staleLayout, layoutCheck = "backend/replication/stalelayout.go", "backend/client/layoutcheck.go"
 	register("TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers", newMutant(32, "a replica set serves slots that a confirmed layout has moved", staleLayout,
 		"refused.Slots[slotIndex].Epoch > current.Slots[slotIndex].Epoch", "false"))

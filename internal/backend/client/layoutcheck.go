@@ -60,20 +60,22 @@ func (c *Client) RefreshStaleLayout() {
 func (d *Directory) CheckLayoutForLoss(otherNodes []rpc.Peer) error {
 	layouts := d.pollLayouts(otherNodes)
 	current := d.routing.Load()
+	hasNewerLayout := func(name string) bool { return layouts[name] != nil && layouts[name].IsNewerThan(current.Layout) }
 	var names []string
 	for name, layout := range layouts {
-		if layout.IsNewerThan(current.Layout) && !current.hasSetRetainedIn(layout) {
+		isClient := layout.FindServer(name) < 0
+		if hasNewerLayout(name) && (!current.hasSetRetainedIn(layout) || isClient && hasQuorumInAnySet(layout, hasNewerLayout)) {
 			names = append(names, name)
 		}
 	}
 	if slices.Sort(names); len(names) > 0 {
-		return fmt.Errorf("%w: the slots have left the servers of layout %d, according to %s. Start the backend servers that took them, and stop the drained ones. "+
+		return fmt.Errorf("%w: slots have left the servers of layout %d, according to %s. Start the backend servers on their current disks, and stop the drained ones. "+
 			"To give up the newer layout instead, stop the backend servers that have it, and restart the other nodes", ErrStaleLayout, current.Version, strings.Join(names, ", "))
 	}
 	for _, history := range current.activeHistories {
 		names = nil
 		for _, serverIndex := range history.set {
-			if name := current.Servers[serverIndex].Name; layouts[name] == nil || layouts[name].IsNewerThan(current.Layout) {
+			if name := current.Servers[serverIndex].Name; layouts[name] == nil || hasNewerLayout(name) {
 				names = append(names, name)
 			}
 		}
@@ -88,5 +90,12 @@ func (d *Directory) CheckLayoutForLoss(otherNodes []rpc.Peer) error {
 func (r *routing) hasSetRetainedIn(newer *backendrpc.Layout) bool {
 	return slices.ContainsFunc(r.activeHistories, func(history *setHistory) bool {
 		return newer.GetFirstEpoch(history.set) != 0 && !slices.ContainsFunc(history.set[:], func(serverIndex int) bool { return newer.Servers[serverIndex].IsDrained })
+	})
+}
+
+// hasQuorumInAnySet reports whether isCounted holds for the names of a quorum of the servers of some slot.
+func hasQuorumInAnySet(layout *backendrpc.Layout, isCounted func(name string) bool) bool {
+	return slices.ContainsFunc(layout.Slots[:], func(slot backendrpc.Slot) bool {
+		return len(slices.DeleteFunc(slot.Replicas[:], func(serverIndex int) bool { return !isCounted(layout.Servers[serverIndex].Name) })) >= quorumSize
 	})
 }
