@@ -35,7 +35,7 @@ If the drain was incomplete, the snapshots never took the newer layout, so the m
 
 **Tests.** `TestNewClientIgnoresTheLayoutOnSnapshotsOfDrainedServers` and `stalelayout_test.go`, with four mutants, and `TestStatusReportsADrainedServerThatHasCaughtUpUnderAStaleLayout`.
 
-**Cost.** Giving up a newer layout takes the additional steps above. A silent backend server delays each of the two requests to all servers by 500 ms.
+**Cost.** Giving up a newer layout takes the additional steps above. Until then the nodes that have it may acknowledge writes, which the loss includes: 31 of 100 creates in one run. A silent backend server delays each of the two requests to all servers by 500 ms.
 
 **Rejected.** A client could ask every server before its first call. Every process would then connect to all of them, and wait for a silent one. Withdrawing the snapshots' confirmation could leave no confirmed server during a drain of the oldest.
 
