@@ -24,5 +24,9 @@ These are the slowest 403s of a full bucket, on real processes and shared cores,
 
 **A failed attempt.** A new process also deferred refusals for its first 8 s, since it starts with another server's estimate. Each restart then renewed the wait, and two requests of the last case got 503 after 12 s.
 
-**What remains.** The last estimate decides after 8 s without a recent total, since P5 limits the wait, and on a server that has started since the last one.
-`TestRefusalsReflectSpaceThatWasFreedDuringALongOutage` is expected to fail. For the second case, a new server could inherit the remaining wait with the estimate. That was not built.
+**Servers that start meanwhile.** A new process now takes the remaining wait of the server whose estimate it gets, so a restart renews nothing. That is one more field, in protocol version 9.
+On real processes, one of four servers was paused while the controller restarted. A write that was sent over 2 s after the delete got 403 in 5 of 8 rounds before, and in none of 8 after. The slowest correct 403 took 2.6 s before, and 2.2 s after.
+`TestStartingServerDefersRefusalsAsLongAsTheSourceOfItsEstimate` fails without it.
+
+**What remains.** The last estimate decides after 8 s without a recent total. An owner cannot know what a silent server has freed, so it could only wait beyond P5, or exceed the quota. Nothing is left to try.
+`TestRefusalsReflectSpaceThatWasFreedDuringALongOutage` is expected to fail.

@@ -24,6 +24,7 @@ var codecDigests = map[versions]string{
 	{protocol: 7, format: 5}: "fcff856fb1cfd63d",
 	{protocol: 8, format: 5}: "97c26f839c20b6a0",
 	{protocol: 8, format: 6}: "ccacf1c242690b45",
+	{protocol: 9, format: 6}: "85864bb3af5c080b",
 }
 
 // A reader skips a field that it does not know, so no other test notices that two builds with the same versions disagree.

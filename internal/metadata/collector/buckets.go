@@ -52,7 +52,7 @@ func (p *bucketPlanner) handleSizes(report *sizeReport) (*bucketReply, error) {
 	}
 	p.mutex.Unlock()
 	if !reply.IsComplete {
-		reply.Sizes = p.Owner.GetBucketSizes()
+		reply.Sizes, reply.RemainingDeferral = p.Owner.GetBucketSizes(), max(0, time.Duration(p.deferralEnd.Load())-now)
 	}
 	return reply, nil
 }

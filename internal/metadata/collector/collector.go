@@ -177,6 +177,8 @@ type environment struct {
 	// isUrgent is set while the volume planner asks relocation not to yield to clients.
 	isUrgent   atomic.Bool
 	failureLog logging.Limiter
+	// deferralEnd is the Runtime.Now until which the owner may defer quota refusals, or 0. Only the sizeReporter changes it.
+	deferralEnd atomic.Int64
 }
 
 // Collector is the collection service of one metadata server.

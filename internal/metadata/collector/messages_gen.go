@@ -238,9 +238,9 @@ func (z *Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *bucketReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Sizes"
-	o = append(o, 0x84, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
+	o = append(o, 0x85, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
 	for za0001 := range z.Sizes {
 		o, err = z.Sizes[za0001].MarshalMsg(o)
@@ -258,6 +258,9 @@ func (z *bucketReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Age"
 	o = append(o, 0xa3, 0x41, 0x67, 0x65)
 	o = msgp.AppendDuration(o, z.Age)
+	// string "RemainingDeferral"
+	o = append(o, 0xb1, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x44, 0x65, 0x66, 0x65, 0x72, 0x72, 0x61, 0x6c)
+	o = msgp.AppendDuration(o, z.RemainingDeferral)
 	return
 }
 
@@ -320,6 +323,12 @@ func (z *bucketReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Age")
 				return
 			}
+		case "RemainingDeferral":
+			z.RemainingDeferral, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemainingDeferral")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -338,7 +347,7 @@ func (z *bucketReply) Msgsize() (s int) {
 	for za0001 := range z.Sizes {
 		s += z.Sizes[za0001].Msgsize()
 	}
-	s += 11 + msgp.BoolSize + 10 + msgp.DurationSize + 4 + msgp.DurationSize
+	s += 11 + msgp.BoolSize + 10 + msgp.DurationSize + 4 + msgp.DurationSize + 18 + msgp.DurationSize
 	return
 }
 

@@ -29,8 +29,8 @@ type sizeReporter struct {
 	synchronizedWith clustermap.IncarnationID
 	// clockOffset is a lower bound on the Runtime.Now of synchronizedWith minus the local one.
 	clockOffset time.Duration
-	// nextFullReportAt and deferralEnd are values of Runtime.Now.
-	nextFullReportAt, deferralEnd time.Duration
+	// nextFullReportAt is a value of Runtime.Now.
+	nextFullReportAt time.Duration
 }
 
 // startSizeReporter returns the signal that requests an early report.
@@ -79,6 +79,10 @@ func (r *sizeReporter) reportSizes(controller clustermap.IncarnationID) {
 		if reply.IsComplete {
 			r.synchronizedWith, r.clockOffset, totalsAge = controller, reply.RepliedAt-runtime.Now(), reply.Age
 		}
+		// A new process takes the deferral with the estimate. One of its own would let each restart renew the wait.
+		if end := sentAt + reply.RemainingDeferral; end > sentAt && r.deferralEnd.CompareAndSwap(0, int64(end)) {
+			r.Owner.DeferQuotaRefusals(sentAt, end)
+		}
 		return reply.Sizes, reply.IsComplete
 	})
 	if r.synchronizedWith == 0 {
@@ -95,7 +99,7 @@ func (r *sizeReporter) reportSizes(controller clustermap.IncarnationID) {
 // setTotalsExpiry defers the owner's refusals from expiresAt on.
 func (r *sizeReporter) setTotalsExpiry(expiresAt time.Duration) {
 	if now := r.Endpoint.Runtime.Now(); expiresAt-now >= minResendWindow {
-		r.deferralEnd = now + deferralTimeout
+		r.deferralEnd.Store(int64(now + deferralTimeout))
 	}
-	r.Owner.DeferQuotaRefusals(expiresAt, r.deferralEnd)
+	r.Owner.DeferQuotaRefusals(expiresAt, time.Duration(r.deferralEnd.Load()))
 }

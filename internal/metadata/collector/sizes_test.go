@@ -2,12 +2,14 @@ package collector
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/cluster/clustermap"
+	"tenure/internal/cluster/clustermap/clustermaptest"
 	"tenure/internal/metadata/usage"
 	"tenure/internal/platform/knownissue"
 )
@@ -154,6 +156,27 @@ func TestDeferralOfRefusalsEndsWithinP5(t *testing.T) {
 			require.False(t, c.WaitUntil(15*time.Second, c.owners[1-pausedIndex].isRefusalDeferred), "pausedIndex=%d", pausedIndex)
 		})
 	}
+}
+
+// A third server starts when the paused owner's report has expired, so it gets only the estimate of the controller's server.
+func TestStartingServerDefersRefusalsAsLongAsTheSourceOfItsEstimate(t *testing.T) {
+	options := GetDefaultOptions()
+	options.Interval, options.CallTimeout = time.Second, time.Second
+	runFakeCluster(t, options, func(c *fakeCluster) {
+		c.Sleep(10 * time.Second)
+		c.owners[1].process.Pause()
+		c.Sleep(3 * time.Second)
+		process := c.StartProcess("started")
+		started := &fakeOwner{watcher: clustermaptest.NewWatcher(process, c.current), process: process, isUncounted: true}
+		startSizeReporter(&environment{ctx: t.Context(), options: options, Dependencies: Dependencies{
+			Endpoint: process.GetEndpoint(), Watcher: started.watcher, Owner: started, Name: "started", Logger: slog.New(slog.DiscardHandler),
+		}})
+		c.Sleep(time.Second)
+		require.True(t, c.owners[0].isRefusalDeferred())
+		require.True(t, started.isRefusalDeferred())
+		require.True(t, c.WaitUntil(deferralTimeout, func() bool { return !c.owners[0].isRefusalDeferred() }))
+		require.False(t, c.WaitUntil(15*time.Second, started.isRefusalDeferred))
+	})
 }
 
 func TestRefusalsReflectSpaceThatWasFreedDuringALongOutage(t *testing.T) {
