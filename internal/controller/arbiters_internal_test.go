@@ -18,6 +18,7 @@ func TestEachStorageHostHasOneArbiter(t *testing.T) {
 		{Node: clustermap.Node{Name: "a-3", Host: "a"}},
 		{Node: clustermap.Node{Name: "b-1", Address: "silent", Host: "b"}},
 		{Node: clustermap.Node{Name: "c-1", Host: "c"}, Draining: true, Failed: true},
+		{Node: clustermap.Node{Name: "d-1", Host: "d"}, Draining: true, Lost: true},
 	}
 	arbiters := selectArbiters(&clustermap.Map{StorageServers: servers}, func(peer rpc.Peer) bool { return peer.Address != "silent" })
 	require.Equal(t, []clustermap.Node{servers[1].Node, servers[3].Node}, arbiters)

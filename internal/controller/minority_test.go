@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -18,10 +19,10 @@ import (
 	"tenure/internal/simulation/simulator"
 )
 
-// measureRecovery returns the time until keyCount keys have been written through the first two gateways.
-func measureRecovery(c *cluster) time.Duration {
+// startWrites writes keyCount keys through the first two gateways, and retries each until it succeeds.
+func startWrites(c *cluster) (isComplete func() bool) {
 	const keyCount = 2 * shardCount
-	startTime, writtenCount := c.Now(), 0
+	writtenCount := 0
 	for index := range keyCount {
 		c.Go(func() {
 			for c.putObject(index%2, bucketName, fmt.Sprint(index)) != nil {
@@ -30,7 +31,13 @@ func measureRecovery(c *cluster) time.Duration {
 			writtenCount++
 		})
 	}
-	require.True(c.t, c.WaitUntil(time.Minute, func() bool { return writtenCount == keyCount }), "some keys are unavailable after 1 minute")
+	return func() bool { return writtenCount == keyCount }
+}
+
+// measureRecovery returns the time until the writes of startWrites have succeeded.
+func measureRecovery(c *cluster) time.Duration {
+	startTime := c.Now()
+	require.True(c.t, c.WaitUntil(time.Minute, startWrites(c)), "some keys are unavailable after 1 minute")
 	c.t.Logf("outage: %s", c.Now()-startTime)
 	return c.Now() - startTime
 }
@@ -214,20 +221,63 @@ func TestServerThatDeposesAPartitionedControllerKeepsTheRole(t *testing.T) {
 	})
 }
 
+// findViolation returns the first error of test. It runs the seeds of runCluster, and further ones until test fails, even with -short.
+func findViolation(t *testing.T, size shape, test func(*cluster) error) (violation error) {
+	const seedCount = 20
+	for seed := uint64(0); seed < seedCount && (violation == nil || seed < limitSeedCount(3)); seed++ {
+		runEmptyCluster(t, seed, func(c *cluster) {
+			c.startProcesses(size)
+			c.waitUntilBalanced(2*time.Second, size.metadataCount)
+			require.NoError(t, c.getClient().CreateBucket(object.Caller{}, bucketName))
+			c.Sleep(time.Second + c.DrawDuration(0, time.Second))
+			violation = cmp.Or(violation, test(c))
+		})
+	}
+	return violation
+}
+
+// checkRecovery returns an error unless the writes of startWrites succeed within partitionLimit.
+func checkRecovery(c *cluster) error {
+	if !c.WaitUntil(partitionLimit, startWrites(c)) {
+		return fmt.Errorf("some keys are unavailable after %s", partitionLimit)
+	}
+	return nil
+}
+
 // No storage server can call a metadata server, so no arbitration has a winner.
 func TestShardsLeaveAServerWhileOnlyGatewaysReachTheOthers(t *testing.T) {
 	t.Parallel()
-	var violation error
-	runCluster(t, getDefaultShape(), func(c *cluster) {
+	knownissue.Check(t, 380, findViolation(t, getDefaultShape(), func(c *cluster) error {
 		for _, name := range c.listAddresses("metadata") {
 			c.cutLinks(name, c.listAddresses("metadata", "storage")...)
 		}
 		cutGroup(c, "metadata-2")
 		if outage := measureRecovery(c); outage > partitionLimit {
-			violation = fmt.Errorf("a key was unavailable for %s, and the limit is %s", outage, partitionLimit)
+			return fmt.Errorf("a key was unavailable for %s, and the limit is %s", outage, partitionLimit)
 		}
-	})
-	knownissue.Report(t, 380, violation)
+		return nil
+	}))
+}
+
+// The third metadata server has the votes of two of the three storage hosts in service.
+func TestDrainedStorageServerDoesNotTieAnArbitration(t *testing.T) {
+	t.Parallel()
+	knownissue.Check(t, 380, findViolation(t, shape{metadataCount: 3, storageCount: 4, gatewayCount: 2}, func(c *cluster) error {
+		require.NoError(t, c.getClient().DrainServer("storage-3"))
+		c.Sleep(partitionLimit)
+		blockCallsToGroup(c, c.findMember(true), c.findMember(false), "storage-0", "storage-3")
+		return checkRecovery(c)
+	}))
+}
+
+// The winner of the arbitration has three of five storage hosts. The controller has the other two, and every gateway.
+func TestServerThatNoGatewayReachesTakesNoShards(t *testing.T) {
+	t.Parallel()
+	knownissue.Check(t, 407, findViolation(t, shape{metadataCount: 3, storageCount: 5, gatewayCount: 2}, func(c *cluster) error {
+		cutGroup(c, c.findMember(false), "storage-2", "storage-3", "storage-4")
+		c.Sleep(partitionLimit)
+		return checkRecovery(c)
+	}))
 }
 
 // storage-0 reaches the controller, and the vote of storage-2 would need a relay, so metadata-1 gets one vote of three.
