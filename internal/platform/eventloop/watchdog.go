@@ -25,6 +25,8 @@ const (
 	kernelSampleCount = 100
 	// raceSlowdown is the factor by which the race detector slows a computation.
 	raceSlowdown = 10
+	// dumpTimePerGoroutine estimates for how long a stack dump stops a process that waits for the CPU.
+	dumpTimePerGoroutine = 100 * time.Microsecond
 )
 
 // waitStates holds the prefixes of the goroutine states in which a task is never allowed to be.
@@ -61,18 +63,23 @@ type observedRun struct {
 	progressCount, sampleCount int
 	// startCPUTime is raised by the cost of the samples.
 	startCPUTime time.Duration
+	startTime    time.Time
 }
 
 // takeSample returns the cause of a stall, if the samples so far prove one.
 func (r *observedRun) takeSample(watched *Loop, limit int) (cause string) {
 	number, current, cpuTime := watched.runCount.Load(), watched.current.Load(), readProcessCPUTime()
 	if current == nil || number != r.number {
-		*r = observedRun{number: number, startCPUTime: cpuTime}
+		*r = observedRun{number: number, startCPUTime: cpuTime, startTime: time.Now()}
 		return ""
 	} else if r.isReported {
 		return ""
 	}
 	usedTime := cpuTime - r.startCPUTime
+	// On a busy machine, a short task can wait for the CPU across samples. A dump would stall it for much longer.
+	if age := time.Since(r.startTime); usedTime < age*3/4 && age < time.Duration(runtime.NumGoroutine())*dumpTimePerGoroutine {
+		return ""
+	}
 	state, stack := readStack(current.goroutineID.Load())
 	if r.startCPUTime += readProcessCPUTime() - cpuTime; watched.runCount.Load() != number || watched.current.Load() != current {
 		return ""

@@ -46,3 +46,25 @@ func TestWatchdogAcceptsABusyLoopWithShortTasks(t *testing.T) {
 	require.GreaterOrEqual(t, statistics.TurnSum, 3*stallSampleCount*sampleInterval)
 	require.NotEqual(t, make([]uint64, turnBoundCount+1), statistics.TurnCounts)
 }
+
+func TestWatchdogDefersTheStackDumpOfATaskThatGetsNoCPUTime(t *testing.T) {
+	const goroutineCount = 3000
+	pool, started, released := startPool(t), make(chan *Loop), make(chan struct{})
+	defer close(released)
+	for range goroutineCount {
+		go func() { <-released }()
+	}
+	pool.GoOnLoop(func() {
+		started <- pool.GetLoop()
+		<-released
+	})
+	watched := <-started
+	countDumps := func(age, usedTime time.Duration) int {
+		run := observedRun{number: watched.runCount.Load(), startTime: time.Now().Add(-age), startCPUTime: readProcessCPUTime() - usedTime}
+		run.takeSample(watched, stallSampleCount)
+		return run.sampleCount
+	}
+	require.Eventually(t, func() bool { return countDumps(2*sampleInterval, 0) == 0 }, 20*time.Second, sampleInterval, "a task that may wait for the CPU")
+	require.Equal(t, 1, countDumps(2*sampleInterval, time.Hour), "a task that computes")
+	require.Equal(t, 1, countDumps(time.Minute, 0), "a task that blocks")
+}
