@@ -65,10 +65,41 @@ The three settings ran at the same time, each on its own core, with data in memo
 | 10 ms | 13.0, 13.8 and over 16 s | 0 |
 | 1 ms | 6.1, 7.4 and 8.2 s | 29, 58 and 63 of 63 |
 
-With 1 ms, the slack was already raised before the kill, so it delays timers on a busy machine without a fault. That cost was not measured.
+With 1 ms, the slack was already raised before the kill, so it delays timers on a busy machine without a fault.
 Twelve processes on one core with eight writers did not have it raised at the end of three runs, and served 805 to 1,018 writes/s, against 754 to 969 without it.
 
-**Left to try.** Thresholds between 1 and 10 ms, and the latency benchmarks with each. Raising the slack only while a shard has no owner.
+**Its variants and costs were then measured with `15bf3d2`, and all were rejected.** Two settings ran at a time, each on its own core of a busy machine. The slack is 5 ms.
+
+| When and where the slack is raised | Longest outage of a key | Runs over 10 s | Why it was rejected |
+|---|---|---|---|
+| Never | 13.8 to over 16 s | 7 of 7 | |
+| Above a delay of 1 ms | 4.2 to 13.3 s | 1 of 5 | It can stop a process, and it delays requests without a fault |
+| Above a delay of 3 ms | 7.0 to 15.9 s | 1 of 4 | It can stop a process |
+| Above 1 ms, in gateways and metadata servers, while a peer refuses connections and no thread waits for a disk | 7.3 to 14.0 s | 4 of 6 | Too little, and a race remains |
+| From outside, at the first seal, when a shard loses its owner | 10.3 to 15.2 s | 4 of 4 | Too late |
+| From outside, at the kill | 5.7 to 8.8 s | 0 of 4 | Only a bound, since no process knows that instant |
+| Always, except in Go's monitor thread | 10.7 to over 16 s | 4 of 4 | Too little. It bounds what event loops could gain by setting their own slack |
+| Always, only in the monitor thread | 8.8 and 11.4 s | 1 of 2 | Too little, as above |
+| Always, in gateways | 7.5 to 13.5 s | 1 of 4 | A listing's median rises from 7.0–8.0 to 10.8–13.2 ms |
+| Always, in metadata servers | 8.8 and over 16 s | 1 of 2 | It rises to 15.0–15.7 ms |
+
+- **Changing the slack can stop a process.** Without privileges, a write to another thread's `timerslack_ns` fails with `EPERM`. That leaves `syscall.AllThreadsSyscall`, which stops the world until every thread has handled a signal, and a thread that waits for a disk handles none.
+  A gateway had its access log on a frozen filesystem, and its core was busy for 4 s. It served nothing for the remaining 18.9 s of the freeze. Without the adaptive slack, it had no outage.
+  Skipping the change while a thread is in uninterruptible sleep avoided that. But on the starved core, the check and the change took 73 to 168 ms at the median and up to 295 ms, in which a disk can begin to hang.
+- **The latency,** with 12 processes, in three runs each:
+
+| Load | Slack | Median without it | With it |
+|---|---|---|---|
+| 500 operations/s of `publish` on two cores | Always | 3.0–4.8 ms | 6.3–7.0 ms |
+| The same | Above 1 or 3 ms, which was not reached | 3.0–4.8 ms | 3.5–4.5 ms |
+| 256 closed loops on two cores | Above 1 ms, in 3 processes | 30–42 ms | 34–36 ms |
+| 256 closed loops on one core | Above 1 ms, in 6 processes | 89–110 ms | 81–98 ms |
+| 300 operations/s in the 3 s after that | The same | 7.1–9.9 ms | 6.2–8.4 ms |
+| One client's listings just after that | The same | 12.6–14.6 ms | 23.3–28.4 ms |
+
+The latency alone would be a fair price. But no variant that a process can apply kept every run within 10 s, and each adaptive one lets a hanging disk stop a node that now keeps serving.
+
+**Nothing is left to try on one machine.** Whether 779 servers with cores of their own now keep P5 is unknown, and needs a run on that many machines.
 
 **Slow starts are not caused by the arbitration of bug 336.** In 8 of about 50 starts, with three such clusters on four cores and a busy disk, the first rebalance had not ended after 60 s. Alternating starts with data in memory gave:
 
