@@ -36,8 +36,10 @@ type reservation struct {
 	unplacedCount int64
 	// volumes lists every volume that the body has had a reservation in.
 	volumes []clustermap.VolumeID
-	// hasFailed is set once one of the body's chunks has failed.
-	hasFailed atomic.Bool
+	// firstErr is set once one of the body's chunks has failed.
+	firstErr atomic.Pointer[error]
+	// awaitedChunk is the latest argument of waitForChunk.
+	awaitedChunk atomic.Pointer[chunkWrite]
 }
 
 func (t *target) acceptsAppends(now time.Duration) bool {

@@ -16,10 +16,28 @@ import (
 // chunkWrite is one append of a large body.
 type chunkWrite struct {
 	piece object.Piece
-	err   error
 	done  sched.Signal
 	// mayBeRefused is set for a first chunk that waits for slots. No other follows it until it is stored.
 	mayBeRefused bool
+}
+
+// waitForChunk returns nil once chunk is stored, or an error as soon as any chunk of the body has failed.
+func (r *reservation) waitForChunk(chunk *chunkWrite) error {
+	if r.awaitedChunk.Store(chunk); r.firstErr.Load() == nil {
+		chunk.done.Wait(sched.Forever)
+	}
+	if err := r.firstErr.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// recordFailure ends waitForChunk with err. It must precede the notification of the failed chunk's own signal.
+func (r *reservation) recordFailure(err error) {
+	r.firstErr.CompareAndSwap(nil, &err)
+	if awaited := r.awaitedChunk.Load(); awaited != nil {
+		awaited.done.Notify()
+	}
 }
 
 // streamWriter writes the bodies that are too large for a batch.
@@ -61,7 +79,7 @@ func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.
 		w.reservations = slices.DeleteFunc(w.reservations, func(other *reservation) bool { return other == reserved })
 	}()
 	for remaining := size; remaining > 0 || len(inFlight) > 0; {
-		if remaining > 0 && len(inFlight) < w.options.StreamDepth && !reserved.hasFailed.Load() && (len(inFlight) == 0 || !inFlight[0].mayBeRefused) {
+		if remaining > 0 && len(inFlight) < w.options.StreamDepth && reserved.firstErr.Load() == nil && (len(inFlight) == 0 || !inFlight[0].mayBeRefused) {
 			length, isFirst := min(remaining, chunkPayloadBytes), remaining == size
 			remaining -= length
 			chunk, err := w.startChunk(body, int(length), isFirst, remaining == 0, class, reserved)
@@ -73,8 +91,8 @@ func (w *streamWriter) writeStream(body io.Reader, size int64, class clustermap.
 		}
 		chunk := inFlight[0]
 		inFlight = inFlight[1:]
-		if chunk.done.Wait(sched.Forever); chunk.err != nil {
-			return nil, chunk.err
+		if err := reserved.waitForChunk(chunk); err != nil {
+			return nil, err
 		}
 		pieces = appendPiece(pieces, chunk.piece)
 	}
@@ -98,10 +116,9 @@ func (w *streamWriter) startChunk(body io.Reader, length int, isFirst, isLast bo
 			permit.QueueTime = started.slotWait
 		}
 		if permit.FinishStep(err); err != nil {
-			reserved.hasFailed.Store(true)
+			reserved.recordFailure(err)
 		}
 		chunk.piece = object.Piece{Volume: address.Volume, Extent: address.Extent, Offset: address.Index * record.PayloadSize, Length: int64(length), Checksum: checksum}
-		chunk.err = err
 		chunk.done.Notify()
 	}
 	w.appender.startUpload(started, length)
