@@ -200,7 +200,7 @@ func (f *fetch) sendReadInSlot(index int, timeout time.Duration) {
 	f.mutex.Lock()
 	waiter := slotWaiter{recordCount: f.request.RecordCount, permit: f.permit, timeout: max(timeout, f.reader.options.OperationTimeout/2)}
 	f.mutex.Unlock()
-	waiter.keepWaiting = f.needsRecords
+	waiter.keepWaiting = func(bool) bool { return f.needsRecords() }
 	waiter.done = func(release func(error), err error) {
 		f.mutex.Lock()
 		isNeeded := f.records == nil

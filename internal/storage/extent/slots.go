@@ -105,7 +105,8 @@ type slotWaiter struct {
 	// timeout limits the time without a reply.
 	timeout time.Duration
 	// keepWaiting is called about once a second while the server completes other transfers. If it returns false, done gets errSuperseded.
-	keepWaiting func() bool
+	// It is also called with isInTransit while the request advances on a slow link, and that result is ignored.
+	keepWaiting func(isInTransit bool) bool
 	// done is called once. Unless it gets an error, it must call release, at any time, with the result of the transfer.
 	done func(release func(error), err error)
 }
@@ -122,7 +123,7 @@ func (c *slotClient) acquireSlot(server *peer, waiter slotWaiter) {
 	}
 	release := func(err error) { c.releaseSlot(server, slotID, err) }
 	// The request may queue behind chunks on a slow link.
-	method := storagerpc.AcquireSlot.WithProgress(func() { waiter.keepWaiting() })
+	method := storagerpc.AcquireSlot.WithProgress(func() { waiter.keepWaiting(true) })
 	var handleReply func(*rpc.Empty, error)
 	handleReply = func(_ *rpc.Empty, err error) {
 		if errors.Is(err, storagerpc.ErrSlotQueued) || errors.Is(err, storagerpc.ErrSlotRefused) {
@@ -131,7 +132,7 @@ func (c *slotClient) acquireSlot(server *peer, waiter slotWaiter) {
 		switch {
 		case !errors.Is(err, storagerpc.ErrSlotQueued):
 			waiter.done(release, err)
-		case waiter.keepWaiting():
+		case waiter.keepWaiting(false):
 			if waiter.permit != nil {
 				waiter.permit.Destination.FindGate().ReportProgress()
 			}

@@ -63,6 +63,15 @@ type upload struct {
 	finished   bool
 	// slotWait is how long the successful attempt has waited for its slots.
 	slotWait time.Duration
+	// transitTime is the sum of the durations that addTransitTime has added to queuedAt.
+	transitTime time.Duration
+}
+
+// addTransitTime extends the timeout of u by elapsed, which a call has spent on a slow link. All calls of u share rpc.MaxTransitTime.
+func (u *upload) addTransitTime(elapsed, now time.Duration) {
+	timeoutStart := max(u.startedAt, u.queuedAt)
+	added := min(elapsed, now-timeoutStart, rpc.MaxTransitTime-u.transitTime)
+	u.queuedAt, u.transitTime = timeoutStart+added, u.transitTime+added
 }
 
 // isLargeChunk reports whether u is a chunk, other than the short last one of a body.
@@ -242,7 +251,7 @@ func (a *appender) recordAdvance(u *upload, advanced *attempt, index int) bool {
 	elapsed := now - max(advanced.sentAt, advanced.grantedAt[index], advanced.advancedAt[index])
 	if advanced.advancedAt[index] = now; !advanced.failed && advanced.number <= maxQueuedAttemptCount {
 		// Only the time in transit is added, since the kernel of a paused server also accepts some bytes.
-		u.queuedAt = min(max(u.startedAt, u.queuedAt)+elapsed, now)
+		u.addTransitTime(elapsed, now)
 	}
 	return !advanced.failed && !u.finished
 }
@@ -251,11 +260,16 @@ func (a *appender) recordAdvance(u *upload, advanced *attempt, index int) bool {
 func (a *appender) sendAppendInSlot(u *upload, started *attempt, index int, request *storagerpc.AppendRequest, timeout time.Duration) {
 	request.Data.Retain()
 	waiter := slotWaiter{recordCount: u.recordCount, permit: u.permit, isFirst: u.isFirst && !u.hasAdvanced.Load(), timeout: timeout}
-	waiter.keepWaiting = func() bool {
+	waiter.keepWaiting = func(isInTransit bool) bool {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		if started.queuedAt[index] = a.runtime.Now(); u.attemptCount <= maxQueuedAttemptCount {
-			u.queuedAt = started.queuedAt[index]
+		now := a.runtime.Now()
+		switch started.queuedAt[index] = now; {
+		case u.attemptCount > maxQueuedAttemptCount:
+		case isInTransit:
+			u.addTransitTime(now-started.sentAt, now)
+		default:
+			u.queuedAt = now
 		}
 		return !u.finished && !started.failed
 	}
