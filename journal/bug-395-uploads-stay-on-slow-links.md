@@ -19,6 +19,41 @@ From the third attempt on, progress still prevents a repeat, but no longer exten
 With all six links slow, at most one of eight uploads succeeded within 40 s in each build.
 Neither change removed the failures or the long waits, so neither was kept. Bug 187's fix stays, since that bug failed many more requests.
 
-**Left to try.** A gateway avoids a slow server for only one second after its last overdue append. It could keep each server's last chunk latency, and send a repeat to the volume with the lowest.
+## Repeats that follow the latency
 
-**Test.** `TestUploadsLeaveTheSlowLinksOfMostServers` is expected to fail: its uploads take up to 23 s.
+A trace showed two more causes. A repeat went to a random volume among those that seemed healthy, and a slow server seemed healthy until this gateway had an overdue append there.
+So all five or six attempts could miss the healthy volume. And in some runs the two healthy servers shared no open volume.
+
+**Partial fix.** A gateway keeps each server's last latency for a large append for 30 s. A repeat goes to the equally healthy volume with the lowest.
+An advancing chunk is repeated after 1 s if neither server of that volume is known to be slow. Both apply only if some server has stored a large append within 0.4 s since the chunk began.
+Without that evidence all servers, or the gateway's own link, may be slow, and the code behaves as before: three tests of slow disks gave the same totals over 48 seeds.
+
+Real processes, with up to 15 clusters on four cores. "After" includes the fixes of bugs 398 and 399.
+
+| Case | `15bf3d2` | After |
+|---|---|---|
+| Four of six links are slow, and the other servers share a volume; five runs | 15 of 144 fail or exceed 40 s | 2 of 177. The slowest of each run took 21 s to over 40 s |
+| The same, and they had shared no volume before the fault; two runs | 12 of 51 | 9 of 42 |
+| Five of six links are slow; two runs | 14 of 17 | 13 of 16 |
+| The gateway's own link has 10 Mbit/s; four uploads of 4 MiB | 30 s | 29 s |
+
+**Test.** `TestChunkIsRepeatedOnTheServersWithTheLowestLatency`.
+
+**Cost.** A chunk on two slow servers may be repeated after 1 s instead of 10 s, which adds garbage and a piece. A repeat may take a faster volume of another class.
+`scripts/bench-overload ROLE overload-3 flood-large` ran for both builds at once on four cores, with half the default limits, a fixed `CAPACITY` and 15 s of overload. Each cell has one figure for each run.
+
+| Limit and figure | `15bf3d2` | After |
+|---|---|---|
+| Storage: goodput, divided by `CAPACITY` | 0.49, 0.11, 0.18 | 0.45, 0.19, 0.87 |
+| Storage: large uploads/s | 0.2, 0.33, 0.47 | 0.33, 0.47, 0.13 |
+| Storage: failed large uploads | 24, 41, 36 | 29, 61, 28 |
+| Gateway: goodput, divided by `CAPACITY` | 0.39, 0.51, 0.71 | 0.42, 0.55, 0.44 |
+| Gateway: large uploads/s | 0.33, 0.2, 1.47 | 0.47, 1.13, 2.13 |
+| Gateway: failed large uploads | 257, 254, 249 | 253, 257, 236 |
+
+The noise exceeds the differences. No answer was wrong. The failures that were inspected were the load generator's timeouts.
+
+**What remains.** A gateway whose only chunks are on two slow servers has no such evidence, and repeats them after 10 s on a random volume. So `TestUploadsLeaveTheSlowLinksOfMostServers` is still expected to fail: its uploads take up to 19 s.
+A prototype that needed no evidence passed it in all eight seeds, and none of 138 real uploads failed. It was not kept: by reading, a gateway whose own link is slow would send each chunk up to five times to a large cluster.
+
+**Left to try.** Gateways could learn the servers' latencies from each other, or from small probes. The controller could open a volume on two fast servers that share none. Neither was built.

@@ -122,4 +122,32 @@ Two forms of that were run, with 40 uploaders of 2 MiB and disks at 2.5 MB/s:
 
 Sending no small chunk while slots are in use left the second test at 36. Those tests' disks take the same time for a write of any size, as a disk that is limited by seeks does, so the extra write presumably costs capacity there.
 
-**Left to try.** Small first chunks with a split of the rest that adds no large write, and a limit on a server's concurrent writes that follows its disk's latency.
+## First chunks that add no write, and adaptive limits on the disk
+
+Two forms of each were built. None was kept, since each makes uploads fail on another kind of slow disk.
+
+- **Split.** The first upload of a gateway that has been idle for 10 s begins with 260 KiB, or with its body's remainder if that is longer. The number of chunks stays the same, and a short last one becomes large.
+- **Long second chunk.** That upload begins with 260 KiB, and its second chunk has 1.75 MiB. The number of large writes stays the same too.
+- **Gate.** A storage server's large writes pass a `flow.Gate`, which starts at about 4 MiB.
+- **Little's law.** The server keeps in flight what its disk would complete in 3 s, and at least 4 MiB.
+
+Each run has 40 gateways with one upload of 4 MiB each, and three storage servers. The real processes ran once each, with up to three clusters on four cores.
+
+| Case | Unchanged | Split | Long second chunk | Gate | Little's law |
+|---|---|---|---|---|---|
+| Real disks at 2.5 MB/s: failed uploads | 35 | 0 | 0 | 0 | 40 |
+| Real disks at 1.5 MB/s: failed uploads | All, as above | 0 | | 0 | |
+| Simulated serial writes of 700 ms: mean failed uploads in 48 seeds | 5.8 | 7.1 | 7.1 | 3.4 | |
+| Seeds of 48 that fail `TestUploadsInALongQueueForSlotsFinishAndNewOnesAreRefused` | 1 | 15 | 6 | 1 | |
+| Seeds of 48 that fail `TestGatewaysWhoseChunksAllTimeOutBackOff` | 11 | 19 | 0 | 5 | |
+| Simulated parallel writes of 1.5 s: time for all uploads | 15 s | 17 s | 14 s | 45 s | 31 s |
+| Parallel writes of 2.5 s: failed uploads | 0 | 0 | 0 | 2 | 0 |
+| The same with 160 uploads of 300 KiB: refused or failed | 0 | 0 | 0 | 37 | 0 |
+| Parallel writes of 3 s: refused or failed uploads | 0 | | | | 11 |
+
+In the first row, the two forms of first chunks were earlier prototypes, which shortened every upload until a chunk had ended.
+The split passed the existing tests of the gateway and the storage client, but only because of their seeds. A short chunk gains nothing where seeks are the limit.
+A limit on the server cannot tell a lack of bandwidth from a long latency until it has tried a higher concurrency. Why the last form did not help on real disks was not traced.
+
+**Left to try.** No idea is known that has no cost. The long second chunk is the best trade: it ends the collapse on disks that lack bandwidth, and fails about one more upload in 40 on very slow seeks.
+It was not run on slow links or with little memory, and does nothing for bodies of up to 1 MiB, for downloads, or for a gateway that is already busy.
