@@ -1,4 +1,4 @@
-# Bug 406: a storage server deleted a held replica when its partition healed (partly open)
+# Bug 406: a storage server deleted a held replica when its partition healed
 
 **Found by** an independent model, testing the core.
 
@@ -12,5 +12,17 @@
 
 **Cost.** Such a server frees space up to 10 s later. Further partitions do not extend that for a volume that has left the map.
 
-**What remains.** An independent model showed that a server which accepts no calls misses the holds but no map, and still deletes its replica. A read then gives up at once if the other server is restarting.
-It could wait for that server, which is left to try. `TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer` is expected to fail.
+## A download with one held replica
+
+**How it showed.** An independent model showed that a server which accepts no calls misses the holds but no map, and still deletes its replica. A new disk has the same effect. A restart of the other server then cut the download off.
+
+**Cause.** A read of a volume that had left the map failed as soon as one server lacked it, whatever the other's error was.
+
+**Fix.** The read still fails at once, and the gateway asks the owner for a newer pointer. If there is none, and the other replica may still return the bytes, the gateway keeps its holds and resumes the read.
+That read waits for up to 10 s, as any read does whose replicas are down. On real processes, with the server down for 5 s, the client got 30 of 63 MB before the fix, and the whole body in 2 of 2 runs with it.
+
+**A rejected fix.** If every such read waits, so does that of a live version whose bytes were relocated: for 10 s in the simulator, although its new replicas answer.
+
+**Tests.** `TestDownloadWaitsForItsLastHeldReplicaUnlessItsBytesHaveMoved` fails without the fix, and with the rejected one. `TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer` covers the missed holds.
+
+**Cost.** If the last replica's server stays down, the download or copy fails 10 s later than before.

@@ -144,10 +144,14 @@ func (r *objectReader) reloadPointer(readErr error) error {
 	return nil
 }
 
-// reopen continues after a failed read, if the bytes have moved.
+// reopen continues after a failed read, if the bytes have moved, or else if the source can wait for a held replica.
 func (r *objectReader) reopen(readErr error) error {
+	err := r.reloadPointer(readErr)
+	if source, isResumable := r.source.(interface{ ResumeRead() bool }); err != nil && isResumable && source.ResumeRead() {
+		return nil
+	}
 	_ = r.Close()
-	if err := r.reloadPointer(readErr); err != nil {
+	if err != nil {
 		return err
 	}
 	return r.open()

@@ -222,7 +222,6 @@ func TestServerThatMissedMapsWaitsForHoldsBeforeItDeletesAVolume(t *testing.T) {
 
 // The first server reads the map, and receives no hold.
 func TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer(t *testing.T) {
-	var violation error
 	extenttest.Run(t, 1, 2, func(c *extenttest.Cluster) {
 		volume := c.AddVolume(0, 1)
 		body := c.Write(12 << 20)
@@ -242,7 +241,10 @@ func TestDownloadWithOneHeldReplicaOutlastsARestartOfItsServer(t *testing.T) {
 			c.Sleep(2 * time.Second)
 			c.StartServer(c.Servers[1])
 		})
-		violation = readAfterPause(t, c, 0, body, reader)
+		prefix, err := io.ReadAll(reader)
+		require.ErrorIs(t, err, extent.ErrGone, "the gateway must ask for a newer pointer before it waits")
+		resumable, isResumable := reader.(interface{ ResumeRead() bool })
+		require.True(t, isResumable && resumable.ResumeRead())
+		require.NoError(t, readAfterPause(t, c, 0, body, io.MultiReader(bytes.NewReader(prefix), reader)))
 	})
-	knownissue.Check(t, 406, violation)
 }

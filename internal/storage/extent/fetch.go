@@ -17,6 +17,9 @@ import (
 	"tenure/internal/storage/storagerpc"
 )
 
+// errOneReplicaDeleted is the ErrGone of a held volume whose other replica has failed with an error that may be temporary.
+var errOneReplicaDeleted = fmt.Errorf("%w, and one of its replicas is deleted", ErrGone)
+
 // fetch reads one run of records from either replica. The caller that waits for it also sends its hedge.
 type fetch struct {
 	reader   *replicaReader
@@ -266,7 +269,7 @@ func verifyReadReply(request *storagerpc.ReadRequest, reply *storagerpc.ReadRepl
 	return reply.Data, nil
 }
 
-// waitForReplicas returns the records, or the error of each replica. f must not be used afterwards.
+// waitForReplicas returns the records, or the error of each replica. f must not be used after it has returned records.
 func (r *replicaReader) waitForReplicas(f *fetch) (*buffer.Buffer, []error) {
 	for {
 		f.mutex.Lock()
@@ -308,7 +311,8 @@ func (f *fetch) waitForFirstReplica() {
 }
 
 // finishFetch returns verified records. While both replicas fail it retries with the latest map, which may have moved the volume.
-func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
+// Unless waitsForLastReplica is set, it returns errOneReplicaDeleted without waiting, since the owner may have a newer pointer. It can then be called again for f.
+func (r *replicaReader) finishFetch(f *fetch, waitsForLastReplica bool) (*buffer.Buffer, error) {
 	request, permit, startedAt := f.request, f.permit, r.runtime.Now()
 	for retryCount := 0; ; retryCount++ {
 		records, errs := r.waitForReplicas(f)
@@ -319,10 +323,16 @@ func (r *replicaReader) finishFetch(f *fetch) (*buffer.Buffer, error) {
 		if lostCount == 2 {
 			return nil, fmt.Errorf("%w: on both replicas of %v", object.ErrDataLost, request.Address)
 		}
+		corruptCount := lostCount + countErrors(errs, storagerpc.ErrDamaged)
 		if retryCount > 0 && unknownCount > 0 && r.watcher.GetMap().FindVolume(request.Address.Volume) == nil {
-			return nil, fmt.Errorf("%w: volume=%d was deleted although a download held it", ErrGone, request.Address.Volume)
+			if unknownCount+corruptCount == len(errs) {
+				return nil, fmt.Errorf("%w: volume=%d was deleted although a download held it", ErrGone, request.Address.Volume)
+			}
+			if !waitsForLastReplica {
+				return nil, fmt.Errorf("%w: volume=%d", errOneReplicaDeleted, request.Address.Volume)
+			}
 		}
-		if retryCount > 0 && lostCount+countErrors(errs, storagerpc.ErrDamaged) == len(errs) {
+		if retryCount > 0 && corruptCount == len(errs) {
 			return nil, fmt.Errorf("%w: on every replica of %v", ErrCorrupt, request.Address)
 		}
 		if r.runtime.Now()-startedAt > r.options.OperationTimeout {

@@ -109,7 +109,7 @@ func (c *Client) readCached(piece object.Piece) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	records, err := c.reader.finishFetch(started)
+	records, err := c.reader.finishFetch(started, false)
 	if err != nil {
 		return nil, err
 	}
@@ -134,6 +134,8 @@ type pendingSegment struct {
 	fetch *fetch
 	// memoryBytes is the share of memoryBudgets.readAhead that the segment holds.
 	memoryBytes int64
+	// waitsForLastReplica is set by ResumeRead.
+	waitsForLastReplica bool
 }
 
 // streamReader reads segments ahead as far as the client's memory budget
@@ -208,8 +210,11 @@ func (r *streamReader) loadSegment() error {
 		return io.EOF
 	}
 	next := r.pending[0]
+	records, err := r.client.reader.finishFetch(next.fetch, next.waitsForLastReplica)
+	if errors.Is(err, errOneReplicaDeleted) {
+		return err // next stays pending for ResumeRead.
+	}
 	r.pending, r.currentMemoryBytes = r.pending[1:], next.memoryBytes
-	records, err := r.client.reader.finishFetch(next.fetch)
 	if err != nil {
 		return err
 	}
@@ -220,6 +225,16 @@ func (r *streamReader) loadSegment() error {
 	}
 	r.unread = data
 	return nil
+}
+
+// ResumeRead clears the error of the last read and returns true, if a held replica may still return its bytes.
+// The next read waits for that replica for up to OperationTimeout.
+func (r *streamReader) ResumeRead() bool {
+	if !errors.Is(r.err, errOneReplicaDeleted) {
+		return false
+	}
+	r.err, r.pending[0].waitsForLastReplica = nil, true
+	return true
 }
 
 func (r *streamReader) releaseCurrent() {
