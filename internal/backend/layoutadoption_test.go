@@ -140,30 +140,24 @@ func TestEmptyDiskTakesNoLayoutThatItsPeersLack(t *testing.T) {
 	})
 }
 
-// Without the restored servers, this start equals an ordinary one after a migration to new servers.
-func TestClientIgnoresAbandonedServersThatHadReplacedAllRestoredOnes(t *testing.T) {
+// The restore has missed server 0, which confirms the abandoned layout with the two added servers.
+func TestClientIgnoresTheLayoutOfAnOldestServerThatMissedARestore(t *testing.T) {
 	t.Parallel()
 	var violation error
 	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
-		restored := c.cloneDisks(0, 1, 2)
-		c.addServers(3)
-		c.waitForPlacement(time.Minute)
-		for index := range 3 {
-			require.NoError(t, c.callDrain(3, index, true))
-		}
-		c.waitForAllServers(time.Minute, func(status *backendrpc.Status) bool { return status.Layout.CountSlots(3) == backendrpc.SlotCount })
+		restored := c.cloneDisks(1, 2)
+		c.restartWithEmptyDisks(nil)
+		c.addServers(2)
 		c.waitForPlacement(time.Minute)
 		c.crashAllServers()
-		for index := range 3 {
-			c.startServer(3 + index)
-		}
+		c.startServers(time.Second, 0, 3, 4)
 		c.Sleep(3 * time.Second)
 		reader, _ := c.startClient("reader", client.GetDefaultOptions())
-		reader.GetDirectory().RequestLayout(c.topology.Servers[3].Name)
+		reader.GetDirectory().RequestLayout(c.topology.Servers[0].Name)
 		c.Sleep(time.Second)
 		c.exchangeDisks(restored)
 		c.Sleep(3 * c.options.AntiEntropyInterval)
-		for index := range 3 {
+		for index := range restored {
 			require.EqualValues(t, 1, c.getStatus(index).LayoutVersion, "server=%d", index)
 		}
 		if layout, _ := reader.GetDirectory().GetPlacement(); layout.Version != 1 {

@@ -101,6 +101,7 @@ func Run(settings *config.Config, self config.Node, arguments Arguments, signals
 		go p.runIdentityScrub(ctx)
 	}
 	go reloadOnHangup(hangups, running, logger)
+	go p.exitIfLayoutIsAbandoned(ctx, running)
 	p.handleProbes(running)
 	go p.Transport.Serve(listener)
 	if err := p.serveMonitoring(running); err != nil {

@@ -50,7 +50,7 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 	}
 	replies := c.adoptRecords(current)
 	if !acceptsLoss {
-		return false, cmp.Or(c.readMapAgain(current), replies.checkWitnessQuorum())
+		return false, cmp.Or(c.readMapAgain(current), replies.checkWitnessQuorum(), c.checkNoPendingRestore(&replies))
 	}
 	if err := c.checkLayoutForLoss(); err != nil {
 		return false, err
@@ -64,16 +64,16 @@ func (c *Check) AdoptObservations(acceptsLoss bool) (isLossAccepted bool, err er
 // CheckFirstMap keeps a starting gateway from using the buckets and access keys of a backend that was rolled back.
 // It needs a running metadata server, since only that has compared the backend with the witnesses and with the versions on the storage disks.
 func (c *Check) CheckFirstMap(current *clustermap.Map) error {
-	layoutVersion := c.getLayoutVersion()
+	layoutVersion := c.getLayout().Version
 	replies := c.adoptRecords(current)
 	err := c.readMapAgain(current)
-	if err == nil && c.getLayoutVersion() != layoutVersion { // current may be from another replica set than the one that was checked.
+	if err == nil && c.getLayout().Version != layoutVersion { // current may be from another replica set than the one that was checked.
 		err = errLayoutChanged
 	}
 	if err == nil && !replies.hasMetadataServer {
 		err = errNoMetadataServer
 	}
-	if err = cmp.Or(err, replies.checkWitnessQuorum()); err != nil {
+	if err = cmp.Or(err, replies.checkWitnessQuorum(), c.checkNoPendingRestore(&replies)); err != nil {
 		c.Client.ForgetObservations() // The next attempt may find other disks.
 	}
 	return err
@@ -132,6 +132,9 @@ func (c *Check) collectRecords(current *clustermap.Map, own ...backendrpc.Observ
 		if record == nil {
 			continue
 		}
+		if name := peers[index].Name; !hasAnswered[name] && slices.ContainsFunc(lists.active, func(witness rpc.Peer) bool { return witness.Name == name }) {
+			c.countDisk(&replies, current, name, record)
+		}
 		hasAnswered[peers[index].Name] = true
 		if record.isCompatibleWith(current) && len(record.Observations) > 0 {
 			replies.observations = append(replies.observations, record.Observations...)
@@ -170,16 +173,16 @@ func getLossPartition() backend.Partition {
 	return backend.Partition{Class: backend.ClassControl, Name: "losses"}
 }
 
-func (c *Check) getLayoutVersion() uint64 {
+func (c *Check) getLayout() *backendrpc.Layout {
 	layout, _ := c.Client.GetDirectory().GetPlacement()
-	return layout.Version
+	return layout.Layout
 }
 
 // checkLayoutForLoss also fails if the layout has changed during this attempt, since the caller takes a map from a stale one for a rollback.
 func (c *Check) checkLayoutForLoss() error {
 	err := c.Client.GetDirectory().CheckLayoutForLoss(slices.Concat(c.MetadataServers, c.StorageServers))
 	previousVersion := max(c.checkedLayoutVersion, 1) // The configured layout has version 1.
-	if c.checkedLayoutVersion = c.getLayoutVersion(); err == nil && c.checkedLayoutVersion != previousVersion {
+	if c.checkedLayoutVersion = c.getLayout().Version; err == nil && c.checkedLayoutVersion != previousVersion {
 		return errLayoutChanged
 	}
 	return err
