@@ -29,6 +29,7 @@ func (s *snapshot) buildStatus() *Status {
 	status.Overloads = s.mergeOverloads()
 	if status.Buckets = listBuckets(s.usage, s.nodes); s.current != nil {
 		status.addHandoffs(s.current.Handoffs)
+		status.listedVolumes = s.current.Volumes
 	}
 	if s.controller != nil {
 		status.addOwnership(s.controller)

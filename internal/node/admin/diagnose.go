@@ -149,8 +149,10 @@ func (s *Status) addSlowOwnerProblems() {
 }
 
 // isWritableStorage reports whether the node is a storage server that can get new volumes. One that is catching up can.
+// A draining one keeps open volumes while the others have space on fewer than two hosts.
 func (n *NodeStatus) isWritableStorage() bool {
-	return n.Role == config.RoleStorage && (n.State == StateReady || n.State == StateNotReady) && (n.Storage == nil || !n.Storage.isFull())
+	keepsOpenVolumes := n.State == StateDraining && n.isReady && n.Storage != nil && n.Storage.OpenVolumeCount > 0
+	return n.Role == config.RoleStorage && (n.State == StateReady || n.State == StateNotReady || keepsOpenVolumes) && (n.Storage == nil || !n.Storage.isFull())
 }
 
 func (s *StorageStatus) isFull() bool { return s.CapacityBytes > 0 && s.FreeBytes <= 0 }

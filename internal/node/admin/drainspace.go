@@ -2,6 +2,8 @@ package admin
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"tenure/internal/node/config"
 )
@@ -13,6 +15,7 @@ func (s *Status) checkDrainSpace(drained *NodeStatus) error {
 		return nil
 	}
 	var neededBytes, freeBytes int64
+	hostFreeBytes, meanVolumeBytes := map[string]int64{}, map[string]int64{}
 	for index := range s.Nodes {
 		switch node := &s.Nodes[index]; {
 		case node.Role != config.RoleStorage || node.hasFailed() || node.State == StateDrained:
@@ -20,13 +23,37 @@ func (s *Status) checkDrainSpace(drained *NodeStatus) error {
 			return nil // Its space is unknown.
 		case node.Name == drained.Name || node.State == StateDraining:
 			neededBytes += node.Storage.UsedBytes
+			meanVolumeBytes[node.Name] = node.Storage.UsedBytes / int64(max(1, node.Storage.VolumeCount))
 		default:
 			freeBytes += node.Storage.FreeBytes
+			hostFreeBytes[node.Host] += node.Storage.FreeBytes
 		}
 	}
 	if neededBytes > freeBytes {
 		return fmt.Errorf("draining %s needs %s on the other storage servers, and they have %s free; add a server or delete objects first",
 			drained.Name, FormatBytes(neededBytes), FormatBytes(freeBytes))
 	}
+	partnerBytes := s.sumBytesByPartnerHost(meanVolumeBytes)
+	for _, host := range slices.Sorted(maps.Keys(partnerBytes)) {
+		if otherBytes := freeBytes - hostFreeBytes[host]; partnerBytes[host] > otherBytes {
+			return fmt.Errorf("draining %s needs about %s outside host %s, which has the other copies, and the remaining hosts have %s free; add a server or delete objects first",
+				drained.Name, FormatBytes(partnerBytes[host]), host, FormatBytes(otherBytes))
+		}
+	}
 	return nil
+}
+
+// sumBytesByPartnerHost estimates the size of the replicas on the servers in meanVolumeBytes, by the host of the other replica if that one stays.
+func (s *Status) sumBytesByPartnerHost(meanVolumeBytes map[string]int64) map[string]int64 {
+	byteCounts := map[string]int64{}
+	for _, volume := range s.listedVolumes {
+		for index, name := range volume.Servers {
+			partnerName := volume.Servers[1-index]
+			_, isPartnerDrained := meanVolumeBytes[partnerName]
+			if partner := s.FindNode(partnerName); partner != nil && !isPartnerDrained && !partner.hasFailed() {
+				byteCounts[partner.Host] += meanVolumeBytes[name]
+			}
+		}
+	}
+	return byteCounts
 }

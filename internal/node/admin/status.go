@@ -64,6 +64,8 @@ type Status struct {
 	nodeIndexes map[string]int
 	// backendNames lists the servers of the backend's layout, including those that were removed.
 	backendNames []string
+	// listedVolumes is empty if the cluster map could not be read.
+	listedVolumes []clustermap.Volume
 }
 
 // NodeStatus is the state of one node that the configuration or the map lists.
