@@ -17,6 +17,11 @@ On real processes, all 16 keys were read 10 s after that stop, against none befo
 | Let most witnesses overrule the record | They may have been down during the writes, or be rolled back too |
 | Let the third backend server decide | It may have been cut off during the writes |
 
+**An attempt that failed.** A client skipped a saved observation if it had itself used other boots of at least the same generations, with at least that loss count. This bug's test then passed.
+But the evidence is symmetric. In the simulator, a client that had run across a restore then accepted the abandoned backend disks, and found an acknowledged key of the restored history absent. Without the change it refuses them.
+
+**Left to try.** The same rule, only for a storage server that the client's map lists as failed. That narrows the wrong answer, but does not exclude it.
+
 **Workaround.** Stop the storage server that the status names.
 
 **Test.** `TestWitnessThatMissedARestoreDoesNotBlockTwoBackendRestarts` in the simulator is expected to fail. It requires the name, and the recovery after the stop.
