@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"tenure/internal/cluster/clustermap"
@@ -70,6 +71,9 @@ func (e *changeExecutor) handleChange(change *controllerrpc.Change) (*controller
 		if err := e.waitForOwners(published, change); err != nil {
 			return nil, err
 		}
+		if handler.revokesAccessKey && !e.waitForBucketDeletions(published) {
+			return nil, fmt.Errorf("%w: a bucket deletion in map version %d is undecided", object.ErrUnavailable, published.Version)
+		}
 	}
 	return &controllerrpc.Reply{MapVersion: published.Version, Refusal: refusal}, nil
 }
@@ -94,6 +98,20 @@ func (e *changeExecutor) waitForOwners(published *clustermap.Map, change *contro
 	}
 	e.enforced.Store(published)
 	return nil
+}
+
+// waitForBucketDeletions reports whether every condemnation of a bucket in published was resolved within barrierTimeout.
+// Only a condemnation checks its sender's permission, so it must be resolved before a later revocation is acknowledged (R30).
+func (e *changeExecutor) waitForBucketDeletions(published *clustermap.Map) bool {
+	return e.committed.WaitUntil(e.runtime, barrierTimeout, func() bool {
+		return !slices.ContainsFunc(e.maps.getMap().Buckets, func(bucket clustermap.Bucket) bool {
+			if !bucket.Condemned {
+				return false
+			}
+			earlier := published.FindBucket(bucket.ID)
+			return earlier != nil && earlier.Deletion == bucket.Deletion
+		})
+	})
 }
 
 // checkBucket succeeds once every owner uses a map of at least version.

@@ -22,6 +22,8 @@ type changeHandler struct {
 	isS3Operation bool
 	// waitsForOwners is set if the change is acknowledged only after every owner has the map (R13, R30).
 	waitsForOwners bool
+	// revokesAccessKey is set if the change can withdraw the permission to delete a bucket. It requires waitsForOwners.
+	revokesAccessKey bool
 }
 
 var changeHandlers = map[controllerrpc.ChangeKind]changeHandler{
@@ -34,9 +36,9 @@ var changeHandlers = map[controllerrpc.ChangeKind]changeHandler{
 	controllerrpc.DeletePublicPrefix: {name: "delete_public_prefix", apply: editBucket(changePublicPrefix), waitsForOwners: true},
 	controllerrpc.SetBucketLimits:    {name: "set_bucket_limits", apply: editBucket(setBucketLimits), waitsForOwners: true},
 	controllerrpc.CreateAccessKey:    {name: "create_access_key", apply: createAccessKey},
-	controllerrpc.UpdateAccessKey:    {name: "update_access_key", apply: updateAccessKey, waitsForOwners: true},
-	controllerrpc.RotateAccessKey:    {name: "rotate_access_key", apply: updateAccessKey, waitsForOwners: true},
-	controllerrpc.DeleteAccessKey:    {name: "delete_access_key", apply: deleteAccessKey, waitsForOwners: true},
+	controllerrpc.UpdateAccessKey:    {name: "update_access_key", apply: updateAccessKey, waitsForOwners: true, revokesAccessKey: true},
+	controllerrpc.RotateAccessKey:    {name: "rotate_access_key", apply: updateAccessKey, waitsForOwners: true, revokesAccessKey: true},
+	controllerrpc.DeleteAccessKey:    {name: "delete_access_key", apply: deleteAccessKey, waitsForOwners: true, revokesAccessKey: true},
 	controllerrpc.DrainServer:        {name: "drain_server", apply: applyDrainChange},
 	controllerrpc.CancelDrain:        {name: "cancel_drain", apply: applyDrainChange},
 	controllerrpc.DeclareLost:        {name: "declare_server_lost", apply: applyDrainChange},
