@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/rpc"
 )
 
@@ -65,7 +66,10 @@ func TestEarlyDropClosesConnection(t *testing.T) {
 }
 
 func TestLivenessCallPrecedesOtherInputOfItsTurn(t *testing.T) {
-	client, server := startNode(t), startNode(t)
+	serverLoops, err := eventloop.Start(1) // A watchdog would report the task that this test blocks.
+	require.NoError(t, err)
+	t.Cleanup(serverLoops.Close)
+	client, server := startNode(t), startNodeOnLoops(t, serverLoops, "127.0.0.1:0")
 	lanes := []rpc.Lane{rpc.LaneInteractive, rpc.LaneData, rpc.LaneLiveness}
 	for _, lane := range lanes {
 		_, err := echoMethod.WithLane(lane).Call(client.Endpoint, server.peer, testTimeout, &testMessage{})

@@ -19,6 +19,7 @@ import (
 
 	"tenure/internal/node/certificate"
 	"tenure/internal/platform/buffer"
+	"tenure/internal/platform/eventloop"
 	"tenure/internal/platform/eventloop/eventlooptest"
 	"tenure/internal/platform/rpc"
 	"tenure/internal/platform/sched"
@@ -54,6 +55,10 @@ type testNode struct {
 }
 
 func startNodeAt(t testing.TB, address string, adjust ...func(*Options)) testNode {
+	return startNodeOnLoops(t, eventlooptest.Start(t), address, adjust...)
+}
+
+func startNodeOnLoops(t testing.TB, loops *eventloop.Pool, address string, adjust ...func(*Options)) testNode {
 	options := GetDefaultOptions()
 	options.ClusterID, options.NodeName, options.Secret = testDestination.clusterID, testDestination.nodeName, []byte("test secret")
 	for _, apply := range adjust {
@@ -61,7 +66,6 @@ func startNodeAt(t testing.TB, address string, adjust ...func(*Options)) testNod
 	}
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
-	loops := eventlooptest.Start(t)
 	transport := New(loops, options, slog.New(slog.DiscardHandler))
 	t.Cleanup(transport.Close)
 	node := testNode{Endpoint: rpc.Endpoint{Runtime: loops, Transport: transport}, transport: transport, peer: rpc.Peer{Name: options.NodeName, Address: listener.Addr().String()}}
