@@ -74,6 +74,7 @@ func (c *documentCache) evictWhile(isNeeded func(oldest *cachedDocument) bool) {
 		evicted := c.idle.Remove(c.idle.Front()).(*cachedDocument)
 		delete(c.elements, evicted.target)
 		c.parsed.usedBytes -= evicted.memoryBytes
+		evicted.text, evicted.parsed = nil, nil // Groups refer to evicted until their commit.
 	}
 }
 

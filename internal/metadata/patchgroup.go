@@ -93,6 +93,9 @@ func (g *patchGroup) decide(t *transaction) (err error) {
 		err = g.captureBase(t, bucket)
 	}
 	if !errors.Is(err, errNeedsRead) {
+		if g.last != nil { // The request lives until the commit, but only the budget of document covers this body.
+			g.last.HotBody = nil
+		}
 		g.decided.Notify()
 	}
 	return err
