@@ -108,6 +108,7 @@ func (g *Gateway) copyCurrentVersion(write *pendingWrite, source *object.CopySou
 	case length > object.MaxPutBytes:
 		return object.ErrTooLarge
 	}
+	version = version.SelectRange(source.Offset, length)
 	if write.mayBeRetry && length > maxDiscardedBytes {
 		if outcome, _ := g.replayOutcome(write, nil); outcome.Status != 0 && outcome.Status.IsFinal() {
 			return errDecided

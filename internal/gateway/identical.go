@@ -48,6 +48,7 @@ func (g *Gateway) compareWithCurrent(write *pendingWrite) error {
 		return err
 	}
 	g.suspendIfUnreachable(write, current)
+	current = current.SelectRange(0, write.Object.Size)
 	memory, err := g.reserveReaders(write, comparisonReaderCount)
 	if err != nil {
 		return err

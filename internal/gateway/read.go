@@ -75,7 +75,7 @@ func (g *Gateway) OpenObject(name object.Name, version *object.Object, offset, l
 }
 
 func (g *Gateway) openVersion(name object.Name, version *object.Object, offset, length int64, limiter flow.TransferLimiter) (io.ReadCloser, error) {
-	reader := &objectReader{gateway: g, name: name, version: version, offset: offset, end: offset + length, limiter: limiter}
+	reader := &objectReader{gateway: g, name: name, version: version.SelectRange(offset, length), start: offset, offset: offset, end: offset + length, limiter: limiter}
 	if err := reader.open(); err != nil {
 		return nil, err
 	}
@@ -103,19 +103,20 @@ func (g *Gateway) DownloadObject(input object.LookupInput, version *object.Objec
 }
 
 type objectReader struct {
-	gateway     *Gateway
-	name        object.Name
-	version     *object.Object
-	offset, end int64
-	source      io.ReadCloser
-	download    downloadWriter
+	gateway *Gateway
+	name    object.Name
+	// version has the pieces from start to end. offset is that of the next byte to read.
+	version            *object.Object
+	start, offset, end int64
+	source             io.ReadCloser
+	download           downloadWriter
 	// limiter may be nil.
 	limiter flow.TransferLimiter
 }
 
 func (r *objectReader) open() (err error) {
 	for {
-		if r.source, err = r.gateway.data.OpenLimited(r.version.Pieces, r.offset, r.end-r.offset, r.limiter); err == nil {
+		if r.source, err = r.gateway.data.OpenLimited(r.version.Pieces, r.offset-r.version.PiecesOffset, r.end-r.offset, r.limiter); err == nil {
 			return nil
 		}
 		if r.source = nil; errors.Is(err, object.ErrOverloaded) || errors.Is(err, object.ErrClientGone) {
@@ -130,6 +131,9 @@ func (r *objectReader) open() (err error) {
 // reloadPointer asks the owner again after a failed read (R19). It returns nil if the bytes have moved.
 func (r *objectReader) reloadPointer(readErr error) error {
 	current, err := r.gateway.HeadObject(r.name)
+	if err == nil {
+		current = current.SelectRange(r.start, r.end-r.start)
+	}
 	switch {
 	case errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrNoSuchBucket):
 		return object.ErrSuperseded

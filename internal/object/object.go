@@ -79,6 +79,8 @@ type Object struct {
 	WriterNumber WriterNumber
 	// Writer is the access key ID that WriterNumber stands for. It is not stored, and is set only by a lookup that asks for it.
 	Writer string `msg:"-"`
+	// PiecesOffset is the offset of Pieces[0] within the object. It is not stored, and is set only by SelectRange.
+	PiecesOffset int64 `msg:"-"`
 }
 
 // WriterNumber stands for an access key ID within one shard.

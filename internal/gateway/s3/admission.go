@@ -40,6 +40,9 @@ const (
 	pairBytes           = 48
 	// maxReadBufferBytes is what the read of a large object holds, apart from the Store's bounded read-ahead.
 	maxReadBufferBytes = 1 << 20
+	// pieceBytes is the size of an object.Piece, and includedPieceCount is the number of those that requestBytes covers.
+	pieceBytes         = 40
+	includedPieceCount = 64
 	// documentExpansionFactor is the ratio of an XML body's parsed size to its length.
 	documentExpansionFactor = 8
 	// deletionBytes covers the stack and the messages of one key's deletion in progress.

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -143,7 +144,8 @@ func (m *memoryStore) LookUpObject(input object.LookupInput) (*object.Object, er
 	return m.HeadObject(input.Name)
 }
 
-func (m *memoryStore) DownloadObject(input object.LookupInput, _ *object.Object, offset, length int64) (io.ReadCloser, error) {
+func (m *memoryStore) DownloadObject(input object.LookupInput, version *object.Object, offset, length int64) (io.ReadCloser, error) {
+	defer runtime.KeepAlive(version) // The reader of a gateway refers to it.
 	name := input.Name
 	var content []byte
 	m.runLocked(func() { content = m.contents[name] })

@@ -2,7 +2,9 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -13,6 +15,9 @@ import (
 const maxReadAttempts = 8
 
 const rangeUnit = "bytes="
+
+// errVersionReleased restarts a read, which keeps its reservation.
+var errVersionReleased = fmt.Errorf("%w: the version was released during a wait for memory", object.ErrSuperseded)
 
 // byteRange is a range of an object. isPartial selects a 206 response.
 type byteRange struct {
@@ -29,11 +34,12 @@ type readHandler struct{ store readStore }
 func (h readHandler) getObject(r *request) (err error) {
 	initialBytes := r.memory.byteCount
 	for range maxReadAttempts {
-		if err = h.readCurrentVersion(r); !errors.Is(err, object.ErrSuperseded) {
+		if err = h.readCurrentVersion(r, initialBytes); !errors.Is(err, object.ErrSuperseded) {
 			break
 		}
-		r.response.reset()
-		r.memory.shrink(r.memory.byteCount - initialBytes)
+		if r.response.reset(); !errors.Is(err, errVersionReleased) {
+			r.memory.shrink(r.memory.byteCount - initialBytes)
+		}
 	}
 	return err
 }
@@ -48,7 +54,7 @@ func (h readHandler) findVersion(r *request) (*object.Object, error) {
 	return h.store.LookUpObject(r.getLookup())
 }
 
-func (h readHandler) readCurrentVersion(r *request) error {
+func (h readHandler) readCurrentVersion(r *request, initialBytes int64) error {
 	version, err := h.findVersion(r)
 	if err != nil {
 		return err
@@ -99,7 +105,8 @@ func (h readHandler) readCurrentVersion(r *request) error {
 	if selected.length > smallBodyBytes {
 		r.client.markBulk()
 	}
-	if err := r.memory.grow(min(selected.length, maxReadBufferBytes)); err != nil {
+	version = version.SelectRange(selected.offset, selected.length)
+	if version, err = reserveDownload(r, version, initialBytes+min(selected.length, maxReadBufferBytes)); err != nil {
 		return err
 	}
 	content, err := h.store.DownloadObject(r.getLookup(), version, selected.offset, selected.length)
@@ -107,6 +114,22 @@ func (h readHandler) readCurrentVersion(r *request) error {
 		output.content = content
 	}
 	return err
+}
+
+// reserveDownload grows the reservation of r to totalBytes plus the memory of version.Pieces, and returns version.
+// Pieces that are not yet charged must be unreachable during a wait for memory, so it then returns errVersionReleased.
+func reserveDownload(r *request, version *object.Object, totalBytes int64) (*object.Object, error) {
+	extraPieceBytes := pieceBytes * int64(max(0, len(version.Pieces)-includedPieceCount))
+	switch missingBytes := totalBytes + extraPieceBytes - r.memory.byteCount; {
+	case missingBytes <= 0:
+		return version, nil
+	case extraPieceBytes == 0:
+		return version, r.memory.grow(missingBytes)
+	case r.memory.reserveMemory(missingBytes, 0):
+		return version, nil
+	default:
+		return nil, cmp.Or(r.memory.grow(missingBytes), errVersionReleased)
+	}
 }
 
 func selectRange(r *request, version *object.Object) (byteRange, error) {
