@@ -71,12 +71,14 @@ type openElement struct {
 // repeated element, and text or elements where the other belongs. A skipped filter or condition would select other objects.
 type validatingTokenReader struct {
 	decoder      *xml.Decoder
+	input        *attributeLimiter
 	escaper      restrictedEscaper
 	stack        []openElement
 	elementCount int
 }
 
 func (v *validatingTokenReader) Token() (xml.Token, error) {
+	v.input.beginToken(v.decoder.InputOffset())
 	token, err := v.decoder.RawToken()
 	parent := &v.stack[len(v.stack)-1]
 	switch token := token.(type) {
@@ -144,8 +146,9 @@ func decodeDocument(runtime sched.Runtime, text []byte, target any) error {
 	err := sched.RunInGoroutine(runtime, func() (err error) {
 		escaper := newRestrictedEscaper()
 		escaped := escaper.escapeDocument(bytes.TrimPrefix(text, []byte(byteOrderMark)))
+		input := &attributeLimiter{Reader: bytes.NewReader(escaped), text: escaped}
 		decoder := xml.NewTokenDecoder(&validatingTokenReader{
-			decoder: xml.NewDecoder(bytes.NewReader(escaped)), escaper: escaper, stack: []openElement{{name: "The XML body", schema: root}},
+			decoder: xml.NewDecoder(input), input: input, escaper: escaper, stack: []openElement{{name: "The XML body", schema: root}},
 		})
 		if err = decoder.Decode(target); err != nil {
 			return err
