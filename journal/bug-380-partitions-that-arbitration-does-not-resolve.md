@@ -32,7 +32,7 @@ A run *fails* if a write through the first gateway takes over 10 s. Many of thes
 | The winner of an arbitration campaigns first, with up to seven members | The last case takes at most 9.2 s in 20 seeds, instead of 12.6 s | Several winners campaign at once. A crash of the next controller then took up to 0.9 s instead of 0.3 s, and `TestControllerAndOwnersFailTogether` fails |
 | A candidate that no arbiter has answered campaigns one lease later | The last case takes at most 5.7 s | The first case fails in 17 of 20 seeds instead of 13, and takes up to 36 s instead of 27 s |
 
-**Left to try.** Nothing on its own. Relayed votes and the narrower tie-break give more arbitrations a winner, so they should be measured again after a fix of bug 407.
+**Left to try.** Relayed votes and the narrower tie-break give more arbitrations a winner. They have not been measured since the fix of bug 407.
 
 **Seen only in the simulator.** If one-way cuts also drop replies, most gateways can mark the winner as isolated. Its shards then go to new incarnations of two partitioned members, which are sealed in turn for as long as the fault lasts.
 Eight variants of that fault on real processes did not show it.

@@ -9,7 +9,7 @@
 | The first of three zones, with 4 of 12 storage hosts | The arbiters were the map's first seven hosts, so that zone had four votes | The whole fault (28 s) | 4.0 s |
 | Two of five storage hosts, while another is drained and runs | A draining server had no vote, so they had two of four | The whole fault (25 s) | 3.5 s |
 
-**Fix.** `selectArbiters` takes hosts from the zones in round-robin order. The largest zone comes first, so the smaller of two zones never has a majority.
+**Fix.** `SelectArbiters` takes hosts from the zones in round-robin order. The largest zone comes first, so the smaller of two zones never has a majority.
 A draining server votes until the map marks it as failed or lost. It would otherwise count in every majority after its operator has stopped it.
 Draining hosts come last, so that this mark never changes which hosts in service vote. The hosts still depend only on the map.
 The list of witnesses, which also selects a few storage servers, already considers zones.

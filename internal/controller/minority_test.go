@@ -270,14 +270,57 @@ func TestDrainedStorageServerDoesNotTieAnArbitration(t *testing.T) {
 	}))
 }
 
-// The winner of the arbitration has three of five storage hosts. The controller has the other two, and every gateway.
+// One metadata server has the votes of three of five storage hosts. The controller has the other two, and every gateway.
 func TestServerThatNoGatewayReachesTakesNoShards(t *testing.T) {
 	t.Parallel()
-	knownissue.Check(t, 407, findViolation(t, shape{metadataCount: 3, storageCount: 5, gatewayCount: 2}, func(c *cluster) error {
+	require.NoError(t, findViolation(t, shape{metadataCount: 3, storageCount: 5, gatewayCount: 2}, func(c *cluster) error {
 		cutGroup(c, c.findMember(false), "storage-2", "storage-3", "storage-4")
 		c.Sleep(partitionLimit)
 		return checkRecovery(c)
 	}))
+}
+
+// The side with every gateway has one of three metadata servers and two of five storage hosts, so it wins no arbitration.
+func TestShardsLeaveAMajorityThatNoGatewayReaches(t *testing.T) {
+	t.Parallel()
+	knownissue.Check(t, 408, findViolation(t, shape{metadataCount: 3, storageCount: 5, gatewayCount: 2}, func(c *cluster) error {
+		cutGroup(c, c.findMember(true), c.findMember(false), "storage-2", "storage-3", "storage-4")
+		return checkRecovery(c)
+	}))
+}
+
+// The controller and a second of three members reach only the backend and each other, so only an arbitration ends the outage.
+func TestArbitrationNeedsAGatewayAtOnlyOneVoter(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(*cluster){
+		"gateways need relays for every arbiter": func(c *cluster) {
+			for _, name := range c.listAddresses("gateway") {
+				c.cutLinks(name, c.listAddresses("storage")...)
+			}
+		},
+		"the first two arbiters are down": func(c *cluster) {
+			for _, server := range c.getMap().StorageServers[:2] {
+				c.storage[server.Name].LosePower()
+			}
+		},
+		"gateways are paused during the first arbitrations": func(c *cluster) {
+			for _, node := range c.gateways {
+				node.process.Pause()
+				c.Schedule(partitionLimit, node.process.Resume)
+			}
+			c.Sleep(partitionLimit)
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, shape{metadataCount: 3, storageCount: 5, gatewayCount: 2}, func(c *cluster) {
+				cutGroup(c, c.findMember(true), c.findMember(false))
+				injectFault(c)
+				require.Less(t, measureRecovery(c), partitionLimit)
+				requireStableController(c)
+			})
+		})
+	}
 }
 
 // storage-0 reaches the controller, and the vote of storage-2 would need a relay, so metadata-1 gets one vote of three.

@@ -13,13 +13,14 @@ import (
 )
 
 // StartGatewayRegistration reports node, the members that it cannot reach and those that
-// answer it late until ctx is canceled, and follows the controller's announcements of maps.
+// answer it late until ctx is canceled, pings the arbiters, and follows the controller's announcements of maps.
 // It calls exit if another running gateway has the name.
 func (c *Client) StartGatewayRegistration(ctx context.Context, node clustermap.Node, getUnreachableOwners func() []clustermap.IncarnationID, exit func(reason error)) {
 	controllerrpc.ServeNode(c.endpoint, node)
 	controllerrpc.HandleAnnouncements(c.endpoint, c.watcher)
 	pings := &pinger{endpoint: c.endpoint, watcher: c.watcher, hasTargets: c.runtime.NewSignal()}
 	sched.RunPeriodically(ctx, c.runtime, c.options.PingInterval, pings.sendRound)
+	c.runtime.Go(func() { c.runArbiterPings(ctx) })
 	var unreachable []clustermap.IncarnationID
 	buildRequest := func(current *clustermap.Map) (controllerrpc.Request, error) {
 		unreachable = c.confirmUnreachable(current, slices.Concat(unreachable, getUnreachableOwners()))

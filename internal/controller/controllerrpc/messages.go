@@ -33,8 +33,10 @@ var (
 	Announce = rpc.NewMethod[Announcement, rpc.Empty]("controller.announce", rpc.LaneLiveness)
 	// GetNode is answered by every metadata server and gateway, with its own configuration.
 	GetNode = rpc.NewMethod[rpc.Empty, clustermap.Node]("controller.get_node", rpc.LaneLiveness)
-	// ProbeNode has a storage server ping a metadata server directly. Any error other than ErrNodeUnreachable is inconclusive.
+	// ProbeNode has a storage server ping a metadata server directly. Any error other than ErrNodeUnreachable and ErrNodeAndGatewaysUnreachable is inconclusive.
 	ProbeNode = rpc.NewMethod[clustermap.Node, rpc.Empty]("controller.probe_node", rpc.LaneLiveness)
+	// PingArbiter tells a storage server that a gateway reaches it.
+	PingArbiter = rpc.NewMethod[rpc.Empty, rpc.Empty]("controller.ping_arbiter", rpc.LaneLiveness)
 )
 
 // ProbeNodeTimeout limits a ProbeNode call. It exceeds the timeout of the storage server's ping.

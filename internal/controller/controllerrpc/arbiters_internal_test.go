@@ -1,4 +1,4 @@
-package controller
+package controllerrpc
 
 import (
 	"strconv"
@@ -20,7 +20,7 @@ func TestEachStorageHostHasOneArbiter(t *testing.T) {
 		{Node: clustermap.Node{Name: "c-1", Host: "c"}, Draining: true, Failed: true},
 		{Node: clustermap.Node{Name: "d-1", Host: "d"}, Draining: true, Lost: true},
 	}
-	arbiters := selectArbiters(&clustermap.Map{StorageServers: servers}, func(peer rpc.Peer) bool { return peer.Address != "silent" })
+	arbiters := SelectArbiters(&clustermap.Map{StorageServers: servers}, func(peer rpc.Peer) bool { return peer.Address != "silent" })
 	require.Equal(t, []clustermap.Node{servers[1].Node, servers[3].Node}, arbiters)
 }
 
@@ -35,7 +35,7 @@ func TestArbitersAreSpreadOverZones(t *testing.T) {
 			node := clustermap.Node{Host: strconv.Itoa(index), Zone: string(zone)}
 			current.StorageServers = append(current.StorageServers, clustermap.StorageServer{Node: node, Draining: zone == 'd'})
 		}
-		for _, arbiter := range selectArbiters(current, func(rpc.Peer) bool { return true }) {
+		for _, arbiter := range SelectArbiters(current, func(rpc.Peer) bool { return true }) {
 			actualZones += arbiter.Zone
 		}
 		require.Equal(t, expectedZones, actualZones, "zones=%s", zones)
