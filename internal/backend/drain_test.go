@@ -1,6 +1,7 @@
 package backend_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"tenure/internal/backend"
 	"tenure/internal/backend/backendrpc"
+	"tenure/internal/platform/knownissue"
 )
 
 // A request competes for each version of the layout with the moves of the coordinator that has received it.
@@ -31,4 +33,28 @@ func TestAcknowledgedDrainOrCancellationIsInTheLayout(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Six servers form two disjoint replica sets, so the two dead servers share no slot.
+func TestDeadServerIsDrainedWhileAnotherIsDead(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, backend.ModelOrdered, 6, 1, func(c *testCluster) {
+		c.waitForPlacement(time.Minute)
+		c.crashServer(2)
+		c.crashServer(5)
+		c.Sleep(10 * time.Second)
+		require.NoError(t, c.callDrain(0, 2, true))
+		c.Sleep(time.Minute)
+		if slotCount := c.getStatus(0).Layout.CountSlots(2); slotCount > 0 {
+			violation = fmt.Errorf("the drained server has slotCount=%d after 1 minute, expected 0", slotCount)
+		}
+
+		// The documented workaround completes both drains.
+		require.NoError(t, c.callDrain(0, 5, true))
+		c.Sleep(time.Second)
+		layout := c.waitForPlacement(time.Minute)
+		require.Zero(t, layout.CountSlots(2)+layout.CountSlots(5))
+	})
+	knownissue.Check(t, 452, violation)
 }

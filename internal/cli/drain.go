@@ -200,6 +200,8 @@ func describeDrain(status *admin.Status, name string) (string, error) {
 		remaining += "; " + status.CheckDrainTargets(node).Error()
 	} else if pending := status.FindProblem(admin.KindCopiesPending); node.Storage != nil && pending != nil {
 		remaining += "; " + pending.Message
+	} else if moving := status.FindProblem(admin.KindBackendMoving); node.Role == config.RoleBackend && moving != nil && len(moving.Nodes) > 0 {
+		remaining += "; " + moving.Message
 	}
 	return remaining, nil
 }

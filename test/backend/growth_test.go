@@ -116,6 +116,14 @@ func TestDrainReturnsWithoutAController(t *testing.T) {
 	require.Contains(t, output, "backend-4 is drained")
 }
 
+func TestDrainNamesAnUnreachableTarget(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Gateways: 1, MetadataServers: 1, BackendServers: 5})
+	cluster.GetProcesses(config.RoleBackend)[4].Kill()
+	_, err := cluster.RunCommand("drain", "backend-4", "--wait", "1s")
+	require.ErrorContains(t, err, "backend-5, or run 'tenure drain NODE --wait 0'")
+}
+
 // This is what `tenure up --backend-servers 6` does with a directory of three.
 func TestLocalClusterGrowsAtItsNextStart(t *testing.T) {
 	t.Parallel()

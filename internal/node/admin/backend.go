@@ -99,10 +99,28 @@ func (s *Status) addBackendProblems(layout *placement.Placement) {
 	if targets, err := placement.PlanTargets(layout.Layout); err != nil {
 		s.addProblem(KindBackendMoving, nil, "the backend's slots cannot be placed: %v; add a backend server on another host", err)
 	} else if count := targets.CountPendingSlots(layout.Layout); count > 0 {
-		s.addProblem(KindBackendMoving, nil, "%d of %d backend slots have yet to move; a move needs its three new servers running, with free space", count, backendrpc.SlotCount)
+		names, remedy := s.listUnreachableTargets(layout, &targets), ""
+		if len(names) > 0 {
+			remedy = fmt.Sprintf("; start or replace %s, or run 'tenure drain NODE --wait 0' for each backend server that stays down", formatNames(names))
+		}
+		s.addProblem(KindBackendMoving, names, "%d of %d backend slots have yet to move; a move needs its three new servers running, with free space%s", count, backendrpc.SlotCount, remedy)
 	} else if names := s.listNodeNames(func(node *NodeStatus) bool { return node.Backend != nil && node.Backend.HasUnrecordedLabels }); len(names) > 0 {
 		s.addProblem(KindBackendMoving, names, "the backend's layout has yet to record the new host or zone of %s, for which slots may move", formatNames(names))
 	}
+}
+
+// listUnreachableTargets returns the servers that do not answer, and are in the target set of a slot that has yet to switch.
+// The copy of such a slot cannot complete, and no further batch of slots starts until it does.
+func (s *Status) listUnreachableTargets(layout *placement.Placement, targets *placement.Assignment) []string {
+	isTarget := map[string]bool{}
+	for slotIndex, target := range targets {
+		if layout.Slots[slotIndex].Replicas != target {
+			for _, serverIndex := range target {
+				isTarget[layout.Servers[serverIndex].Name] = true
+			}
+		}
+	}
+	return s.listNodeNames(func(node *NodeStatus) bool { return isTarget[node.Name] && !node.IsRunning() })
 }
 
 // SetBackendDrain starts or cancels the drain of a backend server. Any backend server that has caught up commits the change.
@@ -166,7 +184,7 @@ func callExclusionPeers(s *snapshot, name string, call func(rpc.Peer, *backendrp
 		}
 	}
 	if len(peers) == 0 {
-		return nil, fmt.Errorf("no running backend server holds keys; start all but %s with their disks first", name)
+		return nil, fmt.Errorf("no backend server that holds keys answers; start all but %s with their disks, or wait if they are still opening them, and repeat the command", name)
 	}
 	if missing := listMissingPeers(s.placement, name, peers); len(missing) > 0 {
 		return nil, fmt.Errorf("%s shares keys with %s, which must answer for its exclusion; start them, see 'tenure status', and repeat the command", name, formatNames(missing))

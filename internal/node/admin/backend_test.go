@@ -66,3 +66,11 @@ func TestStatusReportsADrainedServerThatHasCaughtUpUnderAStaleLayout(t *testing.
 	require.Empty(t, status.Problems)
 	require.True(t, status.FindNode("backend-4").SafeToStop)
 }
+
+func TestExclusionAdvisesARetryWhileServersOpenTheirDisks(t *testing.T) {
+	f := newFixture(t, getThreeHostShape())
+	f.stopNodes("backend-3")
+	f.getNode("backend-1").backend, f.getNode("backend-2").backend = nil, nil
+	_, err := callExclusionPeers(&f.snapshot, "backend-3", nil)
+	require.ErrorContains(t, err, "wait if they are still opening them, and repeat the command")
+}
