@@ -8,7 +8,8 @@ Those runs have no traces, so the cause comes from repetitions beside busy loops
 **Cause.** The watchdog dumped all stacks whenever it found the same task on a loop in two samples, 10 ms apart. On a busy machine that task was usually just waiting for the CPU.
 A flooded gateway has up to 3,200 goroutines, and one dump stopped it for up to 1.2 s. The flood's backlog grew meanwhile, and so did the number of goroutines.
 
-**Fix.** While the process has had under three quarters of a core since it first saw the task, the watchdog waits 0.1 ms for each goroutine before a dump.
+**Fix.** While the process has had under three quarters of a core since it first saw the task, the watchdog waits 0.1 ms for each goroutine before a dump, unless no other thread is runnable.
+The table is from a first version without that exception. A second reader found that it missed all 20 waits of 60 ms in an idle process with 1,000 goroutines.
 
 Each run had both forms of the scenario, with seed 2 or 3, on two cores. The versions alternated, apart from the first run of each.
 
@@ -20,6 +21,7 @@ Each run had both forms of the scenario, with seed 2 or 3, on two cores. The ver
 | 6 | After | 0 of 4 | Under 1% | 20 to 144 ms | 139 to 222/s |
 
 All three failures were of the first kind. The prober's access key was refused or had to retry in three of the runs before the fix, and in none after it.
+In the reader's own runs with six busy loops, the first version failed 1 of 5, and the present one none of 5.
 
 **What is left is the CPU time.** During the flood, the scenario uses 1.2 to 1.4 cores, of which the test's clients and proxies take 0.43. With 1.0 to 1.2 cores, all 11 runs above passed.
 With 0.76 to 0.86 of one core, all 6 runs with the fix failed, and so did all 3 without a watchdog.
@@ -35,4 +37,4 @@ With 0.76 to 0.86 of one core, all 6 runs with the fix failed, and so did all 3 
 
 **Test.** `TestWatchdogDefersTheStackDumpOfATaskThatGetsNoCPUTime`. `TestFaults` is unchanged.
 
-**Cost.** In a process that gets little CPU time, the watchdog misses a wait that is shorter than that delay, and begins to count a computation after it. The delay is 15 ms with the 150 goroutines of a node without a flood, and 0.3 s with 3,000.
+**Cost.** In a busy process that gets little CPU time, the watchdog misses a wait that is shorter than that delay, and begins to count a computation after it. The delay is 15 ms with the 150 goroutines of a node without a flood, and 0.3 s with 3,000.

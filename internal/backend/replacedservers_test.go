@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tenure/internal/backend"
+	"tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 )
@@ -53,6 +54,11 @@ func TestStartingNodeLeavesServersThatHadReplacedAllRestoredOnes(t *testing.T) {
 			if isRestore {
 				require.ErrorContains(t, startErr, "after a restore, start those")
 				require.ErrorContains(t, exitErrs[false], "start this node again")
+				restarted, _ := c.startClient("restarted", client.GetDefaultOptions())
+				putKeys(t, restarted, controlPartition, "key")
+				c.Sleep(3 * c.options.AntiEntropyInterval)
+				layout, _ := restarted.GetDirectory().GetPlacement()
+				require.EqualValues(t, 1, layout.Version, "the next start must take the restored layout")
 			} else {
 				require.NoError(t, startErr)
 				require.NoError(t, exitErrs[false])

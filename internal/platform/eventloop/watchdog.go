@@ -3,6 +3,8 @@ package eventloop
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -77,7 +79,7 @@ func (r *observedRun) takeSample(watched *Loop, limit int) (cause string) {
 	}
 	usedTime := cpuTime - r.startCPUTime
 	// On a busy machine, a short task can wait for the CPU across samples. A dump would stall it for much longer.
-	if age := time.Since(r.startTime); usedTime < age*3/4 && age < time.Duration(runtime.NumGoroutine())*dumpTimePerGoroutine {
+	if age := time.Since(r.startTime); usedTime < age*3/4 && age < time.Duration(runtime.NumGoroutine())*dumpTimePerGoroutine && hasOtherRunnableThread() {
 		return ""
 	}
 	state, stack := readStack(current.goroutineID.Load())
@@ -111,4 +113,16 @@ func readProcessCPUTime() time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // This clock always exists.
 	return time.Duration(used.Nano())
+}
+
+// hasOtherRunnableThread reports whether a thread besides the caller's runs or waits for the CPU. If none does, a running task is blocked.
+func hasOtherRunnableThread() bool {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	ownPath := fmt.Sprintf("/proc/self/task/%d/stat", unix.Gettid())
+	paths, _ := filepath.Glob("/proc/self/task/*/stat") // The pattern is valid.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		stat, err := os.ReadFile(path)
+		return err == nil && path != ownPath && bytes.Contains(stat, []byte(") R "))
+	})
 }

@@ -64,6 +64,14 @@ func TestWatchdogDefersTheStackDumpOfATaskThatGetsNoCPUTime(t *testing.T) {
 		run.takeSample(watched, stallSampleCount)
 		return run.sampleCount
 	}
+	require.Eventually(t, func() bool { return countDumps(2*sampleInterval, 0) == 1 }, 20*time.Second, sampleInterval, "a task that blocks in an idle process")
+	var isStopped atomic.Bool
+	defer isStopped.Store(true)
+	go func() {
+		for !isStopped.Load() {
+			sha256.Sum256(nil)
+		}
+	}()
 	require.Eventually(t, func() bool { return countDumps(2*sampleInterval, 0) == 0 }, 20*time.Second, sampleInterval, "a task that may wait for the CPU")
 	require.Equal(t, 1, countDumps(2*sampleInterval, time.Hour), "a task that computes")
 	require.Equal(t, 1, countDumps(time.Minute, 0), "a task that blocks")
