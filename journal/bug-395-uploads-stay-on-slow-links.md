@@ -19,12 +19,12 @@ From the third attempt on, progress still prevents a repeat, but no longer exten
 With all six links slow, at most one of eight uploads succeeded within 40 s in each build.
 Neither change removed the failures or the long waits, so neither was kept. Bug 187's fix stays, since that bug failed many more requests.
 
-## Repeats that follow the latency
+## Repeats that followed the latency (`2c98f63`, reverted)
 
 A trace showed two more causes. A repeat went to a random volume among those that seemed healthy, and a slow server seemed healthy until this gateway had an overdue append there.
 So all five or six attempts could miss the healthy volume. And in some runs the two healthy servers shared no open volume.
 
-**Partial fix.** A gateway keeps each server's last latency for a large append for 30 s. A repeat goes to the equally healthy volume with the lowest.
+**The attempt.** A gateway keeps each server's last latency for a large append for 30 s. A repeat goes to the equally healthy volume with the lowest.
 An advancing chunk is repeated after 1 s if neither server of that volume is known to be slow. Both apply only if some server has stored a large append within 0.4 s since the chunk began.
 Without that evidence all servers, or the gateway's own link, may be slow, and the code behaves as before: three tests of slow disks gave the same totals over 48 seeds.
 
@@ -37,7 +37,8 @@ Real processes, with up to 15 clusters on four cores. "After" includes the fixes
 | Five of six links are slow; two runs | 14 of 17 | 13 of 16 |
 | The gateway's own link has 10 Mbit/s; four uploads of 4 MiB | 30 s | 29 s |
 
-**Test.** `TestChunkIsRepeatedOnTheServersWithTheLowestLatency`.
+**Why it was reverted.** An independent model gave a gateway an uplink of 40 Mbit/s, and clients with bodies of 4 MiB and 300 KiB. The small appends counted as evidence of a fast server, so chunks were sent again over the same link.
+In three runs the goodput fell from 18.8 Mbit/s to between 13.3 and 14.3, and in two the slowest PUT took 7 and 9 s instead of 3. One slow link is likelier than four.
 
 **Cost.** A chunk on two slow servers may be repeated after 1 s instead of 10 s, which adds garbage and a piece. A repeat may take a faster volume of another class.
 `scripts/bench-overload ROLE overload-3 flood-large` ran for both builds at once on four cores, with half the default limits, a fixed `CAPACITY` and 15 s of overload. Each cell has one figure for each run.
@@ -53,7 +54,9 @@ Real processes, with up to 15 clusters on four cores. "After" includes the fixes
 
 The noise exceeds the differences. No answer was wrong. The failures that were inspected were the load generator's timeouts.
 
-**What remains.** A gateway whose only chunks are on two slow servers has no such evidence, and repeats them after 10 s on a random volume. So `TestUploadsLeaveTheSlowLinksOfMostServers` is still expected to fail: its uploads take up to 19 s.
+Even with it, a gateway whose only chunks were on two slow servers had no such evidence, and repeated them after 10 s on a random volume.
 A prototype that needed no evidence passed it in all eight seeds, and none of 138 real uploads failed. It was not kept: by reading, a gateway whose own link is slow would send each chunk up to five times to a large cluster.
 
-**Left to try.** Gateways could learn the servers' latencies from each other, or from small probes. The controller could open a volume on two fast servers that share none. Neither was built.
+**Left to try.** The evidence could scale each latency to a full chunk. Gateways could learn the servers' latencies from each other, or from small probes. The controller could open a volume on two fast servers that share none. None of these was built.
+
+**Test.** `TestUploadsLeaveTheSlowLinksOfMostServers` is expected to fail.

@@ -59,7 +59,6 @@ type peer struct {
 	// batchLatency is that of the last batch, which the server acknowledged at batchTime.
 	batchLatency, batchTime time.Duration
 	lagCount                int
-	chunkLatency            chunkLatencyEstimate
 	// batchCount is the number of batches that the server has not answered.
 	batchCount int
 	// fullUntil excludes the server's volumes after it has refused an append for lack of space. Each leaves garbage on its partner, which could fill that too.

@@ -86,8 +86,6 @@ type placer struct {
 	routedMap  *clustermap.Map
 	targets    [classCount][]*target
 	affinities [classCount][affinityCount]affinity
-	// fastChunkSentAt is the latest time at which a large append was sent that a server then stored within minStallDuration.
-	fastChunkSentAt time.Duration
 }
 
 // updateTargets follows the watcher's map.
@@ -211,7 +209,7 @@ func (p *placer) placeUpload(u *upload, worst rank, now time.Duration) (*target,
 		requiredCount += u.recordCount
 	}
 	if !p.canContinuePiece(u, now) {
-		selected := p.selectChunkTarget(u, worst, now)
+		selected := p.selectTarget(u.class, worst, now)
 		if selected == nil {
 			return nil, record.Address{}
 		}

@@ -315,9 +315,6 @@ func (a *appender) handleAppendReply(u *upload, answered *attempt, index int, ha
 			server.batchLatency, server.batchTime = answered.latencies[index], now
 		}
 	}
-	if u.isLargeChunk() {
-		a.placer.recordChunkLatency(server, answered.sentAt, err, now)
-	}
 	if answered.overdue {
 		server.overdueCount.Add(-1)
 		server.markSlow(now)
@@ -475,9 +472,6 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		if slowServer = server; isOverdue && !slow.overdue {
 			server.overdueCount.Add(1)
 		}
-		if u.isLargeChunk() {
-			server.chunkLatency.raiseLatency(waited, now)
-		}
 		busyAt := max(slow.sentAt, slow.grantedAt[index])
 		if u.isLargeChunk() && isSaturated(server, now-busyAt) {
 			a.slots.recordCongestion(server, now)
@@ -503,8 +497,6 @@ func (a *appender) checkUpload(u *upload, now time.Duration) func() {
 		// Three slow volumes suggest that all are slow. Each further one may need new connections, so the waits double.
 	case isStalled:
 		return a.prepareAttempt(u, rankSharedZone, now)
-	case waited >= congestedLatency && slow.advancedAt != [2]time.Duration{} && a.placer.hasFastTarget(u, now):
-		return a.prepareAttempt(u, rankHealthy, now)
 	case u.attemptCount == 1 && waited >= a.options.OperationTimeout && slow.advancedAt != [2]time.Duration{} && a.placer.selectTarget(u.class, rankHealthy, now) != nil:
 		// Only the links of this volume's two servers may be slow.
 		return a.prepareAttempt(u, rankHealthy, now)
