@@ -29,3 +29,6 @@ A first version compared only the disks' map versions, and failed in 5 of 5 runs
 
 **What stays open.** Nodes still follow the abandoned layout if the restore has missed the oldest backend server, and that forms a replica set with two added ones. `TestClientIgnoresTheLayoutOfAnOldestServerThatMissedARestore` is expected to fail.
 The same evidence could delay the start there, which was not tried. The restored servers then wait for an operator anyway, and confirm no layout to return to.
+
+An independent model found that the fix also misses a cluster whose storage servers were all replaced too, since the witnesses of the abandoned map then have current disks. In two runs, 146 and 265 creates were acknowledged in that history, and the restored storage disks joined it.
+Every disk that this map needs is then that of a cluster which was never restored, so only a wait for its drained servers could prevent it, which is rejected above. Both cases omit a step of the restore procedure.

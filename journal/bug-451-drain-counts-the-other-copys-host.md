@@ -10,4 +10,4 @@
 
 **Tests.** `TestDrainNeedsFreeSpaceOutsideTheHostOfTheOtherCopy` and `TestDrainingServerWithOpenVolumesKeepsWritesAvailable` fail without the fix. On real processes the drain is now refused with its cause, and completes without the quota.
 
-**Cost.** The estimate uses the server's mean volume size, so a drain that would just fit can be refused.
+**Cost.** The estimate uses the server's mean volume size, so a drain that would just fit can be refused. An independent model saw that during a rebalance, and the command succeeded 8 s later.
