@@ -1,6 +1,7 @@
 package backend_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/cluster/mapstore"
 	"tenure/internal/cluster/witness"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/rpc"
 )
 
@@ -78,6 +80,36 @@ func TestSnapshotsOfDrainedServersServeNothingUntilTheOthersAreRestoredToo(t *te
 			c.requireKeyInSlots(partitions)
 		})
 	}
+}
+
+// Server 4 was drained before the backup, and server 3 after it. Server 4 keeps running during the restore, and is then stopped.
+func TestRestoredServersServeOnceADrainedOneThatMissedTheRestoreHasStopped(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, backend.ModelOrdered, 5, 1, func(c *testCluster) {
+		drainServer := func(index int) {
+			require.NoError(t, c.callDrain(0, index, true))
+			c.Sleep(time.Second)
+			c.waitForPlacement(time.Minute)
+		}
+		partitions := c.putKeyInManySlots()
+		drainServer(4)
+		restored := c.cloneDisks(0, 1, 2, 3)
+		drainServer(3)
+		c.exchangeDisks(restored)
+		c.Sleep(5 * time.Second)
+		c.crashServer(4)
+		c.Sleep(time.Minute)
+		if status := c.getStatus(3); !status.IsCaughtUp() {
+			violation = errors.New(status.DescribeCatchUp())
+			require.ErrorContains(t, violation, "if a restore has missed backend-04, stop it, and restart this server")
+		}
+		c.exchangeDisks(c.cloneDisks(0, 1, 2, 3))
+		c.Sleep(5 * time.Second)
+		require.True(t, c.getStatus(3).IsCaughtUp())
+		c.requireKeyInSlots(partitions)
+	})
+	knownissue.Check(t, 382, violation)
 }
 
 func TestAcceptLossResumesADrainOnSnapshotsFromBeforeItsFirstBatch(t *testing.T) {

@@ -165,6 +165,25 @@ func (f *witnessFixture) addSilentWitness() {
 	f.current = &next
 }
 
+// The map has the witness's former address, and only a client that uses the new boots could commit the present one.
+func TestRunningClientUsesNewBootsAfterAWitnessHasChangedItsAddress(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runCluster(t, backend.ModelOrdered, 3, 1, func(c *testCluster) {
+		f, idle, _ := recordWriteAfterSnapshots(t, c)
+		f.current.StorageServers[0].Address = "former-address"
+		f.addSilentWitness()
+		f.startWitness(c, listedBootID+1, clustermap.Position{})
+		c.restartAllWithDisks(nil)
+		c.waitForCatchUp(time.Second)
+		c.Sleep(10 * time.Second)
+		if violation = idle.Put(logPartition, "later", nil); violation != nil {
+			require.ErrorContains(t, violation, "to confirm that the backend disks are current")
+		}
+	})
+	knownissue.Check(t, 453, violation)
+}
+
 func TestRunningClientUsesNoNewBootWhileMostWitnessesAreDown(t *testing.T) {
 	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {

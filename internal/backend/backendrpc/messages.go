@@ -397,6 +397,8 @@ type Status struct {
 	RefusedLayoutVersion uint64 `json:"-"`
 	// HasSlotsInRefusedLayout means that the server is still needed in that layout. Only its own process reads it.
 	HasSlotsInRefusedLayout bool `json:"-" msg:"-"`
+	// RefusedLayoutSource names the server that has reported that layout. Only its own process reads it.
+	RefusedLayoutSource string `json:"-" msg:"-"`
 	// SwitchRefusal says why no slot that has switched away from the server can be imported from it (R32), or is empty. Only its own process reads it.
 	SwitchRefusal string `json:"-" msg:"-"`
 	// HasUnrecordedLabels means that Layout has another host or zone for the server than the running process.

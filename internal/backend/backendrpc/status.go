@@ -20,8 +20,8 @@ func (s *Status) describeStaleLayout() string {
 	if s.HasSlotsInRefusedLayout {
 		remedy = "If their current disks are lost, start them and one metadata server with --accept-loss"
 	}
-	return fmt.Sprintf("its disk and those of its peers have layout %d, but their slots have moved in layout %d; mount their current disks, or complete the restore of all backend servers. %s",
-		s.LayoutVersion, s.RefusedLayoutVersion, remedy)
+	return fmt.Sprintf("its disk and those of its peers have layout %d, but their slots have moved in layout %d; mount their current disks, or complete the restore of all backend servers, "+
+		"or if a restore has missed %s, stop it, and restart this server. %s", s.LayoutVersion, s.RefusedLayoutVersion, s.RefusedLayoutSource, remedy)
 }
 
 // DescribeCatchUp says why IsCaughtUp is false.

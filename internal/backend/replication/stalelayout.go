@@ -65,6 +65,9 @@ func (s *Server) isLayoutAcceptedByOperator(next *backendrpc.Layout) bool {
 func (s *Server) addRefusedLayout(status *backendrpc.Status, current *view) {
 	if refused := s.getRefusedLayout(current); refused != nil {
 		status.RefusedLayoutVersion, status.HasSlotsInRefusedLayout = refused.Version, refused.CountSlots(current.selfIndex) > 0
+		if report := s.newerLayout.Load(); report != nil {
+			status.RefusedLayoutSource = report.serverName
+		}
 	} else if version := s.refusedLayoutVersion.Load(); version > current.Version && status.CaughtUpGroupCount < status.GroupCount {
 		status.RefusedLayoutVersion = version
 	}
