@@ -149,5 +149,39 @@ In the first row, the two forms of first chunks were earlier prototypes, which s
 The split passed the existing tests of the gateway and the storage client, but only because of their seeds. A short chunk gains nothing where seeks are the limit.
 A limit on the server cannot tell a lack of bandwidth from a long latency until it has tried a higher concurrency. Why the last form did not help on real disks was not traced.
 
-**Left to try.** No idea is known that has no cost. The long second chunk is the best trade: it ends the collapse on disks that lack bandwidth, and fails about one more upload in 40 on very slow seeks.
-It was not run on slow links or with little memory, and does nothing for bodies of up to 1 MiB, for downloads, or for a gateway that is already busy.
+## The long second chunk on slow links and with little memory
+
+It was compared with `b7bd0e1`, and rejected: it stores more uploads on some slow clusters, and fewer on others.
+
+Real processes, with both versions running at the same time on four overloaded cores. So only the two cells of a row are comparable, and small differences in time are noise.
+Except in the first row, there are three storage servers, and the uploads begin through idle gateways. Bodies are 4 MiB unless stated.
+
+| Case | Unchanged | Long second chunk |
+|---|---|---|
+| Gateway's uplink at 40 Mbit/s, continuous uploads of 4 MiB and 300 KiB: goodput | 18.4 Mbit/s | 18.7 Mbit/s |
+| Uplink at 40 and at 10 Mbit/s: median of three single uploads | 1.8 and 7.2 s | 1.8 and 7.1 s |
+| Uplink at 4 Mbit/s, 2,000 KiB: 503s in six single uploads | 4 | 0 |
+| The same at 2 Mbit/s: 503s in two uploads | 2 | 2 |
+| Storage links at 10 Mbit/s, 12 gateways: time for all, with no failure | 38, 39 and 38 s | 35 and 37 s |
+| The same with 2,000 KiB | 18, 26 and 23 s | 19, 18 and 17 s |
+| Storage links at 25 Mbit/s, 40 gateways: 503s in 40 uploads, in two runs | 7 and 23 | 23 and 33 |
+| Storage links at 1 Gbit/s: median of 24 single uploads | 0.18 s | 0.24 s |
+| The same with no limit | 0.18 s | 0.20 s |
+| Memory limit of 512 MiB and of 256 MiB: 503s in 64 uploads | 0 and 2 | 0 and 2 |
+| Memory limit of 128 MiB, 8 uploads | All succeed | 2 get 503, and 6 have no answer after 90 s |
+
+Under a still higher CPU load, a run with 40 gateways stored no upload with either version, and one cluster of 12 gateways was not created in time.
+
+The last row is a deadlock, by reading: the long chunk waits without a timeout for 2 MiB of a window that may be as small as 1 MiB. Omitting the short first chunk in such a gateway should avoid it, but would change no other row.
+
+| In the simulator | Unchanged | Long second chunk |
+|---|---|---|
+| Healthy cluster: pieces of six sizes of body, from 1,100 to 70,000 KiB | 1, and 2 for the largest | The same |
+| Delay of 10 ms to storage: one upload of 2,000 KiB, and of 8 MiB | 23 and 49 ms | 24 and 49 ms |
+| Storage links at 10 Mbit/s, 12 gateways: mean time for all in 15 seeds | 30 s | 37 s |
+| Serial writes of 450 ms, 40 uploads of 1,100 KiB: mean stored in three seeds | 0 | 28 |
+| Seeds that fail `TestUploadsInALongQueueForSlotsFinishAndNewOnesAreRefused` | 0 of 16 | 2 of 19, with failed uploads |
+| Seeds that fail `TestPartsOutlastALongQueueForSlots` | 0 of 28 | 1 of 28 |
+
+**Left to try.** No idea is known that makes no case worse. The long second chunk with a check of the window's size remains a trade, and why it failed more uploads at 25 Mbit/s was not traced.
+It also does nothing for bodies of up to 1 MiB, for downloads, or for a gateway that is already busy.
