@@ -2,6 +2,7 @@ package backend_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -110,6 +111,27 @@ func TestRestoredServersServeOnceADrainedOneThatMissedTheRestoreHasStopped(t *te
 		c.requireKeyInSlots(partitions)
 	})
 	knownissue.Check(t, 382, violation)
+}
+
+// Server 6 was drained before the backup, and three others after it. Server 6 keeps running during the restore.
+func TestRestoredServersIgnoreTheLayoutOfADrainedServerThatMissedTheRestore(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for _, firstIndex := range []int{0, 3} {
+		runCluster(t, backend.ModelOrdered, 7, 1, func(c *testCluster) {
+			require.NoError(t, c.callDrain(0, 6, true))
+			c.Sleep(time.Second)
+			restoredVersion := c.waitForPlacement(time.Minute).Version
+			restored := c.cloneDisks(0, 1, 2, 3, 4, 5)
+			c.drainAfterSnapshots(firstIndex)
+			c.exchangeDisks(restored)
+			c.Sleep(5 * time.Second)
+			if status := c.getStatus(3 - firstIndex); status.LayoutVersion != restoredVersion {
+				violation = fmt.Errorf("firstIndex=%d: a restored server has layout %d, expected %d: %s", firstIndex, status.LayoutVersion, restoredVersion, status.DescribeCatchUp())
+			}
+		})
+	}
+	knownissue.Check(t, 383, violation)
 }
 
 func TestAcceptLossResumesADrainOnSnapshotsFromBeforeItsFirstBatch(t *testing.T) {

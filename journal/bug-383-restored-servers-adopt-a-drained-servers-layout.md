@@ -1,0 +1,16 @@
+# Bug 383: restored backend servers adopt the layout of a drained server that missed the restore (open)
+
+**Found by** an independent model, testing the restore procedure. `15bf3d2` shows it too.
+
+**How it shows.** Of seven backend servers, one is drained before a backup, and a whole replica set after it. The first keeps running during the restore, against the procedure.
+Requests get 503, and the status advises `--accept-loss` without naming that server. After that flag, 7 and 13 of 32 restored objects got 404 in two runs. With the other replica set drained, no map remained.
+
+**Cause.** A confirmation lasts as long as its process, and a server without slots has no peer that compares its history. So it still replies with the abandoned layout as confirmed.
+`canAdoptLayout` needs evidence only for slots that leave a disk. The restored servers that only gain slots therefore store that layout, and then lack the imports of those slots, which the status reports as old disks.
+The flag makes them serve those slots without their keys. The other restored servers refuse the layout, as in [bug 382](bug-382-report-of-a-stopped-drained-server.md).
+
+**What holds.** The backup is intact. Stop every backend server, including the drained ones, and repeat the restore.
+
+**Test.** `TestRestoredServersIgnoreTheLayoutOfADrainedServerThatMissedTheRestore` is expected to fail.
+
+**Left to try.** A server without slots could reply with its layout as unconfirmed, and the caller could then ask a server that has slots in it.
