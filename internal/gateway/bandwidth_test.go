@@ -190,6 +190,20 @@ func TestEveryWriteGetsItsAnswerWithinTheHoldTime(t *testing.T) {
 	}
 }
 
+// The second write arrives too soon after the first to get a batch of its own, and no later write sends it.
+func TestWriteBehindAFailedBatchGetsItsAnswerWithinTheHoldTime(t *testing.T) {
+	runStorageFixture(t, 1, func(f *storageFixture) {
+		require.Equal(t, 1, f.uploadConcurrently(1, 1).succeededCount)
+		f.storage.Servers[0].Process.Crash()
+		f.storage.Servers[1].Process.Crash()
+		counts := f.sendConcurrently(2, func(index int) error {
+			f.Sleep(time.Duration(index) * time.Millisecond)
+			return getError(f.gateways[0].PutObject(newPut(fmt.Sprint(index), "content", "", unconditional)))
+		})
+		require.True(t, counts.succeededCount == 0 && counts.longest < maxHoldTime, "%+v", counts)
+	})
+}
+
 // delayBackend makes the owners' puts complete together, once in each interval.
 func (f *fixture) delayBackend(interval time.Duration) {
 	for _, server := range f.servers {

@@ -49,6 +49,8 @@ type batcher struct {
 	mutex  sync.Mutex
 	writes []*batchedWrite
 	size   int
+	// queuedAt is when the last of writes arrived.
+	queuedAt time.Duration
 	// sentCount numbers the batches. isInFlight and sentAt describe the last, so a batch that was overtaken holds nothing back.
 	sentCount   uint64
 	isInFlight  bool
@@ -60,7 +62,7 @@ type batcher struct {
 func (b *batcher) storeWrite(write *batchedWrite) {
 	write.isDone.Store(false)
 	b.mutex.Lock()
-	write.offset = b.size
+	write.offset, b.queuedAt = b.size, b.appender.runtime.Now()
 	b.writes, b.size = append(b.writes, write), b.size+len(write.data)
 	if b.size >= maxBatchBytes {
 		b.sendAndUnlock()
@@ -126,17 +128,25 @@ func (b *batcher) sendAndUnlock() {
 		record.PutPayload(records.Bytes, write.offset, write.data)
 	}
 	b.appender.startUpload(&upload{class: b.class, records: records, bodyCount: len(writes), done: func(address record.Address, err error) {
-		for _, write := range writes {
-			write.address, write.err = address, err
-			write.isDone.Store(true)
-			write.wake.Notify()
-		}
+		finishWrites(writes, address, err)
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
+		if outageErr := b.appender.checkOutage(b.queuedAt); outageErr != nil {
+			finishWrites(b.writes, record.Address{}, outageErr)
+			b.writes, b.size = nil, 0
+		}
 		if b.isInFlight = b.isInFlight && b.sentCount != number; len(b.writes) > 0 {
 			b.scheduleBatch(b.appender.runtime.GetLoopIndex(), b.writes[0])
 		}
 	}}, size)
+}
+
+func finishWrites(writes []*batchedWrite, address record.Address, err error) {
+	for _, write := range writes {
+		write.address, write.err = address, err
+		write.isDone.Store(true)
+		write.wake.Notify()
+	}
 }
 
 func allocateRecords(payloadBytes int) *buffer.Buffer {
