@@ -29,7 +29,7 @@ func (s *Server) recordLayoutReply(serverName string, reply *backendrpc.LayoutRe
 		if report := s.newerLayout.Load(); report != nil && report.serverName == serverName {
 			s.newerLayout.CompareAndSwap(report, nil)
 		}
-	} else if reply.IsConfirmed {
+	} else if reply.IsConfirmedBy(serverName) {
 		s.newerLayout.Store(&layoutReport{serverName: serverName, layout: reply.Layout})
 	}
 }
