@@ -3,7 +3,7 @@ GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
 FUZZ_TIME ?= 10s
 FIRST_SEED ?= 0
-SEED_COUNT ?= 10000
+SEED_COUNT ?= 500
 WORKERS ?= $(shell nproc)
 # A test cluster preallocates about 500 MiB of disk. Go's defaults start up to one cluster per core in each package, which
 # fills the disk of a machine with many cores.

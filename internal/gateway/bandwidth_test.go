@@ -15,6 +15,7 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway"
 	"tenure/internal/object"
+	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/sched"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage/extent"
@@ -202,6 +203,25 @@ func TestWriteBehindAFailedBatchGetsItsAnswerWithinTheHoldTime(t *testing.T) {
 		})
 		require.True(t, counts.succeededCount == 0 && counts.longest < maxHoldTime, "%+v", counts)
 	})
+}
+
+func TestWaitForStorageCountsTowardTheHoldTime(t *testing.T) {
+	var violation error
+	runStorageFixture(t, 1, func(f *storageFixture) {
+		require.Equal(t, 1, f.uploadConcurrently(1, 1).succeededCount)
+		f.delayBackend(time.Hour)
+		for _, server := range f.storage.Servers {
+			server.Process.Pause()
+			f.storage.Gateway.Go(func() {
+				f.Sleep(6 * time.Second)
+				server.Process.Resume()
+			})
+		}
+		if counts := f.uploadConcurrently(1, 1); counts.longest >= maxHoldTime {
+			violation = fmt.Errorf("the response took %v, expected under %v", counts.longest, maxHoldTime)
+		}
+	})
+	knownissue.Check(t, 455, violation)
 }
 
 // delayBackend makes the owners' puts complete together, once in each interval.
