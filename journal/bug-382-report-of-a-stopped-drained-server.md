@@ -1,14 +1,15 @@
-# Bug 382: restored backend servers keep the report of a drained server that missed the restore
+# Bug 382: restored backend servers keep the report of a drained server that missed the restore (open)
 
 **Found by** an independent model, testing the fix of [bug 377](bug-377-accepted-loss-under-a-stale-layout.md), which caused it. Nothing is lost.
 
 **How it shows.** One backend server is drained before a backup, and another after it. The first keeps running during the restore, against the procedure, and requests get 503.
-On `15bf3d2`, stopping it and restarting the other roles ended that. After that fix the restored backend servers had to be restarted too, in 2 of 2 runs.
+On `15bf3d2`, stopping it and restarting the other roles ended that. Now the restored backend servers must be restarted too, in 2 of 2 runs.
 
 **Cause.** A server serves no slot that has moved in a layout which another server has reported, even after that one has fallen silent.
 
-**Fix.** That of [bug 383](bug-383-restored-servers-adopt-a-drained-servers-layout.md): the reply of a server whose drain is complete is no report. On real processes all 32 objects were then read while that server still ran, in one run.
+**Why it stays.** The silent server may instead be a current one that has crashed beside snapshots. Serving then is bug 377, which loses writes, as `TestSnapshotsOfDrainedServersServeNothingUntilTheOthersAreRestoredToo` checks.
+Disregarding the reports of servers without slots ended it, as part of a change that was reverted: see bug 383.
 
-**Rejected.** A report could end with the silence of its server. That may be a current one which has crashed beside snapshots, and serving then is bug 377.
+**What holds.** The status now names the reporting server and the remedy.
 
-**Test.** `TestRestoredServersServeOnceADrainedOneThatMissedTheRestoreHasStopped`.
+**Test.** `TestRestoredServersServeOnceADrainedOneThatMissedTheRestoreHasStopped` is expected to fail. It also checks that message and the remedy.

@@ -1,4 +1,4 @@
-# Bug 454: a small write got its 503 after 20 s
+# Bug 454: a small write got its 503 after 20 s (partly open)
 
 **Found by** a model that ran `TestEveryWriteGetsItsAnswerWithinTheHoldTime` with other seeds, of which 9 of 60 failed.
 
@@ -11,3 +11,6 @@
 **Test.** `TestWriteBehindAFailedBatchGetsItsAnswerWithinTheHoldTime`, which failed before.
 
 **Cost.** One more reading of the clock for each small write.
+
+**What remains.** An independent model found that a write which arrives 9 s later sends the waiting batch with a new timeout, so its first write is answered after 19 s. A timer could send a waiting batch once its delay has passed, which was not built.
+`TestWriteThatALaterOneSendsGetsItsAnswerWithinTheHoldTime` is expected to fail.

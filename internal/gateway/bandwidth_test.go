@@ -191,18 +191,31 @@ func TestEveryWriteGetsItsAnswerWithinTheHoldTime(t *testing.T) {
 	}
 }
 
-// The second write arrives too soon after the first to get a batch of its own, and no later write sends it.
-func TestWriteBehindAFailedBatchGetsItsAnswerWithinTheHoldTime(t *testing.T) {
+// putWithoutStorage starts one small write after each of delays. It returns an error if a response takes maxHoldTime or longer.
+func putWithoutStorage(t *testing.T, delays ...time.Duration) (violation error) {
 	runStorageFixture(t, 1, func(f *storageFixture) {
 		require.Equal(t, 1, f.uploadConcurrently(1, 1).succeededCount)
 		f.storage.Servers[0].Process.Crash()
 		f.storage.Servers[1].Process.Crash()
-		counts := f.sendConcurrently(2, func(index int) error {
-			f.Sleep(time.Duration(index) * time.Millisecond)
+		counts := f.sendConcurrently(len(delays), func(index int) error {
+			f.Sleep(delays[index])
 			return getError(f.gateways[0].PutObject(newPut(fmt.Sprint(index), "content", "", unconditional)))
 		})
-		require.True(t, counts.succeededCount == 0 && counts.longest < maxHoldTime, "%+v", counts)
+		require.Zero(t, counts.succeededCount)
+		if counts.longest >= maxHoldTime {
+			violation = fmt.Errorf("a response took %v, expected under %v", counts.longest, maxHoldTime)
+		}
 	})
+	return violation
+}
+
+// The second write arrives too soon after the first to get a batch of its own, and no later write sends it.
+func TestWriteBehindAFailedBatchGetsItsAnswerWithinTheHoldTime(t *testing.T) {
+	require.NoError(t, putWithoutStorage(t, 0, time.Millisecond))
+}
+
+func TestWriteThatALaterOneSendsGetsItsAnswerWithinTheHoldTime(t *testing.T) {
+	knownissue.Check(t, 454, putWithoutStorage(t, 0, time.Millisecond, 9*time.Second))
 }
 
 func TestWaitForStorageCountsTowardTheHoldTime(t *testing.T) {

@@ -99,15 +99,3 @@ func (l *Layout) NewSuccessor() *Layout {
 	next.Version, next.Servers = l.Version+1, slices.Clone(l.Servers)
 	return &next
 }
-
-// isDrainComplete reports whether the server with name is drained, and has no slot left.
-func (l *Layout) isDrainComplete(name string) bool {
-	serverIndex := l.FindServer(name)
-	return serverIndex >= 0 && l.Servers[serverIndex].IsDrained && l.CountSlots(serverIndex) == 0
-}
-
-// IsConfirmedBy is IsConfirmed, unless Layout has completed the drain of serverName, which has sent the reply.
-// That server has no peer that compares histories with it, so it would not detect a restore of the others (R32).
-func (r *LayoutReply) IsConfirmedBy(serverName string) bool {
-	return r.IsConfirmed && (r.Layout == nil || !r.Layout.isDrainComplete(serverName))
-}

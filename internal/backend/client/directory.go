@@ -213,18 +213,16 @@ func (d *Directory) requestLayout(name string, isSameHistory bool) {
 			if d.options.OnLayoutReply != nil {
 				d.options.OnLayoutReply(name, reply)
 			}
-			if reply.IsConfirmedBy(name) {
+			if reply.IsConfirmed {
 				d.unansweredSince.Store(0)
 			}
-			if reply.IsConfirmedBy(name) && reply.HasCaller && d.isDiskAccepted.Load() {
+			if reply.IsConfirmed && reply.HasCaller && d.isDiskAccepted.Load() {
 				d.ConfirmLayout()
 			}
-			if reply.Layout != nil && reply.IsConfirmedBy(name) {
+			if reply.Layout != nil && reply.IsConfirmed {
 				d.AdoptConfirmedLayout(reply.Layout)
 			} else if reply.Layout != nil && isSameHistory {
 				d.AdoptLayout(reply.Layout)
-			} else if reply.Layout != nil && reply.IsConfirmed { // The server is drained, and the caller may know no other.
-				d.FollowHint(reply.Layout, request)
 			}
 		})
 	}

@@ -37,7 +37,7 @@ func (d *Directory) pollLayouts(otherNodes []rpc.Peer) map[string]*backendrpc.La
 	for index, reply := range replies {
 		switch name := peers[index].Name; {
 		case reply != nil && reply.Layout != nil:
-			if layouts[name] = reply.Layout; reply.IsConfirmedBy(name) {
+			if layouts[name] = reply.Layout; reply.IsConfirmed {
 				d.AdoptConfirmedLayout(reply.Layout)
 			}
 		case reply != nil && layouts[name] == nil:

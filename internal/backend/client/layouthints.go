@@ -41,22 +41,17 @@ func (d *Directory) requestHint() {
 	}
 	request := &backendrpc.LayoutRequest{Fingerprint: known.Fingerprint, Version: known.Version}
 	backendrpc.GetLayout.Send(d.endpoint, sources[runtime.Random()%uint64(len(sources))], d.options.Timeout, request, func(hint *backendrpc.LayoutReply, err error) {
-		if err == nil && hint.Layout != nil {
-			d.FollowHint(hint.Layout, request)
+		if err != nil || hint.Layout == nil {
+			return
 		}
-	})
-}
-
-// FollowHint sends request to a random server that is not drained in hint, and adopts its layout if that is confirmed.
-func (d *Directory) FollowHint(hint *backendrpc.Layout, request *backendrpc.LayoutRequest) {
-	servers := slices.DeleteFunc(slices.Clone(hint.Servers), func(server backendrpc.LayoutServer) bool { return server.IsDrained })
-	if len(servers) == 0 {
-		return
-	}
-	server := servers[d.endpoint.Runtime.Random()%uint64(len(servers))]
-	backendrpc.GetLayout.Send(d.endpoint, server.GetPeer(), d.options.Timeout, request, func(reply *backendrpc.LayoutReply, err error) {
-		if err == nil && reply.Layout != nil && reply.IsConfirmedBy(server.Name) {
-			d.AdoptConfirmedLayout(reply.Layout)
+		servers := slices.DeleteFunc(slices.Clone(hint.Layout.Servers), func(server backendrpc.LayoutServer) bool { return server.IsDrained })
+		if len(servers) == 0 {
+			return
 		}
+		backendrpc.GetLayout.Send(d.endpoint, servers[runtime.Random()%uint64(len(servers))].GetPeer(), d.options.Timeout, request, func(reply *backendrpc.LayoutReply, err error) {
+			if err == nil && reply.Layout != nil && reply.IsConfirmed {
+				d.AdoptConfirmedLayout(reply.Layout)
+			}
+		})
 	})
 }

@@ -121,12 +121,10 @@ func (s *Server) requestFirstLayout(other rpc.Peer) (layout *backendrpc.Layout, 
 	if reply.Layout.Model != string(s.topology.Model) {
 		s.stop(fmt.Errorf("%w: %s has the model %s, and the configuration has %s", backendrpc.ErrTopologyMismatch, other.Name, reply.Layout.Model, s.topology.Model))
 	}
-	if isConfirmed = reply.IsConfirmedBy(other.Name); isConfirmed {
+	if reply.IsConfirmed {
 		s.directory.AdoptConfirmedLayout(reply.Layout)
-	} else if reply.IsConfirmed {
-		s.directory.FollowHint(reply.Layout, &backendrpc.LayoutRequest{})
 	}
-	return reply.Layout, isConfirmed, nil
+	return reply.Layout, reply.IsConfirmed, nil
 }
 
 // isFirstSet reports whether members has served some slot of layout since the first version.

@@ -29,7 +29,7 @@ func (s *Server) recordLayoutReply(serverName string, reply *backendrpc.LayoutRe
 		if report := s.newerLayout.Load(); report != nil && report.serverName == serverName {
 			s.newerLayout.CompareAndSwap(report, nil)
 		}
-	} else if reply.IsConfirmedBy(serverName) {
+	} else if reply.IsConfirmed {
 		s.newerLayout.Store(&layoutReport{serverName: serverName, layout: reply.Layout})
 	}
 }
