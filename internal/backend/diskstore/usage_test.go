@@ -65,6 +65,10 @@ func TestSpaceIsLowLongBeforeAnyClassIsRefused(t *testing.T) {
 		options, availableBytes := getSizedOptions()
 		availableBytes.Store(expected.availableBytes)
 		store := openStore(t, t.TempDir(), options)
+		// The spare segment is written in the background, and CheckSpace subtracts it from availableBytes until it has been measured.
+		require.Eventually(t, func() bool {
+			return store.measuredLogBytes.Load() >= settingsByClass[backend.ClassLog].log.SegmentBytes
+		}, time.Minute, time.Millisecond)
 		require.Equal(t, expected.level, store.GetUsage().Level, "%+v", expected)
 		for rank, class := range []backend.Class{backend.ClassIndex, backend.ClassLog, backend.ClassControl} {
 			if err := store.CheckSpace(class); rank < expected.refusedClassCount {
