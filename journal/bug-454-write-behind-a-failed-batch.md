@@ -1,4 +1,4 @@
-# Bug 454: a small write got its 503 after 20 s (partly open)
+# Bug 454: a small write got its 503 after 20 s
 
 **Found by** a model that ran `TestEveryWriteGetsItsAnswerWithinTheHoldTime` with other seeds, of which 9 of 60 failed.
 
@@ -12,5 +12,5 @@
 
 **Cost.** One more reading of the clock for each small write.
 
-**What remains.** An independent model found that a write which arrives 9 s later sends the waiting batch with a new timeout, so its first write is answered after 19 s. A timer could send a waiting batch once its delay has passed, which was not built.
-`TestWriteThatALaterOneSendsGetsItsAnswerWithinTheHoldTime` is expected to fail.
+**A second case.** An independent model found that a write which arrives 9 s later sends the waiting batch with a new timeout, so its first write was answered after 19 s. The deadline of [bug 455](bug-455-late-answers-in-a-backend-outage.md) ends that wait after 12 s.
+`TestWriteThatALaterOneSendsGetsItsAnswerWithinTheHoldTime` shows it. It had counted the 9 s before the last write as that write's latency, and now times each write from its own start.

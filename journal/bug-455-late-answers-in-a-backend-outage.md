@@ -1,11 +1,17 @@
-# Bug 455: some writes still get their 503 after up to 22 s (open)
+# Bug 455: some writes got their 503 after up to 22 s
 
-**Found by** the script of [bug 46](bug-46-late-answers.md), of which this is a remainder. Nothing is lost.
+**Found by** the script of [bug 46](bug-46-late-answers.md), of which this is a remainder. Nothing was lost.
 
-**How it shows.** The backend servers are paused just after a bucket's creation, and 200 PUTs of one byte are sent. In 5 of 20 runs on shared cores, some got their 503 after 13 to 22 s. On `15bf3d2` that happened in 2 of 20.
+**How it showed.** The backend servers are paused just after a bucket's creation, and 200 PUTs of one byte are sent. In 5 of 20 runs on shared cores, some got their 503 after 13 to 22 s. On `15bf3d2` that happened in 2 of 20.
 
-**Cause.** Those runs were not traced. One cause shows in the simulator: the 12 s of the owner's call begin after the body is stored, and only the wait for admission is subtracted.
+**Cause.** A build that logged each stage showed it in 4 of 15 runs. In the two traces that were read, the late writes had waited 7 to 12 s for admission, and then 1 to 8 s for the storage servers. That second wait had a timeout of its own, and was not subtracted from the 12 s of the owner's call. Why those appends were slow was not traced.
 
-**Left to try.** No fix was built. The time that a small body waits for the storage servers could be subtracted too. Writes that now succeed after two such waits would then get 503.
+**Fix.** A small write has one budget of 12 s for admission, storage and the owner's call. At its deadline it stops waiting for its batch, which continues for the other writes. No owner has seen such a write's body, so a retry with its request ID decides it.
 
-**Test.** `TestWaitForStorageCountsTowardTheHoldTime` is expected to fail.
+**Rejected.** Subtracting the wait for storage alone leaves 10 s of admission and 8 s of storage. A batch deadline from its oldest write would fail the younger ones. A timer that sends a waiting batch would fix only [bug 454](bug-454-write-behind-a-failed-batch.md).
+
+**Test.** `TestWaitForStorageCountsTowardTheHoldTime` and `TestWriteSucceedsAfterTheDeadlineOfAnOlderOneInItsBatch`, which failed before.
+
+**Cost.** A timer and two readings of the clock for each small write, not measured. A write whose waits add up to over 12 s gets 503, where it could succeed late before. That includes a pause of its gateway while it stores the body.
+
+**Not covered.** Authentication, a copy's read of its source, a part's lookup of its upload, a comparison and the move out of a condemned volume keep timeouts of their own.

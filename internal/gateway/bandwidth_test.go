@@ -15,7 +15,6 @@ import (
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/gateway"
 	"tenure/internal/object"
-	"tenure/internal/platform/knownissue"
 	"tenure/internal/platform/sched"
 	"tenure/internal/simulation/simulator"
 	"tenure/internal/storage/extent"
@@ -199,12 +198,14 @@ func putWithoutStorage(t *testing.T, delays ...time.Duration) (violation error) 
 		f.storage.Servers[1].Process.Crash()
 		counts := f.sendConcurrently(len(delays), func(index int) error {
 			f.Sleep(delays[index])
-			return getError(f.gateways[0].PutObject(newPut(fmt.Sprint(index), "content", "", unconditional)))
+			startedAt := f.Now()
+			_, err := f.gateways[0].PutObject(newPut(fmt.Sprint(index), "content", "", unconditional))
+			if elapsed := f.Now() - startedAt; elapsed >= maxHoldTime {
+				violation = fmt.Errorf("the response to write %d took %v, expected under %v", index, elapsed, maxHoldTime)
+			}
+			return err
 		})
 		require.Zero(t, counts.succeededCount)
-		if counts.longest >= maxHoldTime {
-			violation = fmt.Errorf("a response took %v, expected under %v", counts.longest, maxHoldTime)
-		}
 	})
 	return violation
 }
@@ -215,7 +216,7 @@ func TestWriteBehindAFailedBatchGetsItsAnswerWithinTheHoldTime(t *testing.T) {
 }
 
 func TestWriteThatALaterOneSendsGetsItsAnswerWithinTheHoldTime(t *testing.T) {
-	knownissue.Check(t, 454, putWithoutStorage(t, 0, time.Millisecond, 9*time.Second))
+	require.NoError(t, putWithoutStorage(t, 0, time.Millisecond, 9*time.Second))
 }
 
 func TestWaitForStorageCountsTowardTheHoldTime(t *testing.T) {
@@ -223,18 +224,41 @@ func TestWaitForStorageCountsTowardTheHoldTime(t *testing.T) {
 	runStorageFixture(t, 1, func(f *storageFixture) {
 		require.Equal(t, 1, f.uploadConcurrently(1, 1).succeededCount)
 		f.delayBackend(time.Hour)
-		for _, server := range f.storage.Servers {
-			server.Process.Pause()
-			f.storage.Gateway.Go(func() {
-				f.Sleep(6 * time.Second)
-				server.Process.Resume()
-			})
-		}
+		f.pauseStorageServers(6 * time.Second)
 		if counts := f.uploadConcurrently(1, 1); counts.longest >= maxHoldTime {
 			violation = fmt.Errorf("the response took %v, expected under %v", counts.longest, maxHoldTime)
 		}
 	})
-	knownissue.Check(t, 455, violation)
+	require.NoError(t, violation)
+}
+
+// The third write sends a batch that also holds the second, whose deadline passes before the servers resume.
+func TestWriteSucceedsAfterTheDeadlineOfAnOlderOneInItsBatch(t *testing.T) {
+	runStorageFixture(t, 1, func(f *storageFixture) {
+		require.Equal(t, 1, f.uploadConcurrently(1, 1).succeededCount)
+		f.pauseStorageServers(14 * time.Second)
+		delays, results := []time.Duration{0, time.Millisecond, 9 * time.Second, 13 * time.Second}, make([]error, 4)
+		counts := f.sendConcurrently(len(delays), func(index int) error {
+			f.Sleep(delays[index])
+			results[index] = getError(f.gateways[0].PutObject(newPut(fmt.Sprint("key-", index), "content", fmt.Sprint("id-", index), ifAbsent)))
+			return results[index]
+		})
+		require.ErrorIs(t, results[1], object.ErrUnavailable)
+		require.NoError(t, errors.Join(results[2:]...), "%+v", counts)
+		f.requireAbsent("key-1")
+		f.requireResult(f.gateways[0].PutObject(newPut("key-1", "content", "id-1", ifAbsent)))
+	})
+}
+
+// pauseStorageServers pauses all storage servers, and resumes them after duration.
+func (f *storageFixture) pauseStorageServers(duration time.Duration) {
+	for _, server := range f.storage.Servers {
+		server.Process.Pause()
+		f.storage.Gateway.Go(func() {
+			f.Sleep(duration)
+			server.Process.Resume()
+		})
+	}
 }
 
 // delayBackend makes the owners' puts complete together, once in each interval.

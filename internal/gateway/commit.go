@@ -37,6 +37,8 @@ type pendingWrite struct {
 	permit       flow.Permit
 	// admissionWait is the part of holdTimeout that the wait for the permit has used.
 	admissionWait time.Duration
+	// storageWait is the part of holdTimeout that storing a small body has used.
+	storageWait time.Duration
 	// mayBeRetry is set if the request's ID comes from its client.
 	mayBeRetry bool
 	// isBucketAbsent is set if the bucket did not exist when the write began.
@@ -50,6 +52,11 @@ type pendingWrite struct {
 // isRefused reports whether write is certain to store nothing, so that its body is read only for its fingerprint.
 func (write *pendingWrite) isRefused() bool {
 	return write.denial != nil || write.isBucketAbsent
+}
+
+// getDeadline returns the deadline of a wait that begins at now.
+func (write *pendingWrite) getDeadline(now time.Duration) time.Duration {
+	return now + holdTimeout - write.admissionWait - write.storageWait
 }
 
 // ensureDetails returns write.Details, which it allocates if they are nil.
@@ -166,7 +173,7 @@ func (g *Gateway) sendWrite(write *pendingWrite) (reply *metadatarpc.Reply, err 
 			return reply, err
 		}
 	}
-	for deadline := g.getHoldDeadline() - write.admissionWait; ; {
+	for deadline := write.getDeadline(g.endpoint.Runtime.Now()); ; {
 		bucket, err := g.resolveBucket(write.name.Bucket)
 		if errors.Is(err, object.ErrNoSuchBucket) {
 			reply, err = g.refuseAbsentBucket(write, deadline)

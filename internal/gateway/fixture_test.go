@@ -77,6 +77,10 @@ func (d *memoryData) Write(body io.Reader, size int64, _ clustermap.VolumeClass)
 	return []object.Piece{piece}, nil
 }
 
+func (d *memoryData) WriteWithDeadline(body io.Reader, size int64, class clustermap.VolumeClass, _ time.Duration) ([]object.Piece, error) {
+	return d.Write(body, size, class)
+}
+
 func (d *memoryData) Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error) {
 	if beforeOpen := d.beforeOpen; beforeOpen != nil {
 		d.beforeOpen = nil

@@ -46,6 +46,8 @@ func GetDefaultOptions() Options {
 type DataStore interface {
 	// Write reads body to io.EOF, and returns once it has two synced copies. If body is a flow.TransferLimiter, each append is a step.
 	Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error)
+	// WriteWithDeadline is Write, but fails at deadline if size is at most pacedBytes.
+	WriteWithDeadline(body io.Reader, size int64, class clustermap.VolumeClass, deadline time.Duration) ([]object.Piece, error)
 	// Open reads the first bytes of the range before it returns.
 	Open(pieces []object.Piece, offset, length int64) (io.ReadCloser, error)
 	// OpenLimited is Open, with a step of limiter for each read of the storage servers. limiter may be nil.

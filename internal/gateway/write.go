@@ -98,8 +98,12 @@ func (g *Gateway) writePieces(write *pendingWrite, body io.Reader, size int64) (
 			return nil, err
 		}
 		gates.storingCost.Add(cost)
-		defer func() { gates.finishStoring(cost, startedAt, g.endpoint.Runtime.Now()) }()
-		return g.data.Write(body, size, g.selectVolumeClass(write))
+		defer func() {
+			now := g.endpoint.Runtime.Now()
+			gates.finishStoring(cost, startedAt, now)
+			write.storageWait += now - startedAt
+		}()
+		return g.data.WriteWithDeadline(body, size, g.selectVolumeClass(write), write.getDeadline(startedAt))
 	}
 	write.permit.Suspend()
 	write.admissionWait = 0 // The transfer has made progress since.

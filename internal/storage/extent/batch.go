@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	minOverlapDelay     = 4 * time.Millisecond
 	// A smaller batch waits until the one in flight has taken overlapFactor times the mean latency.
 	overlapFactor = 2
+	// copyPollInterval is how often a write that is past its deadline checks isCopied.
+	copyPollInterval = time.Millisecond
 )
 
 // batchedWrite is a small body that waits for its batch.
@@ -32,6 +35,8 @@ type batchedWrite struct {
 	// wake is notified after mustFlush or isDone is set, and may be notified spuriously.
 	wake              sched.Signal
 	mustFlush, isDone atomic.Bool
+	// isCopied is set once the batch no longer reads data. mustFlush is not set afterwards.
+	isCopied atomic.Bool
 	// offset counts payload bytes from address, the first record of the batch.
 	address record.Address
 	offset  int
@@ -58,9 +63,11 @@ type batcher struct {
 	isScheduled bool
 }
 
-// storeWrite returns once write.data is stored, or write.err is set.
-func (b *batcher) storeWrite(write *batchedWrite) {
+// storeWrite returns true once write.data is stored, or write.err is set. At deadline it returns false. The batch
+// then continues for its other writes, and still refers to write, but no longer reads write.data.
+func (b *batcher) storeWrite(write *batchedWrite, deadline time.Duration) bool {
 	write.isDone.Store(false)
+	write.isCopied.Store(false)
 	b.mutex.Lock()
 	write.offset, b.queuedAt = b.size, b.appender.runtime.Now()
 	b.writes, b.size = append(b.writes, write), b.size+len(write.data)
@@ -70,12 +77,31 @@ func (b *batcher) storeWrite(write *batchedWrite) {
 		b.scheduleBatch(write.loopIndex, write)
 		b.mutex.Unlock()
 	}
-	for isDone := false; !isDone; {
-		write.wake.Wait(sched.Forever)
-		if isDone = write.isDone.Load(); write.mustFlush.Swap(false) {
-			b.appender.runtime.GoOnLoop(b.flushTask)
+	for runtime := b.appender.runtime; ; {
+		timeout := sched.Forever
+		if deadline != sched.Forever {
+			timeout = max(deadline-runtime.Now(), copyPollInterval)
+		}
+		isAbandoned := !write.wake.Wait(timeout) && b.detachWrite(write)
+		isDone := write.isDone.Load()
+		if write.mustFlush.Swap(false) {
+			runtime.GoOnLoop(b.flushTask)
+		}
+		if isDone || isAbandoned {
+			return isDone
 		}
 	}
+}
+
+// detachWrite sends the batch of write if it is still queued, and reports whether write.data has been copied.
+func (b *batcher) detachWrite(write *batchedWrite) bool {
+	b.mutex.Lock()
+	if slices.Contains(b.writes, write) {
+		b.sendAndUnlock()
+	} else {
+		b.mutex.Unlock()
+	}
+	return write.isCopied.Load()
 }
 
 // isSendable requires b.mutex.
@@ -126,6 +152,7 @@ func (b *batcher) sendAndUnlock() {
 	records := allocateRecords(size)
 	for _, write := range writes {
 		record.PutPayload(records.Bytes, write.offset, write.data)
+		write.isCopied.Store(true)
 	}
 	b.appender.startUpload(&upload{class: b.class, records: records, bodyCount: len(writes), done: func(address record.Address, err error) {
 		finishWrites(writes, address, err)

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"tenure/internal/cluster/clustermap"
 	"tenure/internal/object"
 	"tenure/internal/platform/buffer"
 	"tenure/internal/platform/envelope"
 	"tenure/internal/platform/rpc"
+	"tenure/internal/platform/sched"
 	"tenure/internal/storage/record"
 )
 
@@ -19,6 +21,11 @@ import (
 // pieces. An error of body is returned wrapped. After object.ErrInsufficientStorage, any part of body may be unread.
 // If a large body is a flow.TransferLimiter, each of its chunks is a step, and flow.ErrRefused means that a storage server has refused the first.
 func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass) ([]object.Piece, error) {
+	return c.WriteWithDeadline(body, size, class, sched.Forever)
+}
+
+// WriteWithDeadline is Write, but returns object.ErrUnavailable for a small body that is not stored by deadline. A large body ignores deadline.
+func (c *Client) WriteWithDeadline(body io.Reader, size int64, class clustermap.VolumeClass, deadline time.Duration) ([]object.Piece, error) {
 	switch {
 	case size < 0 || int(class) >= classCount:
 		return nil, fmt.Errorf("write a body: size=%d or class=%d is out of range", size, class)
@@ -29,7 +36,7 @@ func (c *Client) Write(body io.Reader, size int64, class clustermap.VolumeClass)
 	case size > smallBodyBytes:
 		return c.streams.writeStream(body, size, class)
 	}
-	return c.writeSmallBody(body, int(size), class)
+	return c.writeSmallBody(body, int(size), class, deadline)
 }
 
 // bufferedBody is a body that may already be in memory.
@@ -39,17 +46,18 @@ type bufferedBody interface {
 }
 
 // writeSmallBody holds memory while it reads body, so its caller must not pass a client's connection.
-func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.VolumeClass) (pieces []object.Piece, err error) {
+func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.VolumeClass, deadline time.Duration) (pieces []object.Piece, err error) {
 	// The body's own buffer, and its share of the batch's, whose capacity is less than twice its size.
 	weight := int64(buffer.GetCapacity(size) + 2*(size+record.Size))
-	if !c.memory.batched.Acquire(weight, c.options.OperationTimeout) {
+	if !c.memory.batched.Acquire(weight, min(c.options.OperationTimeout, max(deadline-c.runtime.Now(), 0))) {
 		return nil, fmt.Errorf("%w: small bodies fill their share of MemoryBytes=%d", rpc.ErrOverloaded, c.options.MemoryBytes)
 	}
 	defer c.memory.batched.Release(weight)
-	write := c.writePool.Get().(*batchedWrite)
+	write, isAbandoned := c.writePool.Get().(*batchedWrite), false
 	defer func() {
-		write.data = nil
-		c.writePool.Put(write)
+		if write.data = nil; !isAbandoned {
+			c.writePool.Put(write)
+		}
 	}()
 	if buffered, isBuffered := body.(bufferedBody); isBuffered {
 		if write.data, err = buffered.ReadBuffered(); err != nil {
@@ -70,7 +78,10 @@ func (c *Client) writeSmallBody(body io.Reader, size int, class clustermap.Volum
 	}
 	piece := object.Piece{Length: int64(size), Checksum: envelope.ComputeChecksum(write.data)}
 	write.loopIndex = c.runtime.GetLoopIndex()
-	if c.batchers[class].storeWrite(write); write.err != nil {
+	if isAbandoned = !c.batchers[class].storeWrite(write, deadline); isAbandoned {
+		return nil, fmt.Errorf("%w: no volume stored the body before the request's deadline", object.ErrUnavailable)
+	}
+	if write.err != nil {
 		return nil, write.err
 	}
 	piece.Volume, piece.Extent, piece.Offset = write.address.Volume, write.address.Extent, write.address.Index*record.PayloadSize+int64(write.offset)
