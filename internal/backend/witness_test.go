@@ -184,6 +184,25 @@ func TestRunningClientUsesNewBootsAfterAWitnessHasChangedItsAddress(t *testing.T
 	knownissue.Check(t, 453, violation)
 }
 
+// The idle client reaches no witness at the addresses in its map. The other member has started since, and must have used the new boots to confirm them.
+func TestRunningClientUsesNewBootsThatAnotherMemberHasUsed(t *testing.T) {
+	t.Parallel()
+	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
+		f, idle, snapshots := recordWriteAfterSnapshots(t, c)
+		f.addSilentWitness()
+		f.current.Members = append(f.current.Members, clustermap.Member{Incarnation: memberIncarnation + 1, Node: clustermap.Node{Name: "started", Address: "started"}})
+		c.restartAllWithDisks(nil)
+		c.waitForCatchUp(time.Second)
+		started, _, _ := f.startPublisher(t, c, "started")
+		require.ErrorContains(t, idle.Put(logPartition, "later", nil), "no answer: storage-0, storage-1")
+		requireValue(t, started, logPartition, "key", "key")
+		putKeys(t, idle, logPartition, "later")
+		c.restartAllWithDisks(snapshots)
+		c.waitForCatchUp(time.Second)
+		requireRefusal(t, idle, logPartition, client.ErrRolledBack)
+	})
+}
+
 func TestRunningClientUsesNoNewBootWhileMostWitnessesAreDown(t *testing.T) {
 	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {

@@ -169,6 +169,9 @@ func (c *Client) verifyBoot(h *setHistory, position int, bootIDs backendrpc.Boot
 		if read := c.readSavedObservations.Load(); read != nil {
 			saved, readErr = (*read)()
 		}
+		if h.hasRecordedQuorum(saved, position, bootID) {
+			readErr = nil // The witnesses may have new addresses, in a map that only this boot can return.
+		}
 		c.fetchLineage(h, position, bootIDs, peer, saved, readErr)
 	})
 }
@@ -183,6 +186,15 @@ func (h *setHistory) checkSavedLocked(saved []NodeObservations, position int, re
 		}
 	}
 	return nil
+}
+
+// hasRecordedQuorum reports whether saved has a quorum with the boot at position. A metadata server has then checked that boot with the witnesses.
+func (h *setHistory) hasRecordedQuorum(saved []NodeObservations, position int, bootID uint64) bool {
+	return slices.ContainsFunc(saved, func(record NodeObservations) bool {
+		return slices.ContainsFunc(record.Observations, func(observation backendrpc.Observation) bool {
+			return observation.Set == h.set && observation.OmittedPosition != position && observation.BootIDs[position] == bootID
+		})
+	})
 }
 
 // fetchLineage checks the boot at position of bootIDs against its lineage, and passes the result to its waiters. It never blocks.
