@@ -212,6 +212,17 @@ func TestBazelWithRacesAndEviction(t *testing.T) {
 	require.Empty(t, f.takeRefusals())
 }
 
+// Bazel and ccache send the credentials of the URL with their first request, so "http" would expose them before a TLS port can refuse it.
+func TestCacheSnippetsKeepTheSchemeOfTheEndpoint(t *testing.T) {
+	f := startBuildFixture(t)
+	for _, scheme := range []string{"http", "https"} {
+		setup := "bazel() { cat .bazelrc; }; rm -f .bazelrc; AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY=secret AWS_ENDPOINT_URL=" + scheme + "://localhost:9000\n"
+		require.Contains(t, f.runScript(setup+f.readSnippet("Bazel")), "--remote_cache="+scheme+"://id:secret@localhost:9000/cache/bazel")
+		setup += "ccache() { printenv CCACHE_REMOTE_STORAGE; }\n"
+		require.Contains(t, f.runScript(setup+f.readSnippet("ccache")), scheme+"://id:secret@localhost:9000/cache/ccache")
+	}
+}
+
 func TestNixWithRacesAndEviction(t *testing.T) {
 	f := startBuildFixture(t)
 	f.writeFile("project/content", []byte("content\n"))
