@@ -1,4 +1,4 @@
-# Bug 453: metadata servers wait for witnesses that have changed their addresses (open)
+# Bug 453: metadata servers wait for witnesses that have changed their addresses (partly open)
 
 **Found by** the simulation, in seed 52000754 at `c1dca04`. It was not run on real processes. Nothing is lost.
 
@@ -9,6 +9,10 @@ This is a cost of the fix of [bug 15](bug-15-snapshots-of-current-boots.md), whi
 
 **Workaround.** Restart the metadata servers with the new configuration file. A starting one also calls the addresses in that file.
 
-**Left to try.** No fix was built. The controller's server could also call the addresses in the registrations that it cannot commit.
+**Second case, fixed.** In seed 25 at `e06c82f`, only one metadata server had a map with the former addresses. The others served, and it could neither use the restarted backend servers nor read the next map, so it never joined again.
+A running server now follows the rule of a starting one: a boot that another metadata server has used in a quorum needs no quorum of witnesses. It is still compared with every record that arrives.
+`TestRunningClientUsesNewBootsThatAnotherMemberHasUsed` and that seed fail without the change. It costs one pass over those records for each new boot.
+
+**Left to try,** for the case in which every metadata server has the former addresses. The controller's server could also call the addresses in the registrations that it cannot commit.
 
 **Test.** `TestRunningClientUsesNewBootsAfterAWitnessHasChangedItsAddress` is expected to fail.
