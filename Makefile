@@ -11,6 +11,8 @@ TEST_PARALLELISM ?= -p $(shell echo $$(($(WORKERS) < 6 ? $(WORKERS) : 6))) -para
 # Gateways refuse part of this test's burst if other packages' clusters take their CPU time (bug 53), so it runs after those.
 EXCLUSIVE_TESTS := ^TestOverwritesOfOneKeyDuringHandoff$$
 RACE_SCENARIOS ?= ^(kill: controller.s host|pause: owner|drain and join|wipe)
+# The seed of the property tests. With 0, each run draws a new one.
+export RAPID_SEED ?= 1
 
 CLIENT_TOOLS ?= $(CURDIR)/.tools/clients
 HTTP_CLIENT_TOOLS ?= $(CURDIR)/.tools/clients-http
