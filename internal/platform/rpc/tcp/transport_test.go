@@ -182,10 +182,13 @@ func TestShortTimeoutExpiresBeforeLongOne(t *testing.T) {
 	otherMethod.HandleInline(server.Endpoint, func(_ *testMessage, respond func(*testMessage, error)) { responders <- respond })
 	longResult := make(chan error, 1)
 	otherMethod.Send(client.Endpoint, server.peer, sched.Forever, &testMessage{}, func(_ *testMessage, err error) { longResult <- err })
-	_, err := otherMethod.Call(client.Endpoint, server.peer, 10*time.Millisecond, &testMessage{})
-	require.ErrorIs(t, err, rpc.ErrTimeout)
+	respondToLongCall := <-responders
+	for len(responders) == 0 { // The server drops a request that expires before its handler starts.
+		_, err := otherMethod.Call(client.Endpoint, server.peer, 10*time.Millisecond, &testMessage{})
+		require.ErrorIs(t, err, rpc.ErrTimeout)
+	}
 
-	(<-responders)(&testMessage{}, nil)
+	respondToLongCall(&testMessage{}, nil)
 	(<-responders)(&testMessage{}, nil)
 	require.NoError(t, <-longResult)
 	require.NoError(t, client.callEcho(server.peer), "a late reply must not break the connection")
