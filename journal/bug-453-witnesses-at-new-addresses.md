@@ -10,8 +10,11 @@ This is a cost of the fix of [bug 15](bug-15-snapshots-of-current-boots.md), whi
 **Workaround.** Restart the metadata servers with the new configuration file. A starting one also calls the addresses in that file.
 
 **Second case, fixed.** In seed 25 at `e06c82f`, only one metadata server had a map with the former addresses. The others served, and it could neither use the restarted backend servers nor read the next map, so it never joined again.
-A running server now follows the rule of a starting one: a boot that another metadata server has used in a quorum needs no quorum of witnesses. It is still compared with every record that arrives.
-`TestRunningClientUsesNewBootsThatAnotherMemberHasUsed` and that seed fail without the change. It costs one pass over those records for each new boot.
+A running server now follows the rule of a starting one: a boot needs no quorum of witnesses if another running member, for which most witnesses have recorded, has used it in a quorum. It is still compared with every record that arrives.
+`TestRunningClientUsesNewBootsThatAnotherMemberHasUsed` and that seed fail without the change. It costs one more call to up to five members, only when too few witnesses answer.
+
+A first version, `cb9a238`, took any record with that boot. An independent model let a server that had never reached the witnesses use rolled-back disks, and stopped it.
+Its record then confirmed those disks for the others: 16 acknowledged keys got 404 and were created again, in 2 of 2 runs. So only the members' own quorums count, and not those of such a server.
 
 **Left to try,** for the case in which every metadata server has the former addresses. The controller's server could also call the addresses in the registrations that it cannot commit.
 

@@ -184,18 +184,22 @@ func TestRunningClientUsesNewBootsAfterAWitnessHasChangedItsAddress(t *testing.T
 	knownissue.Check(t, 453, violation)
 }
 
-// The idle client reaches no witness at the addresses in its map. The other member has started since, and must have used the new boots to confirm them.
+// The idle client reaches no witness at the addresses in its map. The other member has started since, and confirms the new boots only once it reaches the witnesses.
 func TestRunningClientUsesNewBootsThatAnotherMemberHasUsed(t *testing.T) {
 	t.Parallel()
 	runOnBothModels(t, 2, func(t *testing.T, c *testCluster) {
 		f, idle, snapshots := recordWriteAfterSnapshots(t, c)
-		f.addSilentWitness()
 		f.current.Members = append(f.current.Members, clustermap.Member{Incarnation: memberIncarnation + 1, Node: clustermap.Node{Name: "started", Address: "started"}})
+		updated := &witnessFixture{current: f.current, encoded: f.encoded}
+		f.addSilentWitness()
+		f.current.StorageServers[0].Address = "former-address"
 		c.restartAllWithDisks(nil)
 		c.waitForCatchUp(time.Second)
-		started, _, _ := f.startPublisher(t, c, "started")
-		require.ErrorContains(t, idle.Put(logPartition, "later", nil), "no answer: storage-0, storage-1")
+		started, _, _ := updated.startPublisher(t, c, "started")
 		requireValue(t, started, logPartition, "key", "key")
+		require.ErrorContains(t, idle.Put(logPartition, "later", nil), "no answer: storage-0, storage-1")
+		updated.startWitness(c, listedBootID, clustermap.Position{})
+		c.Sleep(3 * time.Second)
 		putKeys(t, idle, logPartition, "later")
 		c.restartAllWithDisks(snapshots)
 		c.waitForCatchUp(time.Second)

@@ -188,10 +188,10 @@ func (h *setHistory) checkSavedLocked(saved []NodeObservations, position int, re
 	return nil
 }
 
-// hasRecordedQuorum reports whether saved has a quorum with the boot at position. A metadata server has then checked that boot with the witnesses.
+// hasRecordedQuorum reports whether a confirmed record of saved has a quorum with the boot at position.
 func (h *setHistory) hasRecordedQuorum(saved []NodeObservations, position int, bootID uint64) bool {
 	return slices.ContainsFunc(saved, func(record NodeObservations) bool {
-		return slices.ContainsFunc(record.Observations, func(observation backendrpc.Observation) bool {
+		return record.IsConfirmed && slices.ContainsFunc(record.Observations, func(observation backendrpc.Observation) bool {
 			return observation.Set == h.set && observation.OmittedPosition != position && observation.BootIDs[position] == bootID
 		})
 	})

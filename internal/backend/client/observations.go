@@ -27,6 +27,8 @@ type Refusal struct {
 type NodeObservations struct {
 	NodeName     string
 	Observations []backendrpc.Observation
+	// IsConfirmed means that these are the own quorums of a running metadata server that checks boots with the witnesses.
+	IsConfirmed bool
 }
 
 // visitHistories calls visit with the mutex of each setHistory.
@@ -63,6 +65,12 @@ func (c *Client) ListObservations() (observations []backendrpc.Observation) {
 		}
 		observations = append(observations, merged...)
 	})
+	return observations
+}
+
+// ListOwnObservations returns what the Client has seen itself.
+func (c *Client) ListOwnObservations() (observations []backendrpc.Observation) {
+	c.visitHistories(func(h *setHistory) { observations = append(observations, h.own...) })
 	return observations
 }
 

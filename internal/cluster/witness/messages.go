@@ -21,6 +21,8 @@ var (
 	// getRecord goes to a storage server or a running metadata server.
 	getRecord = rpc.NewMethod[rpc.Empty, Record]("witness.get_record", rpc.LaneInteractive)
 	exchange  = rpc.NewMethod[ExchangeRequest, ExchangeReply]("witness.exchange", rpc.LaneInteractive)
+	// getConfirmedRecord returns the own observations of a metadata server, or none until most witnesses have recorded for it.
+	getConfirmedRecord = rpc.NewMethod[rpc.Empty, Record]("witness.get_confirmed_record", rpc.LaneInteractive)
 )
 
 // Record is what one node knows of the backend of one creation.

@@ -119,6 +119,12 @@ func StartPublisher(ctx context.Context, dependencies PublisherDependencies) *Pu
 		}
 		return &Record{}, nil
 	})
+	getConfirmedRecord.Handle(p.Endpoint, func(*rpc.Empty) (*Record, error) {
+		if current := p.Watcher.GetMap(); current != nil && p.hasReachedMajorities.Load() {
+			return &Record{CreationID: current.CreationID, Observations: p.Client.ListOwnObservations()}, nil
+		}
+		return &Record{}, nil
+	})
 	p.Client.SetRecordReader(p.readSavedObservations)
 	p.Client.SetPublisher(p.waitForRound)
 	p.Endpoint.Runtime.Go(func() {

@@ -3,6 +3,7 @@ package witness
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	backendclient "tenure/internal/backend/client"
 	"tenure/internal/cluster/clustermap"
@@ -22,13 +23,7 @@ func (p *Publisher) readSavedObservations() (saved []backendclient.NodeObservati
 	}
 	listed := p.getWitnessList(current)
 	peers := slices.Concat(listed.peers, p.drawOtherMembers(current))
-	records := make([]*Record, len(peers))
-	_ = sched.RunParallel(p.Endpoint.Runtime, len(peers), len(peers), func(index int) error {
-		if record, err := getRecord.Call(p.relaying, peers[index], callTimeout, &rpc.Empty{}); err == nil {
-			records[index] = record
-		}
-		return nil
-	})
+	records := p.fetchRecords(peers, getRecord.Call)
 	hasAnswered := map[string]bool{}
 	for index, record := range records {
 		name := peers[index].Name
@@ -42,9 +37,27 @@ func (p *Publisher) readSavedObservations() (saved []backendclient.NodeObservati
 	var replies replySummary
 	replies.selectWitnesses(current, listed.witnessLists, hasAnswered)
 	if err := replies.checkWitnessQuorum(); err != nil && p.hasReachedMajorities.Load() {
+		members := slices.DeleteFunc(peers[len(listed.peers):], func(member rpc.Peer) bool { return !hasAnswered[member.Name] })
+		for index, record := range p.fetchRecords(members, getConfirmedRecord.Call) {
+			if record != nil && record.isCompatibleWith(current) {
+				saved = append(saved, backendclient.NodeObservations{NodeName: members[index].Name, Observations: record.Observations, IsConfirmed: true})
+			}
+		}
 		return saved, fmt.Errorf("%w, and restart the others", err)
 	}
 	return saved, nil
+}
+
+// fetchRecords returns nil for a peer that does not answer.
+func (p *Publisher) fetchRecords(peers []rpc.Peer, call func(rpc.Endpoint, rpc.Peer, time.Duration, *rpc.Empty) (*Record, error)) []*Record {
+	records := make([]*Record, len(peers))
+	_ = sched.RunParallel(p.Endpoint.Runtime, len(peers), len(peers), func(index int) error {
+		if record, err := call(p.relaying, peers[index], callTimeout, &rpc.Empty{}); err == nil {
+			records[index] = record
+		}
+		return nil
+	})
+	return records
 }
 
 // drawOtherMembers omits the silent members, each of which would delay a new boot by callTimeout.
