@@ -20,3 +20,8 @@ An independent model then canceled that server's drain. All servers adopted the 
 No backup holds those writes, while the present outage acknowledges none, so the change was reverted.
 
 **Left to try.** By reading, the branch `isSameHistory` of `requestLayout` needs the same exception, and `lacksSelf` may too.
+That exception alone is probably insufficient. A later model found these gaps by reading, and built and tested no fix:
+
+- `isDrainComplete` describes only the reply. A confirmed coordinator also sends each layout that it commits to every server, and the handler of `OfferLayout` treats that as confirmed.
+- After a cancel, the missed server is a peer again. For a replica set that it once had, `buildFormerHeartbeat` answers with the lineage from before the backup and the abandoned layout's version. `hasPeerWithLayout` can count that as evidence.
+- `IsNewerThan` compares only the fingerprint, the version and the servers' identities. So the missed server cannot tell a restored layout from one that is merely behind.
