@@ -15,6 +15,7 @@ A running server now follows the rule of a starting one: a boot needs no quorum 
 
 A first version, `cb9a238`, took any record with that boot. An independent model let a server that had never reached the witnesses use rolled-back disks, and stopped it.
 Its record then confirmed those disks for the others: 16 acknowledged keys got 404 and were created again, in 2 of 2 runs. So only the members' own quorums count, and not those of such a server.
+On real processes, in one run each, that case now gets 503, and a server with the former addresses joins within a second, where it stayed at 503 before the fix.
 
 **Left to try,** for the case in which every metadata server has the former addresses. The controller's server could also call the addresses in the registrations that it cannot commit.
 
