@@ -15,3 +15,7 @@
 **Cost.** A timer and two readings of the clock for each small write, not measured. A write whose waits add up to over 12 s gets 503, where it could succeed late before. That includes a pause of its gateway while it stores the body.
 
 **Not covered.** Authentication, a copy's read of its source, a part's lookup of its upload, a comparison and the move out of a condemned volume keep timeouts of their own.
+
+**Measured cost.** In three alternating runs of `42db2f3` and `41caebe`, the peak was 21,400 to 23,100 writes/s before, and 21,200 to 23,400 after. The median latency at 16,000 writes/s was 16 to 20 ms before, and 20 to 25 ms after.
+
+**Independent test.** With the backend paused for 21 s and the storage servers for 7 s, the last answer came after 19.0 s before the fix, and after 12.1 and 12.3 s with it. A third run, with five clusters on four cores, took 14.2 s, and was not traced.
