@@ -12,7 +12,7 @@
 
 **Test.** `TestWaitForStorageCountsTowardTheHoldTime` and `TestWriteSucceedsAfterTheDeadlineOfAnOlderOneInItsBatch`, which failed before.
 
-**Cost.** A timer and two readings of the clock for each small write, not measured. A write whose waits add up to over 12 s gets 503, where it could succeed late before. That includes a pause of its gateway while it stores the body.
+**Cost.** A timer and two readings of the clock for each small write. A write whose waits add up to over 12 s gets 503, where it could succeed late before. That includes a pause of its gateway while it stores the body.
 
 **Not covered.** Authentication, a copy's read of its source, a part's lookup of its upload, a comparison and the move out of a condemned volume keep timeouts of their own.
 
