@@ -165,7 +165,7 @@ That test failed 3 to 7 of 24 seeds, mostly since the p99 after the overload was
 ## The gate of uploads limited nothing
 
 With storage servers as the limit, 256 uploads of 4 MiB were all admitted, and none finished within its 20 s. The gate's trace showed latencies of 0 ms:
-an upload releases its permit at its next read, and waits for the storage servers only after the read that ends a chunk. The permit now covers the chunks that are not yet acknowledged: see [bug 45](bug-45-uploads-collapse.md).
+an upload releases its permit at its next read, and waits for the storage servers only after the read that ends a chunk. The permit now covers the chunks that are not yet acknowledged: see [bug 45](bugs/bug-45-uploads-collapse.md).
 
 ## Open: the matrix's misses
 

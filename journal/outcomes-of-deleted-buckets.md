@@ -20,4 +20,4 @@ so its answer "no outcome" stays true, and no lock between the two shards is nee
 A gateway takes the list of old IDs when the request arrives, and not when it commits. Otherwise a slow upload could outlast the list. The gateway's own resends need the same
 care, since a bucket can be replaced between two of them.
 
-A request that is refused with `NoSuchBucket` has no shard, so it is recorded under a placeholder ID, which [bug 30](bug-30-answers-before-outcomes.md) added. That ID is then one of the old ones.
+A request that is refused with `NoSuchBucket` has no shard, so it is recorded under a placeholder ID, which [bug 30](bugs/bug-30-answers-before-outcomes.md) added. That ID is then one of the old ones.

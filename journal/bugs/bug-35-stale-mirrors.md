@@ -1,6 +1,6 @@
 # Bug 35: `sync` left a stale mirror
 
-**Found by** an independent model, following the manual with real clients. The case of opaque ETags was known from [their design](etags.md).
+**Found by** an independent model, following the manual with real clients. The case of opaque ETags was known from [their design](../etags.md).
 
 **How it showed.** After a patch that kept the size, `rclone sync` exited with 0 and left the old content. `rclone sync --checksum` and `s3cmd sync` did the same after a replace with an opaque ETag.
 

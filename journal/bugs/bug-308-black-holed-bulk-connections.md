@@ -4,7 +4,7 @@
 
 **How it showed.** A stateful firewall lost its state, so it dropped the packets of a gateway's connections, while new ones worked. Listings and bodies of 4 MiB then had no success for 10.5 to 12.8 s, some with 503, which breaks P5. The stall repeated for each event loop.
 
-**Cause.** Only `TCP_USER_TIMEOUT` closed such a connection. It is 10 s on the bulk lanes, because the kernel [also applies it to a closed receive window](peer-health.md#what-failed). Probes use other lanes, which reconnect after 2 s, so the peer was responsive and no relay was used.
+**Cause.** Only `TCP_USER_TIMEOUT` closed such a connection. It is 10 s on the bulk lanes, because the kernel [also applies it to a closed receive window](../peer-health.md#what-failed). Probes use other lanes, which reconnect after 2 s, so the peer was responsive and no relay was used.
 
 **Fix.** While a bulk connection has calls, the dialing side reads its `TCP_INFO` every 250 ms. From the second retransmission timeout on, each is followed by a test dial of at most 500 ms, if the peer is responsive.
 The connection closes once nothing has been acknowledged for 2 s and two consecutive dials have succeeded. A retransmission between them was then lost on a path that worked. This covers `LaneBackground` too, which had the same fault.

@@ -54,7 +54,7 @@ These settings were applied from outside to unchanged processes. A run ended aft
 | Gateways at nice 10 | 6.3 to 9.2 s (3) | Beside any other program, a gateway would get a tenth of its share. A process cannot undo it without privileges |
 | A timer slack of 5 ms for the monitor thread | 10.1 to 13.8 s (3) | Too little |
 | A timer slack of 1 ms for all threads | 10.8 to over 16 s (3) | Too little |
-| A timer slack of 5 ms for all threads | 6.3 to 7.8 s (3) | It delays every timer, and even 1 ms was [removed for its latency](disk-io.md) |
+| A timer slack of 5 ms for all threads | 6.3 to 7.8 s (3) | It delays every timer, and even 1 ms was [removed for its latency](../disk-io.md) |
 
 **Adaptive timer slack was built and not adopted.** Once a second, each process read its threads' `schedstat`. If the mean run-queue delay of a time slice exceeded a threshold, it set a slack of 5 ms on all threads for 5 s.
 The three settings ran at the same time, each on its own core, with data in memory.

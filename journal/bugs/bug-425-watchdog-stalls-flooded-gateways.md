@@ -33,7 +33,7 @@ With 0.76 to 0.86 of one core, all 6 runs with the fix failed, and so did all 3 
 | Attempt | Result |
 |---|---|
 | After a dump, take no sample for 50 times its duration | Single dumps still stopped the gateway for up to 0.8 s, and each hides real stalls for many seconds |
-| Count a listing as 1 request toward its share, instead of 41 for its limit of 1,000 keys | On 0.8 cores the light key got no refusal in 5 runs, against 11 in one of 5. All 10 runs failed anyway, and a low cost [lets a flood of listings seem light](flow-control.md#fairness-again) |
+| Count a listing as 1 request toward its share, instead of 41 for its limit of 1,000 keys | On 0.8 cores the light key got no refusal in 5 runs, against 11 in one of 5. All 10 runs failed anyway, and a low cost [lets a flood of listings seem light](../flow-control.md#fairness-again) |
 
 **Test.** `TestWatchdogDefersTheStackDumpOfATaskThatGetsNoCPUTime`. `TestFaults` is unchanged.
 

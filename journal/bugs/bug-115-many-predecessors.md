@@ -19,7 +19,7 @@ With 500 deletions and 200 clients on four cores, the case above went from 94 an
 |---|---|
 | One lookup for each shard | An expired version of a deleted bucket is its creator's outcome (R21), and is stored under that bucket's ID |
 | Skip the queries if `amz-sdk-request` says `attempt=1` | A delayed first attempt can arrive after its retry was applied |
-| Place outcomes by the bucket's name | It changes the stored layout: see [the options](outcomes-of-deleted-buckets.md) |
+| Place outcomes by the bucket's name | It changes the stored layout: see [the options](../outcomes-of-deleted-buckets.md) |
 | One lookup for each shard, and mark in the map the deleted buckets that had a cutoff | It changes the stored map, and saves little until the deletions exceed the 256 shards. Caches, and buckets that earlier releases deleted, would still need one each |
 
 None of these was built. The remaining cost is speed alone, and is charged to the sender's share. Each option that removes it changes where outcomes are stored or which are consulted, so a mistake would apply a retry twice.
