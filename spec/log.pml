@@ -1,5 +1,5 @@
 /*
- * Commit, truncation, seal and replay: R4-R7, R9 and R10 of docs/architecture.md.
+ * Commit, truncation, seal and replay: R4-R7, R9 and R10 of docs/protocols.
  * The implementation is internal/metadata/commitlog.
  *
  * Backend abstraction. A read of a key returns:

@@ -1,5 +1,5 @@
 /*
- * Controller election and map publication: R12 and R13 of docs/architecture.md.
+ * Controller election and map publication: R12 and R13 of docs/protocols.
  * The implementation is internal/cluster/mapstore.
  *
  * The backend abstraction is that of log.pml. Each candidate has one ballot,

@@ -1,5 +1,5 @@
 /*
- * Moving a slot: R26 of docs/architecture.md, for one write-once key, such as a fence or a log batch.
+ * Moving a slot: R26 of docs/protocols, for one write-once key, such as a fence or a log batch.
  *
  * Replicas 0 to 2 are the source set, and 3 to 5 the target set. A server that is in both sets shares its value
  * between two replicas, which only adds copies. Layout 0 has the source in use, layout 1 is the switch, and layout 2

@@ -1,5 +1,5 @@
 /*
- * Replica recovery and exclusion: R3 and R25 of docs/architecture.md, for one write-once key on one replica set.
+ * Replica recovery and exclusion: R3 and R25 of docs/protocols, for one write-once key on one replica set.
  *
  * A process keeps the highest boot ID that it has heard for each position, on its disk. An even ID names a run of
  * a process. The next odd ID excludes that run. A process chooses any unused ID above its record of itself.

@@ -1,5 +1,5 @@
 /*
- * Cutoffs and the deletion of volumes without a scan: R19 to R22 of docs/architecture.md.
+ * Cutoffs and the deletion of volumes without a scan: R19 to R22 of docs/protocols.
  * The implementation is internal/metadata and internal/metadata/collector.
  *
  * There is one key, and volume 0 is the one that may be deleted. The owner's map lags the

@@ -1,6 +1,6 @@
 /*
  * Checkpoints, open, release and index garbage of one shard: R7, R8, R10, R11
- * and R14 of docs/architecture.md. The implementation is internal/metadata,
+ * and R14 of docs/protocols. The implementation is internal/metadata,
  * internal/metadata/index and the shard transitions of the controller.
  *
  * log.pml and map.pml justify the abstraction. A seal records any end from the

@@ -36,7 +36,7 @@ func listAnchors(prose string) (anchors []string) {
 
 func TestRelativeLinksHaveTargets(t *testing.T) {
 	repository, linkCount := os.DirFS("../.."), 0
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md"} {
 		pages, err := fs.Glob(repository, pattern)
 		require.NoError(t, err)
 		for _, page := range pages {

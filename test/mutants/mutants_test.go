@@ -87,9 +87,14 @@ func TestEveryRuleHasAMutantThatApplies(t *testing.T) {
 		m.applyEdits(t)
 		mutantCounts[fmt.Sprint("R", m.rule)]++
 	}
-	architecture, err := os.ReadFile(filepath.Join(moduleRoot, "docs", "architecture.md"))
+	pages, err := filepath.Glob(filepath.Join(moduleRoot, "docs", "protocols", "*.md"))
 	require.NoError(t, err)
-	definitions := ruleDefinitionPattern.FindAllSubmatch(architecture, -1)
+	var definitions [][][]byte
+	for _, page := range pages {
+		text, err := os.ReadFile(page)
+		require.NoError(t, err)
+		definitions = append(definitions, ruleDefinitionPattern.FindAllSubmatch(text, -1)...)
+	}
 	require.NotEmpty(t, definitions)
 	for _, definition := range definitions {
 		require.Positive(t, mutantCounts[string(definition[1])], "%s has no mutant", definition[1])
