@@ -18,7 +18,7 @@ import (
 )
 
 // FormatVersion is the newest layout of a data directory that this program can open.
-const FormatVersion = 6
+const FormatVersion = 7
 
 const (
 	identityFileName = "identity.json"

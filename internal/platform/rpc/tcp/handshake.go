@@ -14,7 +14,7 @@ import (
 )
 
 // ProtocolVersion covers the frames and every message. Nodes with different versions refuse each other.
-const ProtocolVersion = 9
+const ProtocolVersion = 10
 
 const (
 	magic = "TENURE"
