@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check.sh [quick|full] [log|map|move|quorum|retention|shard]...   (default: quick, all models)
+# Usage: check.sh [quick|full] [log|map|move|quorum|retention|shard|witness]...   (default: quick, all models)
 #
 # quick checks small bounds in under two minutes; full adds the large bounds.
 # Prints one line per case. Exits with 1 if any result differs from the expected
@@ -152,12 +152,17 @@ check_retention() {
 	check_case retention absence_observable MUTANT_CUTOFF_AFTER_ENTRY
 }
 
-(($# > 0)) || set -- log map move quorum retention shard
+check_witness() {
+	check_case witness pass
+	check_case witness is_batch_replayed MUTANT_FENCE_GET_BEFORE_ROUND
+}
+
+(($# > 0)) || set -- log map move quorum retention shard witness
 for model in "$@"; do
 	case $model in
-	log | map | move | quorum | retention | shard) "check_$model" ;;
+	log | map | move | quorum | retention | shard | witness) "check_$model" ;;
 	*)
-		echo "unknown model '$model': expected log, map, move, quorum, retention or shard" >&2
+		echo "unknown model '$model': expected log, map, move, quorum, retention, shard or witness" >&2
 		exit 2
 		;;
 	esac

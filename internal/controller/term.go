@@ -312,16 +312,29 @@ func (t *term) handleRequest(request *controllerrpc.Request) (reply *controllerr
 		t.refusals.recordResult(request.Storage.Node, err, t.runtime.Now())
 		return reply, err
 	case request.Change != nil:
-		if t.dependencies.RecordChange != nil {
-			defer t.dependencies.RecordChange()
+		if reply, err = t.changes.handleChange(request.Change); err == nil {
+			err = t.protectChange()
 		}
-		return t.changes.handleChange(request.Change)
+		return reply, err
 	case request.Placeholder != "":
 		return t.changes.handlePlaceholder(request.Placeholder)
 	case request.Status:
 		return &controllerrpc.Reply{MapVersion: t.getMap().Version, Status: t.buildStatus()}, nil
 	}
 	return nil, fmt.Errorf("%w: it holds no known operation", controllerrpc.ErrInvalidRequest)
+}
+
+// protectChange tells the witnesses of the maps so far, and then reads the backend. That read fails if the
+// maps were rolled back before the witnesses knew of them, in which case a successor serves without them (R32).
+func (t *term) protectChange() error {
+	if t.dependencies.RecordChange == nil {
+		return nil
+	}
+	t.dependencies.RecordChange()
+	if _, _, err := mapstore.ReadHighestBallot(t.dependencies.Backend); err != nil {
+		return fmt.Errorf("%w: confirm the change: %w", object.ErrUnavailable, err)
+	}
+	return nil
 }
 
 func isInvalidRequest(err error) bool { return errors.Is(err, controllerrpc.ErrInvalidRequest) }

@@ -87,7 +87,7 @@ func (l *Log) markWritten(written *pendingBatch, latency time.Duration) bool {
 		l.writtenReplayStart = first.replayStart
 		l.pendingBytes -= len(first.records)
 		if l.needsWitnesses(l.writtenPrefix) {
-			l.uncheckedCommits = append(l.uncheckedCommits, first.waiters...)
+			l.queueForWitnesses(first.waiters...)
 		} else {
 			l.unchecked = append(l.unchecked, first.waiters...)
 		}
@@ -103,26 +103,33 @@ func (l *Log) markWritten(written *pendingBatch, latency time.Duration) bool {
 	return true
 }
 
+// startChecker requires l.mutex.
+func (l *Log) startChecker() {
+	if !l.checkerRunning {
+		l.checkerRunning = true
+		l.runtime.GoOnLoop(l.runFenceChecks)
+	}
+}
+
 // runFenceChecks commits written batches and confirms reads, until none waits.
 // Each get covers only what was written or waiting before it started (R4, R5).
 func (l *Log) runFenceChecks() {
-	var waiters, commits []Waiter
+	var waiters []Waiter
 	for {
 		l.mutex.Lock()
-		if l.committed == l.writtenPrefix && len(l.unchecked)+len(l.uncheckedCommits) == 0 {
+		if l.committed == l.writtenPrefix && len(l.unchecked) == 0 {
 			l.checkerRunning = false
 			l.mutex.Unlock()
 			return
 		}
 		waiters, l.unchecked = l.unchecked, waiters[:0]
-		commits, l.uncheckedCommits = l.uncheckedCommits, commits[:0]
 		coveredPrefix, coveredReplayStart := l.writtenPrefix, l.writtenReplayStart
 		l.mutex.Unlock()
 
 		startTime := l.runtime.Now()
 		if !l.checkFenceAbsent() {
 			l.Stop()
-			notifyWaiters(slices.Concat(waiters, commits), ErrFenced)
+			notifyWaiters(waiters, ErrFenced)
 			return
 		}
 
@@ -131,12 +138,10 @@ func (l *Log) runFenceChecks() {
 		l.statistics.FenceCheckCount++
 		l.checkLatency += (l.runtime.Now() - startTime - l.checkLatency) / latencySampleCount
 		l.addWaiters(-len(waiters))
-		l.queueForWitnesses(commits)
 		l.startWriter()
 		l.mutex.Unlock()
 		notifyWaiters(waiters, nil)
 		clear(waiters)
-		clear(commits)
 	}
 }
 

@@ -38,7 +38,7 @@ type Options struct {
 	MaxConcurrentPuts int
 	// OverlapDelay is the age from which an uncommitted batch no longer holds back the next. No timer enforces it.
 	OverlapDelay time.Duration
-	// RecordCommit, if set, runs between a commit and its answers (R32). It blocks for a bounded time.
+	// RecordCommit, if set, runs between the put of a batch and the fence get of its answers (R4, R32). It blocks for a bounded time.
 	RecordCommit func(incarnation clustermap.IncarnationID)
 }
 
@@ -99,8 +99,8 @@ type Log struct {
 	spare *pendingBatch
 	// unchecked holds the waiters that need only a fence get that has not yet started.
 	unchecked []Waiter
-	// uncheckedCommits need that, and then a call of Options.RecordCommit. unwitnessed need only such a call that has not yet started.
-	uncheckedCommits, unwitnessed []Waiter
+	// unwitnessed holds those that first need a call of Options.RecordCommit that has not yet started.
+	unwitnessed []Waiter
 	// witnessed is the last batch that such a call has covered.
 	witnessed       uint64
 	recorderRunning bool
@@ -173,14 +173,11 @@ func (l *Log) Confirm(sequence uint64, waiter Waiter) {
 		return
 	}
 	if l.needsWitnesses(sequence) {
-		l.uncheckedCommits = append(l.uncheckedCommits, waiter)
-	} else {
-		l.unchecked = append(l.unchecked, waiter)
+		l.queueForWitnesses(waiter)
+		return
 	}
-	if !l.checkerRunning {
-		l.checkerRunning = true
-		l.runtime.GoOnLoop(l.runFenceChecks)
-	}
+	l.unchecked = append(l.unchecked, waiter)
+	l.startChecker()
 }
 
 // WaitForCommit is the blocking form of Confirm.
@@ -254,8 +251,8 @@ func (l *Log) GetStatistics() Statistics {
 func (l *Log) Stop() {
 	l.mutex.Lock()
 	l.cancel()
-	waiters := slices.Concat(l.unchecked, l.uncheckedCommits)
-	l.unchecked, l.uncheckedCommits = nil, nil
+	waiters := slices.Concat(l.unchecked, l.unwitnessed)
+	l.unchecked, l.unwitnessed = nil, nil
 	for _, pending := range l.pending {
 		waiters = append(waiters, pending.waiters...)
 		pending.waiters = nil

@@ -1,14 +1,16 @@
 package commitlog
 
-// This file holds the answers of committed batches until the witnesses know of those (R32). The lease and later batches do not wait.
+import "slices"
+
+// This file holds back the answers of a batch until the witnesses know of its put (R32). The lease and later batches do not wait.
 
 // needsWitnesses requires l.mutex.
 func (l *Log) needsWitnesses(sequence uint64) bool {
 	return l.options.RecordCommit != nil && sequence > l.witnessed
 }
 
-// queueForWitnesses takes waiters whose batches are committed. It requires l.mutex.
-func (l *Log) queueForWitnesses(waiters []Waiter) {
+// queueForWitnesses takes waiters whose batches are put. It requires l.mutex.
+func (l *Log) queueForWitnesses(waiters ...Waiter) {
 	l.unwitnessed = append(l.unwitnessed, waiters...)
 	if len(l.unwitnessed) > 0 && !l.recorderRunning {
 		l.recorderRunning = true
@@ -16,23 +18,23 @@ func (l *Log) queueForWitnesses(waiters []Waiter) {
 	}
 }
 
-// runWitnessRounds answers even after a fence, since each waiter has had its fence get.
+// runWitnessRounds passes each waiter to a fence get that starts after its round (R4). An earlier
+// get would miss a rollback and a seal between the two, of which the witnesses could warn nobody.
 func (l *Log) runWitnessRounds() {
-	var waiters []Waiter
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	for len(l.unwitnessed) > 0 {
-		waiters, l.unwitnessed = l.unwitnessed, waiters[:0]
-		covered := l.committed
+		coveredCount, coveredPrefix := len(l.unwitnessed), l.writtenPrefix
 		l.mutex.Unlock()
 		l.options.RecordCommit(l.incarnation)
 		l.mutex.Lock()
-		l.addWaiters(-len(waiters))
-		l.mutex.Unlock()
-		notifyWaiters(waiters, nil)
-		clear(waiters)
-		l.mutex.Lock()
-		l.witnessed = covered
+		if l.ctx.Err() != nil { // Stop answers l.unwitnessed.
+			l.runtime.GoOnLoop(l.Stop)
+			return
+		}
+		l.witnessed, l.unchecked = coveredPrefix, append(l.unchecked, l.unwitnessed[:coveredCount]...)
+		l.unwitnessed = slices.Delete(l.unwitnessed, 0, coveredCount)
+		l.startChecker()
 	}
 	l.recorderRunning = false
-	l.mutex.Unlock()
 }

@@ -43,6 +43,8 @@ type entry struct {
 	durableAt uint64
 	// isDeleted is set when the first delete starts.
 	isDeleted bool
+	// isRolledBack is set from RollBack until the next put, which may have another value.
+	isRolledBack bool
 	// visibility is used only by Hostile.
 	visibility visibility
 }
@@ -119,6 +121,9 @@ func (l *Ledger) startCall(call Call) (*partitionState, uint64) {
 func (l *Ledger) startPut(call Call, value []byte) (e *entry, isFirst bool) {
 	state, _ := l.startCall(call)
 	if e = state.byKey[call.Key]; e != nil {
+		if e.isRolledBack {
+			e.value, e.isRolledBack = bytes.Clone(value), false
+		}
 		if !bytes.Equal(e.value, value) {
 			l.simulator.Fail(fmt.Errorf("R1: process %q put a second value to partition=%q key=%q", call.Process.GetName(), call.Partition.Name, call.Key))
 		}
