@@ -65,7 +65,8 @@ The exit status is 1 if an answer was wrong or a request failed.`,
 		Example: `  tenure bench --cluster tenure-data/cluster.json
   tenure bench --endpoints 10.0.0.1:9000,10.0.0.2:9000 --rate 50000 --duration 1m -o run.json
   tenure bench --cluster tenure-data/cluster.json --workload read --prefill 100000`,
-		Args: cobra.NoArgs,
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{overridesAnnotation: "true"},
 	}
 	target, output := addTargetFlags(command, benchBucket), addResultFlags(command)
 	flags := &benchFlags{options: bench.GetDefaultOptions()}

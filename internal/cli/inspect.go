@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"text/tabwriter"
 	"time"
@@ -11,7 +12,11 @@ import (
 	"tenure/internal/node/admin"
 )
 
-const progressInterval = time.Second
+const (
+	progressInterval = time.Second
+	// exitStatusDataLost differs from every status of node.GetExitStatus, and from that of a panic.
+	exitStatusDataLost = 4
+)
 
 func formatCopies(piece admin.Piece) string {
 	first, second := piece.Copies[0], piece.Copies[1]
@@ -52,9 +57,12 @@ func newFsckCommand() *cobra.Command {
 		Short: "Check that every live pointer has two good copies",
 		Long: `Read both copies of every object and uploaded part, and verify their checksums.
 
-It is safe on a cluster under load. The exit status is 1 if any piece has fewer
-than two good copies. A server that finds its copy damaged repairs it from the
-other one, so run fsck again to confirm.
+It is safe on a cluster under load. A server that finds its copy damaged repairs it
+from the other one, so run fsck again to confirm.
+
+The exit status is 4 if a piece is lost: each of its copies is damaged or lost. It is
+otherwise 1 if a piece has one good copy, or is unreachable: it has no good copy, but
+a server that may hold one does not answer.
 
 --delete-lost then deletes each version whose copies are both "lost": every server
 that may have held it was declared lost with 'tenure drain --lost'. It ignores write
@@ -74,7 +82,8 @@ rules. Reads of those keys then get 404, and creates succeed.`,
 		report, err := c.CheckPointers(*concurrency, func(report admin.CheckReport) {
 			if time.Since(lastProgress) >= progressInterval {
 				lastProgress = time.Now()
-				fmt.Fprintf(c.progress, "%d of %d shards, %d objects, %s, %d problems\n", report.CheckedShardCount, report.ShardCount, report.ObjectCount, admin.FormatBytes(report.CheckedBytes), report.DegradedCount+report.LostCount)
+				fmt.Fprintf(c.progress, "%d of %d shards, %d objects, %s, %d problems\n", report.CheckedShardCount, report.ShardCount,
+					report.ObjectCount, admin.FormatBytes(report.CheckedBytes), report.CountProblems())
 			}
 		})
 		if err != nil {
@@ -94,11 +103,21 @@ rules. Reads of those keys then get 404, and creates succeed.`,
 			}
 			return nil
 		}
-		if report.DegradedCount+report.LostCount > 0 {
-			return fmt.Errorf("%d pieces lack a verified second copy, and %d have no good copy", report.DegradedCount, report.LostCount)
-		}
-		return err
+		return errors.Join(err, buildCheckError(report))
 	})
+}
+
+// buildCheckError returns nil if every piece has two good copies.
+func buildCheckError(report admin.CheckReport) error {
+	if report.CountProblems() == 0 {
+		return nil
+	}
+	err := fmt.Errorf("%d pieces lack a verified second copy, and %d have no good copy: %d are unreachable, and %d are lost",
+		report.DegradedCount, report.UnreachableCount+report.LostCount, report.UnreachableCount, report.LostCount)
+	if report.LostCount > 0 {
+		return exitError{error: err, status: exitStatusDataLost}
+	}
+	return err
 }
 
 func printCheckReport(c adminContext, report admin.CheckReport) {
@@ -108,7 +127,7 @@ func printCheckReport(c adminContext, report admin.CheckReport) {
 	for _, problem := range report.Problems {
 		c.printf("%s\t%q\t%d\t%d\t%s\n", problem.Bucket, problem.Key, problem.PartNumber, problem.Piece.Volume, formatCopies(problem.Piece))
 	}
-	problemCount := report.DegradedCount + report.LostCount
+	problemCount := report.CountProblems()
 	if omitted := problemCount - int64(len(report.Problems)); omitted > 0 {
 		c.printf("and %d more\n", omitted)
 	}

@@ -19,8 +19,33 @@ import (
 // defaultDirectory is where `tenure up` keeps its cluster, and where other commands look for a configuration.
 const defaultDirectory = "tenure-data"
 
+// exitError is an error that selects the exit status.
+type exitError struct {
+	error
+	status int
+}
+
 // Run executes the command that arguments select, and returns the exit status.
 func Run(version string, arguments []string, stdout, stderr io.Writer) int {
+	root, output := newRootCommand(version), &checkedWriter{output: stdout}
+	root.SetArgs(arguments)
+	root.SetOut(output)
+	root.SetErr(stderr)
+	err := checkRepeatedFlags(root, arguments)
+	if err == nil {
+		err = root.Execute()
+	}
+	if err = errors.Join(err, output.err); err == nil {
+		return 0
+	}
+	fmt.Fprintln(stderr, "tenure:", err)
+	if exit, selectsStatus := errors.AsType[exitError](err); selectsStatus {
+		return exit.status
+	}
+	return node.GetExitStatus(err)
+}
+
+func newRootCommand(version string) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tenure",
 		Short:         "An S3-compatible object store with atomic conditional writes",
@@ -51,16 +76,7 @@ func Run(version string, arguments []string, stdout, stderr io.Writer) int {
 		newBucketCommand(),
 		newPublicCommand(),
 	)
-	root.SetArgs(arguments)
-	output := &checkedWriter{output: stdout}
-	root.SetOut(output)
-	root.SetErr(stderr)
-	err := root.Execute()
-	if err = errors.Join(err, output.err); err != nil {
-		fmt.Fprintln(stderr, "tenure:", err)
-		return node.GetExitStatus(err)
-	}
-	return 0
+	return root
 }
 
 func getModuleVersion() string {

@@ -23,13 +23,14 @@ The exit status is 1 if no controller answers, if a node has another protocol
 version, or if the condition of --wait or --safe-to-stop does not hold.`,
 		Example: `  tenure status --wait 10m                         # follow a catch-up or repair until it ends
   tenure status --safe-to-stop storage-2 --wait 1m && systemctl restart tenure-storage@storage-2
-  tenure status --safe-to-stop 10.0.0.2 --wait 1m && ssh 10.0.0.2 reboot`,
+  tenure status --safe-to-stop 10.0.0.2 --wait 1m && ssh 10.0.0.2 reboot
+  tenure status --safe-to-stop east --safe-to-stop gateway-5   # a zone and a node together`,
 		Args: requireArguments(0),
 	}
 	flags, useJSON := command.Flags(), addJSONFlag(command)
 	listNodes := flags.Bool("nodes", false, "also list the healthy nodes")
 	listShards := flags.Bool("shards", false, "also list each shard's owner and epoch")
-	stoppedName := flags.String("safe-to-stop", "", "only report whether the node `NAME`, or all nodes of the host NAME, can be stopped now")
+	stoppedNames := flags.StringArray("safe-to-stop", nil, "only report whether the node, host or zone `NAME` can be stopped now; repeat it for several at once")
 	timeout := flags.Duration("wait", 0, "show progress for at most this long, until NAME is safe to stop, or the cluster is healthy apart from refused or stalled requests and differing settings")
 	return bindAdminAction(command, func(c adminContext) error {
 		readStatus := c.ReadStatus
@@ -38,7 +39,7 @@ version, or if the condition of --wait or --safe-to-stop does not hold.`,
 		}
 		status, err := pollStatusFrom(c, readStatus, *timeout, func(status *admin.Status) (string, error) {
 			if flags.Changed("safe-to-stop") {
-				return findStopRisk(status, *stoppedName)
+				return status.FindStopRisk(*stoppedNames)
 			} else if *timeout > 0 && !status.IsSettled() {
 				return status.FormatProblems(), nil
 			}
@@ -50,7 +51,7 @@ version, or if the condition of --wait or --safe-to-stop does not hold.`,
 		case !flags.Changed("safe-to-stop"):
 			printStatus(c, status, *listNodes, *listShards)
 		case err == nil:
-			c.printf("%s is safe to stop.\n", *stoppedName)
+			c.printf("%s safe to stop.\n", admin.FormatSubject(*stoppedNames))
 			return nil
 		}
 		if mismatch := status.FindProblem(admin.KindVersionMismatch); err == nil && mismatch != nil {
@@ -60,24 +61,6 @@ version, or if the condition of --wait or --safe-to-stop does not hold.`,
 		}
 		return err
 	})
-}
-
-// findStopRisk checks both the node and the host if name is both.
-func findStopRisk(status *admin.Status, name string) (string, error) {
-	node, host, risk := status.FindNode(name), status.FindHost(name), ""
-	if node == nil && host == nil {
-		return "", fmt.Errorf("the cluster has no node or host named %q; see 'tenure status --nodes'", name)
-	}
-	if node != nil {
-		risk = node.StopRisk
-	}
-	if host != nil {
-		risk = cmp.Or(risk, host.StopRisk)
-	}
-	if risk != "" {
-		return fmt.Sprintf("%s is not safe to stop: %s", name, risk), nil
-	}
-	return "", nil
 }
 
 // pollStatus reads the status until describeRemaining returns "" or an error,

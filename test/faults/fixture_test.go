@@ -245,10 +245,10 @@ func (f *fixture) countDegradedPieces() int64 {
 	report, err := f.GetAdminClient().CheckPointers(fsckConcurrency, func(admin.CheckReport) {})
 	require.NoError(f.t, err)
 	require.Zero(f.t, report.LostCount, "%+v", report.Problems)
-	if report.DegradedCount > 0 {
-		f.t.Logf("%d pieces have one good copy, such as %+v", report.DegradedCount, report.Problems[0])
+	if report.CountProblems() > 0 {
+		f.t.Logf("%d pieces have fewer than two good copies, such as %+v", report.CountProblems(), report.Problems[0])
 	}
-	return report.DegradedCount
+	return report.CountProblems()
 }
 
 // requireTwoCopies requires that a healthy status implies two good copies of every piece.

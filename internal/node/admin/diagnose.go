@@ -225,7 +225,7 @@ func (s *Status) addNodeProblems() {
 		}
 		for _, key := range slices.Sorted(maps.Keys(groups)) {
 			names, first := groups[key], s.FindNode(groups[key][0])
-			subject := formatNames(names) + selectForm(len(names), " is ", " are ") + first.State
+			subject := FormatSubject(names) + " " + first.State
 			if first.State == StateDiskFailed {
 				subject = "the disk has failed on " + formatNames(names)
 			}

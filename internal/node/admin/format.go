@@ -48,6 +48,11 @@ func formatNames(names []string) string {
 	return strings.Join(names, "")
 }
 
+// FormatSubject returns names as the subject of a sentence, followed by "is" or "are".
+func FormatSubject(names []string) string {
+	return formatNames(names) + selectForm(len(names), " is", " are")
+}
+
 // IsClientAffected reports whether requests fail or wait.
 func (s *Status) IsClientAffected() bool { return len(s.ListProblems(CategoryImpact)) > 0 }
 

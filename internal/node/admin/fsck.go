@@ -26,11 +26,18 @@ type CheckReport struct {
 	PartCount         int64 `json:"part_count"`
 	PieceCount        int64 `json:"piece_count"`
 	CheckedBytes      int64 `json:"checked_bytes"`
-	// DegradedCount counts the pieces with fewer than two good copies that are not lost.
+	// DegradedCount counts the pieces with one good copy.
 	DegradedCount int64 `json:"degraded_count"`
+	// UnreachableCount counts the pieces without a good copy, of which a server that did not answer may hold one.
+	UnreachableCount int64 `json:"unreachable_count"`
 	// LostCount counts the pieces whose copies are both damaged or lost.
 	LostCount int64          `json:"lost_count"`
 	Problems  []PieceProblem `json:"problems"`
+}
+
+// CountProblems returns the number of pieces with fewer than two good copies.
+func (r *CheckReport) CountProblems() int64 {
+	return r.DegradedCount + r.UnreachableCount + r.LostCount
 }
 
 // PieceProblem is a live piece with fewer than two good copies.
@@ -153,10 +160,13 @@ func (c *pointerCheck) recordPage(page *metadatarpc.Page, failed []pageItem) {
 		report.CheckedBytes += entry.Object.Size
 	}
 	for _, item := range failed {
-		if item.verified.countCopies(CopyDamaged)+item.verified.countCopies(CopyLost) == 2 {
-			report.LostCount++
-		} else {
+		switch {
+		case item.verified.countCopies(CopyGood) > 0:
 			report.DegradedCount++
+		case item.verified.countCopies(CopyUnreachable) > 0:
+			report.UnreachableCount++
+		default:
+			report.LostCount++
 		}
 		if len(report.Problems) < MaxListedProblems || item.verified.countCopies(CopyGood) == 0 {
 			report.Problems = append(report.Problems, PieceProblem{

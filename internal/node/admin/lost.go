@@ -28,7 +28,7 @@ func (r *CheckReport) ListLost() (lost []PieceProblem) {
 
 // CountOtherProblems returns the number of pieces with fewer than two good copies outside the versions of lost, which ListLost has returned.
 func (r *CheckReport) CountOtherProblems(lost []PieceProblem) int64 {
-	count, isLost := r.DegradedCount+r.LostCount, map[*metadatarpc.Entry]bool{}
+	count, isLost := r.CountProblems(), map[*metadatarpc.Entry]bool{}
 	for _, problem := range lost {
 		isLost[problem.entry] = true
 	}

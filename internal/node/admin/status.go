@@ -66,6 +66,7 @@ type Status struct {
 	backendNames []string
 	// listedVolumes is empty if the cluster map could not be read.
 	listedVolumes []clustermap.Volume
+	stopAdvisor   *stopAdvisor
 }
 
 // NodeStatus is the state of one node that the configuration or the map lists.

@@ -33,6 +33,13 @@ type stopSet []*NodeStatus
 
 func (s stopSet) hasNode(node *NodeStatus) bool { return slices.Contains(s, node) }
 
+// hasOtherOnHost reports whether another node of the same role and host stops together with node.
+func (s stopSet) hasOtherOnHost(node *NodeStatus) bool {
+	return slices.ContainsFunc(s, func(other *NodeStatus) bool {
+		return other != node && other.Role == node.Role && other.Host == node.Host
+	})
+}
+
 func (s stopSet) hasRole(role config.Role) bool {
 	return slices.ContainsFunc(s, func(node *NodeStatus) bool { return node.Role == role })
 }
@@ -62,6 +69,7 @@ func (s *Status) addStopAdvice(source *snapshot) {
 			advisor.storage[server.Server.Name] = &source.controller.StorageServers[index]
 		}
 	}
+	s.stopAdvisor = &advisor
 	for index := range s.Nodes {
 		s.Nodes[index].StopAdvice = advisor.adviseStop(stopSet{&s.Nodes[index]})
 	}
@@ -72,6 +80,29 @@ func (s *Status) addStopAdvice(source *snapshot) {
 		}
 		s.Hosts[index].StopAdvice = advisor.adviseStop(stopped)
 	}
+}
+
+// FindStopRisk returns why the nodes that names select are not safe to stop together, or "" if they are.
+// A name selects every node that has it as its name, its host or its zone.
+func (s *Status) FindStopRisk(names []string) (string, error) {
+	var stopped stopSet
+	for _, name := range names {
+		selected := s.listNodeNames(func(node *NodeStatus) bool {
+			return name != "" && (node.Name == name || node.Host == name || node.Zone == name)
+		})
+		if len(selected) == 0 {
+			return "", fmt.Errorf("the cluster has no node or host named %q, and no such zone; see 'tenure status --nodes'", name)
+		}
+		for _, nodeName := range selected {
+			if node := s.FindNode(nodeName); !stopped.hasNode(node) {
+				stopped = append(stopped, node)
+			}
+		}
+	}
+	if advice := s.stopAdvisor.adviseStop(stopped); !advice.SafeToStop {
+		return FormatSubject(names) + " not safe to stop: " + advice.StopRisk, nil
+	}
+	return "", nil
 }
 
 func (a *stopAdvisor) adviseStop(stopped stopSet) StopAdvice {
@@ -145,7 +176,7 @@ func (a *stopAdvisor) findStorageRisk(stopped stopSet) string {
 		}
 		if server := a.storage[node.Name]; server != nil && server.StopRisk != "" {
 			return server.StopRisk
-		} else if server != nil && server.HostStopRisk != "" && len(stopped) > 1 {
+		} else if server != nil && server.HostStopRisk != "" && stopped.hasOtherOnHost(node) {
 			return server.HostStopRisk
 		}
 		if node.mayHoldUnreportedVolumes() && node.State == StateDraining {
@@ -161,7 +192,9 @@ func (a *stopAdvisor) findStorageRisk(stopped stopSet) string {
 			}
 		}
 		remainsWritable := func(other *NodeStatus) bool {
-			return other.isWritableStorage() && !stopped.hasNode(other) && a.diskErrors[other.Name] == nil
+			// The controller allocates volumes only on servers that it reaches.
+			server := a.storage[other.Name]
+			return server != nil && server.Reachable && other.isWritableStorage() && !stopped.hasNode(other) && a.diskErrors[other.Name] == nil
 		}
 		if node.isWritableStorage() && a.status.countHosts(2, remainsWritable) < 2 {
 			return "writes need storage servers with free space on two other hosts"
