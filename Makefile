@@ -63,6 +63,7 @@ release: ## Build static Linux archives for amd64 and arm64 in dist/
 
 lint: $(GOLANGCI_LINT) ## Check formatting and run the linters
 	$(GOLANGCI_LINT) run
+	$(GOLANGCI_LINT) run --config .golangci-changes.yml
 
 format: $(GOLANGCI_LINT) ## Format the source
 	$(GOLANGCI_LINT) fmt

@@ -34,7 +34,7 @@ var storedTypes = []string{
 	"witness.Record",
 }
 
-// migratedLocations has each change of a stored type that is more than an addition, as "format/location" with the last format before
+// migratedLocations has each change of a stored type that is more than an addition, as "format/location" for each recorded format before
 // the change. The value names the test that opens bytes of that format.
 var migratedLocations = map[string]string{}
 

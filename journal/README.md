@@ -1,0 +1,96 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, and what failed.
+A file describes the code of its time. [bugs/](bugs) has one file for each bug, named by its number.
+
+## Commit and ownership
+
+- [Fencing an owner with only put, get, delete and list](fencing.md)
+- [A takeover on a saturated cluster](takeover.md)
+- [Failure detection](failure-detection.md)
+- [Slow owners, hot shards and the pause of a handoff](slow-owners.md)
+- [Peer health, resends and the relay](peer-health.md)
+- [Distributing the cluster map](map-distribution.md)
+- [Liveness in a cluster of 1,000 processes](large-clusters.md)
+- [Administrative changes](administrative-changes.md)
+
+## Backend
+
+- [Backend replication](backend-replication.md)
+- [Backend membership: exclusion, replacement and growth](backend-membership.md)
+- [Backend storage and its cost](backend-storage.md)
+- [Value logs in place of Pebble](value-logs.md)
+- [The backend under overload](backend-flow.md)
+
+## Identity, restores and losses
+
+- [Names, disks and creations](identity.md)
+- [Lost data](lost-data.md)
+
+## Index and listings
+
+- [Index layout: sorted runs or a row per object](index-layout.md)
+- [Listings beside deleted keys, and of common prefixes](listings.md)
+- [Reaching 200 million objects](scale.md)
+
+## Storage
+
+- [Packing bodies into appends](extent-batching.md)
+- [Syncing extents](extent-syncing.md)
+- [Placing volumes](volume-placement.md)
+- [Repair when the surviving copy is imperfect](repair.md)
+- [Disk I/O from an event loop](disk-io.md)
+- [Finding dead bytes: counters or scans](space-collection.md)
+- [A full store](full-store.md)
+- [Removing objects as fast as they arrive](retention.md)
+- [Remembering the hits of a cache](cache-hits.md)
+
+## Requests
+
+- [ETags that never revive a stale If-Match, and still are MD5s](etags.md)
+- [An identical PUT under `create-only`](identical-puts.md)
+- [Many writers of one key with If-Match](contended-replaces.md)
+- [A hot manifest: syncs in series or overlapped](hot-manifests.md)
+- [Patches that the owner applies](patches.md)
+- [Retries after a bucket is deleted and created again](outcomes-of-deleted-buckets.md)
+- [Revoking a key or a public prefix](revocation.md)
+- [Basic authentication and anonymous reads](plain-http-clients.md)
+- [Naming the writer of each version in four bytes](writer-ids.md)
+- [Limits of decoders](decoding-limits.md)
+
+## Speed of small requests
+
+- [The gateway's CPU time for a small request](small-requests.md)
+- [The HTTP server](http-server.md)
+- [Event loops in the gateway](event-loops.md)
+- [Run to completion in every role](run-to-completion.md)
+- [Owners that use their cores](owner-loops.md)
+- [Placing a machine's nodes on its cores](core-placement.md)
+- [Pacing: batches at low and high load](pacing.md)
+- [The tail of create latency](tail-latency.md)
+- [The transport between nodes](transport.md)
+- [The cost of TLS between nodes](node-tls.md)
+- [Hashing several bodies at once](body-hashing.md)
+- [A cache of bodies in the gateway](body-cache.md)
+
+## Overload
+
+- [One flow control](flow-control.md)
+- [An owner under overload](owner-overload.md)
+- [Memory for slow uploads](slow-uploads.md)
+- [Idle connections, and how connections end](idle-connections.md)
+
+## Operation
+
+- [A status that names the problem](status.md)
+- [The access log](access-log.md)
+
+## Tests and measurements
+
+- [Simulation: design and the bugs that it found](simulation.md)
+- [Closing the gaps in the proofs](proofs.md)
+- [An independent audit of the promises](audit.md)
+- [The load generator](load-generator.md)
+- [The baseline](baseline.md)
+- [The cost of each S3 operation](operation-timings.md)
+- [The figures of `a7bf9d5` on one machine](figures-of-a7bf9d5.md)
