@@ -80,6 +80,12 @@ run_bench() {
 # get_figure NAME FIGURE prints one figure of the report NAME.json, or nothing if it has none.
 get_figure() { jq -r --arg figure "$2" '.summary[$figure] // empty' "$results_directory/$1.json"; }
 
+# sum_metric ROLE NAME prints the sum of a metric over the processes of a role, or nothing if none has it.
+sum_metric() {
+  jq -r --arg role "$1" '.processes[] | select(.role == $role) | "http://\(.monitoring_address)/metrics"' "$cluster_file" |
+    xargs curl --silent --fail | awk -v name="$2" '$1 == name { sum += $2 } END { print sum }'
+}
+
 # calculate EXPRESSION prints the value of a jq expression, rounded to three decimals.
 calculate() { jq -n "($1) * 1000 | round / 1000"; }
 

@@ -44,10 +44,10 @@ func (f *failureSet) finishCall(peer rpc.Peer, err error) {
 
 // RecordCommit returns once most witnesses have stored the Client's observations, or no other one can be expected to.
 // An answer also depends on the map and on the index, so it sends those of every replica set that has changed.
-func (p *Publisher) RecordCommit(incarnation clustermap.IncarnationID) {
+func (p *Publisher) RecordCommit(incarnation clustermap.IncarnationID) (isRecorded bool) {
 	current := p.Watcher.GetMap()
 	if current == nil {
-		return
+		return false
 	}
 	listed, observations := p.getWitnessList(current), map[backendrpc.Observation]bool{}
 	request, recorded := &ExchangeRequest{Incarnation: incarnation, IsForCommit: true}, listed.recorded.Load()
@@ -56,7 +56,8 @@ func (p *Publisher) RecordCommit(incarnation clustermap.IncarnationID) {
 			request.Observations = append(request.Observations, observation)
 		}
 	}
-	if isRecorded, _ := p.exchangeObservations(listed, request, commitTimeout); isRecorded {
+	if isRecorded, _ = p.exchangeObservations(listed, request, commitTimeout); isRecorded {
 		listed.recorded.Store(&observations)
 	}
+	return isRecorded
 }

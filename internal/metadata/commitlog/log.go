@@ -39,7 +39,7 @@ type Options struct {
 	// OverlapDelay is the age from which an uncommitted batch no longer holds back the next. No timer enforces it.
 	OverlapDelay time.Duration
 	// RecordCommit, if set, runs between the put of a batch and the fence get of its answers (R4, R32). It blocks for a bounded time.
-	RecordCommit func(incarnation clustermap.IncarnationID)
+	RecordCommit func(incarnation clustermap.IncarnationID) (isRecorded bool)
 }
 
 // GetDefaultOptions returns the options for a lease of 2 s.
@@ -58,6 +58,8 @@ type Statistics struct {
 	AppendedBytes     uint64
 	FenceCheckCount   uint64
 	WaiterCount       int
+	// UnprotectedCount counts the waiters that were passed on without the witnesses (R32).
+	UnprotectedCount uint64
 	// CommitLatency is the recent mean time of a put plus a fence get.
 	CommitLatency time.Duration
 }

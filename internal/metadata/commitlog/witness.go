@@ -26,8 +26,10 @@ func (l *Log) runWitnessRounds() {
 	for len(l.unwitnessed) > 0 {
 		coveredCount, coveredPrefix := len(l.unwitnessed), l.writtenPrefix
 		l.mutex.Unlock()
-		l.options.RecordCommit(l.incarnation)
-		l.mutex.Lock()
+		isRecorded := l.options.RecordCommit(l.incarnation)
+		if l.mutex.Lock(); !isRecorded {
+			l.statistics.UnprotectedCount += uint64(coveredCount)
+		}
 		if l.ctx.Err() != nil { // Stop answers l.unwitnessed.
 			l.runtime.GoOnLoop(l.Stop)
 			return

@@ -17,7 +17,10 @@ func TestOnlyTheAnswersOfABatchWaitForItsWitnesses(t *testing.T) {
 	require.NoError(t, simulator.Run(1, simulator.GetDefaultOptions(), func(s *simulator.Simulator) {
 		const witnessDelay = 2 * time.Second
 		process, options := s.StartProcess("owner"), GetDefaultOptions()
-		options.RecordCommit = func(clustermap.IncarnationID) { process.Sleep(witnessDelay) }
+		options.RecordCommit = func(clustermap.IncarnationID) bool {
+			process.Sleep(witnessDelay)
+			return true
+		}
 		log := Start(t.Context(), process, backendtest.NewMemory(), testIncarnation, options, slog.New(slog.DiscardHandler))
 		witnessed := log.SetCheckpoint(Checkpoint{})
 		require.NoError(t, log.WaitForCommit(witnessed))

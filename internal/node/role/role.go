@@ -140,7 +140,7 @@ func StartMetadata(ctx context.Context, environment Environment, options Options
 	var publisher *witness.Publisher // It is set before the server can join, and so before any commit.
 	var recordChange func()
 	if environment.BackendClient != nil {
-		options.Metadata.Log.RecordCommit = func(incarnation clustermap.IncarnationID) { publisher.RecordCommit(incarnation) }
+		options.Metadata.Log.RecordCommit = func(incarnation clustermap.IncarnationID) bool { return publisher.RecordCommit(incarnation) }
 	}
 	patchData := extent.NewClient(ctx, environment.Endpoint, started.Watcher, getPatchExtentOptions(options.Extent), environment.Logger)
 	started.Server = metadata.Start(ctx, metadata.Dependencies{
