@@ -138,9 +138,13 @@ func (e *changeExecutor) commitChange(change *controllerrpc.Change) (*clustermap
 		}
 	}
 	var rejection error
-	published, err := e.maps.submitTransition(func(draft *clustermap.Draft) { rejection = e.decideChange(draft, change, occupied) })
+	var deletedKeyIDs []string
+	published, err := e.maps.submitTransition(func(draft *clustermap.Draft) { deletedKeyIDs, rejection = e.decideChange(draft, change, occupied) })
 	if err != nil {
 		return nil, err
+	}
+	for _, id := range deletedKeyIDs {
+		e.logChange("expired access key deleted", change, "deleted_access_key", id)
 	}
 	if rejection != nil || published.FindOutcome(change.Request.ID) != nil {
 		return published, rejection
@@ -152,8 +156,8 @@ func (e *changeExecutor) commitChange(change *controllerrpc.Change) (*clustermap
 	return e.maps.getMap(), nil
 }
 
-// decideChange records an outcome or condemns a bucket. It returns an error if it can do neither now.
-func (e *changeExecutor) decideChange(draft *clustermap.Draft, change *controllerrpc.Change, occupied clustermap.BucketID) error {
+// decideChange records an outcome or condemns a bucket. It returns an error if it can do neither now. deletedKeyIDs is that of applyWithinLimits.
+func (e *changeExecutor) decideChange(draft *clustermap.Draft, change *controllerrpc.Change, occupied clustermap.BucketID) (deletedKeyIDs []string, err error) {
 	handler, outcomeLimit := changeHandlers[change.Kind], controllerrpc.MaxOutcomeCount
 	if handler.isS3Operation {
 		outcomeLimit -= reservedOutcomeCount
@@ -162,9 +166,9 @@ func (e *changeExecutor) decideChange(draft *clustermap.Draft, change *controlle
 	switch {
 	case draft.FindOutcome(change.Request.ID) != nil:
 	case change.StampedAt.Add(e.options.StampMargin) < draft.ClusterTime:
-		return fmt.Errorf("%w: the request is older than margin=%s", object.ErrUnavailable, e.options.StampMargin)
+		return nil, fmt.Errorf("%w: the request is older than margin=%s", object.ErrUnavailable, e.options.StampMargin)
 	case len(draft.Outcomes) >= outcomeLimit:
-		return fmt.Errorf("%w: %d bucket operations were made within the retry window", object.ErrUnavailable, len(draft.Outcomes))
+		return nil, fmt.Errorf("%w: %d bucket operations were made within the retry window", object.ErrUnavailable, len(draft.Outcomes))
 	case change.Kind == controllerrpc.DeleteBucket && bucket != nil && bucket.Condemned:
 	case change.Authorization != nil && draft.IsRevoked(*change.Authorization, clustermap.PermitAdministrator, change.Name, ""):
 		draft.RecordOutcome(change.Request, object.ErrAccessRevoked.Code)
@@ -173,13 +177,14 @@ func (e *changeExecutor) decideChange(draft *clustermap.Draft, change *controlle
 		condemned.Condemned, condemned.Deletion = true, change.Request
 		draft.UpdateBucket(condemned)
 	default:
-		errorCode := ""
-		if refusal := handler.apply(draft, change, e.runtime.GetWallTime()); refusal != nil {
+		var errorCode string
+		var refusal *rpc.Error
+		if deletedKeyIDs, refusal = applyWithinLimits(handler.apply, draft, change, e.runtime.GetWallTime()); refusal != nil {
 			errorCode = refusal.Code
 		}
 		draft.RecordOutcome(change.Request, errorCode)
 	}
-	return nil
+	return deletedKeyIDs, nil
 }
 
 // getOutcomeCutoff returns the time before which decisions are outside the retry window and its margin.

@@ -26,7 +26,7 @@ var (
 	ErrDrainsChanged       = newRefusal("drains_changed", "another server was drained since the remaining servers were checked; run the command again")
 	ErrNoSuchAccessKey     = newRefusal("no_such_access_key", "the access key does not exist")
 	ErrAccessKeyExists     = newRefusal("access_key_exists", "the access key exists")
-	ErrTooManyAccessKeys   = newRefusal("too_many_access_keys", "the cluster has reached its limit of %d access keys", MaxAccessKeyCount)
+	ErrTooManyAccessKeys   = newRefusal("too_many_access_keys", "the cluster has reached its limit of %d unexpired access keys", MaxAccessKeyCount)
 	ErrRotationInProgress  = newRefusal("rotation_in_progress", "the overlap of the previous rotation has not ended")
 	ErrNoSuchPrefix        = newRefusal("no_such_prefix", "the bucket has no such entry for that prefix")
 	ErrTooManyRules        = newRefusal("too_many_rules", "a bucket holds at most %d rules or prefixes of one kind, with %d bytes of text", MaxRuleCount, MaxSettingBytes)
