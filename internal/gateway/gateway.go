@@ -30,7 +30,7 @@ type Options struct {
 	RefusalInterval, MaxRefusalDelay time.Duration
 	// MaxReplaceBytes limits the memory of the bodies that are read before they are stored. Further replaces store theirs at once.
 	MaxReplaceBytes int64
-	// ListSkipLimit is the number of deleted or expired keys after which a listing may return a short page.
+	// ListSkipLimit is the number of deleted or expired keys that the first round of a listing passes.
 	ListSkipLimit int
 }
 

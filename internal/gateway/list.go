@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"tenure/internal/cluster/clustermap"
@@ -9,8 +10,16 @@ import (
 	"tenure/internal/platform/flow"
 )
 
-// maxSkipsPerEntry is the ratio of deleted or expired keys to entries above which a page may be short.
-const maxSkipsPerEntry = 256
+// After its first round, a listing with AllowsShortPage passes deleted and expired keys for these times at most.
+const (
+	// shortPageTimeout applies once the page has an entry. It is below the read timeout of the AWS SDK for C++, which is 3 s.
+	shortPageTimeout = time.Second
+	// emptyPageTimeout applies before that, since clients such as pyarrow take an empty page for an absent prefix.
+	emptyPageTimeout = holdTimeout
+)
+
+// skipRoundCost is the least cost of a round that follows deleted or expired keys, which is that of a full page at any limit.
+const skipRoundCost = 1000 / listEntriesPerCost
 
 // ListEntries merges one page from all owners. It includes every write that was acknowledged before it began.
 func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, err error) {
@@ -25,7 +34,7 @@ func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, er
 		if err != nil {
 			return false, err
 		}
-		page, accepted, err = g.collectPage(bucket, input, deadline)
+		page, accepted, err = g.collectPage(bucket, input, permit, deadline)
 		memory.byteCount -= int64(len(page.Entries)) * object.ListEntryBytes
 		memory.release()
 		return accepted, err
@@ -33,27 +42,38 @@ func (g *Gateway) ListEntries(input *object.ListInput) (page object.ListPage, er
 	return page, err
 }
 
-func (g *Gateway) collectPage(bucket clustermap.BucketID, input *object.ListInput, deadline time.Duration) (page object.ListPage, accepted bool, err error) {
+// collectPage reads rounds until the page is complete. Each takes permit anew, so other listings run between them.
+func (g *Gateway) collectPage(
+	bucket clustermap.BucketID, input *object.ListInput, permit *flow.Permit, deadline time.Duration,
+) (page object.ListPage, accepted bool, err error) {
 	lister := g.router.NewLister(metadatarpc.Request{Bucket: bucket, Client: input.Client, Authorization: input.Authorization, List: &metadatarpc.List{
 		Prefix: input.Prefix, Delimiter: input.Delimiter, Uploads: input.Uploads,
 		After: input.After, AfterUploadID: input.AfterUploadID, IsAfterSkipped: input.IsAfterSkipped,
 	}}, g.options.ListSkipLimit)
+	var firstRoundEnd time.Duration
 	for {
 		round, err := lister.ReadRound(input.Limit+1-len(page.Entries), deadline)
 		if round == nil {
 			return object.ListPage{}, false, err
 		}
 		page.Entries = append(page.Entries, round.Entries...)
+		now, timeout := g.endpoint.Runtime.Now(), shortPageTimeout
+		if firstRoundEnd = cmp.Or(firstRoundEnd, now); len(page.Entries) == 0 {
+			timeout = emptyPageTimeout
+		}
 		switch entryCount := len(page.Entries); {
 		case entryCount > input.Limit || entryCount == input.Limit && round.IsPaused:
 			return object.ListPage{Entries: page.Entries[:input.Limit], IsTruncated: true}, true, nil
 		case round.IsLast:
 			return page, true, nil
-		case round.IsPaused && input.AllowsShortPage && len(round.Entries)*maxSkipsPerEntry < g.options.ListSkipLimit:
+		case round.IsPaused && input.AllowsShortPage && now-firstRoundEnd >= timeout:
 			page.IsTruncated, page.Skipped = true, lister.GetSkippedKey()
 			return page, true, nil
 		}
-		if err := object.CheckClient(input.Client); err != nil {
+		if permit.Release(); round.IsPaused {
+			permit.Cost = max(permit.Cost, skipRoundCost)
+		}
+		if err := g.continueRequest(permit, input.Client); err != nil {
 			return object.ListPage{}, false, err
 		}
 		deadline = g.getHoldDeadline()

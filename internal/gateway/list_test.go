@@ -98,8 +98,11 @@ func TestListingsMatchModel(t *testing.T) {
 					Bucket: bucketName, Prefix: f.generateKey(0, 1), Delimiter: []string{"/", f.generateKey(0, 2)}[step%2], After: f.generateKey(0, 2),
 					Limit: 1 + f.GetRandom().IntN(100), AllowsShortPage: step%5 < 3,
 				}
+				if step%25 == 0 { // These searches time out, so their pages are short or empty.
+					input.Client = slowClient{func() { f.Sleep(4 * time.Second) }}
+				}
 				require.Equal(t, computeExpectedKeys(objectKeys, input), f.listAllKeys(input), "%#v", input)
-				input.Uploads, input.AllowsShortPage = true, false
+				input.Uploads, input.AllowsShortPage, input.Client = true, false, nil
 				require.Equal(t, computeExpectedKeys(uploadKeys, input), f.listAllKeys(input), "%#v", input)
 			}
 		}, keepTombstones, func(options *metadata.Options) { options.Index.MaxDirectoryBytes = directoryBytes })

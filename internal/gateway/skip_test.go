@@ -17,18 +17,62 @@ func (goneClient) IsGone() bool { return true }
 
 func (goneClient) GetInputDelay() time.Duration { return 0 }
 
+// createDeletedRange leaves the keys a/0200 to a/0999 behind 200 tombstones, of which a listing's first round passes 16.
+func (f *fixture) createDeletedRange() {
+	for number := range 1000 {
+		f.requirePut(newPut(fmt.Sprintf("a/%04d", number), "", "", unconditional))
+	}
+	f.Sleep(3 * time.Second)
+	for number := range 200 {
+		require.NoError(f.t, f.DeleteObject(newWrite(fmt.Sprintf("a/%04d", number), "", unconditional)))
+	}
+	f.Sleep(3 * time.Second)
+	f.setSkipLimit(4)
+}
+
+// slowClient is a connected client. Each check of its connection, which a listing makes in each round, calls beforeCheck.
+type slowClient struct{ beforeCheck func() }
+
+func (c slowClient) IsGone() bool {
+	c.beforeCheck()
+	return false
+}
+
+func (slowClient) GetInputDelay() time.Duration { return 0 }
+
+func TestPageBehindDeletedKeysHasAnEntry(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.createDeletedRange()
+		for index, delimiter := range []string{"", "/", "2"} {
+			expected := []string{"a/0200", "a/", "a/02"}[index]
+			page, err := f.ListEntries(&object.ListInput{Bucket: bucketName, Delimiter: delimiter, Limit: 1, AllowsShortPage: true})
+			require.NoError(t, err)
+			require.Len(t, page.Entries, 1, "delimiter=%q", delimiter)
+			require.Equal(t, expected, page.Entries[0].Key)
+		}
+		page, err := f.ListEntries(&object.ListInput{Bucket: bucketName, Prefix: "a/01", Limit: 1, AllowsShortPage: true})
+		require.NoError(t, err)
+		require.Equal(t, object.ListPage{}, page, "a prefix without keys has one page")
+	}, keepTombstones)
+}
+
+func TestSlowListingEndsAfterItsFirstEntry(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.createDeletedRange()
+		f.requirePut(newPut("a/0010", "", "", unconditional))
+		input := object.ListInput{Bucket: bucketName, Limit: 1000, AllowsShortPage: true, Client: slowClient{func() { f.Sleep(2 * time.Second) }}}
+		page, err := f.ListEntries(&input)
+		require.NoError(t, err)
+		require.True(t, page.IsTruncated && page.Skipped != "" && len(page.Entries) == 1, "%+v", page)
+		require.Len(t, f.listAllKeys(input), 801)
+	}, keepTombstones)
+}
+
 func TestListingPausesInDeletedRangeUntilItIsMerged(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		for number := range 1000 {
-			f.requirePut(newPut(fmt.Sprintf("a/%04d", number), "", "", unconditional))
-		}
-		f.Sleep(3 * time.Second)
-		for number := range 200 {
-			require.NoError(t, f.DeleteObject(newWrite(fmt.Sprintf("a/%04d", number), "", unconditional)))
-		}
-		f.Sleep(3 * time.Second)
-		f.setSkipLimit(4)
-		input := object.ListInput{Bucket: bucketName, Delimiter: "/", Limit: 10, AllowsShortPage: true}
+		f.createDeletedRange()
+		slow := slowClient{func() { f.Sleep(7 * time.Second) }} // The third round then ends after the timeout of the search.
+		input := object.ListInput{Bucket: bucketName, Delimiter: "/", Limit: 10, AllowsShortPage: true, Client: slow}
 		page, err := f.ListEntries(&input)
 		require.NoError(t, err)
 		require.True(t, page.IsTruncated && page.Skipped != "" && len(page.Entries) == 0, "%+v", page)

@@ -198,7 +198,7 @@ type ListInput struct {
 	// Uploads selects multipart uploads instead of objects.
 	Uploads bool
 	Limit   int
-	// AllowsShortPage lets a long range of deleted or expired keys end the page with ListPage.Skipped. It is not for Uploads.
+	// AllowsShortPage lets a search through deleted or expired keys time out, and end the page with ListPage.Skipped. It is not for Uploads.
 	AllowsShortPage bool
 	Authorization   clustermap.Authorization
 	Client          Client

@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"encoding/base64"
 	"fmt"
 	"net"
 	"net/http"
@@ -55,13 +56,9 @@ func (f *fixture) createDeletedRanges(directories ...string) (liveKeys map[strin
 	return liveKeys
 }
 
-// requireEmptyPage returns the continuation token of the first page.
-func (f *fixture) requireEmptyPage(input s3.ListObjectsV2Input) *string {
-	input.Bucket = f.bucket
-	page := mustSucceed(f.reader.ListObjectsV2(f.t.Context(), &input))(f.t)
-	require.True(f.t, *page.IsTruncated)
-	require.Zero(f.t, *page.KeyCount)
-	return page.NextContinuationToken
+// formatSkippedToken returns the continuation token of a page that timed out at deletedKey.
+func formatSkippedToken(deletedKey string) *string {
+	return new("." + base64.RawURLEncoding.EncodeToString([]byte(deletedKey)))
 }
 
 func TestListingsBesideDeletedKeys(t *testing.T) {
@@ -71,16 +68,18 @@ func TestListingsBesideDeletedKeys(t *testing.T) {
 	}}))
 	liveKeys := f.createDeletedRanges("keys/", "prefixes/a/", "v1/")
 
+	first := mustSucceed(f.reader.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.bucket, Prefix: new("keys/"), MaxKeys: new(int32(1))}))(t)
+	require.Len(t, first.Contents, 1)
+	require.Equal(t, liveKeys["keys/"][0], *first.Contents[0].Key)
 	input := s3.ListObjectsV2Input{Prefix: new("keys/")}
-	token := f.requireEmptyPage(input)
 	require.Equal(t, liveKeys["keys/"], f.listKeys(input))
-	input.ContinuationToken = token
+	input.ContinuationToken = formatSkippedToken("keys/00000000")
 	require.Equal(t, liveKeys["keys/"], f.listKeys(input))
 
 	// The token names a key in a common prefix that has not been returned.
 	f.requirePut("prefixes/b", nil)
 	input = s3.ListObjectsV2Input{Prefix: new("prefixes/"), Delimiter: new("/"), MaxKeys: new(int32(1))}
-	input.ContinuationToken = f.requireEmptyPage(input)
+	input.ContinuationToken = formatSkippedToken("prefixes/a/00000000")
 	require.Equal(t, []string{"prefixes/a/", "prefixes/b"}, f.listKeys(input))
 
 	page := mustSucceed(f.reader.ListObjects(t.Context(), &s3.ListObjectsInput{Bucket: f.bucket, Prefix: new("v1/")}))(t)
